@@ -25,6 +25,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-psabi -ff
                     -fno-semantic-interposition)
 # g++ 12 sees uninitialised values in correct uses of std::optional and std::variant.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+# g++ takes each file of a batch for a header, where a type local to the file would be a mistake.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 # clang, which builds the fuzzer, misses the uses of `this` in generic lambdas.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-unused-lambda-capture>)
 
@@ -33,12 +35,20 @@ include(cmake/sanitizers.cmake)
 include(cmake/parts.cmake)
 include(cmake/program.cmake)
 
+# Headers take most of a file's time, so a target's files are compiled in batches. A name that is
+# local to a file must therefore be unique in its target.
+option(CMAKE_UNITY_BUILD "Compile files in batches" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 12 CACHE STRING "Files in a batch")
+
 tarn_add_folders(src)
 tarn_add_folders(src/*)
-tarn_add_folders(examples)
-if(NOT TARN_SANITIZE)
-  tarn_add_folders(bench)
-endif()
+block()
+  set(CMAKE_UNITY_BUILD OFF)  # These are built as a user would build them.
+  tarn_add_folders(examples)
+  if(NOT TARN_SANITIZE)
+    tarn_add_folders(bench)
+  endif()
+endblock()
 include(cmake/install.cmake)
 include(cmake/package.cmake)
 if(TARN_PYTHON)

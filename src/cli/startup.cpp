@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // For how long the wait goes on after the last sign of progress.
-constexpr Duration kPatience = 30s;
+constexpr Duration kStartPatience = 30s;
 // Leaders that are not yet the preferred ones cost only speed.
 constexpr Duration kPatienceForLeaders = 2s;
 // A refusal may come from another cluster's node on our port, and then ours is about to say so.
@@ -27,7 +27,7 @@ constexpr Duration kPatienceForFolder = 5s;
 // What is still awaited.
 struct Outstanding {
   std::size_t count = 0;  // Falls as progress is made.
-  Duration patience = kPatience;
+  Duration patience = kStartPatience;
   Status verdict;  // If patience runs out.
 };
 
@@ -76,7 +76,7 @@ class Startup {
                                   std::ranges::count_if(group.silent(), [&](NodeId node) {
                                     return started_.contains(node);
                                   });
-      if (unready > 0) outstanding.patience = kPatience;
+      if (unready > 0) outstanding.patience = kStartPatience;
       const bool misplaced =
           started_.contains(group.preferred_leader) && group.leader != group.preferred_leader;
       outstanding.count += unready + (misplaced ? 1 : 0);
@@ -87,12 +87,12 @@ class Startup {
     for (const auto& [id, status] : state->nodes) {
       // One that is not ours to start may be paused, and the others serve without it.
       if (net::is_refusal(status.status()))
-        return {SIZE_MAX, kPatience, no_answer(id, status.status())};
+        return {SIZE_MAX, kStartPatience, no_answer(id, status.status())};
       if (status.ok() && !status->store.refusal.ok())
         return {SIZE_MAX, kPatienceForFolder, no_answer(id, status->store.refusal)};
       if (status.ok() || (!started_.contains(id) && local_.process_of(id))) continue;
       if (id > nodes_.back()) continue;  // cluster.toml has yet to list it.
-      outstanding = {outstanding.count + 1, kPatience, no_answer(id, status.status())};
+      outstanding = {outstanding.count + 1, kStartPatience, no_answer(id, status.status())};
     }
     return outstanding;
   }

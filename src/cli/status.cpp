@@ -16,7 +16,7 @@ using Json = nlohmann::ordered_json;
 using replication::ReplicaStatus;
 using replication::Role;
 
-const char* name_of(Role role) {
+const char* role_name(Role role) {
   switch (role) {
     case Role::kRecovering:
       return "recovering";
@@ -91,7 +91,7 @@ Json json_of(const Survey& survey, const GroupSurvey& group) {
   Json replicas = Json::array();
   for (const auto& [node, report] : group.replicas) {
     Json replica = {{"node", node},
-                    {"role", report ? name_of(report->role) : "silent"},
+                    {"role", report ? role_name(report->role) : "silent"},
                     {"complete", is_complete(survey, group, node)}};
     if (report) replica.update({{"term", report->term}, {"applied", report->applied_index}});
     replicas.push_back(replica);

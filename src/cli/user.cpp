@@ -22,7 +22,7 @@ struct UserOptions {
   std::string quota;
 };
 
-void warn_of_uninformed_nodes(StoreConnection& store) {
+void warn_of_nodes_behind(StoreConnection& store) {
   std::vector<NodeId> uninformed;
   Connection& connection = store.connection();
   for (const auto& [id, status] : connection.ask_each(connection.node_ids(), node::GetStatus{})) {
@@ -83,7 +83,7 @@ Status issue_key(StoreConnection& store, const UserOptions& options) {
   const std::uint32_t generation = store.map().users.at(options.user).generation;
   if (had_key) {
     fmt::print("The earlier key of {} is revoked.\n", options.user);
-    warn_of_uninformed_nodes(store);
+    warn_of_nodes_behind(store);
   }
   return write_users_files(store, *config::make_client_key(*secret, options.user, generation),
                            options.folder);
@@ -95,7 +95,7 @@ Status revoke_key(StoreConnection& store, const UserOptions& options) {
   }
   fmt::print("The key of {} is revoked, and their programs are stopped. Their arrays stay.\n",
              options.user);
-  warn_of_uninformed_nodes(store);
+  warn_of_nodes_behind(store);
   return {};
 }
 

@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTick = 500ms;
+constexpr Duration kLatenessTick = 500ms;
 constexpr int kTicksRemembered = 10;
 constexpr Duration kLate = 150ms;
 constexpr Duration kLongestRace = 6s;
@@ -17,7 +17,8 @@ constexpr int kLeadToGoRound = 2;
 }  // namespace
 
 void LateLinks::called(NodeId node, CallNumber call) {
-  if (!std::exchange(ticking_, true)) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
+  if (!std::exchange(ticking_, true))
+    loop_.after(kLatenessTick, lifetime_.guard([this] { tick(); }));
   Peer& peer = peers_[node];
   peer.idle_ticks = 0;
   if (peer.sample != kOneWay) return;
@@ -49,7 +50,7 @@ void LateLinks::tick() {
     return entry.second.idle_ticks >= kTicksRemembered && !entry.second.is_raced;
   });
   ticking_ = !peers_.empty();
-  if (ticking_) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
+  if (ticking_) loop_.after(kLatenessTick, lifetime_.guard([this] { tick(); }));
   for (const NodeId node : doubted) race(node);
 }
 

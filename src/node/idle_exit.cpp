@@ -5,7 +5,7 @@
 namespace tarn::node {
 namespace {
 
-constexpr Duration kTick = std::chrono::milliseconds(100);
+constexpr Duration kIdleTick = std::chrono::milliseconds(100);
 constexpr int kIdleTicks = 20;
 
 }  // namespace
@@ -33,7 +33,7 @@ void IdleExit::tick() {
   idle_ticks_ = used_here || os::lock_holder(shared_file_) ? 0 : idle_ticks_ + 1;
   if (idle_ticks_ >= kIdleTicks) return exit_();
   if (idle_ticks_ >= kIdleTicks / 2 && idle_ticks_ % 2 == 0) tidy_();
-  scheduler_.after(kTick, [this] { tick(); });
+  scheduler_.after(kIdleTick, [this] { tick(); });
 }
 
 }  // namespace tarn::node

@@ -10,7 +10,7 @@ namespace {
 constexpr int kBisections = 8;
 constexpr double kLeastGain = 0.06;         // Of the time left. Estimates are no better than that.
 constexpr double kMessageBytes = 32 << 10;  // A copy costs as much as this many more bytes,
-constexpr double kPartBytes = 400;          // and a part this many.
+constexpr double kTypicalPartBytes = 400;   // and a part this many.
 
 double finish_ns(const Capacity& node) { return std::max(node.busy_ns, node.link_ns); }
 
@@ -55,7 +55,8 @@ class Levelling {
     while (left >= 1 && is_over(work.node) && !takers_.empty()) {
       const std::size_t taker = takers_.begin()->second;
       const Way copying{.once_bytes = taker == work.owner ? 0 : work.block_bytes + kMessageBytes};
-      const Way fetching{.each_bytes = work.part_bytes.value_or(0) + kPartBytes, .fetches = true};
+      const Way fetching{.each_bytes = work.part_bytes.value_or(0) + kTypicalPartBytes,
+                         .fetches = true};
       const double units = units_for(work, taker, copying, left);
       const bool fetches = work.part_bytes && taker != work.owner &&
                            std::max(units, 1.0) * fetching.each_bytes < copying.once_bytes;

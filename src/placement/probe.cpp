@@ -11,7 +11,7 @@ constexpr std::size_t kFewestMisses = 4;
 // A shipped iteration runs twice as far as its miss. One that takes longer is suspended instead.
 constexpr double kLongestRerunNs = 3000;
 constexpr double kRecordNs = 30;
-constexpr double kRecordBytes = 20;
+constexpr double kProbedRecordBytes = 20;
 // A scattered read of a copy, which fits the processor's caches or doesn't.
 constexpr double kCachedBytes = 16 << 20;
 constexpr double kCachedReadNs = 5;
@@ -43,7 +43,7 @@ Movement choose_movement(const Probe& probe, const Links& links) {
       static_cast<double>(probe.iterations_left * std::ssize(probe.missed)) / kProbedIterations;
   const double copy_ns = bytes * links.ns_per_byte() +
                          reads * (bytes <= kCachedBytes ? kCachedReadNs : kUncachedReadNs);
-  const double ship_ns = reads * (kRecordNs + kRecordBytes * links.ns_per_byte());
+  const double ship_ns = reads * (kRecordNs + kProbedRecordBytes * links.ns_per_byte());
   if (!probe.calls && copy_ns < ship_ns && bytes <= static_cast<double>(probe.spare_bytes))
     return Movement::kCopyArray;
   return probe.iteration_ns < kLongestRerunNs ? Movement::kShipIterations : Movement::kCaseByCase;

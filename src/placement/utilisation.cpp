@@ -5,7 +5,7 @@
 namespace tarn::placement {
 namespace {
 
-constexpr double kLeastChange = 0.02;
+constexpr double kLeastLoadChange = 0.02;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ void Utilisation::review(NodeId node, double horizon_ns) {
   ordinary_load_ = everywhere_ + ordinary_ * (callers_ / std::max(1.0, callers_ - hot_));
   per_usual_ns_ = 1 / (ordinary_load_.cpu + kNegligibleNs);
   unreviewed_ = {};
-  least_change_ns_ = kLeastChange * (ordinary_load_.largest() + kNegligibleNs);
+  least_change_ns_ = kLeastLoadChange * (ordinary_load_.largest() + kNegligibleNs);
 }
 
 }  // namespace tarn::placement

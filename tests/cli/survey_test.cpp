@@ -7,7 +7,7 @@
 namespace tarn::cli {
 namespace {
 
-using testing::ElementsAre;
+using ::testing::ElementsAre;
 
 TEST(Survey, AGroupInMidMoveIsVouchedForOnItsOwnVoters) {
   const std::vector mapped{NodeId{0}, NodeId{1}, NodeId{2}};

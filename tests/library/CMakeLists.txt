@@ -7,6 +7,7 @@ file(GLOB scenarios CONFIGURE_DEPENDS scenarios/*.cpp)
 add_executable(library-scenarios ${scenarios})
 target_link_libraries(library-scenarios PRIVATE tarn::tarn tarn_test_support GTest::gmock)
 target_compile_options(library-scenarios PRIVATE -g0)
+set_target_properties(library-scenarios PROPERTIES UNITY_BUILD OFF)  # Loops take most of the time.
 
 add_library(other-libm SHARED programs/other_libm.cpp)
 add_library(statistics-library SHARED programs/statistics_library.cpp)

@@ -44,7 +44,7 @@ class Links final : public net::Transport {
   Time own_is_free_{};
 };
 
-class LinkMeterTest : public testing::Test {
+class LinkMeterTest : public ::testing::Test {
  protected:
   // The lowest rate that it reports in this time, over the usual.
   double least_in(Duration time) {

@@ -9,7 +9,7 @@
 namespace tarn::placement {
 namespace {
 
-constexpr std::uint32_t kBlockBytes = 1 << 20;
+constexpr std::uint32_t kPlannedBlockBytes = 1 << 20;
 
 class Planning : public ::testing::Test {
  protected:
@@ -31,7 +31,7 @@ class Planning : public ::testing::Test {
   void forecast(float cold, bool calls = false) {
     const auto nodes = static_cast<std::uint32_t>(census.workers.size());
     for (std::uint32_t block = 0; block < 20 * nodes; ++block)
-      census.forecast[{1, block, calls}] = {NodeId{block / 20}, kBlockBytes,
+      census.forecast[{1, block, calls}] = {NodeId{block / 20}, kPlannedBlockBytes,
                                             block < nodes ? 30 * cold : cold};
   }
 
@@ -98,7 +98,7 @@ TEST_F(Planning, UnevenDemandIsLevelledOnFewNodesOrMany) {
     for (std::uint32_t block = 0; block < 50 * nodes; ++block) {
       const auto demand =
           static_cast<float>(20'000 * (block < nodes * 5 / 2 ? 300 + 3000.0 / (block + 1) : 17));
-      census.forecast[{1, block}] = {NodeId{block / 50}, kBlockBytes, demand};
+      census.forecast[{1, block}] = {NodeId{block / 50}, kPlannedBlockBytes, demand};
       mean += demand / nodes;
     }
     EXPECT_GT(std::ranges::max(shares({})), 2 * mean);
@@ -118,7 +118,8 @@ TEST_F(Planning, TheLastIterationsAreSharedOutAmongAllWhoAreIdle) {
 TEST_F(Planning, EvenDemandStaysAtHome) {
   start(20);
   for (std::uint32_t block = 0; block < 400; ++block)
-    census.forecast[{1, block}] = {NodeId{block / 20}, kBlockBytes, 16'000.0F + block % 7 * 100};
+    census.forecast[{1, block}] = {NodeId{block / 20}, kPlannedBlockBytes,
+                                   16'000.0F + block % 7 * 100};
   EXPECT_THAT(plan().routes, ::testing::IsEmpty());
 }
 
@@ -185,7 +186,7 @@ TEST_F(Planning, QueuesAreMovedToWorkersThatHaveRunOut) {
   set(&WorkerLoad::record_ns, 10'000);
   census.workers[0].records = 30'000;
   for (std::uint32_t block = 0; block < 3; ++block)
-    census.workers[0].longest_queues[{1, block, true}] = {NodeId{0}, kBlockBytes, 10'000};
+    census.workers[0].longest_queues[{1, block, true}] = {NodeId{0}, kPlannedBlockBytes, 10'000};
   std::map<NodeId, double> moved;
   for (const Transfer& move : plan().moves) moved[move.to] += move.amount;
   EXPECT_NEAR(moved[NodeId{1}], 10'000, 1000);
@@ -228,7 +229,7 @@ TEST(Probe, ShipsScatteredReadsOfLargeArraysAndCopiesSmallOnes) {
               .iteration_ns = 30,
               .iterations_left = 1'000'000,
               .blocks = 800,
-              .block_bytes = kBlockBytes,
+              .block_bytes = kPlannedBlockBytes,
               .spare_bytes = 100 << 20};
   const auto with = [&](auto change) {
     Probe changed = probe;

@@ -12,7 +12,7 @@ namespace {
 
 using Kind = Choice::Kind;
 
-constexpr double kBlockBytes = 1 << 20;
+constexpr double kSimulatedBlockBytes = 1 << 20;
 
 struct Scenario {
   std::uint32_t nodes = 16;
@@ -89,7 +89,7 @@ class SimulatedLoop {
                           : rank == 0 ? owner
                                       : holding.holder((rank - 1) / Holding::kBranches);
     copy(model, block, source, self);
-    send(source, to, kBlockBytes);
+    send(source, to, kSimulatedBlockBytes);
   }
 
   void send(NodeId from, NodeId to, double bytes) {

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr Duration kAmpleTime = 90s;
+constexpr Duration kAmpleDrillTime = 90s;
 
 // A log that is opened while its node is down.
 class OpenLog {
@@ -34,7 +34,7 @@ class OpenLog {
     std::size_t saved = 0;
     for (const Buffer& record : records)
       log_.append({kCatalogGroup, &record == records.data(), record}, [&saved] { ++saved; });
-    TARN_CHECK(world_.run_until([&] { return saved == records.size(); }, kAmpleTime));
+    TARN_CHECK(world_.run_until([&] { return saved == records.size(); }, kAmpleDrillTime));
   }
 
  private:

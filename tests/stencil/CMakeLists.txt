@@ -11,6 +11,7 @@ function(add_scenarios name folder level)
   add_executable(stencil-${name} ${sources})
   target_link_libraries(stencil-${name} PRIVATE stencil_scenario_main)
   target_compile_options(stencil-${name} PRIVATE -g0 -${level})
+  set_target_properties(stencil-${name} PROPERTIES UNITY_BUILD OFF)  # Loops take most of the time.
   set_target_properties(stencil-${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                    ${PROJECT_BINARY_DIR}/tests)
   add_dependencies(stencil_test stencil-${name})

@@ -6,7 +6,7 @@
 namespace tarn::store {
 namespace {
 
-constexpr GroupId kGroup{0};
+constexpr GroupId kDamagedGroup{0};
 constexpr std::uint64_t kMiB = 1 << 20;
 
 class BadDisks : public StoreTest {
@@ -16,7 +16,7 @@ class BadDisks : public StoreTest {
     admin.emplace(connect(""));
     user.emplace(connect());
     array = create(*user, "a");
-    replicas = first.groups[number(kGroup)];
+    replicas = first.groups[number(kDamagedGroup)];
   }
   void fill_every_group() {
     for (std::uint32_t group = 0; group < first.groups.size(); ++group)
@@ -31,10 +31,10 @@ class BadDisks : public StoreTest {
   // The node's reads of blobs never end, while its other work goes on.
   void hang(NodeId node) {
     world.run_for(1s);
-    const auto snapshot = run(*admin, &Client::snapshot, Scope{{array, {kGroup}}},
+    const auto snapshot = run(*admin, &Client::snapshot, Scope{{array, {kDamagedGroup}}},
                               blocks::HandleLengths{}, std::nullopt);
     world.node(node)->slow_down(1000h);
-    const blocks::Read read{kGroup, snapshot->index.at(kGroup), array, {{0}}};
+    const blocks::Read read{kDamagedGroup, snapshot->index.at(kDamagedGroup), array, {{0}}};
     for (int slot = 0; slot < 3; ++slot)
       net::call(admin->process, {node}, read, {}, [](const Result<blocks::Read::Reply>&) {});
     world.run_for(20ms);
@@ -49,12 +49,12 @@ class BadDisks : public StoreTest {
   }
   // Writes every element of a block singly.
   Status scatter(BlockNumber block) {
-    Commit commit{user->client.begin(kGroup)};
+    Commit commit{user->client.begin(kDamagedGroup)};
     blocks::Patch patch;
     for (std::uint32_t offset = 0; offset < kShape.elements(); ++offset)
       patch.offsets.push_back(offset);
     patch.values.assign(patch.offsets.size(), 1);
-    commit.staged[kGroup].writes.push_back({array, kShape, {}, {{block, patch}}});
+    commit.staged[kDamagedGroup].writes.push_back({array, kShape, {}, {{block, patch}}});
     return run(*user, &Client::commit, std::move(commit)).status();
   }
 
@@ -82,13 +82,13 @@ TEST_F(BadDisks, ANodeWhoseLogHasNoRoomStopsNothingAndReturnsWithRoom) {
   const NodeId full = replicas[0];
   leave_room(full, 0);
   for (BlockNumber block = 1; block <= 40; ++block) ASSERT_THAT(scatter(block), IsOk());
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kDamagedGroup, 7), IsOk());
   ASSERT_EQ(servers.at(full)->status().log_health.code, Code::kNoSpace);
   disk(full).unlimit_capacity();
   world.run_for(10s);
   EXPECT_THAT(servers.at(full)->status().log_health, IsOk());
   crash(replicas[1]);
-  EXPECT_THAT(add(*user, array, kGroup, 1), Gives(7));
+  EXPECT_THAT(add(*user, array, kDamagedGroup, 1), Gives(7));
 }
 
 TEST_F(BadDisks, AProgramThatKeepsTryingToWriteCannotUseUpTheLastRoom) {
@@ -96,21 +96,22 @@ TEST_F(BadDisks, AProgramThatKeepsTryingToWriteCannotUseUpTheLastRoom) {
   fill_every_group();
   for (const NodeId node : replicas) leave_room(node, 3 * kMiB);
   for (int attempt = 0; attempt < 1500; ++attempt)
-    ASSERT_EQ(add(*user, array, kGroup, 1).code(), Code::kNoSpace);
+    ASSERT_EQ(add(*user, array, kDamagedGroup, 1).code(), Code::kNoSpace);
   for (const NodeId node : replicas) crash(node);
   for (const NodeId node : replicas) start_node(node);
-  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_THAT(get(*user, array, kDamagedGroup), Gives(7));
   EXPECT_THAT(run(*user, &Client::remove, std::string("a")), Gives(true));
 }
 
 TEST_F(BadDisks, ANodeThatIsAboutToStopFreesReplacedBlocksAndAbandonedUploads) {
   begin({0, 1, 2});
   const Caller killed = connect();
-  const Transaction transaction = killed.client.begin(kGroup);
-  ASSERT_THAT(run(killed, &Client::upload, kGroup, BlobId{transaction.id, 0}, Buffer::copy_of("x"),
-                  storage::Sequel::kNone),
+  const Transaction transaction = killed.client.begin(kDamagedGroup);
+  ASSERT_THAT(run(killed, &Client::upload, kDamagedGroup, BlobId{transaction.id, 0},
+                  Buffer::copy_of("x"), storage::Sequel::kNone),
               IsOk());
-  for (const blocks::Bits value : {1, 2, 3}) ASSERT_THAT(fill(*user, array, kGroup, value), IsOk());
+  for (const blocks::Bits value : {1, 2, 3})
+    ASSERT_THAT(fill(*user, array, kDamagedGroup, value), IsOk());
   killed.process.pause();
   world.run_for(1s);
   for (int round = 0; round < 5; ++round) {
@@ -122,7 +123,7 @@ TEST_F(BadDisks, ANodeThatIsAboutToStopFreesReplacedBlocksAndAbandonedUploads) {
     start_node(node);
     EXPECT_EQ(servers.at(node)->status().blobs.blobs_held, 1);
   }
-  EXPECT_THAT(get(*user, array, kGroup), Gives(3));
+  EXPECT_THAT(get(*user, array, kDamagedGroup), Gives(3));
 }
 
 TEST_F(BadDisks, RepairTurnsAwayFromAFullNode) {
@@ -143,7 +144,7 @@ TEST_F(BadDisks, ADeadNodeIsReplacedThoughAFullOneLacksBlocks) {
   ASSERT_THAT(run(*admin, &Client::change_members, start_new_node(3), NodeId{0}), IsOk());
   world.run_for(60s);
   EXPECT_FALSE(holds_data(NodeId{0}));
-  EXPECT_THAT(fill(connect(), array, kGroup, 8), IsOk());
+  EXPECT_THAT(fill(connect(), array, kDamagedGroup, 8), IsOk());
 }
 
 TEST_F(BadDisks, AHungDiskHoldsUpNoReadAndItsNodeIsReplaced) {
@@ -151,7 +152,7 @@ TEST_F(BadDisks, AHungDiskHoldsUpNoReadAndItsNodeIsReplaced) {
   fill_every_group();
   hang(replicas[0]);
   const Duration began = world.now();
-  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_THAT(get(*user, array, kDamagedGroup), Gives(7));
   EXPECT_LT(world.now() - began, 1s);
   EXPECT_FALSE(servers.at(replicas[0])->status().log_health.ok());
   world.run_for(4 * kRepairAfter);
@@ -161,13 +162,13 @@ TEST_F(BadDisks, AHungDiskHoldsUpNoReadAndItsNodeIsReplaced) {
 TEST_F(BadDisks, ACopyFromAPeerDoesNotWaitForAHungDisk) {
   begin({0, 1, 2});
   leave_room(replicas[0], 12 * kMiB);
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kDamagedGroup, 7), IsOk());
   hang(replicas[1]);
   const Duration began = world.now();
-  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kGroup}}},
+  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kDamagedGroup}}},
                             blocks::HandleLengths{}, std::optional<CallId>());
   for (int read = 0; read < 4; ++read)
-    EXPECT_THAT(read_at(*user, *snapshot, array, kGroup), Gives(7));
+    EXPECT_THAT(read_at(*user, *snapshot, array, kDamagedGroup), Gives(7));
   EXPECT_LT(world.now() - began, 2s);
 }
 

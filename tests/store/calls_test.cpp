@@ -10,7 +10,7 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr GroupId kGroup{0};
+constexpr GroupId kCalledGroup{0};
 
 class StoreCalls : public StoreTest {
  protected:
@@ -51,7 +51,7 @@ TEST_F(StoreCalls, TheCatalogFinishesTheRemovalOfADeadCaller) {
   doomed.process.crash();
   crash(first.catalog.front());
   world.run_for(10s);
-  EXPECT_EQ(get(connect(), array, kGroup).code(), Code::kNotFound);
+  EXPECT_EQ(get(connect(), array, kCalledGroup).code(), Code::kNotFound);
 }
 
 TEST_F(StoreCalls, CallsApplyOnceOnANetworkThatLosesAndDuplicates) {
@@ -60,7 +60,7 @@ TEST_F(StoreCalls, CallsApplyOnceOnANetworkThatLosesAndDuplicates) {
   world.network().loss = 0.05;
   world.network().duplication = 0.3;
   for (int round = 0; round < 30; ++round) {
-    EXPECT_THAT(add(ann, array, kGroup, 1), Gives(round));
+    EXPECT_THAT(add(ann, array, kCalledGroup, 1), Gives(round));
     create(ann, "a");
     EXPECT_THAT(run(ann, &Client::rename, "a", "b"), IsOk());
     EXPECT_THAT(run(ann, &Client::remove, "b"), Gives(true));
@@ -71,15 +71,15 @@ TEST_F(StoreCalls, AnUnknownOutcomeCanBeSettledAfterLaterCalls) {
   const Caller ann = connect();
   const ArrayId array = create(ann, "a");
   ann.tap.lose_replies = {blocks::Element::kMethod, catalog::Change::kMethod};
-  const Status applied = add(ann, array, kGroup, 1).status();
+  const Status applied = add(ann, array, kCalledGroup, 1).status();
   const Status renamed = run(ann, &Client::rename, "a", "b").status();
   ann.tap.lose_requests = std::exchange(ann.tap.lose_replies, {});
-  const Status lost = add(ann, array, kGroup, 10).status();
+  const Status lost = add(ann, array, kCalledGroup, 10).status();
   ann.tap.lose_requests = {};
   ASSERT_EQ(applied.code, Code::kOutcomeUnknown);
   ASSERT_EQ(lost.code, Code::kOutcomeUnknown);
 
-  EXPECT_THAT(add(ann, array, kGroup, 100), Gives(1));
+  EXPECT_THAT(add(ann, array, kCalledGroup, 100), Gives(1));
   create(ann, "c");
   EXPECT_THAT(run(ann, &Client::settle, call_in(applied)), Gives(true));
   EXPECT_THAT(run(ann, &Client::settle, call_in(renamed)), Gives(true));
@@ -91,22 +91,23 @@ TEST_F(StoreCalls, WithoutAMajorityFaultsNameTheSilentNodes) {
   const ArrayId array = create(ann, "a");
   crash(NodeId{0});
   crash(NodeId{2});
-  for (const Status& status : {get(ann, array, kGroup).status(), fill(ann, array, kGroup, 1),
-                               run(ann, &Client::open, "a").status()}) {
+  for (const Status& status :
+       {get(ann, array, kCalledGroup).status(), fill(ann, array, kCalledGroup, 1),
+        run(ann, &Client::open, "a").status()}) {
     EXPECT_EQ(status.code, Code::kNoMajority);
     EXPECT_THAT(status.message, HasSubstr("but node 0 and node 2 are"));
   }
-  EXPECT_EQ(add(ann, array, kGroup, 1).code(), Code::kOutcomeUnknown);
+  EXPECT_EQ(add(ann, array, kCalledGroup, 1).code(), Code::kOutcomeUnknown);
 }
 
 TEST_F(StoreCalls, AGroupServesSoonAfterItsLeaderIsCutOff) {
   const Caller ann = connect();
   const ArrayId array = create(ann, "a");
   for (int round = 0; round < 20; ++round) {
-    ASSERT_THAT(get(ann, array, kGroup), Gives(round));
-    world.network().isolate(sim::site_of(ann.client.leader_of(kGroup)));
+    ASSERT_THAT(get(ann, array, kCalledGroup), Gives(round));
+    world.network().isolate(sim::site_of(ann.client.leader_of(kCalledGroup)));
     const Duration cut = world.now();
-    EXPECT_THAT(add(ann, array, kGroup, 1), Gives(round));
+    EXPECT_THAT(add(ann, array, kCalledGroup, 1), Gives(round));
     EXPECT_LT(world.now() - cut, 1500ms);  // Simulated time, so the same on every machine.
     world.network().heal();
     world.run_for(3s + round * 37ms);
@@ -117,8 +118,8 @@ TEST_F(StoreCalls, AnIdleClientSendsNothing) {
   const Caller ann = connect();
   const ArrayId array = create(ann, "a");
   crash(NodeId{0});
-  EXPECT_THAT(fill(ann, array, kGroup, 1), IsOk());
-  EXPECT_THAT(run(ann, &Client::lock, Scope{{array, {kGroup}}}), IsOk());
+  EXPECT_THAT(fill(ann, array, kCalledGroup, 1), IsOk());
+  EXPECT_THAT(run(ann, &Client::lock, Scope{{array, {kCalledGroup}}}), IsOk());
   world.run_for(3s);
   ann.tap.sent.clear();
   world.run_for(60s);

@@ -10,7 +10,7 @@ namespace {
 
 using testing::IsEmpty;
 
-constexpr GroupId kGroup{0};
+constexpr GroupId kKeptGroup{0};
 
 class Custody : public StoreTest {
  protected:
@@ -19,7 +19,7 @@ class Custody : public StoreTest {
     admin.emplace(connect(""));
     user.emplace(connect());
     array = create(*user, "a");
-    replicas = first.groups[number(kGroup)];
+    replicas = first.groups[number(kKeptGroup)];
   }
 
   bool is_up(NodeId node) { return servers.at(node)->status().incomplete.empty(); }
@@ -42,12 +42,13 @@ class Custody : public StoreTest {
 
   // Uploads a block that is `value` throughout, and gives the commit that would name it.
   Commit upload(blocks::Bits value) {
-    Commit commit{user->client.begin(kGroup)};
+    Commit commit{user->client.begin(kKeptGroup)};
     const BlobId blob{commit.transaction.id, 0};
     const std::vector<blocks::Bits> values(kShape.elements(), value);
     const Buffer encoded = codec::encode(kShape, std::as_bytes(std::span(values)));
-    EXPECT_THAT(run(*user, &Client::upload, kGroup, blob, encoded, storage::Sequel::kNone), IsOk());
-    commit.staged[kGroup].writes.push_back({array, kShape, {{number(kGroup), blob}}});
+    EXPECT_THAT(run(*user, &Client::upload, kKeptGroup, blob, encoded, storage::Sequel::kNone),
+                IsOk());
+    commit.staged[kKeptGroup].writes.push_back({array, kShape, {{number(kKeptGroup), blob}}});
     return commit;
   }
 
@@ -55,7 +56,7 @@ class Custody : public StoreTest {
     blocks::Router router(
         caller.process, [this](GroupId) { return replicas; }, kDeadline);
     return world.await<blocks::Salvage::Reply>(
-        [&](auto done) { router.call(blocks::Salvage{kGroup}, done); });
+        [&](auto done) { router.call(blocks::Salvage{kKeptGroup}, done); });
   }
   // Only the last replica is left with any blobs.
   blocks::Loss lose_two_and_salvage() {
@@ -65,7 +66,7 @@ class Custody : public StoreTest {
     start_node(replicas[1]);
     disk(replicas[2]).unlimit_capacity();
     world.run_for(20s);
-    EXPECT_EQ(get(*user, array, kGroup).code(), Code::kCorrupt);
+    EXPECT_EQ(get(*user, array, kKeptGroup).code(), Code::kCorrupt);
     EXPECT_FALSE(is_up(replicas[0]));
     auto reply = salvage(*admin);
     EXPECT_THAT(reply, IsOk());
@@ -82,28 +83,28 @@ class Custody : public StoreTest {
 
 TEST_F(Custody, DisksAreReplacedInTurnAsSoonAsEachNodeIsUp) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
   for (const NodeId node : replicas) {
     replace_disk(node);
     await_up(node);
   }
-  EXPECT_THAT(get(connect(), array, kGroup), Gives(7));
+  EXPECT_THAT(get(connect(), array, kKeptGroup), Gives(7));
 }
 
 TEST_F(Custody, ANodeThatCannotCopyItsBlocksIsNotUp) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
   refuse_blobs(replicas[2]);
   replace_disk(replicas[2]);
   world.run_for(20s);
-  EXPECT_THAT(servers.at(replicas[2])->status().incomplete, testing::ElementsAre(kGroup));
+  EXPECT_THAT(servers.at(replicas[2])->status().incomplete, testing::ElementsAre(kKeptGroup));
   disk(replicas[2]).unlimit_capacity();
   await_up(replicas[2]);
 }
 
 TEST_F(Custody, AnEmptiedNodeThatJoinedLaterIsNotUpBeforeItKnowsItsGroups) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
   const catalog::Member heir = start_new_node(3);
   ASSERT_THAT(run(*admin, &Client::change_members, heir, replicas[2]), IsOk());
   world.run_for(30s);
@@ -142,12 +143,12 @@ TEST_F(Custody, ACommitCopiesAnUploadThatHasLostAHolder) {
   ASSERT_EQ(others(&blobs::NodeStatus::blobs_copied_in), 0);
   EXPECT_GE(others(&blobs::NodeStatus::blobs_held), 1);
   replace_disk(replicas[0]);
-  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
 
 TEST_F(Custody, ACommitWhoseUploadIsGoneWritesNothing) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
   std::map<NodeId, sim::Disk::Image> before;
   for (const NodeId node : replicas) before[node] = disk(node).image();
@@ -163,15 +164,15 @@ TEST_F(Custody, ACommitWhoseUploadIsGoneWritesNothing) {
   for (const NodeId node : replicas) start_node(node);
   for (const NodeId node : replicas) await_up(node);
   EXPECT_EQ(run(*user, &Client::commit, std::move(commit)).code(), Code::kConflict);
-  EXPECT_THAT(get(*user, array, kGroup), Gives(6));
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(6));
   for (const NodeId node : replicas) EXPECT_EQ(servers.at(node)->status().blobs.blobs_held, 1);
 }
 
 TEST_F(Custody, AnEmptiedVoterThatARedirectedMoveLeftBehindAwaitsItsBlocks) {
   begin({0, 1, 2, 3});
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
   const server::Server& leader = *servers.at(replicas[0]);
-  const auto voters = [&] { return servers.at(replicas[0])->host().members(kGroup).voters; };
+  const auto voters = [&] { return servers.at(replicas[0])->host().members(kKeptGroup).voters; };
   const catalog::Member spare = start_new_node(5);
   ASSERT_THAT(run(*admin, &Client::change_members, spare, replicas[2]), IsOk());
   ASSERT_TRUE(world.run_until([&] { return voters().size() == 4; }, 60s));
@@ -180,11 +181,12 @@ TEST_F(Custody, AnEmptiedVoterThatARedirectedMoveLeftBehindAwaitsItsBlocks) {
   for (const NodeId node : {NodeId{3}, spare.id}) refuse_blobs(node);
   ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, stray), IsOk());
   ASSERT_TRUE(world.run_until(
-      [&] { return !catalog::contains(catalog::holders_of(leader.map(), kGroup), stray); }, 60s));
+      [&] { return !catalog::contains(catalog::holders_of(leader.map(), kKeptGroup), stray); },
+      60s));
   replace_disk(stray);
   world.run_for(5s);
   ASSERT_THAT(voters(), testing::Contains(stray));
-  EXPECT_THAT(servers.at(stray)->status().incomplete, testing::Contains(kGroup));
+  EXPECT_THAT(servers.at(stray)->status().incomplete, testing::Contains(kKeptGroup));
   disk(stray).unlimit_capacity();
   await_up(stray);
 }
@@ -192,7 +194,7 @@ TEST_F(Custody, AnEmptiedVoterThatARedirectedMoveLeftBehindAwaitsItsBlocks) {
 TEST_F(Custody, AnUploadThatANewReplicaMissedSurvivesTheMoveAndOneMoreLoss) {
   begin({0, 1, 2});
   const catalog::Member heir = start_new_node(3);
-  const auto members = [&] { return servers.at(replicas[0])->host().members(kGroup); };
+  const auto members = [&] { return servers.at(replicas[0])->host().members(kKeptGroup); };
   ASSERT_THAT(run(*admin, &Client::change_members, heir, replicas[2]), IsOk());
   // It has looked for uploads, and is about to be promoted.
   ASSERT_TRUE(world.run_until([&] { return members().voters.size() == 4; }, 60s));
@@ -204,35 +206,36 @@ TEST_F(Custody, AnUploadThatANewReplicaMissedSurvivesTheMoveAndOneMoreLoss) {
   ASSERT_THAT(run(*user, &Client::commit, std::move(commit)), IsOk());
   crash(replicas[2]);
   replace_disk(replicas[0]);
-  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
 
 TEST_F(Custody, AnAcceptedLossGoesBackToTheLastWholeVersion) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
   refuse_blobs(replicas[2]);
-  for (const blocks::Bits value : {7, 8}) ASSERT_THAT(fill(*user, array, kGroup, value), IsOk());
+  for (const blocks::Bits value : {7, 8})
+    ASSERT_THAT(fill(*user, array, kKeptGroup, value), IsOk());
   world.run_for(20s);
   crash(replicas[2]);
   start_node(replicas[2]);
   EXPECT_EQ(salvage(*user).code(), Code::kDenied);
   EXPECT_EQ(lose_two_and_salvage().went_back, 1);
-  EXPECT_THAT(get(*user, array, kGroup), Gives(6));
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(6));
   for (const NodeId node : replicas) await_up(node);
 }
 
 TEST_F(Custody, ABlockWhoseFirstWriteIsLostGoesBackToZeros) {
   begin({0, 1, 2});
   refuse_blobs(replicas[2]);
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
   EXPECT_EQ(lose_two_and_salvage().zeroed, 1);
-  EXPECT_THAT(get(*user, array, kGroup), Gives(0));
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(0));
 }
 
 TEST_F(Custody, ABlockWithNoEarlierVersionIsReportedAndStaysUnreadable) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
   for (const NodeId node : replicas) {
     const auto file = disk(node).open("blobs.data", {});
@@ -243,15 +246,15 @@ TEST_F(Custody, ABlockWithNoEarlierVersionIsReportedAndStaysUnreadable) {
   auto reply = salvage(*admin);
   ASSERT_THAT(reply, IsOk());
   EXPECT_EQ(reply->arrays[array].unreadable, 1);
-  EXPECT_EQ(get(*user, array, kGroup).code(), Code::kCorrupt);
+  EXPECT_EQ(get(*user, array, kKeptGroup).code(), Code::kCorrupt);
 }
 
 TEST_F(Custody, NothingGoesBackWhileSomeMemberMayHoldIt) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
   refuse_blobs(replicas[0]);
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
   world.run_for(1s);
   refuse_blobs(replicas[1]);
   lose_blobs(replicas[1]);
@@ -264,14 +267,14 @@ TEST_F(Custody, NothingGoesBackWhileSomeMemberMayHoldIt) {
   const auto with = salvage(*admin);
   ASSERT_THAT(with, IsOk());
   EXPECT_THAT(with->arrays, IsEmpty());
-  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
 
 TEST_F(Custody, ALostBlockIsNotTakenForALostSnapshot) {
   begin({0, 1, 2});
-  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
-  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kGroup}}},
+  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, {kKeptGroup}}},
                             blocks::HandleLengths{}, std::nullopt);
   ASSERT_THAT(snapshot, IsOk());
   for (const NodeId node : replicas) crash(node);
@@ -280,12 +283,12 @@ TEST_F(Custody, ALostBlockIsNotTakenForALostSnapshot) {
     start_node(node);
   }
   world.run_for(5s);
-  EXPECT_EQ(read_at(*user, *snapshot, array, kGroup).code(), Code::kCorrupt);
+  EXPECT_EQ(read_at(*user, *snapshot, array, kKeptGroup).code(), Code::kCorrupt);
 }
 
 TEST_F(Custody, ALostBlockStopsNoMoveOnceItIsGivenUp) {
   begin({0, 1, 2, 3});
-  ASSERT_THAT(fill(*user, array, kGroup, 6), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
   for (const NodeId node : replicas) {
     const auto file = disk(node).open("blobs.data", {});
@@ -298,21 +301,21 @@ TEST_F(Custody, ALostBlockStopsNoMoveOnceItIsGivenUp) {
   ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, replicas[0]), IsOk());
   EXPECT_TRUE(
       world.run_until([&] { return servers.at(replicas[1])->map().members.size() == 3; }, 60s));
-  EXPECT_EQ(get(*user, array, kGroup).code(), Code::kCorrupt);
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
-  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_EQ(get(*user, array, kKeptGroup).code(), Code::kCorrupt);
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
 
 TEST_F(Custody, TwoReplicasAreReplacedBesideAFullThird) {
   begin({0, 1, 2, 3, 4, 5});
   refuse_blobs(replicas[2]);
-  ASSERT_THAT(fill(*user, array, kGroup, 7), IsOk());
+  ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
   for (const NodeId node : {replicas[0], replicas[1]})
     ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, node), IsOk());
   const auto have_left = [&] { return servers.at(replicas[2])->map().members.size() == 4; };
   EXPECT_TRUE(world.run_until(have_left, 60s));
   for (const NodeId node : {replicas[0], replicas[1]}) crash(node);
-  EXPECT_THAT(get(*user, array, kGroup), Gives(7));
+  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
 
 }  // namespace

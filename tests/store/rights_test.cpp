@@ -9,12 +9,12 @@ namespace {
 
 using catalog::ChangeUser;
 
-constexpr GroupId kGroup{0};
+constexpr GroupId kGuardedGroup{0};
 
 class Rights : public StoreTest {
  protected:
   Rights() : admin(enrol()), ann(connect("ann")), bob(connect("bob")), array(create(ann, "a")) {
-    EXPECT_THAT(fill(ann, array, kGroup, 7), IsOk());
+    EXPECT_THAT(fill(ann, array, kGuardedGroup, 7), IsOk());
   }
 
   Caller enrol() {
@@ -27,12 +27,12 @@ class Rights : public StoreTest {
   }
 
   void share(Right right) { ASSERT_THAT(run(ann, &Client::share, "a", "bob", right), IsOk()); }
-  Scope scope() const { return {{array, {kGroup}}}; }
+  Scope scope() const { return {{array, {kGuardedGroup}}}; }
 
   template <class Message>
   Code send(const Caller& caller, const Message& message) {
     const auto start = [&](auto done) {
-      net::call(caller.tap, {ann.client.leader_of(kGroup)}, message, {}, done);
+      net::call(caller.tap, {ann.client.leader_of(kGuardedGroup)}, message, {}, done);
     };
     return world.await<typename Message::Reply>(start).code();
   }
@@ -45,35 +45,36 @@ class Rights : public StoreTest {
 
 TEST_F(Rights, GroupsRefuseAPrivateArray) {
   const auto anns = run(ann, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt);
-  EXPECT_EQ(read_at(bob, *anns, array, kGroup).code(), Code::kDenied);
-  EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
-  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
-  EXPECT_EQ(fill(bob, array, kGroup, 1).code, Code::kDenied);
+  EXPECT_EQ(read_at(bob, *anns, array, kGuardedGroup).code(), Code::kDenied);
+  EXPECT_EQ(get(bob, array, kGuardedGroup).code(), Code::kDenied);
+  EXPECT_EQ(add(bob, array, kGuardedGroup, 1).code(), Code::kDenied);
+  EXPECT_EQ(fill(bob, array, kGuardedGroup, 1).code, Code::kDenied);
   EXPECT_EQ(run(bob, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt).code(),
             Code::kDenied);
   EXPECT_EQ(run(bob, &Client::lock, scope()).code(), Code::kDenied);
-  const Commit across = patching(bob.client.begin(kGroup), array, {kGroup, GroupId{4}}, 1);
+  const Commit across =
+      patching(bob.client.begin(kGuardedGroup), array, {kGuardedGroup, GroupId{4}}, 1);
   EXPECT_EQ(run(bob, &Client::commit, across).code(), Code::kDenied);
-  EXPECT_THAT(get(admin, array, kGroup), Gives(7));
+  EXPECT_THAT(get(admin, array, kGuardedGroup), Gives(7));
 }
 
 TEST_F(Rights, AnArrayThatDoesNotExistYetCantBeWritten) {
   const ArrayId next{number(array) + 1};
-  EXPECT_EQ(add(bob, next, kGroup, 1).code(), Code::kDenied);
+  EXPECT_EQ(add(bob, next, kGuardedGroup, 1).code(), Code::kDenied);
   EXPECT_EQ(create(ann, "next"), next);
-  EXPECT_THAT(get(ann, next, kGroup), Gives(0));
+  EXPECT_THAT(get(ann, next, kGuardedGroup), Gives(0));
 }
 
 TEST_F(Rights, GivingAndTakingAwayActAtOnce) {
-  EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
+  EXPECT_EQ(get(bob, array, kGuardedGroup).code(), Code::kDenied);
   share(Right::read);
-  EXPECT_THAT(get(bob, array, kGroup), Gives(7));
-  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
+  EXPECT_THAT(get(bob, array, kGuardedGroup), Gives(7));
+  EXPECT_EQ(add(bob, array, kGuardedGroup, 1).code(), Code::kDenied);
   share(Right::write);
-  EXPECT_THAT(add(bob, array, kGroup, 1), Gives(7));
+  EXPECT_THAT(add(bob, array, kGuardedGroup, 1), Gives(7));
   EXPECT_EQ(run(bob, &Client::share, "a", kEverybody, Right::read).code(), Code::kDenied);
   share(Right::none);
-  EXPECT_EQ(get(bob, array, kGroup).code(), Code::kDenied);
+  EXPECT_EQ(get(bob, array, kGuardedGroup).code(), Code::kDenied);
 }
 
 TEST_F(Rights, AReaderCanLockOnlyBriefly) {
@@ -83,7 +84,8 @@ TEST_F(Rights, AReaderCanLockOnlyBriefly) {
   const Result<Locks> brief = run(bob, &Client::lock_briefly, scope());
   ASSERT_THAT(brief, IsOk());
   const Duration locked = world.now();
-  EXPECT_THAT(add(ann, array, kGroup, 1), Gives(7));  // Although Bob goes on renewing his lock.
+  EXPECT_THAT(add(ann, array, kGuardedGroup, 1),
+              Gives(7));  // Although Bob goes on renewing his lock.
   EXPECT_GT(world.now() - locked, std::chrono::seconds(4));
   EXPECT_LT(world.now() - locked, std::chrono::seconds(7));
 }
@@ -131,7 +133,7 @@ class ReadersOfSeveralArrays : public Rights {
  protected:
   ReadersOfSeveralArrays() {
     for (const char* name : {"b", "c", "d", "e"}) {
-      all[create(ann, name)] = {kGroup};
+      all[create(ann, name)] = {kGuardedGroup};
       EXPECT_THAT(run(ann, &Client::share, name, "bob", Right::read), IsOk());
     }
     for (const Scope::value_type& one : std::vector(all.rbegin(), all.rend())) {
@@ -168,8 +170,9 @@ TEST_F(ReadersOfSeveralArrays, AreNotStoppedByAWriterThatWaitsForAnother) {
 // The reader is stopped at its second array until the writer is waiting for its first.
 TEST_F(Rights, AReaderOfTwoArraysPassesTheWriterThatWaitsForIt) {
   const ArrayId second = create(ann, "b");
-  const Scope both{{array, {kGroup}}, {second, {kGroup}}};
-  std::optional<Result<Locks>> other = run(ann, &Client::lock_briefly, Scope{{second, {kGroup}}});
+  const Scope both{{array, {kGuardedGroup}}, {second, {kGuardedGroup}}};
+  std::optional<Result<Locks>> other =
+      run(ann, &Client::lock_briefly, Scope{{second, {kGuardedGroup}}});
   const auto locked = std::make_shared<int>();
   const auto count = [locked](const Result<Locks>& locks) { *locked += locks.ok() ? 1 : 0; };
   ann.client.lock_briefly(both, count);
@@ -192,27 +195,27 @@ TEST_F(QueuedReaders, GainNoTimeFromANewLeader) {
 }
 
 TEST_F(Rights, AUserCantSpeakForAnothersCall) {
-  const Commit commit = patching(ann.client.begin(kGroup), array, {kGroup}, 8);
+  const Commit commit = patching(ann.client.begin(kGuardedGroup), array, {kGuardedGroup}, 8);
   const CallId call = commit.transaction.id;
   const blobs::Blob blob = blobs::Blob::of(Buffer::adopt(std::string("forged")));
-  EXPECT_EQ(send(bob, blocks::Resolve{kGroup, call}), Code::kDenied);
-  EXPECT_EQ(send(bob, blobs::Upload{{kGroup, {call, 0}}, blob}), Code::kDenied);
+  EXPECT_EQ(send(bob, blocks::Resolve{kGuardedGroup, call}), Code::kDenied);
+  EXPECT_EQ(send(bob, blobs::Upload{{kGuardedGroup, {call, 0}}, blob}), Code::kDenied);
   EXPECT_EQ(run(bob, &Client::settle, text_of(call)).code(), Code::kDenied);
 
   // Under his own number the session is another, so acknowledging its calls expires none of hers.
-  CallId own = bob.client.begin(kGroup).id;
+  CallId own = bob.client.begin(kGuardedGroup).id;
   own.session = call.session;
-  const auto write = op(blocks::ElementOp::Kind::kWrite, create(bob, "b"), kGroup);
-  EXPECT_EQ(send(bob, blocks::Element{kGroup, own, own.sequence, write}), Code::kOk);
+  const auto write = op(blocks::ElementOp::Kind::kWrite, create(bob, "b"), kGuardedGroup);
+  EXPECT_EQ(send(bob, blocks::Element{kGuardedGroup, own, own.sequence, write}), Code::kOk);
   EXPECT_THAT(run(ann, &Client::commit, commit), IsOk());
-  EXPECT_THAT(get(ann, array, kGroup), Gives(8));
+  EXPECT_THAT(get(ann, array, kGuardedGroup), Gives(8));
 }
 
 TEST_F(Rights, AUserCantSendWhatIsForNodes) {
   EXPECT_EQ(send(ann, blobs::Fetch{}), Code::kDenied);
   EXPECT_EQ(send(ann, blobs::Copy{}), Code::kDenied);
   EXPECT_EQ(send(ann, blobs::ListUnreferenced{}), Code::kDenied);
-  EXPECT_EQ(send(ann, blocks::DropArray{kGroup, array}), Code::kDenied);
+  EXPECT_EQ(send(ann, blocks::DropArray{kGuardedGroup, array}), Code::kDenied);
   EXPECT_EQ(send(ann, catalog::Probe{}), Code::kDenied);
   EXPECT_EQ(send(ann, catalog::ReadGrants{}), Code::kDenied);
   const auto raft = [&](auto done) { ann.tap.call({{}, replication::Bundle::kMethod}, {}, done); };
@@ -261,7 +264,7 @@ TEST_P(LoweredRights, EndTheirLocks) {
   ASSERT_THAT(locks, IsOk());
   world.run_for(10s);
   std::optional<Result<blocks::Bits>> added;
-  ann.client.element(kGroup, op(blocks::ElementOp::Kind::kFetchAdd, array, kGroup, 1),
+  ann.client.element(kGuardedGroup, op(blocks::ElementOp::Kind::kFetchAdd, array, kGuardedGroup, 1),
                      [&](Result<blocks::Bits> result) { added.emplace(std::move(result)); });
   world.run_for(10s);
   ASSERT_FALSE(added.has_value());
@@ -273,8 +276,8 @@ TEST_P(LoweredRights, EndTheirLocks) {
 TEST_P(LoweredRights, NameANodeThatIsCutOffUntilItHasHeard) {
   const auto [user, lowered] = GetParam();
   ASSERT_THAT(run(ann, &Client::share, "a", user, Right::write), IsOk());
-  ASSERT_THAT(add(bob, array, kGroup, 1), IsOk());
-  const NodeId apart = ann.client.leader_of(kGroup);
+  ASSERT_THAT(add(bob, array, kGuardedGroup, 1), IsOk());
+  const NodeId apart = ann.client.leader_of(kGuardedGroup);
   for (const auto& [node, server] : servers) {
     world.network().cut(sim::site_of(node), sim::site_of(apart));
     world.network().cut(sim::site_of(apart), sim::site_of(node));
@@ -287,14 +290,14 @@ TEST_P(LoweredRights, NameANodeThatIsCutOffUntilItHasHeard) {
         [&](auto done) { server::describe_uninformed(ann.tap, ann.client.map(), done); });
   };
   EXPECT_THAT(uninformed(), testing::HasSubstr(fmt::format("by node {}.", number(apart))));
-  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
+  EXPECT_EQ(add(bob, array, kGuardedGroup, 1).code(), Code::kDenied);
   for (const auto& [node, server] : servers) {
     world.network().mend(sim::site_of(node), sim::site_of(apart));
     world.network().mend(sim::site_of(apart), sim::site_of(node));
   }
   world.run_for(10s);
   EXPECT_EQ(uninformed(), "");
-  EXPECT_EQ(add(bob, array, kGroup, 1).code(), Code::kDenied);
+  EXPECT_EQ(add(bob, array, kGuardedGroup, 1).code(), Code::kDenied);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, LoweredRights,
@@ -307,9 +310,9 @@ TEST_F(Rights, OnlyAReaderCanKeepOldVersions) {
         run(ann, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt)->index};
     for (const auto& [node, server] : servers)
       bob.tap.send(net::request({node}, blocks::Renew{{{{array}, old.index}}, {}, holder, 1}));
-    EXPECT_THAT(fill(ann, array, kGroup, holder), IsOk());
+    EXPECT_THAT(fill(ann, array, kGuardedGroup, holder), IsOk());
     world.run_for(20s);
-    return read_at(ann, old, array, kGroup).ok();
+    return read_at(ann, old, array, kGuardedGroup).ok();
   };
   EXPECT_FALSE(is_kept_by_bob(1));
   share(Right::read);

@@ -16,8 +16,8 @@ namespace {
 using detail::to_bits;
 
 constexpr std::uint32_t kElements = 256;
-constexpr double kMax = std::numeric_limits<double>::max();
-constexpr std::array kSpecial{0.0, -0.0, HUGE_VAL, -HUGE_VAL, kMax, -kMax, 0x1p-1074, 1.0};
+constexpr double kLargest = std::numeric_limits<double>::max();
+constexpr std::array kSpecial{0.0, -0.0, HUGE_VAL, -HUGE_VAL, kLargest, -kLargest, 0x1p-1074, 1.0};
 
 OpenArray one_block(ElementType type) {
   const detail::AnyDomain domain{1, Distribution::block, {1, 1, 1, kElements}};

@@ -8,3 +8,5 @@ target_compile_options(tarn_dynamic PRIVATE -O3)
 tarn_runs_on_fibers(tarn_dynamic PRIVATE)
 # A parallel loop has no traps, and reports no flags. Knowing so, g++ vectorises sums that skip NaN.
 set_source_files_properties(expressions/folds.cpp PROPERTIES COMPILE_OPTIONS -fno-trapping-math)
+# Its own loops take most of each file's time.
+set_target_properties(tarn_dynamic PROPERTIES UNITY_BUILD OFF)

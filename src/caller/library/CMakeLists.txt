@@ -7,6 +7,9 @@ target_link_libraries(tarn PRIVATE tarn_loops $<TARGET_OBJECTS:tarn_exact> ${CMA
 target_link_options(tarn PRIVATE LINKER:--no-undefined LINKER:--build-id)
 tarn_runs_on_fibers(tarn PRIVATE)
 set_source_files_properties(extremes.cpp missing.cpp PROPERTIES COMPILE_OPTIONS -O3)
+# These define functions of the C library, whose calls from other files must not be inlined.
+file(GLOB interposed CONFIGURE_DEPENDS interposed*.cpp)
+set_source_files_properties(${interposed} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 add_library(tarn_main STATIC programs/wrap_main.cpp $<TARGET_OBJECTS:tarn_program_version>)
 target_link_libraries(tarn_main PUBLIC tarn)

@@ -12,7 +12,7 @@ std::vector<std::byte> library::ElementSweep::packed() const {
 namespace detail {
 namespace {
 
-constexpr int kLast = kMaxRank - 1;
+constexpr int kLastAxis = kMaxRank - 1;
 
 class LoadedSweep {
  public:
@@ -21,8 +21,8 @@ class LoadedSweep {
         kernel_(**worker::kernel_at(sweep_.by_tiles)),
         body_(kernel_.load(sweep_.body.data())) {
     for (int a = 0; a < kMaxRank; ++a) box_.count[a] = 2 * radius()[a] + 1;
-    Index stride = box_.count[kLast];
-    for (int a = kLast - 1; a >= 0; stride *= box_.count[a--]) {
+    Index stride = box_.count[kLastAxis];
+    for (int a = kLastAxis - 1; a >= 0; stride *= box_.count[a--]) {
       for (Index offset = -kLargestRadius; offset <= kLargestRadius; ++offset)
         places_[a].push_back(std::clamp<Index>(offset + radius()[a], 0, 2 * radius()[a]) * stride);
     }
@@ -44,7 +44,7 @@ class LoadedSweep {
                        &places_[2][kLargestRadius]}});
     for (std::size_t k = 0; k < arrays.size(); ++k) gather(k, index, rows[k].values);
 
-    SweepBox box{body_, rows.data(), &rows[arrays.size()], radius()[kLast], {1, 1, 1, 1}};
+    SweepBox box{body_, rows.data(), &rows[arrays.size()], radius()[kLastAxis], {1, 1, 1, 1}};
     for (int a = 0; a < kMaxRank; ++a) box.indices[a] = &index[a];
     kernel_.sweep[0](box);
     if (!std::ranges::equal(box.reach, radius(), std::less_equal{})) refuse_reach();
@@ -86,8 +86,8 @@ class LoadedSweep {
   const library::ElementSweep sweep_;
   const Kernel& kernel_;
   const void* const body_;
-  Lattice box_;                                   // A neighbourhood, counted from its corner.
-  std::array<std::vector<Index>, kLast> places_;  // By offset, from -kLargestRadius.
+  Lattice box_;                                       // A neighbourhood, counted from its corner.
+  std::array<std::vector<Index>, kLastAxis> places_;  // By offset, from -kLargestRadius.
 };
 
 }  // namespace

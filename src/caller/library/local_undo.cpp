@@ -14,7 +14,7 @@
 namespace tarn::library {
 namespace {
 
-constinit std::mutex turns;
+constinit std::mutex undo_turns;
 
 struct Threads {
   std::mutex mutex;
@@ -107,7 +107,7 @@ std::optional<LocalUndo::Rest> LocalUndo::rest_of_others() {
   return rest;
 }
 
-LocalUndo::LocalUndo() : turn_(turns, std::try_to_lock) {
+LocalUndo::LocalUndo() : turn_(undo_turns, std::try_to_lock) {
   if (!turn_ || globals::heap::phase() != globals::heap::Phase::kInMain) return;
   const int error_number = errno;
   rest_ = rest_of_others();

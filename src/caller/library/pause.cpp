@@ -10,7 +10,7 @@ namespace {
 
 using Kind = catalog::Pause::Kind;
 
-constexpr std::string_view kWhat = "waiting for a turn at an array";
+constexpr std::string_view kWaitingForTurn = "waiting for a turn at an array";
 constexpr Duration kBetweenRenewals = catalog::Pause::kLongest / 4;
 constexpr Duration kBetweenQuestions = std::chrono::milliseconds(10);
 
@@ -31,24 +31,25 @@ void keep(Scheduler& loop, store::Client& store, const catalog::Pause& pause,
 }
 
 bool is_behind(std::uint64_t token, ArrayId array) {
-  return checked(kWhat, program(kWhat).connection->ask<catalog::Pause::Reply>(
-                            [&](store::Client& store, auto done) {
-                              store.pause({token, {array}, Kind::kQuestion}, done);
-                            }))
+  return checked(kWaitingForTurn,
+                 program(kWaitingForTurn)
+                     .connection->ask<catalog::Pause::Reply>([&](store::Client& store, auto done) {
+                       store.pause({token, {array}, Kind::kQuestion}, done);
+                     }))
       .is_behind;
 }
 
 }  // namespace
 
 Pause::Pause(const std::vector<catalog::ArrayInfo>& arrays, bool is_kept)
-    : program_(program(kWhat)), token_(new_token()) {
+    : program_(program(kWaitingForTurn)), token_(new_token()) {
   catalog::Pause pause{.token = token_, .kind = is_kept ? Kind::kKept : Kind::kBrief};
   for (const catalog::ArrayInfo& array : arrays) pause.arrays.insert(array.id);
   const auto begin = [&](store::Client& store, auto done) {
     store.pause(pause, done);
     if (is_kept) keep(program_.connection->loop(), store, pause, alive_);
   };
-  check(kWhat, program_.connection->ask<catalog::Pause::Reply>(begin).status());
+  check(kWaitingForTurn, program_.connection->ask<catalog::Pause::Reply>(begin).status());
 }
 
 // It lapses anyway, so nothing waits for the answer.

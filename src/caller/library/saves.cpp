@@ -125,7 +125,7 @@ thread_local OwnSaves own;
 Saves own_saves() { return has_thread_ended ? Saves{} : own.saves; }
 
 // False if the system has no thread to spare.
-bool start_thread(const Task& task) {
+bool start_thread(const tarn::Task& task) {
   const os::SignalsBlocked blocked;  // The program's signals are for its own threads.
   try {
     std::thread(task).detach();
@@ -155,7 +155,8 @@ Saving start_save(std::function<Status()> save) {
   Saves saves = own_saves();
   const std::shared_ptr<Save> earlier = saves.empty() ? nullptr : saves.back();
   const std::shared_ptr<Save> next = saves.emplace_back(std::make_shared<Save>());
-  const Task task = [earlier, next, work = std::make_shared<decltype(save)>(std::move(save))] {
+  const tarn::Task task = [earlier, next,
+                           work = std::make_shared<decltype(save)>(std::move(save))] {
     if (earlier) earlier->status.wait();
     // What the work holds, such as locks, is let go before anybody hears of its end.
     Status status = std::exchange(*work, nullptr)();

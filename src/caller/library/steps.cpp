@@ -20,14 +20,14 @@ struct Begun {
 // These have no destructors, as steps may still run after those of a thread's objects.
 thread_local loops::OpenStep* current_step = nullptr;
 thread_local const Begun* current_begun = nullptr;
-thread_local bool has_thread_ended = false;
+thread_local bool has_stepping_thread_ended = false;
 
 struct ThreadState {
   std::weak_ptr<loops::Chain> chain;  // That the next step may join. Its saves keep it alive.
 
   // A closure that calls exit() never returns, and what runs afterwards is no part of its step.
   ~ThreadState() {
-    has_thread_ended = true;
+    has_stepping_thread_ended = true;
     if (std::exchange(current_step, nullptr) == nullptr) return;
     if (!is_forked_child() && !os::is_in_signal_handler())
       current_begun->chain->abandon(*current_begun->step);
@@ -36,7 +36,8 @@ struct ThreadState {
 thread_local ThreadState this_thread;
 
 Begun begin_step(loops::Program& program, const StepOptions& options, const loops::Step& step) {
-  std::shared_ptr<loops::Chain> chain = has_thread_ended ? nullptr : this_thread.chain.lock();
+  std::shared_ptr<loops::Chain> chain =
+      has_stepping_thread_ended ? nullptr : this_thread.chain.lock();
   if (chain && options.locked.empty() && may_overlap()) {
     if (const auto follower = chain->begin(step); follower.ok()) return {chain, *follower};
   }
@@ -165,7 +166,8 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
   library::Begun ran = library::run_closure(program, options, true, closure);
   if (!ran.chain) return library::skipped_save();
   const bool may_grow = options.locked.empty() && ran.step->number + 1 < library::kLongestChain;
-  if (!library::has_thread_ended) library::this_thread.chain = may_grow ? ran.chain : nullptr;
+  if (!library::has_stepping_thread_ended)
+    library::this_thread.chain = may_grow ? ran.chain : nullptr;
   return library::start_save(
       [&program, ran = std::move(ran)] { return library::save(program, ran); });
 }

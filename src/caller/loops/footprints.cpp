@@ -8,7 +8,7 @@ constexpr Duration kLongestGuessed = std::chrono::milliseconds(500);
 constexpr std::size_t kMostLoops = 4096;
 constexpr std::size_t kMostBlocks = 256;
 constexpr std::uint64_t kPauseGrowth = 4;
-constexpr std::uint64_t kLongestPause = std::uint64_t{1} << 20;
+constexpr std::uint64_t kLongestDistrust = std::uint64_t{1} << 20;
 
 // Empty unless they are at most half of the open arrays' groups.
 std::optional<std::set<GroupId>> few_groups_in(const worker::Outcome& outcome,
@@ -43,7 +43,7 @@ std::optional<std::set<GroupId>> Footprints::guess(const Loop& loop) {
 void Footprints::note_miss(const Loop& loop) {
   const std::lock_guard lock(mutex_);
   Footprint& footprint = footprints_[loop];
-  footprint.paused = footprint.pause = std::min(kPauseGrowth * footprint.pause, kLongestPause);
+  footprint.paused = footprint.pause = std::min(kPauseGrowth * footprint.pause, kLongestDistrust);
 }
 
 void Footprints::note_run(const Loop& loop, const worker::Outcome& outcome,

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 // A limit would keep an idle program's timer running. A lost node's connection breaks in the end.
 constexpr net::CallOptions kAwaitNews{.patience = Duration::max()};
-constexpr Duration kPauseAfterFault = 1s;
+constexpr Duration kPauseAfterFailedAsk = 1s;
 
 }  // namespace
 
@@ -39,7 +39,7 @@ void HealthWatch::await_news(std::size_t replica) {
                 connection_.transport().set_avoided(news->set_aside());
                 on_change_(*news);
               }
-              connection_.loop().after(news.ok() ? Duration{} : kPauseAfterFault,
+              connection_.loop().after(news.ok() ? Duration{} : kPauseAfterFailedAsk,
                                        [this, replica] { await_news(replica); });
             });
 }

@@ -12,7 +12,7 @@ void check_written(herr_t code) {
   if (code < 0) fail("HDF5 cannot write to it. The disk may be full");
 }
 
-void check(int code) {
+void check_write(int code) {
   if (code == NC_EHDFERR) check_written(-1);
   netcdf::check(code);
 }
@@ -46,24 +46,25 @@ class NetcdfWriter : public Writer {
       netcdf::note_failed_close();
       check_written(-1);
     }
-    check(nc_set_fill(file_.id, NC_NOFILL, nullptr));  // Every value is about to be written.
+    check_write(nc_set_fill(file_.id, NC_NOFILL, nullptr));  // Every value is about to be written.
     put_attributes(NC_GLOBAL, contents.attributes);
     for (const Contents::Main& variable : contents.variables)
       define_main(variable, contents.wants_chunks);
     for (const auto& [name, label] : contents.labels) {
       const int id = define(label.variable, label.text ? NC_STRING : type_for(label.variable.type));
       if (level_ > 0 && !label.text && !label.variable.extents.empty())
-        check(nc_def_var_deflate(file_.id, id, 1, 1, level_));
+        check_write(nc_def_var_deflate(file_.id, id, 1, 1, level_));
     }
-    check(nc_enddef(file_.id));
+    check_write(nc_enddef(file_.id));
     for (const auto& [name, label] : contents.labels) {
       if (dynamic::count_of(label.variable.extents) == 0) continue;
-      check(label.text ? nc_put_var_string(file_.id, ids_.at(name), pointers_to(*label.text).data())
-                       : nc_put_var(file_.id, ids_.at(name), label.values.bytes.data()));
+      check_write(label.text
+                      ? nc_put_var_string(file_.id, ids_.at(name), pointers_to(*label.text).data())
+                      : nc_put_var(file_.id, ids_.at(name), label.values.bytes.data()));
     }
     if (level_ == 0) return;
     // netcdf-c would compress under the lock, on one core. HDF5 takes chunks that are ready.
-    check(file_.close());
+    check_write(file_.close());
     hdf5_.emplace(H5Fopen(path_.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
   }
   NetcdfWriter(const NetcdfWriter&) = delete;
@@ -76,13 +77,13 @@ class NetcdfWriter : public Writer {
   void write(const Contents::Main& variable, const Region& region, const Values& values) override {
     if (level_ > 0) return write_compressed(variable, region, values);
     const netcdf::Lock lock;
-    check(nc_put_vara(file_.id, ids_.at(variable.name), netcdf::sizes_of(region.first).data(),
-                      netcdf::sizes_of(region.extents).data(), values.bytes.data()));
+    check_write(nc_put_vara(file_.id, ids_.at(variable.name), netcdf::sizes_of(region.first).data(),
+                            netcdf::sizes_of(region.extents).data(), values.bytes.data()));
   }
 
   void close() override {
     const netcdf::Lock lock;
-    if (!hdf5_) return check(file_.close());
+    if (!hdf5_) return check_write(file_.close());
     check_written(H5Fflush(hdf5_->id, H5F_SCOPE_GLOBAL));
     check_written(hdf5_->close());
   }
@@ -90,11 +91,11 @@ class NetcdfWriter : public Writer {
   void add_attribute(const std::string& variable, const std::string& key,
                      const std::string& text) override {
     const netcdf::Lock lock;
-    check(nc_open(path_.c_str(), NC_WRITE, &file_.id));
+    check_write(nc_open(path_.c_str(), NC_WRITE, &file_.id));
     int id = 0;
-    check(nc_inq_varid(file_.id, variable.c_str(), &id));
+    check_write(nc_inq_varid(file_.id, variable.c_str(), &id));
     put_attributes(id, {{key, text}});
-    check(file_.close());
+    check_write(file_.close());
   }
 
  private:
@@ -117,8 +118,9 @@ class NetcdfWriter : public Writer {
     const int id = define(variable, type_for(variable.type));
     names_[variable.name] = netcdf::name_as_stored(file_.id, variable.name);
     if (wants_chunks || level_ > 0)
-      check(nc_def_var_chunking(file_.id, id, NC_CHUNKED, netcdf::sizes_of(variable.chunk).data()));
-    if (level_ > 0) check(nc_def_var_deflate(file_.id, id, 1, 1, level_));
+      check_write(
+          nc_def_var_chunking(file_.id, id, NC_CHUNKED, netcdf::sizes_of(variable.chunk).data()));
+    if (level_ > 0) check_write(nc_def_var_deflate(file_.id, id, 1, 1, level_));
     if (!is_float(variable.type)) return;
     const Values missing = Values::of(variable.type, {std::numeric_limits<Number>::quiet_NaN()});
     put_attributes(id, {{"_FillValue", missing}});
@@ -130,12 +132,13 @@ class NetcdfWriter : public Writer {
       for (std::size_t axis = 0; axis < variable.extents.size(); ++axis) {
         const auto [entry, is_new] = dimensions_.try_emplace(variable.dimensions[axis]);
         if (is_new)
-          check(nc_def_dim(file_.id, entry->first.c_str(), variable.extents[axis], &entry->second));
+          check_write(
+              nc_def_dim(file_.id, entry->first.c_str(), variable.extents[axis], &entry->second));
         ids.push_back(entry->second);
       }
       int id = 0;
-      check(nc_def_var(file_.id, variable.name.c_str(), type, static_cast<int>(ids.size()),
-                       ids.data(), &id));
+      check_write(nc_def_var(file_.id, variable.name.c_str(), type, static_cast<int>(ids.size()),
+                             ids.data(), &id));
       put_attributes(id, variable.attributes);
       return ids_[variable.name] = id;
     });

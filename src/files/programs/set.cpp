@@ -13,7 +13,7 @@ namespace {
 
 using labels::fail;
 
-struct Arguments {
+struct SetArguments {
   std::string array;
   std::vector<std::string> assignments;
   std::vector<std::string> unset;
@@ -23,7 +23,7 @@ struct Arguments {
   std::vector<std::string> along;
 };
 
-AttributeChanges changes_in(const Arguments& given) {
+AttributeChanges changes_in(const SetArguments& given) {
   AttributeChanges changes;
   for (const std::string& key : given.unset) changes[key] = std::nullopt;
   for (const std::string& word : given.assignments) {
@@ -35,7 +35,7 @@ AttributeChanges changes_in(const Arguments& given) {
   return changes;
 }
 
-Coordinate coordinate_in(const Arguments& given, const AttributeChanges& changes) {
+Coordinate coordinate_in(const SetArguments& given, const AttributeChanges& changes) {
   Coordinate coordinate{.dimensions = given.along, .text = given.text};
   bool are_integers = true;
   for (const std::string& word : given.numbers) {
@@ -62,7 +62,7 @@ void set_own_attributes(const std::string& name, const AttributeChanges& changes
   set_attributes(name, changes);
 }
 
-void set(const Arguments& given) {
+void set(const SetArguments& given) {
   const AttributeChanges changes = changes_in(given);
   if (!given.numbers.empty() || !given.text.empty())
     return set_coordinate(given.array, given.coordinate, coordinate_in(given, changes));
@@ -75,7 +75,7 @@ void set(const Arguments& given) {
 }  // namespace
 
 void define_set(CLI::App& command) {
-  const auto given = std::make_shared<Arguments>();
+  const auto given = std::make_shared<SetArguments>();
   const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* about) {
     return command.add_option(name, list, about)->delimiter(',')->allow_extra_args(false);
   };

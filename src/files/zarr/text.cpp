@@ -6,7 +6,7 @@ namespace tarn::files::zarr {
 namespace {
 
 constexpr Index kMostLines = Index{1} << 22;
-constexpr std::size_t kMostChunkBytes = std::size_t{256} << 20;
+constexpr std::size_t kMostTextChunkBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostBytesPerLine = 1024;  // On average, where lengths vary.
 constexpr std::size_t kSpareLines = 64;          // So that a single line may be long.
 
@@ -43,7 +43,7 @@ std::string utf8_of(std::string_view utf32, bool big_endian) {
 std::vector<std::string> lines_in(const Array& array, const TextType& type, Data data) {
   const auto count = static_cast<std::size_t>(dynamic::count_of(array.variable.chunk));
   const std::size_t limit = (count + kSpareLines) * std::max(type.width, kMostBytesPerLine);
-  data = undo(array.pipeline.codecs, std::move(data), std::min(limit, kMostChunkBytes));
+  data = undo(array.pipeline.codecs, std::move(data), std::min(limit, kMostTextChunkBytes));
   const std::string_view bytes(reinterpret_cast<const char*>(data.data()), data.size());
   std::vector<std::string> lines;
   if (type.width == 0) lines = split_by_lengths(bytes);

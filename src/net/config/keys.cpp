@@ -13,7 +13,7 @@
 namespace tarn::config {
 namespace {
 
-constexpr std::int64_t kFormat = 1;
+constexpr std::int64_t kKeyFormat = 1;
 constexpr mode_t kOwnerOnly = 0600;
 
 // A program's event loop may still be making a connection while the program exits.
@@ -56,7 +56,7 @@ Status write_key_file(const std::filesystem::path& file, std::string_view kind,
   const std::string text = fmt::format(
       "# A key to a Tarn cluster. Keep it private.\n"
       "format = {}\nkind = \"{}\"\n{}secret = \"{:02x}\"\n",
-      kFormat, kind, details, fmt::join(secret, ""));
+      kKeyFormat, kind, details, fmt::join(secret, ""));
   return replace_file(file, text, kOwnerOnly);
 }
 
@@ -92,7 +92,7 @@ Result<ClientKey> make_client_key(const NodeKey& node_key, std::string user,
 Result<NodeKey> read_node_key(const std::filesystem::path& file) {
   const auto text = read_text(file);
   if (!text.ok()) return text.status();
-  TomlReader reader(file, *text, kFormat);
+  TomlReader reader(file, *text, kKeyFormat);
   expect_kind(reader, "node");
   reader.allow_only(reader.root(), {"format", "kind", "secret"});
   const NodeKey key{read_secret(reader)};
@@ -103,7 +103,7 @@ Result<NodeKey> read_node_key(const std::filesystem::path& file) {
 Result<ClientKey> read_client_key(const std::filesystem::path& file) {
   const auto text = read_text(file);
   if (!text.ok()) return text.status();
-  TomlReader reader(file, *text, kFormat);
+  TomlReader reader(file, *text, kKeyFormat);
   const toml::table& root = reader.root();
   expect_kind(reader, "client");
   reader.allow_only(root, {"format", "kind", "user", "generation", "secret"});

@@ -14,3 +14,5 @@ endforeach()
 if(TARN_SANITIZE)
   target_sources(tarn_globals_link INTERFACE $<${TARN_IN_EXECUTABLES}:${TARN_PROGRAM_SOURCES}>)
 endif()
+# Some functions ask who called them, so calls from other files must not be inlined.
+set_target_properties(tarn_globals PROPERTIES UNITY_BUILD OFF)

@@ -4,7 +4,7 @@ namespace tarn::blobs {
 namespace {
 
 // A tiny blob is charged as this much, as a read costs the same seek and wake-up.
-constexpr std::uint64_t kLeastCost = std::uint64_t{64} << 10;
+constexpr std::uint64_t kLeastScrubCost = std::uint64_t{64} << 10;
 constexpr int kMostRestFactor = 16;
 
 }  // namespace
@@ -22,7 +22,7 @@ void Scrub::check_next() {
   if (!last_) return rest();
   replica_.store.get(*last_, [this](const Result<Blob>& blob) {
     const std::uint64_t cost =
-        std::max<std::uint64_t>(blob.ok() ? blob->bytes.size() : 0, kLeastCost);
+        std::max<std::uint64_t>(blob.ok() ? blob->bytes.size() : 0, kLeastScrubCost);
     replica_.scheduler().after(time_for(cost, replica_.options.scrub_bytes_per_second),
                                [this] { check_next(); });
   });

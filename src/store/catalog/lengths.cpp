@@ -8,9 +8,9 @@
 namespace tarn::catalog {
 namespace {
 
-constexpr Duration kDeadline = std::chrono::seconds(1);
-constexpr std::size_t kMaxKnown = 1 << 16;
-constexpr std::size_t kMaxWaiting = 8192;
+constexpr Duration kLengthDeadline = std::chrono::seconds(1);
+constexpr std::size_t kMaxLengthsKnown = 1 << 16;
+constexpr std::size_t kMaxLengthsWaiting = 8192;
 
 // An array grows only from a whole number of blocks.
 bool suits(Index handle, const ReadLengths::Axis& axis) {
@@ -30,7 +30,7 @@ Status unanswered(const Status& cause) {
 }  // namespace
 
 Lengths::Lengths(net::Transport& transport, const MapCache& cache)
-    : router_(transport, cache.holders(), kDeadline) {}
+    : router_(transport, cache.holders(), kLengthDeadline) {}
 
 void Lengths::check(blocks::Handles handles, Then then) {
   std::erase_if(handles.lengths, [this](const auto& item) {
@@ -41,7 +41,7 @@ void Lengths::check(blocks::Handles handles, Then then) {
   });
   if (handles.claim && new_ids_.contains(number(handles.claim->array))) handles.claim.reset();
   if (handles.lengths.empty() && !handles.claim) return then({});
-  if (waiting_.size() >= kMaxWaiting)
+  if (waiting_.size() >= kMaxLengthsWaiting)
     return then(fault(Code::kBusy, "too many requests are waiting for the catalog"));
   waiting_.emplace_back(std::move(handles), std::move(then));
   ask_catalog();
@@ -66,7 +66,7 @@ void Lengths::ask_catalog() {
                             const Result<ReadLengths::Reply>& reply) {
     if (reply.ok()) {
       note_leader(reply->era, {});
-      if (known_.size() > kMaxKnown) known_.clear();
+      if (known_.size() > kMaxLengthsKnown) known_.clear();
       for (const ArrayId array : arrays) known_[array].reset();
       for (const auto& [array, found] : reply->arrays) known_[array] = found.settled;
     }

@@ -21,7 +21,7 @@ constexpr Duration kQuickCommit = std::chrono::seconds(1);
 constexpr Duration kForgetAfter = std::chrono::milliseconds(100);
 
 // Whether the recording group has logged this fault, so that no copy of the request can commit.
-bool is_final(Code code) {
+bool is_final_refusal(Code code) {
   return code == Code::kConflict || code == Code::kNotFound || code == Code::kExists ||
          code == Code::kRuledOut || code == Code::kInvalid || code == Code::kLimit;
 }
@@ -151,7 +151,8 @@ void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {
   const blocks::CommitAlone request{attempt->home(), std::move(part), attempt->transaction.name,
                                     attempt->naming.wrote, attempt->naming.attempt};
   cluster_.call(request, attempt->busy_for, [this, attempt](const Result<Nothing>& reply) {
-    if (reply.ok() || is_final(reply.code())) return conclude(attempt, reply.status(), true);
+    if (reply.ok() || is_final_refusal(reply.code()))
+      return conclude(attempt, reply.status(), true);
     decide_abort(attempt, reply.status());
   });
 }
@@ -169,7 +170,7 @@ void Committer::decide(const AttemptPtr& attempt) {
   cluster_.call(request, [this, attempt](const Result<bool>& committed) {
     if (committed.ok())
       return conclude(attempt, *committed ? Status{} : aborted_by_another(), true);
-    if (is_final(committed.code())) return conclude(attempt, committed.status(), true);
+    if (is_final_refusal(committed.code())) return conclude(attempt, committed.status(), true);
     decide_abort(attempt, committed.status());
   });
 }

@@ -5,9 +5,9 @@
 namespace tarn::server {
 namespace {
 
-constexpr Duration kPause = std::chrono::milliseconds(500);
+constexpr Duration kNamesakePause = std::chrono::milliseconds(500);
 constexpr const char* kSuperseded = "superseded";  // An empty file.
-constexpr net::CallOptions kAskOptions{.timeout = std::chrono::seconds(2)};
+constexpr net::CallOptions kNamesakeOptions{.timeout = std::chrono::seconds(2)};
 
 }  // namespace
 
@@ -53,11 +53,11 @@ void Namesake::look_out() {
 }
 
 void Namesake::ask(std::size_t turn) {
-  net::call(transport_, {peers_[turn % peers_.size()]}, ReadAdmission{founding_.id()}, kAskOptions,
-            [this, turn](const Result<ReadAdmission::Reply>& admission) {
+  net::call(transport_, {peers_[turn % peers_.size()]}, ReadAdmission{founding_.id()},
+            kNamesakeOptions, [this, turn](const Result<ReadAdmission::Reply>& admission) {
               Scheduler& scheduler = transport_.scheduler();
               if (!admission.ok() || !*admission)
-                return scheduler.after(kPause, [this, turn] { ask(turn + 1); });
+                return scheduler.after(kNamesakePause, [this, turn] { ask(turn + 1); });
               if (*admission == admission_) return peers_.clear();
               scheduler.offload(
                   [&disk = disk_] { static_cast<void>(disk.open(kSuperseded, {.create = true})); },

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kBetweenDoubts = std::chrono::milliseconds(250);
 constexpr Duration kBetweenAppeals = std::chrono::milliseconds(500);
 constexpr const char* kLeftOut = "left-out";  // An empty file.
-constexpr net::CallOptions kAskOptions{.timeout = std::chrono::seconds(2)};
+constexpr net::CallOptions kNewcomerOptions{.timeout = std::chrono::seconds(2)};
 constexpr net::CallOptions kIntroduceOptions{.timeout = std::chrono::seconds(5)};
 
 std::set<NodeId> members_of(const catalog::ClusterMap& map) {
@@ -100,7 +100,7 @@ void Newcomers::appeal() {
   });
   const std::uint64_t admission = last != nullptr ? last->admission_of(self_).value_or(0) : 0;
   for (const NodeId peer : peers) {
-    net::call(transport_, {peer}, Vouch{founding_.id(), self_, true, admission}, kAskOptions,
+    net::call(transport_, {peer}, Vouch{founding_.id(), self_, true, admission}, kNewcomerOptions,
               [peer, answers, one_done](const Result<bool>& known) {
                 if (known.ok()) answers->emplace(*known, peer);
                 one_done({});
@@ -212,7 +212,7 @@ void Newcomers::inquire(NodeId node, const Introduce& said, Done<bool> done) {
     one_done({});
   });
   for (const NodeId peer : peers) {
-    net::call(transport_, {peer}, Vouch{host_.founding(), node}, kAskOptions,
+    net::call(transport_, {peer}, Vouch{host_.founding(), node}, kNewcomerOptions,
               [this, node, found, one_done](const Result<bool>& known) {
                 if (known.ok() && *known) known_.insert(node);
                 if (known.code() != Code::kUnreachable) found->peers_have_left = false;
@@ -240,7 +240,7 @@ void Newcomers::inquire_without_map(NodeId node, const Introduce& said, Done<boo
         done(undecided(node));
       });
   for (const NodeId elder : elders) {
-    net::call(transport_, {elder}, Vouch{host_.founding(), node}, kAskOptions,
+    net::call(transport_, {elder}, Vouch{host_.founding(), node}, kNewcomerOptions,
               [this, node, one_done](const Result<bool>& known) {
                 if (known.ok() && *known) known_.insert(node);
                 one_done({});

@@ -6,7 +6,7 @@
 namespace tarn::storage {
 namespace {
 
-constexpr const char* kName = "blobs.index";
+constexpr const char* kIndexName = "blobs.index";
 constexpr const char* kNewName = "blobs.index.new";
 
 // In every version a page begins with the checksum of the rest, and then the version. The version
@@ -48,7 +48,7 @@ Result<std::vector<IndexRecord>> decode_page(const Buffer& page, const Disk& dis
     return fault(Code::kInvalid,
                  "cannot read {}/{}: its format is version {}, and this build of Tarn reads "
                  "version {}. Nothing changed; run the release that wrote it, or a later one",
-                 disk.path(), kName, version, kVersion);
+                 disk.path(), kIndexName, version, kVersion);
   }
   reader.get(records);
   if (!reader.ok()) records.clear();
@@ -109,7 +109,7 @@ std::vector<IndexRecord> present_blobs(std::vector<IndexRecord> history) {
 }  // namespace
 
 Status BlobIndex::open() {
-  auto file = disk_.open(kName, {.create = true, .direct = true});
+  auto file = disk_.open(kIndexName, {.create = true, .direct = true});
   if (!file.ok()) return file.status();
   file_ = *file;
   const auto size = file_->size();
@@ -153,7 +153,7 @@ Status BlobIndex::replace_with(const std::vector<IndexRecord>& records) {
   if (!file.ok()) return file.status();
   Status status = (*file)->truncate(0);
   if (status.ok()) status = write_pages(**file, 0, records, 0);
-  if (status.ok()) status = disk_.rename(kNewName, kName);
+  if (status.ok()) status = disk_.rename(kNewName, kIndexName);
   if (!status.ok()) return status;
   file_ = *file;
   pages_ = file_pages_ = pages_for(records.size());

@@ -11,12 +11,12 @@ namespace tarn::storage {
 namespace {
 
 constexpr std::uint32_t kMagic = 0x676f6c54;  // "Tlog"
-constexpr std::uint32_t kVersion = 1;
+constexpr std::uint32_t kFrameVersion = 1;
 
 // Every version keeps this header, so that a newer frame is never mistaken for a damaged one.
 struct Header {
   std::uint32_t magic = kMagic;
-  std::uint32_t version = kVersion;
+  std::uint32_t version = kFrameVersion;
   std::uint64_t body_size = 0;
   std::uint64_t body_checksum = 0;
   std::uint64_t checksum = 0;
@@ -55,11 +55,11 @@ Result<std::vector<FoundFrame>> find_frames(const Buffer& contents, const std::s
     const std::uint64_t body_offset = offset + sizeof header;
     offset += kPageSize;
     if (header.magic != kMagic || header.checksum != header_checksum(header, file_name)) continue;
-    if (header.version != kVersion) {
+    if (header.version != kFrameVersion) {
       return fault(Code::kDenied,
                    "{} has format version {}, and this build reads only version {}. Nothing was "
                    "changed; run the version of Tarn that wrote it",
-                   file_name, header.version, kVersion);
+                   file_name, header.version, kFrameVersion);
     }
     if (header.body_size > contents.size() - body_offset) continue;
     const Bytes body = contents.bytes().subspan(body_offset, header.body_size);

@@ -6,7 +6,7 @@
 namespace tarn::storage {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kListVersion = 1;
 
 // The version, the checksum and the encoded names. Bytes of an earlier list may follow.
 using Stored = std::tuple<std::uint8_t, std::uint64_t, Buffer>;
@@ -30,14 +30,15 @@ std::optional<std::set<std::string>> read_log_list(Disk& disk) {
   Stored stored;
   reader.get(stored);
   const auto& [version, checksum, names] = stored;
-  if (!reader.ok() || version != kVersion || checksum != checksum_of(names.bytes()))
+  if (!reader.ok() || version != kListVersion || checksum != checksum_of(names.bytes()))
     return std::nullopt;
   return wire::decode<std::set<std::string>>(names);
 }
 
 Status write_log_list(Disk& disk, const std::set<std::string>& names) {
   const Buffer encoded = wire::encode_flat(names);
-  const Buffer bytes = wire::encode_flat(Stored{kVersion, checksum_of(encoded.bytes()), encoded});
+  const Buffer bytes =
+      wire::encode_flat(Stored{kListVersion, checksum_of(encoded.bytes()), encoded});
   const auto file = disk.open(kLogListName, {.create = true});
   Status status = file.ok() ? (*file)->write(0, bytes.bytes()) : file.status();
   if (status.ok()) status = (*file)->sync();

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::uint64_t kBytes = std::uint64_t{8} << 20;  // Some 2,000 entries of the log.
 constexpr std::uint64_t kStep = std::uint64_t{1} << 20;
-constexpr std::uint64_t kPlenty = 7 * kBytes;                 // It leaves this much free.
+constexpr std::uint64_t kLeftFree = 7 * kBytes;               // It leaves this much free.
 constexpr std::uint64_t kOverhead = std::uint64_t{64} << 10;  // For the file system's own records.
 // A probe takes this much of a quota for a moment, beyond a whole reserve.
 constexpr std::uint64_t kProbed = 2 * kBytes;
@@ -53,13 +53,13 @@ void Reserve::refill() {
     size_ = wanted;
   if (size_ >= wanted || is_over_quota_) return;
   const std::uint64_t free = shown_free_bytes();
-  if (free < kPlenty + kBytes) return;
-  const std::uint64_t size = std::min(wanted, size_ + free - kPlenty);
+  if (free < kLeftFree + kBytes) return;
+  const std::uint64_t size = std::min(wanted, size_ + free - kLeftFree);
   if (can_hold(size)) size_ = size;
 }
 
 void Reserve::note_failure(int error_number) {
-  if (is_for_room(error_number) && shown_free_bytes() >= kPlenty + kBytes) is_over_quota_ = true;
+  if (is_for_room(error_number) && shown_free_bytes() >= kLeftFree + kBytes) is_over_quota_ = true;
 }
 
 bool Reserve::is_over_quota() {

@@ -5,8 +5,6 @@
 namespace tarn::worker {
 namespace {
 
-using Kind = placement::Choice::Kind;
-
 constexpr std::size_t kBatchCalls = 256;
 constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
 constexpr double kBatchWorkNs = 4e6;
@@ -46,19 +44,21 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
   const InRuntime in_runtime;
   Site& site = site_of(kernel, anchor.source, size);
   if (!thread_.ambient().may_move() || !fibers.may_suspend(size)) {
-    count(site, {Kind::kHere});
+    count(site, {placement::Choice::Kind::kHere});
     thread_.meter().begin_call(*site.estimates);
     return nullptr;
   }
   if (place == CallPlace::kAsUsual) return choose(site, view, anchor, block, size);
   if (place == CallPlace::kFetching) {
-    count(site, {Kind::kFetch});
+    count(site, {placement::Choice::Kind::kFetch});
     thread_.meter().begin_fetching_call(*site.estimates, anchor, size);
     return nullptr;
   }
   const bool is_home = thread_.reads().route(view, block).home == thread_.launch().host().self.node;
-  const Kind at_origin = is_home ? Kind::kHere : Kind::kCopy;
-  const Kind elsewhere = is_home ? Kind::kShip : Kind::kShipToCopy;
+  const placement::Choice::Kind at_origin =
+      is_home ? placement::Choice::Kind::kHere : placement::Choice::Kind::kCopy;
+  const placement::Choice::Kind elsewhere =
+      is_home ? placement::Choice::Kind::kShip : placement::Choice::Kind::kShipToCopy;
   const bool is_own = thread_.records().counts_as_own();
   count(site, {is_own ? at_origin : elsewhere});
   if (!is_own) site.report.bytes_shipped += exchange::RecordType{}.bytes();
@@ -87,11 +87,12 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
                               .is_left_over = thread_.scout().leaves_calls()});
   count(site, choice);
   const bool stays = choice.node == thread_.launch().host().self.node;
-  const bool copies = choice.kind == Kind::kCopy || choice.kind == Kind::kShipToCopy;
+  const bool copies = choice.kind == placement::Choice::Kind::kCopy ||
+                      choice.kind == placement::Choice::Kind::kShipToCopy;
   // A long call is queued even here, so that it runs with the others that name its block.
   const bool is_long = site.estimates->body_ns.measured() &&
                        site.estimates->body_ns.value() > kLongCallNs + static_cast<double>(size);
-  if (choice.kind == Kind::kFetch) {
+  if (choice.kind == placement::Choice::Kind::kFetch) {
     thread_.meter().begin_fetching_call(*site.estimates, anchor, size);
     return nullptr;
   }
@@ -196,10 +197,10 @@ Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLi
 
 void Calls::count(Site& site, const placement::Choice& choice) {
   SiteReport& report = site.report;
-  ++(choice.kind == Kind::kHere         ? report.here
-     : choice.kind == Kind::kShip       ? report.shipped
-     : choice.kind == Kind::kShipToCopy ? report.shipped_to_copy
-                                        : report.fetched);
+  ++(choice.kind == placement::Choice::Kind::kHere         ? report.here
+     : choice.kind == placement::Choice::Kind::kShip       ? report.shipped
+     : choice.kind == placement::Choice::Kind::kShipToCopy ? report.shipped_to_copy
+                                                           : report.fetched);
   report.priced += choice.reasons.ship_ns > 0 ? 1 : 0;
   report.owner_hot += choice.reasons.is_owner_hot ? 1 : 0;
   report.link_bound += choice.reasons.is_link_bound ? 1 : 0;

@@ -14,7 +14,7 @@ using detail::context;
 constexpr int kLast = kMaxRank - 1;
 constexpr Index kWidestMargin = 64;
 constexpr Index kWorthwhile = 16;  // Iterations that pay for leaving a row.
-constexpr Index kLongestPause = Index{1} << 16;
+constexpr Index kLongestDensePause = Index{1} << 16;
 
 [[gnu::noipa]] bool call_with_exit(void** exit, const Launch& launch, Index count, void* results) {
   if (__builtin_setjmp(exit) != 0) return false;
@@ -67,7 +67,7 @@ Index DenseRows::run(Cursor& cursor) {
 void DenseRows::pause() {
   pause_ = next_pause_;
   next_pause_ = pause_ < longest_pause_ ? 2 * pause_ : 1;
-  if (pause_ == longest_pause_) longest_pause_ = std::min(2 * longest_pause_, kLongestPause);
+  if (pause_ == longest_pause_) longest_pause_ = std::min(2 * longest_pause_, kLongestDensePause);
 }
 
 bool DenseRows::attempt(Index count, std::byte* results) {

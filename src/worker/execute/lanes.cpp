@@ -7,7 +7,7 @@
 namespace tarn::worker {
 namespace {
 
-constexpr std::size_t kBatchCalls = 64;  // The lanes of the widest pack.
+constexpr std::size_t kLaneBatchCalls = 64;  // The lanes of the widest pack.
 
 }  // namespace
 
@@ -16,8 +16,8 @@ std::byte* Lanes::space(const detail::LaneKernel& kernel) {
   const auto found = std::ranges::find(batches_, &kernel, &Batch::kernel);
   joining_ = found != batches_.end()
                  ? &*found
-                 : &batches_.emplace_back(
-                       Batch{&kernel, std::vector<std::byte>(kBatchCalls * kernel.argument_size)});
+                 : &batches_.emplace_back(Batch{
+                       &kernel, std::vector<std::byte>(kLaneBatchCalls * kernel.argument_size)});
   return joining_->arguments.data() + joining_->fibers.count() * kernel.argument_size;
 }
 
@@ -30,7 +30,7 @@ const std::byte* Lanes::join() {
     return call_alone(kernel, batch.arguments.data() + batch.fibers.count() * kernel.argument_size);
   thread_.ambient().note_move();
   batch.highest_iteration = std::max(batch.highest_iteration, thread_.fibers().iteration());
-  if (batch.fibers.count() + 1 == kBatchCalls) full_ = &batch;
+  if (batch.fibers.count() + 1 == kLaneBatchCalls) full_ = &batch;
   const auto* answer = static_cast<const std::byte*>(thread_.fibers().suspend(batch.fibers));
   thread_.meter().note_shared_work(batch.ns_per_call);
   // A call that is not made is answered with its arguments.
@@ -74,8 +74,8 @@ void Lanes::compute_batch() {
   const Time start = clock.now();
   batch.kernel->run[detail::vector_level()](
       {batch.arguments.data(), results_, static_cast<int>(count)});
-  if (count == kBatchCalls)
-    batch.ns_per_call = static_cast<float>((clock.now() - start).count()) / kBatchCalls;
+  if (count == kLaneBatchCalls)
+    batch.ns_per_call = static_cast<float>((clock.now() - start).count()) / kLaneBatchCalls;
 }
 
 }  // namespace tarn::worker

@@ -6,10 +6,10 @@ namespace tarn::worker {
 namespace {
 
 constexpr std::size_t kBatchParts = 512;
-constexpr std::size_t kBatchBytes = std::size_t{256} << 10;
-constexpr double kBatchWorkNs = 4e6;  // More would pile up unseen, and make the loop end late.
-constexpr int kMostFetches = 12;      // For one call.
-constexpr Index kReadAhead = 4;       // Times the distance of a read that was not foreseen.
+constexpr std::size_t kPartBatchBytes = std::size_t{256} << 10;
+constexpr double kPartBatchWorkNs = 4e6;  // More would pile up unseen, and make the loop end late.
+constexpr int kMostFetches = 12;          // For one call.
+constexpr Index kReadAhead = 4;           // Times the distance of a read that was not foreseen.
 constexpr double kMostElementsPerRead = 32;
 
 // In the block's own coordinates, in which the call's element is at `anchor`.
@@ -61,8 +61,8 @@ const std::byte* Parts::fetch(Part& part, const placement::Site& site, const Vie
   batch.parts.push_back(wanted);
   batch.offsets.push_back(std::exchange(batch.bytes, batch.bytes + bytes));
   batch.body_ns += site.body_ns.value();
-  if (batch.parts.size() == kBatchParts || batch.bytes >= kBatchBytes ||
-      batch.body_ns >= kBatchWorkNs)
+  if (batch.parts.size() == kBatchParts || batch.bytes >= kPartBatchBytes ||
+      batch.body_ns >= kPartBatchWorkNs)
     full_ = &batch;
   for (int a = 0; a < kMaxRank; ++a) {
     part.box.first[a] = part.anchor[a] - anchor[a] + wanted.first[a];

@@ -5,7 +5,7 @@
 namespace tarn::worker {
 namespace {
 
-constexpr int kFibersPerTurn = 256;
+constexpr int kRepliedFibersPerTurn = 256;
 
 }  // namespace
 
@@ -40,7 +40,7 @@ bool Replies::resume_ready() {
   if (ready_.empty()) return false;
   Ready& ready = ready_.front();
   const Answers& answers = ready.answers;
-  for (int turn = 0; turn < kFibersPerTurn && ready.fibers.count() > 0 && !launch_.is_over();
+  for (int turn = 0; turn < kRepliedFibersPerTurn && ready.fibers.count() > 0 && !launch_.is_over();
        ++turn, ++ready.next) {
     const std::size_t offset =
         answers.offsets.empty() ? ready.next * answers.stride : answers.offsets[ready.next];

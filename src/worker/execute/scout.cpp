@@ -13,7 +13,7 @@ using PolicyKind = placement::Policy::Kind;
 constexpr Index kFirstBackoff = 1024;
 constexpr Index kBackoffGrowth = 4;
 constexpr Index kListedPerShipped = 16;  // Any more, and scouting slows the loop.
-constexpr Index kFewestJudged = 4096;
+constexpr Index kFewestScouted = 4096;
 
 double shipped_share(const placement::Policy& policy) {
   return policy.kind == PolicyKind::kFraction ? policy.shipped
@@ -149,7 +149,7 @@ bool Scout::scout() {
   Exchange& exchange = launch_.exchange();
   // Queued records may have run since, but then this only errs towards going on.
   if (std::exchange(timed_, 0) > 0) shipped_ += static_cast<Index>(thread_.records().shipped());
-  const bool is_futile = listed_ >= kFewestJudged && shipped_ * kListedPerShipped < listed_ &&
+  const bool is_futile = listed_ >= kFewestScouted && shipped_ * kListedPerShipped < listed_ &&
                          !launch_.is_on_disk(target_.slot);
   const bool is_done = is_futile || thread_.cursor().is_exhausted();
   const exchange::RecordSorter* sample = thread_.record_outbox().fullest();

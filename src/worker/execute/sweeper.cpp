@@ -15,7 +15,7 @@ using placement::Access;
 constexpr double kSliceNs = 3e6;
 constexpr std::size_t kUntimedSlice = 64;
 constexpr std::size_t kLargestSlice = 1 << 15;
-constexpr std::size_t kMostBlocksAhead = 4;  // And one for each thread.
+constexpr std::size_t kMostSweptAhead = 4;  // And one for each thread.
 
 constexpr std::size_t kLineBytes = 64;
 constexpr int kPageBits = 12;  // Reads are in order of this many elements.
@@ -86,7 +86,7 @@ void Sweeper::read_ahead() {
   const std::size_t fitting =
       launch_.all_working_bytes() / 2 / launch_.view(block().first)->array->shape.bytes();
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
-           std::min(kMostBlocksAhead + launch_.threads(), fitting))) {
+           std::min(kMostSweptAhead + launch_.threads(), fitting))) {
     if (next.writes || next.access == Access::kFetching) continue;
     if (next.access == Access::kAtHome) {
       launch_.ask_ahead({next.slot, next.block});

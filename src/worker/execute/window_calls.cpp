@@ -12,8 +12,8 @@ using detail::context;
 
 constexpr std::uint64_t kTriesPerStray = 8;  // Any fewer, and a kernel stops trying.
 
-[[gnu::noipa]] bool call_with_exit(void** exit, void (*call)(const std::byte*),
-                                   const std::byte* packed) {
+[[gnu::noipa]] bool call_window_with_exit(void** exit, void (*call)(const std::byte*),
+                                          const std::byte* packed) {
   if (__builtin_setjmp(exit) != 0) return false;
   call(packed);
   return true;
@@ -25,7 +25,7 @@ constexpr std::uint64_t kTriesPerStray = 8;  // Any fewer, and a kernel stops tr
 bool WindowCalls::run_version(void (*call)(const std::byte*), const std::byte* packed) {
   std::array<void*, 5> exit{};
   thread_.fibers().state().window_exit = exit.data();
-  return call_with_exit(exit.data(), call, packed);
+  return call_window_with_exit(exit.data(), call, packed);
 }
 
 bool WindowCalls::try_unchecked(const detail::WindowCalls& calls, Use& use,
@@ -78,7 +78,7 @@ bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockK
 
 void WindowCalls::examine_window(const void* return_address) {
   examined_->allowed =
-      is_bare_frame(return_address, reinterpret_cast<const void*>(&call_with_exit));
+      is_bare_frame(return_address, reinterpret_cast<const void*>(&call_window_with_exit));
 }
 
 void WindowCalls::leave_window() { __builtin_longjmp(thread_.fibers().state().window_exit, 1); }

@@ -10,7 +10,6 @@ namespace tarn::worker {
 namespace {
 
 using exchange::Parcel;
-using Kind = exchange::RecordType::Kind;
 
 // These are parts of the launch's share of memory.
 constexpr std::size_t kOpenChunksShare = 4;
@@ -67,7 +66,7 @@ bool Exchange::values_fit() {
 std::uint64_t Exchange::block_count(exchange::RecordType type) {
   const workspace::OpenArray* array = launch_.workspace().array(type.slot);
   if (array == nullptr) return 0;
-  if (type.kind != Kind::kValue) return array->layout.block_count();
+  if (type.kind != exchange::RecordType::Kind::kValue) return array->layout.block_count();
   const bool fits = launch_.kernel().ordered && type == value_groups().record_type(type.slot);
   return fits ? value_groups().count() : 0;
 }
@@ -82,14 +81,16 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
   std::optional<Buffer> own;
   std::size_t count = records.size();
   const auto home = [&](std::uint32_t block) {
-    return type.kind == Kind::kValue ? value_groups().home_of(block) : home_of(type.slot, block);
+    return type.kind == exchange::RecordType::Kind::kValue ? value_groups().home_of(block)
+                                                           : home_of(type.slot, block);
   };
   for (auto& [node, bytes] : routes()->deal(type, records.sort(block_count(type)), home, dither)) {
     if (node == launch_.host().self.node) {
       own = std::move(bytes);
       continue;
     }
-    (type.kind == Kind::kWrite ? moved.write_bytes : moved.iteration_bytes) += bytes.size();
+    (type.kind == exchange::RecordType::Kind::kWrite ? moved.write_bytes : moved.iteration_bytes) +=
+        bytes.size();
     parcels.push_back({node, Parcel::Kind::kRecords, std::move(bytes)});
   }
   post(std::move(parcels));
@@ -162,7 +163,7 @@ void Exchange::wait_while_overdrawn() {
 
 bool Exchange::file(exchange::Batch batch, bool is_own) {
   if ((launch_.is_on_disk(batch.type.slot) && (batch.type.is_iteration() || !is_own)) ||
-      (batch.type.kind == Kind::kValue && !values_fit()))
+      (batch.type.kind == exchange::RecordType::Kind::kValue && !values_fit()))
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   queues_.add(std::move(batch), is_own);
   launch_.add_work();

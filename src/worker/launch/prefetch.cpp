@@ -13,7 +13,7 @@ constexpr std::size_t kMemoryPerAddress = 4096;  // Of the allowance. It takes a
 constexpr std::size_t kFullPrefetches = 4;       // As much as this many hold is kept in all.
 constexpr std::size_t kAddressesPerEntry = 64;   // An empty one counts as this many.
 constexpr std::size_t kAddressesPerRequest = 1 << 14;
-constexpr std::uint32_t kLongestPause = 1024;
+constexpr std::uint32_t kLongestPrefetchPause = 1024;
 
 }  // namespace
 
@@ -42,7 +42,7 @@ void Prefetch::learn_from(Prefetch& last) {
   const std::lock_guard lock(last.mutex_);
   if (2 * last.hits_ < last.addresses_.size() ||
       last.addresses_.size() + last.missed_.size() > most_) {
-    pause_ = std::exchange(next_pause_, std::min(4 * next_pause_, kLongestPause));
+    pause_ = std::exchange(next_pause_, std::min(4 * next_pause_, kLongestPrefetchPause));
     return;
   }
   if (!last.addresses_.empty()) next_pause_ = 1;

@@ -317,17 +317,18 @@ Value fail_lookups(const Model& model, Value salt) {
 
 Value expect_fail_lookups(Mirror& mirror, Value salt) { return first_failure(mirror.shape, salt); }
 
-constexpr std::array kStages{Stage{"lookups", look_up, expect_look_up},
-                             Stage{"lookups", look_up, expect_look_up},
-                             Stage{"chase", chase, expect_chase},
-                             Stage{"scribble", scribble, expect_scribble},
-                             Stage{"ordered reduce", compose, expect_compose},
-                             Stage{"float +=", deposit, expect_deposit},
-                             Stage{"lanes", relax_columns, expect_relax_columns},
-                             Stage{"patches", call_patches, expect_call_patches},
-                             Stage{"nested on", nest, expect_nest},
-                             Stage{"serial for", look_up_serially, expect_look_up_serially, false},
-                             Stage{"throws", fail_lookups, expect_fail_lookups, false}};
+constexpr std::array kScatteredStages{
+    Stage{"lookups", look_up, expect_look_up},
+    Stage{"lookups", look_up, expect_look_up},
+    Stage{"chase", chase, expect_chase},
+    Stage{"scribble", scribble, expect_scribble},
+    Stage{"ordered reduce", compose, expect_compose},
+    Stage{"float +=", deposit, expect_deposit},
+    Stage{"lanes", relax_columns, expect_relax_columns},
+    Stage{"patches", call_patches, expect_call_patches},
+    Stage{"nested on", nest, expect_nest},
+    Stage{"serial for", look_up_serially, expect_look_up_serially, false},
+    Stage{"throws", fail_lookups, expect_fail_lookups, false}};
 
 }  // namespace
 
@@ -339,6 +340,6 @@ Place place_of(Shape shape, Value salt, Index k) {
           pick(bits >> 40, crowded ? 10 : Shape::kWidth)};
 }
 
-std::span<const Stage> scattered_stages() { return kStages; }
+std::span<const Stage> scattered_stages() { return kScatteredStages; }
 
 }  // namespace tarn::faults

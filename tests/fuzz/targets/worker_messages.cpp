@@ -10,7 +10,7 @@ namespace {
 
 template <class... Message>
 using WithReplies = AnyOf<globals::Changes, Message..., typename Message::Reply...>;
-using Messages =
+using WorkerMessages =
     WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
                 worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
@@ -51,7 +51,8 @@ Inputs write_seeds() {
 
 }  // namespace
 
-constinit const Target kWorkerMessages{"worker-messages", Messages::run, Messages::seeds, 100'000};
+constinit const Target kWorkerMessages{"worker-messages", WorkerMessages::run,
+                                       WorkerMessages::seeds, 100'000};
 constinit const Target kWorkerWrites{"worker-writes", apply_writes, write_seeds, 30'000};
 
 }  // namespace tarn::fuzz
