@@ -44,17 +44,57 @@ enum class Code : std::uint8_t {
   kRuledOut = 25,  // A call of this name has been settled as not applied, so none ever will be.
 };
 
+// Tells apart faults of one code, for the few callers that care. No code looks at a message's text.
+// Values are stored and sent, so they never change.
+enum class Reason : std::uint8_t {
+  kNone = 0,
+  // kNoWorker has one of these three, unless somebody else ended the worker.
+  kOwnFailure = 1,      // It exited, crashed, or took too much of something.
+  kUnexplainedEnd = 2,  // Its sockets closed before its node knew why.
+  kCancelled = 3,       // By `tarn cancel`.
+  kRefusesConnection = 4,
+  kOtherCopy = 5,     // The node serves another copy of the cluster's folder.
+  kUnknownArray = 6,  // The catalog has been founded again or gone back since it was opened.
+  kNoRoomToWait = 7,
+  kDeadHandle = 8,
+  kStrayed = 9,  // Outside the snapshot.
+  kWorkersKeepEnding = 10,
+  kMustBeSerial = 11,       // Which this form of the loop can't be.
+  kUsedCallersMemory = 12,  // That had not travelled.
+  kCannotRehearse = 13,     // The iteration that initialises a static can't be tried twice.
+  kStaticsChanged = 14,     // By another thread, while the loop ran.
+  kWorkersReplaced = 15,    // By the program, after a body of any of its threads had spoilt them.
+};
+
 struct [[nodiscard]] Status {
   Code code = Code::kOk;
   std::string message;  // What failed, why, what state the data is in, and what to do.
-  TARN_FIELDS(code, message)
+  Reason reason = Reason::kNone;
+  std::string subject;  // The call whose outcome is unknown, or the node that leads instead.
 
   bool ok() const { return code == Code::kOk; }
+
+  // One with no reason or subject has the same bytes in every release. The catalog has stored such
+  // bytes, and a node refuses a program of another release with them.
+  void write_to(wire::Writer& writer) const;
+  void read_from(wire::Reader& reader);
 };
 
 template <class... Args>
 Status fault(Code code, fmt::format_string<Args...> format, Args&&... args) {
   return {code, fmt::format(format, std::forward<Args>(args)...)};
+}
+
+template <class... Args>
+Status fault(Code code, Reason reason, fmt::format_string<Args...> format, Args&&... args) {
+  return {code, fmt::format(format, std::forward<Args>(args)...), reason};
+}
+
+// The same fault, with another message.
+template <class... Args>
+Status reworded(Status status, fmt::format_string<Args...> format, Args&&... args) {
+  status.message = fmt::format(format, std::forward<Args>(args)...);
+  return status;
 }
 
 // A value, or the fault that took its place.

@@ -59,6 +59,8 @@ class Writer {
   void put(const T& value) {
     if constexpr (Number<T> || std::is_same_v<T, bool>) {
       append(&value, sizeof value);
+    } else if constexpr (requires { value.write_to(*this); }) {
+      value.write_to(*this);
     } else if constexpr (Record<T>) {
       put(value.fields());
     } else if constexpr (Tuple<T>) {
@@ -110,6 +112,8 @@ class Reader {
   void get(T& value) {
     if constexpr (Number<T>) {
       take(&value, sizeof value);
+    } else if constexpr (requires { value.read_from(*this); }) {
+      value.read_from(*this);
     } else if constexpr (Record<T>) {
       if constexpr (requires { T::kSinceFormat; }) {
         if (format_ < T::kSinceFormat) return;

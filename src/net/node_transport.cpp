@@ -79,8 +79,8 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     workers_.attach(program, user, std::move(sockets));
   }
 
-  void detach_worker(ProgramId program, std::string reason) override {
-    workers_.detach(program, std::move(reason));
+  void detach_worker(ProgramId program, Status why) override {
+    workers_.detach(program, std::move(why));
   }
 
   std::vector<Unreachable> unreachable() const override { return reachability_.unreachable(); }

@@ -73,10 +73,10 @@ class NodeTransport : public Transport {
   // Forwards to and from the worker at the other end of `sockets`. Its requests carry `user`. Only
   // nodes, the operator and `user` may call it.
   virtual void attach_worker(ProgramId program, std::string user, WorkerSockets sockets) = 0;
-  // Calls to the worker, pending ones too, now fail with kNoWorker and `reason` as the message.
+  // Calls to the worker, pending ones too, now fail with `why`, under the code kNoWorker.
   // When a worker's sockets close, its calls wait half a second for this before they fail with a
   // vaguer reason.
-  virtual void detach_worker(ProgramId program, std::string reason) = 0;
+  virtual void detach_worker(ProgramId program, Status why) = 0;
 
   // Of the peers that it has had need of in the last few seconds.
   virtual std::vector<Unreachable> unreachable() const = 0;

@@ -15,7 +15,7 @@ constexpr std::size_t kRememberedEndings = 256;
 
 void Workers::attach(ProgramId program, const std::string& user, WorkerSockets sockets) {
   TARN_CHECK(program != ProgramId{} && user.size() <= config::kMaxUserName);
-  if (workers_.contains(program)) detach(program, "the worker was replaced");
+  if (workers_.contains(program)) detach(program, {.message = "the worker was replaced"});
   const auto open_lane = [&](Lane lane, os::Descriptor& socket) {
     auto link = endpoint_.add_link(peer_at({node_, program}, user, lane));
     link->linger(kTimeToLearnWhy);
@@ -28,15 +28,16 @@ void Workers::attach(ProgramId program, const std::string& user, WorkerSockets s
       std::move(sockets.handover)};
 }
 
-void Workers::detach(ProgramId program, std::string reason) {
+void Workers::detach(ProgramId program, Status why) {
+  why.code = Code::kNoWorker;
   const auto earlier = std::ranges::find(endings_, program, &Ending::program);
   std::string user = earlier == endings_.end() ? std::string() : earlier->user;
   if (const auto worker = workers_.extract(program)) {
     user = worker.mapped().user;
     shortcuts_ -= worker.mapped().shortcuts;
-    for (const auto& link : worker.mapped().lanes) link->drain_and_close({Code::kNoWorker, reason});
+    for (const auto& link : worker.mapped().lanes) link->drain_and_close(why);
   }
-  endings_.push_front({program, std::move(user), std::move(reason)});
+  endings_.push_front({program, std::move(user), std::move(why)});
   if (endings_.size() > kRememberedEndings) endings_.pop_back();
 }
 
@@ -61,11 +62,12 @@ Result<Link*> Workers::link_for(const Envelope& envelope) const {
 
 Status Workers::link_closed(const Link& link, const Status& cause) {
   if (cause.code == Code::kNoWorker) return cause;
-  Status ended = fault(Code::kNoWorker, "{} has ended: {}", link.peer().name, cause.message);
+  Status ended = fault(Code::kNoWorker, Reason::kUnexplainedEnd, "{} has ended: {}",
+                       link.peer().name, cause.message);
   const auto worker = workers_.find(link.peer().caller.address.program);
   if (worker != workers_.end() &&
       worker->second.lanes.at(static_cast<std::size_t>(link.peer().lane)).get() == &link) {
-    detach(worker->first, ended.message);
+    detach(worker->first, ended);
   }
   return ended;
 }
@@ -101,7 +103,7 @@ void Workers::shortcut_closed(ProgramId program) {
 Status Workers::absence_of(ProgramId program, const Caller& asker) const {
   const auto ending = std::ranges::find(endings_, program, &Ending::program);
   if (ending != endings_.end() && (asker.user.empty() || asker.user == ending->user))
-    return {Code::kNoWorker, ending->reason};
+    return ending->why;
   return fault(Code::kNoWorker, "the program has no worker on node {}", number(node_));
 }
 

@@ -17,7 +17,7 @@ class Workers {
       : loop_(loop), endpoint_(endpoint), node_(node) {}
 
   void attach(ProgramId program, const std::string& user, WorkerSockets sockets);
-  void detach(ProgramId program, std::string reason);
+  void detach(ProgramId program, Status why);
 
   std::vector<ProgramId> programs() const;
 
@@ -46,7 +46,7 @@ class Workers {
   struct Ending {
     ProgramId program{};
     std::string user;
-    std::string reason;  // It may quote what the worker printed.
+    Status why;  // It may quote what the worker printed.
   };
 
   Status absence_of(ProgramId program, const Caller& asker) const;

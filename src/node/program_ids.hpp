@@ -21,7 +21,4 @@ inline bool is_program_of(const std::string& user, ProgramId program) {
   return program_id_of(user, number(program)) == program;
 }
 
-// How the faults of a cancelled program begin.
-inline constexpr std::string_view kCancelled = "the program was cancelled";
-
 }  // namespace tarn::node

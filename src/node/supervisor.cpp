@@ -46,7 +46,7 @@ std::string printable(std::string text, std::size_t limit) {
 }
 
 Status as_own_failure(Status ended) {
-  ended.message.insert(0, kOwnFailure);
+  ended.reason = Reason::kOwnFailure;
   return ended;
 }
 
@@ -181,13 +181,14 @@ Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
 
 Status Supervisor::cancel(const net::Caller& caller, ProgramId program) {
   const auto worker = find(caller, program);
-  const Status reason = fault(Code::kDenied, "{} by {} with `tarn cancel`", kCancelled,
-                              caller.user.empty() ? "the operator" : caller.user);
+  const Status reason =
+      fault(Code::kDenied, Reason::kCancelled, "the program was cancelled by {} with `tarn cancel`",
+            caller.user.empty() ? "the operator" : caller.user);
   if (worker.ok()) {
     end(*worker, reason);
   } else if (worker.code() != Code::kDenied) {
     remember(program, reason);
-  } else if (!worker.status().message.starts_with(kCancelled)) {
+  } else if (worker.status().reason != Reason::kCancelled) {
     return worker.status();
   }
   return {};
@@ -418,7 +419,7 @@ void Supervisor::share_memory() {
 void Supervisor::end(const WorkerHandle& worker, const Status& reason) {
   workers_.erase(worker->program);
   if (worker->pid != 0) ::kill(worker->pid, SIGKILL);
-  if (worker->executable) transport_.detach_worker(worker->program, reason.message);
+  if (worker->executable) transport_.detach_worker(worker->program, reason);
   if (reason.code == Code::kNoWorker || reason.code == Code::kDenied) {
     remember(worker->program, reason);
   }

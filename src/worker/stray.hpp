@@ -5,15 +5,13 @@
 
 namespace tarn::worker {
 
-inline constexpr std::string_view kStrayed = "a read or a write lies outside the snapshot";
-
 inline Outcome strayed_to(GroupId group) {
-  return {.status = {Code::kNotFound, std::string(kStrayed)}, .needed = group};
+  return {
+      .status = {Code::kNotFound, "a read or a write lies outside the snapshot", Reason::kStrayed},
+      .needed = group};
 }
 
 // Other workers may pass the status on without Outcome::needed.
-inline bool has_strayed(const Status& status) {
-  return status.code == Code::kNotFound && status.message == kStrayed;
-}
+inline bool has_strayed(const Status& status) { return status.reason == Reason::kStrayed; }
 
 }  // namespace tarn::worker

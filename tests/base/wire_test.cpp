@@ -52,5 +52,20 @@ TEST(RangeSet, MergesRunsThatTouch) {
   EXPECT_TRUE(wire::decode<RangeSet>(wire::encode_flat(set))->contains(8));
 }
 
+TEST(Wire, AStatusWithNoReasonHasTheBytesThatEarlierReleasesStored) {
+  const Buffer stored = wire::encode_flat(std::tuple(Code::kExists, std::string("taken")));
+  EXPECT_EQ(wire::encode_flat(Status{Code::kExists, "taken"}), stored);
+  EXPECT_EQ(wire::decode<Status>(stored).value_or(Status{}).message, "taken");
+}
+
+TEST(Wire, AStatusKeepsItsReasonAndSubject) {
+  for (const Status& sent : {Status{Code::kNoWorker, "gone", Reason::kCancelled},
+                             Status{Code::kNotLeader, "not I", Reason::kNone, "7"}}) {
+    const Status got = wire::decode<Status>(wire::encode_flat(sent)).value_or(Status{});
+    EXPECT_EQ(std::tie(got.code, got.message, got.reason, got.subject),
+              std::tie(sent.code, sent.message, sent.reason, sent.subject));
+  }
+}
+
 }  // namespace
 }  // namespace tarn

@@ -181,7 +181,7 @@ TEST_P(CallsTest, AWorkerMayEndAmidBulkTraffic) {
     }
     EXPECT_TRUE(cluster.await(answers[round % 4]).ok());
     if (round % 2 == 0) worker.reset();
-    cluster.nodes[0]->detach_worker(kProgram, "it was stopped");
+    cluster.nodes[0]->detach_worker(kProgram, {Code::kNoWorker, "it was stopped"});
     for (const Answer& answer : answers) {
       const auto reply = cluster.await(answer);
       EXPECT_TRUE(reply.ok() ? reply->size() == 1 << 20 : reply.code() == Code::kNoWorker);
@@ -311,7 +311,7 @@ TEST_P(CallsTest, CallsToACrashedWorkerGetTheReason) {
   const Answer pending = cluster.hold(*client, worker_address(1));
   worker.reset();
   cluster.run_for(milliseconds(2));
-  cluster.nodes[1]->detach_worker(kProgram, "it crashed");
+  cluster.nodes[1]->detach_worker(kProgram, {Code::kNoWorker, "it crashed"});
   EXPECT_THAT(cluster.await(pending), FailsWith(Code::kNoWorker, "it crashed"));
   EXPECT_THAT(cluster.call(*client, text_request(worker_address(1), kEcho)),
               FailsWith(Code::kNoWorker, "it crashed"));

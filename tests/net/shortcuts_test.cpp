@@ -96,7 +96,7 @@ TEST_P(ShortcutTest, ACallToAWorkerThatEndsLearnsWhyFromItsNode) {
   earn_shortcut(*low, text_request(worker_address(1), kEcho));
   const Answer answer = cluster.hold(*low, worker_address(1));
   middle.reset();
-  cluster.nodes[1]->detach_worker(kProgram, "it crashed");
+  cluster.nodes[1]->detach_worker(kProgram, {Code::kNoWorker, "it crashed"});
   EXPECT_THAT(cluster.await(answer), FailsWith(Code::kNoWorker, "it crashed"));
   EXPECT_EQ(cluster.orphaned_workers, 0);
 }

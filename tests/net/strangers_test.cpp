@@ -27,7 +27,7 @@ TEST(Strangers, ASmallBranchCannotGrowWithoutBound) {
 TEST(Strangers, OnlyItsUserAndTheOperatorLearnWhyAWorkerEnded) {
   TestCluster cluster(3);
   const auto worker = cluster.worker(0);
-  cluster.nodes[0]->detach_worker(kProgram, "it printed a secret");
+  cluster.nodes[0]->detach_worker(kProgram, {Code::kNoWorker, "it printed a secret"});
   const auto told = [&](const std::string& user) {
     return text_of(cluster.call(*cluster.client(user), text_request(worker_address(0), kEcho)));
   };

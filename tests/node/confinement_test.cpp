@@ -105,7 +105,7 @@ TEST(WithoutLandlockTest, OnlyTheOneUsersProgramsRun) {
   ASSERT_EQ(own.start().message, "");
   EXPECT_EQ(own.probe("thread"), "ok");
   own.probe("kill", std::to_string(own.worker_pid()));
-  EXPECT_TRUE(testing::eventually([&] { return is_own_failure(own.keep()); }))
+  EXPECT_TRUE(testing::eventually([&] { return own.keep().reason == Reason::kOwnFailure; }))
       << own.keep().message;
 }
 

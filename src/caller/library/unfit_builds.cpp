@@ -2,7 +2,8 @@
 
 #include <absl/strings/match.h>
 
-#include "caller/loops/setbacks.hpp"
+#include <algorithm>
+
 #include "process_state/globals/objects.hpp"
 #include "process_state/globals/protection.hpp"
 
@@ -24,7 +25,7 @@ bool has_own_streams() {
 
 Status naming_unfit_build(Status status) {
   if (status.code != Code::kBodyFailed) return status;
-  if (status.message.starts_with(loops::kWorkersKeepEnding) && has_own_streams())
+  if (status.reason == Reason::kWorkersKeepEnding && has_own_streams())
     return fault(status.code,
                  "the program is linked with -static-libstdc++, and that copy of the C++ library "
                  "clashes with Tarn's. Leave the option out. So {}",

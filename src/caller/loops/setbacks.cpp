@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "caller/loops/way_forward.hpp"
-#include "node/worker_ends.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -66,12 +65,12 @@ Status Setbacks::after_fault(const worker::Outcome& outcome, const store::Snapsh
       !bereaved_.insert(*outcome.suspect).second &&
       passed_over_.size() < most_passed_over(program_))
     passed_over_.insert(*outcome.suspect);
-  if (node::is_own_failure(status)) {
+  if (status.reason == Reason::kOwnFailure) {
     needs_workers_alone_ = true;
     if (++failed_workers_ == kMostFailedWorkers) {
       program_.workers.stop_passing_over();
-      return fault(Code::kBodyFailed, "{}: {}", kWorkersKeepEnding,
-                   status.message.substr(node::kOwnFailure.size()));
+      return fault(Code::kBodyFailed, Reason::kWorkersKeepEnding, "its workers keep ending: {}",
+                   status.message);
     }
   } else {
     if (came_from_outside(outcome)) unexplained_.forgive();
@@ -92,7 +91,8 @@ bool Setbacks::came_from_outside(const worker::Outcome& outcome) {
     needs_workers_alone_ = true;
     return true;
   }
-  if (code != Code::kUnreachable) return node::is_ended_from_outside(outcome.status);
+  if (code != Code::kUnreachable)
+    return code == Code::kNoWorker && outcome.status.reason != Reason::kUnexplainedEnd;
   if (outcome.suspect && program_.workers.take_pause(*outcome.suspect)) return true;
   // Asking takes a moment, and a first fault has nothing to be forgiven. To a program that can open
   // no socket, every node seems to be down.

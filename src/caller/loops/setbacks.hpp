@@ -8,7 +8,6 @@
 
 namespace tarn::loops {
 
-inline constexpr std::string_view kWorkersKeepEnding = "its workers keep ending";
 inline constexpr std::string_view kMustBeSerial = "its body would have to run serially";
 
 // Each `after_` member prepares for another try, or gives the reason not to make one.

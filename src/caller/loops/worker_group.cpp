@@ -243,7 +243,7 @@ Outcome WorkerGroup::run_job(const Operation& operation, std::uint32_t step, boo
   if (!serial) outcome.add({.failure = operation.job.known_failure});
   // They can't be trusted any more, and must be gone before the next launch has its turn.
   if ((outcome.failure && outcome.failure->crashed) || outcome.needs_new_workers ||
-      node::is_own_failure(outcome.status))
+      outcome.status.reason == Reason::kOwnFailure)
     program_.workers.stop();
   return outcome;
 }

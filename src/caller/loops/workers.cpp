@@ -151,9 +151,8 @@ void Workers::note_fault(const Status& status, NodeId node) {
 
 // Nodes forget it when they restart, and know only the ID that the program had at the time.
 void Workers::note_if_cancelled(const Status& status) {
-  const bool is_refusal = status.code == Code::kDenied || status.code == Code::kNoWorker;
-  if (is_refusal && status.message.starts_with(node::kCancelled))
-    cancellation_ = {Code::kDenied, status.message};
+  if (status.reason == Reason::kCancelled)
+    cancellation_ = {Code::kDenied, status.message, status.reason};
 }
 
 worker::Outcome Workers::note_silence(NodeId node) {

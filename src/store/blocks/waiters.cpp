@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "store/blocks/no_room_to_wait.hpp"
-
 namespace tarn::blocks {
 namespace {
 
@@ -84,7 +82,9 @@ void Waiters::admit(Ticket ticket, Access access, Resume resume) {
   if (obstacle == Obstacle::kNone) return resume({});
   // Those behind a lock can't fill the room that its holder needs.
   const std::size_t room = options_.max_waiters * (obstacle == Obstacle::kLock ? 1 : 2);
-  if (waiters_.size() >= room) return resume(no_room_to_wait());
+  if (waiters_.size() >= room)
+    return resume(fault(Code::kBusy, Reason::kNoRoomToWait,
+                        "too many requests are waiting for a lock or a commit"));
   waiters_.emplace(ticket.number, Waiter{ticket.issued, std::move(access), std::move(resume)});
 }
 

@@ -12,7 +12,7 @@ namespace tarn::store {
 namespace {
 
 constexpr std::string_view kCallPrefix = "call";
-constexpr std::string_view kUnknownPrefix = "the outcome of call ";
+
 constexpr int kHexadecimal = 16;
 
 }  // namespace
@@ -53,18 +53,11 @@ Status outcome_unknown(const std::string& call, const std::string& cause) {
   // A fault speaks for one copy of the request, and another may have been applied.
   const std::string_view trouble = std::string_view(cause).substr(0, cause.find(". Nothing "));
   std::ostringstream text;
-  text << kUnknownPrefix << std::quoted(call) << " is unknown: " << trouble
+  text << "the outcome of call " << std::quoted(call) << " is unknown: " << trouble
        << ". It may still take effect, in whole or not at all; settle that call ID to find out";
-  return {Code::kOutcomeUnknown, text.str()};
+  return {.code = Code::kOutcomeUnknown, .message = text.str(), .subject = call};
 }
 
-std::string call_in(const Status& outcome_unknown) {
-  const std::size_t start = outcome_unknown.message.find(kUnknownPrefix);
-  if (start == std::string::npos) return {};
-  std::istringstream text(outcome_unknown.message.substr(start + kUnknownPrefix.size()));
-  std::string call;
-  text >> std::quoted(call);
-  return call;
-}
+std::string call_in(const Status& outcome_unknown) { return outcome_unknown.subject; }
 
 }  // namespace tarn::store

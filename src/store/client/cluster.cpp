@@ -6,7 +6,6 @@
 
 #include "store/catalog/protocol.hpp"
 
-#include "store/blocks/no_room_to_wait.hpp"
 #include "store/blocks/protocol.hpp"
 
 namespace tarn::store {
@@ -166,7 +165,7 @@ void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done
   Duration pause = kPauseForSpace;
   const net::Method method = call.request.method;
   if ((method == blocks::Element::kMethod || method == blocks::Lock::kMethod) &&
-      blocks::is_no_room_to_wait(reply.status())) {
+      reply.status().reason == Reason::kNoRoomToWait) {
     // These wait their turn however long, so they wait here if they can't there.
     pause = kPauseForRoomToWait;
     call.busy_until = scheduler().now() + options_.deadline;

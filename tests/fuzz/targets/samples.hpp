@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/check.hpp"
+#include "base/status.hpp"
 #include "base/wire.hpp"
 #include "fuzz/target.hpp"
 #include "simworld/random.hpp"
@@ -42,6 +43,10 @@ class Sampler {
     const std::size_t wanted = random_.below(sizeof...(T));
     std::size_t index = 0;
     ((index++ == wanted ? fill(value.template emplace<T>()) : void()), ...);
+  }
+  void fill(Status& value) {
+    auto fields = std::tie(value.code, value.message, value.reason, value.subject);
+    fill(fields);
   }
   void fill(Buffer& value) { value = Buffer::adopt(std::string(8 * random_.below(3), '\1')); }
 
