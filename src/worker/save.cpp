@@ -6,6 +6,8 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 
+#include "store/blocks/protocol.hpp"
+
 namespace tarn::worker {
 namespace {
 
@@ -23,6 +25,8 @@ constexpr std::size_t kLeastTasksPerThread = 4;
 constexpr std::uint32_t kTasksOnDisk = 2;
 // A save as small as this travels with the commit, as patches. Blobs would cost two more syncs.
 constexpr std::size_t kMostElementsLogged = 512;
+// A group folds so many patches at once, and so keeps up with saves that have no more.
+constexpr std::size_t kBlocksWithoutAsking = 4;
 
 // What is stored for one block.
 struct Encoded {
@@ -48,6 +52,19 @@ class Save : public std::enable_shared_from_this<Save> {
         done_(std::move(done)),
         keys_(workspace_->written_in(request.step)) {}
 
+  ~Save() { workspace_->end_save(request_.step); }
+
+  // The node holds replicas of the groups that its worker is home to, unless it stands in.
+  void begin() {
+    if (keys_.size() <= kBlocksWithoutAsking) return advance();
+    net::call(host_.transport, {.node = host_.self.node}, blocks::GetPatchRoom{}, {},
+              [self = shared_from_this()](Result<blocks::GetPatchRoom::Reply> room) {
+                if (room.ok()) self->host_.cache.patch_room().learn(std::move(*room));
+                self->advance();
+              });
+  }
+
+ private:
   void advance() {
     const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads,
                                          kMostBytesUploading, host_.cache.capacity_bytes() / 16});
@@ -60,7 +77,6 @@ class Save : public std::enable_shared_from_this<Save> {
     for (auto& [group, arrays] : std::exchange(writes_, {})) stage(group, std::move(arrays));
   }
 
- private:
   std::uint32_t most_tasks() const {
     const workspace::Pager& pager = host_.cache.pager();
     return pager.is_paging() ? pager.affordable_threads() + kTasksOnDisk : host_.threads;
@@ -220,7 +236,7 @@ class Save : public std::enable_shared_from_this<Save> {
 
 void save_step(Host& host, std::shared_ptr<workspace::Workspace> workspace, const SaveStep& request,
                Done<SaveStep::Reply> done) {
-  std::make_shared<Save>(host, std::move(workspace), request, std::move(done))->advance();
+  std::make_shared<Save>(host, std::move(workspace), request, std::move(done))->begin();
 }
 
 }  // namespace tarn::worker

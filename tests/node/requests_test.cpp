@@ -69,6 +69,7 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {blobs::GetStatus::kMethod, "is public"},
     {blocks::WasApplied::kMethod, "names are private to their user"},
     {blocks::HasWrites::kMethod, "names are private to their user"},
+    {blocks::GetPatchRoom::kMethod, "names no array"},
     {catalog::GetMap::kMethod, "is public"},
     {catalog::ReadMap::kMethod, "is public"},
     {catalog::Open::kMethod, "the directory checks the user's right"},

@@ -374,6 +374,15 @@ struct Renew {
   TARN_FIELDS(snapshots, calls, holder, sequence)
 };
 
+// How many more elements the patches of each of a node's replicas should take. It is only advice: a
+// writer that has more saves whole blocks, and so can't outrun the folding.
+struct GetPatchRoom {
+  static constexpr net::Method kMethod = 339;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::map<GroupId, std::uint64_t>;
+  TARN_FIELDS()
+};
+
 // From a leader to its followers: whether that node's own lease on the call still holds.
 struct IsRenewed {
   static constexpr net::Method kMethod = 319;

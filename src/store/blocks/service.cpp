@@ -176,6 +176,16 @@ struct Service::Parts {
     done(node.leases.was_renewed(request.call, node.options.lease));
   }
 
+  // Folding stops at the budget, so there must be room above it.
+  void dispatch(const net::Caller& /*caller*/, GetPatchRoom /*request*/,
+                const Done<GetPatchRoom::Reply>& done) {
+    const std::size_t most = node.options.patch_budget / 2 * 3;
+    GetPatchRoom::Reply room;
+    for (const auto& [group, member] : members)
+      room[group] = most - std::min(most, member.replica->state().versions().patched_elements());
+    done(std::move(room));
+  }
+
   void remove_retired() {
     std::erase_if(members, [](const auto& item) {
       Replica& replica = *item.second.replica;
@@ -228,6 +238,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
                 Salvage, ListLastWhole, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
       transport);
+  parts_->serve<GetPatchRoom>(transport);
   parts_->tick();
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 // What travels with the commit passes through the caller, on the control lane.
 constexpr std::size_t kInlineBytes = std::size_t{16} << 10;
+constexpr std::size_t kInlineBytesOfAllGroups = std::size_t{1} << 20;
 constexpr std::size_t kBatchBytes = blocks::kMaxWritesBytes / 2;
 
 // No less than the encoded size of an array's header, a replaced block, or a patch's header.
@@ -96,7 +97,8 @@ std::vector<Batch> split_writes(const std::vector<blocks::ArrayWrites>& writes,
 
 void stage(Cluster& cluster, const CallId& transaction, GroupId group,
            std::vector<blocks::ArrayWrites> writes, Done<Staged> done) {
-  if (size_of(wire::encode(writes)) <= kInlineBytes) {
+  const std::size_t bytes = size_of(wire::encode(writes));
+  if (bytes <= kInlineBytes && bytes * cluster.map().groups.size() <= kInlineBytesOfAllGroups) {
     return cluster.give(std::move(done), Staged{std::move(writes)});
   }
   std::vector<Batch> batches = split_writes(writes, kBatchBytes);

@@ -94,21 +94,21 @@ std::pair<net::Method, Rule> open_to_all() {
 
 Rule rule_for(net::Method method) {
   const std::map<net::Method, Rule> rules{
-      examined<blobs::Upload>(),       examined<blocks::Element>(),
-      examined<blocks::Observe>(),     examined<blocks::Poll>(),
-      examined<blocks::Read>(),        examined<blocks::Validate>(),
-      examined<blocks::Stage>(),       examined<blocks::Prepare>(),
-      examined<blocks::Decide>(),      examined<blocks::CommitAlone>(),
-      examined<blocks::Resolve>(),     examined<blocks::Forget>(),
-      examined<blocks::Lock>(),        examined<blocks::ExpectWriter>(),
-      examined<blocks::Unlock>(),      examined<blocks::Settle>(),
-      examined<blocks::Renew>(),       examined<catalog::Change>(),
-      examined<catalog::Settle>(),     open_to_all<blocks::WasApplied>(),
-      open_to_all<blobs::GetStatus>(), open_to_all<catalog::GetMap>(),
-      open_to_all<catalog::ReadMap>(), open_to_all<catalog::Open>(),
-      open_to_all<catalog::List>(),    open_to_all<catalog::NamesOf>(),
-      open_to_all<catalog::Pause>(),   open_to_all<catalog::FinishRemoval>(),
-      open_to_all<blocks::HasWrites>()};
+      examined<blobs::Upload>(),        examined<blocks::Element>(),
+      examined<blocks::Observe>(),      examined<blocks::Poll>(),
+      examined<blocks::Read>(),         examined<blocks::Validate>(),
+      examined<blocks::Stage>(),        examined<blocks::Prepare>(),
+      examined<blocks::Decide>(),       examined<blocks::CommitAlone>(),
+      examined<blocks::Resolve>(),      examined<blocks::Forget>(),
+      examined<blocks::Lock>(),         examined<blocks::ExpectWriter>(),
+      examined<blocks::Unlock>(),       examined<blocks::Settle>(),
+      examined<blocks::Renew>(),        examined<catalog::Change>(),
+      examined<catalog::Settle>(),      open_to_all<blocks::WasApplied>(),
+      open_to_all<blobs::GetStatus>(),  open_to_all<catalog::GetMap>(),
+      open_to_all<catalog::ReadMap>(),  open_to_all<catalog::Open>(),
+      open_to_all<catalog::List>(),     open_to_all<catalog::NamesOf>(),
+      open_to_all<catalog::Pause>(),    open_to_all<catalog::FinishRemoval>(),
+      open_to_all<blocks::HasWrites>(), open_to_all<blocks::GetPatchRoom>()};
   if (const auto found = rules.find(method); found != rules.end()) return found->second;
   return [](const Buffer&) -> Result<Demand> {
     return fault(Code::kDenied, "a user may not send this request, which is for nodes");

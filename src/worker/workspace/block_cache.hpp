@@ -10,6 +10,7 @@
 #include "store/client/client.hpp"
 #include "worker/workspace/array.hpp"
 #include "worker/workspace/pager.hpp"
+#include "worker/workspace/patch_budget.hpp"
 
 namespace tarn::workspace {
 
@@ -21,6 +22,7 @@ class BlockCache {
       : loop_(loop), store_(store), pager_(pager), memory_bytes_(memory_bytes) {}
 
   Pager& pager() const { return pager_; }
+  PatchRoom& patch_room() { return patch_room_; }
   std::size_t memory_bytes() const { return memory_bytes_; }
   // The most that it keeps just now.
   std::size_t capacity_bytes() const;
@@ -53,6 +55,7 @@ class BlockCache {
   store::Client& store_;
   Pager& pager_;
   const std::size_t memory_bytes_;
+  PatchRoom patch_room_;
 
   std::mutex mutex_;
   Order order_;

@@ -182,9 +182,11 @@ Workspace::Block& Workspace::block(const BlockKey& key) {
   return blocks_[key];
 }
 
-LogIndex Workspace::index_of(const BlockKey& key) const {
-  return home_of(array(key.first)->layout.group_of(key.second))->index;
+GroupId Workspace::group_of(const BlockKey& key) const {
+  return array(key.first)->layout.group_of(key.second);
 }
+
+LogIndex Workspace::index_of(const BlockKey& key) const { return home_of(group_of(key))->index; }
 
 Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn turn) {
   const std::uint32_t launch = turn.launch;
@@ -206,7 +208,7 @@ WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn) {
     record_bytes_ +=
         kRecordPartBytes + (std::exchange(block.is_written, true) ? 0 : kBlockRecordBytes);
     const std::lock_guard lock(mutex_);
-    written_[turn.step].insert(key);
+    if (written_[turn.step].insert(key).second) patches_.add_block(turn.step, group_of(key));
   }
   return block.pending.back().second;
 }
@@ -249,9 +251,11 @@ Buffer Workspace::beneath_at_once(const BlockKey& key, const Block& block) {
 std::size_t Workspace::overlay_room(const BlockKey& key, const Block& block,
                                     std::uint32_t step) const {
   const bool is_cramped = record_bytes_ + overlay_bytes_ > pager_.share() / 8;
-  const std::size_t limit = overlay_limit(*array(key.first)) / (is_cramped ? 16 : 1);
   const auto edit = block.unsaved.find(step);
-  return limit - std::min(limit, edit == block.unsaved.end() ? 0 : edit->second.overlay.size());
+  const std::size_t size = edit == block.unsaved.end() ? 0 : edit->second.overlay.size();
+  const std::size_t limit = std::min(overlay_limit(*array(key.first)) / (is_cramped ? 16 : 1),
+                                     patches_.limit(step, group_of(key), size));
+  return limit - std::min(limit, size);
 }
 
 bool Workspace::merge_in_place(const BlockKey& key, Block& block) {
@@ -285,8 +289,11 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
   Result<Edit> edit = writes.resolve(old_element, old_block);
   if (!edit.ok()) return edit.status();
   Edit& unsaved = block.unsaved[step];
+  const GroupId group = group_of(key);
+  const std::size_t patched = unsaved.overlay.size();
   for (const auto& [offset, value] : edit->overlay)
     block.overlay[offset] = unsaved.overlay[offset] = value;
+  patches_.resize(step, group, patched, unsaved.overlay.size());
   if (!is_few && edit->whole.empty() && !unsaved.overlay.empty() &&
       overlay_room(key, block, step) == 0) {
     const Result<Page> whole = merged(key, beneath(), block.overlay);
@@ -305,7 +312,7 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
     block.contents = unsaved.whole = edit->whole;
     block.is_private = false;
     block.overlay = Overlay();
-    unsaved.overlay = Overlay();
+    patches_.resize(step, group, std::exchange(unsaved.overlay, {}).size(), 0);
     cache_.forget(open.spec.id, key.second);
   }
   return status;

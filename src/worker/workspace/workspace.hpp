@@ -65,6 +65,8 @@ class Workspace : public Snapshot {
   // commits.
   Result<Edit> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
                            const blocks::Stamp& stamp);
+  // No more of the step's changes will be taken.
+  void end_save(std::uint32_t step) { patches_.forget(step); }
 
  private:
   struct Block {
@@ -92,6 +94,7 @@ class Workspace : public Snapshot {
 
   Block* find(const BlockKey& key);
   Block& block(const BlockKey& key);
+  GroupId group_of(const BlockKey& key) const;
   LogIndex index_of(const BlockKey& key) const;
   // Applies earlier launches' writes, which would otherwise pile up in a block that is never read.
   Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
@@ -131,6 +134,7 @@ class Workspace : public Snapshot {
   std::atomic<std::size_t> saved_bytes_ = 0;
   std::atomic<std::uint32_t> newest_step_ = 0;
   std::mutex packing_;
+  PatchBudget patches_{cache_.patch_room()};  // For the overlays of unsaved steps.
 
   std::mutex mutex_;
   absl::node_hash_map<BlockKey, Block> blocks_;
