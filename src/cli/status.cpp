@@ -8,6 +8,7 @@
 #include "cli/survey.hpp"
 #include "cli/troubles.hpp"
 #include "store/catalog/placement.hpp"
+#include "store/catalog/racks.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -102,10 +103,12 @@ Json json_of(const Survey& survey, const GroupSurvey& group) {
 }
 
 void print_json(const Survey& survey) {
+  const std::map<GroupId, std::string> crowded = catalog::crowded_groups(survey.map);
   Json json = {{"version", TARN_VERSION},
                {"serving", describe_outage(survey).empty()},
                {"one_machine", catalog::on_one_machine(survey.map)},
                {"groups_moving", survey.map.moves.size()},
+               {"groups_crowded", crowded.size()},
                {"nodes_leaving", survey.map.leaving},
                {"nodes_outside", survey.outsiders},
                {"nodes", Json::array()},
@@ -120,7 +123,11 @@ void print_json(const Survey& survey) {
                       {"set_aside", slow->second.is_set_aside()}};
     }
   }
-  for (const GroupSurvey& group : survey.groups) json["groups"].push_back(json_of(survey, group));
+  for (const GroupSurvey& group : survey.groups) {
+    Json& entry = json["groups"].emplace_back(json_of(survey, group));
+    if (const auto rack = crowded.find(group.id); rack != crowded.end())
+      entry["crowded_in"] = rack->second;
+  }
   for (const auto& [id, program] : survey.programs) {
     json["programs"].push_back({{"id", cli::name_of(id)},
                                 {"name", program.label},
@@ -185,6 +192,19 @@ void print_groups(const Survey& survey) {
   }
 }
 
+void print_racks(const catalog::ClusterMap& map) {
+  const bool has_two = catalog::count_racks(map) == 2;
+  if (has_two) fmt::print("There are two racks. It takes three to outlast the loss of any one.\n");
+  std::map<std::string, std::set<GroupId>> by_rack;
+  for (const auto& [group, rack] : catalog::crowded_groups(map)) by_rack[rack].insert(group);
+  for (const auto& [rack, groups] : by_rack) {
+    fmt::print("{} holds {} replicas of {} of the groups{}. Its loss would stop them.\n",
+               rack.empty() ? "The unnamed rack" : fmt::format("Rack '{}'", rack),
+               has_two ? "all" : "most", groups.size(),
+               groups.contains(kCatalogGroup) ? ", including the catalog" : "");
+  }
+}
+
 void print_programs(const Survey& survey) {
   if (survey.programs.empty()) return fmt::print("No program is running.\n");
   fmt::print("\n{:<16}  {:<16} {:<10} {:>5} {:>10}  {}\n", "PROGRAM", "NAME", "USER", "NODES",
@@ -219,6 +239,7 @@ Status show(const StatusOptions& options) {
   } else {
     print_nodes(*state);
     print_groups(*state);
+    print_racks(state->map);
     print_outsiders(*state);
     for (const std::string& line : describe_troubles(state->nodes, state->map))
       fmt::print("{}\n", line);

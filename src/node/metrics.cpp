@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "store/catalog/racks.hpp"
+
 namespace tarn::node {
 namespace {
 
@@ -63,6 +65,21 @@ void add_store(Figures& figures, const server::NodeStatus& store) {
   figures.counter("tarn_blobs_corrupt_total", "Blocks found damaged", store.blobs.corrupt_found);
 }
 
+// Only its own groups are named, so that the series don't grow with the square of the nodes.
+void add_racks(Figures& figures, const server::NodeStatus& store, const catalog::ClusterMap& map) {
+  const std::map<GroupId, std::string> crowded = catalog::crowded_groups(map);
+  figures.gauge("tarn_groups_crowded", "The cluster's groups with too many replicas in one rack",
+                crowded.size());
+  for (const replication::ReplicaStatus& replica : store.replicas) {
+    const auto found = crowded.find(replica.group);
+    if (found == crowded.end()) continue;
+    const auto& [group, rack] = *found;
+    figures.gauge("tarn_replica_crowded", "A replica whose group has too many in one rack", 1,
+                  {{"group", group == kCatalogGroup ? "catalog" : std::to_string(number(group))},
+                   {"rack", in_ascii(rack)}});
+  }
+}
+
 void add_health(Figures& figures, const NodeStatus& status) {
   const placement::Measurements& measured = status.measurements;
   if (measured.link_bytes_per_s)
@@ -100,7 +117,8 @@ void add_worker(Figures& figures, const WorkerStatus& worker) {
 
 class Source {
  public:
-  explicit Source(std::function<Result<NodeStatus>()> status) : status_(std::move(status)) {}
+  Source(std::function<Result<NodeStatus>()> status, std::function<catalog::ClusterMap()> map)
+      : status_(std::move(status)), map_(std::move(map)) {}
 
   std::vector<prometheus::MetricFamily> collect() const {
     const Result<NodeStatus> status = status_();
@@ -124,12 +142,14 @@ class Source {
                       {{"kind", std::string(net::kTrafficKindNames[kind])}});
     }
     add_store(figures, status->store);
+    add_racks(figures, status->store, map_());
     for (const WorkerStatus& worker : status->workers) add_worker(figures, worker);
     return figures.all();
   }
 
  private:
   std::function<Result<NodeStatus>()> status_;
+  std::function<catalog::ClusterMap()> map_;
 };
 
 // "HOST:PORT" or "[IPV6]:PORT". There is no default host, as the metrics ask for no key.
@@ -149,14 +169,15 @@ bool bind_to(httplib::Server& server, const std::string& address) {
 
 }  // namespace
 
-Status serve_metrics(const std::string& address, std::function<Result<NodeStatus>()> status) {
+Status serve_metrics(const std::string& address, std::function<Result<NodeStatus>()> status,
+                     std::function<catalog::ClusterMap()> map) {
   constexpr std::size_t kThreads = 2;
   const auto server = std::make_shared<httplib::Server>();
   server->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
   server->set_keep_alive_max_count(1);
   server->set_payload_max_length(0);
-  server->Get("/metrics", [source = Source(std::move(status))](const httplib::Request&,
-                                                               httplib::Response& response) {
+  server->Get("/metrics", [source = Source(std::move(status), std::move(map))](
+                              const httplib::Request&, httplib::Response& response) {
     response.set_content(prometheus::TextSerializer().Serialize(source.collect()),
                          "text/plain; charset=utf-8");
   });

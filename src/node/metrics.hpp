@@ -9,6 +9,7 @@
 namespace tarn::node {
 
 // Serves them at `address` until the process ends. `status` is called on other threads.
-Status serve_metrics(const std::string& address, std::function<Result<NodeStatus>()> status);
+Status serve_metrics(const std::string& address, std::function<Result<NodeStatus>()> status,
+                     std::function<catalog::ClusterMap()> map);
 
 }  // namespace tarn::node

@@ -303,9 +303,13 @@ class Node {
 
   Status start_metrics() {
     if (options_.metrics.empty()) return {};
-    return serve_metrics(options_.metrics, [this] {
-      return await<NodeStatus>(loop_, [this](const auto& done) { done(status({})); });
-    });
+    return serve_metrics(
+        options_.metrics,
+        [this] { return await<NodeStatus>(loop_, [this](const auto& done) { done(status({})); }); },
+        [this] {
+          return *await<catalog::ClusterMap>(loop_,
+                                             [this](const auto& done) { done(server_->map()); });
+        });
   }
 
   Result<NodeStatus> status(const net::Caller& caller) {

@@ -8,7 +8,9 @@ namespace {
 using Kind = blocks::ElementOp::Kind;
 
 catalog::Member member_on(std::size_t node, int machine) {
-  return {.id = static_cast<NodeId>(node), .machine = std::to_string(machine)};
+  return {.id = static_cast<NodeId>(node),
+          .machine = std::to_string(machine),
+          .rack = std::string(machine / 100, 'r')};
 }
 
 }  // namespace

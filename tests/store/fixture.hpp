@@ -52,7 +52,8 @@ class StoreTest : public testing::Test {
   static constexpr Duration kRepairAfter = 20s;
   static constexpr codec::BlockShape kShape{ElementType::uint64, {1, 1, 1, 4096}};
 
-  // `machines` gives each node's. `load`, if it is set, fills the disks first.
+  // `machines` gives each node's, and each hundred of them is a rack. `load`, if it is set, fills
+  // the disks first.
   void found(const std::vector<int>& machines,
              const std::function<void(NodeId, sim::Disk&)>& load = {});
   // Starts a node that is not a member yet.

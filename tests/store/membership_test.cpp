@@ -1,5 +1,6 @@
 // Repair, and adding, draining and replacing nodes, while a client writes.
 #include "store/catalog/placement.hpp"
+#include "store/catalog/racks.hpp"
 #include "store/catalog/topology.hpp"
 #include "store/fixture.hpp"
 
@@ -73,6 +74,20 @@ class Membership : public StoreTest {
     }
   }
 
+  bool is_spread() const { return catalog::crowded_groups(map()).empty(); }
+
+  void expect_to_outlast_each_rack() {
+    std::map<std::string, std::vector<NodeId>> racks;
+    for (const catalog::Member& member : map().members) racks[member.rack].push_back(member.id);
+    for (const auto& [rack, nodes] : racks) {
+      for (const NodeId node : nodes) crash(node);
+      work_until([] { return true; });
+      create(*user, "without rack " + rack);
+      for (const NodeId node : nodes) start_node(node);
+      expect_whole();
+    }
+  }
+
   std::optional<Caller> admin;
   std::optional<Caller> user;
   ArrayId array{};
@@ -99,6 +114,29 @@ TEST_F(Membership, ANodeThatStaysAwayIsReplacedAndRefilledOnItsReturn) {
   start_node(lost);
   work_until([&] { return holds_any(lost); });
   expect_whole();
+}
+
+TEST_F(Membership, ARackThatReturnsIsUsedAgain) {
+  begin({0, 1, 100, 101, 200, 201});
+  const std::vector lost{NodeId{2}, NodeId{3}};
+  for (const NodeId node : lost) crash(node);
+  work_until([&] { return !holds_any(lost[0]) && !holds_any(lost[1]); });
+  EXPECT_FALSE(is_spread());
+  for (const NodeId node : lost) start_node(node);
+  work_until([&] { return is_spread(); });
+  expect_whole();
+  expect_to_outlast_each_rack();
+}
+
+TEST_F(Membership, AddedRacksTakeAReplicaOfEveryGroupAndOfTheCatalog) {
+  begin({0, 1, 2, 3, 4, 5, 6});
+  for (const int machine : {100, 200}) {
+    ASSERT_THAT(run(*admin, &Client::change_members, start_new_node(machine), std::nullopt),
+                IsOk());
+  }
+  work_until([&] { return is_spread(); });
+  expect_whole();
+  expect_to_outlast_each_rack();
 }
 
 TEST_F(Membership, ANodeWhoseDiskHasFailedIsReplaced) {

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "store/catalog/placement.hpp"
+#include "store/catalog/racks.hpp"
 #include "store/catalog/topology.hpp"
 
 namespace tarn::catalog {
@@ -39,6 +40,7 @@ class Planner {
   Moves plan() && {
     for (const auto& [group, replicas] : map_.moves) turn_from_full(group);
     for (const GroupId group : groups_) evacuate(group);
+    spread_over_racks();
     if (!map_.moves.empty() || !planned_.empty() || any_holder_silent()) return std::move(planned_);
     while (active_ < kMovesAtOnce && (balance_replicas() || balance_leaders())) {
     }
@@ -60,7 +62,10 @@ class Planner {
 
   void count(GroupId group, int sign) {
     if (group == kCatalogGroup) return;
-    for (const NodeId node : wanted(group)) loads_[node].replicas += sign;
+    for (const NodeId node : wanted(group)) {
+      loads_[node].replicas += sign;
+      for (const NodeId peer : wanted(group)) shared_[{node, peer}] += sign;
+    }
     loads_[wanted(group).front()].leaders += sign;
   }
 
@@ -153,6 +158,84 @@ class Planner {
     return std::get<NodeId>(*best);
   }
 
+  // Each of these moves leaves fewer pairs of a group's replicas in one rack, and balancing never
+  // leaves more. So they come to an end.
+  void spread_over_racks() {
+    std::map<std::size_t, Replicas> takers;
+    for (const Member& member : map_.members) {
+      if (usable(member.id)) takers[topology_.rack_of(member.id)].push_back(member.id);
+    }
+    const auto is_moving = [&](GroupId group) {
+      return planned_.contains(group) || map_.moves.contains(group);
+    };
+    std::size_t running = std::ranges::count_if(groups_, [&](GroupId group) {
+      return is_moving(group) && can_progress(group, wanted(group));
+    });
+    for (const GroupId group : groups_) {
+      if (running >= kMovesAtOnce) return;
+      if (is_moving(group)) continue;
+      std::optional<Replicas> better = best_spread(group, takers);
+      if (!better && group == kCatalogGroup) better = smaller_catalog();
+      if (!better) continue;
+      move(group, std::move(*better));
+      ++running;
+    }
+  }
+
+  // Moves one replica to a rack that has fewer, from a heavy node to a light one. For choice that
+  // one shares groups with the others already, so that no more pairs of losses can stop a group.
+  std::optional<Replicas> best_spread(GroupId group,
+                                      const std::map<std::size_t, Replicas>& takers) {
+    const Replicas& replicas = wanted(group);
+    std::optional<std::tuple<std::size_t, int, bool, std::ptrdiff_t>> most;
+    std::optional<Replicas> best;
+    for (const NodeId giver : replicas) {
+      const Replicas others = without(replicas, giver);
+      const std::size_t mates = topology_.rack_mates(giver, others);
+      if (mates == 0 || !can_progress(group, others)) continue;
+      for (const auto& [rack, nodes] : takers) {
+        const std::size_t new_mates = topology_.rack_mates(nodes.front(), others);
+        if (new_mates >= mates) continue;
+        for (const NodeId taker : nodes) {
+          if (lacks_room(group, taker) || !topology_.may_join(taker, others)) continue;
+          const int given = loads_[giver].replicas;
+          const std::tuple merit{
+              mates - new_mates, given - loads_[taker].replicas, giver != replicas.front(),
+              std::ranges::count_if(others, [&](NodeId peer) { return are_peers(taker, peer); })};
+          if (most && merit <= *most) continue;
+          most = merit;
+          best = replaced(replicas, giver, taker);
+        }
+      }
+    }
+    return best;
+  }
+
+  bool are_peers(NodeId one, NodeId other) const {
+    const auto found = shared_.find({one, other});
+    return found != shared_.end() && found->second > 0;
+  }
+
+  // Five replicas outlast a rack only if three machines are outside it. With just two, three do.
+  std::optional<Replicas> smaller_catalog() const {
+    Replicas kept;
+    for (const NodeId node : map_.catalog) {
+      if (usable(node) && topology_.rack_mates(node, kept) == 0) kept.push_back(node);
+    }
+    if (kept.size() != kReplicas || kept == map_.catalog || !has_majority(kCatalogGroup))
+      return std::nullopt;
+    const std::map<GroupId, std::string> crowded = crowded_groups(map_);
+    const auto rack = crowded.find(kCatalogGroup);
+    if (rack == crowded.end()) return std::nullopt;
+    std::set<std::string> outside;
+    for (const Member& member : map_.members) {
+      if (member.rack != rack->second && !map_.leaving.contains(member.id))
+        outside.insert(member.machine);
+    }
+    const bool could_outlast = map_.catalog.size() % 2 == 1 && outside.size() >= kReplicas;
+    return could_outlast ? std::nullopt : std::optional(kept);
+  }
+
   bool movable(GroupId group) const { return group != kCatalogGroup && !planned_.contains(group); }
 
   // The usable nodes that hold two fewer replicas than some other, lightest first.
@@ -243,6 +326,7 @@ class Planner {
   Topology topology_;
   std::vector<GroupId> groups_;
   absl::flat_hash_map<NodeId, Load> loads_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, int> shared_;  // The groups that both hold.
   Moves planned_;
   std::size_t active_ = 0;
 };

@@ -21,7 +21,8 @@ struct Health {
 
 // Gives the moves to start or redirect now, so that about kMovesAtOnce can be making progress.
 //
-// Replicas first leave the nodes that are away or leaving. Once there are none such to move, and no
+// Replicas first leave the nodes that are away or leaving. Next, groups and the catalog spread over
+// as many racks as have usable nodes, whatever that does to loads. Once nothing moves, and no
 // node that holds any is silent, replicas and then leaders go from nodes that have many to those
 // that have at least two fewer. No plan puts two replicas of a group on one machine, unless there
 // is only one, and balancing never spreads a group over fewer racks. A full node is given a replica

@@ -21,6 +21,9 @@ class Topology {
 
   std::size_t machines() const { return machines_; }
 
+  // Racks are numbered from 0.
+  std::size_t rack_of(NodeId node) const { return sites_.at(node).rack; }
+
   // False if `node` is among `others` or, unless there is only one machine, shares one with them.
   bool may_join(NodeId node, const std::vector<NodeId>& others) const;
 
