@@ -10,6 +10,8 @@ set_source_files_properties(extremes.cpp missing.cpp PROPERTIES COMPILE_OPTIONS 
 # These define functions of the C library, whose calls from other files must not be inlined.
 file(GLOB interposed CONFIGURE_DEPENDS interposed*.cpp)
 set_source_files_properties(${interposed} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+# A body that is compiled beside this definition can't tell its versions apart.
+set_source_files_properties(body_versions.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 add_library(tarn_main STATIC programs/wrap_main.cpp $<TARGET_OBJECTS:tarn_program_version>)
 target_link_libraries(tarn_main PUBLIC tarn)
