@@ -44,5 +44,16 @@ TEST_F(ControlGroups, AQuotaOfVersionOneIsFound) {
   EXPECT_EQ(processor_quota(root).value_or(ProcessorQuota{}).cores, 1.5);
 }
 
+TEST_F(ControlGroups, AMemoryLimitOfVersionOneIsFound) {
+  write("proc/self/cgroup", "4:memory:/slurm/job/step\n3:cpuset:/other\n0::/\n");
+  for (const char* group : {"", "slurm", "slurm/job", "slurm/job/step"})
+    write(Path("sys/fs/cgroup/memory") / group / "memory.limit_in_bytes", "9223372036854771712\n");
+  write("sys/fs/cgroup/memory/other/memory.limit_in_bytes", "4096\n");
+  EXPECT_FALSE(memory_limit(root));
+
+  write("sys/fs/cgroup/memory/slurm/job/memory.limit_in_bytes", "8192\n");
+  EXPECT_EQ(memory_limit(root), 8192);
+}
+
 }  // namespace
 }  // namespace tarn::os

@@ -43,10 +43,14 @@ std::optional<ProcessorQuota> processor_quota(const Path& root) {
 
 std::optional<std::uint64_t> memory_limit(const Path& root) {
   std::optional<std::uint64_t> least;
-  for (const Path& group : own_groups(root, "")) {
-    if (std::uint64_t limit = 0; std::ifstream(group / "memory.max") >> limit)
+  // Version 1 writes "no limit" as the last page below 2^63.
+  constexpr std::uint64_t kUnlimited = std::uint64_t{1} << 62;
+  const auto take = [&](const Path& file) {
+    if (std::uint64_t limit = 0; std::ifstream(file) >> limit && limit < kUnlimited)
       least = std::min(least.value_or(limit), limit);
-  }
+  };
+  for (const Path& group : own_groups(root, "")) take(group / "memory.max");
+  for (const Path& group : own_groups(root, "memory")) take(group / "memory.limit_in_bytes");
   return least;
 }
 

@@ -1,11 +1,11 @@
 #include "caller/loops/program.hpp"
 
-#include <unistd.h>
+#include "base/os/process.hpp"
 
 namespace tarn::loops {
 
 std::size_t machine_memory_bytes() {
-  static const std::size_t kBytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  static const std::size_t kBytes = os::available_memory();
   return kBytes;
 }
 
