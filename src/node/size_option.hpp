@@ -1,16 +1,17 @@
-// Command-line options that take a size, such as 4G.
+// The options --memory and --disk, which take a size such as 4G.
 #pragma once
 
 #include <CLI/CLI.hpp>
 
-#include "net/config/cluster.hpp"
+#include "net/config/node_limits.hpp"
 
 namespace tarn::node {
 
 template <class Number>
 CLI::Option* add_size_option(CLI::App& command, const char* name, Number& bytes, const char* help) {
-  const auto convert = [](std::string& text) -> std::string {
-    const auto parsed = config::parse_size(text);
+  const std::string resource = std::string(name).substr(2);
+  const auto convert = [resource](std::string& text) -> std::string {
+    const auto parsed = config::parse_node_limit(resource, text);
     if (parsed.ok()) text = std::to_string(*parsed);
     return parsed.status().message;
   };

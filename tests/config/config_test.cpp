@@ -7,6 +7,7 @@
 
 #include "net/config/cluster.hpp"
 #include "net/config/keys.hpp"
+#include "net/config/node_limits.hpp"
 
 namespace tarn::config {
 namespace {
@@ -183,6 +184,16 @@ TEST(Sizes, HaveBinaryUnits) {
   for (const char* bad : {"", "G", "-1", "1.5G", "4X", "4GG", "4iB", "99999999999T"}) {
     EXPECT_EQ(parse_size(bad).code(), Code::kInvalid) << bad;
   }
+}
+
+TEST(Sizes, ANodeNeedsRoomToWork) {
+  EXPECT_EQ(*parse_node_limit("memory", "0"), 0);
+  EXPECT_EQ(*parse_node_limit("memory", "4M"), 4 << 20);
+  EXPECT_EQ(*parse_node_limit("memory", "1000000000"), 1'000'000'000);
+  EXPECT_EQ(*parse_node_limit("disk", "1M"), 1 << 20);
+  EXPECT_EQ(parse_node_limit("disk", "500").code(), Code::kInvalid);
+  for (const char* bad : {"64", "64000", "512K", "1.5G"})
+    EXPECT_EQ(parse_node_limit("memory", bad).code(), Code::kInvalid) << bad;
 }
 
 }  // namespace

@@ -16,6 +16,7 @@
 
 #include "base/os/file.hpp"
 #include "net/config/keys.hpp"
+#include "net/config/node_limits.hpp"
 #include "net/config/toml_file.hpp"
 
 namespace tarn::config {
@@ -46,7 +47,7 @@ std::uint64_t read_id(TomlReader& reader) {
 }
 
 std::uint64_t read_size(TomlReader& reader, std::string_view key) {
-  const auto size = parse_size(reader.text(reader.root(), key, "0"));
+  const auto size = parse_node_limit(key, reader.text(reader.root(), key, "0"));
   if (size.ok()) return *size;
   if (reader.status().ok()) reader.refuse(*reader.root().get(key), size.status().message);
   return 0;
