@@ -1,5 +1,6 @@
 // tarn set
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -23,14 +24,20 @@ struct SetArguments {
   std::vector<std::string> along;
 };
 
+// People type spaces around commas and equals signs.
+std::string trimmed(const std::string& word) {
+  return std::string(absl::StripAsciiWhitespace(word));
+}
+
 AttributeChanges changes_in(const SetArguments& given) {
   AttributeChanges changes;
   for (const std::string& key : given.unset) changes[key] = std::nullopt;
   for (const std::string& word : given.assignments) {
     const std::size_t split = word.find('=');
-    if (split == 0 || split == std::string::npos)
+    const std::string key = trimmed(word.substr(0, split));
+    if (key.empty() || split == std::string::npos)
       fail(R"("{}" is not of the form KEY=VALUE)", word);
-    changes[word.substr(0, split)] = word.substr(split + 1);
+    changes[key] = trimmed(word.substr(split + 1));
   }
   return changes;
 }
@@ -77,7 +84,10 @@ void set(const SetArguments& given) {
 void define_set(CLI::App& command) {
   const auto given = std::make_shared<SetArguments>();
   const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* about) {
-    return command.add_option(name, list, about)->delimiter(',')->allow_extra_args(false);
+    return command.add_option(name, list, about)
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->transform(trimmed);
   };
   command.description("Set an array's attributes, or one of its coordinates");
   command.add_option("array", given->array, "The array's name")->required();
@@ -85,6 +95,7 @@ void define_set(CLI::App& command) {
   add_list("--unset", given->unset, "Attributes to remove");
   auto* coordinate = command.add_option("--coordinate", given->coordinate,
                                         "Set this coordinate and its attributes, not the array's");
+  coordinate->transform(trimmed);
   auto* numbers = add_list("--values", given->numbers, "Its numbers, with commas between");
   numbers->needs(coordinate);
   add_list("--text", given->text, "Its names, instead")->needs(coordinate)->excludes(numbers);
