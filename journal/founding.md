@@ -12,4 +12,6 @@ they are blank, and kept in each store as the name of an empty file.
 | a node that meets another founding exits | it can't know which is the real one, and the real folders come back one at a time |
 | a random identity for stores that have no mark | it needs agreement, which a crash or an absent node can split. A constant needs none, but can't tell two such stores of different clusters apart |
 
+Founding also takes [a one-time order](copies.md).
+
 Every node greeting every other would cost a million messages at 1,000 nodes, so five witnesses decide which founding serves.

@@ -16,3 +16,5 @@
 **Tried.** At first a node heard every ID up to the highest that it knew, and one that was shut out kept appealing. The next `tarn add` then let the
 forgotten nodes back in, as a tester (model) of this fix found (`store/add_after_a_restore`, `store.Founding.AForgottenNodeIsNotHeard...`).
 Refusing a leader of another lineage lost: both histories have a majority, and a restored node may hear the wrong one first.
+
+**Since then,** [a restore makes a new cluster](../copies.md), which has replaced the guesses about added nodes.

@@ -23,3 +23,5 @@ tester (model) of it found (`store.OldOrEmptyDisk/Heirs.ThatWereCutOff...`, `sto
 that true log. It is kept, and the node needs an empty folder. That is still open, as `store/later_backup_with_silent_voters`.
 So is a second node with such a backup, while the first still remembers the lost voter.
 Those that merely lack a commit don't count, as two former members may rightly do so.
+
+**Since then,** [a restore makes a new cluster](../copies.md), which has replaced the guesses about added nodes.

@@ -14,3 +14,5 @@ taught it their history, and later writes were gone, with no error. In the other
 **Cost.** One empty file. If all the other nodes' data is lost, the operator must delete it to use such a node.
 
 Added nodes that nobody has refused yet are [another matter](restored-nodes-started-late.md).
+
+**Since then,** [a restore makes a new cluster](../copies.md), which has replaced the guesses about added nodes.

@@ -7,7 +7,9 @@ and 3 and 4 were left in place. If 2, 3 and 4 then started a moment before 0 and
 
 **Cause.** An emptied node heard everybody at once. One with an old disk took a stranger's word that its peers had left.
 
-**Fix.** An emptied node begins by hearing only the founders. Either kind hears another node at once if that node's catalog has served since it started, or if
+**Fix.** [A restore now makes a new cluster](../copies.md), which also ends the case that is proved hopeless below. The rest is the first fix, which that replaced.
+
+**First fix.** An emptied node begins by hearing only the founders. Either kind hears another node at once if that node's catalog has served since it started, or if
 an older node vouches for it, or its own `cluster.toml` bears the story out. Failing all those it waits for `repair_after_s`, the time after which the cluster takes any silent node for gone.
 `tarn status` says so. [The rules](../../docs/internals/replication.md#returning-replicas) have the details.
 
@@ -21,7 +23,7 @@ an older node vouches for it, or its own `cluster.toml` bears the story out. Fai
 
 **Tried.** Waiting for the operator with no limit lost. Nodes on real machines keep their first `cluster.toml`, so a cluster that was run by the manual would not resume by itself.
 
-## What is left can't be fixed
+## What can't be fixed while a restore leaves no sign
 
 The old history still comes back if nodes 0 and 1 are later than that, or node 2 is given the later `cluster.toml` (`store/added_nodes_pass_for_the_cluster`), or
 the added nodes hold all of the catalog or never stopped. No protocol prevents this and keeps these two promises of [the guarantees](../../docs/guarantees.md):
@@ -47,4 +49,4 @@ Nothing that happens after *T* takes that read back, and keeping either history 
 All that a protocol can choose is *T*. It must be short where the settings show an ordinary power cut, as `tarn up` fails after 30 s.
 
 Stopping nodes 2 to 4 once 0 and 1 appear was rejected. It mends nothing that was read or saved by then, and two machines that had left could stop a healthy cluster, as after a restore that was undone.
-Nodes 0 and 1 keep their folders, and `tarn status` names them. The cure remains what the manual asks: delete the added nodes' folders before a restore.
+Nodes 0 and 1 keep their folders, and `tarn status` names them.

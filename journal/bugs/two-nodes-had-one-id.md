@@ -15,3 +15,5 @@ it notes that in the file `superseded` and exits, and it does not start on that 
 [twins](../../docs/internals/replication.md#returning-replicas).
 
 **Tried.** Keeping the store shut is not enough, as the process still pings and greets its peers. Comparing addresses misses a new node on the old one's machine.
+
+**Since then,** [a restore makes a new cluster](../copies.md), which has replaced the guesses about added nodes.

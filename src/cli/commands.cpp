@@ -31,6 +31,7 @@ constexpr std::array kCommands = {
     Command{"add", "Add a node to a running cluster, or replace one", define_add},
     Command{"drain", "Move a node's replicas away, and remove it", define_drain},
     Command{"recover", "Resume groups that wait for a node that will not return", define_recover},
+    Command{"restore", "Make copies of the nodes' folders a new cluster", define_restore},
     Command{"import", "Load a NetCDF or Zarr variable as an array", nullptr},
     Command{"export", "Write arrays as NetCDF or Zarr", nullptr},
     Command{"set", "Set an array's attributes, or one of its coordinates", nullptr},

@@ -32,6 +32,7 @@ Action define_share(CLI::App& command);
 Action define_add(CLI::App& command);
 Action define_drain(CLI::App& command);
 Action define_recover(CLI::App& command);
+Action define_restore(CLI::App& command);
 Action define_compile(CLI::App& command);
 
 // For import, export and their kin. The first argument is the command's name.

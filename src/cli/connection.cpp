@@ -1,5 +1,7 @@
 #include "cli/connection.hpp"
 
+#include "cli/first_start.hpp"
+
 namespace tarn::cli {
 
 Result<std::unique_ptr<Connection>> Connection::open(const os::Path& cluster_file) {
@@ -13,7 +15,9 @@ Result<std::unique_ptr<Connection>> Connection::open(const os::Path& cluster_fil
   if (!cluster.ok()) return cluster.status();
   const auto key = config::read_client_key(cluster->client_key);
   if (!key.ok()) return key.status();
-  return std::make_unique<Connection>(cluster_file, std::move(*cluster), *key);
+  auto connection = std::make_unique<Connection>(cluster_file, std::move(*cluster), *key);
+  if (Status delivered = deliver_order(*connection); !delivered.ok()) return delivered;
+  return connection;
 }
 
 Connection::Connection(os::Path cluster_file, config::Cluster cluster, const config::ClientKey& key)

@@ -13,7 +13,7 @@ namespace tarn::cli {
 
 class Connection {
  public:
-  // Reads the file and the client's key. No node is contacted yet.
+  // Reads the file and the client's key. No node is contacted yet, but by deliver_order().
   static Result<std::unique_ptr<Connection>> open(const os::Path& cluster_file);
 
   Connection(os::Path cluster_file, config::Cluster cluster, const config::ClientKey& key);

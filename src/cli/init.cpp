@@ -44,6 +44,8 @@ Status init(const InitOptions& options) {
     fmt::print("  {0}: tarn node --cluster cluster.toml --id {1} --dir node-{1}\n", node.host,
                number(node.id));
   }
+  fmt::print("Once all of them run, this founds the cluster:\n  tarn status --cluster {}\n",
+             files.config_file().string());
   return {};
 }
 

@@ -22,6 +22,7 @@ class LocalCluster {
 
   const os::Path& folder() const { return folder_; }
   os::Path config_file() const { return folder_ / "cluster.toml"; }
+  os::Path node_folder(NodeId node) const;
   os::Path log_file(NodeId node) const { return node_folder(node) / "node.log"; }
 
   // Waits until no other command is starting or stopping nodes, and keeps it so while it is held.
@@ -44,7 +45,6 @@ class LocalCluster {
   Result<std::size_t> stop(const std::vector<NodeId>& nodes) const;
 
  private:
-  os::Path node_folder(NodeId node) const;
   os::Path pid_file(NodeId node) const;
   os::Path idle_file() const { return folder_ / "while-used"; }
 

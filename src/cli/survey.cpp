@@ -256,6 +256,30 @@ std::string format_bytes(std::uint64_t bytes) {
                           : fmt::format("{:.1f} GiB", mebibytes / 1024);
 }
 
+std::vector<NodeId> stranded_copies(const Survey& survey) {
+  std::vector<NodeId> copies;
+  for (const GroupSurvey& group : survey.groups) {
+    if (group.leader) continue;
+    const auto may_be_original = [&](NodeId node) {
+      const auto& report = group.replicas.at(node);
+      return !report || (!report->is_copy && report->last_index > 0);
+    };
+    if (replication::most_voters(group.members, may_be_original)) continue;
+    for (const auto& [node, report] : group.replicas) {
+      if (report && report->is_copy) copies.push_back(node);
+    }
+  }
+  return copies;
+}
+
+std::string explain_copies(const std::vector<NodeId>& nodes) {
+  return fmt::format(
+      "the stores of {} are copies, with too few originals to catch up from. Put the originals "
+      "back, or make the copies a new cluster with `tarn restore --adopt`. To go on from the "
+      "originals that are left, see --accept-loss in `tarn recover --help`",
+      name_of(nodes));
+}
+
 std::string describe_outage(const Survey& survey) {
   std::size_t stalled = 0;
   std::vector<NodeId> silent;
@@ -269,10 +293,8 @@ std::string describe_outage(const Survey& survey) {
   }
   if (stalled == 0) return {};
   const std::string count = fmt::format("{} of {} groups", stalled, survey.groups.size());
-  for (const auto& [id, status] : survey.nodes) {
-    if (status.ok() && !status->store.hesitation.ok() &&
-        std::ranges::count(silent, id) == std::ssize(silent))
-      return fmt::format("{} don't serve: {}", count, status->store.hesitation.message);
+  if (const std::vector<NodeId> copies = stranded_copies(survey); !copies.empty()) {
+    return fmt::format("{} don't serve, as {}", count, explain_copies(copies));
   }
   if (silent.empty()) {
     return count +

@@ -65,6 +65,10 @@ std::string name_of(ProgramId program);
 // Such as "1.5 GiB".
 std::string format_bytes(std::uint64_t bytes);
 
+// The nodes with a copied replica whose group has too few originals for it ever to catch up.
+std::vector<NodeId> stranded_copies(const Survey& survey);
+std::string explain_copies(const std::vector<NodeId>& nodes);
+
 // Why some groups don't serve and what to do, or nothing if all do.
 std::string describe_outage(const Survey& survey);
 

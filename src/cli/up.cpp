@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/os/process.hpp"
+#include "cli/adoption.hpp"
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/membership.hpp"
@@ -184,6 +185,7 @@ Status up(const UpOptions& options) {
   if (!ports.ok()) return ports.status();
   const bool is_running = is_any_running(local);
   Status status = reconfigure(local, options, is_running);
+  if (status.ok()) status = settle_stores(local, options.only.empty());
   // A program doesn't make a cluster temporary that was started to stay.
   if (status.ok() && !(options.while_used && is_running)) {
     status = local.set_while_used(options.while_used);

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/ids.hpp"
 #include "base/os/file.hpp"
 
 namespace tarn::node {
@@ -29,6 +30,30 @@ inline std::optional<os::Path> find_mark(const os::Path& folder) {
     if (entry->path().filename().native().starts_with(kMarkPrefix)) return entry->path();
   }
   return std::nullopt;
+}
+
+// The mark's name goes on with this, and a checksum of the first placement.
+inline constexpr std::string_view kPlacementInfix = "-placement-";
+
+inline std::string owner_name(std::uint64_t cluster, NodeId node) {
+  return fmt::format("node-{}-of-cluster-{:016x}", number(node), cluster);
+}
+
+// Fails with kInvalid if another node, or a node of another cluster, has claimed the folder.
+inline Status check_owner(const os::Path& folder, std::uint64_t cluster, NodeId node) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kMarkPrefix)) continue;
+    const std::string found =
+        name.substr(kMarkPrefix.size(), name.find(kPlacementInfix) - kMarkPrefix.size());
+    if (found == owner_name(cluster, node)) continue;
+    return fault(Code::kInvalid,
+                 "{} holds the data of {}, not of {}. Nothing changed; give this node its own "
+                 "folder, or an empty one",
+                 folder.string(), found, owner_name(cluster, node));
+  }
+  return error ? os::system_fault(error.value(), "list " + folder.string()) : Status{};
 }
 
 }  // namespace tarn::node

@@ -33,23 +33,14 @@ Status check_not_foreign(const os::Path& folder) {
 // The mark is the name of an empty file, which a crash can't tear and a bad sector can't alter.
 Result<os::Descriptor> claim_folder(const os::Path& folder, std::uint64_t cluster, NodeId node,
                                     const catalog::ClusterMap& first) {
-  constexpr std::string_view kPlacement = "-placement-";
+  if (Status own = check_owner(folder, cluster, node); !own.ok()) return own;
   const Buffer placement = wire::encode_flat(std::tie(first.catalog, first.groups));
-  const std::string owner = fmt::format("node-{}-of-cluster-{:016x}", number(node), cluster);
-  const std::string mark = fmt::format("{}{}{}{:016x}", kMarkPrefix, owner, kPlacement,
-                                       storage::checksum_of(placement.bytes()));
+  const std::string mark = fmt::format("{}{}{}{:016x}", kMarkPrefix, owner_name(cluster, node),
+                                       kPlacementInfix, storage::checksum_of(placement.bytes()));
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(kMarkPrefix) || name == mark) continue;
-    const std::string found =
-        name.substr(kMarkPrefix.size(), name.find(kPlacement) - kMarkPrefix.size());
-    if (found != owner) {
-      return fault(Code::kInvalid,
-                   "{} holds the data of {}, not of {}. Nothing changed; give this node its own "
-                   "folder, or an empty one",
-                   folder.string(), found, owner);
-    }
     return fault(Code::kInvalid,
                  "the nodes, machines or racks in cluster.toml are not those with which the data "
                  "in {} was placed. Nothing changed; put the file back as it was",

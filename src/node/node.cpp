@@ -12,9 +12,9 @@
 
 #include "base/await.hpp"
 #include "base/buffer_pool.hpp"
+#include "net/config/order.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/sockets.hpp"
-#include "node/added_nodes.hpp"
 #include "node/confinement.hpp"
 #include "node/cores.hpp"
 #include "node/folder.hpp"
@@ -166,6 +166,7 @@ class Node {
   Status listen() {
     const auto key = config::read_node_key(cluster_.node_key);
     if (!key.ok()) return key.status();
+    if (key->founding != 0) adopted_ = static_cast<replication::FoundingId>(key->founding);
     auto transport = despite_predecessor(
         [&] { return net::make_node_transport(loop_, cluster_, options_.id, *key); });
     if (!transport.ok()) return transport.status();
@@ -197,7 +198,7 @@ class Node {
   }
 
   Status start_store() {
-    server::ServerOptions settings{.cluster = cluster_.id, .objection = added_.objection()};
+    server::ServerOptions settings{.cluster = cluster_.id, .adopted = adopted_};
     for (const config::Node& listed : cluster_.nodes) settings.nodes.push_back(listed.id);
     if (cluster_.memory_bytes != 0)  // Each of its peers may lag by this much.
       settings.blobs.lag_bytes = std::min(settings.blobs.lag_bytes, cluster_.memory_bytes / 16);
@@ -207,10 +208,9 @@ class Node {
       return health_ && health_->is_faulty(node);
     };
     settings.catalog.on_map = [this](const catalog::ClusterMap& map) { follow(map); };
-    settings.on_end = [this](const Status& why) {
-      failure_ = why;
-      loop_.stop();
-    };
+    const config::Order order(options_.cluster_file, cluster_.id);
+    settings.use_order = [order](auto founding) { return order.use_for(number(founding)).ok(); };
+    settings.on_joined = [this, order] { loop_.offload([order] { order.discard(); }, [] {}); };
     server_.emplace(options_.id, *transport_, *disk_, std::move(first_map_), settings);
     check_keys();
     server_->start([this](Result<Nothing> started) {
@@ -226,7 +226,6 @@ class Node {
   // A node that replays its log passes through maps that are older than its cluster.toml.
   void follow(const catalog::ClusterMap& map) {
     std::vector<config::Node> nodes = config::with_listed_addresses(cluster_, nodes_of(map));
-    added_.note(map.members.back().id);
     for (const config::Node& listed : cluster_.nodes) {
       if (listed.id > nodes.back().id) nodes.push_back(listed);
     }
@@ -331,7 +330,7 @@ class Node {
 
   NodeOptions options_;
   config::Cluster cluster_;
-  AddedNodes added_{cluster_};
+  std::optional<replication::FoundingId> adopted_;
   Status confinement_ = check_confinement();
   catalog::ClusterMap first_map_;
   os::Descriptor pid_file_;

@@ -1,6 +1,8 @@
 // The rounds, and the faults of nodes.
 #include "faults/nemesis.hpp"
 
+#include "faults/rollback.hpp"
+
 #include <fmt/format.h>
 
 #include <csignal>
@@ -194,18 +196,18 @@ void Nemesis::empty_disk() {
 // The node comes straight back, while its peers may still count on what it had told them.
 void Nemesis::roll_back_disk() {
   const int node = draw_node();
-  const fs::path store = rig_.node_folder(node) / "store";
-  const fs::path copy = rig_.node_folder(node) += ".copy";
   count("roll a disk back", std::to_string(node));
   rig_.kill_node(node);
-  fs::copy(store, copy);
+  back_up_store(rig_.node_folder(node));
   rig_.start_node(node);
-  rig_.await_health();
-  run_lesser_faults(1s, 2s);
-  rig_.kill_node(node);
-  fs::remove_all(store);
-  fs::rename(copy, store);
-  rig_.start_node(node);
+  for (const auto roll_back : {roll_back_in_place, roll_back_by_copying}) {
+    rig_.await_health();
+    run_lesser_faults(1s, 2s);
+    log_(roll_back == roll_back_in_place ? "  in place" : "  by copying");
+    rig_.kill_node(node);
+    roll_back(rig_.node_folder(node));
+    rig_.start_node(node);
+  }
 }
 
 void Nemesis::corrupt_disk() {

@@ -13,8 +13,6 @@
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/server/founding.hpp"
-#include "store/server/namesake.hpp"
-#include "store/server/newcomers.hpp"
 
 namespace tarn::node {
 namespace {
@@ -44,7 +42,7 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
-      server::Introduce{}, server::Vouch{}, server::ReadAdmission{}, health::Report{});
+      server::OrderFounding{}, health::Report{});
   for (const net::Method method : {net::kLinkProbe, net::kCallBack})
     all.push_back({.method = method});
   return all;
@@ -59,7 +57,6 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {net::kOpenShortcut, "fails unless it comes from the node's own worker"},
     {net::kShortcutClosed, "is ignored unless it comes from the node's own worker"},
     {net::kShortcutTraffic, "is ignored unless it comes from the node's own worker"},
-    {server::Doubt::kMethod, "is ignored unless it comes from a node"},
     {health::Announce::kMethod, "is ignored unless it comes from a node"},
     {health::AwaitHealth::kMethod, "is public"},
     {failure_detector::WatchNodes::kMethod, "is public, and bounded"},

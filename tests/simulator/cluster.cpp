@@ -74,7 +74,11 @@ void Cluster::start(NodeId node) {
   if (machines_[number(node)].on_own_folder)
     options.catalog.on_map = [this](const catalog::ClusterMap& map) { on_map(map); };
   for (const catalog::Member& member : map_.members) options.nodes.push_back(member.id);
-  options.on_end = [](const Status&) { TARN_CHECK(false); };  // No ID is given out twice here.
+  options.adopted = adopted_;
+  options.use_order = [this](replication::FoundingId founding) {
+    if (!ordered_) ordered_ = founding;
+    return ordered_ == founding;
+  };
   options.blobs.on_stored = [this, node](GroupId group, const BlobId& blob) {
     machines_[number(node)].stored.insert({group, blob});
   };

@@ -38,11 +38,17 @@ class Cluster {
   void crash(NodeId node, bool power_lost);
   // The node never starts again.
   void lose(NodeId node);
+  // Nor does one that is down and has been retired, but nobody misses it.
+  void retire(NodeId node) { machines_[number(node)].retired = true; }
   bool lost(NodeId node) const { return machines_[number(node)].lost; }
 
   // The maps that a node has on another folder are not the cluster's.
   void set_on_own_folder(NodeId node, bool own) { machines_[number(node)].on_own_folder = own; }
   void take_map_back(catalog::ClusterMap map) { map_ = std::move(map); }
+  // Nodes start with new keys from now on, which are only for the stores of this founding.
+  void adopt(replication::FoundingId founding) { adopted_ = founding; }
+  // The operator has kept a copy of the order to found the cluster, and uses it.
+  void repeat_order() { ordered_.reset(); }
   // From now on their operator leaves them running.
   void keep_drained_nodes() { keeps_drained_nodes_ = true; }
 
@@ -77,6 +83,8 @@ class Cluster {
   catalog::ClusterMap first_;
   catalog::ClusterMap map_;
   bool keeps_drained_nodes_ = false;
+  std::optional<replication::FoundingId> ordered_;  // The one that used up the order.
+  std::optional<replication::FoundingId> adopted_;
 };
 
 }  // namespace tarn::sim

@@ -95,6 +95,7 @@ bool Drills::start_on_wrong_folders() {
   const std::vector<NodeId> victims =
       catalog::replicas_of(cluster_.map(), random_.pick(workload_.blocks).group);
   std::vector<NodeId> astray = random_.chance(0.5) ? everyone : victims;
+  if (random_.chance(0.7)) cluster_.repeat_order();
   Images own;
   for (const NodeId node : astray) cluster_.crash(node, true);
   for (const NodeId node : astray) own[node] = cluster_.disk(node).image();

@@ -140,7 +140,14 @@ void Nemesis::strike_disk(Fault fault, NodeId node) {
     case Fault::kEmptyDisk:
     case Fault::kRolledBackDisk:
       cluster_.crash(node, true);
-      fault == Fault::kEmptyDisk ? disk.wipe() : disk.restore(random_.pick(backups_));
+      if (fault == Fault::kEmptyDisk) {
+        disk.wipe();
+      } else if (random_.chance(1.0 / 3)) {
+        workload_.ledger.reach("fault: disk rolled back by copying");
+        disk.restore_copy(random_.pick(backups_));
+      } else {
+        disk.restore(random_.pick(backups_));
+      }
       return restart_later(node);
     default:
       return;

@@ -9,6 +9,7 @@
 #include "simulator/disk_swapper.hpp"
 #include "simulator/drills.hpp"
 #include "simulator/nemesis.hpp"
+#include "simulator/restore_drill.hpp"
 #include "simulator/trace.hpp"
 
 namespace tarn::sim {
@@ -57,7 +58,8 @@ class Simulation {
            audit_.everything_can_be_read() && audit_.everything_can_be_written() &&
            audit_.replicas_agree() && audit_.superseded_blobs_are_collected() &&
            audit_.cluster_survives_disaster() && audit_.everything_can_be_read() &&
-           drills_.run_some() && audit_.removed_arrays_are_collected();
+           drills_.run_some() && restore_drill_.run_perhaps() &&
+           audit_.removed_arrays_are_collected();
   }
 
   void on_request(Process& sender, const net::Request& request) {
@@ -82,6 +84,7 @@ class Simulation {
   Custody custody_{world_, ledger_, cluster_};
   Audit audit_{workload_, cluster_};
   Drills drills_{workload_, cluster_, audit_};
+  RestoreDrill restore_drill_{workload_, cluster_, audit_};
   std::map<net::Method, std::uint64_t> requests_;
   std::uint64_t digest_ = 0;
 };

@@ -31,6 +31,16 @@ class Disk final : public storage::Disk {
   // A backup, as a power cut would leave the disk now. Restoring it rolls the disk back.
   Image image() const;
   void restore(const Image& image);
+  // The same, but into new files, as `cp` does, where restore() acts beneath the file system.
+  void restore_copy(const Image& image) {
+    restore(image);
+    origin_ = storage::Origin{++last_origin_};
+  }
+  // Brings back the very files that had this origin, which had been moved aside.
+  void restore_original(const Image& image, storage::Origin origin) {
+    restore(image);
+    origin_ = origin;
+  }
 
   // Damages a sector of a file whose name starts with `prefix`. Gives false if there is none.
   bool corrupt(const std::string& prefix = "");
@@ -51,6 +61,7 @@ class Disk final : public storage::Disk {
   std::uint64_t bytes_stored(const std::string& prefix = "") const;
 
   std::string path() const override { return "/simulated"; }
+  storage::Origin origin() const override { return origin_; }
   Result<std::vector<std::string>> list(const std::string& prefix) override;
   Result<std::shared_ptr<storage::File>> open(const std::string& name,
                                               storage::OpenOptions options) override;
@@ -67,6 +78,8 @@ class Disk final : public storage::Disk {
 
   Random& random_;
   std::map<std::string, std::shared_ptr<FileContents>> files_;
+  std::uint64_t last_origin_ = 2;
+  storage::Origin origin_{last_origin_};
   std::uint64_t capacity_ = kAmple;
   Duration wait_{};
   bool sync_will_fail_ = false;

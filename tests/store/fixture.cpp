@@ -1,6 +1,8 @@
 #include "store/fixture.hpp"
 
 #include "store/catalog/placement.hpp"
+#include "store/server/mark.hpp"
+#include "store/server/origin.hpp"
 
 namespace tarn::store {
 namespace {
@@ -58,12 +60,34 @@ catalog::Member StoreTest::start_new_node(int machine,
   return member;
 }
 
-void StoreTest::start_node(NodeId node) {
+void StoreTest::start_node(NodeId node) { ASSERT_THAT(try_to_start(node), IsOk()); }
+
+Status StoreTest::try_to_start(NodeId node) {
   sim::Process& process = world.start_node(node);
-  const server::ServerOptions options{.catalog = {.repair_after = kRepairAfter}, .nodes = listed};
+  const auto use_order = [this](replication::FoundingId founding) {
+    if (!ordered) ordered = founding;
+    return ordered == founding;
+  };
+  const server::ServerOptions options{.catalog = {.repair_after = kRepairAfter},
+                                      .cluster = cluster_id,
+                                      .nodes = listed,
+                                      .adopted = adopted,
+                                      .use_order = use_order};
   auto& server = process.make<server::Server>(node, process, *disks_[number(node)], first, options);
-  ASSERT_THAT(world.await([&](Done<> done) { server.start(std::move(done)); }), IsOk());
+  Status status = world.await([&](Done<> done) { server.start(std::move(done)); }).status();
   servers[node] = &server;
+  if (!status.ok()) crash(node);
+  return status;
+}
+
+void StoreTest::adopt(const std::vector<NodeId>& nodes) {
+  const replication::FoundingId founding{world.random().between(2, UINT32_MAX)};
+  adopted = founding;
+  for (const NodeId node : nodes) {
+    const server::Mark mark(disk(node), cluster_id, node);
+    ASSERT_THAT(mark.write({server::Allegiance::Stage::kMember, founding}), IsOk());
+    ASSERT_THAT(server::make_original(disk(node)), IsOk());
+  }
 }
 
 void StoreTest::crash(NodeId node) {

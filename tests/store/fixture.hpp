@@ -60,7 +60,11 @@ class StoreTest : public testing::Test {
   catalog::Member start_new_node(int machine,
                                  const std::function<void(NodeId, sim::Disk&)>& load = {});
   void start_node(NodeId node);
+  // The node is down again if that fails.
+  Status try_to_start(NodeId node);
   void crash(NodeId node);
+  // Does to the stores of stopped nodes what `tarn restore --adopt` does.
+  void adopt(const std::vector<NodeId>& nodes);
   sim::Disk& disk(NodeId node) { return *disks_[number(node)]; }
   Caller start_caller(const std::string& user = "ann", std::optional<NodeId> near = {});
   Caller connect(const std::string& user = "ann", std::optional<NodeId> near = {});
@@ -91,7 +95,10 @@ class StoreTest : public testing::Test {
   sim::World world{1};
   catalog::ClusterMap first;
   std::vector<NodeId> listed;  // In the file of each node that starts. By default, the founders.
-  std::map<NodeId, server::Server*> servers;  // Those that are up.
+  std::uint64_t cluster_id = 0;
+  std::optional<replication::FoundingId> ordered;  // The founding that has used up the order.
+  std::optional<replication::FoundingId> adopted;  // In the key of each node that starts.
+  std::map<NodeId, server::Server*> servers;       // Those that are up.
 
  private:
   template <class T, class Begin>

@@ -43,6 +43,23 @@ class Founding : public StoreTest {
   const std::vector<NodeId> three{NodeId{0}, NodeId{1}, NodeId{2}};
 };
 
+TEST_F(Founding, EmptyFoldersNeverFoundTheClusterAgain) {
+  found({0, 1, 2});
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
+  const Images real = restart_on(empty(three));
+  world.run_for(2 * kRepairAfter);
+  EXPECT_THAT(servers.at(NodeId{0})->status().refusal.message, testing::HasSubstr("only once"));
+  EXPECT_FALSE(run(start_caller(""), &Client::connect).ok());
+  // One real folder is not enough, and two are.
+  restart_on({{NodeId{1}, real.at(NodeId{1})}});
+  EXPECT_EQ(get(caller, array, kGroup).code(), Code::kNoMajority);
+  restart_on({{NodeId{2}, real.at(NodeId{2})}});
+  EXPECT_THAT(get(caller, array, kGroup), Gives(7));
+  EXPECT_THAT(servers.at(NodeId{0})->status().refusal, IsOk());
+}
+
 TEST_F(Founding, TheRealFoldersComeBackInAnyOrder) {
   found({0, 1, 2});
   const Caller caller = connect("");
@@ -50,6 +67,7 @@ TEST_F(Founding, TheRealFoldersComeBackInAnyOrder) {
   ASSERT_THAT(add(caller, array, kGroup, 7), IsOk());
   std::vector<NodeId> order = three;
   do {
+    ordered.reset();  // As with a copy of the order, or under an earlier release.
     const Images real = restart_on(empty(three));
     for (int starts = 0; starts < 20; ++starts) {
       for (const NodeId node : three) crash(node);
@@ -72,6 +90,7 @@ TEST_F(Founding, ALargeClusterWaitsQuietlyForItsLastNode) {
   std::iota(machines.begin(), machines.end(), 0);
   found(machines);
   const NodeId last{69};
+  ordered.reset();
   for (const catalog::Member& member : first.members) {
     crash(member.id);
     disk(member.id).restore({});
@@ -101,12 +120,18 @@ TEST_F(Founding, FoundersOnEmptyFoldersDoNotServeBesideANodeThatWasAdded) {
   ASSERT_THAT(run(caller, &Client::change_members, added, std::nullopt), IsOk());
   world.run_for(20s);
 
+  ordered.reset();
   const Images real = restart_on(empty(three));
   for (int second = 0; second < 20; ++second) {
-    for (const NodeId node : three)
-      EXPECT_THAT(servers.at(node)->status().replicas, testing::IsEmpty());
+    for (const NodeId node : three) {
+      for (const auto& replica : servers.at(node)->status().replicas) {
+        EXPECT_EQ(replica.role, replication::Role::kRecovering);
+        EXPECT_EQ(replica.last_index, 0);
+      }
+    }
     world.run_for(1s);
   }
+  EXPECT_FALSE(get(caller, array, kGroup).ok());
   restart_on(real);
   EXPECT_THAT(get(caller, array, kGroup), Gives(7));
 }
@@ -220,98 +245,6 @@ TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
   }
 }
 
-TEST_F(Founding, NodesThatWereAddedAfterABackupStayOutOnceItIsRestored) {
-  found({0, 1, 2});
-  const ArrayId array = create(connect(""), "a");
-  world.run_for(1s);
-  Images backup;
-  for (const NodeId node : three) backup[node] = disk(node).image();
-  const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
-  for (const int machine : {3, 4}) {
-    const catalog::Member member = start_new_node(machine);
-    ASSERT_THAT(run(connect(""), &Client::change_members, member, std::nullopt), IsOk());
-  }
-  world.run_for(30s);
-  const auto add_everywhere = [&](blocks::Bits amount, blocks::Bits expected) {
-    const Caller caller = connect("");
-    for (std::uint32_t group = 0; group < first.groups.size(); ++group)
-      EXPECT_THAT(add(caller, array, GroupId{group}, amount), Gives(expected)) << group;
-  };
-  for (blocks::Bits sum = 0; sum < 1000; sum += 100) add_everywhere(100, sum);
-
-  for (const bool all_restart : {false, true}) {
-    Images folders = backup;
-    for (const NodeId node : all_restart ? added : std::vector<NodeId>{})
-      folders[node] = disk(node).image();
-    Images real = restart_on(folders);
-    for (const NodeId node : three) {
-      add_everywhere(1, number(node));
-      crash(node);
-      world.run_for(3s);
-      start_node(node);
-      world.run_for(3s);
-    }
-    for (const NodeId node : added)
-      EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("backup"));
-    // Their folders are whole, so the restore can be undone.
-    for (const NodeId node : added) real[node] = disk(node).image();
-    restart_on(real);
-    world.run_for(10s);
-    add_everywhere(0, 1000);
-    for (const NodeId node : added) EXPECT_THAT(servers.at(node)->status().refusal, IsOk());
-  }
-}
-
-TEST_F(Founding, NodesThatWereLeftOutTeachNothingToAnEmptiedOne) {
-  found({0, 1, 2});
-  const Caller caller = connect("");
-  const ArrayId array = create(caller, "a");
-  world.run_for(1s);
-  Images backup;
-  for (const NodeId node : three) backup[node] = disk(node).image();
-  for (const int old : {0, 1}) {
-    const auto replaced = static_cast<NodeId>(old);
-    ASSERT_THAT(run(caller, &Client::change_members, start_new_node(3 + old), replaced), IsOk());
-    world.run_for(20s);
-  }
-  ASSERT_THAT(add(caller, array, kGroup, 200), IsOk());
-  Images real = restart_on(backup);
-  world.run_for(10s);
-  ASSERT_THAT(add(connect(""), array, kGroup, 3), Gives(0));
-
-  const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
-  for (std::uint32_t node = 0; node < 5; ++node) crash(NodeId{node});
-  disk(NodeId{2}).wipe();
-  for (const std::uint32_t node : {2, 3, 4}) start_node(NodeId{node});
-  world.run_for(10s);
-  for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
-  world.run_for(10s);
-  EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
-  for (const NodeId node : added)
-    EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("backup"));
-
-  for (const NodeId node : added) real[node] = disk(node).image();
-  restart_on(real);
-  world.run_for(10s);
-  for (const NodeId node : added) EXPECT_THAT(servers.at(node)->status().refusal, IsOk());
-}
-
-TEST_F(Founding, AForgottenNodeIsNotHeardOnceAHigherOneHasBeenAdded) {
-  found({0, 1, 2});
-  Images backup;
-  for (const NodeId node : three) backup[node] = disk(node).image();
-  const catalog::Member forgotten = start_new_node(3);
-  ASSERT_THAT(run(connect(""), &Client::change_members, forgotten, std::nullopt), IsOk());
-  world.run_for(30s);
-  crash(forgotten.id);
-  restart_on(backup);
-  ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(4), std::nullopt), IsOk());
-  world.run_for(30s);
-  start_node(forgotten.id);
-  world.run_for(5s);
-  EXPECT_THAT(servers.at(forgotten.id)->status().refusal.message, testing::HasSubstr("backup"));
-}
-
 TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs) {
   found({0, 1, 2});
   const Caller caller = connect("");
@@ -356,6 +289,13 @@ class Heirs : public Founding, public testing::WithParamInterface<bool> {
     start_node(second);
   }
 
+  void restore() {
+    for (const NodeId node : three) disk(node).restore_copy(backup.at(node));
+    adopt(three);
+    for (const NodeId node : three) start_node(node);
+    world.run_for(3s);
+  }
+
   void restart_heirs() {
     for (const NodeId node : heirs) crash(node);
     for (const NodeId node : heirs) start_node(node);
@@ -381,53 +321,49 @@ TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
 }
 
-TEST_P(Heirs, ThatRestartedAreHeardOnceTheOlderNodesCountAsGone) {
+TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfItDoesNot) {
   restart_heirs();
   start_on_bad_disk();
-  world.run_for(kRepairAfter / 2);
-  EXPECT_THAT(servers.at(second)->status().hesitation.message, testing::HasSubstr("restore"));
-  world.run_for(kRepairAfter / 2 + 3s);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
-  EXPECT_THAT(servers.at(second)->status().hesitation, IsOk());
 }
 
 TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
   for (const NodeId node : heirs) crash(node);
-  for (const NodeId node : three) {
-    disk(node).restore(backup.at(node));
-    start_node(node);
-  }
+  restore();
+  if (GetParam()) bad_disk = disk(second).image();
   ASSERT_THAT(add(connect(""), array, kGroup, 3), Gives(0));
   for (const NodeId node : three) crash(node);
-  for (const NodeId node : heirs) start_node(node);
+  listed = {second, heirs[0], heirs[1]};
+  for (const NodeId node : heirs) EXPECT_EQ(try_to_start(node).code, Code::kInvalid);
   start_on_bad_disk();
-  world.run_for(kRepairAfter / 2);
+  world.run_for(2 * kRepairAfter);
+  listed.clear();
   for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
   world.run_for(10s);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
-TEST_P(Heirs, ThatWereCutOffAtARestoreEraseNoWholeLog) {
+// Here nothing checks keys, which would refuse them first.
+TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
   for (const NodeId node : heirs) world.network().isolate(sim::site_of(node));
-  for (const NodeId node : three) {
-    disk(node).restore(backup.at(node));
-    start_node(node);
-  }
-  world.run_for(3s);
-  const auto era = [&] {
-    return servers.at(second)->host().entries(kGroup)->lineage().token_at(UINT64_MAX);
-  };
-  const std::uint64_t restored = era();
+  restore();
+  if (GetParam()) bad_disk = disk(second).image();
+  ASSERT_THAT(add(connect(""), array, kGroup, 3), Gives(0));
   for (const NodeId node : three) crash(node);
   world.network().heal();
-  start_node(second);
+  start_on_bad_disk();
+  const LogIndex applied = servers.at(second)->host().applied_index(kGroup);
+  world.run_for(2 * kRepairAfter);
+  EXPECT_EQ(servers.at(second)->host().applied_index(kGroup), applied);
+  for (const NodeId node : heirs) crash(node);
+  for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
   world.run_for(10s);
-  EXPECT_EQ(era(), restored);
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
 INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs, testing::Bool());
 
-TEST_F(Founding, AnEmptiedNodeAsksTheOldestMemberAboutThoseThatItsFileLists) {
+TEST_F(Founding, AnEmptiedNodeRejoinsAfterAPowerCutThoughEveryFounderHasLeft) {
   found({0, 1, 2});
   const ArrayId array = create(connect(""), "a");
   const auto add_node = [&](int machine, std::optional<NodeId> replaced) {
@@ -451,7 +387,6 @@ TEST_F(Founding, AnEmptiedNodeAsksTheOldestMemberAboutThoseThatItsFileLists) {
 
   for (const std::uint32_t node : {5, 6, 7}) start_node(NodeId{node});
   world.run_for(kRepairAfter / 2);
-  EXPECT_TRUE(servers.at(NodeId{5})->host().is_blank());
   start_node(NodeId{3});
   world.run_for(4s);
   add_everywhere(0, 200);
@@ -507,45 +442,6 @@ TEST_F(Founding, AnEmptiedNodeRejoinsThoughItsFileListsNoOtherMember) {
   EXPECT_THAT(servers.at(last)->status().incomplete, testing::IsEmpty());
 }
 
-TEST_F(Founding, ALaterBackupWithOtherMembersIsCopiedAnew) {
-  found({0, 1, 2});
-  const ArrayId array = create(connect(""), "a");
-  const auto images = [&] {
-    world.run_for(1s);
-    Images all;
-    for (const NodeId node : three) all[node] = disk(node).image();
-    return all;
-  };
-  const auto add_everywhere = [&](blocks::Bits amount, blocks::Bits expected) {
-    const Caller caller = connect("");
-    for (std::uint32_t group = 0; group < first.groups.size(); ++group)
-      EXPECT_THAT(add(caller, array, GroupId{group}, amount), Gives(expected)) << group;
-  };
-  const Images monday = images();
-  for (const int machine : {3, 4})
-    ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), std::nullopt),
-                IsOk());
-  world.run_for(30s);
-  for (blocks::Bits sum = 0; sum < 1000; sum += 100) add_everywhere(100, sum);
-  const Images tuesday = images();
-  for (const std::uint32_t node : {3, 4}) crash(NodeId{node});
-
-  for (const bool all_restart : {false, true}) {
-    for (const NodeId node : three) {
-      SCOPED_TRACE(testing::Message() << number(node) << (all_restart ? " and all others" : ""));
-      restart_on(monday);
-      Images folders = images();
-      if (!all_restart) folders.clear();
-      folders[node] = tuesday.at(node);
-      restart_on(folders);
-      world.run_for(5s);
-      EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());
-      restart_on(images());
-      add_everywhere(1, 0);
-    }
-  }
-}
-
 TEST_F(Founding, AStoreOfAnotherNodeOrClusterIsRefused) {
   found({0, 1, 2});
   for (const NodeId node : three) crash(node);
@@ -591,6 +487,7 @@ TEST_F(Founding, AnEmptyClusterStopsAsSoonAsOneRealFolderIsBack) {
   world.run_for(1s);
   std::vector<NodeId> all;
   for (const catalog::Member& member : first.members) all.push_back(member.id);
+  ordered.reset();
   const Images real = restart_on(empty(all));
   for (const NodeId node : {NodeId{1}, NodeId{6}}) {
     const Caller caller = connect("");
@@ -603,14 +500,14 @@ TEST_F(Founding, AnEmptyClusterStopsAsSoonAsOneRealFolderIsBack) {
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(7));
 }
 
-TEST_F(Founding, OneFolderOfAFoundingThatWasNeverUsedStopsNobodyElse) {
+TEST_F(Founding, OneFolderFromAStartWithNoDisksStopsNobody) {
   found({0, 1, 2});
   const Caller caller = connect("");
   const ArrayId array = create(caller, "a");
   const Images unused = restart_on(restart_on(empty(three)));
   restart_on({{NodeId{0}, unused.at(NodeId{0})}});
   EXPECT_THAT(add(caller, array, kGroup, 7), IsOk());
-  EXPECT_THAT(servers.at(NodeId{0})->status().refusal.message, testing::HasSubstr("founding"));
+  EXPECT_TRUE(servers.at(NodeId{0})->host().caught_up(kGroup));
 }
 
 // Seed 37855 of the simulator had two identities that shared the few bits which were compared.

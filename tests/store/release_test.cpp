@@ -92,6 +92,32 @@ TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
   expect_everything();
 }
 
+TEST_F(Release, DataWithMarksAndNoOriginsOpensWholeAndAgainOnceItsCopyIsAdopted) {
+  cluster_id = 1;
+  found({0, 0, 0}, [](NodeId node, sim::Disk& disk) { load("9c2dd48/nodes", node, disk); });
+  expect_everything();
+  const std::vector<NodeId> nodes{NodeId{0}, NodeId{1}, NodeId{2}};
+  for (const NodeId node : nodes) {
+    crash(node);
+    disk(node).restore_copy(disk(node).image());
+  }
+  adopt(nodes);
+  for (const NodeId node : nodes) start_node(node);
+  expect_everything();
+}
+
+TEST_F(Release, AStoreThatItsRestoreLeftOutStaysOut) {
+  found({0, 1, 2});
+  const NodeId node{2};
+  crash(node);
+  for (const char* note : {"left-out", "superseded"}) {
+    ASSERT_THAT(disk(node).open(note, {.create = true}), IsOk());
+    EXPECT_THAT(try_to_start(node).message, testing::HasSubstr(note));
+    ASSERT_THAT(disk(node).remove(note), IsOk());
+  }
+  start_node(node);
+}
+
 // It looks like this cluster's from long ago, and is replaced like that.
 TEST_F(Release, ItOpensThoughTheNodesFilesListNoneOfTheirPeers) {
   listed = {NodeId{7}, NodeId{8}};
@@ -122,10 +148,13 @@ TEST_F(Release, ItsBackupIsRestoredBesideNodesThatWereAddedSince) {
     disk(member.id).wipe();
     load(".", member.id, disk(member.id));
   }
+  adopt({NodeId{0}, NodeId{1}, NodeId{2}});
+  for (const NodeId node : {NodeId{3}, NodeId{4}}) {
+    crash(node);
+    EXPECT_THAT(try_to_start(node).message, testing::HasSubstr("adopted"));
+  }
   for (const catalog::Member& member : first.members) start_node(member.id);
   world.run_for(5s);
-  for (const NodeId node : {NodeId{3}, NodeId{4}})
-    EXPECT_THAT(servers.at(node)->status().refusal.message, testing::HasSubstr("backup"));
   expect_everything();
 }
 
@@ -225,7 +254,8 @@ TEST_P(InMidMove, AStoreWithOtherEntriesIsLeftOutUnmarked) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Release, InMidMove,
-                         testing::Combine(testing::Values("9c78e1f", "a653020", "e267bbe"),
+                         testing::Combine(testing::Values("9c78e1f", "a653020", "e267bbe",
+                                                          "9c2dd48"),
                                           testing::Values(1, 3), testing::Range(1, 4)));
 
 }  // namespace

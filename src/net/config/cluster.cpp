@@ -17,6 +17,7 @@
 #include "base/os/file.hpp"
 #include "net/config/keys.hpp"
 #include "net/config/node_limits.hpp"
+#include "net/config/order.hpp"
 #include "net/config/toml_file.hpp"
 
 namespace tarn::config {
@@ -279,6 +280,7 @@ Result<Cluster> create_cluster(const fs::path& file, Cluster cluster) {
   const NodeKey node_key = make_node_key();
   Status status = write_key(made->node_key, node_key);
   if (status.ok()) status = write_key(made->client_key, *make_client_key(node_key, "", 0));
+  if (status.ok()) status = Order(file, cluster.id).issue();
   if (status.ok()) status = write_cluster(file, *made);
   if (!status.ok()) return status;
   return made;

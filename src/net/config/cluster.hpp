@@ -52,8 +52,9 @@ Status check_cluster(const std::filesystem::path& file, const Cluster& cluster);
 // Replaces the file atomically and durably. Refuses a cluster that read_cluster would refuse.
 Status write_cluster(const std::filesystem::path& file, const Cluster& cluster);
 
-// Gives `cluster` a new id, then writes a new node key, the operator's client key and, last,
-// `file`, whose folder must exist. Fails with kExists if `file` does. Returns it as read back.
+// Gives `cluster` a new id, then writes a new node key, the operator's client key, the Order and,
+// last, `file`, whose folder must exist. Fails with kExists if `file` does. Returns it as read
+// back.
 Result<Cluster> create_cluster(const std::filesystem::path& file, Cluster cluster);
 
 // The names, in the folder of a cluster that `tarn up` runs, of its lock file and a node's folder.

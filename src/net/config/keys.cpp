@@ -94,8 +94,10 @@ Result<NodeKey> read_node_key(const std::filesystem::path& file) {
   if (!text.ok()) return text.status();
   TomlReader reader(file, *text, kKeyFormat);
   expect_kind(reader, "node");
-  reader.allow_only(reader.root(), {"format", "kind", "secret"});
-  const NodeKey key{read_secret(reader)};
+  reader.allow_only(reader.root(), {"format", "kind", "founding", "secret"});
+  const NodeKey key{
+      read_secret(reader),
+      reader.integer(reader.root(), "founding", 0, std::numeric_limits<std::int64_t>::max(), 0)};
   if (!reader.status().ok()) return reader.status();
   return key;
 }
@@ -117,7 +119,8 @@ Result<ClientKey> read_client_key(const std::filesystem::path& file) {
 }
 
 Status write_key(const std::filesystem::path& file, const NodeKey& key) {
-  return write_key_file(file, "node", "", key.secret);
+  const auto details = key.founding != 0 ? fmt::format("founding = {}\n", key.founding) : "";
+  return write_key_file(file, "node", details, key.secret);
 }
 
 Status write_key(const std::filesystem::path& file, const ClientKey& key) {

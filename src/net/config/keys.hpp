@@ -21,6 +21,8 @@ inline constexpr std::size_t kMaxUserName = 32;
 
 struct NodeKey {
   Secret secret{};
+  // If the key was made when stores were adopted, the founding that they were given. Otherwise 0.
+  std::int64_t founding = 0;
 };
 
 struct ClientKey {

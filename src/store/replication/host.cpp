@@ -35,15 +35,17 @@ class NodeHost final : public Host {
         scheduler_(transport.scheduler()),
         factory_(std::move(factory)),
         options_(options),
+        origin_(disk.origin()),
         log_(scheduler_, disk, options.segment_bytes, [this](GroupId id) { checkpoint(id); }) {}
 
-  void start(Done<> done) override {
-    log_.open([this, done = std::move(done)](Result<storage::Log::Histories> histories) {
-      const Status status = histories.ok() ? load(*histories) : histories.status();
-      if (!status.ok()) return done(status);
-      begin_serving();
-      done(Nothing{});
-    });
+  void start(Provenance provenance, Done<> done) override {
+    log_.open(
+        [this, provenance, done = std::move(done)](Result<storage::Log::Histories> histories) {
+          const Status status = histories.ok() ? load(*histories, provenance) : histories.status();
+          if (!status.ok()) return done(status);
+          begin_serving();
+          done(Nothing{});
+        });
   }
 
   void set_founding(FoundingId founding) override {
@@ -205,7 +207,7 @@ class NodeHost final : public Host {
   }
 
  private:
-  Status load(const storage::Log::Histories& histories) {
+  Status load(const storage::Log::Histories& histories, Provenance provenance) {
     for (const auto& [group, history] : histories) {
       if (is_label(group)) {
         labels_[group] = label_in(history);
@@ -222,6 +224,8 @@ class NodeHost final : public Host {
         dropped_[group] = stored->tombstone.value_or(Tombstone{});
         continue;
       }
+      if (is_copy(*stored, provenance))
+        stored->condition = std::min(stored->condition, Condition::kCopied);
       auto machine = factory_(group);
       // An empty state is that of a machine that has applied nothing.
       if (const LogIndex index = stored->entries.base().index; index > 0) {
@@ -230,6 +234,12 @@ class NodeHost final : public Host {
       add(group, std::move(*stored), std::move(machine));
     }
     return {};
+  }
+
+  // Nothing tells the store of a release that noted no origins from its copies.
+  bool is_copy(const Stored& stored, Provenance provenance) const {
+    if (provenance == Provenance::kOriginal || stored.origin == origin_) return false;
+    return provenance == Provenance::kCopy || stored.origin != storage::Origin::kUnknown;
   }
 
   void begin_serving() {
@@ -251,6 +261,7 @@ class NodeHost final : public Host {
 
   void add(GroupId group, Stored stored, std::unique_ptr<StateMachine> machine) {
     if (const auto dropped = dropped_.extract(group)) stored.tombstone = dropped.mapped();
+    stored.origin = origin_;
     replicas_[group] = std::make_shared<Replica>(group, self_, options_, scheduler_.random(),
                                                  std::move(stored), std::move(machine));
     touch(group);
@@ -423,6 +434,7 @@ class NodeHost final : public Host {
   Scheduler& scheduler_;
   StateMachineFactory factory_;
   HostOptions options_;
+  storage::Origin origin_;
   storage::Log log_;
 
   bool started_ = false;

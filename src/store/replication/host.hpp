@@ -13,10 +13,7 @@
 #include "base/scheduler.hpp"
 #include "base/status.hpp"
 #include "net/transport.hpp"
-
-namespace tarn::storage {
-class Disk;
-}
+#include "store/storage/disk.hpp"
 
 namespace tarn::replication {
 
@@ -29,6 +26,9 @@ inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
 enum class Label : std::uint32_t { kMark = 0xfffffffe, kMap = 0xfffffffd };
 
 class Entries;
+
+// What a store's own note says of it: see server/origin.hpp.
+enum class Provenance : std::uint8_t { kUnknown, kOriginal, kCopy };
 
 // The state that a group's log builds. Its members may call any member of Host but drop().
 class StateMachine {
@@ -113,8 +113,9 @@ struct ReplicaStatus {
   // or still recovering.
   std::vector<NodeId> waiting_for;
   std::uint64_t last_term = 0;  // Of the entry at `last_index`.
+  bool is_copy = false;  // Its log was written in another folder, and it has yet to catch up.
   TARN_FIELDS(group, role, leader, term, last_index, commit_index, applied_index, members,
-              waiting_for, last_term)
+              waiting_for, last_term, is_copy)
 };
 
 // The high bits of a term. They rise when a group resumes after a loss, so that its new entries are
@@ -145,8 +146,6 @@ struct HostOptions {
   std::size_t window_bytes = std::size_t{4} << 20;    // Unacknowledged, to each follower.
   std::size_t backlog_bytes = std::size_t{64} << 20;  // Uncommitted or unsaved, in each group.
   std::size_t segment_bytes = std::size_t{8} << 20;   // Of the shared log.
-  // Whether the node is known to be, or to have been, a member of the cluster.
-  std::function<bool(NodeId)> knows = [](NodeId) { return true; };
 };
 
 // All members are called on the scheduler's loop, and no callback runs before its call returns.
@@ -158,7 +157,10 @@ class Host {
 
   // Reads the log, rebuilds the groups in it, and starts to serve peers. A damaged log is no fault:
   // its replicas recover from peers. Fails if the disk can't be read or its format is unknown.
-  virtual void start(Done<> done) = 0;
+  // Unless the store is an original, a replica that has not caught up in this very folder is a
+  // copy.
+  virtual void start(Provenance provenance, Done<> done) = 0;
+  void start(Done<> done) { start(Provenance::kUnknown, std::move(done)); }
 
   // Says which founding of the cluster the log belongs to. Only hosts with the same hear each
   // other.

@@ -151,12 +151,12 @@ struct Query {
   Incarnation asker = 0;
   bool to_voter = false;  // The receiver is one, as far as the asker knows.
   Excerpt log;
-  std::vector<NodeId> voters;  // By that log.
-  TARN_FIELDS(asker, to_voter, log, voters)
+  TARN_FIELDS(asker, to_voter, log)
 };
 
 enum class Condition : std::uint8_t {
   kDamaged,  // It is known to have lost records, or holds no replica at all.
+  kCopied,   // Its log looks whole, but was written in another folder, and so may be of any age.
   kIntact,   // Its log looks whole, but it has restarted, so the disk may have been rolled back.
   kTrusted,  // It has caught up since it last started, or the operator vouches for its disk.
 };
@@ -169,9 +169,8 @@ struct Report {
   Membership members;
   Position dropped;  // The end of the log that it had when it left the group, if it did.
   Excerpt log;
-  bool contradicts = false;       // The asker's log, as the query showed it.
-  std::vector<NodeId> strangers;  // The query's voters that the reporter's node has never heard of.
-  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, strangers)
+  bool contradicts = false;  // The asker's log, as the query showed it.
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts)
 };
 
 // The sender hears another incarnation of the receiver's replica than this one.

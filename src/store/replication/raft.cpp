@@ -12,12 +12,13 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       campaigns_(seed),
       local_{self, stored.term, std::move(stored.entries), stored.commit},
       condition_(stored.condition),
+      origin_(stored.origin),
       tombstone_(stored.tombstone),
       saved_term_(stored.term),
       written_era_(era_of_commit()),
       written_(local_.entries.last().index),
       needs_checkpoint_(stored.needs_checkpoint),
-      recovery_(Recovery{}) {
+      recovery_(Recovery{.is_of_copy = condition_ == Condition::kCopied}) {
   local_.saved = written_;
   review_survey();
   ask_for_reports();
@@ -305,8 +306,10 @@ Update Raft::begin_write(LogIndex kept) {
   written_era_ = era_of_commit();
   update_due_ = false;
   writes_.push_back({local_.term, written_, recovery_ && recovery_->reached_floor});
-  return {local_.term, condition_ >= Condition::kIntact, local_.commit, kept,
-          local_.entries.copy(kept + 1)};
+  const storage::Origin origin =
+      condition_ == Condition::kCopied ? storage::Origin::kElsewhere : origin_;
+  return {local_.term, condition_ != Condition::kDamaged, local_.commit,
+          kept,        local_.entries.copy(kept + 1),     {origin}};
 }
 
 Record Raft::take_checkpoint(Buffer state) {
@@ -376,6 +379,7 @@ ReplicaStatus Raft::status() const {
                        .last_term = local_.entries.last().term};
   if (recovery_) {
     status.role = Role::kRecovering;
+    status.is_copy = recovery_->is_of_copy;
     if (!recovery_->reached_floor) status.waiting_for = recovery_->survey.waiting_for();
   } else if (leader_) {
     status.role = Role::kLeader;

@@ -15,7 +15,8 @@ namespace tarn::replication {
 
 class Raft {
  public:
-  // `seed` must be new at each start. `options` outlives the replica.
+  // `seed` must be new at each start. `options` outlives the replica. `stored.origin` is that of
+  // the folder in which it now runs.
   Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored stored);
   Raft(const Raft&) = delete;
   Raft& operator=(const Raft&) = delete;
@@ -100,6 +101,7 @@ class Raft {
     std::optional<std::pair<NodeId, Message>> held;
     std::set<NodeId> against;  // The voters whose whole logs can't be of one history with this one.
     std::map<NodeId, Report> rivals;  // Those among them that contradict it outright.
+    bool is_of_copy = false;
   };
 
   struct Campaign {
@@ -193,6 +195,7 @@ class Raft {
 
   Leader::Local local_;
   Condition condition_;
+  storage::Origin origin_;
   std::optional<Tombstone> tombstone_;
   Term saved_term_;
   std::uint64_t written_era_;  // Of the last commit that was taken for the log.

@@ -41,7 +41,7 @@ void Raft::ask_for_reports() {
 
 void Raft::ask_for_report(NodeId node) {
   send(node, Query{incarnation_, contains(recovery_->survey.members().voters, node),
-                   excerpt_of(local_.entries, local_.commit), local_.entries.members().voters});
+                   excerpt_of(local_.entries, local_.commit)});
 }
 
 void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
@@ -85,7 +85,6 @@ void Raft::on(NodeId from, const Query& query) {
   answer.contradicts =
       compare(local_.entries, local_.commit, query.log) == Likeness::kContradictory;
   if (tombstone_) answer.dropped = tombstone_->last_for(query.log);
-  std::ranges::remove_copy_if(query.voters, std::back_inserter(answer.strangers), options_.knows);
   send(from, std::move(answer));
   if (recovery_ && recovery_->survey.members().voters.empty()) recovery_->survey.include(from);
   // The peer has just started, so it missed this replica's last query or heartbeat.
@@ -139,8 +138,7 @@ bool Raft::is_astray() const {
 
 // The voters of a history that was left behind may have no log, or not exist. So a majority of
 // other members prevails too, if this replica is one of them. Those may be the ones that are
-// astray, so no voter must be left that could bear this log out. Nodes that a restore left in place
-// don't know the restored ones that they replaced, but they are the newer.
+// astray, so no voter must be left that could bear this log out.
 bool Raft::is_overruled_by(const Membership& members) const {
   if (!contains(members.voters, local_.self) && !contains(members.learners, local_.self))
     return false;
@@ -150,13 +148,8 @@ bool Raft::is_overruled_by(const Membership& members) const {
   };
   const auto is_no_witness = [&](NodeId voter) {
     if (voter == local_.self || rivals.contains(voter)) return true;
-    if (const Report* report = recovery_->survey.report_of(voter))
-      return report->last == Position{};
-    const auto denies = [&](NodeId node) {
-      return is_rival(node) && contains(rivals.at(node).strangers, voter);
-    };
-    return most_voters(members, denies) &&
-           count_voters(members, [&](NodeId node) { return node < voter && denies(node); }) > 0;
+    const Report* report = recovery_->survey.report_of(voter);
+    return report != nullptr && report->last == Position{};
   };
   return most_voters(members, is_rival) &&
          std::ranges::all_of(local_.entries.members().voters, is_no_witness);

@@ -5,9 +5,9 @@
 namespace tarn::replication {
 namespace {
 
-// Version 2 adds Revival. Version 3 adds Swap, eras, and epochs in terms.
+// Version 2 adds Revival. Version 3 adds Swap, eras, and epochs in terms. Version 4 adds origins.
 constexpr std::uint8_t kFirstVersion = 1;
-constexpr std::uint8_t kVersion = 3;
+constexpr std::uint8_t kVersion = 4;
 
 bool replay_update(Update update, Stored& stored) {
   Entries& entries = stored.entries;
@@ -15,6 +15,7 @@ bool replay_update(Update update, Stored& stored) {
   entries.truncate_after(update.kept);
   for (Entry& entry : update.entries) entries.append(std::move(entry));
   stored.term = update.term;
+  stored.origin = update.place.origin;
   stored.commit = std::clamp(update.commit, stored.commit, entries.last().index);
   stored.condition = update.whole ? Condition::kIntact : Condition::kDamaged;
   return true;

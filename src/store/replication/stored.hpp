@@ -8,12 +8,21 @@
 namespace tarn::replication {
 
 struct Update {
+  // The folder in which the replica last caught up.
+  struct Place {
+    static constexpr std::uint32_t kSinceFormat = 4;
+
+    storage::Origin origin = storage::Origin::kUnknown;
+    TARN_FIELDS(origin)
+  };
+
   Term term = 0;
   bool whole = false;  // False while the replica is known to lack records that it may have saved.
   LogIndex commit = 0;
   LogIndex kept = 0;  // The entries after this index are replaced.
   std::vector<Entry> entries;
-  TARN_FIELDS(term, whole, commit, kept, entries)
+  Place place;
+  TARN_FIELDS(term, whole, commit, kept, entries, place)
 };
 
 struct Checkpoint {
@@ -72,6 +81,7 @@ struct Stored {
   std::optional<Tombstone> tombstone;  // If the replica was ever dropped.
   bool dropped = false;                // And has not been added since.
   bool needs_checkpoint = true;
+  storage::Origin origin = storage::Origin::kUnknown;  // As in Update.
 };
 
 // Fails with kDenied if a record has an unknown version.

@@ -16,9 +16,6 @@ Status shut_out() {
 void Door::serve(net::Method method, net::Handler handler) {
   transport_.serve(method, [this, method, handler = std::move(handler)](
                                const net::Caller& caller, Buffer bytes, net::Responder respond) {
-    if (open_ && caller.role == net::Caller::Role::kNode && !hears_(caller.address.node))
-      return respond(
-          fault(Code::kUnreachable, "the node has not heard that the sender is a member"));
     if (open_) return handler(caller, std::move(bytes), std::move(respond));
     if (caller.role == net::Caller::Role::kNode) knocked_(caller.address.node);
     if (passes_for_empty_ && method == replication::Bundle::kMethod &&

@@ -17,9 +17,6 @@ class Door final : public net::Transport {
   // then resume as it would beside an emptied disk.
   void pass_for_empty(bool passes) { passes_for_empty_ = passes; }
 
-  // From now on, an open door takes from other nodes only what `hears` allows.
-  void screen(std::function<bool(NodeId)> hears) { hears_ = std::move(hears); }
-
   // `knocked` is told of each node whose message finds the door shut.
   void on_knock(std::function<void(NodeId)> knocked) { knocked_ = std::move(knocked); }
 
@@ -36,7 +33,6 @@ class Door final : public net::Transport {
   void report_no_replicas(NodeId to, Buffer bundle);
 
   net::Transport& transport_;
-  std::function<bool(NodeId)> hears_ = [](NodeId) { return true; };
   std::function<void(NodeId)> knocked_ = [](NodeId) {};
   bool open_ = false;
   bool passes_for_empty_ = false;

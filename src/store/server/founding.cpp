@@ -20,6 +20,28 @@ constexpr int kTicksBetweenDoubts = 2;
 constexpr int kTicksToForgetStranger = 3 * kTicksBetweenReminders;
 constexpr net::CallOptions kGreetOptions{.timeout = std::chrono::seconds(3)};
 
+Status not_adopted(const std::string& folder) {
+  return fault(Code::kInvalid,
+               "{} is not among the stores that were adopted when the cluster was restored and "
+               "got its new keys. Nothing changed. Give this node an empty folder or, if this one "
+               "is of the same backup as the others, see `tarn restore --help`",
+               folder);
+}
+
+// Release 0.3.0 kept such a node out by a note in its store, as a restore made no new founding.
+Status check_not_left_out(storage::Disk& disk) {
+  for (const char* note : {"left-out", "superseded"}) {
+    const auto names = disk.list(note);
+    if (!names.ok()) return names.status();
+    if (names->empty()) continue;
+    return fault(Code::kInvalid,
+                 "{0} was left out when the cluster was restored from a backup. Nothing changed. "
+                 "Delete the folder or, if that restore has been undone, only {0}/{1}",
+                 disk.path(), note);
+  }
+  return {};
+}
+
 }  // namespace
 
 Founding::Founding(NodeId self, net::Transport& transport, Door& door, replication::Host& host,
@@ -61,17 +83,44 @@ Founding::Founding(NodeId self, net::Transport& transport, Door& door, replicati
         if (contents_ == Contents::kAnothersLog) return done(CompareLogs::Reply{});
         done(compare_logs(host_, own_.is_bound() && own_.founding != kUnmarkedFounding, logs));
       });
+  net::serve<OrderFounding>(
+      transport_, [this](const net::Caller& caller, OrderFounding order, auto done) {
+        if (caller.role != net::Caller::Role::kClient || !caller.user.empty())
+          return done(fault(Code::kDenied, "only the operator's key may found the cluster"));
+        if (!started_) return done(fault(Code::kBusy, "the node is still reading its disk"));
+        if (order.founding) ordered_ = order.founding;
+        review();
+        OrderFounding::Reply reply{own_.is_bound()};
+        if (have_all_pledged()) reply.proposed = own_.founding;
+        done(reply);
+      });
 }
 
 Status Founding::read_mark() {
   const auto marked = mark_.read();
-  if (marked.ok()) own_ = *marked;
-  return marked.status();
+  if (!marked.ok()) return marked.status();
+  own_ = *marked;
+  if (own_.is_bound() && options_.adopted.value_or(own_.founding) != own_.founding)
+    return not_adopted(mark_.folder());
+  if (Status kept = check_not_left_out(mark_.disk()); !kept.ok()) return kept;
+  const auto provenance = provenance_of(mark_.disk());
+  if (provenance.ok()) provenance_ = *provenance;
+  return provenance.status();
 }
 
 Status Founding::start(bool holds_blobs) {
-  const std::string label = host_.label(replication::Label::kMark);
+  // The original may have made its first replicas since.
+  if (provenance_ == Provenance::kCopy && own_.stage != Stage::kMember && own_ != Allegiance{}) {
+    own_ = own_.is_bound() ? Allegiance{Stage::kMember, own_.founding} : Allegiance{};
+    save(own_);
+  }
+  // An adopted log has its old label until it first serves.
+  const std::string label =
+      own_.is_bound() && options_.adopted ? "" : host_.label(replication::Label::kMark);
   const Result<Allegiance> labelled = label.empty() ? own_ : mark_.merge(own_, label);
+  if (options_.adopted && labelled.ok() && labelled->founding != options_.adopted &&
+      (labelled->is_bound() || !host_.is_blank()))
+    return not_adopted(mark_.folder());
   if (own_.is_bound()) {
     if (!labelled.ok()) return labelled.status();
   } else if (!labelled.ok()) {
@@ -101,11 +150,6 @@ void Founding::vouch() {
   judge();
 }
 
-void Founding::shut_out(Status why) {
-  shut_out_ = std::move(why);
-  if (started_) review();
-}
-
 void Founding::tick() {
   write_mark();
   for (auto& [node, ticks] : strangers_) ++ticks;
@@ -114,6 +158,7 @@ void Founding::tick() {
   });
   if (!own_.is_bound() && contents_ == Contents::kLog) kinship_.ask(listed_, [this] { review(); });
   review();
+  note_origin();
   const bool is_eager = !door_.is_open() && others_.size() < kMostNodesGreetedEachTick;
   if (is_eager || ticks_ == 0) greet(nodes_to_greet());
   if (door_.is_open() && ticks_ % kTicksBetweenDoubts == 0) greet(missed_witnesses());
@@ -169,22 +214,16 @@ void Founding::greet(const std::vector<NodeId>& nodes) {
                          const NodeId node = greeted[position];
                          const auto theirs = net::parse<Greet>(std::move(bytes));
                          greeting_.erase(node);
-                         theirs.ok() ? hear(node, *theirs) : heard_[node].reset();
+                         heard_[node] = theirs.ok() ? std::optional(theirs->own) : std::nullopt;
                          if (theirs.ok() && said == own_) untold_.erase(node);
                          if (theirs.ok() && said != own_) greet({node});
                          review();
                        });
 }
 
-void Founding::hear(NodeId node, const Greet& theirs) {
-  heard_[node] = theirs.own;
-  used_.erase(node);
-  if (theirs.is_used) used_.insert(node);
-}
-
 void Founding::on_greeting(NodeId from, const Greet& said, Done<Greet> done) {
-  hear(from, said);
   const Allegiance& theirs = said.own;
+  heard_[from] = theirs;
   if (from > self_ && others_.lower_bound(from) == others_.end()) strangers_[from] = 0;
   if (from == proposer_ && theirs.stage == Stage::kPledged && !own_.is_bound() && !unsaved_ &&
       own_ != theirs && may_pledge()) {
@@ -207,6 +246,7 @@ void Founding::review() {
 
 void Founding::join() {
   if (unsaved_) return;
+  if (options_.adopted) return save({Stage::kMember, *options_.adopted});
   const std::map<FoundingId, std::size_t> counts = tally();
   std::optional<FoundingId> known;
   for (const auto& [node, theirs] : heard_) {
@@ -229,20 +269,32 @@ void Founding::join() {
     if (std::ranges::all_of(witnesses_, has_answered)) save({Stage::kMember, kUnmarkedFounding});
     return;
   }
-  if (!options_.objection.ok()) {
-    if (has_heard_enough()) refuse(options_.objection);
-    return;
-  }
-  if (self_ != proposer_) return;
+  if (self_ == proposer_) propose();
+}
+
+void Founding::propose() {
   if (own_.stage == Stage::kBlank) {
     const std::uint64_t random = transport_.scheduler().random();
     return save({Stage::kPledged, FoundingId{std::max(random, number(kUnmarkedFounding) + 1)}});
   }
+  if (!have_all_pledged()) return;
+  if (ordered_ == own_.founding || options_.use_order(own_.founding))
+    return save({Stage::kFounder, own_.founding});
+  refuse(fault(
+      Code::kInvalid,
+      "every node's folder is empty, and a cluster is founded only once. If it has run before, "
+      "start the nodes on their proper folders: are the disks mounted? If it is new, run `tarn "
+      "status` with the cluster.toml in the folder that `tarn init` made. To begin again with no "
+      "data, make a new cluster"));
+}
+
+bool Founding::have_all_pledged() const {
   const auto has_pledged = [this](NodeId node) {
     const auto found = heard_.find(node);
     return found != heard_.end() && found->second == own_;
   };
-  if (std::ranges::all_of(others_, has_pledged)) save({Stage::kFounder, own_.founding});
+  return self_ == proposer_ && own_.stage == Stage::kPledged &&
+         std::ranges::all_of(others_, has_pledged);
 }
 
 void Founding::vet() {
@@ -265,33 +317,16 @@ void Founding::refuse(Status why) {
   refusal_ = std::move(why);
 }
 
-// Nothing tells which of two foundings is the real one, so neither serves. Only one that has had
-// arrays, and has more witnesses, prevails over nodes that know of none. A node that was added to
-// another founding is never overruled, as this one's file can't tell how many more there are.
+// Earlier releases founded a cluster again on empty folders, and a copy of the order can too.
+// Nothing tells which of two foundings is the real one, so neither serves.
 void Founding::judge() {
-  std::vector<NodeId> others = dissenters();
-  if (!others.empty()) {
-    std::map<FoundingId, std::size_t> counts = tally();
-    const bool is_used = options_.is_used() || std::ranges::any_of(used_, [this](NodeId node) {
-                           return heard_.contains(node) &&
-                                  heard_.at(node).value_or(Allegiance{}).founding == own_.founding;
-                         });
-    std::erase_if(others, [&](NodeId node) {
-      return is_used && !used_.contains(node) && !strangers_.contains(node) &&
-             counts[heard_.at(node)->founding] < counts[own_.founding];
-    });
-  }
-  if (!others.empty()) {
+  if (const std::vector<NodeId> others = dissenters(); !others.empty()) {
     door_.shut();
     return refuse(fault(
         Code::kInvalid,
         "{} is of another founding of the cluster than the folder of node {}: some nodes were "
         "started on empty or wrong folders. It is unchanged. Start every node on its proper folder",
         mark_.folder(), number(others.front())));
-  }
-  if (!shut_out_.ok()) {
-    door_.shut();
-    return refuse(shut_out_);
   }
   refusal_ = {};
   if (door_.is_open() || !has_heard_enough()) return;
@@ -302,6 +337,8 @@ void Founding::judge() {
       host_.bootstrap(group, catalog::replicas_of(first_, group));
   }
   host_.set_founding(own_.founding);
+  note_origin();
+  options_.on_joined();
 }
 
 void Founding::save(const Allegiance& allegiance) {
@@ -331,6 +368,20 @@ void Founding::write_mark() {
         }
         review();
       });
+}
+
+// After a fault, the next tick tries again.
+void Founding::note_origin() {
+  if (provenance_ == Provenance::kOriginal || !door_.is_open() || unsaved_ || noting_origin_ ||
+      std::ranges::any_of(host_.status(), &replication::ReplicaStatus::is_copy))
+    return;
+  noting_origin_ = true;
+  const auto status = std::make_shared<Status>();
+  transport_.scheduler().offload([&disk = mark_.disk(), status] { *status = make_original(disk); },
+                                 [this, status] {
+                                   noting_origin_ = false;
+                                   if (status->ok()) provenance_ = Provenance::kOriginal;
+                                 });
 }
 
 bool Founding::is_witness(NodeId node) const { return std::ranges::count(witnesses_, node) > 0; }

@@ -11,6 +11,8 @@
 #include "store/server/door.hpp"
 #include "store/server/kinship.hpp"
 #include "store/server/mark.hpp"
+#include "store/server/origin.hpp"
+#include "store/server/protocol.hpp"
 
 namespace tarn::server {
 
@@ -20,14 +22,16 @@ struct Greet {
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = Greet;
   Allegiance own;
-  bool is_used = false;  // It knows that the founding has had an array.
-  TARN_FIELDS(own, is_used)
+  TARN_FIELDS(own)
 };
 
 struct FoundingOptions {
   std::vector<NodeId> nodes;  // The members as far as this node was told, or none.
-  Status objection;           // Why it must take no part in a new founding, if it must not.
-  std::function<bool()> is_used;
+  // The only founding that the node's key is for, if the key was made when stores were adopted.
+  std::optional<FoundingId> adopted;
+  // Uses up the cluster's one order on this founding, if the node can get at it.
+  std::function<bool(FoundingId)> use_order;
+  Task on_joined;
 };
 
 // It is used on the loop, and must outlive the loop's last task.
@@ -36,16 +40,15 @@ class Founding {
   Founding(NodeId self, net::Transport& transport, Door& door, replication::Host& host, Mark mark,
            catalog::ClusterMap first, FoundingOptions options);
 
-  // Call it before anything else touches the disk. See Mark::read().
+  // Call it before anything else touches the disk. See Mark::read(). It also fails with kInvalid if
+  // the store is not of the founding that the key is for.
   Status read_mark();
   // Call it once the host has read its log. It opens the door when the store may serve. Fails as
   // Mark::read() does.
   Status start(bool holds_blobs);
   // The operator's word for a store with no mark, whose groups' other voters don't answer.
   void vouch();
-  // Keeps a store that has joined from serving, until it is called again with no fault.
-  void shut_out(Status why);
-  FoundingId id() const { return own_.founding; }
+  Provenance provenance() const { return provenance_; }
 
   // Why the store doesn't serve, unless it only waits to hear from other nodes.
   const Status& refusal() const { return refusal_; }
@@ -61,15 +64,17 @@ class Founding {
   std::vector<NodeId> missed_witnesses() const;
   void greet(const std::vector<NodeId>& nodes);
   void on_greeting(NodeId from, const Greet& theirs, Done<Greet> done);
-  Greet greeting() const { return {own_, options_.is_used()}; }
-  void hear(NodeId node, const Greet& theirs);
+  Greet greeting() const { return {own_}; }
   void review();
   void join();
+  void propose();
+  bool have_all_pledged() const;
   void vet();
   void judge();
   void refuse(Status why);
   void save(const Allegiance& allegiance);
   void write_mark();
+  void note_origin();
 
   bool is_witness(NodeId node) const;
   // How many witnesses belong to each founding.
@@ -77,7 +82,7 @@ class Founding {
   bool has_heard_enough() const;
   // The nodes that are bound to another founding.
   std::vector<NodeId> dissenters() const;
-  bool may_pledge() const { return contents_ == Contents::kNothing && options_.objection.ok(); }
+  bool may_pledge() const { return contents_ == Contents::kNothing && !options_.adopted; }
   std::vector<GroupId> first_groups() const;
 
   NodeId self_;
@@ -98,16 +103,17 @@ class Founding {
   Allegiance own_;
   std::optional<Allegiance> unsaved_;
   bool writing_ = false;
+  Provenance provenance_ = Provenance::kUnknown;
+  bool noting_origin_ = false;
+  std::optional<FoundingId> ordered_;  // By a command of the operator's.
   // What each node last said, or nothing if it did not answer.
   std::map<NodeId, std::optional<Allegiance>> heard_;
-  std::set<NodeId> used_;          // Those that said Greet::is_used.
   std::set<NodeId> untold_;        // They may not know of `own_`.
   std::set<NodeId> greeting_;      // They have been greeted, and have yet to answer.
   std::vector<Done<Greet>> owed_;  // Answers that wait for the mark to be saved.
   // Nodes that were added after the file was written, and the ticks since each last greeted.
   std::map<NodeId, int> strangers_;
   int ticks_ = 0;
-  Status shut_out_;
   Status refusal_;
 };
 

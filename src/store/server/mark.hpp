@@ -27,6 +27,9 @@ struct Allegiance {
   bool operator==(const Allegiance&) const = default;
 };
 
+// What a file's name says, if it is a mark of a known format, whoever's it is.
+std::optional<Allegiance> allegiance_in(const std::string& name);
+
 // The name of an empty file, which a crash can't tear and a bad sector can't alter. The log has a
 // copy as its label, since an empty file is easily left behind.
 class Mark {
@@ -43,6 +46,7 @@ class Mark {
   Status write(const Allegiance& allegiance) const;
 
   std::string folder() const { return disk_.path(); }
+  storage::Disk& disk() const { return disk_; }
 
  private:
   storage::Disk& disk_;

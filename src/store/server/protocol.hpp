@@ -27,9 +27,8 @@ struct NodeStatus {
   std::set<GroupId> incomplete;
   Status refusal;        // Why its store takes no part in the cluster, if it does not.
   bool is_full = false;  // It has lately refused a block for lack of room.
-  Status hesitation;     // Why it does not hear some other nodes yet, if it does not.
   TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal,
-              is_full, hesitation)
+              is_full)
 };
 
 // kBusy while the node is still reading its disk.
@@ -39,6 +38,21 @@ struct GetStatus {
   using Reply = NodeStatus;
 
   TARN_FIELDS()
+};
+
+// Brings the operator's order to the first node, which may be unable to use it up by itself.
+// kDenied unless the operator sends it, and kBusy while the node is still reading its disk.
+struct OrderFounding {
+  static constexpr net::Method kMethod = 594;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct Reply {
+    bool is_founded = false;
+    std::optional<replication::FoundingId> proposed;  // Every node has pledged itself to it.
+    TARN_FIELDS(is_founded, proposed)
+  };
+
+  std::optional<replication::FoundingId> founding;  // With none, it only asks.
+  TARN_FIELDS(founding)
 };
 
 // Host::force_recovery(), for `tarn recover`. kDenied unless the operator sends it, and kBusy while

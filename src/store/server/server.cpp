@@ -12,8 +12,6 @@
 #include "store/server/door.hpp"
 #include "store/server/founding.hpp"
 #include "store/server/gate.hpp"
-#include "store/server/namesake.hpp"
-#include "store/server/newcomers.hpp"
 #include "store/server/readiness.hpp"
 
 namespace tarn::server {
@@ -32,7 +30,7 @@ struct Server::Parts {
             with_recovery(std::move(options.blobs))),
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
-            with_screen(options.replication))),
+            options.replication)),
         catalog(transport, *host, self, first, with_hooks(options.catalog, options.nodes)),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
@@ -41,18 +39,7 @@ struct Server::Parts {
               catalog.lengths().check(std::move(handles), std::move(then));
             }),
         founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
-                 {options.nodes, options.objection, [this] { return is_used(); }}),
-        newcomers(self, unguarded, door, *host, catalog, founding, disk,
-                  {options.nodes, options.catalog.repair_after,
-                   [this] { return readiness.knows_map(); }, [this] { namesake.look_out(); }}),
-        namesake(self, unguarded, catalog, founding, disk, std::move(options.on_end)) {}
-
-  bool is_used() const { return catalog.has_had_arrays() || blocks.holds_blocks(); }
-
-  replication::HostOptions with_screen(replication::HostOptions options) {
-    options.knows = [this](NodeId node) { return newcomers.knows(node); };
-    return options;
-  }
+                 {options.nodes, options.adopted, options.use_order, options.on_joined}) {}
 
   blobs::ServiceOptions with_recovery(blobs::ServiceOptions options) {
     options.caught_up = [this](GroupId group) { return host->caught_up(group); };
@@ -93,7 +80,6 @@ struct Server::Parts {
       return {};
     }
     founding.vouch();
-    newcomers.trust_all();
     if (!door.is_open()) return {};
     if (request.accept_loss && request.newest_map) catalog.recall_map(*request.newest_map);
     for (const auto& [group, voters] : request.lost_groups) {
@@ -130,8 +116,6 @@ struct Server::Parts {
   blocks::Service blocks;
   Readiness readiness{self, transport.scheduler(), *host, catalog, blocks};
   Founding founding;
-  Newcomers newcomers;
-  Namesake namesake;
   bool started = false;
 };
 
@@ -160,16 +144,15 @@ void Server::start(Done<> done) {
   if (!status.ok()) {
     return parts.transport.scheduler().post([status, done = std::move(done)] { done(status); });
   }
-  parts.host->start([&parts, done = std::move(done)](Result<Nothing> started) {
-    parts.catalog.read_last_map();
-    if (started.ok()) started = catalog::result_of(parts.namesake.start());
-    if (started.ok()) started = catalog::result_of(parts.newcomers.start());
-    if (started.ok())
-      started = catalog::result_of(parts.founding.start(parts.blobs.status().blobs_held > 0));
-    parts.started = started.ok();
-    if (parts.started) parts.readiness.confirm_map();
-    done(std::move(started));
-  });
+  parts.host->start(
+      parts.founding.provenance(), [&parts, done = std::move(done)](Result<Nothing> started) {
+        parts.catalog.read_last_map();
+        if (started.ok())
+          started = catalog::result_of(parts.founding.start(parts.blobs.status().blobs_held > 0));
+        parts.started = started.ok();
+        if (parts.started) parts.readiness.confirm_map();
+        done(std::move(started));
+      });
 }
 
 const catalog::ClusterMap& Server::map() const { return parts_->catalog.map(); }
@@ -193,7 +176,6 @@ NodeStatus Server::status() {
                     parts_->blocks.hot_blocks(),
                     parts_->readiness.incomplete()};
   status.is_full = parts_->blobs.was_full_lately();
-  status.hesitation = parts_->newcomers.hesitation();
   if (status.log_health.ok()) status.log_health = parts_->disk_health();
   // Another founding's replicas and map must not be taken for the cluster's.
   if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {

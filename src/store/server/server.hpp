@@ -23,9 +23,10 @@ struct ServerOptions {
   catalog::ServiceOptions catalog;
   std::uint64_t cluster = 0;  // Its ID. A store that was made for another is refused.
   std::vector<NodeId> nodes;  // The members, as far as this node was told. By default, the first.
-  Status objection;           // Why the node must take no part in a new founding, if it must not.
-  // Called on the loop if the node must exit, as its ID has been given to another.
-  std::function<void(const Status& why)> on_end = [](const Status&) {};
+  // These three are as in FoundingOptions, and are called on the loop.
+  std::optional<replication::FoundingId> adopted;
+  std::function<bool(replication::FoundingId)> use_order = [](auto) { return false; };
+  Task on_joined = [] {};
 };
 
 // Serves methods 100 to 499, and those of server/protocol.hpp. It is used on the transport's loop,

@@ -68,6 +68,9 @@ struct OpenOptions {
 // A disk that has not finished a call in this long counts as hung, until it does.
 inline constexpr Duration kHungAfter = std::chrono::seconds(5);
 
+// Names one folder, as opposed to its copies. No folder has either of these two.
+enum class Origin : std::uint64_t { kUnknown, kElsewhere };
+
 // The folder is flat, and each user keeps to names with its own prefix.
 class Disk {
  public:
@@ -75,6 +78,9 @@ class Disk {
 
   // For messages.
   virtual std::string path() const = 0;
+
+  // Tells the folder from its copies, and stays when it is renamed. It doesn't block.
+  virtual Origin origin() const { return Origin::kUnknown; }
 
   // The names of the files that start with `prefix`, sorted.
   virtual Result<std::vector<std::string>> list(const std::string& prefix) = 0;

@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "base/os/file.hpp"
+#include "store/storage/checksum.hpp"
 #include "store/storage/log_list.hpp"
 #include "store/storage/reserve.hpp"
 #include "store/storage/right_of_way.hpp"
@@ -231,6 +232,7 @@ class PosixDisk final : public RealDisk {
   std::shared_ptr<Stopwatch> stopwatch() override { return {device_, &device_->stopwatch}; }
 
   std::string path() const override { return path_; }
+  Origin origin() const override { return origin_; }
 
   Result<std::vector<std::string>> list(const std::string& prefix) override {
     std::vector<std::string> names;
@@ -300,6 +302,7 @@ class PosixDisk final : public RealDisk {
   Descriptor folder_;
   int lock_;  // The device owns it, and may outlive this.
   std::string path_;
+  Origin origin_ = origin_of(path_);
   std::shared_ptr<Device> device_;
 };
 
@@ -325,6 +328,20 @@ Status make_folder(const std::filesystem::path& folder) {
 }
 
 }  // namespace
+
+// It goes by the lock file, which changes at each sync, so that even a tool that copies only
+// changed files replaces it. Inodes are used again at once, and a device's number may change at
+// each boot.
+Origin origin_of(const std::string& folder) {
+  struct statx facts {};
+  const os::Path lock = os::Path(folder) / Tenancy::kLockName;
+  if (::statx(AT_FDCWD, lock.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0)
+    return Origin::kElsewhere;
+  if ((facts.stx_mask & STATX_BTIME) == 0) facts.stx_btime = {};
+  const std::array<std::uint64_t, 3> parts{
+      facts.stx_ino, static_cast<std::uint64_t>(facts.stx_btime.tv_sec), facts.stx_btime.tv_nsec};
+  return Origin{checksum_of(std::as_bytes(std::span(parts))) | 2U};
+}
 
 Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder) {
   if (Status status = make_folder(folder); !status.ok()) return status;

@@ -18,4 +18,8 @@ class RealDisk : public Disk {
 // Disk, in any process, has it.
 Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder);
 
+// What origin() gives for a Disk in the folder, or Origin::kElsewhere if none has been opened
+// there.
+Origin origin_of(const std::string& folder);
+
 }  // namespace tarn::storage

@@ -169,12 +169,39 @@ long write(int f, const void* v, size_t n) { hang(f); return syscall(SYS_write, 
     return {"LD_PRELOAD": str(SCRATCH / "hang.so")}
 
 
+def roll_back(cluster: Cluster, backup: str, *nodes: int) -> None:
+    """Takes stopped nodes' stores back as a disk's snapshot does, which no node can see."""
+    for node in nodes:
+        store = cluster.dir / f"node-{node}/store"
+        for file in store.iterdir():
+            if not Path(f"{backup}/node-{node}/store/{file.name}").exists():
+                file.unlink()
+        must("cp", "-a", f"{backup}/node-{node}/store/.", store)
+
+
+def put_back(cluster: Cluster, backup: str, *nodes: int) -> None:
+    """Replaces stopped nodes' folders by copies."""
+    for node in nodes:
+        shutil.rmtree(cluster.dir / f"node-{node}")
+        must("cp", "-a", f"{backup}/node-{node}", cluster.dir)
+
+
+def unfounded(nodes: int) -> Cluster:
+    """A new cluster that has never run."""
+    cluster = Cluster(nodes)
+    cluster.down()
+    file = cluster.dir / "cluster.toml"
+    ports = iter(re.findall(r"port = \d+", file.read_text()))
+    shutil.rmtree(cluster.dir)
+    size = ("--nodes-per-host", nodes, "--threads", 1, "--memory", "256M")
+    must(TARN, "init", "--dir", cluster.dir, *size, "127.0.0.1")
+    file.write_text(re.sub(r"port = \d+", lambda _: next(ports), file.read_text()))
+    return cluster
+
+
 def on_machines(names: str) -> Cluster:
     """A new cluster that is not running, with a node for each letter, which names its machine."""
-    cluster = Cluster(len(names))
-    cluster.down()
-    for node in range(len(names)):
-        shutil.rmtree(cluster.dir / f"node-{node}")
+    cluster = unfounded(len(names))
     file, name = cluster.dir / "cluster.toml", iter(names)
     file.write_text(
         re.sub(r'machine = ".*"', lambda _: f'machine = "{next(name)}"', file.read_text())

@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from _nodes import client, is_healthy, kill, prepare, start, status, until
+from _nodes import client, is_healthy, kill, prepare, put_back, start, status, until
 from rig import TARN, Cluster, must, verdict
 
 cluster = Cluster(3)
@@ -19,10 +19,14 @@ for _ in range(3):
     cluster.up()
 prepare(cluster, "a = tarn.open('a')\nfor k in range(20): a[:, :100] = np.arange(100) + 1000 + k")
 kill(cluster, 0, 1, 2)  # The added nodes have no backup, and go on running.
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
-print(cluster.tarn("up", "--dir", cluster.dir))
+put_back(cluster, "backup", 0, 1, 2)
+if "tarn restore --adopt" not in (up := cluster.tarn("up", "--dir", cluster.dir)).stderr:
+    verdict(False, f"with copies beside later stores, `tarn up` gave {up}")
+if "stop nodes 3-5" not in (early := cluster.tarn("restore", "--adopt")).stderr:
+    verdict(False, f"beside running nodes, `tarn restore` gave {early}")
+cluster.down()
+must(TARN, "restore", "--adopt", env=cluster.env)
+cluster.up()
 prepare(cluster, "tarn.open('a')[:, 0] = 3")
 users = cluster.dir / "users.toml"  # A user's copy of the file.
 shutil.copy(cluster.dir / "cluster.toml", users)

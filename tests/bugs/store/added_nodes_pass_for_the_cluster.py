@@ -1,10 +1,4 @@
-"""Nodes that were added after the backup undo no later write, though the emptied node's cluster.toml lists only them.
-
-Cause: nodes 2 to 4 are then exactly as if nothing had been restored, and a power cut had cost node 2 its disk. They must resume.
-journal/bugs/restored-nodes-started-late.md proves that this can't be fixed.
-"""
-
-# Open bug: expected to fail.
+"""Nodes that were added after the backup undo no later write, though the emptied node's cluster.toml lists only them."""
 
 import shutil
 import time

@@ -1,8 +1,6 @@
 """After a restore, an array that the catalog has forgotten fails no loop on a program's other arrays."""
 
-import shutil
-
-from _nodes import prepare
+from _nodes import prepare, roll_back
 from rig import Cluster, must, verdict
 
 PROGRAM = """
@@ -24,9 +22,7 @@ cluster.up()
 program = cluster.start("/usr/bin/python3", "-c", PROGRAM)
 program.stdout.readline()
 cluster.down()
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+roll_back(cluster, "backup", 0, 1, 2)
 cluster.up()
 said = "".join(program.communicate("\n", timeout=200)).split()
 verdict(

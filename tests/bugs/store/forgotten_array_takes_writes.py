@@ -6,7 +6,7 @@ AS_USER=1 runs it with a user's key. LOSS=1 loses the array by `recover --accept
 import os
 import shutil
 
-from _nodes import start
+from _nodes import roll_back, start
 from rig import SCRATCH, TARN, Cluster, must, verdict
 
 PROGRAM = """
@@ -28,11 +28,10 @@ key = {"TARN_CLUSTER": str(SCRATCH / "ann/cluster.toml")} if os.environ.get("AS_
 program = cluster.start("/usr/bin/python3", "-c", PROGRAM, env=key)
 program.stdout.readline()
 cluster.down()
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    if node == 0 or not os.environ.get("LOSS"):
-        must("cp", "-a", f"backup/node-{node}", cluster.dir)
+roll_back(cluster, "backup", 0, 1, 2)
 if os.environ.get("LOSS"):
+    for node in (1, 2):
+        shutil.rmtree(cluster.dir / f"node-{node}")
     start(cluster, 0, 1, 2)
     must("sleep", 2)
     must(TARN, "recover", "--yes", "--accept-loss", env=cluster.env)

@@ -1,10 +1,4 @@
-"""A node that is given a later backup copies its data anew, also after a drain, or after another node had such a backup.
-
-Cause: `Raft::is_overruled_by` keeps a log while a silent voter could bear it out. A drained voter looks just like a restored one that is
-yet to start. And a node that had a later backup knows the lost voter until it restarts.
-"""
-
-# Open bug: expected to fail.
+"""A node that is given a later backup copies its data anew, also after a drain, or after another node had such a backup."""
 
 import shutil
 

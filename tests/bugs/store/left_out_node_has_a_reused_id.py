@@ -1,13 +1,10 @@
-"""A node that a restore left out ends, and does not start again, once its ID has been given to another.
-
-Node 3 had been refused before that, and node 4 had not.
-"""
+"""A node that a restore left out does not start, before or after its ID has been given to another."""
 
 import shutil
 
 from _nodes import is_healthy, prepare, settle, until
 from _restores import restored, values
-from rig import SCRATCH, TARN, must, undecided, verdict
+from rig import SCRATCH, TARN, must, verdict
 
 cluster = restored()
 for node in (3, 4):
@@ -22,12 +19,8 @@ def start_old(node):
 
 
 cluster.up()
-mark = SCRATCH / "old-3/store/left-out"
-first = start_old(3)
-if not until(mark.exists, 60):
-    undecided("node 3 was not refused")
-first.terminate()
-first.wait()
+if not start_old(3).wait(60):
+    verdict(False, "node 3 was not refused")
 for node in (0, 1):
     must(TARN, "add", "--replace", node, env=cluster.env)
 settle(cluster)
@@ -38,7 +31,7 @@ for start in ("first", "second"):
     if not until(lambda: all(process.poll() is not None for process in old), 60):
         verdict(False, f"after their {start} start, the old nodes run beside the new ones")
     for process in old:
-        if process.returncode == 0 or "to a new node" not in process.stderr.read():
+        if process.returncode == 0 or "were adopted" not in process.stderr.read():
             verdict(False, f"an old node ended with {process.returncode}")
 found = values(cluster) if until(lambda: is_healthy(cluster), 60) else "nothing"
-verdict(mark.exists() and found == "[3]", f"the old nodes ended, and the cluster reads {found}")
+verdict(found == "[3]", f"the old nodes ended, and the cluster reads {found}")

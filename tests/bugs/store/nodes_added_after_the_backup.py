@@ -1,8 +1,6 @@
 """After a restore from before `tarn add`, the added nodes undo no write that is saved later, though `tarn up` starts them."""
 
-import shutil
-
-from _nodes import client, is_healthy, kill, prepare, start, status, until
+from _nodes import client, is_healthy, kill, prepare, put_back, start, status, until
 from rig import TARN, Cluster, must, verdict
 
 cluster = Cluster(3)
@@ -15,10 +13,11 @@ for _ in range(2):
 until(lambda: is_healthy(cluster) and all(n["replicas"] >= 3 for n in status(cluster)["nodes"]), 60)
 prepare(cluster, "a = tarn.open('a')\nfor k in range(20): a[:, :100] = np.arange(100) + 1000 + k")
 cluster.down()
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
-print(cluster.tarn("up", "--dir", cluster.dir))
+put_back(cluster, "backup", 0, 1, 2)
+if "tarn restore --adopt" not in (up := cluster.tarn("up", "--dir", cluster.dir)).stderr:
+    verdict(False, f"with copies beside later stores, `tarn up` gave {up}")
+must(TARN, "restore", "--adopt", env=cluster.env)
+cluster.up()
 prepare(cluster, "tarn.open('a')[:, 0] = 3")
 for node in range(3):
     kill(cluster, node)

@@ -1,8 +1,6 @@
 """After a restore, a handle or a pickle whose length the array has not had since then neither reads nor writes."""
 
-import shutil
-
-from _nodes import client, prepare
+from _nodes import client, prepare, roll_back
 from rig import Cluster, must, verdict
 
 # Each array is empty in the backup, grows to the first length, is restored, and grows to the second.
@@ -38,9 +36,7 @@ cluster.up()
 writer = cluster.start("/usr/bin/python3", "-c", WRITER)
 writer.stdout.readline()
 cluster.down()
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+roll_back(cluster, "backup", 0, 1, 2)
 cluster.up()
 prepare(
     cluster,

@@ -1,12 +1,13 @@
-"""A restore holds in whatever order the nodes start, though those that were added after the backup still run."""
+"""A restore holds in whatever order the nodes start, though those that were added after the backup are started first."""
 
 import time
 
 from _nodes import start
 from _restores import restored, start_added, values
-from rig import verdict
+from rig import TARN, must, verdict
 
 cluster = restored()
+must(TARN, "restore", "--adopt", env=cluster.env)
 start_added(cluster)
 start(cluster, 2)
 time.sleep(3)

@@ -2,7 +2,7 @@
 
 import shutil
 
-from _nodes import kill, status, until
+from _nodes import kill, roll_back, status, until
 from rig import TARN, Cluster, must, verdict
 
 
@@ -18,9 +18,7 @@ cluster.up()
 must(TARN, "add", env=cluster.env)
 expect([], "while node 3 was a member")
 kill(cluster, 0, 1, 2)
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+roll_back(cluster, "backup", 0, 1, 2)
 must(TARN, "up", "--dir", cluster.dir, "--only", 0, 1, 2)
 expect([3], "after the restore")
 shutil.copy("backup/cluster.toml", cluster.dir)

@@ -1,9 +1,9 @@
-"""A step that is open while the nodes' folders are put back from a backup does not overwrite what is saved afterwards.
+"""A step that is open while the nodes' disks are rolled back does not overwrite what is saved afterwards.
 
 LAG=0 leaves the trigger out: nothing is written between the backup and the step.
 """
-import os, shutil
-from _nodes import client, prepare
+import os
+from _nodes import client, prepare, roll_back
 from rig import Cluster, must, program, undecided, verdict
 
 adder = program(
@@ -35,9 +35,7 @@ step = cluster.start(adder)
 if step.stdout.readline() != "read 0\n":
     undecided("the step did not begin")
 cluster.down()
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+roll_back(cluster, "backup", 0, 1, 2)
 cluster.up()
 prepare(cluster, "tarn.open('a').fetch_add(0, 1000)")
 said = step.communicate("\n", timeout=120)[0].strip()

@@ -1,7 +1,6 @@
 """A step that is open while all nodes are restored from backups overwrites no later write, also once the log is as long again."""
 
-import shutil
-from _nodes import client, prepare
+from _nodes import client, prepare, roll_back
 from rig import Cluster, must, program, undecided, verdict
 
 adder = program(
@@ -32,9 +31,7 @@ step = cluster.start(adder)
 if step.stdout.readline() != "read 0\n":
     undecided("the step did not begin")
 cluster.down()
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+roll_back(cluster, "backup", 0, 1, 2)
 cluster.up()
 prepare(cluster, "tarn.open('a').fetch_add(0, 1000)")
 prepare(

@@ -1,11 +1,9 @@
 """`tarn up` does not return while programs could still take the map of a node that a restore has left out.
 
-The restored nodes have moved to another address, and don't know of that node. So it is never refused.
+The restored nodes have moved to another address, and don't know of that node.
 """
 
-import shutil
-
-from _nodes import kill, settle, status, until
+from _nodes import client, is_running, kill, prepare, put_back, settle, status, until
 from rig import TARN, Cluster, must, undecided, verdict
 
 
@@ -24,15 +22,18 @@ if not until(lambda: status(cluster)["nodes"][3]["replicas"] > 0, 60):
     undecided("no replica moved to the new node")
 settle(cluster)
 later = file.read_text()
+forgotten = cluster.pid(3)
 kill(cluster, 0, 1, 2)
-for node in range(3):
-    shutil.rmtree(cluster.dir / f"node-{node}")
-    must("cp", "-a", f"backup/node-{node}", cluster.dir)
+put_back(cluster, "backup", 0, 1, 2)
 file.write_text(moved(first))
 must(TARN, "up", "--dir", cluster.dir, "--only", 0, 1, 2)
 settle(cluster)
 file.write_text(moved(later))
 
-up = cluster.tarn("up", "--dir", cluster.dir)
-named = up.returncode != 0 and "may still reach node 3" in up.stderr
-verdict(named, f"it exited with {up.returncode}: {up.stderr}")
+if is_running(forgotten):
+    verdict(False, "node 3 of the old cluster still runs")
+cluster.up()
+prepare(cluster, "save('a', 2)")
+members = [node["id"] for node in status(cluster)["nodes"]]
+found = client(cluster, "print(check('a', 2))")
+verdict(members == [0, 1, 2] and found == "whole", f"the members are {members}; {found}")

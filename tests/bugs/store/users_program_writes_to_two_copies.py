@@ -16,9 +16,9 @@ def free_port() -> int:
         return int(probe.getsockname()[1])
 
 
-def python(folder: Path, source: str) -> str:
+def python(folder: Path, source: str, **options) -> str:
     done = original.python(
-        "import tarn\n" + source, env={"TARN_CLUSTER": str(folder / "cluster.toml")}
+        "import tarn\n" + source, env={"TARN_CLUSTER": str(folder / "cluster.toml")}, **options
     )
     return (done.stdout + done.stderr).strip()[-400:]
 
@@ -43,12 +43,16 @@ for file in (copy / "cluster.toml", SCRATCH / "ann/cluster.toml"):  # As command
 original.up()
 atexit.register(run, TARN, "down", "--dir", copy)
 must(TARN, "up", "--dir", copy)
-said = python(
-    SCRATCH / "ann", "a = tarn.open('a')\nfor i in range(64): a[i, 0] = 2\nprint('saved')"
-)
+if python(SCRATCH / "ann", "tarn.open('a')[0, 0] = 2; print('saved')") == "saved":
+    verdict(False, "the copy took a key of the original")
+must(TARN, "user", "key", "ann", "--to", "new", "--dir", copy)
+must("cp", "new/client.key", "ann")
+write = "a = tarn.open('a')\nfor i in range(64): a[i, 0] = 2\nprint('saved')"
+python(SCRATCH / "ann", write, limit=5)  # It meets the original's node 3, which refuses the key.
+said = python(SCRATCH / "new", write)
 count = "print((tarn.open('a')[:, 0] == 2).sum())"
 there, here = python(original.dir, count), python(copy, count)
 verdict(
-    there == "0" and (here == "64" or "another copy" in said),
+    there == "0" and here == "64",
     f"{said}: the copy has {here} of 64 writes, and the original {there}",
 )

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "faults/nemesis.hpp"
+#include "faults/rollback.hpp"
 #include "support/scratch.hpp"
 
 namespace tarn::faults {
@@ -89,19 +90,17 @@ TEST_F(Faults, RollingBackEveryDiskIsFoundOut) {
   start(3);
   const int caller = rig->start_caller("model");
   ASSERT_TRUE(succeeds_again("model read back", 3));
-  const auto restart_all = [&](const char* from, const char* to) {
+  const auto restart_all = [&](auto act_on_folder) {
     rig->kill_all_nodes();
     for (const int node : rig->members()) {
-      std::filesystem::remove_all(rig->node_folder(node) += to);
-      std::filesystem::copy(rig->node_folder(node) += from, rig->node_folder(node) += to,
-                            std::filesystem::copy_options::recursive);
+      act_on_folder(rig->node_folder(node));
       rig->start_node(node);
     }
   };
-  restart_all("/store", ".copy");
+  restart_all(back_up_store);
   ASSERT_TRUE(succeeds_again("model chain", 6));
   rig->kill_caller(caller);
-  restart_all(".copy", "/store");
+  restart_all(roll_back_in_place);
   const testing::Outcome verdict = rig->finish();
   EXPECT_NE(verdict.exit_code, 0);
   EXPECT_THAT(verdict.out, ::testing::ContainsRegex("settle contradicts|no serial order"));

@@ -1,0 +1,83 @@
+// tarn restore
+
+#include "cli/adoption.hpp"
+#include "cli/commands.hpp"
+#include "cli/survey.hpp"
+#include "node/number_option.hpp"
+
+namespace tarn::cli {
+namespace {
+
+struct RestoreOptions {
+  os::Path cluster_file;
+  std::optional<NodeId> node;
+  os::Path node_folder;
+};
+
+// New keys would lock the operator out of a cluster that runs.
+Status check_all_are_down(const LocalCluster& local) {
+  const auto cluster = config::read_cluster(local.config_file());
+  if (!cluster.ok()) return cluster.status();
+  std::vector<NodeId> running = config::ids_of(cluster->nodes);
+  std::map<NodeId, Result<Nothing>> replies;
+  if (const auto connection = Connection::open(local.config_file()); connection.ok())
+    replies = (*connection)->ask_each(running, node::CheckFolder{});
+  std::erase_if(running, [&](NodeId node) {
+    return !local.process_of(node) && !(replies.contains(node) && replies.at(node).ok());
+  });
+  if (running.empty()) return {};
+  return fault(Code::kBusy, "stop {} first. Nothing changed", name_of(running));
+}
+
+Status adopt_cluster(const os::Path& cluster_file) {
+  const LocalCluster local = LocalCluster::around(os::absolute(cluster_file));
+  if (cluster_file.filename() != local.config_file().filename()) {
+    return fault(Code::kInvalid, "{} must be named cluster.toml. Nothing changed",
+                 cluster_file.string());
+  }
+  const auto lock = local.nodes_present().empty() ? os::Descriptor() : local.lock();
+  if (!lock.ok()) return lock.status();
+  if (Status down = check_all_are_down(local); !down.ok()) return down;
+  const auto adoption = adopt(local);
+  if (!adoption.ok()) return adoption.status();
+  fmt::print("Made new keys in {}. Each user needs a new one from `tarn user key`.\n",
+             local.folder().string());
+  if (adoption->adopted.empty()) {
+    fmt::print(
+        "Copy node.key to each host. There, as the node's account and before it starts, run:\n"
+        "  tarn restore --adopt --cluster cluster.toml --id K --node-dir DIR\n");
+    return {};
+  }
+  if (!adoption->passed_over.empty()) {
+    fmt::print(
+        "Left out the stores of {}, which are not copies. If they are of the same moment as the "
+        "copies, adopt each with --id and --node-dir. Otherwise those nodes need empty folders.\n",
+        name_of(adoption->passed_over));
+  }
+  fmt::print("Adopted the stores of {}. Start the cluster with `tarn up --dir {}`.\n",
+             name_of(adoption->adopted), local.folder().string());
+  return {};
+}
+
+}  // namespace
+
+Action define_restore(CLI::App& command) {
+  const auto options = std::make_shared<RestoreOptions>();
+  add_cluster_options(command, options->cluster_file);
+  command.add_flag("--adopt")
+      ->description("Make new keys, and a new cluster of the copied folders beside cluster.toml")
+      ->required();
+  auto* folder =
+      command.add_option("--node-dir", options->node_folder,
+                         "Then, on each host that has the new node.key: adopt this folder");
+  auto* id =
+      node::add_number_option(command, "--id", options->node, "The node whose folder that is");
+  folder->type_name("DIR")->needs(id);
+  id->type_name("K")->needs(folder);
+  return [options] {
+    return options->node ? adopt_folder(options->cluster_file, *options->node, options->node_folder)
+                         : adopt_cluster(options->cluster_file);
+  };
+}
+
+}  // namespace tarn::cli
