@@ -3,8 +3,10 @@
 #include <absl/strings/str_split.h>
 
 #include "files/calendar.hpp"
+#include "files/digest.hpp"
 #include "files/labels/references.hpp"
 #include "files/meaning.hpp"
+#include "files/time_scales.hpp"
 #include "files/units.hpp"
 
 namespace tarn::files {
@@ -77,6 +79,8 @@ std::set<std::string> topics_of(const Described& file) {
   for (const auto& [name, label] : file.field.labels)
     add(name, label.variable, is_mapping(file.field, name));
   for (const auto& [name, dimensions] : file.unread) topics.insert(name);
+  for (const auto& [key, value] : file.field.file_attributes)
+    if (key.starts_with(kDigestPrefix)) topics.insert(key);
   return topics;
 }
 
@@ -104,10 +108,11 @@ void Agreement::compare(const Described& one, const Described& other) {
   const Field& a = one.field;
   const Field& b = other.field;
   require_same("dimensions", shape_text(a.variable, time_), shape_text(b.variable, time_));
-  const auto [units, calendar] = units_and_calendar(a, a.variable);
-  const auto [other_units, other_calendar] = units_and_calendar(b, b.variable);
-  require_same_units("units", units, other_units);
-  if (has_origin(units)) require_same("calendars", calendar, other_calendar);
+  const TimeScale scale = TimeScale::of(a, a.variable);
+  const TimeScale other_scale = TimeScale::of(b, b.variable);
+  if (!scale.is_like(other_scale)) require_same_units("units", scale.units, other_scale.units);
+  if (has_origin(scale.units) && !calendars_agree(scale.calendar, other_scale.calendar))
+    require_same("calendars", scale.calendar, other_scale.calendar);
   require_same_meaning(a.variable, b.variable);
   for (const std::string& name : a.variable.dimensions) {
     if (a.labels.contains(name) != b.labels.contains(name) ||
@@ -133,6 +138,8 @@ void Agreement::compare(const Described& one, const Described& other) {
       unshared_.insert(name);
     }
   }
+  require_same_digests(a, b);
+  require_same_digests(b, a);
   check_unread(one, other);
   check_unread(other, one);
 }
@@ -160,7 +167,7 @@ void Agreement::compare_label(const Field& one, const Field& other, const std::s
   const bool changes = std::ranges::count(a.variable.dimensions, time_) > 0;
   if (a.text.has_value() != b.text.has_value())
     fail("the coordinate \"{}\" is text in one, and numbers in the other", name);
-  const bool is_converted = changes && is_time;
+  const bool is_converted = changes && TimeScale{units}.is_like({other_units});
   if (!is_converted || !calendars_agree(calendar, other_calendar))
     require_same("calendars", calendar, other_calendar);
   if (!is_converted) require_same_units(name + " units", units, other_units);

@@ -179,7 +179,8 @@ TimeUnits::TimeUnits(const std::string& text, std::string calendar)
   origin_nanoseconds_ = (part(5) * 3600 + part(6) * 60 - zone) * kNanosecondsPerSecond +
                         std::round(part(7) * kNanosecondsPerSecond);
   months_per_unit_ = months_in(parts[1]);
-  if (months_per_unit_ == 0) {
+  counts_months_ = months_per_unit_ != 0;
+  if (!counts_months_) {
     nanoseconds_per_unit_ = std::round(seconds_in(parts[1]).value_or(0) * kNanosecondsPerSecond);
     if (nanoseconds_per_unit_ < 1) fail("times in {} can't be converted", parts[1].str());
   } else if (calendar_ == "360_day") {

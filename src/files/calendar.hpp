@@ -37,6 +37,9 @@ class TimeUnits {
   // calendars give that instant different dates.
   Number convert(Number time, const TimeUnits& other) const;
 
+  // Whether the unit is a month or a year.
+  bool counts_months() const { return counts_months_; }
+
  private:
   // Both count from the origin.
   Number nanoseconds_in(Number time) const;
@@ -46,6 +49,7 @@ class TimeUnits {
   std::string calendar_;
   Number nanoseconds_per_unit_ = 1;
   int months_per_unit_ = 0;  // If it is not 0, a unit has no fixed length.
+  bool counts_months_ = false;
   Date origin_;
   Number origin_nanoseconds_ = 0;  // Into that day.
 };

@@ -39,10 +39,11 @@ struct Stored : Variable {
   // They tell apart dimensions of one name in different groups. Empty if the format has only names.
   std::vector<int> dimension_ids;
   std::optional<DefaultFill> default_fill;
-  std::optional<Shape> written;   // Its own extents, if it ends before its dimensions do.
-  bool has_typed_limits = true;   // JSON doesn't tell a number's type.
-  bool has_implied_fill = false;  // Its _FillValue may be only a library's default.
-  bool is_exported = false;       // By Tarn, which leaves nothing out.
+  std::optional<Shape> written;    // Its own extents, if it ends before its dimensions do.
+  bool has_typed_limits = true;    // JSON doesn't tell a number's type.
+  bool has_implied_fill = false;   // Its _FillValue may be only a library's default.
+  bool has_missing_times = false;  // It was found to hold kNotATime.
+  bool is_exported = false;        // By Tarn, which leaves nothing out.
 };
 
 // The elements of a variable of text, such as the names of stations.

@@ -37,6 +37,7 @@ void read_missing(const Stored& variable, Readings::Fill chosen, Encoding& encod
   const bool is_data = chosen == Readings::Fill::data;
   if (is_float(variable.type) && !variable.attributes.contains("_FillValue") && !is_data)
     missing.push_back(NC_FILL_DOUBLE);
+  if (variable.has_missing_times) missing.push_back(kNotATime);
   for (const char* name : {"_FillValue", "missing_value"}) {
     if (is_data && variable.has_implied_fill && name == std::string_view("_FillValue")) continue;
     const Values given = values_of(variable, name).value_or(Values{});

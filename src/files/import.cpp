@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "caller/library/saves.hpp"
+#include "files/joining.hpp"
 #include "files/labels/growing.hpp"
 #include "files/labels/new_array.hpp"
 #include "files/labels/stacking.hpp"
@@ -17,7 +18,8 @@ namespace tarn {
 namespace {
 
 // Each thread reads, decodes and saves one tile at a time. The first fault stops them all.
-void copy_in(const files::Series& series, const dynamic::Array& target, const Progress& progress) {
+void copy_in(const files::Series& series, const labels::Field& field, const dynamic::Array& target,
+             const Progress& progress) {
   const files::UnstackedArray array(target, series.field().variable.extents);
   const files::Tiling tiling =
       files::plan_tiles(array.extents(), array.block(), series.chunk(), size_of(target.type()));
@@ -29,7 +31,7 @@ void copy_in(const files::Series& series, const dynamic::Array& target, const Pr
     try {
       for (std::size_t k = next++; k < tiling.tiles.size(); k = next++) {
         const dynamic::Region& tile = tiling.tiles[k];
-        array.put(tile, series.read(tile));
+        array.put(tile, series.read(tile, field));
         const std::lock_guard lock(mutex);
         done += dynamic::count_of(tile.extents);
         if (progress) progress(done, total);
@@ -47,11 +49,12 @@ void copy_in(const files::Series& series, const dynamic::Array& target, const Pr
 
 Imported make(const files::Series& series, const std::string& name, bool growing,
               const Progress& progress) {
-  const labels::Variable main = labels::stacked(series.field().variable);
-  if (growing) files::check_can_grow(series.field());
-  const labels::Opened made = labels::make_array(
-      name, series.field(), [&](const std::string& hidden, const Attributes& stored) {
-        copy_in(series,
+  labels::Field field = series.field();
+  if (growing) files::prepare_to_grow(field);
+  const labels::Variable main = labels::stacked(field.variable);
+  const labels::Opened made =
+      labels::make_array(name, field, [&](const std::string& hidden, const Attributes& stored) {
+        copy_in(series, field,
                 growing ? dynamic::Array::create(hidden, main.type, main.extents, stored,
                                                  Distribution::block,
                                                  dynamic::growing_block(main.extents))
@@ -66,8 +69,14 @@ Imported append(const files::Series& series, const labels::Labelled& array,
                 const Progress& progress) {
   files::Warnings warnings;
   for (const std::string& text : series.warnings()) warnings.add("{}", text);
+  std::optional<labels::Field> target;  // Without its labels.
   const auto lengthen = [&](labels::Field& field) {
     files::append_to(field, series.field(), warnings);
+    if (!target) target = {field.variable};
+    const auto scale = files::TimeScale::of(field, field.variable);
+    if (files::are_time_units(scale.units) &&
+        scale != files::TimeScale::of(*target, target->variable))
+      labels::fail("its units or its calendar are no longer the same");
   };
   const dynamic::Shape& extents = series.field().variable.extents;
   const auto fill = [&](const dynamic::Array& longer, Index first) {
@@ -75,7 +84,8 @@ Imported append(const files::Series& series, const labels::Labelled& array,
         files::plan_tiles(extents, longer.block(), series.chunk(), size_of(longer.type()));
     Index done = 0;
     for (dynamic::Region tile : tiling.tiles) {
-      const labels::Values values = files::converted(series.read(tile), longer.type());
+      const labels::Values values = series.read(tile, target.value());
+      files::check_fits_mask(target.value().variable, values);
       tile.first.front() += first;
       longer.put(tile, values.bytes);
       done += dynamic::count_of(tile.extents);

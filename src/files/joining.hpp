@@ -1,7 +1,7 @@
 // How fields that agree become one. Both a join and an append follow these rules.
 #pragma once
 
-#include "files/dataset.hpp"
+#include "files/time_scales.hpp"
 #include "files/warnings.hpp"
 
 namespace tarn::files {
@@ -18,6 +18,19 @@ void make_mappings_single(Field& field, const std::string& time);
 // the numbers' meaning. An array may have attributes from its owner, so with `is_array` the
 // variable keeps those that `next` lacks, and there is a warning for each that it loses.
 void merge_attributes(Field& whole, const Field& next, bool is_array, Warnings& warnings);
+
+// Whether it has the mark by which xarray reads it as booleans.
+bool is_mask(const Variable& variable);
+// The same for durations. That mark also says in which of NumPy's units to decode them.
+bool is_duration(const Variable& variable);
+
+// Where the times of a later field would become fractions, gives that label of `first` the coarsest
+// units in which all are whole. A rounded fraction could be read as the minute before.
+void refine_times(Field& first, const std::vector<const Field*>& later, const std::string& time);
+
+// A variable's values in another type, and on another scale if they are times. Throws if that would
+// round any but a time that is a fraction already.
+Values converted(Values values, const TimeScale& from, const TimeScale& to, ElementType type);
 
 // A label that lies along time in each part. It has the first's units, and a type that holds all.
 Label joined_label(const std::vector<const Field*>& parts, const std::string& name,

@@ -2,8 +2,12 @@
 
 #include "files/calendar.hpp"
 #include "files/decoder.hpp"
+#include "files/digest.hpp"
 #include "files/labels/references.hpp"
 #include "files/limits.hpp"
+#include "files/tiles.hpp"
+#include "files/time_axis.hpp"
+#include "files/time_scales.hpp"
 #include "files/utf8.hpp"
 
 namespace tarn::files {
@@ -11,6 +15,10 @@ namespace {
 
 // An ancillary variable, such as an error or a flag, is data, and often as large as the array.
 constexpr Index kMostAncillaryBytes = Index{16} << 20;
+
+bool is_too_large(const Stored& label, Index most) {
+  return dynamic::count_of(label.extents) * static_cast<Index>(size_of(label.type)) > most;
+}
 
 // The paths that a reference may mean, nearest first (CF 2.7).
 std::vector<std::string> paths_for(const std::string& user, const std::string& reference) {
@@ -146,6 +154,16 @@ class LabelReader {
     for (const std::string& dimension : main_.dimensions) read_axis(dimension);
     follow_references(main_.name, variable, {});
     field.variable = std::move(variable);
+    for (auto& [name, label] : field.labels) {
+      if (label.values.type == ElementType::int64 &&
+          are_time_units(TimeScale::of(field, label.variable).units))
+        blank_missing_times(label);
+    }
+    // Only files that have times are joined, and they may differ in what lies along time.
+    if (const std::optional<TimeAxis> time = time_axis_of(field)) {
+      for (const Stored& stored : large_places_)
+        if (std::ranges::count(stored.dimensions, time->dimension) == 0) add_digest(stored);
+    }
     return std::move(result_);
   }
 
@@ -266,8 +284,9 @@ class LabelReader {
     if (const auto known = kept_.find(stored.name); known != kept_.end()) return known->second;
     std::string name = Path(stored.name).filename();
     std::string reason = misfit(stored, key);
-    if (stored.holds.empty() && key != "ancillary_variables" && key != "cell_measures")
-      result_.places.try_emplace(name, stored);
+    if (is_too_large(stored, kMostLabelBytes) && key != "ancillary_variables" &&
+        key != "cell_measures")
+      large_places_.push_back(stored);
     Text text;
     if (reason.empty() && !stored.holds.empty()) {
       text = read_text(stored);
@@ -285,6 +304,34 @@ class LabelReader {
     follow_references(stored.name, label.variable, masking);
     result_.field.labels.emplace(name, std::move(label));
     return name;
+  }
+
+  void add_digest(const Stored& stored) {
+    const std::string name = Path(stored.name).filename();
+    Label part;
+    if (!stored.holds.empty()) {
+      Text text = read_text(stored);
+      if (!text.lines) {
+        result_.unread[name] = text.dimensions;
+        return;
+      }
+      part = text_label(stored, std::move(text));
+    }
+    Digest digest(part.text ? part.variable.extents : stored.extents);
+    if (part.text) {
+      digest.add(part, Shape(stored.extents.size()));
+    } else {
+      const Shape one(stored.extents.size(), 1);
+      Stored piece = stored;
+      piece.written.reset();
+      for (const Region& tile :
+           plan_tiles(stored.extents, one, stored.chunk, sizeof(Number)).tiles) {
+        piece.extents = tile.extents;
+        part = decoded(piece, reader_.read(stored, tile), {.by_limits = false}, readings_);
+        digest.add(part, tile.first);
+      }
+    }
+    result_.field.file_attributes[std::string(kDigestPrefix) + name] = digest.lines(part.variable);
   }
 
   Text read_text(const Stored& stored) const {
@@ -314,6 +361,7 @@ class LabelReader {
   Warnings& warnings_;
   std::map<std::string, Dimension> dimensions_;
   std::map<std::string, std::string> kept_;  // The name that each path met so far was given.
+  std::vector<Stored> large_places_;         // They say where the values are, but can't be kept.
   Described result_;
 };
 

@@ -14,14 +14,7 @@ struct Described {
   Field field;
   // The dimensions of each label that is neither numbers nor text that can be read.
   std::map<std::string, std::vector<std::string>> unread;
-  // Each label of numbers that says where the values are, whether or not it is small enough to
-  // keep.
-  std::map<std::string, Stored> places;
 };
-
-inline bool is_too_large(const Stored& label, Index most = kMostLabelBytes) {
-  return dynamic::count_of(label.extents) * static_cast<Index>(size_of(label.type)) > most;
-}
 
 // Gives `decoded`, which describes `main`, its labels and its file's attributes. All of them move
 // to one group, and references follow. Warns of each label that the file has but can't be kept.

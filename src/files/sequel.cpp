@@ -53,7 +53,18 @@ void check_order(const Field& array, const Field& later, const std::string& time
 
 }  // namespace
 
-void check_can_grow(const Field& field) {
+void check_fits_mask(const Variable& array, const Values& values) {
+  if (values.type != ElementType::int8 || !is_mask(array)) return;
+  for (const std::int8_t value : values.elements<std::int8_t>())
+    if (value != 0 && value != 1) fail("the array is a mask, and the files hold {}", value);
+}
+
+void prepare_to_grow(Field& field) {
+  // A later file may have missing times. Nanoseconds need all the digits of an integer.
+  const std::string units = text_of(field.variable.attributes, "units");
+  const bool is_surely_time = has_origin(units) || is_duration(field.variable);
+  if (is_surely_time && may_hold_not_a_time(field.variable) && !units.starts_with("nano"))
+    field.variable.type = ElementType::float64;
   const Label& times = field.labels.at(times_to_grow_along(field));
   require_increasing(times.values.numbers(), times.variable);
 }
@@ -69,7 +80,6 @@ void append_to(Field& array, Field later, Warnings& warnings) {
   agreement.add("the files", {later});
   if (agreement.unshared().contains(times))
     fail("the files do not have the array's coordinate \"{}\"", times);
-  check_order(array, later, times);
 
   // A join drops these, but the array has no other copy of its own.
   const Index count = later.variable.extents.front();
@@ -89,6 +99,8 @@ void append_to(Field& array, Field later, Warnings& warnings) {
       warnings.add("the array keeps its coordinate \"{}\", which the files don't share", name);
     }
   }
+  refine_times(array, {&later}, time);
+  check_order(array, later, times);
   merge_attributes(array, later, /*is_array=*/true, warnings);
   for (auto& entry : array.labels) {
     Label& label = entry.second;

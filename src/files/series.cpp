@@ -4,7 +4,6 @@
 #include "files/joining.hpp"
 #include "files/labels/references.hpp"
 #include "files/meaning.hpp"
-#include "files/tiles.hpp"
 #include "files/time_axis.hpp"
 
 namespace tarn::files {
@@ -25,6 +24,20 @@ TimeAxis required_time_axis(const Source& source, const Field& field) {
        source.path().string(), fmt::join(field.variable.dimensions, ", "));
 }
 
+// If the variable itself holds times, gives it units in which each file's whole numbers stay whole.
+void choose_scale(Variable& variable, const std::vector<Source>& sources,
+                  const std::vector<TimeScale>& scales) {
+  std::vector<Times> steps;
+  for (const TimeScale& scale : scales)
+    if (scale != scales.front() && scale.is_like(scales.front())) steps.push_back({scale, {0, 1}});
+  if (steps.empty()) return;
+  steps.push_back({scales.front(), {0, 1}});
+  variable.attributes["units"] = whole_scale(scales.front(), steps).value_or(scales.front()).units;
+  const bool has_floats = std::ranges::any_of(sources, is_float, &Source::type);
+  variable.type = has_floats ? ElementType::float64 : ElementType::int64;
+  variable.attributes.erase("actual_range");
+}
+
 class Joiner {
  public:
   explicit Joiner(TimeAxis time)
@@ -39,8 +52,6 @@ class Joiner {
     rename_dimension(field, own_time, time_);
     make_mappings_single(field, time_);
     agreement_.add(source.path().string(), described);
-    for (const auto& [name, stored] : described.places)
-      if (!axis_of(stored, own_time)) compare_if_large(source, name, stored);
     for (auto& [name, label] : field.labels) {
       const bool changes = axis_of(label.variable, time_).has_value();
       if (changes && label.variable.extents.size() > 1)
@@ -50,8 +61,8 @@ class Joiner {
     parts_.push_back({std::move(source), std::move(field), own_time});
   }
 
-  // Gives the joined field, and the sources in order.
-  Field join(std::vector<Source>& sources, Warnings& warnings) && {
+  // Gives the joined field, and the sources and their scales in order.
+  Field join(std::vector<Source>& sources, std::vector<TimeScale>& scales, Warnings& warnings) && {
     for (const std::string& name : agreement_.unshared())
       if (drop(name))
         warnings.add("the coordinate \"{}\" was not kept, as the files differ in it", name);
@@ -65,6 +76,7 @@ class Joiner {
     sort();
     std::vector<const Field*> fields;
     for (const Part& part : parts_) fields.push_back(&part.field);
+    refine_times(parts_.front().field, {fields.begin() + 1, fields.end()}, time_);
     Field field = parts_.front().field;
     for (auto& [name, label] : field.labels) {
       const TypedAttributes earliest = label.variable.attributes;
@@ -80,31 +92,16 @@ class Joiner {
       field.variable.type = common_type(field.variable.type, part.source.type());
       field.variable.extents[axis_] += part.source.extents()[axis_];
       merge_attributes(field, part.field, /*is_array=*/false, warnings);
+      scales.push_back(TimeScale::of(part.field, part.field.variable));
       sources.push_back(std::move(part.source));
     }
+    choose_scale(field.variable, sources, scales);
     labels::drop_dangling_references(field);
     rename_dimension(field, time_, parts_.front().time);
     return field;
   }
 
  private:
-  // Such a coordinate is not kept, so Agreement doesn't see it.
-  void compare_if_large(const Source& source, const std::string& name, const Stored& stored) {
-    const auto [earlier, is_first] = places_.try_emplace(name, source, stored);
-    const Source& first = earlier->second.first;
-    const Stored& model = earlier->second.second;
-    if (is_first || (!is_too_large(model) && !is_too_large(stored))) return;
-    const auto is_same = [&](const Region& tile) {
-      return have_same_values(first.read(model, tile), source.read(stored, tile));
-    };
-    const Shape one(stored.extents.size(), 1);
-    if (model.extents != stored.extents ||
-        !std::ranges::all_of(plan_tiles(stored.extents, one, stored.chunk, sizeof(Number)).tiles,
-                             is_same))
-      fail(R"({} do not match: they have different values of the coordinate "{}")",
-           pair_text(first, source), name);
-  }
-
   static std::string pair_text(const Source& a, const Source& b) {
     return fmt::format("{} and {}", a.path().string(), b.path().string());
   }
@@ -147,7 +144,6 @@ class Joiner {
   std::size_t axis_;
   std::string time_;  // The dimension.
   Agreement agreement_;
-  std::map<std::string, std::pair<Source, Stored>> places_;  // As the first file that has each.
   std::map<std::string, Index>
       bytes_;  // Of each label along time and another axis, in all the parts.
 };
@@ -161,6 +157,7 @@ Series::Series(std::vector<Path> paths, const std::string& variable, const Readi
   if (paths.size() == 1) {
     field_ = std::move(described.field);
     sources_.push_back(std::move(first));
+    scales_.push_back(TimeScale::of(field_, field_.variable));
     return;
   }
   Joiner joiner(required_time_axis(first, described.field));
@@ -170,21 +167,23 @@ Series::Series(std::vector<Path> paths, const std::string& variable, const Readi
     joiner.add(std::move(source), std::move(more));
   }
   time_axis_ = joiner.axis();
-  field_ = std::move(joiner).join(sources_, warnings_);
+  field_ = std::move(joiner).join(sources_, scales_, warnings_);
 }
 
-Values Series::read(const Region& region) const {
-  const ElementType type = field_.variable.type;
+Values Series::read(const Region& region, const Field& target) const {
+  const ElementType type = target.variable.type;
+  const TimeScale scale = TimeScale::of(target, target.variable);
   Values values{type};
   Index start = 0;
-  for (const Source& source : sources_) {
+  for (std::size_t k = 0; k < sources_.size(); ++k) {
+    const Source& source = sources_[k];
     Region held = dynamic::whole(source.extents());
     held.first[time_axis_] = std::exchange(start, start + held.extents[time_axis_]);
     const Region shared = dynamic::intersection(held, region);
     if (shared.extents[time_axis_] == 0) continue;
     Region local = shared;
     local.first[time_axis_] -= held.first[time_axis_];
-    Values piece = converted(source.read(local), type);
+    Values piece = converted(source.read(local), scales_[k], scale, type);
     if (shared.extents == region.extents) return piece;
     if (values.bytes.empty()) values = Values::zeros(type, dynamic::count_of(region.extents));
     dynamic::copy_shared(piece.bytes.data(), shared, dynamic::strides_of(shared.extents),

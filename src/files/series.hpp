@@ -2,6 +2,7 @@
 #pragma once
 
 #include "files/source.hpp"
+#include "files/time_scales.hpp"
 
 namespace tarn::files {
 
@@ -16,8 +17,9 @@ class Series {
   const Shape& chunk() const { return sources_.front().chunk(); }
   const std::string& layout() const { return sources_.front().layout(); }
 
-  // Any thread may call this.
-  Values read(const Region& region) const;
+  // The values in the type of the target's variable, and in its units if they are times. Any thread
+  // may call this.
+  Values read(const Region& region, const Field& target) const;
   // Throws for what only shows once every value has been read.
   void check_whole() const {
     for (const Source& source : sources_) source.check_whole();
@@ -27,6 +29,7 @@ class Series {
   Field field_;
   Warnings warnings_;
   std::vector<Source> sources_;
+  std::vector<TimeScale> scales_;  // Of each source's variable.
   std::size_t time_axis_ = 0;
 };
 

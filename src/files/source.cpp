@@ -7,6 +7,8 @@
 #include "files/backup_note.hpp"
 #include "files/drafts.hpp"
 #include "files/layout_note.hpp"
+#include "files/tiles.hpp"
+#include "files/time_scales.hpp"
 #include "files/zarr/store.hpp"
 
 namespace tarn::files {
@@ -47,6 +49,18 @@ std::uint64_t stamp_of(const Path& path, const std::string& variable) {
 
 [[noreturn]] void changed() { fail("it changed while it was being read"); }
 
+// No attribute tells whether xarray wrote a missing time, and integers stay integers unless it did.
+void declare_missing_times(const Reader& reader, Stored& stored) {
+  if (!may_hold_not_a_time(stored)) return;
+  const Shape one(stored.extents.size(), 1);
+  for (const Region& tile :
+       plan_tiles(stored.extents, one, stored.chunk, size_of(stored.type)).tiles) {
+    const Values values = reader.read(stored, tile);
+    stored.has_missing_times = std::ranges::count(values.elements<std::int64_t>(), kNotATime) > 0;
+    if (stored.has_missing_times) return;
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings) {
@@ -77,11 +91,12 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
   const std::string name(absl::StripPrefix(variable, "/"));
   const std::uint64_t stamp = stamp_of(path, name);
   return with_reader(path, readings, [&](const Reader& reader) {
-    const std::optional<Stored> stored = reader.find(name);
+    std::optional<Stored> stored = reader.find(name);
     if (!stored)
       fail("it has no variable \"{}\". It has: {}", variable, fmt::join(reader.names(), ", "));
     if (!stored->holds.empty()) fail("\"{}\" holds {}", variable, stored->holds);
     if (stored->extents.empty()) fail("\"{}\" is a single value, with no dimensions", variable);
+    if (readings.fill != Readings::Fill::data) declare_missing_times(reader, *stored);
     Source source(path, *stored, readings);
     source.stamp_ = stamp;
     if (std::optional<Field> noted = field_as_noted(reader, *stored, warnings)) {
@@ -99,12 +114,6 @@ Values Source::read(const Region& region) const {
     const std::optional<Stored> now = reader.find(stored_.name);
     if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();
     return decoder_.decode(reader.read(*now, region), region);
-  });
-}
-
-Values Source::read(const Stored& other, const Region& region) const {
-  return with_reader(path_, readings_, [&](const Reader& reader) {
-    return Decoder(other, readings_).decode(reader.read(other, region), region);
   });
 }
 

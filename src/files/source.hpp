@@ -25,8 +25,6 @@ class Source {
 
   // Any thread may call this.
   Values read(const Region& region) const;
-  // The same for another variable of its file.
-  Values read(const Stored& other, const Region& region) const;
   // For when every value has been read. Throws if the file has changed since it was opened, or if
   // the values leave its limits in doubt.
   void check_whole() const;

@@ -7,6 +7,7 @@
 #include "files/calendar.hpp"
 #include "files/encoding.hpp"
 #include "files/labels/references.hpp"
+#include "files/time_scales.hpp"
 
 namespace tarn::files {
 namespace {
@@ -42,18 +43,13 @@ std::optional<TimeAxis> time_axis_of(const Field& field) {
 
 Values in_units_of(const Field& model, const Field& field, const std::string& name) {
   const Label& label = field.labels.at(name);
-  const auto own = units_and_calendar(field, label.variable);
-  const auto wanted = units_and_calendar(model, model.labels.at(name).variable);
-  if (own == wanted || !has_origin(own.first)) return label.values;
-  const TimeUnits from(own.first, own.second);
-  const TimeUnits to(wanted.first, wanted.second);
-  std::vector<Number> times = label.values.numbers();
-  for (Number& time : times)
-    if (time != kNotATime) time = from.convert(time, to);
-  const bool stay_integers = !is_float(label.values.type) &&
-                             !is_float(model.labels.at(name).values.type) &&
-                             std::ranges::all_of(times, can_hold<std::int64_t>);
-  return Values::of(stay_integers ? ElementType::int64 : ElementType::float64, times);
+  const TimeScale own = TimeScale::of(field, label.variable);
+  const TimeScale wanted = TimeScale::of(model, model.labels.at(name).variable);
+  if (own == wanted || !own.is_like(wanted)) return label.values;
+  const std::vector<Number> times = own.convert(label.values.numbers(), wanted);
+  const bool are_integers = !is_float(model.labels.at(name).values.type) &&
+                            std::ranges::all_of(times, can_hold<std::int64_t>);
+  return Values::of(are_integers ? ElementType::int64 : ElementType::float64, times);
 }
 
 void require_increasing(const std::vector<Number>& times, const Variable& coordinate) {

@@ -59,14 +59,14 @@ def test_each_file_has_its_own_time_units(tmp_path: Path, calendar: str) -> None
         "minutes since 1900-03-01T00:00Z",
     ]
     result = joined(save(tmp_path, *(part([0, 30], text, calendar) for text in units)))
-    assert result.time.units == units[1]
+    assert result.time.units == "minutes since 1500-02-01"
 
     def converted(times: list[int]) -> Any:
         dates = [cftime.num2date(times, units[k], calendar) for k in (1, 2, 0)]
-        return cftime.date2num(np.concatenate(dates), units[1], calendar)
+        return cftime.date2num(np.concatenate(dates), result.time.units, calendar)
 
-    np.testing.assert_allclose(result.time, converted([0, 30]), rtol=1e-15)
-    np.testing.assert_allclose(result.edges[:, 1], converted([1, 31]), rtol=1e-15)
+    np.testing.assert_array_equal(result.time, converted([0, 30]))
+    np.testing.assert_array_equal(result.edges[:, 1], converted([1, 31]))
 
 
 @pytest.mark.parametrize(
@@ -158,12 +158,14 @@ def test_the_rounding_of_float_days_is_not_kept(tmp_path: Path, unit: str, per_d
     assert times[-1] > 5 * per_day
 
 
-def test_a_converted_time_is_the_number_that_a_file_has_for_it(tmp_path: Path) -> None:
+def test_an_instant_has_one_number_whatever_its_file(tmp_path: Path) -> None:
     steps = np.arange(144)
     days, minutes = ((18250 * 144 + steps) / 144).tolist(), (steps * 10).tolist()
     old, new = "days since 1970-01-01", "minutes since 2020-01-01"
     files = save(tmp_path, part(days[:20], old), part(minutes[20:], new))
-    assert joined(files).time.values.tolist() == days
+    times = joined(files).time
+    assert times.units == "minutes since 1970-01-01"
+    assert times.values.tolist() == (18250 * 1440 + steps * 10).tolist()
     for k in range(1, 8):
         files = save(tmp_path, part(days[: k + 1], old), part(minutes[k:], new))
         assert "overlap in time" in refusal("import", *files, "--var", "v", "--as", new_name())

@@ -124,14 +124,20 @@ Array array_of(const std::string& name, const std::string& type, const Json& sha
   Array array;
   array.variable.name = name;
   const std::optional<std::string> time_units = time_units_of(type);
-  const std::optional<ElementType> element = time_units ? ElementType::int64 : type_named(type);
+  const bool is_mask = type == "bool" || type == "b1";
+  const std::optional<ElementType> element = time_units ? ElementType::int64
+                                             : is_mask  ? ElementType::int8
+                                                        : type_named(type);
   array.variable.type = element.value_or(ElementType::int8);
   if (!element) array.variable.holds = type + ", not integers or 32- or 64-bit floats";
   array.variable.extents = shape_of(shape);
   array.variable.attributes = attributes_of(attributes);
   array.variable.chunk = shape_of(chunk);
   give_limits_their_types(array.variable, attributes);
+  // Masks and durations get the marks that xarray gives them in NetCDF.
+  if (is_mask) array.variable.attributes["dtype"] = "bool";
   if (!time_units) return array;
+  if (type.front() == 'm') array.variable.attributes["dtype"] = "timedelta64[ns]";
   array.variable.attributes["units"] = *time_units;
   array.variable.attributes["_FillValue"] = Values::of(ElementType::int64, {kNotATime});
   if (type.front() == 'M') array.variable.attributes["calendar"] = "proleptic_gregorian";
@@ -170,7 +176,8 @@ Array read_version_2(const Json& metadata, const Json& attributes, const std::st
       array_of(name, type.substr(1), metadata.at("shape"), metadata.at("chunks"), attributes);
   const Json names = attributes.value(kDimensionsKey, Json());
   name_dimensions(array.variable, names);
-  const Json fill = metadata.value("fill_value", Json());
+  Json fill = metadata.value("fill_value", Json());
+  if (type.substr(1) == "b1" && fill.is_number()) fill = fill != 0;
   set_fill(array, fill);
   if (!array.variable.holds.empty()) array.text = text_type_named(type.substr(1));
   // For xarray, fill_value marks missing values. Elsewhere a 0 is only the library's default.

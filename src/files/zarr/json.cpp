@@ -118,7 +118,6 @@ std::string short_name_of(ElementType type) {
 }
 
 std::optional<ElementType> type_named(const std::string& name) {
-  if (name == "bool" || name == "b1") return ElementType::uint8;
   for (int code = 0; code <= static_cast<int>(ElementType::float64); ++code) {
     const auto type = static_cast<ElementType>(code);
     if (name == name_of(type) || name == short_name_of(type)) return type;

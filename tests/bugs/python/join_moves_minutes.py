@@ -1,9 +1,4 @@
-"""Files that xarray saved with one time each join and append with the times that they hold.
-
-Cause: xarray truncates float days to nanoseconds. See journal/bugs/joined-times-kept-their-rounding.md.
-"""
-
-# Open bug: expected to fail.
+"""Files that xarray saved with one time each join and append with the times that they hold."""
 
 import rig
 from _script import check
