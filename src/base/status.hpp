@@ -41,7 +41,8 @@ enum class Code : std::uint8_t {
   // A body has used the system libraries that the message names, with a / between. Send their
   // state.
   kNeedsLibraries = 24,
-  kRuledOut = 25,  // A call of this name has been settled as not applied, so none ever will be.
+  kRuledOut = 25,      // A call of this name has been settled as not applied, so none ever will be.
+  kRunsInCaller = 30,  // A serial loop can't be divided among workers. Run it in the program.
 };
 
 // Tells apart faults of one code, for the few callers that care. No code looks at a message's text.

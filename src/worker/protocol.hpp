@@ -54,9 +54,6 @@ struct SingleCall {
   TARN_FIELDS(runner)
 };
 
-// For a loop whose body has reached a static's initialiser. See execute/rehearsal.hpp.
-enum class Rehearse : std::uint8_t { kNot, kToInitialiser, kToEnd };
-
 struct Failure {
   Index iteration = 0;  // Its row-major position.
   std::string cause;
@@ -84,12 +81,12 @@ struct Job {
   Buffer globals;
   std::uint64_t mathematics = 0;  // The caller's fingerprint.
   ambient::Settings ambient;
-  Rehearse rehearsal = Rehearse::kNot;
+  bool is_rehearsal = false;  // See execute/rehearsal.hpp.
   // Of a try that was cut short. A parallel launch then runs only the iterations before it.
   std::optional<Failure> known_failure;
   // If set, a parallel launch is cut short for an Overrun of a higher iteration than this.
   std::optional<Index> watched_after;
-  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, rehearsal, known_failure,
+  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, is_rehearsal, known_failure,
               watched_after)
 };
 

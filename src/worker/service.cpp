@@ -3,7 +3,6 @@
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/launch/serve_blocks.hpp"
 #include "worker/mathematics.hpp"
-#include "worker/openmp.hpp"
 #include "worker/reach.hpp"
 #include "worker/relay.hpp"
 #include "worker/save.hpp"

@@ -22,23 +22,21 @@ globals::Access access_for(const StartLaunch& message) {
 }
 
 void check_libraries(Launch& launch) {
-  if (Status status = globals::check_libraries(); !status.ok()) [[unlikely]]
-    launch.give_up(std::move(status));
+  Status status = globals::check_libraries();
+  if (status.ok()) [[likely]]
+    return;
+  status.code == Code::kNeedsSerial ? launch.ask_for_caller(std::move(status.message))
+                                    : launch.give_up(std::move(status));
 }
 
-Status add_files(const ambient::Left& left, ambient::ThreadState& state) {
-  if (const std::set<int> units = ambient::open_fortran_units(); !units.empty())
-    return fault(Code::kBodyFailed,
-                 "the body left the Fortran unit {} open, and neither main nor another loop could "
-                 "use it. Close it before the loop ends",
-                 *units.begin());
-  if (left.has_open_file)
-    return fault(Code::kBodyFailed,
-                 "the body left a file open, and its descriptor would mean another in main or in a "
-                 "later loop. Close it before the loop ends");
-  Result<ambient::OwnFiles> files = ambient::read_own_files();
-  if (files.ok()) state.own_files = std::move(*files);
-  return files.status();
+// It has no values. A failure stands if it is a crash, or nothing was to be left in the program.
+Status end_of_rehearsal(const Job& job, const Outcome& outcome) {
+  if (outcome.failure && outcome.failure->crashed) return {};
+  if (const void* written = globals::first_write_beside({})) return needs_serial(written);
+  const std::optional<ambient::Left> left = ambient::take_left();
+  if (outcome.failure && (!left || left->state.thread_locals == job.ambient.thread.thread_locals))
+    return {};
+  return fault(Code::kInitialises, "an iteration could not be finished in parallel");
 }
 
 // The launch whose fiber is running on this thread, if `guard` is the program's.
@@ -50,7 +48,7 @@ Launch* launch_reaching(const void* guard) {
 }
 
 bool is_rehearsing(const Launch* launch) {
-  return launch != nullptr && launch->message().job.rehearsal == Rehearse::kToInitialiser;
+  return launch != nullptr && launch->message().job.is_rehearsal;
 }
 
 // A worker never runs these. They are for the caller, which gets the variables that they destroy.
@@ -118,20 +116,12 @@ Status statics::set_up(const StartLaunch& message) {
   // Nothing else can stop them. The caller starts another worker.
   if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
   ambient::close_bodies_units();
-  if (message.serial) {
-    if (!ambient::remove_own_files()) std::_Exit(EXIT_FAILURE);
-    if (Status status = ambient::write_own_files(message.job.ambient.thread.own_files);
-        !status.ok())
-      return status;
-  }
   ambient::forget_input_reads();
   ambient::restore_formats();
   process_in_use = message.job.ambient.process;
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
   ambient::note_threads_cause(nullptr);
-  Status status = globals::apply(message.job.globals, access_for(message));
-  if (message.serial) message.job.ambient.thread.hidden.adopt();
-  return status;
+  return globals::apply(message.job.globals, access_for(message));
 }
 
 void statics::heed_write(Launch& launch) {
@@ -146,16 +136,14 @@ void statics::check_for_writes(Launch& launch) {
   if (ambient::has_read_input()) [[unlikely]]
     launch.give_up({Code::kBodyFailed, ambient::kReadInput});
   if (!ambient::have_lasting_formats(launch.message().job.ambient.process.formats) &&
-      !launch.is_serial() && ambient::have_formats_changed()) [[unlikely]]
-    launch.ask_for_serial(
+      ambient::have_formats_changed()) [[unlikely]]
+    launch.ask_for_caller(
         "its body changes the format of std::cout, std::cerr or std::clog, which the next "
-        "iteration "
-        "would print in. Set it in main, or print with std::printf");
-  if (ambient::have_bodies_opened_units() && !launch.is_serial()) [[unlikely]]
-    launch.ask_for_serial(ambient::kOpensUnit);
-  if (const char* cause = ambient::threads_cause(); cause != nullptr && !launch.is_serial())
-      [[unlikely]]
-    launch.ask_for_serial(cause);
+        "iteration would print in. Set it in main, or print with std::printf");
+  if (ambient::have_bodies_opened_units()) [[unlikely]]
+    launch.ask_for_caller(ambient::kOpensUnit);
+  if (const char* cause = ambient::threads_cause(); cause != nullptr) [[unlikely]]
+    launch.ask_for_caller(cause);
   heed_write(launch);
   if (errno != EFAULT) [[likely]]
     return;
@@ -167,15 +155,18 @@ void statics::check_for_writes(Launch& launch) {
 
 void statics::conclude(const Launch& launch, Outcome& outcome) {
   const StartLaunch& message = launch.message();
-  if (!outcome.status.ok() || outcome.failure) return;
-  if (access_for(message) == globals::Access::kRead) {
-    if (ambient::have_formats_changed()) [[unlikely]]
-      outcome.status = {
-          Code::kNeedsSerial,
-          "its body prints with a std::setw that main has left pending, or leaves one "
-          "itself. Put each next to what it is for"};
+  if (!outcome.status.ok()) return;
+  if (message.job.is_rehearsal &&
+      std::get<Loop>(message.kind).runners.front().second == launch.host().self.node)
+    outcome.status = end_of_rehearsal(message.job, outcome);
+  if (message.job.is_rehearsal || outcome.failure) return;
+  if (ambient::have_formats_changed()) [[unlikely]] {
+    outcome.status = {Code::kNeedsSerial,
+                      "its body prints with a std::setw that main has left pending, or leaves one "
+                      "itself. Put each next to what it is for"};
     return;
   }
+  if (!segments::divide(message)) return;
   const std::optional<ambient::Left> left = ambient::take_left();
   if (!left) return;
   Result<Buffer> written = globals::written(left->places);
@@ -183,8 +174,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
   outcome.status = written.status();
   if (!written.ok()) return;
   outcome.statics = std::move(*written);
-  outcome.status = add_files(*left, *outcome.thread);
-  if (segments::divide(message)) segments::conclude(launch, *left, outcome);
+  segments::conclude(launch, *left, outcome);
 }
 
 }  // namespace tarn::worker

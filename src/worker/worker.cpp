@@ -12,8 +12,8 @@
 #include "process_state/ambient/redirects.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
+#include "worker/execute/team.hpp"
 #include "worker/mathematics.hpp"
-#include "worker/openmp.hpp"
 #include "worker/service.hpp"
 #include "worker/statics.hpp"
 
@@ -63,11 +63,11 @@ void tune_heap(const node::WorkerSetup& setup) {
 }  // namespace
 
 void serve_if_worker() {
-  openmp::hook_own_modules();
   const char* text = std::getenv(node::kWorkerVariable);
   if (text == nullptr) return ambient::watch_fortran_options();
   const auto setup = wire::decode<node::WorkerSetup>(Buffer::adopt(absl::HexStringToBytes(text)));
   TARN_CHECK(setup.has_value());
+  openmp::hook_own_modules(Team::run_region);
   serve(*setup);
 }
 

@@ -77,10 +77,9 @@ TEST(SystemLibraries, ForArithmeticStayParallelWhileMainHasAFileOpen) {
   expect_right_in_parallel("runtimes");
 }
 
-TEST(SystemLibraries, CannotShareOpenFilesWithMain) {
-  EXPECT_THAT(run_with_libraries("mains_file").out, HasSubstr("main has a NetCDF file open"));
-  EXPECT_THAT(run_with_libraries("own_file").out,
-              AllOf(StartsWith("0 wrong\n"), HasSubstr("left a NetCDF file open")));
+TEST(SystemLibraries, ShareOpenFilesWithMain) {
+  EXPECT_EQ(run_with_libraries("mains_file").out, "0 wrong\n");
+  EXPECT_EQ(run_with_libraries("own_file").out, "0 wrong\n0 wrong\n");
 }
 
 TEST(SystemLibraries, ThatWereOpenedWithDlopenAreRefused) {
@@ -127,8 +126,8 @@ TEST(Statics, AnInitialisersOtherWritesAreSeenOnlyByLaterIterations) {
   EXPECT_EQ(run_statics("side_effect", "calls"), "400\n");
 }
 
-TEST(Statics, ALoopThatFailsLeavesThemAlone) {
-  EXPECT_EQ(run_statics("failure", "calls"), "0 0\n");
+TEST(Statics, ALoopThatFailsLeavesThemAsAPlainLoopDoes) {
+  EXPECT_EQ(run_statics("failure", "calls"), "500 500000\n");
 }
 
 TEST(Statics, AStencilMayInitialiseAConstant) { EXPECT_EQ(run_statics("stencil"), "2\n"); }

@@ -5,7 +5,6 @@
 
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
-#include "caller/library/unsettled.hpp"
 #include "caller/loops/unsharing.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
@@ -170,7 +169,6 @@ bool settle(const CallName& id) {
       checked(what, program.connection->ask<bool>([&](store::Client& store, auto done) {
         store.settle(id, std::move(done));
       }));
-  library::check(what, library::finish_settled(id, was_applied));
   return was_applied;
 }
 

@@ -83,6 +83,7 @@ struct Ways {
   AxisPlan plan;
   const std::vector<std::byte>& rest;
   Result<catalog::LayoutSpec> indices;  // Of a loop over the domain.
+  bool has_run_here = false;            // Then no other way may follow.
 
   bool must_be_serial() const {
     return Lattice{.count = plan.extents}.size() > 0 &&
@@ -102,10 +103,11 @@ struct Ways {
 
   loops::Operation serial() const { return loop(library::checked(what, indices), kernels.serial); }
 
-  void run(const loops::Operation& operation, const library::Sequel& sequel = {}) const {
+  void run(const loops::Operation& operation, const library::Sequel& sequel = {}) {
     const layout::Layout iterations(std::get<loops::Operation::Loop>(operation.kind).layout);
     if (iterations.size() > 0)
-      library::run(what, program, {}, {operation, sequel, [this] { return serial(); }});
+      library::run(what, program, {},
+                   {operation, sequel, [this] { return serial(); }, &has_run_here});
   }
 
   // A loop with a block for each of the domain's, on the same node.
@@ -123,27 +125,25 @@ struct Ways {
     });
   }
 
-  // Throws the error of the lowest index at which the body fails, if there is one.
-  void find_failure() const {
+  // Throws the error of the lowest index at which the body fails, if there is one. If the body has
+  // to run in the program for that, it makes the reduction.
+  void find_failure() {
     bool passed = false;
-    const auto search = [&](loops::Operation operation) {
-      operation.conclude = [&](worker::Outcome& outcome) {
-        passed = true;
-        outcome.failure.emplace();  // So that nothing is saved.
-      };
-      return operation;
+    loops::Operation search = loop(*indices, kernels.indices);
+    search.conclude = [&](worker::Outcome& outcome) {
+      passed = true;
+      outcome.failure.emplace();  // So that nothing is saved.
     };
     try {
-      library::run(what, program, {},
-                   {search(loop(*indices, kernels.indices)), {}, [&] { return search(serial()); }});
+      run(search);
     } catch (const Error&) {
-      if (!passed && !must_be_serial()) throw;
+      if (has_run_here || (!passed && !must_be_serial())) throw;
     }
   }
 };
 
 // Gives the error that it throws, unless another way would do no better.
-std::exception_ptr attempt(absl::FunctionRef<void()> way) {
+std::exception_ptr attempt(const Ways& ways, absl::FunctionRef<void()> way) {
   try {
     way();
     return nullptr;
@@ -154,6 +154,7 @@ std::exception_ptr attempt(absl::FunctionRef<void()> way) {
   } catch (const library::NoMajority&) {
     throw;
   } catch (const Error&) {
+    if (ways.has_run_here) throw;
     return std::current_exception();
   }
 }
@@ -162,13 +163,15 @@ void run_best_way(Ways& ways, const AnyDomain& results) {
   const Result<catalog::LayoutSpec>& spec = ways.indices;
   const bool has_indices = spec.ok() && Lattice{.count = ways.plan.extents}.size() > 0;
   if (has_indices && spec->distribution != Distribution::cyclic && !ways.must_be_serial() &&
-      !attempt([&] { ways.by_blocks(*spec); }))
+      !attempt(ways, [&] { ways.by_blocks(*spec); }))
     return;
   if (!ways.must_be_serial()) {
     const auto by_results = library::checked(ways.what, loops::layout_for(ways.program, results));
-    const auto error = attempt([&] { ways.run(ways.loop(by_results, ways.kernels.results)); });
+    const auto error =
+        attempt(ways, [&] { ways.run(ways.loop(by_results, ways.kernels.results)); });
     if (!error) return;
     if (has_indices && !ways.must_be_serial()) ways.find_failure();
+    if (ways.has_run_here) return;
     if (!ways.must_be_serial()) std::rethrow_exception(error);
   }
   ways.run(ways.serial());

@@ -1,5 +1,6 @@
 // Element operations that were not finished inline: in a body, in a step, or straight to the store.
 #include "base/exact/modes.hpp"
+#include "caller/library/crew.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -59,6 +60,7 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
   op = {op.kind,      array->spec.id, array->shape, place.block,
         place.offset, op.operand,     op.expected,  {array->stored_length}};
   library::finish_saves_unless_in_step();
+  const library::Crew::Turn turn;
   loops::OpenStep* step = library::open_step();
   const Result<Bits> before = step != nullptr ? in_step(*step, array, place, op, needs_value)
                                               : in_store(program, *array, op);
@@ -136,6 +138,7 @@ bool add_wide_in_step(Slot slot, const Point4& index, double increment) {
   constexpr const char* kWhat = "an increment";
   const worker::InRuntime in_runtime;
   const loops::Arrays::Pointer array = library::array_in(library::program(kWhat), slot);
+  const library::Crew::Turn turn;
   loops::OpenStep* step = library::open_step();
   return step != nullptr && array->layout.contains(index) &&
          step->put_off(array, array->layout.place_of(index), to_bits(increment));

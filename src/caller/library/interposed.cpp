@@ -12,8 +12,6 @@
 #include <cstdio>
 #include <cstring>
 
-#include "caller/library/local_loop.hpp"
-#include "caller/library/local_undo.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "process_state/ambient/fortran_units.hpp"
 #include "process_state/globals/start.hpp"
@@ -56,31 +54,22 @@ bool is_for_tarn(const void* code) {
   return nearest != last && is_tarns(*nearest) && !passes_on_a_statement(*nearest);
 }
 
-int start_for_its_owner(const void* code, ThreadMain main, void* argument,
-                        absl::FunctionRef<int(ThreadMain, void*)> create) {
+int start_thread(const void* code, ThreadMain main, void* argument,
+                 absl::FunctionRef<int(ThreadMain, void*)> create) {
+  if (is_tarns(code)) return create(main, argument);
+  if (LoopInCaller::is_running() ||
+      (globals::has_started() && globals::heap::phase() == globals::heap::Phase::kInMain)) {
+    const bool is_bodys = detail::context.in_body || LoopInCaller::has_started_this_thread();
+    if ((has_callers_threads() && !is_bodys) || is_for_tarn(code)) return create(main, argument);
+    note_callers_thread();
+    return is_bodys ? LoopInCaller::start_thread(main, argument, create) : create(main, argument);
+  }
   // The runtime passes on the call that starts an OpenMP team.
   const bool is_for_team = Ambient::current() != nullptr && Ambient::is_in_team();
-  if (is_tarns(code) || !(detail::context.in_body || starter()) ||
-      (!is_for_team && is_for_tarn(code)))
+  if (!(detail::context.in_body || starter()) || (!is_for_team && is_for_tarn(code)))
     return create(main, argument);
   if (Ambient* ambient = Ambient::current()) ambient->hold({.thread = true});
   return start_bodys_thread(main, argument, create);
-}
-
-int start_thread(const void* code, ThreadMain main, void* argument,
-                 absl::FunctionRef<int(ThreadMain, void*)> create) {
-  const bool is_caller =
-      globals::has_started() &&
-      (library::runs_bodies_itself() || globals::heap::phase() == globals::heap::Phase::kInMain);
-  if (is_caller && (!has_callers_threads() || library::runs_bodies_itself()) && !is_tarns(code) &&
-      !is_for_tarn(code)) {
-    note_callers_thread();
-    if (library::runs_bodies_itself())
-      return start_for_its_owner(code, main, argument, [&](ThreadMain inner, void* given) {
-        return library::LocalUndo::start_thread(inner, given, create);
-      });
-  }
-  return start_for_its_owner(code, main, argument, create);
 }
 
 void refuse_random(const void* code, const char* name) {
@@ -137,6 +126,14 @@ bool check_variable(const void* code, const char* name) {
         "the value, or unset it there if a library reads it",
         name);
   return false;
+}
+
+// A body has a $TMPDIR on a worker, and so it has in a program that was given none.
+char* or_default(const void* code, const char* name, char* value) {
+  static std::array folder = std::to_array("/tmp");
+  const bool is_needed = value == nullptr && !is_tarns(code) && std::strcmp(name, "TMPDIR") == 0 &&
+                         (detail::context.in_body || LoopInCaller::has_started_this_thread());
+  return is_needed ? folder.data() : value;
 }
 
 void refuse_program(const void* code, const char* name) {
@@ -205,9 +202,9 @@ TARN_INTERPOSE(char*, setlocale, (int category, const char* name),
                if (name != nullptr) refuse_change(caller, "setlocale");
                return real(category, name))
 TARN_INTERPOSE(char*, getenv, (const char* name),
-               return check_variable(caller, name) ? real(name) : nullptr)
+               return check_variable(caller, name) ? or_default(caller, name, real(name)) : nullptr)
 TARN_INTERPOSE(char*, secure_getenv, (const char* name),
-               return check_variable(caller, name) ? real(name) : nullptr)
+               return check_variable(caller, name) ? or_default(caller, name, real(name)) : nullptr)
 
 TARN_INTERPOSE(int, system, (const char* command), refuse_program(caller, "system");
                return real(command))

@@ -1,87 +1,31 @@
 // The interposed functions that keep a buffer, or a place in something, between their calls.
-#include <bit>
 #include <cstdlib>
 #include <cstring>
 #include <ctime>
 #include <cwchar>
 
 #include "caller/library/interposed.hpp"
-#include "process_state/ambient/hidden_state.hpp"
 #include "process_state/globals/start.hpp"
 
 namespace tarn::ambient {
 namespace {
 
-// Gives whether a body, or a thread that it started, has called.
-bool ask_for_serial(const void* code, const char* cause) {
-  if (descriptors_of(code) == nullptr) return false;
-  if (Ambient* ambient = ambient_of(code)) {
-    ambient->ask_for_serial(cause);
-  } else {
-    note_threads_cause(cause);
-  }
-  return true;
-}
-
-void refuse_lost_position(bool by_body) {
-  if (by_body)
-    return refuse(
-        "the body went on with a strtok that was begun before its loop, on text that doesn't "
-        "travel. Use strtok_r, or split the text in main");
-  // It has no way to report an error.
-  fmt::print(stderr,
-             "tarn: strtok can't go on, as a loop's body has used it since, on text that stayed in "
-             "its worker. Use strtok_r\n");
-  std::exit(EXIT_FAILURE);
-}
-
-char* next_word(bool by_body, char* text, const char* separators) {
-  const std::uint64_t kept = hidden_value(Hider::kStrtok);
-  if (text == nullptr && kept == kLostPosition) {
-    refuse_lost_position(by_body);
-    return nullptr;
-  }
-  auto* position = std::bit_cast<char*>(kept);
-  char* word = strtok_r(text, separators, &position);
-  set_hidden_value(Hider::kStrtok, globals::address_of(position), by_body);
-  return word;
-}
-
-template <class Convert>
-std::size_t converted(const void* code, Hider hider, std::mbstate_t* given, Convert convert) {
-  if (given != nullptr) return convert(given);
-  const bool by_body = ask_for_serial(
-      code,
-      "the body converts multibyte characters with the state that all threads share. Pass an "
-      "mbstate_t of its own");
-  auto state = std::bit_cast<std::mbstate_t>(hidden_value(hider));
-  const std::size_t result = convert(&state);
-  set_hidden_value(hider, std::bit_cast<std::uint64_t>(state), by_body);
-  return result;
+// Only the program itself has that state.
+void ask_for_program(const void* code, const char* cause) {
+  if (descriptors_of(code) != nullptr) ask_for_caller(cause);
 }
 
 // The C library's search starts at the offset from UTC that its last call found, and that decides a
-// time which comes twice. If that call was in another process, it is first led to the same offset.
+// time which comes twice.
 std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std::tm*)) {
-  static constinit std::atomic<std::time_t> own_offset = 0;
   note_zone_read();
   const bool is_open = parts->tm_isdst < 0;
-  std::tm other = *parts;
-  const std::time_t as_utc = timegm(&other);
-  const auto offset = static_cast<std::time_t>(hidden_value(Hider::kMktime));
-  if (offset != own_offset) {
-    tzset();
-    const std::time_t first_try = as_utc - offset;
-    if (localtime_r(&first_try, &other) != nullptr) real(&other);
-  }
   const std::time_t result = real(parts);
-  if (is_open && daylight != 0)
-    ask_for_serial(code,
-                   "the body calls mktime with a negative tm_isdst, and when summer time ends the "
-                   "result depends on the call before. Set tm_isdst, or use timegm");
-  if (result == -1) return result;
-  own_offset = as_utc - result;
-  set_hidden_value(Hider::kMktime, as_utc - result, descriptors_of(code) != nullptr);
+  const Ambient* ambient = ambient_of(code);
+  if (daylight != 0 && (is_open || (ambient != nullptr && ambient->is_serial())))
+    ask_for_program(code,
+                    "the body calls mktime with a negative tm_isdst, and when summer time ends the "
+                    "result depends on the call before. Set tm_isdst, or use timegm");
   return result;
 }
 
@@ -124,12 +68,12 @@ void refuse_listing(const void* code, const char* name) {
 
 #define TARN_SHARES(name) \
   "the body calls " #name ", whose buffer all threads share. Use " #name "_r, or another function"
-#define TARN_BUFFERED(Result, name, parameters, arguments)                            \
-  TARN_INTERPOSE(Result, name, parameters, ask_for_serial(caller, TARN_SHARES(name)); \
+#define TARN_BUFFERED(Result, name, parameters, arguments)                             \
+  TARN_INTERPOSE(Result, name, parameters, ask_for_program(caller, TARN_SHARES(name)); \
                  return real arguments)
-#define TARN_SPLITS_TIME(Result, name, note_zone)           \
-  TARN_INTERPOSE(Result, name, (const std::time_t* time),   \
-                 ask_for_serial(caller, TARN_SHARES(name)); \
+#define TARN_SPLITS_TIME(Result, name, note_zone)            \
+  TARN_INTERPOSE(Result, name, (const std::time_t* time),    \
+                 ask_for_program(caller, TARN_SHARES(name)); \
                  note_zone(); return real(time))
 
 TARN_SPLITS_TIME(std::tm*, gmtime, note_zone_used)
@@ -147,9 +91,7 @@ TARN_BUFFERED(std::tm*, getdate, (const char* text), (text))
 TARN_BUFFERED(char*, tmpnam, (char* out), (out))
 TARN_BUFFERED(char*, ether_ntoa, (const void* address), (address))
 TARN_BUFFERED(void*, ether_aton, (const char* text), (text))
-
-TARN_INTERPOSE(char*, strtok, (char* text, const char* separators), static_cast<void>(real);
-               return next_word(ask_for_serial(caller, TARN_SHARES(strtok)), text, separators))
+TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separators))
 
 TARN_INTERPOSE(void, tzset, (), static_cast<void>(caller); note_zone_read(); real())
 TARN_INTERPOSE(std::tm*, localtime_r, (const std::time_t* time, std::tm* parts),
@@ -170,22 +112,23 @@ TARN_INTERPOSE(std::time_t, timegm, (std::tm * parts), note_programs_use(caller)
 TARN_INTERPOSE(std::time_t, mktime, (std::tm * parts), return make_time(caller, parts, real))
 TARN_INTERPOSE(std::time_t, timelocal, (std::tm * parts), return make_time(caller, parts, real))
 
-#define TARN_CONVERTS(name, hider, parameters, ...)                                         \
-  TARN_INTERPOSE(std::size_t, name, parameters,                                             \
-                 return converted(caller, Hider::hider, given, [&](std::mbstate_t* state) { \
-                   return real(__VA_ARGS__, state);                                         \
-                 }))
-#define TARN_DECODES(name, hider)                                                                  \
-  TARN_CONVERTS(name, hider, (void* out, const char* in, std::size_t size, std::mbstate_t* given), \
-                out, in, size)
+constexpr const char* kSharesConversion =
+    "the body converts multibyte characters with the state that all threads share. Pass an "
+    "mbstate_t of its own";
+#define TARN_CONVERTS(name, parameters, ...)                                       \
+  TARN_INTERPOSE(std::size_t, name, parameters,                                    \
+                 if (given == nullptr) ask_for_program(caller, kSharesConversion); \
+                 return real(__VA_ARGS__, given))
+#define TARN_DECODES(name)                                                                       \
+  TARN_CONVERTS(name, (void* out, const char* in, std::size_t size, std::mbstate_t* given), out, \
+                in, size)
 
-TARN_DECODES(mbrtowc, kMbrtowc)
-TARN_DECODES(mbrtoc16, kMbrtoc16)
-TARN_DECODES(mbrtoc32, kMbrtoc32)
-TARN_CONVERTS(mbrlen, kMbrlen, (const char* in, std::size_t size, std::mbstate_t* given), in, size)
-TARN_CONVERTS(__mbrlen, kMbrlen, (const char* in, std::size_t size, std::mbstate_t* given), in,
-              size)
-TARN_CONVERTS(c16rtomb, kC16rtomb, (char* out, char16_t in, std::mbstate_t* given), out, in)
+TARN_DECODES(mbrtowc)
+TARN_DECODES(mbrtoc16)
+TARN_DECODES(mbrtoc32)
+TARN_CONVERTS(mbrlen, (const char* in, std::size_t size, std::mbstate_t* given), in, size)
+TARN_CONVERTS(__mbrlen, (const char* in, std::size_t size, std::mbstate_t* given), in, size)
+TARN_CONVERTS(c16rtomb, (char* out, char16_t in, std::mbstate_t* given), out, in)
 
 #define TARN_LISTS(name) \
   TARN_INTERPOSE(void*, name, (), refuse_listing(caller, #name); return real())

@@ -1,13 +1,10 @@
 #include "caller/library/launches.hpp"
 
-#include "caller/library/local_loop.hpp"
 #include "caller/library/progress_line.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "caller/library/unfit_builds.hpp"
-#include "caller/library/unsettled.hpp"
-#include "process_state/ambient/exception_flags.hpp"
 #include "tarn/error.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/partials.hpp"
@@ -34,7 +31,7 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
     for (int tries = 1;; ++tries) {
       Result<loops::OpenStep::Mark> mark = step.mark();
       if (!mark.ok()) return mark.status();
-      latest.emplace(what, program, step);
+      latest.emplace(what, program, step, open_step() != nullptr);
       if (tries > 1) latest->take_turn();
       Status status = work(*latest);
       if (status.ok()) status = latest->prepare();
@@ -46,25 +43,14 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
   };
   try {
     // The next try waits for locks, whose holder may be waiting for this one's turn.
-    in_step(what, runs_bodies_itself() ? loops::Reach{} : reach, try_in, [&] { latest.reset(); });
-  } catch (const Error& error) {
-    if (!latest) throw;
-    diagnostics::print(latest->output(), what);
-    // Within a step, a loop saves nothing itself.
-    if (const auto* unknown = dynamic_cast<const OutcomeUnknown*>(&error);
-        unknown != nullptr && open_step() == nullptr) {
-      if (auto finish = latest->postpone()) keep_until_settled(unknown->id(), std::move(finish));
-    }
+    in_step(what, reach, try_in, [&] { latest.reset(); });
+  } catch (const Error&) {
+    if (latest) latest->hand_over();
     throw;
   }
-  worker::Outcome outcome = latest->finish();
-  diagnostics::print(outcome.output, what);
-  note_loop(what, program.connection->loop().now() - start, outcome);
-  if (outcome.thread) outcome.thread->install();
-  if (latest->has_run_in_parallel()) ambient::note_parallel_loop(outcome.raised_flags);
-  if (!outcome.thread && latest->has_run_in_parallel())
-    errno = outcome.math_error.number != 0 ? outcome.math_error.number : latest->callers_error();
-  return std::move(outcome.partials);
+  note_loop(what, program.connection->loop().now() - start, latest->total());
+  latest->hand_over();
+  return std::move(latest->total().partials);
 }
 
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,

@@ -1,6 +1,6 @@
 #include "caller/library/local_loop.hpp"
 
-#include "caller/library/local_undo.hpp"
+#include "caller/library/crew.hpp"
 #include "process_state/ambient/ambient.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "tarn/error.hpp"
@@ -22,6 +22,8 @@ using detail::context;
 using detail::Point4;
 using detail::Slot;
 
+constexpr std::size_t kMostWritesInMemory = std::size_t{256} << 20;
+
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 bool is_sanitized_alone() { return false; }
 #else
@@ -40,37 +42,43 @@ bool runs_bodies_itself() {
 
 void prepare_local_loops() {
   if (__asan_init != nullptr || __tsan_init != nullptr)
-    return globals::heap::enter(globals::heap::Phase::kOff);
-  LocalUndo::prepare();
+    globals::heap::enter(globals::heap::Phase::kOff);
 }
 
 LocalLoop::LocalLoop(const loops::Program& program, loops::OpenStep& step,
                      const detail::Kernel& kernel)
-    : arrays_(program.arrays.census()), step_(step), kernel_(kernel) {}
+    : arrays_(program.arrays.census()),
+      step_(step),
+      kernel_(kernel),
+      memory_bytes_(std::min(program.most_kept_bytes() / 4, kMostWritesInMemory)) {}
 
 Result<worker::Outcome> LocalLoop::run(const loops::Program& program, loops::OpenStep& step,
-                                       const loops::Operation& operation) {
+                                       const loops::Operation& operation, int& error_number) {
   if (Status status = step.flush(); !status.ok()) return status;
   LocalLoop loop(program, step, **worker::kernel_at(operation.job.kernel));
-  loop.run_body(operation);
+  loop.run_body(operation, error_number);
   worker::Outcome& outcome = loop.outcome_;
   if (!outcome.status.ok()) return outcome.status;
-  if (operation.conclude && !outcome.failure) operation.conclude(outcome);
-  loops::Operation::Writes writes{loop.writes_.take()};
-  if (!outcome.failure && !writes.blocks.empty()) {
-    if (Status status = step.run({std::move(writes)}).status(); !status.ok()) return status;
+  if (outcome.failure) return std::move(outcome);
+  if (Status status = loop.kept_->add(loop.writes_.take()); !status.ok()) return status;
+  if (loop.kept_->batches() > 0) {
+    Status status = step.run({loops::Operation::Writes{.more = loop.kept_}}).status();
+    if (!status.ok()) return status;
   }
   return std::move(outcome);
 }
 
-void LocalLoop::run_body(const loops::Operation& operation) {
+void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
   // With no block at hand and no place for its own elements, every access comes here.
   const workspace::BlockTable<std::uintptr_t> no_blocks(arrays_.most_blocks + 1);
   const std::vector<const std::uintptr_t*> tables(arrays_.slots, no_blocks.data());
   const std::vector<detail::Target> targets(arrays_.slots);
   context = {.written = 0, .tables = tables.data(), .targets = targets.data(), .in_body = true};
   ambient::held.environment = ambient::flag_knowledge.cleared != 0;
+  const globals::heap::TrackedLikeMain tracked;  // Later loops may use what it allocates.
+  const ambient::LoopInCaller running;
   current = this;
+  errno = error_number;
   try {
     if (const auto* loop = std::get_if<loops::Operation::Loop>(&operation.kind)) {
       iterations_.emplace(loop->layout);
@@ -82,6 +90,8 @@ void LocalLoop::run_body(const loops::Operation& operation) {
   } catch (...) {
     fail_with_current_exception();
   }
+  error_number = errno;
+  if (std::optional<std::string> cause = ambient::take_thread_refusal()) fail(std::move(*cause));
   current = nullptr;
   ambient::held = {};
   context = {};
@@ -112,7 +122,8 @@ void LocalLoop::run_chunks(const Buffer& packed) {
     partials.add(std::move(partial));
     is_in_operator_ = false;
   }
-  outcome_.partials = partials.take();
+  is_in_operator_ = true;
+  if (kernel_.merge != nullptr) outcome_.partials = {{.bytes = partials.total()}};
 }
 
 Index LocalLoop::iteration() const {
@@ -121,11 +132,20 @@ Index LocalLoop::iteration() const {
 
 void LocalLoop::end_iteration() {
   const ambient::Kept kept;
+  if (ambient::has_thread_refusal()) [[unlikely]]
+    fail(ambient::take_thread_refusal().value_or(""));
   if (outcome_.failure) throw Error(outcome_.failure->cause);
   context.attention = false;
+  pass_on_writes();
+}
+
+void LocalLoop::pass_on_writes() {
   for (const auto& entry : own_writes_.entries())
     writes_.add(array_in(entry.slot), entry, iteration());
   own_writes_.clear();
+  if (!writes_.is_full(memory_bytes_)) return;
+  outcome_.status = kept_->add(writes_.take());
+  if (!outcome_.status.ok()) refuse(outcome_.status.message);
 }
 
 const loops::KnownArray& LocalLoop::array_in(Slot slot) {
@@ -142,11 +162,13 @@ layout::Place LocalLoop::locate(Slot slot, const Point4& index) {
 }
 
 Bits LocalLoop::read(Slot slot, const Point4& index) {
+  const Crew::Turn turn;
   return read(array_in(slot), locate(slot, index));
 }
 
 Bits LocalLoop::read_absent(Slot slot, BlockNumber block, std::uint64_t shifted) {
   const ambient::Kept kept;
+  const Crew::Turn turn;
   const loops::KnownArray& array = array_in(slot);
   return read(array,
               {block, static_cast<std::uint32_t>(shifted) - workspace::low_shift(array, block)});
@@ -167,11 +189,13 @@ void LocalLoop::note_write(Slot slot) {
 }
 
 void LocalLoop::assign(Slot slot, const Point4& index, Bits value) {
+  const Crew::Turn turn;
   own_writes_.assign(slot, locate(slot, index), value);
   note_write(slot);
 }
 
 void LocalLoop::add(Slot slot, const Point4& index, detail::Write::Kind kind, Bits increment) {
+  const Crew::Turn turn;
   const loops::KnownArray& array = array_in(slot);
   own_writes_.add(
       array, locate(slot, index),
@@ -185,6 +209,7 @@ std::byte* LocalLoop::result_space(std::size_t size) {
 }
 
 void LocalLoop::fail(std::string cause) {
+  const Crew::Turn turn;
   if (!outcome_.failure) outcome_.failure = {iteration(), std::move(cause)};
   context.attention = true;
 }

@@ -1,7 +1,8 @@
-// Runs a loop in the caller itself: on the calling thread and its stack, in row-major order. So
-// debuggers and sanitizers see its body as they do any other code.
+// Runs a serial loop in the caller itself: on the calling thread and its stack, in row-major order.
+// So its body has all of the program's state, and debuggers and sanitizers see it.
 #pragma once
 
+#include "caller/loops/kept_writes.hpp"
 #include "caller/loops/open_step.hpp"
 #include "worker/execute/lone_lane.hpp"
 #include "worker/workspace/outbox.hpp"
@@ -18,9 +19,10 @@ class LocalLoop {
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local LocalLoop* current =
       nullptr;
 
-  // As OpenStep::run(), for a loop that can be serial, or a single call.
+  // As OpenStep::run(), for a loop that can be serial, or a single call. `error_number` is
+  // errno, before and after.
   static Result<worker::Outcome> run(const loops::Program& program, loops::OpenStep& step,
-                                     const loops::Operation& operation);
+                                     const loops::Operation& operation, int& error_number);
 
   // For its body, as their namesakes in tarn::detail.
   detail::Bits read(detail::Slot slot, const detail::Point4& index);
@@ -40,8 +42,9 @@ class LocalLoop {
  private:
   LocalLoop(const loops::Program& program, loops::OpenStep& step, const detail::Kernel& kernel);
 
-  void run_body(const loops::Operation& operation);
+  void run_body(const loops::Operation& operation, int& error_number);
   void run_chunks(const Buffer& packed);
+  void pass_on_writes();
   void fail(std::string cause);
   const loops::KnownArray& array_in(detail::Slot slot);
   layout::Place locate(detail::Slot slot, const detail::Point4& index);
@@ -55,6 +58,9 @@ class LocalLoop {
   std::optional<layout::Layout> iterations_;  // Unless it is a single call.
   workspace::OwnWrites own_writes_;           // The running iteration's.
   workspace::Outbox writes_;
+  const std::size_t memory_bytes_;  // For writes.
+  const std::shared_ptr<loops::KeptWrites> kept_ =
+      std::make_shared<loops::KeptWrites>(memory_bytes_);
   worker::Outcome outcome_;
   bool is_in_operator_ = false;
   worker::LoneLane lane_;

@@ -1,11 +1,12 @@
 #include "caller/library/loop_try.hpp"
 
-#include <thread>
-
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
+#include "process_state/ambient/exception_flags.hpp"
+#include "process_state/ambient/openmp.hpp"
 #include "process_state/globals/globals.hpp"
+#include "process_state/globals/protection.hpp"
 #include "worker/diagnostics/backtrace.hpp"
 
 namespace tarn::library {
@@ -13,28 +14,13 @@ namespace {
 
 using loops::Operation;
 using worker::Outcome;
-using worker::Rehearse;
+
+constexpr const char* kUsesTeamsMemory =
+    "its body uses memory that only the program has, as some is that an OpenMP team allocated. To "
+    "keep it parallel, allocate tables outside regions, or pass them as arguments";
 
 constinit std::mutex turns;
 constinit std::atomic<std::uint64_t> loops_that_changed_statics = 0;
-
-// With the turn.
-void make_changes(globals::PendingWrites& statics,
-                  const std::optional<ambient::ThreadState>& left) {
-  statics.make();
-  if (left) ambient::keep_own_files(left->own_files);
-  ++loops_that_changed_statics;
-}
-
-Status lost_changes(const char* cause) {
-  return fault(Code::kInvalid,
-               "the loop was saved, but what its body did to variables is lost, as {}", cause);
-}
-
-bool have_same_values(const ambient::ThreadState& one, const ambient::ThreadState& other) {
-  return one.thread_locals == other.thread_locals && one.modes == other.modes &&
-         one.openmp == other.openmp;
-}
 
 Status failure_of(const Operation& operation, worker::Failure failure) {
   std::string where;
@@ -46,12 +32,6 @@ Status failure_of(const Operation& operation, worker::Failure failure) {
   const std::string backtrace = diagnostics::take_backtrace(failure.cause);
   return fault(Code::kBodyFailed, "{}{}. It has written nothing{}", where, failure.cause,
                backtrace);
-}
-
-// A rehearsal that has got its values ends as a failure does.
-bool has_values(const Operation& operation, const Result<Outcome>& result) {
-  return operation.job.rehearsal == Rehearse::kToInitialiser && result.ok() && result->failure &&
-         !result->statics.empty();
 }
 
 // A loop that has been cut short runs again, without the iterations from its failure on.
@@ -70,44 +50,59 @@ Result<Outcome> run_to_lowest_failure(loops::OpenStep& step, const Operation& op
 
 }  // namespace
 
-LoopTry::~LoopTry() {
-  if (undo_) undo_->take_back();
-}
-
 Status LoopTry::run(Task task) {
   Operation& operation = task.operation;
   has_stalled_tile_ = false;
+  if (!error_number_) error_number_ = operation.job.ambient.thread.error_number;
   while (true) {
     Result<Outcome> result = launch(operation);
     if (result.ok()) return keep(operation, std::move(*result), task.sequel);
+    if (result.code() == Code::kRunsInCaller) return run_here(task, operation, "");
     if (result.code() != Code::kInitialises || !(operation.can_be_serial() || task.serial_form))
       return result.status();
     ++rehearsals_;
     if (!has_latest_statics()) continue;  // Another thread's loop may have initialised it.
-    const Operation serial = operation.can_be_serial() ? operation : task.serial_form();
-    if (std::optional<Result<Outcome>> ended = rehearse(serial)) {
-      if (!ended->ok()) return ended->status();
-      return keep(serial, std::move(**ended), operation.can_be_serial() ? task.sequel : Sequel{});
+    if (std::holds_alternative<Operation::Call>(operation.kind))
+      return run_here(task, operation, "");
+
+    Operation serial = operation.can_be_serial() ? operation : task.serial_form();
+    serial.job.is_rehearsal = true;
+    result = launch(serial);
+    // A rehearsal that has got its values ends as a failure does.
+    if (result.ok() && result->failure && !result->statics.empty()) {
+      if (Status status = (statics_ ? *statics_ : statics_.emplace()).add(result->statics);
+          !status.ok())
+        return status;
+    } else if (result.ok()) {
+      return keep(serial, std::move(*result), operation.can_be_serial() ? task.sequel : Sequel{});
+    } else if (result.code() == Code::kRunsInCaller) {
+      return run_here(task, serial, "");
+    } else if (result.code() != Code::kInitialises) {
+      return result.status();
+    } else if (!result.status().message.empty()) {  // Or else it was heard at second hand.
+      return run_here(task, serial, result.status().message);
     }
   }
 }
 
-std::optional<Result<Outcome>> LoopTry::rehearse(Operation serial) {
-  if (!std::holds_alternative<Operation::Call>(serial.kind)) {
-    serial.job.rehearsal = Rehearse::kToInitialiser;
-    Result<Outcome> result = launch(serial);
-    if (has_values(serial, result)) {
-      if (Status status = statics_->add(result->statics); !status.ok()) return status;
-      has_changed_statics_ = true;
-      return std::nullopt;
-    }
-    if (result.code() != Code::kInitialises) return result;
-    if (result.status().message.empty()) return std::nullopt;  // It was heard at second hand.
+Status LoopTry::run_here(const Task& task, Operation operation, const std::string& why_this_time) {
+  if (!may_run_here_) return {Code::kRunsInCaller};
+  take_turn();
+  if (Status status = prepare(); !status.ok()) return status;
+  if (why_this_time.empty()) {
+    program_.serial_kernels.announce(operation, false);
+  } else {
     fmt::print(stderr, "tarn: {} runs serially, on one thread, this time: {}\n", what_,
-               result.status().message);
+               why_this_time);
   }
-  serial.job.rehearsal = Rehearse::kToEnd;
-  return launch(serial);
+  hand_over();
+  has_run_here_ = true;
+  if (task.has_run_here != nullptr) *task.has_run_here = true;
+  Result<Outcome> outcome = LocalLoop::run(program_, step_, operation, *error_number_);
+  ++loops_that_changed_statics;
+  if (!outcome.ok()) return outcome.status();
+  operation.job.globals = {};
+  return keep(operation, std::move(*outcome), {});
 }
 
 // Workers are first trusted to have made the program's large constant tables themselves, and bodies
@@ -121,27 +116,27 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
         job.packed.size(), worker::kMaxPackedBytes >> 20);
   }
   operation.what = what_;
-  if (runs_bodies_itself()) {
-    if (!undo_) undo_.emplace();
-    return LocalLoop::run(program_, step_, operation);
+  if (program_.serial_kernels.has(job.kernel)) {
+    if (!program_.serial_kernels.may_divide(operation)) return Status{Code::kRunsInCaller};
+    take_turn();
   }
-  if (program_.serial_kernels.has(job.kernel)) take_turn();
+  if (has_run_here_) {
+    errno = *error_number_;
+    job.ambient = capture_settings();
+  }
   captured_at_ = loops_that_changed_statics;
-  const ambient::TeamValues team =
-      job.ambient.has_teams ? ambient::TeamValues::capture() : ambient::TeamValues();
+  const ambient::TeamValues team = ambient::TeamValues::capture();
   const std::vector<globals::Range> roots = team.places();
   job.ambient.thread.team = team;
   const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
   // A single call has nothing to wait for, unless it is another thread of the program.
   if (loop != nullptr || job.ambient.has_threads) job.watched_after = 0;
   for (Buffer captured = capture_globals(roots);;) {
-    job.globals = statics_->over(captured);
+    job.globals = statics_ ? statics_->over(captured) : captured;
     ambient::ThreadState& thread = job.ambient.thread;
     // Which libraries' thread_local variables travel is settled with the globals.
     if (!captured.empty()) thread.thread_locals = ambient::capture_thread_locals();
     if (total_.thread) thread.go_on_from(*total_.thread);
-    thread.own_files = total_.thread ? total_.thread->own_files : ambient::kept_own_files();
-    if (thread.formats) job.ambient.process.formats = *thread.formats;
 
     Result<Outcome> result = run_to_lowest_failure(step_, operation);
     std::optional<Buffer> more;
@@ -155,11 +150,20 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
       // The iterations before it have written no static. It is just long, or else it waits for what
       // another thread of the program has set by now.
       job.watched_after = result->failure->iteration;
-      program_.longest_iteration = loops::more_patient(program_.longest_iteration);
       has_stalled_tile_ = loop != nullptr && loop->stencil;
+      // Several sweeps are first tried one by one, to find which it is.
+      if (!has_stalled_tile_ || loop->sweeps == 1)
+        program_.longest_iteration = loops::more_patient(program_.longest_iteration);
       if (!has_stalled_tile_) more = job.ambient.has_threads ? capture_globals(roots) : captured;
     } else if (result.ok() && result->failure) {
       more = globals::capture_more_after(result->failure->cause, captured, roots);
+      if (!more && openmp::has_had_team() &&
+          result->failure->cause.starts_with(globals::kUsedCallersMemory)) {
+        const worker::CodeAddress kernel = operation.serial_substitute.value_or(job.kernel);
+        program_.serial_kernels.add(kernel, kUsesTeamsMemory);
+        program_.serial_kernels.keep_whole(kernel);
+        if (operation.can_be_serial()) return Status{Code::kRunsInCaller};
+      }
     }
     if (!more) return result;
     captured = std::move(*more);
@@ -169,22 +173,15 @@ Result<Outcome> LoopTry::launch(Operation& operation) {
 Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& sequel) {
   total_.output.add(std::exchange(outcome.output, {}));
   if (outcome.failure) return failure_of(operation, std::move(*outcome.failure));
-  if (outcome.thread) {
-    if (Status status = ambient::check_missed_files(outcome.thread->missed_files); !status.ok())
-      return status;
-  }
-  const Buffer written = std::exchange(outcome.statics, {});
-  if (!written.empty() ||
-      (outcome.thread && outcome.thread->own_files != operation.job.ambient.thread.own_files)) {
+  if (const Buffer written = std::exchange(outcome.statics, {}); !written.empty()) {
     is_outdated_ = !has_latest_statics();
     if (is_outdated_) return fault(Code::kBusy, "another thread's loop has changed statics");
-    if (Status status = written.empty() ? Status{} : statics_->add(written); !status.ok())
+    if (Status status = (statics_ ? *statics_ : statics_.emplace()).add(written); !status.ok())
       return status;
-    has_changed_statics_ = true;
+    divided_ = operation.job.kernel;
   }
   if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
   has_run_in_parallel_ |= !operation.job.globals.empty() && !outcome.thread;
-  callers_error_ = operation.job.ambient.thread.error_number;
   total_.append(std::move(outcome));
   return {};
 }
@@ -202,45 +199,34 @@ bool LoopTry::has_latest_statics() {
 }
 
 Status LoopTry::prepare() {
+  if (!statics_ || is_prepared_) return {};
   Status status = statics_->prepare();
+  is_prepared_ = status.ok();
+  if (!is_prepared_) {
+    statics_.reset();
+    total_.thread.reset();
+  }
   is_outdated_ = status.code == Code::kBusy;
+  // Only the program itself can share a variable with that thread.
+  if (is_outdated_ && divided_) program_.serial_kernels.keep_whole(*divided_);
   return status;
 }
 
-Outcome LoopTry::finish() {
-  undo_.reset();
-  if (has_changed_statics_) make_changes(*statics_, total_.thread);
-  turn_ = {};
-  return std::move(total_);
-}
-
-std::function<Status()> LoopTry::postpone() {
-  if (undo_) {
-    const bool has_lost_changes = undo_->take_back();
-    undo_.reset();
-    if (!has_lost_changes) return nullptr;
-    return [] { return lost_changes("TARN_DEBUG has taken it back. Run the program again"); };
+void LoopTry::hand_over() {
+  diagnostics::print(std::exchange(total_.output, {}), what_);
+  if (statics_ && prepare().ok()) {
+    statics_->make();
+    statics_.reset();
+    is_prepared_ = false;
+    ++loops_that_changed_statics;
   }
-  if (!has_changed_statics_ && !total_.thread) return nullptr;
-  statics_->withdraw();
-  return [statics = has_changed_statics_ ? statics_ : nullptr, left = std::move(total_.thread),
-          changes = loops_that_changed_statics.load(), thread = std::this_thread::get_id(),
-          before = ambient::ThreadState::capture()] {
-    constexpr const char* kCause =
-        "the program has changed them since. Call settle first, on the thread that ran the loop";
-    const std::lock_guard turn(turns);
-    const bool is_thread_as_it_was = thread == std::this_thread::get_id() &&
-                                     have_same_values(before, ambient::ThreadState::capture());
-    if (left && !is_thread_as_it_was && !have_same_values(before, *left))
-      return lost_changes(kCause);
-    if (statics) {
-      if (changes != loops_that_changed_statics || !statics->prepare().ok())
-        return lost_changes(kCause);
-      make_changes(*statics, left);
-    }
-    if (left && is_thread_as_it_was) left->install();
-    return Status{};
-  };
+  if (const int number = std::exchange(total_.math_error, {}).number) error_number_ = number;
+  if (const auto left = std::exchange(total_.thread, std::nullopt)) {
+    left->install();
+    error_number_ = left->error_number;
+  }
+  if (std::exchange(has_run_in_parallel_, false)) ambient::note_parallel_loop(total_.raised_flags);
+  if (error_number_) errno = *error_number_;
 }
 
 }  // namespace tarn::library

@@ -1,13 +1,13 @@
 // One try of a loop, which may take several operations.
 //
-// What its bodies do to static variables and to their thread's state is seen by its later
-// operations. The program sees that, and what they print, only if the try is saved.
+// What bodies do on workers to static variables and to their thread's state is seen by its later
+// operations. The program gets that, and what they print, only from hand_over(). So a try can be
+// dropped and made again, until a body has run in the program itself.
 #pragma once
 
 #include <mutex>
 #include <string>
 
-#include "caller/library/local_undo.hpp"
 #include "caller/loops/open_step.hpp"
 #include "process_state/globals/pending.hpp"
 
@@ -22,16 +22,18 @@ struct Task {
   // For an operation that can't be serial: makes one that can, and has the same effect. That is
   // rehearsed if the body reaches a static's initialiser, and may end up taking its place.
   std::function<loops::Operation()> serial_form;
+  bool* has_run_here = nullptr;  // Is set if either runs in the program.
 };
 
 class LoopTry {
  public:
-  LoopTry(const std::string& what, loops::Program& program, loops::OpenStep& step)
-      : what_(what), program_(program), step_(step) {}
-  LoopTry(const LoopTry&) = delete;
-  ~LoopTry();
+  // Bodies may run in the program only if `step` is one that is never run again.
+  LoopTry(const std::string& what, loops::Program& program, loops::OpenStep& step,
+          bool may_run_here)
+      : what_(what), program_(program), step_(step), may_run_here_(may_run_here) {}
 
-  // After a fault it has written nothing. That is kInitialises if it needed a serial form.
+  // After a fault it has written nothing. That is kInitialises if it needed a serial form, and
+  // kRunsInCaller if it may not.
   Status run(Task task);
   // How often a body has reached an initialiser and been rehearsed.
   int rehearsals() const { return rehearsals_; }
@@ -40,41 +42,38 @@ class LoopTry {
 
   // Waits until no other thread's loop may change statics, and keeps it so while this lives.
   void take_turn();
-  // Before the save. Nothing can fail in finish() then.
+  // Before the save. Nothing can fail in hand_over() then.
   Status prepare();
-  // Whether prepare() or run() has failed only because another thread had changed statics.
-  bool is_outdated() const { return is_outdated_; }
+  // Whether prepare() or run() has failed only because another thread had changed statics, and
+  // another try may be made.
+  bool is_outdated() const { return is_outdated_ && !has_run_here_; }
 
-  const diagnostics::Output& output() const { return total_.output; }
-  // After the save. Gives the sum of its operations' outcomes.
-  worker::Outcome finish();
-  // Instead, if nobody knows whether it was saved. Gives what does the same to the program's
-  // variables if it turns out so, or null if there is nothing to do.
-  std::function<Status()> postpone();
-  bool has_run_in_parallel() const { return has_run_in_parallel_; }
-  int callers_error() const { return callers_error_; }  // errno, as the loop was called.
+  // The sum of its operations' outcomes.
+  worker::Outcome& total() { return total_; }
+  // For the last try, whether or not it was saved.
+  void hand_over();
 
  private:
   Result<worker::Outcome> launch(loops::Operation& operation);
-  // Gives nothing if the loop may start again with more statics in place.
-  std::optional<Result<worker::Outcome>> rehearse(loops::Operation serial);
+  Status run_here(const Task& task, loops::Operation operation, const std::string& why_this_time);
   Status keep(const loops::Operation& operation, worker::Outcome outcome, const Sequel& sequel);
   bool has_latest_statics();
 
   const std::string& what_;
   loops::Program& program_;
   loops::OpenStep& step_;
+  const bool may_run_here_;
   std::unique_lock<std::mutex> turn_;
-  const std::shared_ptr<globals::PendingWrites> statics_ =
-      std::make_shared<globals::PendingWrites>();
-  std::optional<LocalUndo> undo_;  // If bodies run in this process.
+  std::optional<globals::PendingWrites> statics_;
   std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
+  std::optional<worker::CodeAddress> divided_;  // The kernel that has run in segments.
+  bool is_prepared_ = false;
   bool is_outdated_ = false;
   bool has_stalled_tile_ = false;
-  bool has_changed_statics_ = false;
+  bool has_run_here_ = false;
   bool has_run_in_parallel_ = false;
   int rehearsals_ = 0;
-  int callers_error_ = 0;
+  std::optional<int> error_number_;  // The program's errno, which the runtime's calls overwrite.
   worker::Outcome total_;
 };
 

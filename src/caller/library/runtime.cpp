@@ -11,6 +11,7 @@
 #include "base/os/process.hpp"
 #include "base/os/signals.hpp"
 #include "base/version/version.hpp"
+#include "caller/library/crew.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/saves.hpp"
@@ -21,7 +22,6 @@
 #include "tarn/error.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/thread_scheduler.hpp"
-#include "worker/openmp.hpp"
 #include "worker/worker.hpp"
 
 namespace tarn::library {
@@ -79,14 +79,6 @@ Result<std::filesystem::path> start_own_cluster() {
                command);
 }
 
-// netcdf-c asks for $HOME and the working folder as it starts, and as it first converts a path. A
-// body may not, so this comes first. They serve only to reach servers and relative paths.
-void start_netcdf_if_linked() {
-  const auto start = reinterpret_cast<int (*)()>(dlsym(RTLD_DEFAULT, "nc_initialize"));
-  const auto convert = reinterpret_cast<char* (*)(const char*)>(dlsym(RTLD_DEFAULT, "NCpathcvt"));
-  if (start != nullptr && start() == 0 && convert != nullptr) std::free(convert("/"));
-}
-
 // A signal that finds its thread in the library often finds it holding the lock of the heap or of
 // the event loop. exit() would then wait for ever.
 void end_now_if_stuck(int code) {
@@ -132,11 +124,12 @@ loops::Program* connect() {
   halt_at_exit.loop = &connected->connection->loop();
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {
-    if (is_forked || LocalLoop::current != nullptr) return;
+    if (is_forked) return;
+    const bool is_in_body = LocalLoop::current != nullptr;
     const bool all_are_saved = finish_all_saves();
     if (report_level() > 0) print_report();
     // What a signal has interrupted may hold what this needs. The cluster then lets go by itself.
-    if (!os::is_in_signal_handler()) leave_cluster(program("exit"));
+    if (!os::is_in_signal_handler() && !is_in_body) leave_cluster(program("exit"));
     if (!all_are_saved) std::exit(EXIT_FAILURE);  // glibc goes on with the other handlers.
   });
   std::at_quick_exit([] {
@@ -159,8 +152,8 @@ void check_version(const char* built_with) {
 void before_main(const char* built_with) {
   check_version(built_with);
   globals::mark_start();
-  if (!variable(node::kWorkerVariable).empty()) start_netcdf_if_linked();
   worker::serve_if_worker();
+  openmp::hook_own_modules(Crew::run);
   if (runs_bodies_itself()) prepare_local_loops();
   has_own_executable = !runs_bodies_itself();
   is_in_main = true;
@@ -176,7 +169,7 @@ loops::Program& program(std::string_view what) {
     const worker::Team::Turn turn;
     worker::ThreadScheduler::current().fibers().refuse(std::move(cause));
   }
-  if (ambient::starter()) {
+  if (ambient::starter() || ambient::LoopInCaller::has_started_this_thread()) {
     const std::string cause = fmt::format(
         "{} can't be made by a thread that a body has started. Only the body's own thread can use "
         "arrays, so read and write them there",
@@ -185,6 +178,12 @@ loops::Program& program(std::string_view what) {
     diagnostics::foretell_crash(cause);  // Unless the thread catches this.
     throw Error(cause);
   }
+  if (Crew::may_have_escaped())
+    throw Error(fmt::format(
+        "{} can't be made by this OpenMP thread while a step or a serial loop is open, as Tarn "
+        "can't tell whether it is part of that. Compile its region with g++ or gfortran, and link "
+        "it into the program",
+        what));
   if (is_forked)
     throw Error(
         fmt::format("{} can't be used in a process that was forked after its parent had "
@@ -201,9 +200,9 @@ Buffer capture_globals(std::span<const globals::Range> roots) {
 }
 
 ambient::Settings capture_settings() {
-  if (!has_own_executable) return {};
+  if (!has_own_executable) return {.thread = {.error_number = errno}};
   ambient::Settings settings = ambient::Settings::capture();
-  worker::openmp::describe_teams(settings);
+  openmp::describe_teams(settings);
   return settings;
 }
 

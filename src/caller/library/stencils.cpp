@@ -1,4 +1,5 @@
 // The entry points of the stencil form and of tarn::lanes.
+#include "caller/library/crew.hpp"
 #include "caller/library/element_sweep.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
@@ -56,8 +57,8 @@ struct Sweeps {
     return program.serial_kernels.has(worker::address_of(by_elements));
   }
   // A tile writes whole blocks of every swept array, at their home.
-  bool has_tiles(const library::LoopTry& loop) const {
-    return !must_be_serial() && !loop.has_stalled_tile() &&
+  bool has_tiles() const {
+    return !must_be_serial() &&
            std::ranges::all_of(std::span(stencil.arrays).first(stencil.swept), [this](Slot slot) {
              return library::array_in(program, slot)->spec.layout == swept.spec.layout;
            });
@@ -88,26 +89,29 @@ struct Sweeps {
   }
 
   Status sweep_once(library::LoopTry& loop) const {
-    if (has_tiles(loop)) {
+    if (has_tiles()) {
       Status status = loop.run({by_tiles_for(1), {}, [this] { return one_by_elements(); }});
       if (!has_lost_tiles(loop, status)) return status;
     }
     return loop.run({one_by_elements()});
   }
 
-  // Only the sweep that first reaches an initialiser is rehearsed. Until then they go one at a
-  // time.
+  // After an initialiser or a stall, sweeps go one at a time until the one that it belongs to is
+  // found. A stall is most often the first's.
   Status sweep_all(library::LoopTry& loop) const {
     bool may_go_deep = true;
     for (Index left = stencil.sweeps; left > 0; --left) {
-      if (may_go_deep && has_tiles(loop)) {
+      bool has_stalled = false;
+      if (may_go_deep && left > 1 && has_tiles()) {
         Status status = loop.run({by_tiles_for(left)});
         if (status.code != Code::kInitialises && !has_lost_tiles(loop, status)) return status;
+        has_stalled = loop.has_stalled_tile();
       }
       const int rehearsals = loop.rehearsals();
-      const bool has_stalled = loop.has_stalled_tile();
-      if (Status status = sweep_once(loop); !status.ok()) return status;
-      may_go_deep = has_stalled || loop.rehearsals() > rehearsals;
+      const Duration patience = program.longest_iteration;
+      Status status = has_stalled ? loop.run({one_by_elements()}) : sweep_once(loop);
+      if (!status.ok()) return status;
+      may_go_deep = loop.rehearsals() > rehearsals || program.longest_iteration.load() != patience;
     }
     return {};
   }
@@ -115,7 +119,8 @@ struct Sweeps {
 
 // Null on a thread that has fibers to gather calls from.
 worker::LoneLane* lone_lane() {
-  if (library::LocalLoop* local = library::LocalLoop::current) return &local->lane();
+  if (library::LocalLoop* local = library::LocalLoop::current)
+    return library::Crew::member() != nullptr ? &library::Crew::member()->lane : &local->lane();
   return worker::Team::member() != nullptr ? &worker::Team::member()->lane : nullptr;
 }
 

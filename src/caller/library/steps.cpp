@@ -1,6 +1,9 @@
 #include "caller/library/steps.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/os/signals.hpp"
+#include "caller/library/crew.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "tarn/step.hpp"
@@ -76,6 +79,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     current_step = nullptr;
     return begun.chain->abandon(*begun.step);
   };
+  const Crew::OpenMark mark;
   current_step = &open;
   current_begun = &begun;
   std::optional<store::Naming> naming = store::Naming{};
@@ -106,6 +110,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
 }
 
 void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
+  const Crew::Turn turn;
   loops::OpenStep::Mark mark = checked(kStep, outer.mark());
   try {
     closure();
@@ -115,9 +120,49 @@ void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
   }
 }
 
+// Nothing shows beforehand which arrays a body will use, so all that are open are locked.
+Status run_under_locks(loops::Program& program, absl::FunctionRef<Status(loops::OpenStep&)> work) {
+  std::set<ArrayId> locked;
+  for (const auto& [slot, array] : program.arrays.census().live) locked.insert(array->spec.id);
+  const auto chain = std::make_shared<loops::Chain>(program, loops::Reach{}, locked, true);
+  const auto step = chain->begin({.has_all_arrays = true});
+  if (!step.ok()) return step.status();
+  const Begun begun{chain, *step};
+  loops::OpenStep open(*chain, **step);
+  const Crew::OpenMark mark;
+  current_step = &open;
+  current_begun = &begun;
+  const absl::Cleanup close = [] { current_step = nullptr; };
+  Status status = work(open);
+  if (status.ok()) return chain->save(**step);
+  chain->abandon(**step);
+  return status;
+}
+
+Status run_until_no_conflict(loops::Program& program, const loops::Reach& reach,
+                             absl::FunctionRef<Status(loops::OpenStep&)> work,
+                             const std::function<void()>& before_next_try) {
+  loops::Chain chain(program, reach);
+  while (true) {
+    const auto step = chain.begin({.rerunnable = true});
+    if (!step.ok()) return step.status();
+    loops::OpenStep open(chain, **step);
+    Status status = work(open);
+    if (status.ok()) {
+      status = chain.save(**step);
+    } else {
+      chain.abandon(**step);
+    }
+    if (status.code != Code::kConflict) return status;
+    if (before_next_try) before_next_try();
+  }
+}
+
 }  // namespace
 
-loops::OpenStep* open_step() { return current_step; }
+loops::OpenStep* open_step() {
+  return current_step == nullptr && Crew::member() != nullptr ? Crew::member()->step : current_step;
+}
 
 void finish_saves_unless_in_step() {
   if (open_step() == nullptr) finish_saves();
@@ -125,22 +170,15 @@ void finish_saves_unless_in_step() {
 
 void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
-             const std::function<void()>& after_conflict) {
+             const std::function<void()>& before_next_try) {
+  const Crew::Turn turn;
   if (open_step() != nullptr) return check(what, work(*open_step()));
   finish_saves();
-  loops::Chain chain(program(what), reach);
-  Status status;
-  do {
-    const std::shared_ptr<loops::Step> step = checked(what, chain.begin({.rerunnable = true}));
-    loops::OpenStep open(chain, *step);
-    status = work(open);
-    if (status.ok()) {
-      status = chain.save(*step);
-    } else {
-      chain.abandon(*step);
-    }
-    if (status.code == Code::kConflict && after_conflict) after_conflict();
-  } while (status.code == Code::kConflict);
+  Status status = run_until_no_conflict(program(what), reach, work, before_next_try);
+  if (status.code == Code::kRunsInCaller) {
+    if (before_next_try) before_next_try();
+    status = run_under_locks(program(what), work);
+  }
   check(what, status);
 }
 

@@ -10,16 +10,16 @@
 
 namespace tarn::library {
 
-// Null outside a step.
+// Null outside a step. An OpenMP team shares one, so its use needs a Crew::Turn.
 loops::OpenStep* open_step();
 
 // For what a step may do on top of the unsaved ones before it.
 void finish_saves_unless_in_step();
 
 // Runs `work` in the open step, or else in one that is then saved, and run again after a conflict.
-// `after_conflict` is then called first.
+// After kRunsInCaller it runs once more, in an open step that has locked all the arrays.
 void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
-             const std::function<void()>& after_conflict = {});
+             const std::function<void()>& before_next_try = {});
 
 }  // namespace tarn::library

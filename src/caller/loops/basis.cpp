@@ -116,7 +116,9 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
     const bool tries_again = find_lost(program, scope, basis, refused) ||
                              (taken.code() == Code::kDenied && unexplained_refusals_left-- > 0);
     if (!tries_again ||
-        std::ranges::any_of(locked.arrays, [&](ArrayId array) { return refused.contains(array); }))
+        (!locked.may_be_brief && std::ranges::any_of(locked.arrays, [&](ArrayId array) {
+          return refused.contains(array);
+        })))
       return taken;
   }
 }

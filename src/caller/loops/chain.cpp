@@ -42,19 +42,20 @@ Status unlisted(const std::vector<std::string>& names) {
                fmt::join(names, "\" and \""));
 }
 
-Status lost_locks() {
-  return fault(Code::kExpired,
-               "it lost its locks, because the cluster heard nothing from this program for several "
-               "seconds, and another program then changed data that it had read. Nothing was "
-               "written. Run the step again once this program is no longer paused or cut off");
-}
-
 Status outlasted_brief_locks() {
   return fault(
       Code::kDenied,
       "other programs keep changing an array that it reads. A user who may only read an "
       "array can hold up its writers for 5 seconds at most, and this takes longer. Nothing "
       "was written. Run it when they pause, or in shorter parts");
+}
+
+Status lost_locks(const Basis& basis) {
+  if (basis.locks && basis.locks->is_brief()) return outlasted_brief_locks();
+  return fault(Code::kExpired,
+               "it lost its locks, because the cluster heard nothing from this program for several "
+               "seconds, and another program then changed data that it had read. Nothing was "
+               "written. Run the step again once this program is no longer paused or cut off");
 }
 
 Status lost_snapshot() {
@@ -95,9 +96,10 @@ Outcome writes_in(const Outcome& outcome) {
 
 }  // namespace
 
-Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive)
+Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive, bool may_be_brief)
     : program_(program),
       exclusive_(!exclusive.empty()),
+      may_be_brief_(may_be_brief),
       reach_(std::move(reach)),
       locked_(std::move(exclusive)),
       listed_(locked_),
@@ -173,6 +175,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation) {
   if (!outcome->groups_written.empty()) {
     operation.job.globals = {};
     operation.job.watched_after.reset();
+    operation.is_replay = true;
     operation.files = outcome->files;
     step.operations.push_back(std::move(operation));
     step.kept_bytes += bytes;
@@ -399,7 +402,7 @@ Status Chain::recover(const Outcome& outcome, Step& step, Setbacks& setbacks) {
       // last resort.
       if (exclusive_ && setbacks.pause_after_conflict()) return {};
       if (has_lost_locks(step)) {
-        doom_from(step, lost_locks());
+        doom_from(step, lost_locks(*basis_));
         return step.fate;
       }
       if (basis_->locks && basis_->locks->is_brief() && ++brief_losses_ == kMostBriefLosses)
@@ -482,7 +485,7 @@ Outcome Chain::rebuild(Setbacks& setbacks, Turns::Turn& turn) {
 
 Status Chain::renew_basis() {
   if (basis_ && std::exchange(locks_are_stale_, false)) basis_->locks.reset();
-  Result<Basis> fresh = take_basis(program_, reach_, {locked_, guarded_.empty()},
+  Result<Basis> fresh = take_basis(program_, reach_, {locked_, may_be_brief_ || guarded_.empty()},
                                    basis_ ? basis_->locks : std::nullopt, !reruns_);
   if (!fresh.ok()) return fresh.status();
   for (const std::shared_ptr<Step>& step : unsaved_) {
@@ -522,7 +525,7 @@ Status Chain::explain_conflict(const Step& step) const {
   // A step that writes would have met this conflict anyway, when it came to be saved.
   const bool only_reads = !step.rerunnable && !step.follows && step.operations.empty();
   if (!exclusive_) return basis_is_lost_ && only_reads ? lost_snapshot() : conflict();
-  if (has_lost_locks(step)) return lost_locks();
+  if (has_lost_locks(step)) return lost_locks(*basis_);
   std::vector<std::string> names;
   for (const auto& [slot, array] : basis_->arrays.live) {
     const ArrayId id = array->spec.id;
@@ -533,7 +536,7 @@ Status Chain::explain_conflict(const Step& step) const {
     if (changed || (guarded_.empty() && step.effects.arrays_written.contains(id)))
       names.push_back(array->spec.name);
   }
-  return names.empty() ? lost_locks() : unlisted(names);
+  return names.empty() ? lost_locks(*basis_) : unlisted(names);
 }
 
 void Chain::doom_from(const Step& first, const Status& cause) {

@@ -47,8 +47,9 @@ struct Savepoint {
 // One thread runs the steps, while others may save earlier ones.
 class Chain {
  public:
-  // `exclusive` arrays stay locked for as long as the chain lasts.
-  Chain(Program& program, Reach reach, std::set<ArrayId> exclusive = {});
+  // `exclusive` arrays stay locked for as long as the chain lasts, or for a few seconds if the user
+  // may only read one and they `may_be_brief`.
+  Chain(Program& program, Reach reach, std::set<ArrayId> exclusive = {}, bool may_be_brief = false);
 
   // Takes the snapshot, if there is none yet.
   Result<std::shared_ptr<Step>> begin(Step step);
@@ -103,6 +104,7 @@ class Chain {
 
   Program& program_;
   const bool exclusive_;
+  const bool may_be_brief_;
 
   std::mutex mutex_;
   std::condition_variable idle_;

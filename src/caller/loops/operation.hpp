@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "caller/loops/kept_globals.hpp"
+#include "caller/loops/kept_writes.hpp"
 #include "worker/protocol.hpp"
 
 namespace tarn::loops {
@@ -25,6 +26,7 @@ struct Operation {
   // Made by the caller itself.
   struct Writes {
     std::vector<workspace::BlockWrites> blocks;
+    std::shared_ptr<const KeptWrites> more;  // A serial loop's.
   };
 
   // Float increments that the caller made one after another, so that each is rounded.
@@ -44,6 +46,7 @@ struct Operation {
   std::string what;          // Such as "forall at main.cpp:12".
   KeptGlobals kept_globals;  // In place of the job's, while a step keeps it.
   ambient::UsedFiles files;  // That its first run used, likewise.
+  bool is_replay = false;
 
   bool can_be_serial() const {
     const auto* loop = std::get_if<Loop>(&kind);

@@ -5,6 +5,9 @@
 #include <cstdlib>
 #include <string_view>
 
+#include "process_state/globals/start.hpp"
+#include "worker/partials.hpp"
+
 namespace tarn::loops {
 
 bool is_set(const char* variable) {
@@ -12,7 +15,7 @@ bool is_set(const char* variable) {
   return value != nullptr && *value != '\0' && std::string_view(value) != "0";
 }
 
-// TARN_SERIAL runs every loop in order on one worker. That shows whether a result depends on
+// TARN_SERIAL runs every loop in order in the program. That shows whether a result depends on
 // running in parallel, and spares a serial loop its one failed try: 0.35 to 0.37 s for a first
 // loop, against 0.64 s. It is off because a parallel loop then takes 0.41 s, not 0.07 s. Set it to
 // check a suspect result. See journal/scratch-space.md.
@@ -33,9 +36,15 @@ void SerialKernels::add_all() {
   has_all_ = true;
 }
 
-bool SerialKernels::may_divide(const worker::CodeAddress& kernel) const {
+bool SerialKernels::may_divide(const Operation& operation) const {
+  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
+  if (loop == nullptr ||
+      detail::Lattice{.count = loop->layout.extents}.size() <= worker::kOrderedChunk)
+    return false;
+  // A worker has threads of its own in their place, which a body could hand work to.
+  if (globals::has_started() && globals::start().has_threads) return false;
   const std::lock_guard lock(mutex_);
-  return !has_all_ && !whole_.contains(kernel);
+  return !has_all_ && !whole_.contains(operation.job.kernel);
 }
 
 void SerialKernels::keep_whole(const worker::CodeAddress& kernel) {

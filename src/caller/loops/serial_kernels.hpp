@@ -1,4 +1,4 @@
-// Which of a program's kernels run serially: in index order, on one thread of a worker.
+// Which of a program's kernels run serially: in index order, on one thread.
 #pragma once
 
 #include <map>
@@ -23,7 +23,7 @@ class SerialKernels {
   void add(const worker::CodeAddress& kernel, std::string why);
   void add_all();
   // Whether to try it in segments, as worker/segments.hpp describes.
-  bool may_divide(const worker::CodeAddress& kernel) const;
+  bool may_divide(const Operation& operation) const;
   void keep_whole(const worker::CodeAddress& kernel);
   // Prints why its kernel was added, once for each loop in the source and way to run it.
   void announce(const Operation& operation, bool is_divided);

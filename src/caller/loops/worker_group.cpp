@@ -190,9 +190,12 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   const bool serial =
       operation.can_be_serial() && program_.serial_kernels.has(operation.job.kernel);
   if (serial && may_divide(operation)) return run_in_segments(operation, step);
-  if (serial) program_.serial_kernels.announce(operation, false);
-  Outcome outcome =
-      run_job(operation, step, serial || operation.job.rehearsal != worker::Rehearse::kNot);
+  if (serial && !operation.is_replay) return {.status = {Code::kRunsInCaller}};
+  Outcome outcome = run_job(operation, step, serial || operation.job.is_rehearsal);
+  if (serial && outcome.status.code == Code::kNeedsSerial)
+    return {.failure = worker::Failure{0, outcome.status.message}};
+  if (operation.job.is_rehearsal && outcome.is_cut_short)
+    return {.status = fault(Code::kInitialises, "an iteration may be waiting for the program")};
   // A rehearsal that has got its values ends as a failure does, with nothing written.
   if (outcome.status.code == Code::kInitialises && !outcome.statics.empty())
     return {.failure = worker::Failure{},
@@ -212,12 +215,9 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
 }
 
 bool WorkerGroup::may_divide(const Operation& operation) const {
-  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
-  if (loop == nullptr || !program_.serial_kernels.may_divide(operation.job.kernel)) return false;
-  const layout::Layout iterations(loop->layout);
-  const auto groups = iterations.groups();
-  return iterations.size() > worker::kOrderedChunk &&
-         std::ranges::any_of(groups,
+  if (!program_.serial_kernels.may_divide(operation)) return false;
+  const auto groups = layout::Layout(std::get<Operation::Loop>(operation.kind).layout).groups();
+  return std::ranges::any_of(groups,
                              [&](GroupId group) { return node_for(group) != node_for(groups[0]); });
 }
 
@@ -335,8 +335,7 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
       job,
       stand_ins_,
       serial};
-  if (serial && program_.serial_kernels.has(job.kernel))
-    message.job.rehearsal = worker::Rehearse::kNot;
+  if (serial && program_.serial_kernels.has(job.kernel)) message.job.is_rehearsal = false;
   const auto closings = program_.closings.take(incarnations().program, message.nodes);
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome =
@@ -391,7 +390,7 @@ Outcome WorkerGroup::see_through(worker::StartLaunch message) {
     Outcome outcome =
         call_each<Outcome>(worker::launch_requests(incarnations().program, message, plan), add_up,
                            {message.nodes, grace_for});
-    if (loop != nullptr && loop->stencil && is_busy(outcome)) {
+    if (loop != nullptr && (loop->stencil || message.serial) && is_busy(outcome)) {
       if (is_suspicious(outcome.overrun, message.job, began)) return cut_short(std::move(outcome));
       plan = look_again();
       continue;
@@ -477,20 +476,30 @@ void WorkerGroup::note_writes(const Outcome& outcome) {
 
 Outcome WorkerGroup::write(const Operation::Writes& writes, std::uint32_t step) {
   Outcome outcome = launch(worker::Idle{}, {}, {}, step);
+  std::uint64_t sent = 0;
+  deliver(writes.blocks, sent, outcome);
+  for (std::size_t k = 0; writes.more && k < writes.more->batches() && outcome.status.ok(); ++k) {
+    Result<KeptWrites::Batch> batch = writes.more->batch(k);
+    if (!batch.ok()) return {.status = batch.status()};
+    deliver(std::move(*batch), sent, outcome);
+  }
+  return outcome;
+}
+
+void WorkerGroup::deliver(KeptWrites::Batch writes, std::uint64_t& sent, Outcome& outcome) {
   auto messages =
-      address_writes(writes.blocks, snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
+      address_writes(std::move(writes), snapshot_, {snapshot_.spec().id, launches_ - 1}, outcome);
   note_writes(outcome);
   const ProgramId program = incarnations().program;
   for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
     std::vector<net::Request> requests;
     for (std::size_t bytes = 0; next < messages.size() && bytes < kBytesPerRound; ++next) {
-      messages[next].second.id = next;
+      messages[next].second.id = sent++;
       requests.push_back(net::request({messages[next].first, program}, messages[next].second));
       bytes += size_of(requests.back().payload);
     }
     outcome.add(call_each<Nothing>(std::move(requests), [](std::size_t, Nothing, Outcome&) {}));
   }
-  return outcome;
 }
 
 // The results are written as increments and the reads go unreported, so that if another program

@@ -70,6 +70,8 @@ class WorkerGroup {
   void find_stand_in(NodeId silent, worker::StartLaunch& message);
   void note_writes(const worker::Outcome& outcome);
   worker::Outcome write(const Operation::Writes& writes, std::uint32_t step);
+  // To the latest launch, which has been `sent` that many messages.
+  void deliver(KeptWrites::Batch writes, std::uint64_t& sent, worker::Outcome& outcome);
   worker::Outcome add(const Operation::Sums& sums, std::uint32_t step);
   // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
   // is filled in.

@@ -29,20 +29,19 @@ constexpr int kHardPause = 2;  // omp_pause_hard
 std::mutex left_mutex;
 std::optional<Left> left;
 
+constinit std::atomic<const char*> cause_from_thread = nullptr;
+
 }  // namespace
 
 Ambient::Ambient(const Settings& settings, bool is_serial, std::shared_ptr<FileLog> files)
     : callers_(settings.thread),
       is_serial_(is_serial),
       uses_openmp_(settings.thread.openmp.threads > 0),
-      has_teams_(settings.has_teams),
       is_watchful_(is_serial || thread_locals_.compares() || sets_modes_inline_ ||
                    omp_get_level != nullptr),
       files_(std::move(files)) {
   note_runs_bodies();
-  if (!is_serial) return;
-  take_left();
-  globals::prepare_thread_for_libraries();
+  if (is_serial) take_left();
 }
 
 Ambient::~Ambient() {
@@ -76,14 +75,12 @@ Left Ambient::left_so_far() const {
   errno = left_error_number_;
   ThreadState state = ThreadState::capture();
   state.openmp = OpenMpSettings::capture_bodys();
-  state.missed_files = missed_files_;
-  state.formats = have_formats_changed() ? capture_formats() : callers_.formats;
   std::fesetenv(FE_DFL_ENV);
-  state.team = team_.values();
-  globals::Context places{state.team.places(), stack_, team_.used_places()};
-  std::ranges::copy(thread_local_places(), std::back_inserter(places.thread_locals));
-  return {std::move(state), std::move(places), has_unseen_state_ || may_share_files(),
-          has_own_files_, Descriptors::of_this_thread().has_open_file()};
+  return {std::move(state),
+          {thread_local_places(), stack_},
+          has_started_threads_ || may_share_files() || have_formats_changed() ||
+              Descriptors::of_this_thread().has_open_file(),
+          has_used_files_};
 }
 
 // A launch is reported in a later turn than its last iteration's.
@@ -101,6 +98,15 @@ void refuse_from_body(std::string cause) {
   if (Ambient* ambient = Ambient::current()) return ambient->refuse(std::move(cause));
   if (is_bodys_thread()) refuse_from_bodys_thread(std::move(cause));
 }
+
+void ask_for_caller(const char* cause) {
+  Ambient* ambient = Ambient::current();
+  ambient != nullptr ? ambient->ask_for_caller(cause) : note_threads_cause(cause);
+}
+
+void note_threads_cause(const char* cause) { cause_from_thread = cause; }
+
+const char* threads_cause() { return cause_from_thread; }
 
 std::optional<Left> take_left() {
   const std::lock_guard lock(left_mutex);
@@ -181,7 +187,7 @@ void Ambient::object_to_flags() {
       {fmt::format("the body may raise {}, which main has cleared or made trap, and only a serial "
                    "loop can tell. Clear only the flags that you test, or count NaNs with reduce",
                    name_of_flag(raised)),
-       true});
+       (raised & callers_.traps) != 0 ? Remedy::kRehearsal : Remedy::kSerial});
 }
 
 void Ambient::look_for_traps() {
@@ -233,7 +239,7 @@ void Ambient::note_flags_tested(int flags) {
 void Ambient::hold(Held more) {
   held.environment |= more.environment;
   held.thread |= more.thread;
-  has_unseen_state_ |= more.thread;
+  has_started_threads_ |= more.thread && !is_in_team();  // A team's leave nothing unseen.
   detail::context.attention = true;
 }
 
@@ -241,20 +247,18 @@ bool Ambient::is_in_region() { return omp_get_level != nullptr && omp_get_level(
 
 bool Ambient::is_in_team() { return omp_in_parallel != nullptr && omp_in_parallel() != 0; }
 
-void Ambient::note_file_use(const char* path, bool has_failed) {
-  has_unseen_state_ = true;
+void Ambient::note_file_use(const char* path, bool /*has_failed*/) {
+  has_used_files_ = true;
   const Kept kept;
   if (path == nullptr || !is_in_workers_folder(path)) return;
-  has_own_files_ = true;
-  if (has_failed) missed_files_.emplace(within_workers_folder(path));
-  ask_for_serial(kSharesFile);
+  ask_for_caller(kSharesFile);
 }
 
 void Ambient::ask_for_serial(const char* cause) {
-  if (!is_serial_) object({cause, true});
+  if (!is_serial_) object({cause, Remedy::kSerial});
 }
 
-void Ambient::refuse(std::string cause) { object({std::move(cause), false}); }
+void Ambient::refuse(std::string cause) { object({std::move(cause)}); }
 
 void Ambient::object(Objection objection) {
   if (!objection_) objection_ = std::move(objection);
@@ -264,11 +268,10 @@ void Ambient::object(Objection objection) {
 bool Ambient::leave_threads() {
   look_for_refusals();  // One of them may have crashed the iteration.
   // The threads of a team that has ended only wait for the next.
-  if (has_teams_ && !is_in_region() && omp_pause_resource_all != nullptr)
-    omp_pause_resource_all(kHardPause);
+  if (!is_in_region() && omp_pause_resource_all != nullptr) omp_pause_resource_all(kHardPause);
   if (!strand_threads() || is_serial_) return false;
-  if (objection_ && !objection_->allows_serial) objection_.reset();
-  ask_for_serial("an iteration has stopped while a thread that it started still runs");
+  if (objection_ && objection_->remedy == Remedy::kNone) objection_.reset();
+  object({.remedy = Remedy::kRehearsal});
   return true;
 }
 
@@ -276,7 +279,7 @@ std::optional<Objection> Ambient::take_objection() {
   if (std::optional<std::string> cause = take_thread_refusal()) refuse(std::move(*cause));
   has_news = false;
   if (const std::byte* changed = is_serial_ ? nullptr : thread_locals_.find_change())
-    objection_ = {explain_thread_local_write(changed), true};
+    objection_ = {explain_thread_local_write(changed), Remedy::kSerial};
   return std::exchange(objection_, std::nullopt);
 }
 

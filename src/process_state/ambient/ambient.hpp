@@ -61,19 +61,23 @@ class Kept {
   locale_t locale_{};
 };
 
+enum class Remedy : std::uint8_t {
+  kNone,       // The loop must fail.
+  kSerial,     // It must run serially or, if it already does, in the program.
+  kRehearsal,  // Some iteration fails, and only a serial launch can tell which.
+};
+
 struct Objection {
   std::string cause;  // With the cure.
-  bool allows_serial =
-      false;  // The loop would be right if it ran serially. Otherwise it must fail.
+  Remedy remedy = Remedy::kNone;
 };
 
 // What the latest iteration of a serial launch has left.
 struct Left {
   ThreadState state;
-  globals::Context places;        // The thread's variables, and the team's in `state`.
-  bool has_unseen_state = false;  // Bodies have used files or threads.
-  bool has_own_files = false;     // In $TMPDIR.
-  bool has_open_file = false;
+  globals::Context places;        // The thread's variables.
+  bool has_unseen_state = false;  // Bodies have started threads, or left files or formats.
+  bool has_used_files = false;
 };
 
 // One thread's, for one launch. It must be made on that thread.
@@ -148,7 +152,7 @@ class Ambient {
   void note_stop() {
     globals::heap::is_in_bodys_code = false;
     if (held.environment) uselocale(LC_GLOBAL_LOCALE);
-    if (held.thread || (has_teams_ && is_in_team())) leave_threads();
+    if (held.thread || (uses_openmp_ && is_in_team())) leave_threads();
     if (held.locks != 0 || (uses_openmp_ && is_in_region())) spoil_worker();
     if (held.openmp) callers_.openmp.install_for_bodies();
     if (!is_serial_) held = {};
@@ -169,11 +173,8 @@ class Ambient {
   void note_flags_cleared(int flags);
   void note_flags_tested(int flags);
   void ask_for_serial(const char* cause);
+  void ask_for_caller(const char* cause) { object({cause, Remedy::kSerial}); }
   void refuse(std::string cause);
-  // From now on an OpenMP region has the team that it would have in main, and not one thread.
-  void allow_teams() { has_teams_ = true; }
-  bool has_teams() const { return has_teams_; }
-  KeptTeam& team() { return team_; }
   static bool is_in_team();  // Of more than this thread.
   void note_file_use(const char* path, bool has_failed);
   bool may_share_files() const { return own_files_->may_share(); }
@@ -206,8 +207,6 @@ class Ambient {
   ThreadLocalWatch& thread_locals_ = ThreadLocalWatch::of_this_thread();
   const bool is_serial_;
   const bool uses_openmp_;
-  bool has_teams_;
-  KeptTeam team_{callers_.team};
   const int watched_flags_ = is_serial_ ? 0 : callers_.watched_flags();
   const bool sets_modes_inline_ = program_sets_modes_inline();
   const bool reports_flags_ = !is_serial_ && program_reads_flags_inline();
@@ -220,9 +219,8 @@ class Ambient {
   globals::Address stack_ = 0;
   bool has_run_in_turn_ = false;
   bool notes_blocks_ = true;
-  bool has_unseen_state_ = false;
-  bool has_own_files_ = false;
-  std::set<std::string> missed_files_;
+  bool has_started_threads_ = false;
+  bool has_used_files_ = false;
   const std::shared_ptr<FileLog> files_;
   const std::shared_ptr<OwnFileUses> own_files_ = std::make_shared<OwnFileUses>();
   const std::shared_ptr<Descriptors::Opened> opened_ = std::make_shared<Descriptors::Opened>();
@@ -231,6 +229,12 @@ class Ambient {
 // Fails the iteration that this thread, or the one that started it, is running. It returns only
 // where a crash would end the worker.
 void refuse_from_body(std::string cause);
+
+// From a body or a thread that it has started: only the program itself can run its loop.
+void ask_for_caller(const char* cause);
+// Such a thread has no Ambient, so it leaves the cause here.
+void note_threads_cause(const char* cause);
+const char* threads_cause();  // Or null. Quick.
 
 // From any thread, once that launch has ended. Empty on a worker that ran none of it.
 std::optional<Left> take_left();

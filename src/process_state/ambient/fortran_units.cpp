@@ -106,10 +106,7 @@ bool is_private(const Opening& opening) {
 
 void note_shared_unit() {
   has_body_opened = true;
-  Ambient* ambient = Ambient::current();
-  if (ambient == nullptr) return;
-  if (!ambient->is_serial()) diagnostics::stop(kOpensUnit);
-  ambient->note_file_use(nullptr, false);
+  if (Ambient::current() != nullptr) diagnostics::stop(kOpensUnit);
 }
 
 // GNU's extensions can write to a unit without a statement.

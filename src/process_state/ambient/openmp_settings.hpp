@@ -20,7 +20,7 @@ struct OpenMpSettings {
   void install() const;
 
   // Likewise, on a thread that runs bodies. OpenMP itself is told there that no region has a team,
-  // and worker/openmp.hpp gives them theirs by `bodys_levels`.
+  // and openmp.hpp gives them theirs by `bodys_levels`.
   static OpenMpSettings capture_bodys();
   void install_for_bodies() const;
 };

@@ -1,38 +1,18 @@
-// The files that bodies keep in their worker's $TMPDIR.
-//
-// A worker may be lost, and a try thrown away. So what a serial launch leaves there goes back to
-// the caller, as statics do, and each serial launch starts from the caller's copy.
+// The files that bodies keep in their worker's $TMPDIR. One that could outlast its iteration has
+// the loop run in the program.
 #pragma once
 
 #include <atomic>
-#include <cstdint>
 #include <mutex>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "base/status.hpp"
-#include "base/wire.hpp"
 
 namespace tarn::ambient {
 
-struct OwnFile {
-  std::string path;        // Within the folder.
-  std::uint32_t mode = 0;  // As stat gives it.
-  std::string contents;
-  TARN_FIELDS(path, mode, contents)
-
-  bool operator==(const OwnFile&) const = default;
-};
-using OwnFiles = std::vector<OwnFile>;  // In order of path.
-
 // The worker keeps time zones in files whose names begin so.
 inline constexpr std::string_view kZoneFilePrefix = "tarn-zone-";
-
-// In a worker, while no body runs. The messages are for the user.
-Result<OwnFiles> read_own_files();
-Status write_own_files(const OwnFiles& files);
-[[nodiscard]] bool remove_own_files();
 
 // Whether a call that fails with this errno might have worked on another node.
 bool is_disk_fault(int error);
@@ -62,9 +42,5 @@ class OwnFileUses {
 inline constexpr const char* kSharesFile =
     "the body uses a file in $TMPDIR, which the next iteration could read. Keep that data in "
     "memory";
-
-// In the caller, from any thread: what its loops have left.
-OwnFiles kept_own_files();
-void keep_own_files(OwnFiles files);
 
 }  // namespace tarn::ambient

@@ -1,7 +1,6 @@
 #include "process_state/ambient/process.hpp"
 
 #include <error.h>
-#include <glob.h>
 #include <langinfo.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -291,25 +290,5 @@ std::string temporary_folder() {
 }
 
 bool is_in_workers_folder(std::string_view path) { return path.starts_with(temporary_folder()); }
-
-std::string_view within_workers_folder(std::string_view path) {
-  return path.substr(temporary_folder().size());
-}
-
-Status check_missed_files(const std::set<std::string>& files) {
-  for (const std::string& file : files) {
-    const std::string path = temporary_folder() + file;
-    glob_t found{};
-    const bool exists =
-        access(path.c_str(), F_OK) == 0 || glob(path.c_str(), GLOB_NOSORT, nullptr, &found) == 0;
-    globfree(&found);
-    if (exists)
-      return fault(Code::kInvalid,
-                   "the body looked for \"{}\", but a worker has a $TMPDIR of its own. Read the "
-                   "file in main, and pass its contents as an argument",
-                   path);
-  }
-  return {};
-}
 
 }  // namespace tarn::ambient

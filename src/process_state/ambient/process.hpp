@@ -81,8 +81,5 @@ inline constexpr const char* kReadInput =
 // A body may keep files of its own in its worker's $TMPDIR.
 std::string temporary_folder();
 bool is_in_workers_folder(std::string_view path);
-std::string_view within_workers_folder(std::string_view path);
-// In the caller: a plain loop must have missed these files too. They may be patterns, as for glob.
-Status check_missed_files(const std::set<std::string>& files);
 
 }  // namespace tarn::ambient

@@ -17,9 +17,13 @@ ThreadState ThreadState::capture() {
                     enabled_traps(),
                     flag_knowledge.cleared,
                     flag_knowledge.unknown};
-  state.hidden = HiddenState::capture();
   state.openmp = OpenMpSettings::capture();
   return state;
+}
+
+bool ThreadState::is_as(const ThreadState& before) const {
+  return modes == before.modes && thread_locals == before.thread_locals &&
+         openmp == before.openmp && (exception_flags & before.watched_flags()) == 0;
 }
 
 void ThreadState::go_on_from(const ThreadState& left) {
@@ -27,18 +31,12 @@ void ThreadState::go_on_from(const ThreadState& left) {
   exception_flags = left.exception_flags;
   error_number = left.error_number;
   thread_locals = left.thread_locals;
-  formats = left.formats;
-  team = left.team;
-  hidden.go_on_from(left.hidden);
   openmp = left.openmp;
 }
 
 void ThreadState::install() const {
   assign_thread_locals(thread_locals);
-  team.install();
-  hidden.install();
   openmp.install();
-  if (formats) set_formats(*formats);
   const int traps = fegetexcept();
   set_modes(modes);
   std::feclearexcept(FE_ALL_EXCEPT);

@@ -2,13 +2,10 @@
 #pragma once
 
 #include <limits>
-#include <set>
 #include <string>
 
-#include "process_state/ambient/hidden_state.hpp"
 #include "process_state/ambient/modes.hpp"
 #include "process_state/ambient/openmp_settings.hpp"
-#include "process_state/ambient/own_files.hpp"
 #include "process_state/ambient/process.hpp"
 #include "process_state/ambient/team_values.hpp"
 #include "process_state/ambient/thread_locals.hpp"
@@ -24,17 +21,16 @@ struct ThreadState {
   int traps = 0;
   int cleared_flags = 0;
   int unknown_flags = 0;
-  OwnFiles own_files;                    // capture() leaves it empty.
-  std::set<std::string> missed_files;    // That a serial launch did not find in its $TMPDIR.
-  std::optional<StreamFormats> formats;  // If a serial launch has changed them.
-  TeamValues team;                       // capture() leaves it empty.
-  HiddenState hidden;
+  TeamValues team;  // capture() leaves it empty.
   OpenMpSettings openmp;
   TARN_FIELDS(modes, exception_flags, error_number, thread_locals, traps, cleared_flags,
-              unknown_flags, own_files, missed_files, formats, team, hidden, openmp)
+              unknown_flags, team, openmp)
 
   // Those that a loop can't raise without its caller noticing.
   int watched_flags() const { return traps | (cleared_flags & ~exception_flags); }
+
+  // Whether a later iteration would find nothing changed since `before`.
+  bool is_as(const ThreadState& before) const;
 
   // The calling thread's.
   static ThreadState capture();
@@ -54,14 +50,12 @@ struct OpenMpDefaults {
 struct Settings {
   ThreadState thread;
   ProcessState process;
-  bool has_teams = false;  // The program may have learnt the size of one.
-  int callers_teams = 0;   // How many teams the caller is in.
+  int callers_teams = 0;  // How many teams the caller is in.
   // What OMP_NUM_THREADS makes the number of threads within one region, within two, and so on.
   std::vector<int> inner_threads;
   OpenMpDefaults openmp_defaults;
   bool has_threads = false;  // Main has started some, which bodies may wait for.
-  TARN_FIELDS(thread, process, openmp_defaults, has_teams, callers_teams, inner_threads,
-              has_threads)
+  TARN_FIELDS(thread, process, openmp_defaults, callers_teams, inner_threads, has_threads)
 
   static Settings capture();
 

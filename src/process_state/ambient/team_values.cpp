@@ -1,8 +1,7 @@
 #include "process_state/ambient/team_values.hpp"
 
-#include <cxxabi.h>
-
 #include <algorithm>
+#include <mutex>
 
 #include "process_state/globals/heap.hpp"
 #include "process_state/globals/start.hpp"
@@ -27,8 +26,6 @@ namespace {
 
 std::size_t member_number() { return static_cast<std::size_t>(omp_get_ancestor_thread_num(1)) - 1; }
 
-globals::Address thread_pointer() { return globals::address_of(__builtin_thread_pointer()); }
-
 void on_other_members(unsigned threads, absl::FunctionRef<void()> work) {
   const auto region = [](void* given) {
     note_callers_member();
@@ -51,6 +48,7 @@ void note_callers_member() {
 
 TeamValues TeamValues::capture() {
   TeamValues team;
+  if (omp_get_level == nullptr || !globals::has_started()) return team;
   // A child that is forked after a team has been made hangs in its first region, so none is made
   // just to look. One of the static initialisers' has not been seen.
   if (team_size == 0 && !globals::start().has_threads) return team;
@@ -66,19 +64,6 @@ TeamValues TeamValues::capture() {
   return bytes <= kMostBytes ? team : TeamValues{.is_withheld = true};
 }
 
-void TeamValues::install() const {
-  if (members.empty() || omp_get_level() > 0) return;
-  on_other_members(std::max(team_size, static_cast<unsigned>(members.size()) + 1), [this] {
-    if (member_number() < members.size()) assign_thread_locals(members[member_number()]);
-    for (const auto& [member, function, distance, module] : destructors) {
-      if (member != member_number()) continue;
-      abi::__cxa_thread_atexit(reinterpret_cast<void (*)(void*)>(function),
-                               reinterpret_cast<void*>(thread_pointer() + distance),
-                               reinterpret_cast<void*>(module));
-    }
-  });
-}
-
 std::vector<globals::Range> TeamValues::places() const {
   std::vector<globals::Range> places;
   for (const std::vector<ThreadValues>& member : members) {
@@ -90,28 +75,12 @@ std::vector<globals::Range> TeamValues::places() const {
   return places;
 }
 
-void KeptTeam::leave_destructor(void (*destroy)(void*), void* object, void* module) {
-  const std::lock_guard lock(mutex_);
-  (changed_ ? *changed_ : changed_.emplace(callers_))
-      .destructors.push_back({member_number(), reinterpret_cast<globals::Address>(destroy),
-                              globals::address_of(object) - thread_pointer(),
-                              globals::address_of(module)});
-}
-
-bool KeptTeam::run_as_member(absl::FunctionRef<void()> region) {
-  std::unique_lock lock(mutex_);
-  const std::vector<ThreadValues> before = member_number() < values().members.size()
-                                               ? values().members[member_number()]
-                                               : std::vector<ThreadValues>();
-  for (const globals::Range& place : thread_local_places()) places_.insert(place);
-  lock.unlock();
+bool TeamValues::run_as_member(absl::FunctionRef<void()> region) const {
+  const std::vector<ThreadValues> as_new;
+  const auto& before = member_number() < members.size() ? members[member_number()] : as_new;
   assign_thread_locals(before);
   region();
-  std::vector<ThreadValues> after = capture_own_thread_locals();
-  if (after == before) return false;
-  lock.lock();
-  keep(changed_ ? *changed_ : changed_.emplace(callers_), std::move(after));
-  return true;
+  return capture_own_thread_locals() != before;
 }
 
 }  // namespace tarn::ambient

@@ -55,6 +55,25 @@ void count_running(Starter& starter, int change) {
   return own_start->main(own_start->argument);
 }
 
+// It counts their beginnings and their ends, so it is odd while one runs.
+constinit std::atomic<std::uint64_t> loop_in_caller = 0;
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::uint64_t started_in_loop = 0;
+
+struct StartInLoop {
+  ThreadMain main;
+  void* argument;
+  std::uint64_t loop;
+};
+
+[[gnu::no_sanitize_thread]] void* run_started_in_loop(void* given) {
+  const struct Owner {
+    const StartInLoop* start;
+    ~Owner() { delete start; }
+  } owner{static_cast<const StartInLoop*>(given)};
+  started_in_loop = owner.start->loop;
+  return owner.start->main(owner.start->argument);
+}
+
 }  // namespace
 
 void note_runs_bodies() { runs_bodies = true; }
@@ -112,7 +131,23 @@ void stop_counting_thread() {
     count_running(*own_start->starter, -1);
 }
 
-bool has_bodys_threads() { return all_running > 0; }
+LoopInCaller::LoopInCaller() { ++loop_in_caller; }
+
+LoopInCaller::~LoopInCaller() { ++loop_in_caller; }
+
+bool LoopInCaller::is_running() { return loop_in_caller % 2 == 1; }
+
+bool LoopInCaller::has_started_this_thread() {
+  return started_in_loop != 0 && started_in_loop == loop_in_caller;
+}
+
+int LoopInCaller::start_thread(ThreadMain main, void* argument,
+                               absl::FunctionRef<int(ThreadMain, void*)> create) {
+  auto* const start = new StartInLoop{main, argument, loop_in_caller};
+  const int error = create(run_started_in_loop, start);
+  if (error != 0) delete start;
+  return error;
+}
 
 void note_callers_thread() { caller_has_threads = true; }
 

@@ -43,12 +43,24 @@ void refuse_from_bodys_thread(std::string cause);
 // From a thread that has crashed, or will do nothing more for its body. Async-signal-safe.
 void stop_counting_thread();
 
-// Whether any that a body started is still running.
-bool has_bodys_threads();
-
 // In the caller: whether the program has started a thread for itself.
 void note_callers_thread();
 bool has_callers_threads();
+
+// In the caller: it lives while a serial loop runs there, which one does at a time. The threads
+// that its body starts are the body's until then, and the program's afterwards.
+class LoopInCaller {
+ public:
+  LoopInCaller();
+  LoopInCaller(const LoopInCaller&) = delete;
+  ~LoopInCaller();
+
+  static bool is_running();
+  static bool has_started_this_thread();
+  // As start_bodys_thread().
+  static int start_thread(ThreadMain main, void* argument,
+                          absl::FunctionRef<int(ThreadMain, void*)> create);
+};
 
 // A fiber has stopped within an OpenMP region or with a library's lock. No body can run here again.
 void spoil_worker();

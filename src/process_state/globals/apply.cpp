@@ -62,14 +62,8 @@ class Installation {
 
   Status install(Arena& arena, const Changes& changes, Access access) {
     if (Status status = check_start(changes); !status.ok()) return status;
-    if (Status status = admit_libraries(changes, access); !status.ok()) return status;
+    if (Status status = admit_libraries(changes); !status.ok()) return status;
     if (!keep_clear_of(changes.foreign)) return addresses_in_use();
-    std::vector<Range> hidden = ranges_in(changes.abandoned);
-    for (const Range& pages : hidden) {
-      if (!arena.is_for_bodies(pages)) return malformed();
-      if (!arena.map(pages)) return too_large();
-    }
-    arena.set_abandoned(changes.abandoned);
     mirror(arena, changes.taken);
     if (Status status = make_room(arena, changes); !status.ok()) return status;
 
@@ -93,8 +87,7 @@ class Installation {
     for (const Range& pages : changes.withheld) {
       if (!arena.holds(pages.begin) && !is_variable(pages)) return malformed();
     }
-    std::ranges::copy(changes.withheld, std::back_inserter(hidden));
-    if (!protection_.emplace(std::move(variables), std::move(hidden), access == Access::kRead)
+    if (!protection_.emplace(std::move(variables), changes.withheld, access == Access::kRead)
              .holds())
       return too_large();
     if (access == Access::kRead) return {};
@@ -210,16 +203,10 @@ Status apply(const Buffer& captured, Access access) {
 }
 
 Result<Buffer> written(const Context& context) {
-  if (Status status = check_files_are_closed(); !status.ok()) return status;
   const heap::Lock lock;
   const Result<Writes> writes = find_writes(lock, context);
   if (!writes.ok()) return writes.status();
   for (const Range& block : writes->allocated.places) lock.arena().pin(block.begin);
-  // So the next apply() forgets the leaks too. After a replay they may lie where the caller has
-  // others.
-  if (!writes->empty()) {
-    for (const Address block : lock.held()) lock.arena().pin(block);
-  }
   return encoded(*writes);
 }
 

@@ -27,12 +27,6 @@ Range Arena::slot_of(Address address) const {
   return {begin, begin + (Address{1} << bits_of(address))};
 }
 
-bool Arena::is_for_bodies(const Range& pages) const {
-  return pages.begin < pages.end && holds(pages.begin) && holds(pages.end - 1) &&
-         zone_of(pages.begin) == Zone::kBodies && zone_of(pages.end - 1) == Zone::kBodies &&
-         bits_of(pages.begin) >= 4 && pages_around(pages) == pages;
-}
-
 std::optional<Range> Arena::allocate(Zone zone, std::size_t size, std::size_t alignment) {
   if (size >= (std::size_t{1} << kRegionBits) - sizeof(Word) || alignment > kMostAlignment)
     return std::nullopt;
@@ -41,14 +35,8 @@ std::optional<Range> Arena::allocate(Zone zone, std::size_t size, std::size_t al
       std::bit_width(std::max({size, alignment - 1, alignof(std::max_align_t) - 1}));
   const std::size_t index = static_cast<std::size_t>(zone) * kSizes + bits;
   auto& [slots, free, mapped_bytes] = regions_[index];
-  const auto address_of_slot = [&](std::size_t number) {
-    return begin_of(index) + (number << bits);
-  };
-  while (!free.empty() &&
-         (slots[free.back()].live || abandoned_.contains(address_of_slot(free.back()))))
-    free.pop_back();
-  Address begin = address_of_slot(free.empty() ? slots.size() : free.back());
-  if (abandoned_.contains(begin)) begin = std::prev(abandoned_.runs().upper_bound(begin))->second;
+  while (!free.empty() && slots[free.back()].live) free.pop_back();
+  const Address begin = begin_of(index) + ((free.empty() ? slots.size() : free.back()) << bits);
   if (index_of(begin) != index) return std::nullopt;
   const std::size_t number = number_of(begin);
   const bool dirty = number < slots.size() && slots[number].dirty;
@@ -119,16 +107,6 @@ bool Arena::map(Address slot) {
     __lsan_register_root_region(more.area().data(), more.size());
   mapped += more.size();
   return true;
-}
-
-void Arena::set_abandoned(RangeSet pages) {
-  for (const Range& more : ranges_in(pages.without(abandoned_))) {
-    for (Address slot = more.begin; slot < more.end; slot = slot_of(slot).end) {
-      if (live_slot(slot) != nullptr) slot_at(slot) = {.dirty = true};
-    }
-    madvise(more.area().data(), more.size(), MADV_DONTNEED);
-  }
-  abandoned_ = std::move(pages);
 }
 
 const Arena::Slot* Arena::live_slot(Address address) const {

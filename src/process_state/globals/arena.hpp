@@ -18,12 +18,11 @@ class Arena {
   // Equal seeds give equal addresses.
   explicit Arena(std::uint64_t seed);
 
-  // Any thread may call these five at any time.
+  // Any thread may call these four at any time.
   static bool may_hold(Address address) { return address - kLowest < kHighest - kLowest; }
   bool holds(Address address) const { return address - base_ < kBytes; }
   Zone zone_of(Address address) const { return Zone(index_of(address) / kSizes); }
   Range slot_of(Address address) const;
-  bool is_for_bodies(const Range& pages) const;
 
   // The block starts as zeros, so that it holds no stale pointers. It is a whole number of words,
   // and a pointer to its end is not one to the next block.
@@ -48,12 +47,6 @@ class Arena {
 
   // Makes sure that there is memory at the slot.
   bool map(Address slot);
-  bool map(const Range& pages) { return map(pages.begin) && map(pages.end - 1); }
-
-  // Pages of the bodies' zone in which no block is known or made: see abandoned.hpp. Those that are
-  // new lose their blocks and contents.
-  void set_abandoned(RangeSet pages);
-  const RangeSet& abandoned() const { return abandoned_; }
 
  private:
   static constexpr int kRegionBits = 31;
@@ -89,7 +82,6 @@ class Arena {
 
   const Address base_;
   std::array<Region, kRegions> regions_;
-  RangeSet abandoned_;
 };
 
 }  // namespace tarn::globals

@@ -3,11 +3,11 @@
 #include <link.h>
 
 #include <atomic>
+#include <map>
 #include <set>
 
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/heap.hpp"
-#include "process_state/globals/netcdf.hpp"
 #include "process_state/globals/protection.hpp"
 #include "process_state/globals/start.hpp"
 #include "process_state/globals/system_libraries.hpp"
@@ -28,6 +28,7 @@ constexpr Room kLargeRoom{std::size_t{64} << 20, std::size_t{64} << 20};
 std::atomic<bool> has_large_room = false;  // Once a body has missed a block.
 constexpr std::size_t kUsualTextBytes = std::size_t{64} << 10;
 std::atomic<bool> has_room_for_text = false;  // Once the large room has not helped.
+std::atomic<bool> sends_unseen = false;       // Nor has that.
 
 std::atomic<Tables> shared_tables = Tables::kLarge;
 
@@ -59,7 +60,6 @@ class Capture {
     add_thread_locals();
     scan();
     changes_.taken = lock_.arena().blocks_in(Zone::kBodies);
-    changes_.abandoned = lock_.arena().abandoned();
     add_unseen_blocks();
     std::ranges::copy(roots, std::back_inserter(unscanned_));
     scan();
@@ -72,6 +72,7 @@ class Capture {
       copy_mains(text_[next++]);
       scan();
     }
+    if (sends_unseen) add_mains_unseen_blocks();
     std::ranges::sort(changes_.blocks);
     changes_.pages = ranges_in(pages_);
     for (const Range& pages : changes_.pages) changes_.runs.add(pages.area());
@@ -104,6 +105,17 @@ class Capture {
       needed_pages_.add(pages.begin, pages.end);
     }
     for (const Range& block : blocks) follow(block.begin);
+    scan();
+  }
+
+  // A leak makes many blocks of one size, so the rarest sizes come first.
+  void add_mains_unseen_blocks() {
+    std::vector<Range> blocks = lock_.arena().blocks_in(Zone::kMain);
+    std::erase_if(blocks, [&](const Range& block) { return !seen_.insert(block.begin).second; });
+    std::map<std::size_t, std::size_t> counts;
+    for (const Range& block : blocks) ++counts[block.size()];
+    std::ranges::stable_sort(blocks, {}, [&](const Range& block) { return counts[block.size()]; });
+    for (const Range& block : blocks) copy_mains(block);
     scan();
   }
 
@@ -180,8 +192,7 @@ class Capture {
   Changes changes_{.build = start().build,
                    .tables = tables_,
                    .fingerprint = origin_.fingerprint,
-                   .linear_algebra = LinearAlgebra::of_this_process(),
-                   .has_open_files = netcdf::has_mains_state()};
+                   .linear_algebra = LinearAlgebra::of_this_process()};
   std::vector<Range> unscanned_;
   std::size_t scanned_ = 0;
   std::vector<Range> last_;  // Main's blocks that wait for the others.
@@ -211,10 +222,11 @@ std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const R
 std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent,
                                          std::span<const Range> roots) {
   if (!cause.starts_with(kUsedCallersMemory)) return std::nullopt;
-  for (std::atomic<bool>* has_room : {&has_large_room, &has_room_for_text}) {
+  for (std::atomic<bool>* has_room : {&has_large_room, &has_room_for_text, &sends_unseen}) {
     *has_room = true;
     if (Buffer more = capture(roots); more.size() > sent.size()) return more;
   }
+  sends_unseen = false;  // They would only slow the loops to come.
   return std::nullopt;
 }
 

@@ -38,17 +38,15 @@ struct Changes {
 
   std::vector<std::string> libraries;  // The file names of the system libraries that travel.
   LinearAlgebra linear_algebra;
-  bool has_open_files = false;  // In NetCDF or HDF5.
 
   std::vector<Range> blocks;    // Heap blocks that travel, but for main's.
   std::vector<Range> pages;     // Those of main's blocks.
   std::vector<Range> taken;     // All the blocks that bodies have left to the caller.
   std::vector<Range> foreign;   // Mappings that words may point into, and that don't travel.
   std::vector<Range> withheld;  // Pages that changed, but are too many to send.
-  RangeSet abandoned;           // See abandoned.hpp.
   Runs runs;
-  TARN_FIELDS(build, tables, fingerprint, libraries, linear_algebra, has_open_files, blocks, pages,
-              taken, foreign, withheld, abandoned, runs)
+  TARN_FIELDS(build, tables, fingerprint, libraries, linear_algebra, blocks, pages, taken, foreign,
+              withheld, runs)
 };
 
 // What __cxa_atexit was given, as for the destructor of a static.
@@ -66,9 +64,7 @@ struct Writes {
   Runs allocated;            // Each place is a new heap block.
   std::vector<Address> freed;
   std::vector<ExitCall> exit_calls;
-  RangeSet abandoned;       // See abandoned.hpp.
-  Runs abandoned_contents;  // Of all those pages, or of none.
-  TARN_FIELDS(runs, before, allocated, freed, exit_calls, abandoned, abandoned_contents)
+  TARN_FIELDS(runs, before, allocated, freed, exit_calls)
 
   bool empty() const {
     return runs.places.empty() && allocated.places.empty() && freed.empty() && exit_calls.empty();

@@ -64,9 +64,6 @@ bool resume_after_fault(const void* address, bool in_body, bool on_bodys_thread)
 // Why a body faulted there, if it used something that only the caller has.
 std::optional<std::string> explain_fault(const void* address);
 
-// With Access::kWrite, on the thread that is about to run the bodies.
-void prepare_thread_for_libraries();
-
 // Not ok if a library has been used since apply() in another state than the caller's. Quick.
 Status check_libraries();
 
@@ -76,12 +73,12 @@ const void* first_write();
 // Of the thread that has run the bodies.
 struct Context {
   std::vector<Range> thread_locals;
-  Address stack = 0;                       // Any address in the bodies' stack.
-  std::vector<Range> teams_thread_locals;  // Their threads may have ended.
+  Address stack = 0;  // Any address in the bodies' stack.
 };
 
 // With Access::kWrite: what has changed since apply(), for PendingWrites. Empty if nothing has.
-// It takes in the heap blocks that the thread_local variables lead to.
+// It takes in the heap blocks that the thread_local variables lead to. It fails unless that
+// is all that the bodies have left, and the message says why.
 Result<Buffer> written(const Context& context);
 // The same, but bodies go on, and the blocks stay theirs.
 Result<Buffer> written_so_far(const Context& context);

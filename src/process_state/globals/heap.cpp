@@ -35,6 +35,8 @@ constinit Tracker tracker;
 struct Thread {
   bool is_main = false;
   int locks = 0;
+  bool is_member = false;
+  int frees_left = 4096;  // As a member.
 };
 constinit thread_local Thread this_thread;
 
@@ -46,8 +48,9 @@ bool is_programs(Address code) {
 std::optional<Zone> zone_for(Address caller) {
   const Phase now = phase();
   // A worker's main thread runs no bodies.
-  if (now == Phase::kOff || this_thread.locks > 0 ||
-      this_thread.is_main == (now == Phase::kInBodies))
+  const bool is_mains =
+      this_thread.is_main || (this_thread.is_member && this_thread.frees_left > 0);
+  if (now == Phase::kOff || this_thread.locks > 0 || is_mains == (now == Phase::kInBodies))
     return std::nullopt;
   if (find_range(tracker.own_modules, caller) != nullptr) {
     return now == Phase::kBeforeMain ? Zone::kInitialisers
@@ -90,6 +93,12 @@ Phase phase() { return tracker.phase.load(std::memory_order_acquire); }
 
 void track_like_main() { this_thread.is_main |= phase() == Phase::kInMain; }
 
+TrackedLikeMain::TrackedLikeMain() : was_main_(this_thread.is_main) { track_like_main(); }
+
+TrackedLikeMain::~TrackedLikeMain() { this_thread.is_main = was_main_; }
+
+void track_as_member() { this_thread.is_member = true; }
+
 Lock::Lock() {
   if (this_thread.locks++ == 0) tracker.mutex.lock();
 }
@@ -106,10 +115,6 @@ std::set<Address>& Lock::held() const { return *tracker.held; }
 
 bool is_tracked(Address address) {
   return Arena::may_hold(address) && tracker.arena != nullptr && tracker.arena->holds(address);
-}
-
-bool is_abandoned(Address address) {
-  return is_tracked(address) && tracker.arena->abandoned().contains(address);
 }
 
 std::size_t size_of(const void* block) {
@@ -139,6 +144,7 @@ void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
       // Text that main has read must not crowd out the tables that bodies use.
       if (*zone == Zone::kMain && !is_programs(address_of(caller)))
         lock.arena().mark_as_text(block->begin);
+      if (*zone == Zone::kMain && !this_thread.is_main) lock.arena().put_last(block->begin);
       return block->area().data();
     }
   }
@@ -159,6 +165,7 @@ void release(void* block) {
     return std::free(block);
   }
   const Lock lock;
+  if (this_thread.is_member && this_thread.frees_left > 0) --this_thread.frees_left;
   tracker.held->erase(address_of(block));
   if (!lock.arena().release(address_of(block)) && phase() >= Phase::kInMain)
     tracker.freed->push_back(address_of(block));

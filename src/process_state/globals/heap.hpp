@@ -23,6 +23,19 @@ void enter(Phase phase);
 Phase phase();
 // While main runs: from now on the calling thread's blocks are treated as the main thread's.
 void track_like_main();
+// Likewise, while one lives.
+class TrackedLikeMain {
+ public:
+  TrackedLikeMain();
+  TrackedLikeMain(const TrackedLikeMain&) = delete;
+  ~TrackedLikeMain();
+
+ private:
+  const bool was_main_;
+};
+// For a thread of an OpenMP team. Its blocks travel only in the room that the others leave. They
+// stop being tracked once it has freed many, as the threads would wait for one another.
+void track_as_member();
 
 // Whether this thread is in a body's own code, in a launch whose changes go back to the caller.
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local bool is_in_bodys_code;
@@ -46,8 +59,6 @@ class Lock {
 
 // This needs no lock, and is async-signal-safe.
 bool is_tracked(Address address);
-// For a thread that has faulted there, and so without the lock.
-bool is_abandoned(Address address);
 // How much of a tracked block may be read.
 std::size_t size_of(const void* block);
 

@@ -5,7 +5,6 @@
 
 #include "process_state/globals/addresses.hpp"
 #include "process_state/globals/linking.hpp"
-#include "process_state/globals/netcdf.hpp"
 #include "process_state/globals/protection.hpp"
 #include "process_state/globals/start.hpp"
 #include "process_state/globals/system_libraries.hpp"
@@ -64,10 +63,6 @@ struct State {
   std::vector<std::string_view> always_used;
   std::atomic<bool> has_uses = false;
   std::atomic<std::uint64_t> admissions = 0;
-  bool has_mains_files = false;
-  // Open in NetCDF as the launch began, if it may use that. A thread that comes late to a launch
-  // may read it while the next is admitted.
-  std::atomic<int> own_files = -1;
 };
 std::atomic<State*> state = nullptr;  // Null until a worker's first launch.
 
@@ -108,27 +103,16 @@ Status needs(const std::vector<std::string_view>& libraries) {
   return fault(Code::kNeedsLibraries, "{}", fmt::join(libraries, "/"));
 }
 
-Status refuse_netcdf(std::string_view library, bool has_mains_files) {
-  if (!has_mains_files)
-    return fault(Code::kNeedsSerial,
-                 "its body calls {}, which is not safe on several threads. Bring the data in with "
-                 "tarn import",
-                 library);
-  if (!netcdf::can_tell_state())
-    return fault(Code::kBodyFailed,
-                 "the body called {}, and this build of it does not show whether main has a file "
-                 "open. Read the files in main, or bring the data in with tarn import",
-                 library);
-  return fault(Code::kBodyFailed,
-               "the body called {} while main has a NetCDF file open or has used HDF5 itself, and "
-               "main's identifiers mean nothing in a worker. Close the files before the loop, and "
-               "open them in the body, or read them in main",
+Status refuse_netcdf(std::string_view library) {
+  return fault(Code::kNeedsSerial,
+               "its body calls {}, which is not safe on several threads. Bring the data in with "
+               "tarn import",
                library);
 }
 
 }  // namespace
 
-Status admit_libraries(const Changes& changes, Access access) {
+Status admit_libraries(const Changes& changes) {
   if (state == nullptr) state = survey();
   State& all = *state;
   const auto is_sent = [&](std::string_view name) {
@@ -142,18 +126,14 @@ Status admit_libraries(const Changes& changes, Access access) {
   changes.linear_algebra.adopt();
   ++all.admissions;
   all.has_uses = false;
-  all.has_mains_files = changes.has_open_files;
-  const bool may_use_files =
-      access == Access::kWrite && !changes.has_open_files && netcdf::can_tell_state();
   for (Guard& guard : all.guards) {
     SystemLibrary* library = guard.system();
-    guard.set_closed(library != nullptr ? !is_sent(guard.name()) : !may_use_files);
+    guard.set_closed(library == nullptr || !is_sent(guard.name()));
     if (library == nullptr || library->travels.exchange(!guard.is_closed()) || guard.is_closed())
       continue;
     apply_redirects(library->object);
     disable_if_threaded(library->object);
   }
-  all.own_files = may_use_files ? netcdf::count_open_files() : -1;
   return {};
 }
 
@@ -181,23 +161,10 @@ Status check_libraries() {
   std::vector<std::string_view> used;
   for (const Guard& guard : all->guards) {
     if (!guard.was_used()) continue;
-    if (guard.system() == nullptr) return refuse_netcdf(guard.name(), all->has_mains_files);
+    if (guard.system() == nullptr) return refuse_netcdf(guard.name());
     used.push_back(guard.name());
   }
   return used.empty() ? Status{} : needs(used);
-}
-
-void prepare_thread_for_libraries() {
-  if (const State* all = state; all != nullptr && all->own_files >= 0) netcdf::prepare_thread();
-}
-
-Status check_files_are_closed() {
-  const State* all = state;
-  if (all == nullptr || all->own_files < 0 || netcdf::count_open_files() <= all->own_files)
-    return {};
-  return fault(Code::kBodyFailed,
-               "the body left a NetCDF file open, and only its worker has that. Close it in the "
-               "iteration that opens it");
 }
 
 }  // namespace tarn::globals

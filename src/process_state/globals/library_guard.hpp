@@ -11,13 +11,10 @@ namespace tarn::globals {
 
 // While no body runs: opens the libraries that bodies may use with this capture, and closes the
 // others.
-Status admit_libraries(const Changes& changes, Access access);
+Status admit_libraries(const Changes& changes);
 
 // For the handler of SIGSEGV, on any thread: whether it was such a fault, and the thread may go on.
 // A body may not. It would open the library to all the others, which may not be safe in it.
 bool absorb_library_fault(Address address, bool in_body);
-
-// After a serial launch.
-Status check_files_are_closed();
 
 }  // namespace tarn::globals

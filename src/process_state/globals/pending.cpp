@@ -2,7 +2,6 @@
 
 #include <cxxabi.h>
 
-#include "process_state/globals/abandoned.hpp"
 #include "process_state/globals/heap.hpp"
 #include "process_state/globals/start.hpp"
 #include "process_state/globals/symbols.hpp"
@@ -49,9 +48,7 @@ Word bytes_that_differ(Word one, Word other) {
 
 }  // namespace
 
-PendingWrites::~PendingWrites() { withdraw(); }
-
-void PendingWrites::withdraw() {
+PendingWrites::~PendingWrites() {
   if (claimed_.empty()) return;
   const heap::Lock lock;
   for (const Address block : std::exchange(claimed_, {})) lock.arena().release(block);
@@ -60,7 +57,6 @@ void PendingWrites::withdraw() {
 Status PendingWrites::add(const Buffer& written) {
   std::optional<Writes> writes = wire::decode<Writes>(written);
   if (!writes || !writes->runs.is_well_formed() || !writes->allocated.is_well_formed() ||
-      !writes->abandoned_contents.is_well_formed() ||
       writes->before.size() != writes->runs.words.size())
     return fault(Code::kInvalid, "the static variables that its body wrote arrived malformed");
   std::size_t next = 0;
@@ -77,8 +73,6 @@ Status PendingWrites::add(const Buffer& written) {
     blocks_[block.begin].assign(first, words);
   }
   std::ranges::copy(writes->exit_calls, std::back_inserter(exit_calls_));
-  abandoned_.add(writes->abandoned);
-  abandoned_contents_.push_back(std::move(writes->abandoned_contents));
   return {};
 }
 
@@ -96,7 +90,6 @@ void PendingWrites::change(Address address, Change more) {
 Buffer PendingWrites::over(const Buffer& captured) const {
   if (has_no_memory()) return captured;
   Changes changes = wire::decode<Changes>(captured).value();
-  changes.abandoned.add(abandoned_);
   Runs& runs = changes.runs;
   for (Address end = 0; const auto& [address, word] : words_) {
     // A place must lie within one variable or block, and no two blocks touch.
@@ -131,27 +124,7 @@ Status PendingWrites::prepare() {
     if (!lock.arena().claim(range_at(begin, words))) return no_memory();
     claimed_.push_back(begin);
   }
-  for (const Range& pages : ranges_in(abandoned_)) {
-    if (!lock.arena().is_for_bodies(pages) || !lock.arena().map(pages)) return no_memory();
-  }
   return {};
-}
-
-void PendingWrites::abandon(Arena& arena) const {
-  RangeSet all = arena.abandoned();
-  all.add(abandoned_);
-  arena.set_abandoned(std::move(all));
-  RangeSet filled;
-  for (const Runs& contents : abandoned_contents_) {
-    const auto is_abandoned = [&](const Range& pages) {
-      RangeSet asked;
-      asked.add(pages.begin, pages.end);
-      return asked.without(abandoned_).empty();
-    };
-    if (!contents.write(is_abandoned)) continue;
-    for (const Range& pages : contents.places) filled.add(pages.begin, pages.end);
-  }
-  for (const Range& pages : ranges_in(abandoned_.without(filled))) close_abandoned(pages);
 }
 
 void PendingWrites::make() {
@@ -168,7 +141,6 @@ void PendingWrites::make() {
                       : bytes_that_differ(word.before, word.after));
     }
     for (const Address block : freed_) lock.arena().release(block);
-    if (!abandoned_.empty()) abandon(lock.arena());
   }
   for (const auto& [function, argument, module] : exit_calls_)
     abi::__cxa_atexit(reinterpret_cast<void (*)(void*)>(function),

@@ -1,4 +1,4 @@
-// In the caller: what bodies have written to static variables, until their loop is saved.
+// In the caller: what bodies have written to static variables, on workers, until their loop ends.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -27,7 +27,6 @@ class PendingWrites {
   // Makes sure that make() will work. kBusy if the program has itself changed the same variables.
   Status prepare();
   void make();
-  void withdraw();  // Undoes prepare().
 
  private:
   struct Change {
@@ -36,15 +35,12 @@ class PendingWrites {
   };
 
   void change(Address address, Change more);
-  bool has_no_memory() const { return words_.empty() && blocks_.empty() && abandoned_.empty(); }
-  void abandon(Arena& arena) const;
+  bool has_no_memory() const { return words_.empty() && blocks_.empty(); }
 
   absl::btree_map<Address, Change> words_;  // Outside the new blocks.
   std::map<Address, std::vector<Word>> blocks_;
   std::vector<Address> freed_;
   std::vector<ExitCall> exit_calls_;
-  RangeSet abandoned_;
-  std::vector<Runs> abandoned_contents_;
   std::vector<Address> claimed_;  // By prepare(), and not yet the program's.
 };
 

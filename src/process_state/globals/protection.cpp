@@ -6,7 +6,6 @@
 #include <atomic>
 #include <mutex>
 
-#include "process_state/globals/abandoned.hpp"
 #include "process_state/globals/addresses.hpp"
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/heap.hpp"
@@ -153,7 +152,6 @@ const void* first_write() {
 std::optional<std::string> explain_fault(const void* place) {
   const Address address = address_of(place);
   if (const Disabled* library = find_byte(state.disabled, address)) return library->cause;
-  if (heap::is_abandoned(address)) return fmt::format("the body {}", kUsedAbandonedBlock);
   if (find_byte(state.withheld, address) == nullptr && !heap::is_tracked(address) &&
       (!is_callers({address, address + 1}) || find_range(modules(), address) != nullptr))
     return std::nullopt;

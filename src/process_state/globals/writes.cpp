@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <map>
-
 #include "process_state/globals/addresses.hpp"
 #include "process_state/globals/changes.hpp"
 #include "process_state/globals/objects.hpp"
@@ -11,10 +9,6 @@
 
 namespace tarn::globals {
 namespace {
-
-constexpr std::size_t kMostStrays = 16384;
-constexpr std::size_t kFewStrays = 256;  // Of one size, which come back even beyond that.
-constexpr std::size_t kMostBytesBeside = std::size_t{256} << 10;  // Of one size.
 
 std::size_t bytes_in(const Writes& writes) {
   return (writes.runs.words.size() + writes.allocated.words.size()) * sizeof(Word);
@@ -45,80 +39,13 @@ class Follower {
     return {};
   }
 
-  // A block that nothing points to has been leaked, or else its pointer is offset or disguised. It
-  // would travel with every later launch, so there are limits. A leak makes many blocks of one
-  // size, so the rarest sizes come first. Each word that comes back anyway could hide two pointers.
-  Status take_strays(const std::set<Address>& held) {
-    const std::size_t most = kMostStrays + bytes_in(writes_) / sizeof(std::uint32_t);
-    std::size_t count = 0;
-    std::size_t bytes = 0;
-    std::map<std::size_t, std::vector<Range>> by_size;
-    for (const Range& block : arena_.blocks_in(Zone::kBodies)) {
-      if (arena_.is_pinned(block.begin) || seen_.contains(block.begin)) {
-        count += seen_.contains(block.begin) ? 0 : 1;
-        bytes += block.size();
-      } else if (held.contains(block.begin)) {
-        by_size[block.size()].push_back(block);
-      }
-    }
-    std::vector<std::vector<Range>> groups;
-    groups.reserve(by_size.size());
-    for (auto& [size, blocks] : by_size) groups.push_back(std::move(blocks));
-    std::ranges::stable_sort(groups, {}, &std::vector<Range>::size);
-    for (const std::vector<Range>& group : groups) {
-      const std::size_t more = group.size() * group.front().size();
-      if ((group.size() > kFewStrays && count + group.size() > most) ||
-          bytes + more > kMaxCopiedTableBytes)
-        continue;
-      count += group.size();
-      bytes += more;
-      for (const Range& block : group) take(block.begin);
-    }
-    if (odd_pointer_ != 0 &&
-        !std::ranges::all_of(held, [&](Address block) { return seen_.contains(block); })) {
-      return fault(Code::kBodyFailed,
-                   "the body made {} point outside the memory that it has allocated, and there is "
-                   "too much of that to bring it all back. Keep a pointer to its start too",
-                   describe_variable(odd_pointer_));
-    }
-    abandon_rest(held);
-    return {};
+  // A block that nothing points to has been leaked, or else its pointer is offset or disguised.
+  Status check_all_are_seen(const std::set<Address>& held) const {
+    if (std::ranges::all_of(held, [&](Address block) { return seen_.contains(block); })) return {};
+    return fault(Code::kBodyFailed, "the body left memory that no plain pointer leads to");
   }
 
  private:
-  // Only a whole page can be made to fault, so strays that share one come back after all, if few.
-  void abandon_rest(const std::set<Address>& held) {
-    const auto is_left = [&](Address block) {
-      return held.contains(block) && !seen_.contains(block);
-    };
-    if (std::ranges::none_of(held, is_left)) return;
-    const std::vector<Range> blocks = arena_.blocks_in(Zone::kBodies);
-    RangeSet in_use;
-    for (const Range& block : blocks) {
-      const Range pages = pages_around(block);
-      if (!is_left(block.begin)) in_use.add(pages.begin, pages.end);
-    }
-    std::map<std::size_t, std::vector<Address>> beside;  // By size.
-    for (const Range& block : blocks) {
-      if (!is_left(block.begin)) continue;
-      if (!in_use.contains(block.begin)) {
-        const Range pages = pages_around(arena_.slot_of(block.begin));
-        writes_.abandoned.add(pages.begin, pages.end);
-      } else {
-        beside[block.size()].push_back(block.begin);
-      }
-    }
-    for (const auto& [size, group] : beside) {
-      if (size * group.size() > kMostBytesBeside) continue;
-      for (const Address block : group) take(block);
-    }
-    const std::vector<Range> abandoned = ranges_in(writes_.abandoned);
-    std::size_t bytes = 0;
-    for (const Range& pages : abandoned) bytes += pages.size();
-    if (bytes > kMaxCopiedTableBytes) return;
-    for (const Range& pages : abandoned) writes_.abandoned_contents.add(pages.area());
-  }
-
   // Adds the block there, if it is new.
   std::optional<Range> take(Address pointer) {
     const std::optional<Range> block = arena_.find(pointer);
@@ -130,9 +57,8 @@ class Follower {
   }
 
   bool is_thread_local(Address address) const {
-    const auto holds_it = [=](const Range& in) { return in.holds(address); };
-    return std::ranges::any_of(context_.thread_locals, holds_it) ||
-           std::ranges::any_of(context_.teams_thread_locals, holds_it);
+    return std::ranges::any_of(context_.thread_locals,
+                               [=](const Range& in) { return in.holds(address); });
   }
 
   Status check(Address place, Word word) {
@@ -142,7 +68,6 @@ class Follower {
                    "the body left a pointer to a thread_local variable, as a thread_local map, "
                    "set or list does, and that can't be brought back. Make it static or local");
     }
-    if (arena_.holds(word) && !arena_.find(word)) odd_pointer_ = place;
     if (arena_.holds(word) || !points_into_worker(word)) return {};
     return fault(Code::kBodyFailed,
                  "the body made {} point to something that only its worker has, such as a file, an "
@@ -170,7 +95,6 @@ class Follower {
   Writes& writes_;
   absl::flat_hash_set<Address> seen_;
   std::vector<Range> mapped_;
-  Address odd_pointer_ = 0;  // Where one lies that leads into the arena, but to no block.
 };
 
 }  // namespace
@@ -191,8 +115,7 @@ Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
   Follower follower(lock.arena(), context, writes);
   if (Status status = follower.follow(std::move(changed)); !status.ok()) return status;
 
-  if (writes.empty() || lock.held().empty()) return writes;
-  if (Status status = follower.take_strays(lock.held()); !status.ok()) return status;
+  if (Status status = follower.check_all_are_seen(lock.held()); !status.ok()) return status;
   return writes;
 }
 

@@ -175,11 +175,6 @@ void BodyFibers::run_fold() {
   launch_.kernel().fold(launch_.state(), piece.results.data(), piece.piece.iterations,
                         partial.bytes);
   thread_.partials().add(std::move(partial));
-  // The operator may write statics too, so the caller must be left nothing to merge.
-  const detail::Stretch& iterations = piece.piece.iterations;
-  if (launch_.is_serial() && !segments::divide(launch_.message()) &&
-      iterations.begin + iterations.count == launch_.pieces()->layout().size())
-    thread_.partials().add({.bytes = thread_.partials().total()});
 }
 
 void BodyFibers::run_tile() {
@@ -327,8 +322,14 @@ void BodyFibers::stopped(Fibers::Ending ending) {
 void BodyFibers::heed_objection() {
   std::optional<ambient::Objection> objection = thread_.ambient().take_objection();
   if (!objection) return;
-  if (objection->allows_serial) return launch_.ask_for_serial(std::move(objection->cause));
-  fail(std::move(objection->cause), true);
+  switch (objection->remedy) {
+    case ambient::Remedy::kSerial:
+      return launch_.ask_for_caller(std::move(objection->cause));
+    case ambient::Remedy::kRehearsal:
+      return launch_.ask_for_rehearsal();
+    case ambient::Remedy::kNone:
+      return fail(std::move(objection->cause), true);
+  }
 }
 
 // Fibers that ran rows end at their piece's end, or at a failure, which makes the rest needless.
@@ -348,7 +349,9 @@ void BodyFibers::fail(std::string cause, bool crashed) {
                                error != launch_.message().job.ambient.thread.error_number &&
                                ambient::Descriptors::of_this_thread().has_any_open())
     launch_.give_up(ambient::failed_disk(error));
-  if (thread_.rehearsal().is_on_trial()) return thread_.rehearsal().note_failure();
+  // The first trial is what the program would do, and a crash would end that.
+  if (thread_.rehearsal().is_on_trial() && !(crashed && thread_.rehearsal().is_on_first_trial()))
+    return thread_.rehearsal().note_failure();
   // The next fiber would warm up again, and wait for any lock that this one held.
   if (is_warming_up_) return launch_.give_up({Code::kNeedsSerial});
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();

@@ -14,8 +14,6 @@ void Executor::start(std::shared_ptr<Launch> launch, bool first) {
   enqueue([this, launch = std::move(launch), first] {
     const auto place = std::ranges::upper_bound(
         launches_, launch->ref(), {}, [](const auto& part) { return part->launch().ref(); });
-    if (launch->is_serial())
-      launch->host().loop.post([this, weak = std::weak_ptr(launch)] { sleep_watch_->watch(weak); });
     launches_.insert(place, std::make_shared<ThreadScheduler>(*this, launch, first));
   });
 }
@@ -51,7 +49,7 @@ void Executor::work() {
   PinnedBlocks::take_seat();
   Fibers fibers;
   fibers_ = &fibers;
-  sleep_watch_.emplace(whereabouts_.emplace());
+  whereabouts_.emplace();
   bool busy = false;
   while (true) {
     if (!busy && !launches_.empty()) idle_poll_.begin();

@@ -15,7 +15,7 @@
 
 #include "placement/model.hpp"
 #include "worker/execute/fiber.hpp"
-#include "worker/execute/sleep_watch.hpp"
+#include "worker/execute/whereabouts.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -61,7 +61,6 @@ class Executor {
 
   Fibers* fibers_ = nullptr;
   std::optional<Whereabouts> whereabouts_;
-  std::optional<SleepWatch> sleep_watch_;
   placement::Links links_;
   std::mt19937_64 random_{std::random_device{}()};
   absl::node_hash_map<std::pair<const detail::Kernel*, int>, placement::Site> sites_;

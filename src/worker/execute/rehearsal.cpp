@@ -3,6 +3,7 @@
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/system_libraries.hpp"
 #include "worker/execute/thread_scheduler.hpp"
+#include "worker/statics.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -42,7 +43,7 @@ void Rehearsal::enter(const void* guard) {
   if (Status status = try_twice(guard); !status.ok()) {
     launch.give_up(std::move(status));
   } else if (Result<Buffer> values = globals::written(places()); !values.ok()) {
-    launch.give_up(values.status());
+    launch.ask_for_caller(values.status().message);
   } else {
     Outcome outcome{.status = {Code::kInitialises},
                     .read = launch.why_over().read,
@@ -76,18 +77,20 @@ Status Rehearsal::try_twice(const void* guard) {
   if (const void* written = globals::first_write_beside(guards_)) return needs_serial(written);
   if (!first || guards_.empty()) return must_go_on(guard);
   const Result<Buffer> values = globals::written_so_far(places());
-  if (!values.ok()) return values.status();
+  if (!values.ok()) return {Code::kInitialises, values.status().message};
 
   const std::size_t entries = entries_;
   thread_.ambient().note_blocks(false);
   if (try_once() != first || entries_ != entries) return must_go_on(guard);
   const Result<Buffer> later = globals::written_so_far(places());
   if (!later.ok() || *later != *values) return needs_serial(guard);
-  return globals::check_libraries();  // The values might rest on one.
+  statics::check_for_writes(thread_.launch());  // The values might rest on a library.
+  return {};
 }
 
 // Gives nothing if it has an effect that can't be compared.
 std::optional<Rehearsal::Effects> Rehearsal::try_once() {
+  ++trials_;
   Effects effects;
   try {
     run(effects);
@@ -137,14 +140,9 @@ void Rehearsal::run(Effects& effects) {
 }
 
 bool Rehearsal::has_callers_state() const {
-  if (thread_.ambient().team().has_changed()) return false;
-  const ambient::ThreadState& callers = thread_.launch().message().job.ambient.thread;
   const ambient::Left left = thread_.ambient().left_so_far();
-  return !thread_.ambient().has_objection() && !left.has_own_files &&
-         left.state.modes == callers.modes && left.state.formats == callers.formats &&
-         left.state.thread_locals == callers.thread_locals && left.state.hidden == callers.hidden &&
-         left.state.openmp == callers.openmp &&
-         (left.state.exception_flags & callers.watched_flags()) == 0;
+  return !thread_.ambient().has_objection() && !left.has_unseen_state &&
+         left.state.is_as(thread_.launch().message().job.ambient.thread);
 }
 
 }  // namespace tarn::worker

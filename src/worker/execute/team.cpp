@@ -27,8 +27,14 @@ void Team::Turn::end(Member& member) {
   member.team.mutex_.unlock();
 }
 
+void Team::run_region(openmp::Fork fork, Work region, unsigned threads) {
+  if (!Fibers::is_on_fiber() && own == nullptr) return fork(region);
+  openmp::run_bodys_region(ThreadScheduler::current().launch().message().job.ambient, fork, region,
+                           threads, run);
+}
+
 // A team that is disbanded is never freed, as its threads may still be running.
-void Team::run(absl::FunctionRef<void(Work)> fork, Work region) {
+void Team::run(openmp::Fork fork, Work region) {
   Team* team = led = new Team;
   fork([team, region] { team->take_part(region); });
   context = team->bodys_;

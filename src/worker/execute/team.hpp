@@ -4,10 +4,9 @@
 // with the body's Context and its thread's scheduler. No fiber is suspended within a region.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <mutex>
 
+#include "process_state/ambient/openmp.hpp"
 #include "tarn/detail/context.hpp"
 #include "worker/execute/lone_lane.hpp"
 
@@ -17,7 +16,7 @@ class ThreadScheduler;
 
 class Team {
  public:
-  using Work = absl::FunctionRef<void()>;
+  using Work = openmp::Work;
 
   // A thread, while it runs its share of the region.
   struct Member {
@@ -47,9 +46,8 @@ class Team {
     Member* const taker_ = own != nullptr && !own->has_turn ? own : nullptr;
   };
 
-  // From a fiber. `fork` has each thread of a team call the function that it is given, and waits
-  // for them all. That function calls `region`.
-  static void run(absl::FunctionRef<void(Work)> fork, Work region);
+  // For each region that starts in a worker.
+  static void run_region(openmp::Fork fork, Work region, unsigned threads);
 
   static Member* member() { return own; }  // The calling thread, or null.
   // Where a fiber would end. A thread other than the body's can only crash, which ends the fiber.
@@ -59,6 +57,7 @@ class Team {
 
  private:
   Team();
+  static void run(openmp::Fork fork, Work region);
   void take_part(Work region);
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local Member* own = nullptr;

@@ -1,7 +1,5 @@
 #include "worker/execute/thread_scheduler.hpp"
 
-#include "worker/openmp.hpp"
-
 namespace tarn::worker {
 namespace {
 
@@ -35,9 +33,7 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
 bool ThreadScheduler::advance(bool must_wait) {
   if (ambient::has_stranded_threads() && !launch_->is_serial()) [[unlikely]] {
     // New workers would only meet the same failure again.
-    if (ambient::is_worker_spoilt() && launch_->has_failed())
-      launch_->ask_for_serial(
-          "an iteration has failed while it held a lock, as Fortran's output does");
+    if (ambient::is_worker_spoilt() && launch_->has_failed()) launch_->ask_for_rehearsal();
     launch_->give_up(fault(Code::kBusy, "a body has left a thread running in its worker"));
     return true;
   }
@@ -153,8 +149,8 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
   // Records may have been passed over for want of credit.
   if (sweeper_.advance()) return true;
 
-  if (!launch_->is_serial() && ambient_.may_share_files()) [[unlikely]]
-    launch_->ask_for_serial(ambient::kSharesFile);
+  if (ambient_.may_share_files()) [[unlikely]]
+    launch_->ask_for_caller(ambient::kSharesFile);
   report_reads(outcome_);
   launch_->read_log().files()->look_again();
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));

@@ -34,7 +34,9 @@ std::optional<Overrun> Whereabouts::find_overrun(const Launch& launch, Time now)
   const Duration lasted = now - seen_since_;
   // A tile waits for its blocks in place, and a false alarm would slow the rest of its stencil.
   const bool may_be_waiting = lasted < kLongestWithoutCpu || place->iteration == Overrun::kOfTile;
-  if (cpu_ns() - *cpu_ns_then_ < kLeastCpuNs && may_be_waiting) return std::nullopt;
+  const bool may_need_program = launch.is_serial() && launch.message().job.ambient.has_threads;
+  if (cpu_ns() - *cpu_ns_then_ < kLeastCpuNs && may_be_waiting && !may_need_program)
+    return std::nullopt;
   if (place->iteration != kAtOwnIndex) return Overrun{place->iteration, lasted.count()};
   return Overrun{launch.pieces()->layout().position_of(place->index), lasted.count()};
 }

@@ -305,7 +305,7 @@ void Launch::reply_to(Done<Outcome> done) {
   std::optional<Duration> budget;
   if (pieces_ && !sweeps_ && !is_serial()) {
     budget.emplace(placement::Planner::first_budget_ns(message_.policy, message_.nodes.size()));
-  } else if (message_.job.watched_after && !is_serial()) {
+  } else if (message_.job.watched_after) {
     budget = Overrun::kBetweenLooks;
   }
   loop_side_.reporter.ask(budget, std::move(done));

@@ -58,11 +58,17 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // How many of the worker's threads take part, from the first.
   std::uint32_t threads() const { return kernel_ == nullptr ? 0 : threads_; }
   // Gives the launch up, unless it is serial already. The caller then replaces the workers, prints
-  // "LOOP runs serially, on one thread: WHY", and runs it again as StartLaunch::serial says. A
-  // stencil fails instead. Not for a signal handler.
+  // "LOOP runs serially, on one thread: WHY", and runs it so. Not for a signal handler.
   void ask_for_serial(std::string why) {
     if (!is_serial()) give_up({Code::kNeedsSerial, std::move(why)});
   }
+  // Likewise, but no worker can run it even serially.
+  void ask_for_caller(std::string why) {
+    const Code code = message_.job.is_rehearsal ? Code::kInitialises : Code::kNeedsSerial;
+    report({.status = {code, std::move(why)}, .needs_new_workers = true});
+  }
+  // An iteration has failed in a way that leaves it to a rehearsal to find the lowest that does.
+  void ask_for_rehearsal() { report({.status = {Code::kInitialises}, .needs_new_workers = true}); }
 
   // The calling thread's. Null for a slot that is not in the snapshot.
   const View* view(Slot slot) const { return pinned_[PinnedBlocks::seat()].view(slot); }

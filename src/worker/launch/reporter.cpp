@@ -48,7 +48,7 @@ void Reporter::answer() {
     outcome.census = {{load(!is_idle)}, launch_.exchange().take_forecast()};
   }
   // An idle worker may be running others' calls.
-  if (!launch_.is_over() && launch_.message().job.watched_after && !launch_.is_serial())
+  if (!launch_.is_over() && launch_.message().job.watched_after)
     outcome.overrun = launch_.host().find_overrun(launch_);
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(outcome);
 }

@@ -6,6 +6,7 @@ with the plain loop or, where `may_refuse` allows, if it doesn't compile or is r
 
 import re
 import subprocess
+import tempfile
 from typing import NoReturn
 
 from rig import SCRATCH, TARN, Cluster, run, undecided, verdict
@@ -43,9 +44,11 @@ inline void compare(const char* what, double got, double want) {
   compare(what, std::vector{got}, [=](Index) { return want; });
 }
 
+void allow_serial(const char* reason) { std::fprintf(stderr, "<failing %s>\n", reason); }
+
 // Prints whether the work fails with these words. It may first run serially only for the reason given, if any.
 void fails(const char* what, const char* words, auto work, const char* serial_for = "") {
-  std::fprintf(stderr, "<failing %s>\n", serial_for);
+  allow_serial(serial_for);
   try {
     work();
     std::printf("WRONG %s: it did not fail\n", what);
@@ -75,6 +78,11 @@ def starting(text: str, word: str) -> list[str]:
     return [line for line in text.splitlines() if line.startswith(word)]
 
 
+def with_own_folder(env: dict[str, str] | None) -> dict[str, str]:
+    """So that no run finds the files that another's bodies have left."""
+    return {"TMPDIR": tempfile.mkdtemp(dir=SCRATCH)} | (env or {})
+
+
 def start_timer(seconds: int) -> subprocess.Popen[bytes]:
     """A process that ends after that long on an idle machine, and later in proportion if workers wait for cores."""
     spin = f"ulimit -c 0 -t {seconds}; while :; do :; done"
@@ -94,7 +102,7 @@ def check(
     built = build("control", source, "-DCONTROL", *flags)
     if built.returncode:
         undecided(f"the control does not compile: {built.stderr[-300:]}")
-    done = cluster.run("./control", env=env, limit=limit)
+    done = cluster.run("./control", env=with_own_folder(env), limit=limit)
     if (
         done.returncode
         or not starting(done.stdout, "same")
@@ -115,7 +123,7 @@ def check(
             ),
         )
     timer = start_timer(core_limit) if core_limit else None
-    done = cluster.run("./subject", env=env, limit=limit)
+    done = cluster.run("./subject", env=with_own_folder(env), limit=limit)
     is_late = timer is not None and timer.poll() is not None
     if timer:
         timer.kill()
@@ -146,7 +154,7 @@ def holds(
     built = build("subject", source, *flags)
     if built.returncode:
         undecided(f"it does not compile: {built.stderr[-300:]}")
-    done = cluster.run("./subject", env=env)
+    done = cluster.run("./subject", env=with_own_folder(env))
     print(done.stdout + done.stderr)
     faults = starting(done.stdout, "WRONG") + starting(done.stdout, "REFUSED")
     allowed = ""

@@ -1,4 +1,4 @@
-"""What a body does to its files in $TMPDIR works as in a plain loop, or fails the loop. It does not just return an error."""
+"""What a body does to its files in $TMPDIR works as in a plain loop, also if a worker may not do it."""
 
 from _serial import holds
 
@@ -27,13 +27,13 @@ void test() {
   compare("truncate", result_of([](Path file, Path) { return truncate(file, 4) + std::filesystem::file_size(file); }), 4);
   compare("creat", result_of([](Path, Path other) { return close(creat(other, 0600)); }), 0);
   compare("a file that is missing", result_of([](Path, Path other) { return truncate(other, 0); }), -1);
-  const char* const kWords = "a worker may not";
-  fails("link", kWords, [] { result_of([](Path file, Path other) { return link(file, other); }); });
-  fails("symlink", kWords, [] { result_of([](Path file, Path other) { return symlink(file, other); }); });
-  fails("rename", kWords, [] { result_of([](Path file, Path other) { return rename(file, other); }); });
-  fails("mkfifo", kWords, [] { result_of([](Path, Path other) { return mkfifo(other, 0600); }); });
-  fails("utimensat", kWords, [] { result_of([](Path file, Path) { return utimensat(AT_FDCWD, file, nullptr, 0); }); });
-  fails("futimens", kWords, [] { result_of([](Path file, Path) { return futimens(open(file, O_RDWR), nullptr); }); });
+  compare("link", result_of([](Path file, Path other) { return link(file, other); }), 0);
+  compare("symlink", result_of([](Path file, Path other) { return symlink(file, other); }), 0);
+  compare("rename", result_of([](Path file, Path other) { return rename(file, other); }), 0);
+  compare("mkfifo", result_of([](Path, Path other) { return mkfifo(other, 0600); }), 0);
+  compare("utimensat", result_of([](Path file, Path) { return utimensat(AT_FDCWD, file, nullptr, 0); }), 0);
+  compare("futimens", result_of([](Path file, Path) { return futimens(open(file, O_RDWR), nullptr); }), 0);
+  fails("in a worker", "a worker may not", [] { tarn::forall(Domain(1), [](Index) { futimens(fileno(std::tmpfile()), nullptr); }); });
 }
 """,
     may_be_serial=True,

@@ -1,4 +1,4 @@
-"""A descriptor that a body opens on its first call never reaches main in a static. One that it closes again is fine."""
+"""A descriptor that a body opens on its first call, and keeps in a static, works in main and in later loops."""
 
 import rig
 
@@ -8,7 +8,6 @@ program = rig.program(
 #include <fcntl.h>
 #include <unistd.h>
 #include <cstdio>
-#include <cstring>
 #include <tarn/tarn.hpp>
 int file = -1;
 int digit(int k, bool closes) {
@@ -19,10 +18,9 @@ int digit(int k, bool closes) {
   return read - '0';
 }
 int main() {
-  for (const bool closes : {true, false, true}) try {
+  for (const bool closes : {true, false, true}) {
     std::printf("%ld ", long(tarn::reduce(tarn::Domain(10), tarn::sum, [=](tarn::Index k) { return digit(k, closes); })));
-  } catch (const tarn::Error& error) {
-    std::printf("%s ", std::strstr(error.what(), "left a file open") ? "refused" : error.what());
+    if (file >= 0) std::printf("%d ", digit(7, false));
   }
   std::printf("%d", file);
 }
@@ -30,4 +28,4 @@ int main() {
     f'-DTABLE="{rig.SCRATCH}/table"',
 )
 done = rig.Cluster(3).run(program)
-rig.verdict(done.stdout == "45 refused 45 -1", f"the sums and the descriptor: {done.stdout}")
+rig.verdict(done.stdout == "45 45 7 45 -1", f"the sums and the descriptor: {done.stdout}")

@@ -1,9 +1,8 @@
-"""A body's Fortran reads a file that it opens with no action. What would show that it can't write there fails the loop."""
+"""A body's Fortran reads, writes, asks about and deletes a file as a plain loop's does, however it opens it."""
 
 from _serial import holds
 from rig import SCRATCH
 
-(SCRATCH / "table.txt").write_text("1.5 2.5 3.5\n")
 (SCRATCH / "physics.f90").write_text(
     f"""
 real(c_double) function look_up(k, how) bind(c)
@@ -14,6 +13,8 @@ real(c_double) function look_up(k, how) bind(c)
   real(8) :: table(3)
   integer :: unit, status
   unit = 10
+  status = 0
+  table = 0
   select case (how)
   case (1)
     open(newunit=unit, file=path)
@@ -27,7 +28,7 @@ real(c_double) function look_up(k, how) bind(c)
     open(unit, file=path, status='old')
   end select
   inquire(unit, form=answer)
-  read(unit, *) table
+  read(unit, *, iostat=status) table
   if (how == 5) write(unit, *, iostat=status) table
   if (how == 6) endfile(unit, iostat=status)
   if (how == 7) inquire(unit, action=answer)
@@ -37,7 +38,7 @@ real(c_double) function look_up(k, how) bind(c)
   if (how == 11) close(unit, status='delete', iostat=status)
   close(unit)
   open(unit=10, status='scratch')
-  write(10, *) table(k + 1)
+  write(10, *) table(k + 1) + 10 * status + 100000 * ichar(answer(1:1))
   rewind(10)
   read(10, *) look_up
   close(10)
@@ -46,14 +47,23 @@ end function
 )
 holds(
     r"""
+#include <fstream>
 extern "C" double look_up(int k, int how);
-std::vector<double> look_up_all(int how) {
-  return tarn::collect(Domain(3), [=](Index k) { return look_up(k, how); });
+std::string text_left() {
+  std::string text;
+  std::getline(std::ifstream("table.txt"), text, '\0');
+  std::ofstream("table.txt") << "1.5 2.5 3.5\n";
+  return text;
 }
 void test() {
-  for (const int how : {2, 3, 4, 11}) fails("another open, or a delete", "table.txt", [=] { look_up_all(how); });
-  for (const int how : {5, 6, 7, 8, 9, 10}) fails("a write, or a question", "action='read'", [=] { look_up_all(how); });
-  for (const int how : {0, 1}) compare("the values", look_up_all(how), [](Index k) { return k + 1.5; });
+  text_left();
+  compare("the table", look_up(1, 0) - look_up(0, 0), 1);
+  for (int how = 0; how <= 11; ++how) {
+    const auto got = tarn::collect(Domain(how == 11 ? 1 : 3), [=](Index k) { return look_up(k, how); });
+    const std::string left = text_left();
+    compare("the values", got, [=](Index k) { return look_up(k, how); });
+    compare("the file", left == text_left(), true);
+  }
 }
 """,
     "physics.f90",

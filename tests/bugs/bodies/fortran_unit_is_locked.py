@@ -18,8 +18,13 @@ subroutine report(cell) bind(c)
 end subroutine
 
 subroutine load() bind(c)
-  integer :: status
-  open(10, file='weights.txt', status='old', iostat=status)
+  use iso_c_binding
+  interface
+    integer(c_int) function weights() bind(c)
+      import
+    end function
+  end interface
+  write(0, *) weights()
 end subroutine
 """
 )
@@ -27,6 +32,7 @@ end subroutine
 check(
     r"""
 extern "C" void report(long cell), load();
+extern "C" int weights() { return std::fopen("weights.txt", "r") != nullptr; }
 tarn::Array<double, 1>* depths;
 extern "C" double depth_at(long cell) { return (*depths)(cell); }
 

@@ -1,4 +1,4 @@
-"""Iterations that read a table through Fortran units of their own get a plain loop's values. A loop that leaves one open fails."""
+"""Iterations that read a table through Fortran units of their own get a plain loop's values. Main can read on from one."""
 
 import rig
 
@@ -32,22 +32,20 @@ end function
 program = rig.program(
     """
 #include <cstdio>
-#include <cstring>
 #include <tarn/tarn.hpp>
 extern "C" int look_up(int, int);
 int main() {
   const auto domain = tarn::Domain(2000).distributed(tarn::Distribution::block, {100});
-  for (const int way : {0, 1, 2, 1}) try {
+  for (const int way : {0, 1, 2}) {
     const auto got = tarn::collect(domain, [=](tarn::Index k) { return look_up(way, k); });
     int wrong = 0;
     for (int k = 0; k < 2000; ++k) wrong += got[k] != 1 + (way == 0 ? k % 50 : k);
     std::printf("%d ", wrong);
-  } catch (const tarn::Error& error) {
-    std::printf("%s ", std::strstr(error.what(), "unit 21 open") ? "refused" : error.what());
   }
+  std::printf("%d", look_up(2, 0));
 }
 """,
     "own.f90",
 )
 done = rig.Cluster(3, "--threads", 2).run(program)
-rig.verdict(done.stdout == "0 0 refused 0 ", f"wrong values of each loop: {done.stdout}")
+rig.verdict(done.stdout == "0 0 0 2001", f"wrong values of each loop: {done.stdout}")

@@ -1,9 +1,4 @@
-"""Promise: docs/guarantees.md, "A body computes what it would in a serial loop".
-
-Cause: the buffer that `gmtime` returns is the C library's, and does not come back from the worker.
-"""
-
-# Open bug: expected to fail.
+"""A body's gmtime overwrites the result that main holds, as a plain loop's does."""
 
 from rig import Cluster, program, verdict
 

@@ -1,11 +1,4 @@
-"""A long list whose links are all disguised is lost, if its blocks lie among others that the body keeps.
-
-Promise: docs/guarantees.md, a body "computes what it would in a serial loop over the snapshot, or does not compile, or
-fails its loop".
-Cause: it can't be told from a leak, and its pages can't be made to fault. See journal/bugs/abandoned-blocks-dangle.md.
-"""
-
-# Open bug: expected to fail.
+"""Blocks that only disguised pointers lead to are whole in main, also among others of their size that a body keeps."""
 
 from _serial import check
 
@@ -34,4 +27,5 @@ void test() {
   compare("the length", length, kCount);
 }
 """,
+    may_refuse=False,
 )

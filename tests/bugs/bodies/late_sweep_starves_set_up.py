@@ -1,9 +1,4 @@
-"""A stencil ends if its body needs, in order to end a late sweep, a global that it sets at an earlier index of that sweep.
-
-Cause: an alarm has only the next sweep run by elements. See journal/bugs/shipped-call-starved-set-up.md.
-"""
-
-# Open bug: expected to fail.
+"""A stencil ends if its body needs, in order to end a late sweep, a global that it sets at an earlier index of that sweep."""
 
 from _serial import check
 

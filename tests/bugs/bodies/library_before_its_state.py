@@ -20,12 +20,15 @@ void test() {
 
   int file = 0;
   nc_create("unwritten.nc", NC_DISKLESS, &file);
-  fails("main's file", "main has a NetCDF file open", [=] {
-    tarn::forall(Domain(50), [=](Index) {
-      for (int axes = 0; nc_inq_ndims(file, &axes) != NC_NOERR;) {
-      }
-    });
-  });
+  int axis = 0;
+  nc_def_dim(file, "x", 7, &axis);
+  allow_serial("libnetcdf");
+  compare("main's file", tarn::reduce(Domain(50), tarn::sum, [=](Index) {
+    int axes = 0;
+    while (nc_inq_ndims(file, &axes) != NC_NOERR) {
+    }
+    return axes;
+  }), 50);
 }
 """,
     "-Wl,--no-as-needed",

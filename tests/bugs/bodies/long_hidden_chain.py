@@ -1,4 +1,4 @@
-"""Blocks to which only disguised pointers lead are whole in main and in later loops, or their use is an error that says why.
+"""Blocks to which only disguised pointers lead are whole in main and in later loops.
 
 No later block takes their place, and a body that merely leaks as much goes on working.
 """
@@ -43,11 +43,7 @@ int main(int, char** words) {
     return sum;
   });
   std::cout << (sum == count / every + 3 ? "kept" : "wrong");
-  try {
-    std::cout << (tarn::reduce(Domain(1), tarn::sum, [](Index) { return length(); }) == count ? " whole" : " wrong");
-  } catch (const tarn::Error& error) {
-    std::cout << (std::string(error.what()).find("taken for a leak") != std::string::npos ? " refused" : error.what());
-  }
+  std::cout << (tarn::reduce(Domain(1), tarn::sum, [](Index) { return length(); }) == count ? " whole" : " wrong");
   std::cout << std::flush;
   const long found = length();
   std::cout << (found == count ? " whole" : " wrong");
@@ -57,18 +53,17 @@ int main(int, char** words) {
 cluster = Cluster(3)
 NEVER = 1 << 30
 faults = []
-for arguments, wanted in {
-    (2000, 8, NEVER): "kept whole whole",
-    (20000, 8, NEVER): "kept refused whole",
-    (40000, 24, 10): "kept whole whole",  # The list's words raise the limit.
-    (20000, 24, 2000): "kept refused whole",  # Some share a page with the list's nodes.
-    (20, 1 << 20, NEVER): "kept refused",
-    (50000, 500, NEVER): "kept refused",
-}.items():
+for arguments in (
+    (2000, 8, NEVER),
+    (20000, 8, NEVER),
+    (40000, 24, 10),
+    (20000, 24, 2000),  # Some share a page with the list's nodes.
+    (20, 1 << 20, NEVER),
+    (50000, 500, NEVER),
+):
     done = cluster.run(subject, *arguments)
-    is_told = done.returncode == 1 and "tarn: the program used memory" in done.stderr
-    if done.stdout != wanted or not (done.returncode == 0 if wanted.endswith("whole") else is_told):
+    if done.stdout != "kept whole whole" or done.returncode:
         faults.append(
             f"{arguments} ended with {done.returncode}: {done.stdout} {done.stderr[-200:]}"
         )
-verdict(not faults, "; ".join(faults) or "each chain is whole, or its use is refused")
+verdict(not faults, "; ".join(faults) or "each chain is whole")

@@ -1,4 +1,4 @@
-"""A body that polls for the work of a thread of main's fails its loop, however it waits. A long computation goes on."""
+"""A body that polls for the work of a thread of main's gets it, however it waits. A long computation goes on."""
 
 from _serial import build
 from rig import Cluster, undecided, verdict
@@ -22,15 +22,16 @@ void test() {
   std::thread([] {
     for (;; std::this_thread::sleep_for(1ms)) answered = asked.load();
   }).detach();
-  const auto refused = [](auto body) {
-    fails("a wait", "waits for another thread", [=] { tarn::forall(Domain(2), body); });
+  const auto served = [](auto body) {
+    tarn::forall(Domain(2), body);
+    compare("answers", answered, 2);
   };
   const std::string how = std::getenv("HOW");
-  if (how == "sleep") refused([](Index) { ask([] { std::this_thread::sleep_for(50ms); }); });
-  if (how == "yield") refused([](Index) { ask(std::this_thread::yield); });
-  if (how == "spin") refused([](Index) { ask([] {}); });
+  if (how == "sleep") served([](Index) { ask([] { std::this_thread::sleep_for(50ms); }); });
+  if (how == "yield") served([](Index) { ask(std::this_thread::yield); });
+  if (how == "spin") served([](Index) { ask([] {}); });
   if (how == "thread")
-    refused([](Index) { std::thread([] { ask([] { std::this_thread::sleep_for(50ms); }); }).join(); });
+    served([](Index) { std::thread([] { ask([] { std::this_thread::sleep_for(50ms); }); }).join(); });
   if (how != "compute") return;
   tarn::forall(Domain(1), [](Index) {
     ++asked;

@@ -1,10 +1,4 @@
-"""A body hangs if it waits for a thread of main's without sleeping, and counts its tries or reads the clock.
-
-Promise: docs/program/loops.md, a loop fails if its body "waits for one that `main` started".
-Cause: such a wait looks like a long computation to execute/sleep_watch.cpp, which must not refuse those.
-"""
-
-# Open bug: expected to fail.
+"""A body that spins for a thread of main's gets its answer, also if it counts its tries."""
 
 from _serial import check
 
@@ -28,5 +22,6 @@ void test() {
   compare("requests", asked, 2);
 }
 """,
+    may_refuse=False,
     limit=20,
 )

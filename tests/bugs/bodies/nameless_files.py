@@ -1,4 +1,4 @@
-"""A body may use tmpfile, in parallel. A copy that would set permissions is refused by name."""
+"""A body may use tmpfile, in parallel. One that copies a file in $TMPDIR runs serially."""
 
 from _serial import holds
 
@@ -18,14 +18,14 @@ void test() {
     return back;
   });
   compare("read back", got, [](Index k) { return k; });
-  fails("copy_file", "through streams", [] {
-    tarn::forall(Domain(1), [](Index) {
-      const std::filesystem::path folder = std::filesystem::temp_directory_path();
-      std::ofstream(folder / "first of a body") << "text";
-      std::error_code ignored;
-      std::filesystem::copy_file(folder / "first of a body", folder / "second of a body", ignored);
-    });
-  }, "uses a file in $TMPDIR");
+  allow_serial("uses a file in $TMPDIR");
+  tarn::forall(Domain(1), [](Index) {
+    const std::filesystem::path folder = std::filesystem::temp_directory_path();
+    std::ofstream(folder / "first") << "text";
+    std::error_code ignored;
+    std::filesystem::copy_file(folder / "first", folder / "second", ignored);
+  });
+  compare("the copy", std::filesystem::file_size(std::filesystem::temp_directory_path() / "second"), 4);
 }
 """,
 )

@@ -24,7 +24,7 @@ int main() {
 """,
     "-lnetcdf",
 )
-done = rig.Cluster().run(program)
+done = rig.Cluster().run(program, env={"TMPDIR": str(rig.SCRATCH)})
 if done.stdout != "2":
     rig.undecided((done.stdout + done.stderr)[-300:])
 rig.verdict("HDF5-DIAG" not in done.stderr, done.stderr[:300])

@@ -1,4 +1,4 @@
-"""OpenMP in a body is as in a plain loop: in a static's initialiser, nested, and on a body's own thread. Nested teams are refused."""
+"""OpenMP in a body is as in a plain loop: in a static's initialiser, nested, and on a body's own thread."""
 
 from _serial import check
 
@@ -27,9 +27,7 @@ void test() {
   compare("what an initialiser left in the team", in_team([] { return own; }), 4);
   compare("the team of a body's thread", once([=](Index) { return std::async(std::launch::async, [=] { return in_team(one); }).get(); }), 5);
   omp_set_max_active_levels(2);
-#ifndef CONTROL
-  fails("nested teams", "OMP_MAX_ACTIVE_LEVELS=1", [=] { once([=](Index) { return in_team([=] { return in_team(one); }); }); });
-#endif
+  compare("nested teams", once([=](Index) { return in_team([=] { return in_team(one); }); }), 25);
   omp_set_max_active_levels(1);
   compare("a nested region", once([=](Index) { return in_team([=] { return in_team(one); }); }), 5);
 }

@@ -1,7 +1,5 @@
 """Tables that main's OpenMP team has allocated travel as those of its first thread do."""
 
-# Open bug: expected to fail.
-
 from _serial import holds
 from rig import SCRATCH
 

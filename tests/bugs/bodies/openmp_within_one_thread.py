@@ -1,4 +1,4 @@
-"""A region within another has the team that it has in main, or the loop is refused because both would have one."""
+"""A region within another has the team that it has in main. Its loop is serial only if both have one."""
 
 from _serial import build
 from rig import Cluster, undecided, verdict
@@ -52,7 +52,6 @@ long size_of(int shape, const tarn::Array<long, 1>& ones) {
   return 0;
 }
 
-// The loop comes first, as a region in main would give all later ones their teams.
 void test() {
   const int shape = std::atoi(std::getenv("SHAPE"));
   const auto ones = fresh<long>("ones", Domain(4));
@@ -66,7 +65,7 @@ for name, *flags in (["plain"], ["sets", "-DSETS"]):
         undecided(f"it does not compile: {built.stderr[-300:]}")
 cluster = Cluster(3)
 faults = []
-for name, threads, limit, same, refused in (
+for name, threads, limit, same, serial in (
     ("plain", "3", None, "0123458", ""),
     ("plain", "3,2", None, "0158", "234"),
     ("plain", "3,1", None, "0134", "2"),
@@ -77,11 +76,10 @@ for name, threads, limit, same, refused in (
     ("plain", "3", "1", "9", ""),
     ("plain", "3", "2", "09", ""),
 ):
-    for shape in same + refused:
+    for shape in same + serial:
         env = {"SHAPE": shape, "OMP_NUM_THREADS": threads, "OMP_WAIT_POLICY": "passive"}
         done = cluster.run(f"./{name}", env=env | ({"OMP_THREAD_LIMIT": limit} if limit else {}))
-        wanted = "same the team" if shape in same else "region within another"
-        if wanted not in done.stdout or (
+        if "same the team" not in done.stdout or (
             shape in "012345" and shape in same and "serially" in done.stderr
         ):
             faults.append(f"{name} {threads} shape {shape}: {done.stdout + done.stderr}")

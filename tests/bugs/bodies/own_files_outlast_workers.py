@@ -22,9 +22,8 @@ long count() {
 }
 void show(auto body) try {
   std::cout << tarn::collect(tarn::Domain(4), body).back() << std::endl;
-} catch (const tarn::Error& error) {
-  const std::string text = error.what();
-  std::cout << (text.find("Remove it before the loop ends") != text.npos ? "refused" : "failed") << std::endl;
+} catch (const tarn::Error&) {
+  std::cout << "failed" << std::endl;
 }
 int main() {
   const auto counting = [](Index) { return count(); };
@@ -49,4 +48,4 @@ for node in range(3):
 child.stdin.write("\n")
 child.stdin.flush()
 said = (said + child.stdout.read()).split()
-verdict(said == ["4", "8", "failed", "refused", "12", "0", "4"], f"the loops gave {said}")
+verdict(said == ["4", "8", "failed", "1", "20", "0", "4"], f"the loops gave {said}")

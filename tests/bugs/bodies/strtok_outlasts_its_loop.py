@@ -9,7 +9,7 @@ holds(
 #include <stdexcept>
 #include <thread>
 
-char first[] = "1 2", second[] = "3 4 5 6 7", third[] = "8 9", fourth[] = "1 2 3";
+char first[] = "1 2", second[] = "3 4 5 6 7 8", third[] = "8 9", fourth[] = "1 2 3";
 std::string kept = "some words that are too many to lie in the string itself";
 
 int next() { return *std::strtok(nullptr, " "); }
@@ -21,7 +21,7 @@ void test() {
   compare("a loop's next words", tarn::collect(Domain(2), [](Index) { return next(); }), [](Index k) { return int('5' + k); });
   fails("a loop", "no data", [] { tarn::forall(Domain(1), [](Index) { next(), throw std::runtime_error("no data"); }); });
   tarn::forall(Domain(1), [](Index) { static int loops; ++loops; });
-  compare("the word after a failed loop and one with no words", next(), '7');
+  compare("the word after a failed loop and one with no words", next(), '8');
 
   std::strtok(kept.data(), " ");
   compare("a word in the heap", tarn::collect(Domain(1), [](Index) { return next(); })[0], 'w');
@@ -44,10 +44,10 @@ void test() {
   };
   compare("words of its own", tarn::reduce(Domain(5000), tarn::sum, words_of_its_own), 17 * 5000);
 
-  char local[] = "1 2";
+  char local[] = "1 2 3";
   std::strtok(local, " ");
-  fails("going on in main's stack", "strtok_r", [] { tarn::forall(Domain(1), [](Index) { next(); }); });
-  compare("the word in main's stack", next(), '2');
+  compare("a word in main's stack", tarn::collect(Domain(1), [](Index) { return next(); })[0], '2');
+  compare("main's word after it", next(), '3');
 
   if (std::setlocale(LC_CTYPE, "C.UTF-8") == nullptr) return;
   wchar_t euro = 0;

@@ -1,4 +1,4 @@
-"""main can't go on with a strtok that a body began on its own text, and is told so."""
+"""main can go on with a strtok that a body began on its own text."""
 
 from rig import Cluster, program, verdict
 
@@ -16,6 +16,6 @@ int main() {
 )
 done = Cluster(3).run(subject)
 verdict(
-    done.stdout == "4\n" or (done.returncode == 1 and "strtok can't go on" in done.stderr),
+    done.stdout == "4\n",
     f"status {done.returncode}: {done.stdout} {done.stderr[-200:]}",
 )

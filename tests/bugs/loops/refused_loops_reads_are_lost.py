@@ -10,7 +10,6 @@ from rig import Cluster, program, verdict
 
 job = program(
     r"""
-#include <fcntl.h>
 #include <iostream>
 #include <thread>
 #include <tarn/tarn.hpp>
@@ -30,7 +29,7 @@ int main(int, char** words) {
           if (bad(k) == 0) return;
           if (how == 't') throw std::runtime_error("bad data");
           if (how == 'p') std::getchar();
-          if (how == 'f') ++reports, open((std::getenv("TMPDIR") + std::string("/report")).c_str(), O_CREAT | O_WRONLY, 0600);
+          if (how == 'f') ++reports, static_cast<void>(bad.get());
         });
       } catch (const tarn::Error&) {
         alarm(0) = 1;
@@ -46,5 +45,5 @@ int main(int, char** words) {
 """
 )
 cluster = Cluster(3)
-said = {how: cluster.run(job, how, input="").stdout for how in ("throw", "pause", "file")}
+said = {how: cluster.run(job, how, input="").stdout for how in ("throw", "pause", "forbidden")}
 verdict(set(said.values()) == {"conflict"}, str(said))

@@ -1,7 +1,7 @@
 """A body's temporary folders are deleted whatever their modes, and nodes start again."""
 
 from _lab import Lab, until
-from rig import program, undecided, verdict
+from rig import SCRATCH, program, undecided, verdict
 
 model = program(
     r"""
@@ -20,6 +20,7 @@ int main(int, char** argv) {
 )
 lab = Lab()
 ann = lab.user("ann")
+ann.env["TMPDIR"] = str(SCRATCH)  # The loop is tried on workers, and then runs in the program.
 
 
 def comes_back() -> bool:

@@ -1,4 +1,4 @@
-"""A body that leaves a small temporary file for each iteration can't use up the disk's inodes, so other users' loops still run.
+"""A body that keeps making small temporary files can't use up the disk's inodes, so other users' loops still run.
 
 The disk has an inode for each 16 KiB, as ext4 has by default.
 """
@@ -16,14 +16,15 @@ untidy = program(
 #include <cstdlib>
 #include <tarn/tarn.hpp>
 int main() {
-  tarn::forall(tarn::Domain{200000}, [](tarn::Index i) {
-    if (FILE* file = std::fopen((std::string(std::getenv("TMPDIR")) + "/cell-" + std::to_string(i)).c_str(), "w")) {
-      std::fputs("done\n", file);
-      std::fclose(file);
+  // It is one iteration, as the loop leaves its worker once an iteration has left a file.
+  tarn::forall(tarn::Domain{1}, [](tarn::Index) {
+    for (long i = 0;; ++i, usleep(100)) {
+      if (FILE* file = std::fopen((std::string(std::getenv("TMPDIR")) + "/cell-" + std::to_string(i)).c_str(), "w")) {
+        std::fputs("done\n", file);
+        std::fclose(file);
+      }
     }
-    usleep(100);
   });
-  sleep(100);
 }
 """
 )

@@ -1,5 +1,4 @@
-// Runs bodies whose statics must come back once, from the try that is saved, and prints what main
-// sees.
+// Runs bodies whose changes to statics must count once, and prints what main sees.
 #include <cfenv>
 #include <cstdio>
 #include <map>

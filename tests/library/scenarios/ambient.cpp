@@ -145,11 +145,9 @@ TEST_F(Ambient, ASerialLoopLeavesItsStateToTheCaller) {
   EXPECT_EQ(random, plain);
   EXPECT_EQ(reduce(spread(1500), sum, [](Index i) { return drawn[i]; }),
             std::reduce(expected.begin(), expected.end()));
-  EXPECT_THAT(refusal_of([] {
-                thread_local std::map<int, int> seen;
-                return ++seen[1];
-              }),
-              HasSubstr("Make it static"));
+  static thread_local std::map<Index, int> seen;
+  forall(spread(5000), [](Index i) { ++seen[i % 2]; });
+  EXPECT_EQ(seen, (std::map<Index, int>{{0, 2500}, {1, 2500}}));
 }
 
 TEST_F(Ambient, AThreadLocalIsNotLeftHalfChanged) {

@@ -83,7 +83,7 @@ TEST(ProcessState, AFileInMainsTemporaryFolderIsNotTakenForMissing) {
   EXPECT_EQ(reduce(Domain(3), sum, has_it), 0);
   const fs::path staged = fs::temp_directory_path() / ("gain-" + std::to_string(getpid()));
   std::ofstream(staged) << 2.5;
-  EXPECT_THAT(error_from([&] { reduce(Domain(3), sum, has_it); }), HasSubstr(staged.string()));
+  EXPECT_EQ(reduce(Domain(3), sum, has_it), 3);
   fs::remove(staged);
 }
 

@@ -1,4 +1,4 @@
-// Serial loops whose state is only scratch space run on every node, and all others on one.
+// Serial loops whose state is only scratch space run on every node, and all others in the program.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -100,8 +100,9 @@ TEST(ScratchSpace, ThatABodyNeverEndsWithoutRunsOnOneNode) {
 
 // The variables are the same on both sides of each seam, and the file is not.
 TEST(ScratchSpace, InAFileRunsOnOneNode) {
-  const auto value = [](Index i) {
-    const std::string path = std::string(std::getenv("TMPDIR")) + "/tally";
+  const auto value = [pid = getpid()](Index i) {
+    const std::string path = std::string(std::getenv("TMPDIR")) + "/tally-" + std::to_string(pid);
+    if (i == kSize - 1) unlink(path.c_str());
     if (i % 1000 != 0) return Index{0};
     const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | (i == 0 ? O_TRUNC : O_APPEND), 0600);
     const Index length = write(file, "x", 1) == 1 ? lseek(file, 0, SEEK_END) : -1;

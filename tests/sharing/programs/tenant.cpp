@@ -44,8 +44,8 @@ void hang(const Numbers& array) {
 
 void hoard(const Numbers& array) {
   tarn::on(array(0), [] {
-    static std::vector<char> held;
-    held.assign(std::size_t{400} << 20, 1);
+    const std::vector<char> held(std::size_t{400} << 20, 1);
+    [[maybe_unused]] const char* volatile used = held.data();
     ::pause();
   });
 }

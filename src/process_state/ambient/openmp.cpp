@@ -1,19 +1,16 @@
-#include "worker/openmp.hpp"
+#include "process_state/ambient/openmp.hpp"
 
-#include <absl/container/flat_hash_set.h>
 #include <cxxabi.h>
 #include <dlfcn.h>
 
+#include "process_state/ambient/ambient.hpp"
 #include "process_state/globals/linking.hpp"
 #include "worker/diagnostics/stops.hpp"
-#include "worker/execute/thread_scheduler.hpp"
-#include "worker/segments.hpp"
 
 // Null unless the program uses OpenMP. The last is clang's.
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" {
 [[gnu::weak]] int omp_get_max_threads();
-[[gnu::weak]] int omp_get_num_threads();
 [[gnu::weak]] int omp_get_thread_num();
 [[gnu::weak]] int omp_get_thread_limit();
 [[gnu::weak]] int omp_get_level();
@@ -25,14 +22,14 @@ extern "C" {
 [[gnu::weak]] void GOMP_parallel(void (*region)(void*), void* data, unsigned threads,
                                  unsigned flags);
 [[gnu::weak]] void GOMP_teams(unsigned teams, unsigned thread_limit);
-[[gnu::weak]] void GOMP_barrier();
+[[gnu::weak]] bool GOMP_barrier_cancel();
 [[gnu::weak]] void GOMP_critical_start();
 [[gnu::weak]] void GOMP_critical_end();
 [[gnu::weak]] int __kmpc_global_thread_num(void* place);
 }
 // NOLINTEND(readability-identifier-naming)
 
-namespace tarn::worker::openmp {
+namespace tarn::openmp {
 namespace {
 
 using ambient::Ambient;
@@ -40,46 +37,16 @@ using Region = void (*)(void*);
 
 constexpr int kNoLimit = std::numeric_limits<int>::max();
 
-// What the region that this thread is running has asked.
-struct Questions {
-  bool thread_number = false;
-  bool team_size = false;
-};
-[[gnu::tls_model("initial-exec")]] constinit thread_local Questions asked;
-// How many of the regions that this thread is in would have a team in main, and have none here.
-[[gnu::tls_model("initial-exec")]] constinit thread_local int teams_left_out = 0;
-// Such a region has turned out to need it.
-[[gnu::tls_model("initial-exec")]] constinit thread_local bool has_missed_team = false;
+constinit RunRegion region_runner = nullptr;
+// Whether this thread is in a body's team, in a worker.
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool is_bodys_member = false;
 
-// Those that have gone by their thread's number alone.
-class CountingRegions {
- public:
-  bool has(Region region) {
-    const std::lock_guard lock(mutex_);
-    return regions_.contains(region);
-  }
-  void add(Region region) {
-    const std::lock_guard lock(mutex_);
-    regions_.insert(region);
-  }
-
- private:
-  std::mutex mutex_;
-  absl::flat_hash_set<Region> regions_;
-};
-CountingRegions& counting_regions = *new CountingRegions;
-
-bool asks_for_size = false;
 // The caller's. Threads that bodies start have no launch to ask.
 constinit std::mutex defaults_mutex;
 constinit ambient::OpenMpSettings default_settings;
 constinit std::atomic<int> thread_limit = kNoLimit;
 constinit std::array<std::atomic<int>, 8> default_inner_threads{};  // 0 where it is inherited.
-constinit std::atomic<bool> main_has_run_region = false;
-
-void allow_teams() {
-  if (Ambient* ambient = Ambient::current()) ambient->allow_teams();
-}
+constinit std::atomic<bool> had_team = false;
 
 ambient::OpenMpSettings defaults() {
   const std::lock_guard lock(defaults_mutex);
@@ -101,7 +68,6 @@ constexpr std::array kSettingCalls{
     "omp_set_max_active_levels", "omp_get_nested",      "omp_set_nested",
     "omp_get_dynamic",           "omp_set_dynamic",     "omp_get_schedule",
     "omp_set_schedule"};
-constexpr std::size_t kCallsOfSize = 2;           // The first ones.
 constexpr std::array kSpellings{"", "_", "_8_"};  // C's and Fortran's.
 constexpr std::size_t kSettingNames = kSettingCalls.size() * kSpellings.size();
 using SettingCall = long (*)(long, long);
@@ -110,13 +76,12 @@ constinit std::array<SettingCall, kSettingNames> real_setting_calls{};
 long call_setting(std::size_t name, long a, long b) {
   adopt_defaults();
   Ambient* const ambient = Ambient::current();
-  if (ambient == nullptr && Team::member() == nullptr) return real_setting_calls[name](a, b);
+  if (ambient == nullptr && !is_bodys_member) return real_setting_calls[name](a, b);
   const int told = omp_get_max_active_levels();
   omp_set_max_active_levels(ambient::bodys_levels);
   const long result = real_setting_calls[name](a, b);
-  const int before = std::exchange(ambient::bodys_levels, omp_get_max_active_levels());
+  ambient::bodys_levels = omp_get_max_active_levels();
   omp_set_max_active_levels(told);
-  if (name / kSpellings.size() < kCallsOfSize || ambient::bodys_levels > before) allow_teams();
   if (ambient != nullptr) ambient->note_openmp_call();
   return result;
 }
@@ -136,27 +101,16 @@ void hook_setting_calls(std::index_sequence<kName...> /*all*/) {
 
 int get_thread_limit() { return thread_limit; }
 
-int get_num_threads() {
-  asked.team_size = true;
-  return omp_get_num_threads();
-}
-
-int get_thread_num() {
-  asked.thread_number = true;
-  return omp_get_thread_num();
-}
-
 // Asked once the modules are loaded.
 bool has_thread_locals() {
   static const bool kHas = ambient::has_own_thread_locals();
   return kHas;
 }
 
+// A worker's team comes and goes, and its variables may own what is the caller's.
 int call_at_thread_exit(void (*destroy)(void*), void* object, void* module) {
-  if (Team::member() == nullptr || omp_get_ancestor_thread_num(1) == 0)
-    return abi::__cxa_thread_atexit(destroy, object, module);
-  ThreadScheduler::current().ambient().team().leave_destructor(destroy, object, module);
-  return 0;
+  return is_bodys_member && is_other_member() ? 0
+                                              : abi::__cxa_thread_atexit(destroy, object, module);
 }
 
 // Each of these takes a region, its data, a number of threads, and up to five more whole numbers.
@@ -176,112 +130,29 @@ using Start = absl::FunctionRef<void(Region, void* data)>;
 // The first starter finds its reductions in the first word of a region's data.
 struct Share {
   void* reductions;
-  Team::Work work;
+  Work work;
 };
 
-using Fork = absl::FunctionRef<void(Team::Work)>;
-
-// Within a region of one thread, a team has new threads and not those of the pool.
-void run_with_team(Fork fork, Team::Work region) {
-  ThreadScheduler& thread = ThreadScheduler::current();
-  Launch& launch = thread.launch();
-  ambient::KeptTeam& kept = thread.ambient().team();
-  const bool is_of_pool = omp_get_level() == 0;
-  if (is_of_pool && kept.values().is_withheld)
-    ambient::refuse_from_body(fmt::format(
-        "the body starts an OpenMP team, and main's has set more than {} MiB of thread_local or "
-        "threadprivate variables, which is too much to send. Set OMP_NUM_THREADS=1",
-        ambient::TeamValues::kMostBytes >> 20));
-  const int levels = omp_get_max_active_levels();
-  omp_set_max_active_levels(std::max(levels, 1));
-  Team::run(fork, [&, modes = ambient::current_modes()] {
-    ambient::set_modes(modes);  // A thread of the pool may have been made for another loop.
-    const auto share = [&] {
-      region();
-      GOMP_barrier();  // Tasks that are left would otherwise run outside the Team.
-    };
-    if (!is_of_pool) {
-      share();
-      return ambient::stop_counting_thread();  // Nothing waits for it to end.
-    }
-    if (!has_thread_locals() || omp_get_thread_num() == 0) return share();
-    if (kept.run_as_member(share) && !launch.is_serial())
-      launch.ask_for_serial(
-          "its body's OpenMP threads write thread_local or threadprivate variables");
-  });
-  omp_set_max_active_levels(levels);
-}
-
-// For a region that would have a team in main.
-void run_without_team(Fork fork, Team::Work work, Region region) {
-  ++teams_left_out;
-  fork(work);
-  --teams_left_out;
-  if (!asked.thread_number || asked.team_size) return;
-  counting_regions.add(region);
-  has_missed_team = true;
-}
-
-// Not within a region, as the worker would then be replaced, and forget.
-[[noreturn]] void run_again_with_team() {
-  ThreadScheduler& thread = ThreadScheduler::current();
-  // After a try in segments the workers are replaced in any case.
-  const Code code = segments::divide(thread.launch().message()) ? Code::kNeedsSerial : Code::kBusy;
-  thread.launch().give_up(fault(code, "an OpenMP region must run again with its team"));
-  thread.fibers().quit();
-}
-
-// On a body's fiber, or on a thread of its team.
-void run_bodys_region(Fork fork, Region region, void* data, unsigned threads) {
-  const ambient::Settings& mains = ThreadScheduler::current().launch().message().job.ambient;
-  const int levels = ambient::bodys_levels;
-  const auto work = [&] {
-    const auto depth = static_cast<std::size_t>(omp_get_level());
-    if (depth <= mains.inner_threads.size()) omp_set_num_threads(mains.inner_threads[depth - 1]);
-    ambient::bodys_levels = levels;
-    region(data);
-    ambient::bodys_levels = levels;
-  };
-  const int teams_around = omp_get_active_level() + teams_left_out;
-  if (threads == 1 || (threads == 0 && omp_get_max_threads() == 1) ||
-      mains.callers_teams + teams_around >= levels)
-    return fork(work);
-  if (threads > 1 || counting_regions.has(region)) allow_teams();
-  if (Team::member() == nullptr && !Ambient::current()->has_teams())
-    return run_without_team(fork, work, region);
-  if (teams_around > 0)
-    diagnostics::stop(
-        "the body starts an OpenMP region within another, and main lets those have teams of their "
-        "own, which a worker can't give them. Set OMP_MAX_ACTIVE_LEVELS=1");
-  run_with_team(fork, work);
-}
-
 void run_region(Start start, Region region, void* data, unsigned threads, void* reductions) {
-  const auto fork = [&](Team::Work work) {
+  const auto fork = [&](Work work) {
     Share share{reductions, work};
     start([](void* given) { static_cast<Share*>(given)->work(); }, &share);
   };
-  if (Fibers::is_on_fiber() || Team::member() != nullptr) {
-    const Questions outer = std::exchange(asked, {});
-    run_bodys_region(fork, region, data, threads);
-    asked = outer;
-    if (omp_get_level() == 0 && std::exchange(has_missed_team, false)) run_again_with_team();
-    return;
-  }
-  if (ambient::starter())
-    return fork([&] {
-      const auto depth = static_cast<std::size_t>(omp_get_level());
-      if (depth <= default_inner_threads.size() && default_inner_threads[depth - 1] > 0)
-        omp_set_num_threads(default_inner_threads[depth - 1]);
-      region(data);
-    });
-  const bool is_callers = Ambient::current() == nullptr;
-  if (is_callers && !main_has_run_region) main_has_run_region = true;
-  if (!is_callers || omp_get_level() > 0 || !has_thread_locals()) return start(region, data);
-  fork([&] {
-    ambient::note_callers_member();
+  const bool is_bodys_threads = ambient::starter() && !is_bodys_member;
+  const bool is_mains = globals::heap::phase() == globals::heap::Phase::kInMain;
+  const auto share = [&] {
+    const auto depth = static_cast<std::size_t>(omp_get_level());
+    if (is_bodys_threads && depth <= default_inner_threads.size() &&
+        default_inner_threads[depth - 1] > 0)
+      omp_set_num_threads(default_inner_threads[depth - 1]);
+    if (is_mains && depth == 1 && has_thread_locals()) ambient::note_callers_member();
+    if (is_mains && omp_get_thread_num() != 0) {
+      if (!had_team) had_team = true;
+      globals::heap::track_as_member();
+    }
     region(data);
-  });
+  };
+  region_runner(fork, share, threads);
 }
 
 // Only the first gives a result.
@@ -317,16 +188,6 @@ void end_critical() {
   GOMP_critical_end();
 }
 
-// A static initialiser may have asked already.
-bool may_ask_for_size() {
-  return std::ranges::any_of(globals::own_objects(), [](const globals::Object& object) {
-    return std::ranges::any_of(object.imports(), [](std::string_view name) {
-      return name.starts_with("omp_get_max_threads") || name.starts_with("omp_set_num_threads") ||
-             name.starts_with("omp_get_num_procs");
-    });
-  });
-}
-
 // OMP_NUM_THREADS may give each level a size. Past its end a region inherits one, here kInherited.
 // A region of one thread starts no other.
 void list_inner_threads(std::vector<int>& sizes) {
@@ -343,17 +204,20 @@ void list_inner_threads(std::vector<int>& sizes) {
   omp_set_num_threads(own);
 }
 
+[[noreturn]] void leave_to_caller(const char* cause) {
+  ambient::ask_for_caller(cause);
+  diagnostics::stop(cause);
+}
+
 }  // namespace
 
-void hook_own_modules() {
+void hook_own_modules(RunRegion run) {
   if (omp_get_level == nullptr) return;
-  asks_for_size = may_ask_for_size();
+  region_runner = run;
   default_settings = ambient::OpenMpSettings::capture();
   thread_limit = omp_get_thread_limit();
   for (const std::string_view fortran : {"", "_"}) {
     globals::redirect(fmt::format("omp_get_thread_limit{}", fortran), get_thread_limit);
-    globals::redirect(fmt::format("omp_get_num_threads{}", fortran), get_num_threads);
-    globals::redirect(fmt::format("omp_get_thread_num{}", fortran), get_thread_num);
   }
   hook_setting_calls(std::make_index_sequence<kSettingNames>{});
   hook_starters(std::make_index_sequence<kStarters.size()>{});
@@ -362,12 +226,71 @@ void hook_own_modules() {
   globals::redirect("GOMP_critical_end", end_critical);
 }
 
+bool is_in_region() { return omp_get_level != nullptr && omp_get_level() > 0; }
+
+bool is_other_member() {
+  for (int level = is_in_region() ? omp_get_level() : 0; level > 0; --level)
+    if (omp_get_ancestor_thread_num(level) != 0) return true;
+  return false;
+}
+
+// Unlike a plain barrier, it lets go of a region that has been cancelled.
+void finish_tasks() { GOMP_barrier_cancel(); }
+
+bool has_had_team() { return had_team; }
+
+void run_bodys_region(const ambient::Settings& mains, Fork fork, Work region, unsigned threads,
+                      void (*in_team)(Fork, Work)) {
+  const int levels = ambient::bodys_levels;
+  const auto work = [&] {
+    const auto depth = static_cast<std::size_t>(omp_get_level());
+    if (depth <= mains.inner_threads.size()) omp_set_num_threads(mains.inner_threads[depth - 1]);
+    ambient::bodys_levels = levels;
+    region();
+    ambient::bodys_levels = levels;
+  };
+  if (threads == 1 || (threads == 0 && omp_get_max_threads() == 1) ||
+      mains.callers_teams + omp_get_active_level() >= levels)
+    return fork(work);
+  if (omp_get_active_level() > 0)
+    leave_to_caller(
+        "the body starts an OpenMP region within another, and main lets those have teams of their "
+        "own. Set OMP_MAX_ACTIVE_LEVELS=1");
+  // Within a region of one thread, a team has new threads and not those of the pool.
+  const bool is_of_pool = omp_get_level() == 0;
+  if (is_of_pool && mains.thread.team.is_withheld)
+    leave_to_caller(
+        "the body starts an OpenMP team, and main's has set more thread_local or threadprivate "
+        "variables than can be sent. Set OMP_NUM_THREADS=1");
+
+  const int told = omp_get_max_active_levels();
+  omp_set_max_active_levels(std::max(told, 1));
+  in_team(fork, [&, modes = ambient::current_modes(), notes = globals::heap::is_in_bodys_code] {
+    ambient::set_modes(modes);  // A thread of the pool may have been made for another loop.
+    const auto share = [&] {
+      is_bodys_member = true;
+      const bool noted = std::exchange(globals::heap::is_in_bodys_code, notes);
+      work();
+      finish_tasks();
+      globals::heap::is_in_bodys_code = noted;
+      is_bodys_member = false;
+    };
+    if (!is_of_pool) {
+      share();
+      return ambient::stop_counting_thread();  // Nothing waits for it to end.
+    }
+    if (!has_thread_locals() || omp_get_thread_num() == 0) return share();
+    if (mains.thread.team.run_as_member(share))
+      ambient::ask_for_caller(
+          "its body's OpenMP threads write thread_local or threadprivate variables");
+  });
+  omp_set_max_active_levels(told);
+}
+
 // Within one of main's regions, another has one thread unless teams may nest.
 void describe_teams(ambient::Settings& settings) {
   if (omp_get_level == nullptr) return;
   settings.callers_teams = omp_get_active_level();
-  settings.has_teams = (main_has_run_region || asks_for_size) &&
-                       settings.callers_teams < settings.thread.openmp.levels;
   if (check_runtime().ok()) list_inner_threads(settings.inner_threads);
   settings.openmp_defaults = {defaults(), thread_limit};
 }
@@ -389,4 +312,4 @@ Status check_runtime() {
                "Compile OpenMP's code with g++ or gfortran");
 }
 
-}  // namespace tarn::worker::openmp
+}  // namespace tarn::openmp

@@ -1,0 +1,44 @@
+#include "caller/library/crew.hpp"
+
+#include "caller/library/local_loop.hpp"
+#include "caller/library/steps.hpp"
+
+namespace tarn::library {
+namespace {
+
+constinit std::atomic<int> steps_outside_regions = 0;
+
+}  // namespace
+
+void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
+  loops::OpenStep* const step = open_step();
+  LocalLoop* const loop = LocalLoop::current;
+  // A region within another has the same turns, unless its first thread keeps the others waiting.
+  std::mutex new_turns;
+  std::mutex* const turns =
+      own != nullptr && own->step == step && !own->has_turn ? own->turns : &new_turns;
+  // No thread knows what the others have written, so each read must ask.
+  detail::context.written = ~std::uint64_t{0};
+  detail::context.attention = true;
+  fork([&, firsts = detail::context] {
+    Member member{step, turns};
+    Member* const outer = std::exchange(own, &member);
+    LocalLoop* const outer_loop = std::exchange(LocalLoop::current, loop);
+    const detail::Context outer_context = std::exchange(detail::context, firsts);
+    region();
+    openmp::finish_tasks();
+    detail::context = outer_context;
+    LocalLoop::current = outer_loop;
+    own = outer;
+  });
+}
+
+Crew::OpenMark::OpenMark() { steps_outside_regions += counts_ ? 1 : 0; }
+
+Crew::OpenMark::~OpenMark() { steps_outside_regions -= counts_ ? 1 : 0; }
+
+bool Crew::may_have_escaped() {
+  return own == nullptr && steps_outside_regions > 0 && openmp::is_other_member();
+}
+
+}  // namespace tarn::library
