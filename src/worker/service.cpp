@@ -6,6 +6,7 @@
 #include "worker/reach.hpp"
 #include "worker/relay.hpp"
 #include "worker/save.hpp"
+#include "worker/stamp_files.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
@@ -63,6 +64,11 @@ Service::Service(Host& host) : host_(host) {
   });
   net::serve<WhoAnswers>(transport, [this](const net::Caller&, WhoAnswers request, auto done) {
     find_who_answers(host_.transport, std::move(request), std::move(done));
+  });
+  net::serve<StampFiles>(transport, [this](const net::Caller&, StampFiles request, auto done) {
+    const auto files = std::make_shared<StampFiles::Reply>();
+    host_.loop.offload([files, request = std::move(request)] { *files = request.answer(); },
+                       [files, done = std::move(done)] { done(std::move(*files)); });
   });
   net::serve<GetProgress>(transport, [this](const net::Caller&, GetProgress, auto done) {
     const auto newest = open_.empty() ? nullptr : open_.rbegin()->second.launch;

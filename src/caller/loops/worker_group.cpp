@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/exact/own_arithmetic.hpp"
+#include "caller/loops/same_files.hpp"
 #include "caller/loops/setbacks.hpp"
 #include "caller/loops/sums.hpp"
 #include "node/worker_ends.hpp"
@@ -340,12 +341,27 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome =
       single ? call_once(std::move(message), *runners.begin()) : see_through(std::move(message));
+  if (outcome.status.ok() && !outcome.failure && !outcome.files.empty())
+    outcome.add(compare_files(outcome.files));
   if (!outcome.status.ok() || outcome.failure || !stand_ins_.empty()) {
     has_failed_ = true;
     for (const Closings::Closing& closing : closings) program_.closings.send(closing);
   }
   note_writes(outcome);
   return outcome;
+}
+
+Outcome WorkerGroup::compare_files(const ambient::UsedFiles& used) {
+  return expect_same_files(used, [&](const worker::StampFiles& request, FilesByNode& found) {
+    const std::set all(nodes_by_group_.begin(), nodes_by_group_.end());
+    const std::vector nodes(all.begin(), all.end());
+    Incarnations asked = incarnations();  // They need not join the workspace.
+    if (Outcome started = program_.workers.enrol(all, asked); !started.status.ok()) return started;
+    using Reply = worker::StampFiles::Reply;
+    return call_each<Reply>(
+        requests_for(nodes, asked.program, request),
+        [&](std::size_t k, Reply files, Outcome&) { found[nodes[k]] = std::move(files); });
+  });
 }
 
 // Only its runner needs the arguments.

@@ -61,6 +61,7 @@ class WorkerGroup {
       const workspace::OpenArray& array, std::span<const worker::BlockBox> boxes) const;
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
                          const worker::Job& job, std::uint32_t step, bool serial = false);
+  worker::Outcome compare_files(const ambient::UsedFiles& used);
   worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
   worker::Outcome see_through(worker::StartLaunch message);
   bool is_suspicious(const std::optional<worker::Overrun>& overrun, const worker::Job& job,

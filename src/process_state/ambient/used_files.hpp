@@ -1,4 +1,5 @@
-// The node's files that bodies have used, so that a replay can tell whether it found the same.
+// The node's files that bodies have used, so that the caller can tell whether a replay, or another
+// machine, finds the same.
 #pragma once
 
 #include <compare>
@@ -17,12 +18,21 @@ inline constexpr const char* kListing = "/.";
 
 struct UsedFile {
   std::string path;         // Or a pattern, as for glob.
-  std::uint64_t stamp = 0;  // Of its contents or, if it is large, of its size and time.
-  TARN_FIELDS(path, stamp)
+  std::uint64_t stamp = 0;  // Of its contents, or 0 if it has none that can be read.
+  bool is_unread = false;   // It is large, and the stamp is only of its size and time.
+  // Of a regular file's inode, size and times, which a shared file system gives alike everywhere.
+  std::uint64_t identity = 0;
+  TARN_FIELDS(path, stamp, is_unread, identity)
 
   auto operator<=>(const UsedFile&) const = default;
 };
 using UsedFiles = std::set<UsedFile>;
+
+// The file as this machine has it. A large one is read only if `whole`, and then once in a process.
+UsedFile stamp_file(std::string path, bool whole = false);
+// Whether these are known to have the same contents.
+bool are_alike(const UsedFile& a, const UsedFile& b);
+bool is_alike_here(const UsedFile& file);
 
 // One that `again` found as no body of the `first` run did, or null.
 const UsedFile* find_changed(const UsedFiles& first, const UsedFiles& again);

@@ -4,6 +4,7 @@
 #include "worker/protocol.hpp"
 #include "worker/read_boxes.hpp"
 #include "worker/relay.hpp"
+#include "worker/stamp_files.hpp"
 
 namespace tarn::fuzz {
 namespace {
@@ -14,7 +15,7 @@ using WorkerMessages =
     WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
                 worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
-                worker::RelayLaunch, worker::ReadBoxes>;
+                worker::RelayLaunch, worker::ReadBoxes, worker::StampFiles>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.

@@ -1,0 +1,51 @@
+#include "caller/loops/same_files.hpp"
+
+#include <fmt/format.h>
+
+namespace tarn::loops {
+namespace {
+
+// By path, two machines on which the file is not known to be alike.
+std::map<std::string, std::string> unlike_files(const worker::StampFiles& asked,
+                                                const FilesByNode& found) {
+  std::map<std::string, std::pair<NodeId, ambient::UsedFile>> first;
+  std::map<std::string, std::string> unlike;
+  for (const auto& [node, files] : found) {
+    for (const ambient::UsedFile& file : files) {
+      const auto& [other, others] = first.try_emplace(file.path, node, file).first->second;
+      if (node != other && !are_alike(file, others))
+        unlike.emplace(file.path, fmt::format("nodes {} and {}", number(other), number(node)));
+    }
+  }
+  for (const ambient::UsedFile& own : asked.answer()) {
+    const auto& [node, file] = first[own.path];
+    if (own.stamp != 0 && file.stamp != 0 && !are_alike(own, file))
+      unlike.emplace(own.path, fmt::format("node {} and the program's machine", number(node)));
+  }
+  return unlike;
+}
+
+}  // namespace
+
+worker::Outcome expect_same_files(const ambient::UsedFiles& used, const AskForStamps& ask) {
+  std::map<std::string, std::string> doubtful;
+  for (const ambient::UsedFile& file : used)
+    if (!doubtful.contains(file.path) && !is_alike_here(file)) doubtful.try_emplace(file.path);
+  for (const bool whole : {false, true}) {
+    if (doubtful.empty()) break;
+    worker::StampFiles request{.whole = whole};
+    for (const auto& [path, machines] : doubtful) request.paths.push_back(path);
+    FilesByNode found;
+    if (worker::Outcome asked = ask(request, found); !asked.status.ok()) return asked;
+    doubtful = unlike_files(request, found);
+  }
+  if (doubtful.empty()) return {};
+  const auto& [path, machines] = *doubtful.begin();
+  return {.status = fault(Code::kInvalid,
+                          "the body used \"{}\", which differs between {}, so where it ran would "
+                          "change its output. Give every machine the same file, or read it in main "
+                          "and pass its contents as an argument",
+                          path, machines)};
+}
+
+}  // namespace tarn::loops
