@@ -2,6 +2,7 @@
 # take them from here.
 add_library(tarn_program_options INTERFACE)
 target_compile_options(tarn_program_options INTERFACE -ffp-contract=off -Werror=format -Wno-psabi)
+target_include_directories(tarn_program_options INTERFACE ${PROJECT_SOURCE_DIR}/include/tarn/detail/system)
 # An element would reach a variadic function as an address. `tarn c++` lets the warning's other cases pass.
 target_compile_options(tarn_program_options INTERFACE -Werror=conditionally-supported)
 # A large frame touches each of its pages in turn, so it can't jump the guard below a body's stack.

@@ -39,9 +39,9 @@ struct Collection {
   using Value = decltype(std::declval<BoundBody>()(Point<Rank>{}));
   using Item = typename Items<Value>::Item;
   // Plain would also refuse a struct that has an optional or a union.
-  static_assert(std::is_trivially_copyable_v<Item> && !shows_pointer<Item>(),
+  static_assert(std::is_trivially_copyable_v<Item>,
                 "the body must return a number or a plain struct, a std::optional of one, or a "
-                "std::array of such optionals. A pointer or view would lead into a worker");
+                "std::array of such optionals");
   struct Entry {
     Index position;
     Item item;
@@ -51,6 +51,7 @@ struct Collection {
   BoundBody body;
 
   static Collection unpacked(const std::byte*& in) {
+    check_result<Item>();
     refuse_hidden_pointers<Item>();
     return {unpack<Point4>(in), BoundBody::unpacked(in)};
   }
@@ -87,7 +88,7 @@ struct Collection {
     std::ranges::stable_sort(entries, {}, &Entry::position);
     std::vector<Item> items;
     items.reserve(entries.size());
-    for (const Entry& entry : entries) items.push_back(entry.item);
+    for (const Entry& entry : entries) items.push_back(with_one_nan(entry.item));
     return items;
   }
 

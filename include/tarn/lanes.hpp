@@ -14,6 +14,7 @@
 
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/number_traits.hpp"
+#include "tarn/detail/one_nan.hpp"
 #include "tarn/detail/vectors.hpp"
 
 namespace tarn::detail {
@@ -35,20 +36,22 @@ inline constexpr bool std::is_same_v<T, tarn::detail::Pack<T, Bytes>> = true;
 namespace tarn {
 namespace detail {
 
-// Several vectors, so that a chain of dependent operations has others to overlap with.
-inline constexpr int kVectorsInPack = 4;
+// Several vectors, so that a chain of dependent operations has others to overlap with. A function
+// can see this size, so it is the same for every width of vector.
+inline constexpr int kPackBytes = 256;
 
 // One number from each of many calls. Each operation rounds every lane as it would the number
 // alone.
 template <class T, int Bytes>
-struct Pack {
+struct alignas(64) Pack {
+  static constexpr int kVectorsInPack = kPackBytes / Bytes;
   using Vector = typename VectorOf<T, Bytes>::Type;
   static constexpr int kPerVector = Bytes / sizeof(T);
   static constexpr int kLanes = kVectorsInPack * kPerVector;
   using Bits = decltype(Vector{} < Vector{});
 
   // A condition in each lane. Both sides of && and || are always evaluated.
-  struct Mask {
+  struct alignas(64) Mask {
     friend Mask operator&&(Mask a, const Mask& b) {
       each([&](int k) { a.parts[k] &= b.parts[k]; });
       return a;
@@ -77,7 +80,7 @@ struct Pack {
 
   template <class Function>
   static void each(Function function) {
-#pragma GCC unroll 4
+#pragma GCC unroll 16
     for (int k = 0; k < kVectorsInPack; ++k) function(k);
   }
 
@@ -178,7 +181,7 @@ struct Laned {
   }
   template <class AnyPack>
   static void take(const AnyPack& pack, int lane, std::byte*& out) {
-    const Value value = pack.get(lane);
+    const Value value = one_nan(pack.get(lane));
     std::memcpy(std::exchange(out, out + sizeof value), &value, sizeof value);
   }
 };
@@ -245,6 +248,15 @@ struct InLanes {
 
   static constexpr LaneKernel kKernel{kArgumentSize, sizeof(Result),
                                       Versions<InLanes, const LaneCalls&>::kAll.data()};
+
+  // Outside a body, the function is given packs too.
+  [[gnu::noinline]] static Result run_alone(Arguments... arguments) {
+    std::array<std::byte, kArgumentSize> in;
+    pack_into(in.data(), arguments...);
+    Result result{};
+    kKernel.run[vector_level()]({in.data(), reinterpret_cast<std::byte*>(&result), 1});
+    return result;
+  }
 };
 
 }  // namespace detail
@@ -265,9 +277,9 @@ auto lanes(Function function, const Arguments&... arguments) {
   static_assert(std::is_empty_v<Function>,
                 "the function can't capture: pass what it needs as arguments");
   using Result = decltype(function(arguments...));
-  if (!detail::context.in_body) return function(arguments...);
-  std::byte* space = detail::lane_space(detail::InLanes<Function, Result, Arguments...>::kKernel);
-  (std::memcpy(std::exchange(space, space + sizeof arguments), &arguments, sizeof arguments), ...);
+  using InLanes = detail::InLanes<Function, Result, Arguments...>;
+  if (!detail::context.in_body) return InLanes::run_alone(arguments...);
+  detail::pack_into(detail::lane_space(InLanes::kKernel), arguments...);
   Result result;
   std::memcpy(&result, detail::run_in_lane(), sizeof result);
   return result;

@@ -31,8 +31,8 @@ void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... ar
 // Every `on` runs this one copy of its body, shipped or not. The body's copy is local, so the
 // compiler may keep what it captured in registers.
 template <class Body, class... Arguments>
-[[gnu::noinline, gnu::noclone, gnu::flatten]] auto call_here(const Body& body,
-                                                             const Arguments&... arguments) {
+[[gnu::noinline, gnu::noclone, TARN_INLINES_ALL]] auto call_here(const Body& body,
+                                                                 const Arguments&... arguments) {
   begin_version<Version::kGeneral>();
   const Body local = body;
   return value_of(local, arguments...);
@@ -45,6 +45,7 @@ template <class Body, class... Arguments, class Call>
   const auto bound = [&](const Arguments&... arguments) { return call(body, arguments...); };
   const std::byte* const packed_arguments = in;
   auto arguments = unpack<std::tuple<Arguments...>>(in);
+  copy_packed_padding(arguments, packed_arguments);
   if constexpr (std::is_void_v<decltype(std::apply(bound, arguments))>) {
     std::apply(bound, arguments);
     expect_as_packed(arguments, packed_arguments);
@@ -72,22 +73,22 @@ struct InWindow {
                unpack<std::tuple<Arguments...>>(in));
   }
 
-  [[gnu::flatten]] static void windowed(const std::byte* in) {
+  [[TARN_INLINES_ALL]] static void windowed(const std::byte* in) {
     begin_version<Version::kWindowed>();
     if (in != nullptr) return answer(in);
     examine_window();
     asm volatile("");  // Keeps this frame on the stack to be examined.
   }
-  [[gnu::flatten, TARN_MIDDLE_TARGET]] static void traced(const std::byte* in) {
+  [[TARN_INLINES_ALL, TARN_MIDDLE_TARGET]] static void traced(const std::byte* in) {
     begin_version<Version::kTraced>();
     if (!is_in(Version::kTraced)) leave_window();
     call_and_ignore(in);
   }
-  [[gnu::flatten, TARN_MIDDLE_TARGET]] static void unchecked(const std::byte* in) {
+  [[TARN_INLINES_ALL, TARN_MIDDLE_TARGET]] static void unchecked(const std::byte* in) {
     begin_version<Version::kUnchecked>();
     answer(in);
   }
-  [[gnu::flatten]] static void prove_pure(const std::byte* in) {
+  [[TARN_INLINES_ALL]] static void prove_pure(const std::byte* in) {
     begin_version<Version::kUnchecked>();
     if (context.window.guard_page.at<bool>(0)) call_and_ignore(in);
   }
@@ -127,7 +128,8 @@ template <class Body, class... Arguments>
 template <class Result, class Body, class... Arguments>
 [[gnu::noinline]] Result call_from_caller(const Kernel& kernel, const Anchor& element,
                                           const Body& body, const Arguments&... arguments) {
-  return unpack_result<Result>(run_call(kernel, element, packed(body, arguments...)).data());
+  const std::vector<std::byte> result = run_call(kernel, element, packed(body, arguments...));
+  if constexpr (!std::is_void_v<Result>) return with_one_nan(unpack_result<Result>(result.data()));
 }
 
 }  // namespace detail
@@ -163,6 +165,7 @@ template <class Body, class... Arguments>
 auto on(const detail::Anchor& element, Body body, const Arguments&... arguments) {
   detail::check_captures<Body>();
   using Result = decltype(detail::value_of(body, arguments...));
+  detail::check_result<Result>();
   const detail::Kernel& kernel = detail::kCallKernel<Body, Arguments...>;
   if (!detail::context.in_body) [[unlikely]]
     return detail::call_from_caller<Result>(kernel, element, body, arguments...);

@@ -80,11 +80,12 @@ requires(!kIsAlong<Operator>) auto reduce(const LoopOver<Rank>& loop, const Oper
   const auto reducer = reducer_for(given);
   using AnyReducer = std::remove_const_t<decltype(reducer)>;
   using State = Reduction<Rank, AnyReducer, Bound<Rank, Body, Arguments...>>;
+  check_result<typename State::Value>();
   const auto bytes = run_loop("reduce", loop.source, State::kKernel, loop.domain.erased(),
                               packed(reducer, body, arguments...));
   if (bytes.empty()) return answer<AnyReducer, typename State::Value, Rank>(nullptr);
   const auto partial = State::partial_at(bytes.data());
-  return answer<AnyReducer, typename State::Value, Rank>(&partial);
+  return with_one_nan(answer<AnyReducer, typename State::Value, Rank>(&partial));
 }
 
 template <int Rank, int Count, class T, int Kept, class Operator, class Body, class... Arguments>

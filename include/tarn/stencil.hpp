@@ -88,7 +88,8 @@ struct SweepBox {
   Point4 count{};
   // For each axis, the arrays' indices from the box's corner on. They wrap where it overhangs.
   std::array<const Index*, kMaxRank> indices{};
-  Point4 reach{};  // The kernel sets these to the largest offsets that the body used.
+  Point4 reach{};         // The kernel sets these to the largest offsets that the body used.
+  bool is_stored = true;  // Its values go to the arrays, and not only to the next sweep.
 };
 
 struct AnyStencil {
@@ -179,6 +180,7 @@ class Sweeper {
  public:
   Sweeper(const Body& body, const SweepBox& box)
       : body_(body), box_(box), places_(box.outputs->places) {
+    copy_padding(body_, &body);
     std::copy_n(box.inputs, inputs_.size(), inputs_.begin());
   }
 
@@ -187,15 +189,32 @@ class Sweeper {
   // Returns how far the body reached.
   template <Index kWidth, class... T>
   Point4 run(T*... out) {
-    for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
-      for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
-        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k)
-          sweep_row<kWidth>(i, j, k, out + places_[0][i] + places_[1][j] + places_[2][k]...);
+    each_row([&](Index i, Index j, Index k, Index place) {
+      sweep_row<kWidth>(i, j, k, out + place...);
+    });
+    if (box_.is_stored)
+      each_row([&](Index, Index, Index, Index place) { (unify_row(out + place), ...); });
     note_constants(std::make_integer_sequence<Index, kLargestRadius + 1>{});
     return reach_;
   }
 
  private:
+  template <class Visit>
+  void each_row(Visit visit) const {
+    for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
+      for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
+        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k)
+          visit(i, j, k, places_[0][i] + places_[1][j] + places_[2][k]);
+  }
+
+  // A pass of its own, so that the sweeps in between pay nothing for it.
+  template <class T>
+  void unify_row(T* row) const {
+    const Index end = box_.first + box_.count[3];
+#pragma GCC unroll 1
+    for (Index x = box_.first; x < end; ++x) row[x] = one_nan(row[x]);
+  }
+
   // The first and last vectors may overlap their neighbours, so that the rest are aligned and none
   // is partial.
   template <Index kWidth, class... T>
@@ -221,7 +240,7 @@ class Sweeper {
   template <std::size_t... I>
   auto result_at(const Point4& at, std::index_sequence<I...> /*inputs*/) {
     Point4 used{};
-    const auto result = body_(Neighbourhood<Read, Rank>(box_, inputs_[I], at, used)...);
+    const auto result = body()(Neighbourhood<Read, Rank>(box_, inputs_[I], at, used)...);
     note<0>(used[0]);
     note<1>(used[1]);
     note<2>(used[2]);
@@ -267,7 +286,7 @@ class Sweeper {
   }
 
   static constexpr std::index_sequence_for<Read...> kRead{};
-  const Body body_;
+  Body body_;
   const SweepBox box_;
   const std::array<const Index*, kMaxRank - 1> places_;
   std::array<SweptRows, sizeof...(Read)> inputs_;
@@ -295,7 +314,7 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
 
   // A sweep reads no element that it writes.
   template <int Bytes>
-  [[gnu::flatten]] static void sweep(SweepBox& box, T* __restrict... out) {
+  [[TARN_INLINES_ALL]] static void sweep(SweepBox& box, T* __restrict... out) {
     constexpr auto kWidth = static_cast<Index>(Bytes / std::min({sizeof(T)...}));
     const Body& shared = static_cast<const Sweep*>(box.state)->body;
     Sweeper<Rank, Body, T..., Inputs...> sweeper(shared, box);

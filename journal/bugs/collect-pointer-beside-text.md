@@ -10,4 +10,8 @@
 
 **Tests.** `bodies/collect_pointer_beside_text`.
 
-**Cost.** Some compiling. A class with constructors and an array of `char` still hides its pointers.
+**Cost.** Some compiling.
+
+**A class with constructors** and an array of `char` still hid its pointers, as what neither test could see was accepted. Now a result of `collect`,
+`reduce` or `on` must be seen to have none. A third test sees into most classes: no constant can be made by `bit_cast` if it has a pointer. The
+tests are `bodies/collected_class_hides_a_pointer` and `bodies/results_hide_no_pointer`.

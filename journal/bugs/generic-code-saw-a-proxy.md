@@ -10,7 +10,8 @@ then uses its element more than once, or by name, does not compile.
 
 **Tests.** The cases, and `bodies/lanes_traits`.
 
-**Still open.** `sizeof`, an overload or specialisation for `float`, and `std::is_same` of an element (`bodies/size_of_a_proxy`). We tried the
+**Left as it is,** and in the reference: `sizeof`, an overload or specialisation for `float`, and `std::is_same` of an element.
+`bodies/size_of_a_proxy` requires one answer in `main` and in every layout. We tried the
 last, and `std::map::emplace` of an element no longer compiled.
 
 `sizeof` can't be given another answer, so we tried to make such a helper fail to compile. If `a(i)` returns a reference to a temporary,

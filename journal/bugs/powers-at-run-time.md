@@ -5,7 +5,7 @@
 **Cause.** So that all versions of a body agree with each other and with `main`, the exponent is tested at run time. g++ multiplies only
 if it knows the exponent, so plain builds differ among themselves for a constant one, but not for one that is read at run time.
 
-**Still open.** Tarn's answer does not depend on layout, policy or timing.
+**Left as it is,** and in the reference. C++ doesn't fix `pow`'s last bit. The case now requires the documented bits in `main` and in every layout.
 
 | attempt | what came of it |
 |---|---|

@@ -17,6 +17,6 @@ within the noise of a busy machine, but for a five-point sum that went from 19â€
 
 **Tried.** To compare a row's copy at its end would miss rows that are abandoned, and work space that is put back as it was.
 
-**Still open** (`bodies/stencil_cast_with_clang`, found by a tester (model) of the manual). With clang, the copy of a stencil or a shipped call is
-not compared. `expect_unchanged` needs `__builtin_clear_padding`, which clang lacks. To compare the padding too could refuse a body that is right.
-No fix was tried. The case needs `clang++`.
+**With clang,** the copy of a stencil or a shipped call was at first not compared, for lack of `__builtin_clear_padding`. A tester (model) of the
+manual found that. The copy now gets its original's padding too, by `memcpy`, and every byte is compared. The tests are
+`bodies/stencil_cast_with_clang` and `bodies/casts_and_padding_with_clang`.

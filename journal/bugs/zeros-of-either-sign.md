@@ -8,14 +8,14 @@
 
 **Test.** `bodies/least_of_two_zeros`. **Cost.** None: they were calls already.
 
-**Still open.** Which of two NaNs `+` and `*` give, the case's second half. Neither C++ nor IEEE 754 says, and plain builds differ too. A
+**The rest** was which of two NaNs `+` and `*` give, the case's second half. Neither C++ nor IEEE 754 says, and plain builds differ too. A
 plain loop of `0.3 * a[k] + 0.7 * b[k]` over 1,003 pairs of a positive and a negative NaN gave, with g++ 12.2:
 
 | options | `-O0` | `-O1`, `-O2` | `-O3` | `-O3 -mavx2` |
 |---|---|---|---|---|
 | negative results | 1,003 | 0 | 1 | 1,003 |
 
-Tarn's answer should still not depend on the layout. Only the last attempt gets there, and it is not in the product.
+Tarn's answer should still not depend on the layout. The second attempt [became the fix](../one-nan.md) after all.
 
 | attempt | why not |
 |---|---|

@@ -204,7 +204,8 @@ struct AxisReduction {
   }
 
   static Bits answer_of(const Total& total) {
-    return to_bits(static_cast<T>(answer<AnyReducer, Value, Rank>(total ? &*total : nullptr)));
+    return to_bits(
+        one_nan(static_cast<T>(answer<AnyReducer, Value, Rank>(total ? &*total : nullptr))));
   }
 
   void write(const Point4& result, Bits value) const {
@@ -260,8 +261,8 @@ struct AxisReduction {
   }
 
   // Calls the body on a stretch of `width` neighbouring lines, along the domain's rows.
-  [[gnu::noinline, gnu::flatten]] void evaluate(const Stretch& stretch, Index width, Value* values,
-                                                Index depth) const {
+  [[gnu::noinline, TARN_INLINES_ALL]] void evaluate(const Stretch& stretch, Index width,
+                                                    Value* values, Index depth) const {
     begin_version<Version::kGeneral>();
     const Lattice& line = stretch.lattice;
     const bool across = plan.is_kept[kLast];

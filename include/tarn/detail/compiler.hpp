@@ -24,6 +24,14 @@
 #define TARN_ONE_VERSION 0
 #endif
 
+// For each version of a body. Where that would be too much, `tarn c++` compiles the file again with
+// options that inline up to a size.
+#ifdef TARN_BOUNDED_INLINING
+#define TARN_INLINES_ALL
+#else
+#define TARN_INLINES_ALL gnu::flatten
+#endif
+
 #ifndef __clang__
 namespace tarn::detail {
 

@@ -174,8 +174,8 @@ template <int Rank, bool kIsFirst, class Result, class State>
 // Runs `count` iterations from Context::index, or calls examine() if that is 0. A processor without
 // these vectors does without it.
 template <int Rank, class State, class Result>
-[[gnu::flatten, TARN_MIDDLE_TARGET]] void run_row(const void* state, Index count,
-                                                  void* __restrict space) {
+[[TARN_INLINES_ALL, TARN_MIDDLE_TARGET]] void run_row(const void* state, Index count,
+                                                      void* __restrict space) {
   if (count <= 0) {
     examine();
     asm volatile("");  // Keeps this frame on the stack to be examined.

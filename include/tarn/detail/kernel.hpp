@@ -204,7 +204,7 @@ void unload(const void* state) {
 // Stores each iteration's value as a `Result`, unless that is void. Inlining the body's helper
 // functions lets the compiler hoist their address arithmetic.
 template <int Rank, class State, class Result>
-[[gnu::flatten]] void run_row(const void* state, const Row& row) {
+[[TARN_INLINES_ALL]] void run_row(const void* state, const Row& row) {
   const State& bound = *static_cast<const State*>(state);
   begin_version<Version::kGeneral>();
   Context& current = context;

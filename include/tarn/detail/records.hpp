@@ -92,7 +92,7 @@ struct RecordList {
 
 // The runtime can abandon an iteration only if all of the body is inlined here.
 template <int Rank, class State, class Result>
-[[gnu::flatten]] void run_records(const void* state, RecordList& list) {
+[[TARN_INLINES_ALL]] void run_records(const void* state, RecordList& list) {
   const State& bound = *static_cast<const State*>(state);
   begin_version<Version::kGeneral>();
   Context& current = context;

@@ -64,17 +64,17 @@ template <class Function, class Argument>
 struct Versions {
   using List = std::array<void (*)(Argument), kVectorLevels>;
 
-  [[gnu::flatten]] static void narrow(Argument argument) {
+  [[TARN_INLINES_ALL]] static void narrow(Argument argument) {
     keep_mathematics_strict();
     Function::template run<16>(argument);
   }
 #if TARN_WIDER_TARGETS
-  [[gnu::flatten, gnu::noinline, TARN_MIDDLE_TARGET]] static void middle(Argument argument) {
+  [[TARN_INLINES_ALL, gnu::noinline, TARN_MIDDLE_TARGET]] static void middle(Argument argument) {
     keep_mathematics_strict();
     Function::template run<32>(argument);
   }
   // Only this target has fused multiply-adds.
-  [[gnu::flatten, gnu::noinline, TARN_WIDE_TARGET]] static void wide(Argument argument) {
+  [[TARN_INLINES_ALL, gnu::noinline, TARN_WIDE_TARGET]] static void wide(Argument argument) {
     keep_mathematics_strict();
     if (rest_is_fused()) return middle(argument);
     Function::template run<64>(argument);

@@ -300,6 +300,7 @@ class Wave {
                          box.extents};
     for (int a = 0; a < kMaxRank; ++a)
       job.indices[a] = &indices_[a][box.first[a] - loaded_.first[a]];
+    job.is_stored = sweep == pass_.depth;
     sweep_box_(job);
     return job.reach;
   }

@@ -1,19 +1,7 @@
-"""One body on equal inputs gives zeros and NaNs of both signs, according to the layout and to timing.
+"""One body on equal inputs gives zeros and NaNs of one sign.
 
-Promise: docs/guarantees.md, "Shipping or fetching never changes the output"; docs/program/arrays.md, "The distribution
-and the block shape change speed, never results". Only `lanes` is excused for a NaN that becomes another.
-What happens: every element of `a` is -0 and every one of `b` is +0. fmin(2 * a, b) is -0 for some elements and +0 for
-the rest, so an angle that is worked out from it is 180 degrees here and -180 there. With a missing value (NAN) in one
-array and 0/0 in the other, 0.3 * a + 0.7 * b is "nan" for some and "-nan" for the rest. The counts change with the
-block shape, so two runs' files differ.
-Expected: the same bits in every element.
-How often: always, with g++ 12 at the default -O3.
-Cause: the dense, general and record versions of a body (detail/dense.hpp, kernel.hpp, records.hpp) are compiled apart,
-and the compiler orders the operands of + and * as it likes in each. The half about fmin has been fixed. See
-journal/bugs/zeros-of-either-sign.md.
+The versions of a body are compiled apart, and the compiler orders the operands of +, * and fmin as it likes in each.
 """
-
-# Open bug: expected to fail.
 
 from _serial import check
 

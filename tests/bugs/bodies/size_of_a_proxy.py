@@ -1,31 +1,16 @@
-"""Generic code that asks for the size of its number type gets that of a proxy.
+"""Generic code sees a tarn::Element in `a(i)` and the number in `+a(i)`, in `main` and in every layout."""
 
-Promise: docs/program/arrays.md, `a(i)` "acts as a number of the array's type", and docs/program/stencils.md, lanes
-"returns what the plain call would".
-What happens: sizeof gives the size of tarn::Element, or of a pack of lanes. std::is_same of an element and its number
-is false, too.
-Expected: the plain loop's values, or a compile error.
-How often: always.
-Cause: no library can change sizeof, and the standard containers rely on std::is_same of what they are handed.
-"""
+from _everywhere import holds_everywhere
 
-# Open bug: expected to fail.
-
-from _serial import check
-
-check(
+holds_everywhere(
     r"""
 template <class T>
-double tolerance_for(T) { return sizeof(T) == sizeof(float) ? 1e-6 : 1e-12; }
+double described(T) { return sizeof(T) + 0.5 * std::is_same_v<T, float>; }
 
 void test() {
-  const auto a = fresh<float>("a", Domain(10));
-#ifdef CONTROL
-  const auto body = [=](Index k) { return tolerance_for(+a(k)); };
-#else
-  const auto body = [=](Index k) { return tolerance_for(a(k)); };
-#endif
-  compare("tolerance", tarn::reduce(a.domain(), tarn::max, body), 1e-6);
+  const auto a = fresh<float>("a", Domain(3000));
+  everywhere("an element", 3000, [=](Index k) { return described(a(k)); }, [&](Index) { return sizeof a(0); });
+  everywhere("its value", 3000, [=](Index k) { return described(+a(k)); }, [](Index) { return 4.5; });
 }
 """
 )

@@ -1,10 +1,4 @@
-"""Promise: docs/program/loops.md, "A body that writes an argument or a capture through a cast
-fails the loop".
-
-Cause: a stencil works on a copy of its captures, which only g++ compares afterwards.
-"""
-
-# Open bug: expected to fail.
+"""With either compiler, a stencil that writes a capture through a cast is refused."""
 
 import os
 
