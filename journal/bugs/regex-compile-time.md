@@ -11,10 +11,18 @@ places.
 
 **Tests.** `bodies/regex_compiles`.
 
-**Cost.** Regular expressions are slower throughout a file that is compiled with Tarn's options. Another library of that shape would need
-`[[gnu::noinline]]` on the function that calls it.
+**Cost.** Regular expressions are slower throughout a file that is compiled with Tarn's options.
 
 **Tried.** No option bounds `flatten`, and a member of a template can't be given an attribute after its declaration.
 
-**Still open** for other libraries, such as Boost.Math's quantiles (`bodies/deep_call_tree_compiles`), as a tester (model) of the clients found. Without
-`flatten`, helpers that use arrays would stay out of line, and their loops would not be vectorised. That was not tried.
+**Other libraries,** such as Boost.Math's quantiles (`bodies/deep_call_tree_compiles`). `tarn c++` has g++ report each call as it inlines it, by
+`-fopt-info-inline`. Once 3,000 have gone into one of Tarn's functions, it compiles again without `flatten`, and inlines up to a size. A time
+limit would have been simpler, but a busy machine would then build another executable. CMake's target has no such second try.
+
+We first read `-fdump-ipa-clones`, which names each call's outermost function. But g++ writes nothing to it once it has loaded a precompiled header.
+
+| without `flatten`, one run each | loops vectorised in the nightly's `cycle.cpp`, of 39 | compiling a quantile of Boost's gamma distribution |
+|---|---|---|
+| g++'s own limits | 23 | 4.0 s |
+| early inlining of up to 1,000 instructions a call | 33 | 4.0 s |
+| of any call, until its function has 5,000, as chosen | 39 | 7.5 s |

@@ -4,7 +4,6 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,11 +12,13 @@
 
 #include "base/os/process.hpp"
 #include "cli/commands.hpp"
+#include "cli/compiler_arguments.hpp"
+#include "cli/inlining_watch.hpp"
+#include "cli/precompiled_header.hpp"
 
 namespace tarn::cli {
+namespace compiler {
 namespace {
-
-using Arguments = std::vector<std::string>;
 
 constexpr const char* kUsage = R"(Compile and link a program
 Usage: tarn c++ FILE... -o PROGRAM [FLAGS]
@@ -55,25 +56,6 @@ constexpr const char* kLinkTimeFlags = "-flto -flto=* -fwhole-program";
 constexpr const char* kFortranFiles = "[!-]*.[fF] [!-]*.[fF][09][0-9] [!-]*.for [!-]*.FOR";
 constexpr const char* kCxxFiles = "*.cpp *.cc *.cxx *.c++ *.C *.c";
 
-bool has(const Arguments& arguments, std::string_view flag) {
-  return std::ranges::find(arguments, flag) != arguments.end();
-}
-
-void append(Arguments& command, const Arguments& more) {
-  command.insert(command.end(), more.begin(), more.end());
-}
-
-Arguments words(const std::string& text) { return absl::StrSplit(text, ' ', absl::SkipEmpty()); }
-
-// The first argument that fits one of the globs, or null.
-const std::string* find(const Arguments& arguments, const std::string& globs) {
-  for (const std::string& glob : words(globs)) {
-    for (const std::string& argument : arguments)
-      if (fnmatch(glob.c_str(), argument.c_str(), 0) == 0) return &argument;
-  }
-  return nullptr;
-}
-
 // What only the compiler itself can tell is checked in tarn/detail/compiler.hpp.
 Status check(const Arguments& command) {
   for (const auto& [flags, why] : kUnsafe) {
@@ -83,13 +65,23 @@ Status check(const Arguments& command) {
   return {};
 }
 
-Arguments command_for(const Arguments& given) {
+struct Compiler {
+  Arguments command;
+  bool is_gnu = false;
+};
+
+Compiler chosen_compiler() {
+  const char* named = std::getenv("TARN_CXX");
+  Arguments command = words(named != nullptr ? named : "");
+  if (command.empty()) command = {"g++"};
+  const auto version = os::run(with(command, {"--version"}), STDOUT_FILENO, {.is_quiet = true});
+  return {command, version.ok() && !absl::StrContains(version->output, "clang")};
+}
+
+Arguments arguments_for(const Compiler& compiler, const Arguments& given) {
   const os::Path prefix = os::install_prefix();
   const os::Path libraries = prefix / "lib";
-  const char* compiler = std::getenv("TARN_CXX");
-  Arguments command = words(compiler != nullptr ? compiler : "");
-  if (command.empty()) command = {"g++"};
-  const bool is_clang = find(command, "*clang++*") != nullptr;
+  Arguments command;
   const bool has_fortran = find(given, kFortranFiles) != nullptr;
   append(command, {"-O3", "-I", prefix / "include", "-I", prefix / "include/tarn/detail/system"});
   append(command, words(TARN_COMPILE_OPTIONS));
@@ -101,9 +93,8 @@ Arguments command_for(const Arguments& given) {
   // Otherwise a large local array is static, and so is shared by a worker's threads.
   if (has_fortran) command.emplace_back("-frecursive");
   append(command, given);
-  if (!is_clang)
-    std::erase_if(command,
-                  [](const std::string& flag) { return find({flag}, kLinkTimeFlags) != nullptr; });
+  if (compiler.is_gnu)
+    std::erase_if(command, [](const std::string& flag) { return fits(flag, kLinkTimeFlags); });
   if (std::ranges::none_of(kCompileOnlyFlags, [&](const char* flag) { return has(given, flag); })) {
     if (has_fortran) command.emplace_back("-lgfortran");
     append(command, words(absl::StrReplaceAll(TARN_LINK_OPTIONS, {{"LINKER:", "-Wl,"}})));
@@ -116,10 +107,19 @@ Arguments command_for(const Arguments& given) {
   return command;
 }
 
-Result<os::Finished> run(Arguments command) {
+Result<os::Finished> run(Arguments command, const os::Listening& listening = {}) {
   if (isatty(STDERR_FILENO) != 0 && find(command, "-f*diagnostics-color*") == nullptr)
     command.emplace_back("-fdiagnostics-color=always");
-  return os::run(std::move(command), STDERR_FILENO);
+  return os::run(std::move(command), STDERR_FILENO, listening);
+}
+
+Result<os::Finished> run_gnu(const Arguments& command, const Arguments& arguments) {
+  InliningWatch watch;
+  Result<os::Finished> compiled =
+      run(with(with(command, {InliningWatch::kReportingOption}), arguments),
+          {.goes_on = [&](std::string& messages) { return watch.take(messages); }});
+  if (!watch.is_too_deep()) return compiled;
+  return run(with(with(command, words(InliningWatch::kBoundingOptions)), arguments));
 }
 
 // With files of both languages, each compiler remarks on the other's options.
@@ -140,9 +140,17 @@ void print_messages(const std::string& messages) {
 
 // g++ has one warning both for an element that is passed through `...`, where it arrives as an
 // address, and for harmless things such as the cast that dlsym() needs.
-Status build(Arguments command) {
-  const Result<os::Finished> compiled = run(command);
+Status build(const Compiler& compiler, const Arguments& arguments) {
+  std::optional<PrecompiledHeader> header;
+  Arguments command = compiler.command;
+  if (compiler.is_gnu) append(command, header.emplace(compiler.command, arguments).options());
+  const bool can_repeat = find(arguments, "- /dev/stdin /dev/fd/*") == nullptr;
+  const bool can_watch = compiler.is_gnu && can_repeat && find(arguments, "-fopt-info*") == nullptr;
+  const Result<os::Finished> compiled =
+      can_watch ? run_gnu(command, arguments) : run(with(command, arguments));
   if (!compiled.ok()) return compiled.status();
+  if (!compiled->succeeded && header && header->discard_if_blamed(compiled->output))
+    return build(compiler, arguments);
   bool warned = false;
   bool of_element = false;
   for (const auto line : absl::StrSplit(compiled->output, '\n')) {
@@ -152,10 +160,9 @@ Status build(Arguments command) {
     warned = true;
     of_element |= absl::StrContains(line, "tarn::Element<");
   }
-  // Standard input can't be read again.
-  if (!compiled->succeeded && warned && !of_element && !has(command, "-")) {
-    command.emplace_back("-Wno-conditionally-supported");
-    return os::become(command);
+  const std::string lenient = "-Wno-conditionally-supported";
+  if (!compiled->succeeded && warned && !of_element && can_repeat && arguments.back() != lenient) {
+    return build(compiler, with(arguments, {lenient}));
   }
   print_messages(compiled->output);
   if (of_element)
@@ -177,18 +184,21 @@ Status compile(Arguments given) {
   }
   if (given.empty()) return fault(Code::kInvalid, "name a file: tarn c++ FILE... -o PROGRAM");
   const bool only_show = std::erase(given, "--show") > 0;
-  const Arguments command = command_for(given);
+  const Compiler compiler = chosen_compiler();
+  const Arguments arguments = arguments_for(compiler, given);
+  const Arguments command = with(compiler.command, arguments);
   if (Status checked = check(command); !checked.ok()) return checked;
-  if (!only_show) return build(command);
+  if (!only_show) return build(compiler, arguments);
   fmt::print("{}\n", fmt::join(command, " "));
   return {};
 }
 
 }  // namespace
+}  // namespace compiler
 
 Action define_compile(CLI::App& command) {
   pass_arguments_through(command);
-  return [&command] { return compile(command.remaining()); };
+  return [&command] { return compiler::compile(command.remaining()); };
 }
 
 }  // namespace tarn::cli

@@ -199,20 +199,24 @@ void allow_many_files() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-Result<Finished> run(std::vector<std::string> arguments, int stream) {
+Result<Finished> run(std::vector<std::string> arguments, int stream, const Listening& listening) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return system_fault(errno, "make a pipe");
-  const Descriptor output(ends[0]);
+  Descriptor output(ends[0]);
   Launch launch{.arguments = std::move(arguments),
-                .descriptors = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}};
+                .descriptors = {STDIN_FILENO, STDOUT_FILENO,
+                                listening.is_quiet ? kNullDevice : STDERR_FILENO}};
   launch.descriptors.at(stream) = ends[1];
   const Result<pid_t> child = spawn(launch);
   ::close(ends[1]);
   if (!child.ok()) return child.status();
   Finished finished;
   std::array<char, 4096> part{};
-  for (ssize_t size = 0; (size = ::read(output.get(), part.data(), part.size())) > 0;)
+  for (ssize_t size = 0; (size = ::read(output.get(), part.data(), part.size())) > 0;) {
     finished.output.append(part.data(), size);
+    if (listening.goes_on && !listening.goes_on(finished.output)) break;
+  }
+  output = {};
   int status = -1;
   ::waitpid(*child, &status, 0);
   finished.succeeded = status == 0;

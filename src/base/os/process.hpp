@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -33,8 +34,15 @@ struct Finished {
   bool succeeded = false;
   std::string output;
 };
+struct Listening {
+  bool is_quiet = false;  // Its errors are dropped, unless they are what is gathered.
+  // May change the output so far. If it returns false, the program gets SIGPIPE when it next
+  // writes.
+  std::function<bool(std::string&)> goes_on;
+};
 // Runs a program to its end, and gathers what it writes to `stream`. It shares the other two.
-Result<Finished> run(std::vector<std::string> arguments, int stream = 1);
+Result<Finished> run(std::vector<std::string> arguments, int stream = 1,
+                     const Listening& listening = {});
 
 // Replaces this process with a program, looked up in PATH. Returns only if that fails.
 Status become(const std::vector<std::string>& arguments);

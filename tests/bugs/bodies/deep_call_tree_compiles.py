@@ -1,12 +1,6 @@
-"""A body whose functions each call the next from several places, as Boost.Math's quantiles do, does not finish compiling.
+"""A body compiles though its functions each call the next from several places, as Boost.Math's quantiles do."""
 
-Promise: docs/program/loops.md, a body may use any function in the program.
-Cause: each version of a body has all that it calls inlined. See journal/bugs/regex-compile-time.md.
-"""
-
-# Open bug: expected to fail.
-
-from rig import SCRATCH, TARN, run, undecided, verdict
+from rig import SCRATCH, TARN, Cluster, run, undecided, verdict
 
 (SCRATCH / "tree.cpp").write_text(
     r"""
@@ -21,16 +15,22 @@ double refine(double x) {
 [[gnu::noinline]]
 #endif
 double index_of(double x) { return refine<12>(x); }
-int main() { return tarn::reduce(tarn::Domain(10), tarn::sum, [](tarn::Index k) { return index_of(k); }) > 0; }
+int main() {
+  const std::vector<double> got = tarn::collect(tarn::Domain(10), [](tarn::Index k) { return index_of(k); });
+  return got[7] != index_of(7) || !(tarn::reduce(tarn::Domain(10), tarn::sum, [](tarn::Index k) { return index_of(k); }) > 0);
+}
 """
 )
 
 
 def compiles(*flags: str) -> bool:
     limited = 'ulimit -t 20 -v 1500000 -c 0; exec "$@"'
-    return run("bash", "-c", limited, "-", TARN, "c++", "-c", "tree.cpp", *flags).returncode == 0
+    return run("bash", "-c", limited, "-", TARN, "c++", "tree.cpp", *flags).returncode == 0
 
 
 if not compiles("-DCONTROL"):
     undecided("it does not compile even with noinline")
-verdict(compiles(), "the compiler had 20 s of processor time and 1.5 GB")
+if not compiles():
+    verdict(False, "the compiler had 20 s of processor time and 1.5 GB")
+done = Cluster().run("./a.out")
+verdict(done.returncode == 0, f"it compiles, and its comparison with main gives {done.returncode}")
