@@ -19,7 +19,7 @@ namespace tarn::cli::compiler {
 namespace {
 
 constexpr std::string_view kHeader = "tarn/detail/precompiled.hpp";
-constexpr std::size_t kMostKept = 8;  // Each takes about 100 MB.
+constexpr std::size_t kMostKept = 8;  // Each takes about 80 MB.
 constexpr std::uintmax_t kLeastFreeBytes = std::uintmax_t{1} << 30;
 
 // Whether only comments and the system's headers come before tarn.hpp, so that it may come first.
