@@ -12,11 +12,16 @@ namespace {
 
 constexpr int kSecondsForACase = 120;  // A hang ends the program with SIGALRM.
 
+template <class Number>
+constexpr int kVectorBytes = 0;
+template <int Bytes>
+constexpr int kVectorBytes<tarn::detail::Pack<double, Bytes>> = Bytes;
+
 void check_vector_width() {
   const double bytes = tarn::reduce(tarn::Domain(1), tarn::max, [](Index) {
-    return tarn::lanes([](auto one) { return one * static_cast<int>(sizeof one); }, 1.0);
+    return tarn::lanes([](auto one) { return one * kVectorBytes<decltype(one)>; }, 1.0);
   });
-  if (bytes != VECTOR_BYTES * tarn::detail::kVectorsInPack)
+  if (bytes != VECTOR_BYTES)
     throw std::runtime_error("the workers don't use the vectors that this test asks for");
 }
 
