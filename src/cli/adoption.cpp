@@ -119,11 +119,28 @@ Result<Adoption> choose_stores(const std::map<NodeId, StoreFacts>& stores, Found
                name_of(histories.begin()->second), name_of(histories.rbegin()->second));
 }
 
+os::Path unused_path(const os::Path& folder, std::string_view stem) {
+  for (int count = 1;; ++count) {
+    os::Path path = folder / fmt::format("{}-{}", stem, count);
+    if (std::error_code error; !std::filesystem::exists(path, error)) return path;
+  }
+}
+
+// Nodes on other machines may only be out of reach, and the operator then still needs these.
+Result<os::Path> keep_old_keys(const LocalCluster& local, const config::Cluster& cluster) {
+  const os::Path folder = unused_path(local.folder(), "old-keys");
+  Status status = os::make_folder(folder);
+  if (const auto key = config::read_node_key(cluster.node_key); key.ok() && status.ok())
+    status = config::write_key(folder / "node.key", *key);
+  if (const auto key = config::read_client_key(cluster.client_key); key.ok() && status.ok())
+    status = config::write_key(folder / "client.key", *key);
+  if (!status.ok()) return status;
+  return folder;
+}
+
 Status move_store_aside(const os::Path& folder) {
-  os::Path aside;
+  const os::Path aside = unused_path(folder, "old-store");
   std::error_code error;
-  for (int count = 1; aside.empty() || std::filesystem::exists(aside, error); ++count)
-    aside = folder / fmt::format("old-store-{}", count);
   std::filesystem::rename(folder / node::kStoreFolder, aside, error);
   if (error) return os::system_fault(error.value(), "make " + aside.string());
   fmt::print(
@@ -144,6 +161,11 @@ Result<Adoption> adopt(const LocalCluster& local) {
   const config::NodeKey key = pending_or_new_key(local);
   auto choice = choose_stores(inspect_stores(local, *cluster), founding_of(key));
   if (!choice.ok()) return choice;
+  if (choice->adopted.empty()) {
+    const auto kept = keep_old_keys(local, *cluster);
+    if (!kept.ok()) return kept.status();
+    choice->old_keys = *kept;
+  }
   std::map<NodeId, std::unique_ptr<storage::RealDisk>> disks;
   for (const NodeId node : choice->adopted) {
     auto disk = open_own_store(*cluster, node, local.node_folder(node));

@@ -9,6 +9,7 @@ namespace tarn::cli {
 struct Adoption {
   std::vector<NodeId> adopted;
   std::vector<NodeId> passed_over;  // Their stores are not copies, so they may be of a later time.
+  os::Path old_keys;                // Where those are kept, if no store was at hand.
 };
 
 // Makes new keys, and adopts the stores that lie beside cluster.toml: the copies, or all if none is

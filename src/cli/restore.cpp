@@ -45,7 +45,9 @@ Status adopt_cluster(const os::Path& cluster_file) {
   if (adoption->adopted.empty()) {
     fmt::print(
         "Copy node.key to each host. There, as the node's account and before it starts, run:\n"
-        "  tarn restore --adopt --cluster cluster.toml --id K --node-dir DIR\n");
+        "  tarn restore --adopt --cluster cluster.toml --id K --node-dir DIR\n"
+        "The old keys are in {}. Delete that once the cluster serves.\n",
+        adoption->old_keys.string());
     return {};
   }
   if (!adoption->passed_over.empty()) {

@@ -17,7 +17,6 @@ class Readiness {
 
   // Asks the catalog for the map, until it answers. Call it once the node has started.
   void confirm_map();
-  bool knows_map() const { return knows_map_; }
   // See NodeStatus.
   std::set<GroupId> incomplete();
 

@@ -84,7 +84,10 @@ stop()
 
 if "not a new key" not in adopt(0, 0).stderr:
     verdict(False, "a copy was adopted for the old keys")
+keys = {file.name: file.read_text() for file in Path("setup").glob("*.key")}
 must(TARN, "restore", "--adopt", env=env)
+if keys != {file.name: file.read_text() for file in Path("setup/old-keys-1").iterdir()}:
+    verdict(False, "the old keys were not kept")
 install()
 start("data")
 if any(node.poll() is None for node in nodes):
