@@ -1,7 +1,5 @@
 #include "cli/ports.hpp"
 
-#include <absl/strings/match.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -49,7 +47,7 @@ Status check_no_port_is_shared(const LocalCluster& local, const config::Cluster&
       }
     }
     for (const auto& [node, reply] : (*last)->ask_each(moved, node::CheckFolder{})) {
-      if (!kept || !absl::StrContains(reply.status().message, "another copy")) continue;
+      if (!kept || reply.status().reason != Reason::kOtherCopy) continue;
       return fault(
           Code::kBusy,
           "node {} still has port {}, as it does in a copy of this folder that is running. "

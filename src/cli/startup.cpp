@@ -124,7 +124,7 @@ class Startup {
     const Result<std::size_t> stopped = local_.stop(nodes);
     return stopped.ok()
                ? refusal
-               : fault(refusal.code, "{}. Also, {}", refusal.message, stopped.status().message);
+               : reworded(refusal, "{}. Also, {}", refusal.message, stopped.status().message);
   }
 
   Status exited(NodeId node, int wait_status) const {
@@ -136,8 +136,8 @@ class Startup {
   }
 
   Status no_answer(NodeId node, const Status& cause) const {
-    return fault(cause.code, "{} is not ready: {}. Its log is {}", name_of({node}), cause.message,
-                 local_.log_file(node).string());
+    return reworded(cause, "{} is not ready: {}. Its log is {}", name_of({node}), cause.message,
+                    local_.log_file(node).string());
   }
 
   const LocalCluster& local_;

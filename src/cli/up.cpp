@@ -143,8 +143,8 @@ Status start_on_free_ports(const LocalCluster& local, const UpOptions& options, 
   if (blocked.empty() && apart.ok()) {
     Status status = start(local, options);
     // A copy of this folder may have been started at the same moment, and have given way since.
-    const bool has_met_copy = absl::StrContains(status.message, "cannot listen") ||
-                              absl::StrContains(status.message, "another copy");
+    const bool has_met_copy =
+        absl::StrContains(status.message, "cannot listen") || status.reason == Reason::kOtherCopy;
     if (!may_change || !has_met_copy) return status;
     if (const auto stopped = local.stop(local.nodes_present()); !stopped.ok()) return status;
   } else if (!may_change) {

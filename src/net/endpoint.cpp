@@ -95,9 +95,9 @@ void Endpoint::send_frame(Link& link, const Header& header, Payload payload) {
 
 Status Endpoint::link_closed(Link& link, const Status& cause) {
   if (cause.code == Code::kDenied) {
-    return fault(cause.code, "{} refused the connection: {}", link.peer().name, cause.message);
+    return reworded(cause, "{} refused the connection: {}", link.peer().name, cause.message);
   }
-  return fault(cause.code, "cannot reach {}: {}", link.peer().name, cause.message);
+  return reworded(cause, "cannot reach {}: {}", link.peer().name, cause.message);
 }
 
 void Endpoint::tidy() { trim_buffer_pool(); }

@@ -221,7 +221,8 @@ class Dialling final : public Exchange {
       const SessionKeys keys(credentials_.secret, greeting, answer.nonce);
       const bool is_proved = same(answer.proof, keys.listener_proof);
       if (answer.refusal.code == Code::kDenied)
-        return fail({is_proved ? Code::kDenied : Code::kInvalid, answer.refusal.message});
+        return fail({is_proved ? Code::kDenied : Code::kInvalid, answer.refusal.message,
+                     answer.refusal.reason});
       if (!answer.refusal.ok()) return fail({Code::kUnreachable, answer.refusal.message});
       if (!is_proved) return fail(wrong_key());
       say(Proof{keys.dialler_proof});
@@ -292,7 +293,8 @@ class Admitting final : public Exchange {
     if (hello_.home != 0 && own.home != 0 && hello_.home != own.home) {
       return Status{Code::kDenied,
                     "it serves another copy of this cluster's folder; start this copy's own nodes "
-                    "with `tarn up`, or use the cluster.toml and key in that one"};
+                    "with `tarn up`, or use the cluster.toml and key in that one",
+                    Reason::kOtherCopy};
     }
     if (hello_.to != own.self.address.node) {
       return fault(Code::kUnreachable, "node {} answers there; check cluster.toml",

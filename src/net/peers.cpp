@@ -1,7 +1,5 @@
 #include "net/peers.hpp"
 
-#include "net/refusal.hpp"
-
 #include <algorithm>
 
 #include "net/tcp.hpp"
@@ -12,7 +10,8 @@ namespace {
 Status another_copy() {
   return {Code::kDenied,
           "it serves another copy of the cluster's folder than this program began with; start "
-          "again with a cluster.toml that lists every node of one copy"};
+          "again with a cluster.toml that lists every node of one copy",
+          Reason::kOtherCopy};
 }
 
 }  // namespace
@@ -99,16 +98,17 @@ bool Peers::is_same_copy(std::uint64_t home) {
 // Once any node has taken this end's key, one that doesn't belong with it is as good as down.
 std::shared_ptr<void> Peers::dial(const config::Node& node, Lane lane, Shortcut shortcut,
                                   Done<Connection> done) {
-  return net::dial(loop_, credentials_, node, lane, std::move(shortcut),
-                   [this, done = std::move(done)](Result<Connection> connection) {
-                     was_admitted_ = was_admitted_ || connection.ok();
-                     if (connection.ok() && !is_same_copy(connection->home))
-                       return done(another_copy());
-                     if (connection.code() != Code::kInvalid) return done(std::move(connection));
-                     const std::string& why = connection.status().message;
-                     done(was_admitted_ ? Status{Code::kUnreachable, kRefuses + why}
-                                        : Status{Code::kDenied, why});
-                   });
+  return net::dial(
+      loop_, credentials_, node, lane, std::move(shortcut),
+      [this, done = std::move(done)](Result<Connection> connection) {
+        was_admitted_ = was_admitted_ || connection.ok();
+        if (connection.ok() && !is_same_copy(connection->home)) return done(another_copy());
+        if (connection.code() != Code::kInvalid) return done(std::move(connection));
+        Status why = connection.status();
+        why.code = was_admitted_ ? Code::kUnreachable : Code::kDenied;
+        if (why.reason == Reason::kNone) why.reason = Reason::kRefusesConnection;
+        done(was_admitted_ ? reworded(why, "it refuses the connection: {}", why.message) : why);
+      });
 }
 
 void Peers::offer(const std::shared_ptr<Link>& link) {

@@ -2,18 +2,14 @@
 // in.
 #pragma once
 
-#include <string>
-
 #include "base/status.hpp"
 
 namespace tarn::net {
 
-// It is then unreachable, and the reason starts with this.
-inline constexpr const char* kRefuses = "it refuses the connection: ";
-
 // Whether a call failed as the node would not let this process in.
 inline bool is_refusal(const Status& status) {
-  return status.code == Code::kDenied || status.message.find(kRefuses) != std::string::npos;
+  return status.code == Code::kDenied || status.reason == Reason::kRefusesConnection ||
+         status.reason == Reason::kOtherCopy;
 }
 
 }  // namespace tarn::net

@@ -112,7 +112,7 @@ std::vector<std::pair<NodeId, Deliver>> address_writes(std::vector<workspace::Bl
   std::map<NodeId, Filling> filling;
   for (workspace::BlockWrites& block : writes) {
     if (snapshot.array(block.slot) == nullptr) {
-      outcome.add({.status = fault(Code::kInvalid, workspace::kDeadHandle)});
+      outcome.add({.status = workspace::dead_handle()});
       return {};
     }
     const workspace::OpenArray& array = *snapshot.array(block.slot);

@@ -57,9 +57,10 @@ struct SingleCall {
 struct Failure {
   Index iteration = 0;  // Its row-major position.
   std::string cause;
-  bool crashed = false;     // The worker can't be trusted any more.
+  bool crashed = false;  // The worker can't be trusted any more.
+  Reason reason = Reason::kNone;
   bool is_overrun = false;  // It has not failed, but lower ones are to run without it.
-  TARN_FIELDS(iteration, cause, crashed, is_overrun)
+  TARN_FIELDS(iteration, cause, crashed, reason, is_overrun)
 };
 
 // An iteration that has kept its thread for long. It may be waiting for a lower one to set a

@@ -36,7 +36,8 @@ Status end_of_rehearsal(const Job& job, const Outcome& outcome) {
   const std::optional<ambient::Left> left = ambient::take_left();
   if (outcome.failure && (!left || left->state.thread_locals == job.ambient.thread.thread_locals))
     return {};
-  return fault(Code::kInitialises, "an iteration could not be finished in parallel");
+  return fault(Code::kInitialises, Reason::kCannotRehearse,
+               "an iteration could not be finished in parallel");
 }
 
 // The launch whose fiber is running on this thread, if `guard` is the program's.

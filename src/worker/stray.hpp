@@ -5,13 +5,11 @@
 
 namespace tarn::worker {
 
+// Other workers may pass the status on without Outcome::needed.
 inline Outcome strayed_to(GroupId group) {
   return {
       .status = {Code::kNotFound, "a read or a write lies outside the snapshot", Reason::kStrayed},
       .needed = group};
 }
-
-// Other workers may pass the status on without Outcome::needed.
-inline bool has_strayed(const Status& status) { return status.reason == Reason::kStrayed; }
 
 }  // namespace tarn::worker

@@ -29,8 +29,7 @@ struct Instant::Own {
   Own(loops::Program& program, const loops::Reach& reach)
       : arrays(reach.fixed), chain(program, reach), step(checked(kWhat, chain.begin({}))) {
     // So a snapshot that a fault has cost is replaced only by one that holds the same.
-    for (const auto& [slot, array] : arrays)
-      step->effects.read[array->spec.id].add(0, array->layout.block_count());
+    step->log.note_all_read(arrays);
   }
   Own(const Own&) = delete;
   ~Own() { chain.abandon(*step); }

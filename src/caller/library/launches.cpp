@@ -10,12 +10,6 @@
 #include "worker/partials.hpp"
 
 namespace tarn::library {
-namespace {
-
-// For a loop whose statics another thread changes meanwhile.
-constexpr int kMostTries = 3;
-
-}  // namespace
 
 std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program& program,
                                         const loops::Reach& reach,
@@ -26,24 +20,23 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
       nullptr, [&](void*) { program.workers.set_activity(describe_activity("")); });
   const ProgressLine progress(program, what);
   std::optional<LoopTry> latest;
+  bool takes_turn = false;
   const auto try_in = [&](loops::OpenStep& step) -> Status {
     if (Status status = step.flush(); !status.ok()) return status;
-    for (int tries = 1;; ++tries) {
-      Result<loops::OpenStep::Mark> mark = step.mark();
-      if (!mark.ok()) return mark.status();
-      latest.emplace(what, program, step, open_step() != nullptr);
-      if (tries > 1) latest->take_turn();
-      Status status = work(*latest);
-      if (status.ok()) status = latest->prepare();
-      if (status.ok()) return status;
-      step.roll_back(std::move(*mark));
-      if (!latest->is_outdated() || tries == kMostTries)
-        return naming_unfit_build(std::move(status));
-    }
+    Result<loops::OpenStep::Mark> mark = step.mark();
+    if (!mark.ok()) return mark.status();
+    latest.emplace(what, program, step, open_step() != nullptr);
+    if (takes_turn) latest->take_turn();
+    Status status = work(*latest);
+    if (status.ok()) status = latest->prepare();
+    if (!status.ok()) step.roll_back(std::move(*mark));
+    return naming_unfit_build(std::move(status));
   };
   try {
-    // The next try waits for locks, whose holder may be waiting for this one's turn.
-    in_step(what, reach, try_in, [&] { latest.reset(); });
+    in_step(what, reach, try_in, [&](recovery::Next next) {
+      latest.reset();  // The next try waits for locks, whose holder may be waiting for its turn.
+      takes_turn = next == recovery::Next::kRunInTurn;
+    });
   } catch (const Error&) {
     if (latest) latest->hand_over();
     throw;

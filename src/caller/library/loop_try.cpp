@@ -4,9 +4,6 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
 #include "process_state/ambient/exception_flags.hpp"
-#include "process_state/ambient/openmp.hpp"
-#include "process_state/globals/globals.hpp"
-#include "process_state/globals/protection.hpp"
 #include "worker/diagnostics/backtrace.hpp"
 
 namespace tarn::library {
@@ -14,10 +11,6 @@ namespace {
 
 using loops::Operation;
 using worker::Outcome;
-
-constexpr const char* kUsesTeamsMemory =
-    "its body uses memory that only the program has, as some is that an OpenMP team allocated. To "
-    "keep it parallel, allocate tables outside regions, or pass them as arguments";
 
 constinit std::mutex turns;
 constinit std::atomic<std::uint64_t> loops_that_changed_statics = 0;
@@ -30,59 +23,88 @@ Status failure_of(const Operation& operation, worker::Failure failure) {
     where = fmt::format("at index {}, ", layout::Layout(loop->layout).text_of(index));
   }
   const std::string backtrace = diagnostics::take_backtrace(failure.cause);
-  return fault(Code::kBodyFailed, "{}{}. It has written nothing{}", where, failure.cause,
-               backtrace);
-}
-
-// A loop that has been cut short runs again, without the iterations from its failure on.
-Result<Outcome> run_to_lowest_failure(loops::OpenStep& step, const Operation& operation) {
-  Result<Outcome> result = step.run(operation);
-  while (result.ok() && result->is_cut_short && result->failure->iteration > 0) {
-    Operation lower = operation;
-    const worker::Failure& known = lower.job.known_failure.emplace(*result->failure);
-    diagnostics::Output printed = std::move(result->output);
-    result = step.run(lower);
-    if (result.ok() && result->failure && result->failure->iteration == known.iteration)
-      result->output.add(printed);
-  }
-  return result;
+  return fault(Code::kBodyFailed, failure.reason, "{}{}. It has written nothing{}", where,
+               failure.cause, backtrace);
 }
 
 }  // namespace
 
 Status LoopTry::run(Task task) {
-  Operation& operation = task.operation;
-  has_stalled_tile_ = false;
-  if (!error_number_) error_number_ = operation.job.ambient.thread.error_number;
-  while (true) {
-    Result<Outcome> result = launch(operation);
-    if (result.ok()) return keep(operation, std::move(*result), task.sequel);
-    if (result.code() == Code::kRunsInCaller) return run_here(task, operation, "");
-    if (result.code() != Code::kInitialises || !(operation.can_be_serial() || task.serial_form))
-      return result.status();
-    ++rehearsals_;
-    if (!has_latest_statics()) continue;  // Another thread's loop may have initialised it.
-    if (std::holds_alternative<Operation::Call>(operation.kind))
-      return run_here(task, operation, "");
+  draft_.reset();
+  if (!error_number_) error_number_ = task.operation.job.ambient.thread.error_number;
+  const auto next_try = [&](recovery::Next next, Outcome& outcome) {
+    return revise(task, next, outcome) ? std::optional(draft_->operation()) : std::nullopt;
+  };
+  const Status drafted = draft(task.operation);
+  Result<Outcome> result = drafted.ok() ? step_.run(draft_->operation(), next_try) : drafted;
+  const bool is_rehearsal = form_->job.is_rehearsal;
+  if (result.code() == Code::kRunsInCaller) return run_here(task, *form_, "");
+  if (is_rehearsal && result.status().reason == Reason::kCannotRehearse)
+    return run_here(task, *form_, result.status().message);
+  if (!result.ok()) return result.status();
+  draft_->restore_output(*result);
+  const bool is_other_form = is_rehearsal && !task.operation.can_be_serial();
+  return keep(draft_->operation(), std::move(*result), is_other_form ? Sequel{} : task.sequel);
+}
 
-    Operation serial = operation.can_be_serial() ? operation : task.serial_form();
-    serial.job.is_rehearsal = true;
-    result = launch(serial);
-    // A rehearsal that has got its values ends as a failure does.
-    if (result.ok() && result->failure && !result->statics.empty()) {
-      if (Status status = (statics_ ? *statics_ : statics_.emplace()).add(result->statics);
-          !status.ok())
-        return status;
-    } else if (result.ok()) {
-      return keep(serial, std::move(*result), operation.can_be_serial() ? task.sequel : Sequel{});
-    } else if (result.code() == Code::kRunsInCaller) {
-      return run_here(task, serial, "");
-    } else if (result.code() != Code::kInitialises) {
-      return result.status();
-    } else if (!result.status().message.empty()) {  // Or else it was heard at second hand.
-      return run_here(task, serial, result.status().message);
-    }
+Status LoopTry::draft(Operation operation) {
+  form_ = std::move(operation);
+  form_->what = what_;
+  worker::Job& job = form_->job;
+  if (job.packed.size() > worker::kMaxPackedBytes) {
+    return fault(
+        Code::kLimit,
+        "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
+        job.packed.size(), worker::kMaxPackedBytes >> 20);
   }
+  if (program_.serial_kernels.has(job.kernel)) {
+    if (!program_.serial_kernels.may_divide(*form_)) return {Code::kRunsInCaller};
+    take_turn();
+  }
+  if (has_run_here_) {
+    errno = *error_number_;
+    job.ambient = capture_settings();
+  }
+  captured_at_ = loops_that_changed_statics;
+  draft_.emplace(program_, *form_, statics_, total_.thread);
+  return {};
+}
+
+bool LoopTry::revise(const Task& task, recovery::Next next, Outcome& outcome) {
+  const Operation& given = task.operation;
+  const bool is_rehearsal = form_->job.is_rehearsal;
+  if (next == recovery::Next::kKeepStatics && is_rehearsal) {
+    outcome.status = add_statics(outcome.statics);
+    if (outcome.status.ok()) outcome.status = draft(given);
+  } else if (next == recovery::Next::kRehearse && is_rehearsal) {
+    // Without that reason it was heard at second hand.
+    if (outcome.status.reason != Reason::kCannotRehearse) outcome.status = draft(given);
+  } else if (next == recovery::Next::kRehearse && (given.can_be_serial() || task.serial_form)) {
+    outcome.status = draft_rehearsal(task);
+  } else {
+    return draft_->revise(next, outcome);
+  }
+  return outcome.status.ok();
+}
+
+Status LoopTry::draft_rehearsal(const Task& task) {
+  ++rehearsals_;
+  // Another thread's loop may have initialised it.
+  if (!has_latest_statics()) return draft(task.operation);
+  if (std::holds_alternative<Operation::Call>(task.operation.kind)) return {Code::kRunsInCaller};
+  Operation serial = task.operation.can_be_serial() ? task.operation : task.serial_form();
+  serial.job.is_rehearsal = true;
+  return draft(std::move(serial));
+}
+
+Status LoopTry::add_statics(const Buffer& written) {
+  return (statics_ ? *statics_ : statics_.emplace()).add(written);
+}
+
+// The loop may start again for this, unless a body has run in the program.
+Status LoopTry::outdated(Status status) const {
+  if (!has_run_here_) status.reason = Reason::kStaticsChanged;
+  return status;
 }
 
 Status LoopTry::run_here(const Task& task, Operation operation, const std::string& why_this_time) {
@@ -105,79 +127,13 @@ Status LoopTry::run_here(const Task& task, Operation operation, const std::strin
   return keep(operation, std::move(*outcome), {});
 }
 
-// Workers are first trusted to have made the program's large constant tables themselves, and bodies
-// to need no system library's state.
-Result<Outcome> LoopTry::launch(Operation& operation) {
-  worker::Job& job = operation.job;
-  if (job.packed.size() > worker::kMaxPackedBytes) {
-    return fault(
-        Code::kLimit,
-        "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
-        job.packed.size(), worker::kMaxPackedBytes >> 20);
-  }
-  operation.what = what_;
-  if (program_.serial_kernels.has(job.kernel)) {
-    if (!program_.serial_kernels.may_divide(operation)) return Status{Code::kRunsInCaller};
-    take_turn();
-  }
-  if (has_run_here_) {
-    errno = *error_number_;
-    job.ambient = capture_settings();
-  }
-  captured_at_ = loops_that_changed_statics;
-  const ambient::TeamValues team = ambient::TeamValues::capture();
-  const std::vector<globals::Range> roots = team.places();
-  job.ambient.thread.team = team;
-  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
-  // A single call has nothing to wait for, unless it is another thread of the program.
-  if (loop != nullptr || job.ambient.has_threads) job.watched_after = 0;
-  for (Buffer captured = capture_globals(roots);;) {
-    job.globals = statics_ ? statics_->over(captured) : captured;
-    ambient::ThreadState& thread = job.ambient.thread;
-    // Which libraries' thread_local variables travel is settled with the globals.
-    if (!captured.empty()) thread.thread_locals = ambient::capture_thread_locals();
-    if (total_.thread) thread.go_on_from(*total_.thread);
-
-    Result<Outcome> result = run_to_lowest_failure(step_, operation);
-    std::optional<Buffer> more;
-    if (result.code() == Code::kOtherTables) {
-      more = globals::capture_more_than(captured, roots);
-    } else if (result.code() == Code::kNeedsLibraries) {
-      Result<Buffer> with = globals::capture_with(result.status().message, captured, roots);
-      if (!with.ok()) return with.status();
-      more = std::move(*with);
-    } else if (result.ok() && result->failure && result->failure->is_overrun) {
-      // The iterations before it have written no static. It is just long, or else it waits for what
-      // another thread of the program has set by now.
-      job.watched_after = result->failure->iteration;
-      has_stalled_tile_ = loop != nullptr && loop->stencil;
-      // Several sweeps are first tried one by one, to find which it is.
-      if (!has_stalled_tile_ || loop->sweeps == 1)
-        program_.longest_iteration = loops::more_patient(program_.longest_iteration);
-      if (!has_stalled_tile_) more = job.ambient.has_threads ? capture_globals(roots) : captured;
-    } else if (result.ok() && result->failure) {
-      more = globals::capture_more_after(result->failure->cause, captured, roots);
-      if (!more && openmp::has_had_team() &&
-          result->failure->cause.starts_with(globals::kUsedCallersMemory)) {
-        const worker::CodeAddress kernel = operation.serial_substitute.value_or(job.kernel);
-        program_.serial_kernels.add(kernel, kUsesTeamsMemory);
-        program_.serial_kernels.keep_whole(kernel);
-        if (operation.can_be_serial()) return Status{Code::kRunsInCaller};
-      }
-    }
-    if (!more) return result;
-    captured = std::move(*more);
-  }
-}
-
 Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& sequel) {
   total_.output.add(std::exchange(outcome.output, {}));
   if (outcome.failure) return failure_of(operation, std::move(*outcome.failure));
   if (const Buffer written = std::exchange(outcome.statics, {}); !written.empty()) {
-    is_outdated_ = !has_latest_statics();
-    if (is_outdated_) return fault(Code::kBusy, "another thread's loop has changed statics");
-    if (Status status = (statics_ ? *statics_ : statics_.emplace()).add(written); !status.ok())
-      return status;
+    if (!has_latest_statics())
+      return outdated(fault(Code::kBusy, "another thread's loop has changed statics"));
+    if (Status status = add_statics(written); !status.ok()) return status;
     divided_ = operation.job.kernel;
   }
   if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
@@ -206,10 +162,10 @@ Status LoopTry::prepare() {
     statics_.reset();
     total_.thread.reset();
   }
-  is_outdated_ = status.code == Code::kBusy;
+  if (status.code != Code::kBusy) return status;
   // Only the program itself can share a variable with that thread.
-  if (is_outdated_ && divided_) program_.serial_kernels.keep_whole(*divided_);
-  return status;
+  if (divided_) program_.serial_kernels.keep_whole(*divided_);
+  return outdated(std::move(status));
 }
 
 void LoopTry::hand_over() {

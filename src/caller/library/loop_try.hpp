@@ -8,6 +8,7 @@
 #include <mutex>
 #include <string>
 
+#include "caller/library/job_draft.hpp"
 #include "caller/loops/open_step.hpp"
 #include "process_state/globals/pending.hpp"
 
@@ -38,15 +39,13 @@ class LoopTry {
   // How often a body has reached an initialiser and been rehearsed.
   int rehearsals() const { return rehearsals_; }
   // Whether a stencil has failed only because a tile overran.
-  bool has_stalled_tile() const { return has_stalled_tile_; }
+  bool has_stalled_tile() const { return draft_ && draft_->has_stalled_tile(); }
 
   // Waits until no other thread's loop may change statics, and keeps it so while this lives.
   void take_turn();
-  // Before the save. Nothing can fail in hand_over() then.
+  // Before the save. Nothing can fail in hand_over() then. This and run() give kStaticsChanged if
+  // they have failed only because of another thread, and another try may be made.
   Status prepare();
-  // Whether prepare() or run() has failed only because another thread had changed statics, and
-  // another try may be made.
-  bool is_outdated() const { return is_outdated_ && !has_run_here_; }
 
   // The sum of its operations' outcomes.
   worker::Outcome& total() { return total_; }
@@ -54,7 +53,11 @@ class LoopTry {
   void hand_over();
 
  private:
-  Result<worker::Outcome> launch(loops::Operation& operation);
+  Status draft(loops::Operation operation);
+  Status draft_rehearsal(const Task& task);
+  bool revise(const Task& task, recovery::Next next, worker::Outcome& outcome);
+  Status add_statics(const Buffer& written);
+  Status outdated(Status status) const;
   Status run_here(const Task& task, loops::Operation operation, const std::string& why_this_time);
   Status keep(const loops::Operation& operation, worker::Outcome outcome, const Sequel& sequel);
   bool has_latest_statics();
@@ -68,13 +71,13 @@ class LoopTry {
   std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
   std::optional<worker::CodeAddress> divided_;  // The kernel that has run in segments.
   bool is_prepared_ = false;
-  bool is_outdated_ = false;
-  bool has_stalled_tile_ = false;
   bool has_run_here_ = false;
   bool has_run_in_parallel_ = false;
   int rehearsals_ = 0;
   std::optional<int> error_number_;  // The program's errno, which the runtime's calls overwrite.
   worker::Outcome total_;
+  std::optional<loops::Operation> form_;  // The latest task's operation, or its rehearsal.
+  std::optional<JobDraft> draft_;
 };
 
 }  // namespace tarn::library

@@ -120,8 +120,16 @@ void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
   }
 }
 
+using Work = absl::FunctionRef<Status(loops::OpenStep&)>;
+
+Status save_unless(const Status& failure, loops::Chain& chain, loops::Step& step) {
+  if (failure.ok()) return chain.save(step);
+  chain.abandon(step);
+  return failure;
+}
+
 // Nothing shows beforehand which arrays a body will use, so all that are open are locked.
-Status run_under_locks(loops::Program& program, absl::FunctionRef<Status(loops::OpenStep&)> work) {
+Status run_under_locks(loops::Program& program, Work work) {
   std::set<ArrayId> locked;
   for (const auto& [slot, array] : program.arrays.census().live) locked.insert(array->spec.id);
   const auto chain = std::make_shared<loops::Chain>(program, loops::Reach{}, locked, true);
@@ -133,29 +141,20 @@ Status run_under_locks(loops::Program& program, absl::FunctionRef<Status(loops::
   current_step = &open;
   current_begun = &begun;
   const absl::Cleanup close = [] { current_step = nullptr; };
-  Status status = work(open);
-  if (status.ok()) return chain->save(**step);
-  chain->abandon(**step);
-  return status;
+  return save_unless(work(open), *chain, **step);
 }
 
-Status run_until_no_conflict(loops::Program& program, const loops::Reach& reach,
-                             absl::FunctionRef<Status(loops::OpenStep&)> work,
-                             const std::function<void()>& before_next_try) {
-  loops::Chain chain(program, reach);
-  while (true) {
-    const auto step = chain.begin({.rerunnable = true});
-    if (!step.ok()) return step.status();
-    loops::OpenStep open(chain, **step);
-    Status status = work(open);
-    if (status.ok()) {
-      status = chain.save(**step);
-    } else {
-      chain.abandon(**step);
-    }
-    if (status.code != Code::kConflict) return status;
-    if (before_next_try) before_next_try();
-  }
+Status run_in_own_step(loops::Chain& chain, Work work) {
+  const auto step = chain.begin({.rerunnable = true});
+  if (!step.ok()) return step.status();
+  loops::OpenStep open(chain, **step);
+  return save_unless(work(open), chain, **step);
+}
+
+// The runner has dealt with all else. These need the work to be called again.
+bool needs_new_run(recovery::Cause cause, bool in_own_step) {
+  using enum recovery::Cause;
+  return cause == kStaticsChanged || (in_own_step && (cause == kConflict || cause == kNeedsCaller));
 }
 
 }  // namespace
@@ -170,16 +169,29 @@ void finish_saves_unless_in_step() {
 
 void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
-             const std::function<void()>& before_next_try) {
+             const std::function<void(recovery::Next)>& before_next_try) {
   const Crew::Turn turn;
-  if (open_step() != nullptr) return check(what, work(*open_step()));
-  finish_saves();
-  Status status = run_until_no_conflict(program(what), reach, work, before_next_try);
-  if (status.code == Code::kRunsInCaller) {
-    if (before_next_try) before_next_try();
-    status = run_under_locks(program(what), work);
+  loops::Program& running = program(what);
+  loops::OpenStep* const outer = open_step();
+  std::optional<loops::Chain> own;
+  if (outer == nullptr) {
+    finish_saves();
+    own.emplace(running, reach);
   }
-  check(what, status);
+  recovery::Lessons lessons;
+  recovery::Machine machine = running.recovery.machine_for(lessons);
+  while (true) {
+    const Status status = outer != nullptr ? work(*outer)
+                          : own            ? run_in_own_step(*own, work)
+                                           : run_under_locks(running, work);
+    const recovery::Cause cause = recovery::cause_of(status);
+    if (!needs_new_run(cause, own.has_value())) return check(what, status);
+    const recovery::Action action =
+        running.recovery.decide(machine, recovery::Setback{cause, status});
+    check(what, action.verdict);
+    if (action.next == recovery::Next::kRunInCaller) own.reset();
+    if (before_next_try) before_next_try(action.next);
+  }
 }
 
 }  // namespace library

@@ -1,11 +1,8 @@
 #include "caller/library/unfit_builds.hpp"
 
-#include <absl/strings/match.h>
-
 #include <algorithm>
 
 #include "process_state/globals/objects.hpp"
-#include "process_state/globals/protection.hpp"
 
 // Null unless the program counts for a profile.
 extern "C" [[gnu::weak]] char __gcov_master;
@@ -30,7 +27,7 @@ Status naming_unfit_build(Status status) {
                  "the program is linked with -static-libstdc++, and that copy of the C++ library "
                  "clashes with Tarn's. Leave the option out. So {}",
                  status.message);
-  if (&__gcov_master != nullptr && absl::StrContains(status.message, globals::kUsedCallersMemory))
+  if (&__gcov_master != nullptr && status.reason == Reason::kUsedCallersMemory)
     return fault(status.code,
                  "the program is built with -fprofile-generate or the like, whose counters can't "
                  "travel. Leave the option out, or run it with TARN_DEBUG=1. Or else, {}",

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/catalog/rights.hpp"
-
 namespace tarn::loops {
 namespace {
 
@@ -17,6 +15,13 @@ store::Scope scope_of(const Arrays::Census& arrays, const Reach& reach) {
     if (!groups.empty()) scope[array->spec.id] = std::move(groups);
   }
   return scope;
+}
+
+std::vector<NodeId> leaders_in(const store::Client& store) {
+  std::vector<NodeId> nodes(store.map().groups.size());
+  for (std::uint32_t group = 0; group < nodes.size(); ++group)
+    nodes[group] = store.leader_of(GroupId{group});
+  return nodes;
 }
 
 Status take_snapshot(Program& program, const store::Scope& scope, bool lasting, Basis& basis) {
@@ -85,11 +90,9 @@ Result<Basis> try_basis(Program& program, const store::Scope& scope, const Locke
 
 }  // namespace
 
-std::vector<NodeId> leaders_in(const store::Client& store) {
-  std::vector<NodeId> nodes(store.map().groups.size());
-  for (std::uint32_t group = 0; group < nodes.size(); ++group)
-    nodes[group] = store.leader_of(GroupId{group});
-  return nodes;
+std::vector<NodeId> present_leaders(Program& program) {
+  return *program.connection->ask<std::vector<NodeId>>(
+      [](store::Client& store, const auto& done) { done(leaders_in(store)); });
 }
 
 Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
@@ -107,8 +110,8 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
     if (!refused.empty()) basis.refusal = refused.begin()->second;
     const store::Scope scope = scope_of(basis.arrays, reach);
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
-    if (!taken.ok() && taken.status().message.starts_with(catalog::kUnknownArray) &&
-        reach.fixed.empty() && forget_unknown(program, scope))
+    if (taken.status().reason == Reason::kUnknownArray && reach.fixed.empty() &&
+        forget_unknown(program, scope))
       continue;
     const bool may_be_lost =
         taken.code() == Code::kNotFound || (taken.code() == Code::kDenied && !reach.array);
@@ -125,8 +128,8 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
 
 void Basis::explain(worker::Outcome& outcome) const {
   if (refusal.ok()) return;
-  if (outcome.status.message == workspace::kDeadHandle) outcome.status = refusal;
-  if (outcome.failure && outcome.failure->cause == workspace::kDeadHandle)
+  if (outcome.status.reason == Reason::kDeadHandle) outcome.status = refusal;
+  if (outcome.failure && outcome.failure->reason == Reason::kDeadHandle)
     outcome.failure->cause = refusal.message;
 }
 
@@ -153,6 +156,12 @@ store::Unchanged Basis::claim(blocks::BlockSets blocks) const {
     if (left == 0) std::ranges::for_each(array->groups, ask);
   }
   return claim;
+}
+
+Status Basis::validate(Program& program, const blocks::BlockSets& read) const {
+  return program.connection
+      ->ask([&](store::Client& store, auto done) { store.validate(claim(read), std::move(done)); })
+      .status();
 }
 
 }  // namespace tarn::loops

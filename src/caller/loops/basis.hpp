@@ -34,10 +34,12 @@ struct Basis {
   blocks::HandleLengths lengths() const;
   // The claim that these blocks are still as the chain sees them.
   store::Unchanged claim(blocks::BlockSets blocks) const;
+  // Asks the store whether that holds. kConflict if not.
+  Status validate(Program& program, const blocks::BlockSets& read) const;
 };
 
 // Of all the groups, by number.
-std::vector<NodeId> leaders_in(const store::Client& store);
+std::vector<NodeId> present_leaders(Program& program);
 
 // Arrays whose writers are to be kept out.
 struct Locked {

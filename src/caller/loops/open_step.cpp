@@ -157,9 +157,9 @@ Status OpenStep::put(const KnownArray& array, const layout::Region& region, Byte
   return run({std::move(writes)}).status();
 }
 
-Result<worker::Outcome> OpenStep::run(Operation operation) {
+Result<worker::Outcome> OpenStep::run(Operation operation, const Revise& revise) {
   if (Status status = flush(); !status.ok()) return status;
-  return run_now(std::move(operation));
+  return run_now(std::move(operation), revise);
 }
 
 Status OpenStep::flush() {
@@ -202,8 +202,8 @@ Status OpenStep::flush_writes() {
   return status;
 }
 
-Result<worker::Outcome> OpenStep::run_now(Operation operation) {
-  Result<worker::Outcome> outcome = chain_.run(step_, std::move(operation));
+Result<worker::Outcome> OpenStep::run_now(Operation operation, const Revise& revise) {
+  Result<worker::Outcome> outcome = chain_.run(step_, std::move(operation), revise);
   if (!outcome.ok()) return outcome;
   absl::erase_if(cache_, [&](const auto& entry) {
     const bool stale = outcome->arrays_written.contains(entry.first.first);

@@ -25,7 +25,7 @@ class OpenStep {
   Status get(const KnownArray& array, const layout::Region& region, std::span<std::byte> values);
   Status put(const KnownArray& array, const layout::Region& region, Bytes values);
 
-  Result<worker::Outcome> run(Operation operation);
+  Result<worker::Outcome> run(Operation operation, const Revise& revise = {});
   // Passes the buffered writes to the chain.
   Status flush();
 
@@ -63,7 +63,7 @@ class OpenStep {
   Status fetch(const KnownArray& array, layout::Place place);
   void forget_reads();
   Status flush_writes();
-  Result<worker::Outcome> run_now(Operation operation);
+  Result<worker::Outcome> run_now(Operation operation, const Revise& revise = {});
   Status make_room(const Arrays::Pointer& array);
 
   Chain& chain_;

@@ -28,7 +28,7 @@ struct Program {
       : connection(std::move(opened)),
         policy(chosen),
         calls(*connection),
-        workers(*connection, calls, own_executable),
+        workers(*connection, calls, recovery, own_executable),
         health(*connection, [this](const auto& view) { calls.set_slow(view.set_aside()); }) {}
 
   // What one step may keep in the caller: half of this machine's memory, and no more than all the
@@ -37,12 +37,13 @@ struct Program {
 
   // Blocks that were just replaced or removed stay on disk for a few seconds, so a write that finds
   // the disks full is worth one more try after that.
-  void note_garbage() { garbage_gone_at = connection->loop().now() + std::chrono::seconds(5); }
+  void note_garbage() { garbage_gone_at = connection->loop().now() + recovery::kGarbageLasts; }
 
   const std::unique_ptr<Connection> connection;
   const placement::Policy policy;
   Arrays arrays;
   MonitoredCalls calls;
+  Recovery recovery{*connection, calls};
   Workers workers;
   Turns turns;
   HealthWatch health;

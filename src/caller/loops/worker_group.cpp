@@ -8,9 +8,7 @@
 
 #include "base/exact/own_arithmetic.hpp"
 #include "caller/loops/same_files.hpp"
-#include "caller/loops/setbacks.hpp"
 #include "caller/loops/sums.hpp"
-#include "node/worker_ends.hpp"
 #include "placement/homes.hpp"
 #include "worker/partials.hpp"
 #include "worker/relay.hpp"
@@ -38,15 +36,16 @@ constexpr Duration kLongWork = std::chrono::seconds(60);
 std::atomic<std::uint64_t> workspaces = 0;
 
 placement::SpeedOf speeds_in(const Program& program) {
-  return [&workers = program.workers, health = program.health.view()](NodeId node) {
-    return workers.is_suspect(node) ? 0 : health->speed_of(node);
+  return [&program, now = program.connection->loop().now(),
+          health = program.health.view()](NodeId node) {
+    return program.recovery.nodes()->is_suspect(node, now) ? 0 : health->speed_of(node);
   };
 }
 
 std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog::ClusterMap& map,
                               Program& program) {
   const exact::OwnArithmetic own_arithmetic;
-  program.workers.recheck_suspects();
+  program.recovery.recheck_suspects();
   std::vector<NodeId> members(map.members.size());
   std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
   return placement::choose_homes(leaders, map.groups, members, speeds_in(program));
@@ -196,7 +195,8 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   if (serial && outcome.status.code == Code::kNeedsSerial)
     return {.failure = worker::Failure{0, outcome.status.message}};
   if (operation.job.is_rehearsal && outcome.is_cut_short)
-    return {.status = fault(Code::kInitialises, "an iteration may be waiting for the program")};
+    return {.status = fault(Code::kInitialises, Reason::kCannotRehearse,
+                            "an iteration may be waiting for the program")};
   // A rehearsal that has got its values ends as a failure does, with nothing written.
   if (outcome.status.code == Code::kInitialises && !outcome.statics.empty())
     return {.failure = worker::Failure{},
@@ -210,8 +210,10 @@ Outcome WorkerGroup::run(const Operation& operation, std::uint32_t step) {
   // Their state has been changed by iterations that will run again.
   program_.workers.stop();
   if (!operation.can_be_serial())
-    outcome.status = fault(Code::kBodyFailed, "{}, which it can do only in a forall: {}",
-                           kMustBeSerial, outcome.status.message);
+    outcome.status =
+        fault(Code::kBodyFailed, Reason::kMustBeSerial,
+              "its body would have to run serially, which it can do only in a forall: {}",
+              outcome.status.message);
   return outcome;
 }
 
@@ -521,8 +523,7 @@ void WorkerGroup::deliver(KeptWrites::Batch writes, std::uint64_t& sent, Outcome
 // The results are written as increments and the reads go unreported, so that if another program
 // changes the elements, the step is replayed and doesn't fail.
 Outcome WorkerGroup::add(const Operation::Sums& sums, std::uint32_t step) {
-  if (snapshot_.array(sums.slot) == nullptr)
-    return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
+  if (snapshot_.array(sums.slot) == nullptr) return {.status = workspace::dead_handle()};
   const workspace::OpenArray& array = *snapshot_.array(sums.slot);
   Boxes boxes;
   for (const auto& [block, elements] : sums.terms)
@@ -543,7 +544,7 @@ Outcome WorkerGroup::add(const Operation::Sums& sums, std::uint32_t step) {
 
 Outcome WorkerGroup::read(Slot slot, const Boxes& boxes, const TakeBox& take) {
   const workspace::OpenArray* array = snapshot_.array(slot);
-  if (array == nullptr) return {.status = fault(Code::kInvalid, workspace::kDeadHandle)};
+  if (array == nullptr) return {.status = workspace::dead_handle()};
   const auto bytes_in = [&](const worker::BlockBox& box) {
     return static_cast<std::size_t>(box.lattice().size()) * array->element_size;
   };
@@ -640,7 +641,7 @@ Outcome WorkerGroup::call_each(std::vector<net::Request> requests,
   // Workers that were stopped after another thread's crash are no sign of a fault in this one.
   if (outcome.status.ok() ? !program_.workers.are_still(incarnations())
                           : program_.workers.were_stopped(incarnations()))
-    outcome.status = fault(Code::kBusy, "a worker has ended");
+    outcome.status = program_.workers.loss_of(incarnations());
   return outcome;
 }
 

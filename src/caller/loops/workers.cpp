@@ -6,7 +6,6 @@
 #include <fstream>
 #include <sstream>
 
-#include "caller/loops/outage.hpp"
 #include "net/config/keys.hpp"
 #include "node/program_ids.hpp"
 
@@ -19,9 +18,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kKeepEvery = 500ms;
 constexpr std::size_t kAskedForProgress = 16;
-// After a failed call. The node may answer this program, and still be cut off from the others.
-constexpr auto kSuspectFor = 2s;
-constexpr auto kPassedOverFor = 60s;
 // Starting a worker loads its machine before any ping has shown it.
 constexpr Duration kGraceToStart = 1s;
 
@@ -44,9 +40,11 @@ bool is_disk_fault(const Status& status) {
 
 }  // namespace
 
-Workers::Workers(Connection& connection, MonitoredCalls& calls, bool own_executable)
+Workers::Workers(Connection& connection, MonitoredCalls& calls, Recovery& recovery,
+                 bool own_executable)
     : connection_(connection),
       calls_(calls),
+      recovery_(recovery),
       own_executable_(own_executable),
       message_{.label = program_invocation_short_name},
       program_(new_program_id(connection.user())) {
@@ -72,7 +70,7 @@ worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& inca
     for (const NodeId node : nodes)
       incarnations.starts.emplace(node, running_.contains(node) ? running_.at(node) : 0);
   }
-  return {.status = are_still(incarnations) ? Status{} : fault(Code::kBusy, "a worker has ended")};
+  return {.status = are_still(incarnations) ? Status{} : loss_of(incarnations)};
 }
 
 worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId program) {
@@ -136,6 +134,11 @@ bool Workers::were_stopped(const Incarnations& incarnations) const {
   return !incarnations.starts.empty() && incarnations.program != program_;
 }
 
+Status Workers::loss_of(const Incarnations& incarnations) const {
+  return {Code::kBusy, "a worker has ended",
+          were_stopped(incarnations) ? Reason::kWorkersReplaced : Reason::kNone};
+}
+
 ProgramId Workers::id() const {
   const std::lock_guard lock(mutex_);
   return program_;
@@ -146,7 +149,8 @@ void Workers::note_fault(const Status& status, NodeId node) {
   note_if_cancelled(status);
   // Workers often end together, so all are started again. That does nothing to one that lives.
   if (status.code == Code::kNoWorker) running_.clear();
-  if (status.code == Code::kUnreachable) suspected_[node] = connection_.loop().now() + kSuspectFor;
+  if (status.code == Code::kUnreachable)
+    recovery_.nodes()->note_failed_call(node, connection_.loop().now());
 }
 
 // Nodes forget it when they restart, and know only the ID that the program had at the time.
@@ -158,45 +162,9 @@ void Workers::note_if_cancelled(const Status& status) {
 worker::Outcome Workers::note_silence(NodeId node) {
   std::vector<NodeId> silent = calls_.silent_mates_of(node);
   silent.push_back(node);
-  const std::lock_guard lock(mutex_);
-  for (const NodeId lost : silent) suspected_.try_emplace(lost, connection_.loop().now());
+  for (const NodeId lost : silent) recovery_.nodes()->note_silence(lost, connection_.loop().now());
   return {.status = fault(Code::kUnreachable, "node {} has fallen silent", number(node)),
           .suspect = node};
-}
-
-void Workers::pass_over(NodeId node) {
-  const std::lock_guard lock(mutex_);
-  passed_over_[node] = connection_.loop().now() + kPassedOverFor;
-}
-
-void Workers::stop_passing_over() {
-  const std::lock_guard lock(mutex_);
-  passed_over_.clear();
-}
-
-void Workers::recheck_suspects() {
-  std::unique_lock lock(mutex_);
-  std::vector<NodeId> nodes;
-  nodes.reserve(suspected_.size());
-  for (const auto& [node, from] : suspected_) nodes.push_back(node);
-  lock.unlock();
-  const std::vector<NodeId> back =
-      back_after_outage(std::move(nodes), connection_.map()->members.size(),
-                        std::bind_front(&MonitoredCalls::silent_among, &calls_));
-  lock.lock();
-  for (const NodeId node : back) suspected_.erase(node);
-}
-
-bool Workers::is_suspect(NodeId node) const {
-  const std::lock_guard lock(mutex_);
-  const auto bad = passed_over_.find(node);
-  return suspected_.contains(node) || useless_.contains(node) ||
-         (bad != passed_over_.end() && connection_.loop().now() < bad->second);
-}
-
-bool Workers::take_pause(NodeId node) {
-  const std::lock_guard lock(mutex_);
-  return paused_.erase(node) > 0;
 }
 
 void Workers::stop() {
@@ -235,7 +203,8 @@ void Workers::keep_alive() {
   connection_.loop().after(kKeepEvery, [this] { keep_alive(); });
   const std::lock_guard lock(mutex_);
   probe_suspects();
-  for (const NodeId node : std::set(useless_))
+  const std::vector<NodeId> useless = recovery_.nodes()->useless();
+  for (const NodeId node : useless)
     if (!running_.contains(node)) set_useless(node, false);
   if (running_.empty()) return;
   const std::vector<NodeId> nodes = nodes_in(running_);
@@ -249,25 +218,23 @@ void Workers::keep_alive() {
         if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
         const auto kept = net::parse<node::KeepWorker::Reply>(reply);
         if (!kept.ok()) return;
-        if (kept->is_paused) paused_.insert(nodes[position]);
+        if (kept->is_paused) recovery_.nodes()->note_pause(nodes[position]);
         set_useless(nodes[position], !kept->is_of_use);
       });
 }
 
 void Workers::set_useless(NodeId node, bool useless) {
-  if (useless ? useless_.insert(node).second : useless_.erase(node) > 0)
-    calls_.set_useless(node, useless);
+  if (recovery_.nodes()->set_useless(node, useless)) calls_.set_useless(node, useless);
 }
 
 // Finding out by a launch would stall that launch for the whole of its patience.
 void Workers::probe_suspects() {
-  for (const auto& [node, from] : suspected_) {
-    if (connection_.loop().now() < from) continue;
+  const std::vector<NodeId> suspects = recovery_.nodes()->to_probe(connection_.loop().now());
+  for (const NodeId node : suspects) {
     // No workspace has number 0. Any reply will do, even that there is no such worker.
     net::call(connection_.transport(), {node, program_}, worker::CloseWorkspace{},
-              {.timeout = 2 * kKeepEvery}, [this, node = node](const Result<Nothing>& reply) {
-                const std::lock_guard lock(mutex_);
-                if (reply.code() != Code::kUnreachable) suspected_.erase(node);
+              {.timeout = 2 * kKeepEvery}, [this, node](const Result<Nothing>& reply) {
+                if (reply.code() != Code::kUnreachable) recovery_.nodes()->note_answer(node);
               });
   }
 }

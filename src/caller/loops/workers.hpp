@@ -1,4 +1,4 @@
-// Starts this program's workers, keeps them alive, and remembers which nodes have been failing.
+// Starts this program's workers, keeps them alive, and tells the table of nodes how they answer.
 #pragma once
 
 #include <map>
@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "caller/loops/monitored_calls.hpp"
+#include "caller/loops/recovery.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/protocol.hpp"
 
@@ -22,7 +22,7 @@ struct Incarnations {
 class Workers {
  public:
   // Unless `own_executable`, the nodes' stock worker serves.
-  Workers(Connection& connection, MonitoredCalls& calls, bool own_executable);
+  Workers(Connection& connection, MonitoredCalls& calls, Recovery& recovery, bool own_executable);
 
   // Starts the workers that aren't running, and adds them all to `incarnations`.
   worker::Outcome enrol(const std::set<NodeId>& nodes, Incarnations& incarnations);
@@ -32,20 +32,14 @@ class Workers {
   ProgramId id() const;
   // Whether stop() has ended them.
   bool were_stopped(const Incarnations& incarnations) const;
+  // The fault of a workspace whose workers are not still the same.
+  Status loss_of(const Incarnations& incarnations) const;
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);
   // Passes over a node that was given up as silent, and any that fell with it, until they answer
   // again.
   worker::Outcome note_silence(NodeId node);
-  // For a while: its worker could not use its disk, or keeps being lost.
-  void pass_over(NodeId node);
-  void stop_passing_over();
-  // Call it before choosing homes.
-  void recheck_suspects();
-  bool is_suspect(NodeId node) const;
-  // Whether somebody has paused that node's worker since this was last asked.
-  bool take_pause(NodeId node);
   // Ends all the workers, so that the next launch starts afresh.
   void stop();
 
@@ -64,6 +58,7 @@ class Workers {
 
   Connection& connection_;
   MonitoredCalls& calls_;
+  Recovery& recovery_;
   const bool own_executable_;
 
   std::mutex starting_;  // Held while workers start, and guards `message_`.
@@ -74,10 +69,6 @@ class Workers {
   ProgramId program_{};
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::uint64_t starts_ = 0;
-  std::map<NodeId, Time> suspected_;    // With when to begin asking whether it is back.
-  std::set<NodeId> useless_;            // By their own word: see node::KeepWorker.
-  std::set<NodeId> paused_;             // Likewise.
-  std::map<NodeId, Time> passed_over_;  // With when to try them again.
   node::Activity activity_;
   Status cancellation_;  // It is for good.
 };

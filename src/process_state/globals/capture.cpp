@@ -219,9 +219,7 @@ std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const R
   return capture(roots);
 }
 
-std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent,
-                                         std::span<const Range> roots) {
-  if (!cause.starts_with(kUsedCallersMemory)) return std::nullopt;
+std::optional<Buffer> capture_more_after(const Buffer& sent, std::span<const Range> roots) {
   for (std::atomic<bool>* has_room : {&has_large_room, &has_room_for_text, &sends_unseen}) {
     *has_room = true;
     if (Buffer more = capture(roots); more.size() > sent.size()) return more;

@@ -33,12 +33,11 @@ Buffer capture(std::span<const Range> roots = {});
 // carry more of the tables. Empty if `refused` carried them all.
 std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const Range> roots = {});
 
-// After a body has failed for this cause with `sent`: makes this capture and all later ones carry
+// After a body has used memory that `sent` lacked: makes this capture and all later ones carry
 // main's large blocks too. Empty unless that might help.
-std::optional<Buffer> capture_more_after(std::string_view cause, const Buffer& sent,
-                                         std::span<const Range> roots);
+std::optional<Buffer> capture_more_after(const Buffer& sent, std::span<const Range> roots);
 
-// After a worker has answered `sent` with kNeedsLibraries and this message: makes this capture and
+// After a worker has answered `sent` with kNeedsLibraries and this subject: makes this capture and
 // all later ones carry those libraries' state. Their thread_local variables must then be captured
 // again.
 Result<Buffer> capture_with(const std::string& libraries, const Buffer& sent,
@@ -62,7 +61,7 @@ Status apply(const Buffer& captured, Access access);
 // on. Nor may one that reaches a closed library, or a thread that it has started.
 bool resume_after_fault(const void* address, bool in_body, bool on_bodys_thread);
 // Why a body faulted there, if it used something that only the caller has.
-std::optional<std::string> explain_fault(const void* address);
+std::optional<Status> explain_fault(const void* address);
 
 // Not ok if a library has been used since apply() in another state than the caller's. Quick.
 Status check_libraries();

@@ -100,7 +100,10 @@ State* survey() {
 }
 
 Status needs(const std::vector<std::string_view>& libraries) {
-  return fault(Code::kNeedsLibraries, "{}", fmt::join(libraries, "/"));
+  const std::string names = fmt::to_string(fmt::join(libraries, "/"));
+  return {.code = Code::kNeedsLibraries,
+          .message = "its body needs the state of " + names,
+          .subject = names};
 }
 
 Status refuse_netcdf(std::string_view library) {

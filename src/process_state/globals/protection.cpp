@@ -149,13 +149,18 @@ const void* first_write() {
   return reinterpret_cast<const void*>(state.written.load(std::memory_order_relaxed));
 }
 
-std::optional<std::string> explain_fault(const void* place) {
+std::optional<Status> explain_fault(const void* place) {
   const Address address = address_of(place);
-  if (const Disabled* library = find_byte(state.disabled, address)) return library->cause;
+  if (const Disabled* library = find_byte(state.disabled, address))
+    return Status{Code::kBodyFailed, library->cause};
   if (find_byte(state.withheld, address) == nullptr && !heap::is_tracked(address) &&
       (!is_callers({address, address + 1}) || find_range(modules(), address) != nullptr))
     return std::nullopt;
-  return kUsedCallersMemory;
+  return fault(Code::kBodyFailed, Reason::kUsedCallersMemory,
+               "the body used a global, of the program or a library, that main made to point into "
+               "its own memory, or into a library that it opened with dlopen, or one that is too "
+               "large to send. Pass that data as an argument, and link the library into the "
+               "program or call it only in main");
 }
 
 }  // namespace tarn::globals

@@ -6,12 +6,6 @@
 
 namespace tarn::globals {
 
-inline constexpr const char* kUsedCallersMemory =
-    "the body used a global, of the program or a library, that main made to point into its own "
-    "memory, or into a library that it "
-    "opened with dlopen, or one that is too large to send. Pass that data as an argument, and link "
-    "the library into the program or call it only in main";
-
 // There is one at a time, made and destroyed while no body runs.
 class Protection {
  public:

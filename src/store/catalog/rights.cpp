@@ -18,10 +18,9 @@ Status revoked() {
 // A group knows nothing of such an array, and would give zeros. The caller waits as for a majority,
 // since the nodes may yet get their own folders back.
 Status foreign() {
-  return fault(Code::kNoMajority,
-               "{}. Since that was opened, the cluster has been founded again on empty or other "
-               "folders, or the catalog has gone back",
-               kUnknownArray);
+  return fault(Code::kNoMajority, Reason::kUnknownArray,
+               "the catalog does not know the array. Since that was opened, the cluster has been "
+               "founded again on empty or other folders, or the catalog has gone back");
 }
 
 }  // namespace

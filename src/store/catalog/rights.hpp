@@ -10,9 +10,6 @@
 
 namespace tarn::catalog {
 
-// Begins the message of the kNoMajority fault for an array that this catalog did not create.
-inline constexpr const char* kUnknownArray = "the catalog does not know the array";
-
 // What a request would do with some arrays.
 struct Needs {
   std::map<ArrayId, Right> arrays;

@@ -32,22 +32,24 @@ struct ExceptionState {
   unsigned uncaught = 0;
 };
 
-std::string cause_of(const Fibers::Crash& crash, const Launch& launch) {
-  if (crash.cause != nullptr) return crash.cause;
+Failure failure_in(const Fibers::Crash& crash, const Launch& launch) {
+  if (crash.cause != nullptr) return {.cause = crash.cause};
   if (crash.stack_overflow)
-    return fmt::format("the body overflowed its stack of {} MiB. Keep large data in a std::vector",
-                       kBodyStackBytes >> 20);
+    return {.cause = fmt::format(
+                "the body overflowed its stack of {} MiB. Keep large data in a std::vector",
+                kBodyStackBytes >> 20)};
   if (crash.signal == SIGSEGV) {
-    if (launch.state_heap().holds(crash.address)) return detail::kWroteThroughCast;
-    if (ambient::is_hidden_environment(crash.address)) return ambient::kReadEnvironment;
-    if (std::optional<std::string> cause = globals::explain_fault(crash.address)) return *cause;
+    if (launch.state_heap().holds(crash.address)) return {.cause = detail::kWroteThroughCast};
+    if (ambient::is_hidden_environment(crash.address)) return {.cause = ambient::kReadEnvironment};
+    if (const std::optional<Status> known = globals::explain_fault(crash.address))
+      return {.cause = known->message, .reason = known->reason};
   }
   std::string cause =
       fmt::format("the body crashed with signal {} ({})", crash.signal, sigdescr_np(crash.signal));
   if (crash.signal == SIGSEGV)
     cause += fmt::format(" at address {}. Pointers into the caller's memory mean nothing in a body",
                          crash.address);
-  return cause;
+  return {.cause = cause};
 }
 
 }  // namespace
@@ -303,7 +305,8 @@ void BodyFibers::stopped(Fibers::Ending ending) {
     mallinfo2();  // It takes every such lock.
     alarm(kRecoverySeconds);
     *static_cast<ExceptionState*>(exceptions_) = {};
-    fail(cause_of(fibers_.last_crash(), launch_) + fibers_.last_crash().backtrace.text(), true);
+    const Failure crash = failure_in(fibers_.last_crash(), launch_);
+    fail(crash.cause + fibers_.last_crash().backtrace.text(), true, crash.reason);
     alarm(0);
   }
   thread_.writes().close_log();
@@ -343,7 +346,7 @@ void BodyFibers::end_fiber() {
                           : thread_.records().end_detached();
 }
 
-void BodyFibers::fail(std::string cause, bool crashed) {
+void BodyFibers::fail(std::string cause, bool crashed, Reason reason) {
   // It may have been told of one by a stream that it has not closed.
   if (const int error = errno; ambient::is_disk_fault(error) &&
                                error != launch_.message().job.ambient.thread.error_number &&
@@ -357,23 +360,24 @@ void BodyFibers::fail(std::string cause, bool crashed) {
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
   if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
   if (state_.kind == Kind::kCall)
-    return state_.batch->fail(state_.position, {0, std::move(cause), crashed});
+    return state_.batch->fail(state_.position, {0, std::move(cause), crashed, reason});
   const Index iteration = launch_.pieces()->layout().position_of(context.index);
   launch_.note_failure(iteration);
   // Its thread may never rest, if it has started a later iteration.
-  Outcome outcome{.failure = Failure{iteration, std::move(cause), crashed}};
+  Outcome outcome{.failure = Failure{iteration, std::move(cause), crashed, reason}};
   thread_.report_reads(outcome);
   launch_.report(std::move(outcome));
 }
 
-void BodyFibers::refuse(std::string cause, bool crashed) {
-  fail(cause, crashed);
+void BodyFibers::refuse(std::string cause, bool crashed, Reason reason) {
+  fail(cause, crashed, reason);
   throw Error(cause);
 }
 
 [[gnu::noinline]] void BodyFibers::refuse_index(const View* view, Index i, Index j, Index k,
                                                 Index l) {
-  refuse(view == nullptr ? workspace::kDeadHandle : view->array->out_of_bounds({i, j, k, l}));
+  if (view == nullptr) refuse(workspace::kDeadHandle, false, Reason::kDeadHandle);
+  refuse(view->array->out_of_bounds({i, j, k, l}));
 }
 
 void BodyFibers::fail_with_current_exception() { fail(describe_current_exception(), false); }

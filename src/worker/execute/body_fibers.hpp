@@ -110,7 +110,7 @@ class BodyFibers {
   }
   void check_size(const char* what, std::size_t size);
   // These fail the loop, and throw so that the body unwinds.
-  [[noreturn]] void refuse(std::string cause, bool crashed = false);
+  [[noreturn]] void refuse(std::string cause, bool crashed = false, Reason reason = Reason::kNone);
   [[noreturn]] void refuse_index(const View* view, Index i, Index j, Index k, Index l);
   void fail_with_current_exception();
   // Ends the fiber of a launch that has been given up.
@@ -136,7 +136,7 @@ class BodyFibers {
   void heed_objection();
   void end_fiber();
   void note_math_error();
-  void fail(std::string cause, bool crashed);
+  void fail(std::string cause, bool crashed, Reason reason = Reason::kNone);
 
   ThreadScheduler& thread_;
   Launch& launch_;

@@ -136,7 +136,8 @@ const std::byte* Calls::ship_call() {
   }
   if (result.header.state != CallHeader::State::kOk) [[unlikely]]
     thread_.fibers().refuse({reinterpret_cast<const char*>(result.bytes), result.header.size},
-                            result.header.state == CallHeader::State::kCrashed);
+                            result.header.state == CallHeader::State::kCrashed,
+                            result.header.reason);
   thread_.writes().drop_unlogged();
   thread_.writes().import_from(result);
   in_runtime.reset();

@@ -54,6 +54,7 @@ bool Incoming::end(std::uint32_t position) {
     offsets_[position] = results_.size();
     std::byte* cause = results_.begin(
         {.state = failure.crashed ? CallHeader::State::kCrashed : CallHeader::State::kFailed,
+         .reason = failure.reason,
          .size = static_cast<std::uint32_t>(failure.cause.size())});
     std::memcpy(cause, failure.cause.data(), failure.cause.size());
   }

@@ -15,7 +15,7 @@ using Kind = FiberState::Kind;
 globals::Context places() { return {.stack = globals::address_of(__builtin_frame_address(0))}; }
 
 Status must_go_on(const void* guard) {
-  return fault(Code::kInitialises,
+  return fault(Code::kInitialises, Reason::kCannotRehearse,
                "the iteration that initialises {} also prints, or does something else that it "
                "would not do with the value in place. To keep it parallel, initialise that before "
                "the loop",
@@ -57,8 +57,8 @@ void Rehearsal::enter(const void* guard) {
 void Rehearsal::leave(const void* guard) { guards_.push_back(guard); }
 
 void Rehearsal::note_failure() {
-  thread_.launch().give_up(
-      fault(Code::kInitialises, "the iteration that initialises a static variable may fail"));
+  thread_.launch().give_up(fault(Code::kInitialises, Reason::kCannotRehearse,
+                                 "the iteration that initialises a static variable may fail"));
 }
 
 // The iteration that has come here is never resumed. The trials run on top of it.
@@ -77,7 +77,7 @@ Status Rehearsal::try_twice(const void* guard) {
   if (const void* written = globals::first_write_beside(guards_)) return needs_serial(written);
   if (!first || guards_.empty()) return must_go_on(guard);
   const Result<Buffer> values = globals::written_so_far(places());
-  if (!values.ok()) return {Code::kInitialises, values.status().message};
+  if (!values.ok()) return {Code::kInitialises, values.status().message, Reason::kCannotRehearse};
 
   const std::size_t entries = entries_;
   thread_.ambient().note_blocks(false);

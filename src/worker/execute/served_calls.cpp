@@ -37,7 +37,8 @@ void ServedCalls::begin_single_call() {
     if (result.header.state != CallHeader::State::kOk) {
       outcome.failure = {0,
                          {reinterpret_cast<const char*>(result.bytes), result.header.size},
-                         result.header.state == CallHeader::State::kCrashed};
+                         result.header.state == CallHeader::State::kCrashed,
+                         result.header.reason};
       return;
     }
     outcome.partials.push_back({.bytes = {result.bytes, result.bytes + result.header.size}});

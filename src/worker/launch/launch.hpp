@@ -64,8 +64,10 @@ class Launch : public std::enable_shared_from_this<Launch> {
   }
   // Likewise, but no worker can run it even serially.
   void ask_for_caller(std::string why) {
-    const Code code = message_.job.is_rehearsal ? Code::kInitialises : Code::kNeedsSerial;
-    report({.status = {code, std::move(why)}, .needs_new_workers = true});
+    report({.status = message_.job.is_rehearsal
+                          ? Status{Code::kInitialises, std::move(why), Reason::kCannotRehearse}
+                          : Status{Code::kNeedsSerial, std::move(why)},
+            .needs_new_workers = true});
   }
   // An iteration has failed in a way that leaves it to a rehearsal to find the lowest that does.
   void ask_for_rehearsal() { report({.status = {Code::kInitialises}, .needs_new_workers = true}); }

@@ -42,7 +42,7 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
     : launch_(launch), pass_(*loop.stencil), extents_(loop.layout.extents) {
   for (const Slot slot : pass_.arrays) {
     if (launch.view(slot) != nullptr) continue;
-    launch.give_up(fault(Code::kInvalid, workspace::kDeadHandle));
+    launch.give_up(workspace::dead_handle());
     return;
   }
   std::vector<GroupId> groups;

@@ -70,5 +70,6 @@ struct OpenArray {
 inline constexpr const char* kDeadHandle =
     "an array's handle was used after the array was removed, or extended and opened anew, or it "
     "was never opened";
+inline Status dead_handle() { return {Code::kInvalid, kDeadHandle, Reason::kDeadHandle}; }
 
 }  // namespace tarn::workspace

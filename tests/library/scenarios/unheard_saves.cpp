@@ -63,7 +63,7 @@ TEST(OverlappedSteps, AreCoveredByTheWaitOfOneThatIsSkipped) {
 
 TEST(OverlappedSteps, DoNotHideAnUnknownOutcomeBehindALaterError) {
   const Line a = fresh<Index>("a", spread(100));
-  const Status unknown{Code::kOutcomeUnknown, "the outcome of call \"first\" is unknown"};
+  const Status unknown{.code = Code::kOutcomeUnknown, .subject = "first"};
   const Status later{Code::kInvalid, "it has an error of its own"};
   for (const bool waits : {true, false}) {
     save_ending_in(unknown);

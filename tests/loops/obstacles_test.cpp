@@ -1,5 +1,5 @@
 // Which cuts leave a loop no way forward.
-#include "caller/loops/way_forward.hpp"
+#include "caller/loops/obstacles.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "caller/loops/way_forward.hpp"
+#include "caller/loops/obstacles.hpp"
 
 #include <fmt/format.h>
 
@@ -6,8 +6,6 @@
 
 namespace tarn::loops {
 namespace {
-
-constexpr auto kPause = std::chrono::milliseconds(200);
 
 // The store waits for a majority, and then names the nodes that are missing.
 Status check_served(Program& program, const store::Snapshot& snapshot) {
@@ -52,17 +50,10 @@ Status check_not_split(const catalog::ClusterMap& map, const std::map<GroupId, L
                number(*side.begin()), fmt::join(beyond, " or node "));
 }
 
-Status await_way_forward(Program& program, const store::Snapshot& snapshot,
-                         std::optional<NodeId> suspect, Duration patience) {
-  const Time began = program.connection->loop().now();
-  while (true) {
-    Status status = check_served(program, snapshot);
-    if (status.ok() && suspect) status = check_side_of(program, snapshot, *suspect);
-    const Duration waited = program.connection->loop().now() - began;
-    if (status.ok() || program.connection->transport().is_time_to_give_up(waited, patience))
-      return status;
-    std::this_thread::sleep_for(kPause);
-  }
+Status find_obstacle(Program& program, const store::Snapshot& snapshot,
+                     std::optional<NodeId> suspect) {
+  const Status served = check_served(program, snapshot);
+  return served.ok() && suspect ? check_side_of(program, snapshot, *suspect) : served;
 }
 
 }  // namespace tarn::loops

@@ -6,10 +6,10 @@
 
 namespace tarn::loops {
 
-// Returns once the snapshot's groups all serve, and `suspect` is not in a part of the cluster that
-// is cut off with some of them. If that takes longer than `patience`, it says what is in the way.
-Status await_way_forward(Program& program, const store::Snapshot& snapshot,
-                         std::optional<NodeId> suspect, Duration patience);
+// Says what is in the way, unless the snapshot's groups all serve, and `suspect` is not in a part
+// of the cluster that is cut off with some of them.
+Status find_obstacle(Program& program, const store::Snapshot& snapshot,
+                     std::optional<NodeId> suspect);
 
 // kNoMajority if the nodes of `side` have the majorities of some of these groups, but not of all.
 Status check_not_split(const catalog::ClusterMap& map, const std::map<GroupId, LogIndex>& groups,

@@ -1,0 +1,92 @@
+#include "caller/library/job_draft.hpp"
+
+#include "caller/library/runtime.hpp"
+#include "process_state/ambient/openmp.hpp"
+#include "process_state/globals/globals.hpp"
+
+namespace tarn::library {
+namespace {
+
+constexpr const char* kUsesTeamsMemory =
+    "its body uses memory that only the program has, as some is that an OpenMP team allocated. To "
+    "keep it parallel, allocate tables outside regions, or pass them as arguments";
+
+}  // namespace
+
+JobDraft::JobDraft(loops::Program& program, loops::Operation operation,
+                   std::optional<globals::PendingWrites>& statics,
+                   const std::optional<ambient::ThreadState>& thread)
+    : program_(program), operation_(std::move(operation)), statics_(statics), thread_(thread) {
+  worker::Job& job = operation_.job;
+  job.ambient.thread.team = team_;
+  // A single call has nothing to wait for, unless it is another thread of the program.
+  if (std::holds_alternative<loops::Operation::Loop>(operation_.kind) || job.ambient.has_threads)
+    job.watched_after = 0;
+  send(capture_globals(roots_));
+}
+
+bool JobDraft::revise(recovery::Next next, worker::Outcome& outcome) {
+  switch (next) {
+    case recovery::Next::kSendTables:
+      return send(globals::capture_more_than(captured_, roots_));
+    case recovery::Next::kSendLibraries: {
+      Result<Buffer> with = globals::capture_with(outcome.status.subject, captured_, roots_);
+      if (!with.ok()) outcome.status = with.status();
+      return with.ok() && send(std::move(*with));
+    }
+    case recovery::Next::kSendMemory:
+      return send_more_memory(outcome);
+    case recovery::Next::kAllowOverrun:
+      return allow_overrun(outcome.failure->iteration);
+    case recovery::Next::kRunBelowFailure:
+      restore_output(outcome);
+      operation_.job.known_failure = outcome.failure;
+      printed_ = std::move(outcome.output);
+      return true;
+    default:
+      return false;
+  }
+}
+
+void JobDraft::restore_output(worker::Outcome& outcome) const {
+  const std::optional<worker::Failure>& known = operation_.job.known_failure;
+  if (known && outcome.failure && outcome.failure->iteration == known->iteration)
+    outcome.output.add(printed_);
+}
+
+bool JobDraft::send(std::optional<Buffer> captured) {
+  if (!captured) return false;
+  captured_ = std::move(*captured);
+  worker::Job& job = operation_.job;
+  job.known_failure.reset();
+  job.globals = statics_ ? statics_->over(captured_) : captured_;
+  // Which libraries' thread_local variables travel is settled with the globals.
+  if (!captured_.empty()) job.ambient.thread.thread_locals = ambient::capture_thread_locals();
+  if (thread_) job.ambient.thread.go_on_from(*thread_);
+  return true;
+}
+
+bool JobDraft::send_more_memory(worker::Outcome& outcome) {
+  if (send(globals::capture_more_after(captured_, roots_))) return true;
+  if (!openmp::has_had_team()) return false;
+  const worker::CodeAddress kernel = operation_.serial_substitute.value_or(operation_.job.kernel);
+  program_.serial_kernels.add(kernel, kUsesTeamsMemory);
+  program_.serial_kernels.keep_whole(kernel);
+  if (operation_.can_be_serial()) outcome.status = {Code::kRunsInCaller};
+  return false;
+}
+
+// The iterations before it have written no static. It is just long, or else it waits for what
+// another thread of the program has set by now.
+bool JobDraft::allow_overrun(Index iteration) {
+  const auto* loop = std::get_if<loops::Operation::Loop>(&operation_.kind);
+  operation_.job.watched_after = iteration;
+  has_stalled_tile_ = loop != nullptr && loop->stencil;
+  // Several sweeps are first tried one by one, to find which it is.
+  if (!has_stalled_tile_ || loop->sweeps == 1)
+    program_.longest_iteration = loops::more_patient(program_.longest_iteration);
+  return !has_stalled_tile_ &&
+         send(operation_.job.ambient.has_threads ? capture_globals(roots_) : captured_);
+}
+
+}  // namespace tarn::library

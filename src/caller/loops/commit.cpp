@@ -1,0 +1,47 @@
+#include "caller/loops/commit.hpp"
+
+namespace tarn::loops {
+
+worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis& basis,
+                       const Step& step, std::uint32_t after, CallId& committed) {
+  const worker::Outcome& effects = step.log.effects();
+  Connection& connection = *program.connection;
+  const std::set<GroupId>& groups = effects.groups_written;
+  if (groups.empty() && step.name.empty()) return {.status = basis.validate(program, effects.read)};
+
+  const GroupId home =
+      groups.empty() ? GroupId{}
+                     : *std::next(groups.begin(),
+                                  static_cast<std::ptrdiff_t>(step.number + basis.arrays.slots) %
+                                      std::ssize(groups));
+  const store::Transaction transaction = *connection.ask<store::Transaction>(
+      [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
+  worker::SaveStep::Reply saved{.depends_on = effects.read};
+  worker::Outcome outcome =
+      worker_group.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
+  store::Commit commit{transaction, std::move(saved.staged),
+                       basis.claim(std::move(saved.depends_on)), basis.lock_id()};
+  commit.naming = step.naming;
+  commit.lengths = basis.lengths();
+  if (outcome.status.ok() && step.before_commit) outcome.status = step.before_commit(commit);
+  if (!outcome.status.ok()) {
+    static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {
+      store.abandon(transaction, groups);
+      done(Nothing{});
+    }));
+    return outcome;
+  }
+
+  outcome.status = connection
+                       .ask([&](store::Client& store, auto done) {
+                         store.commit(std::move(commit), std::move(done));
+                       })
+                       .status();
+  if (outcome.status.code == Code::kBusy) outcome.status.code = Code::kConflict;
+  if (!outcome.status.ok()) return outcome;
+  committed = transaction.id;
+  program.note_garbage();
+  return outcome;
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,46 @@
+#include "caller/loops/recovery.hpp"
+
+#include <thread>
+
+namespace tarn::loops {
+
+recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
+  return {nodes_, lessons, [this](Duration spent, Duration deadline) {
+            return connection_.transport().is_time_to_give_up(spent, deadline);
+          }};
+}
+
+recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event event,
+                                  const std::function<Status()>& find_obstacle) {
+  while (true) {
+    recovery::Action action = tell(machine, event);
+    std::this_thread::sleep_for(action.pause);
+    if (action.next == recovery::Next::kPing) {
+      event =
+          recovery::Pinged{calls_.silent_among(action.nodes), os::check_spare_descriptors().ok()};
+    } else if (action.next == recovery::Next::kCheckCluster) {
+      event = recovery::ClusterChecked{find_obstacle()};
+    } else {
+      return action;
+    }
+  }
+}
+
+void Recovery::recheck_suspects() {
+  recovery::Lessons none;
+  recovery::Machine machine = machine_for(none);
+  decide(machine, recovery::ChoosingHomes{});
+}
+
+recovery::Action Recovery::tell(recovery::Machine& machine, const recovery::Event& event) {
+  const auto map = connection_.map();
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(map_, map) != map) {
+    std::map<NodeId, std::string> members;
+    for (const catalog::Member& member : map->members) members[member.id] = member.machine;
+    nodes_.set_members(std::move(members));
+  }
+  return machine.on(event, connection_.loop().now());
+}
+
+}  // namespace tarn::loops

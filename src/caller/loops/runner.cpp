@@ -1,0 +1,266 @@
+#include "caller/loops/runner.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "caller/loops/obstacles.hpp"
+#include "process_state/globals/changes.hpp"
+#include "process_state/globals/more_tables.hpp"
+
+namespace tarn::loops {
+namespace {
+
+using recovery::Cause;
+using recovery::Next;
+using worker::Outcome;
+
+constexpr int kMostTableRefusals = static_cast<int>(globals::Tables::kNone);
+
+bool is_full(const Status& status) {
+  return status.code == Code::kLimit || status.code == Code::kCannotSpill;
+}
+
+Cause cause_in(const Outcome& outcome) {
+  if (!outcome.status.ok() || !outcome.failure) return recovery::cause_of(outcome.status);
+  const worker::Failure& failure = *outcome.failure;
+  if (outcome.is_cut_short && failure.iteration > 0) return Cause::kCutShort;
+  if (failure.is_overrun) return Cause::kOverrun;
+  if (failure.reason == Reason::kUsedCallersMemory) return Cause::kUsedCallersMemory;
+  // A rehearsal that has got its values ends as a failure does.
+  return outcome.statics.empty() ? Cause::kFinal : Cause::kRehearsed;
+}
+
+// A closure that rewrites the file would do so again, so only a lone loop is worth another run.
+Status changed_file(const Step& step, const Operation& operation, const ambient::UsedFile& file) {
+  return fault(step.rerunnable ? Code::kConflict : Code::kInvalid,
+               "the step's {} had to run again, as after a fault, but \"{}\" has changed since it "
+               "read that. Nothing was written. Leave a file as it is until the step is saved, or "
+               "read it in main and pass its contents as an argument",
+               operation.what, file.path);
+}
+
+}  // namespace
+
+Runner::Lock Runner::lock() {
+  Lock lock(mutex_);
+  wait(lock, [] { return true; });
+  return lock;
+}
+
+void Runner::wait(Lock& lock, absl::FunctionRef<bool()> until) {
+  changed_.wait(lock, [&] { return !is_recovering_ && until(); });
+}
+
+template <class Work>
+auto Runner::recovering(Lock& lock, Work work) {
+  is_recovering_ = true;
+  lock.unlock();
+  const absl::Cleanup at_end = [&] {
+    lock.lock();
+    is_recovering_ = false;
+    changed_.notify_all();
+  };
+  return work();
+}
+
+Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revise) {
+  const Scheduler& clock = program_.connection->loop();
+  recovery::Machine machine = program_.recovery.machine_for(lessons_);
+  while (step.fate.ok()) {
+    recovery::Setback setback{.began = clock.now()};
+    Turns::Turn turn;  // From a rebuild to the end of the try that follows it.
+    Outcome outcome;
+    if (!workspace_ && trying_ > 0) {
+      wait(lock, [&] { return workspace_ || trying_ == 0; });
+      continue;
+    }
+    if (!workspace_) outcome = rebuild(lock, machine.needs_workers_alone(), turn);
+    setback.ended = clock.now();
+    if (outcome.status.ok()) {
+      if (!workspace_ || !step.fate.ok()) continue;
+      outcome = try_once(lock, attempt, std::move(turn), setback);
+      if (outcome.status.ok() && !outcome.failure) return outcome;
+    }
+    turn = nullptr;
+    workspace_ = nullptr;
+
+    const recovery::Action action = decide(lock, machine, step, outcome, std::move(setback));
+    if (action.needs_new_snapshot) footing_.mark_stale();
+    switch (action.next) {
+      case Next::kTry:
+        continue;
+      case Next::kTryAfterSaves:
+        wait(lock, [&] { return steps_.all.front().get() == &step; });
+        if (workspace_) full_.push_back(std::move(workspace_));
+        continue;
+      case Next::kTryWithGroup:
+      case Next::kTryWithAllGroups:
+        footing_.widen(action.next == Next::kTryWithGroup ? outcome.needed : std::nullopt);
+        continue;
+      case Next::kTryWithLocks:
+        outcome.status = take_locks(lock, step);
+        if (outcome.status.ok()) continue;
+        break;
+      case Next::kFail:
+        outcome.status = action.verdict;
+        break;
+      default:
+        if (!revise) break;
+        note_failure(step, outcome);
+        lock.unlock();
+        const bool is_revised = revise(action.next, outcome);
+        lock = this->lock();
+        if (is_revised) continue;
+    }
+    note_failure(step, outcome);
+    close_full_workspaces(lock);
+    return outcome;
+  }
+  return {.status = step.fate};
+}
+
+Outcome Runner::try_once(Lock& lock, Attempt attempt, Turns::Turn turn, recovery::Setback& times) {
+  const std::shared_ptr<WorkerGroup> workspace = workspace_;
+  workspace->set_stake(steps_.stake());
+  ++trying_;
+  lock.unlock();
+  times.began = program_.connection->loop().now();
+  Outcome outcome = attempt(*workspace);
+  times.ended = program_.connection->loop().now();
+  turn = nullptr;
+  lock = this->lock();
+  --trying_;
+  changed_.notify_all();
+  footing_.basis().explain(outcome);
+  if (is_full(outcome.status)) full_.push_back(workspace);
+  return outcome;
+}
+
+recovery::Action Runner::decide(Lock& lock, recovery::Machine& machine, const Step& step,
+                                const Outcome& outcome, recovery::Setback setback) {
+  setback.cause = cause_in(outcome);
+  if (setback.cause == Cause::kStrayed && !footing_.can_widen()) setback.cause = Cause::kFinal;
+  if (outcome.status.code == Code::kSnapshotLost) footing_.mark_lost();
+  setback.status = outcome.status;
+  setback.suspect = outcome.suspect;
+  setback.patience = std::max(lessons_.least_patience, program_.calls.patience());
+  setback.garbage_gone_at = program_.garbage_gone_at;
+  setback.follows_steps = steps_.all.front().get() != &step || !footing_.basis().own.empty();
+  setback.is_exclusive = footing_.is_exclusive();
+  setback.has_brief_locks = footing_.has_brief_locks();
+  return recovering(lock, [&] {
+    return program_.recovery.decide(machine, std::move(setback), [&] {
+      return find_obstacle(program_, footing_.basis().snapshot, outcome.suspect);
+    });
+  });
+}
+
+Status Runner::take_locks(Lock& lock, Step& step) {
+  const Outcome& effects = step.log.effects();
+  const Status held = recovering(lock, [&] { return footing_.check_locks(program_, effects); });
+  if (!held.ok()) {
+    doom_from(step, held);
+    return step.fate;
+  }
+  footing_.lock_more(effects);
+  return step.rerunnable ? conflict() : Status{};
+}
+
+// The closure may go on from an error, which says something of the data. A refusal reports no
+// reads, so it counts as reading all, unless its loop will be run again as a forall.
+void Runner::note_failure(Step& step, const Outcome& outcome) {
+  const Status& status = outcome.status;
+  if (status.ok()) step.log.note({.read = outcome.read});
+  if (is_full(status) ||
+      (status.code == Code::kBodyFailed && status.reason != Reason::kMustBeSerial))
+    step.log.note_all_read(footing_.basis().arrays.live);
+}
+
+// Otherwise the next workspace might find them in its way, and blame a disk that has room.
+void Runner::close_full_workspaces(Lock& lock) {
+  if (trying_ > 0) return;
+  for (const std::shared_ptr<WorkerGroup>& workspace : std::exchange(full_, {}))
+    recovering(lock, [&] { workspace->close(); });
+}
+
+Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Turn& turn) {
+  close_full_workspaces(lock);
+  // A workspace starts from its snapshot, which therefore must hold the steps that have been saved.
+  if (footing_.is_stale() || !footing_.basis().own.empty()) {
+    if (Status status = renew_basis(lock); !status.ok()) return {.status = status};
+  }
+  const auto workspace = recovering(lock, [&] {
+    // Not before the locks, whose holder may need a turn.
+    if (alone) turn = program_.turns.wait({}, true);
+    Basis& basis = footing_.basis();
+    return std::make_shared<WorkerGroup>(
+        program_, basis.arrays, basis.snapshot,
+        basis.leaders.empty() ? present_leaders(program_) : std::exchange(basis.leaders, {}),
+        lessons_.least_patience);
+  });
+  for (const std::shared_ptr<Step>& step : std::vector(steps_.all.begin(), steps_.all.end())) {
+    if (!step->fate.ok()) break;
+    if (std::optional<Outcome> ended = replay(lock, *step, *workspace)) {
+      if (is_full(ended->status)) full_.push_back(workspace);
+      return std::move(*ended);
+    }
+  }
+  workspace_ = workspace;
+  return {};
+}
+
+// Gives nothing if the workspace now holds the step.
+std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& workspace) {
+  step.log.begin_replay();
+  for (std::size_t position = 0, size = step.log.size(); position < size; ++position) {
+    Operation operation = step.log.replay_of(position);
+    for (int k = 0; k < table_refusals_; ++k)
+      operation.job.globals = globals::with_more_tables(operation.job.globals);
+    Outcome outcome = recovering(lock, [&] { return workspace.run(operation, step.number); });
+    if (!step.fate.ok() || step.log.size() != size) return Outcome{};  // Dropped meanwhile.
+    if (outcome.status.code == Code::kOtherTables && table_refusals_ < kMostTableRefusals) {
+      ++table_refusals_;
+      return Outcome{};
+    }
+    if (const ambient::UsedFile* file = find_changed(operation.files, outcome.files)) {
+      doom_from(step, changed_file(step, operation, *file));
+      return Outcome{};
+    }
+    if (outcome.failure)
+      outcome.status =
+          fault(Code::kBodyFailed, "a loop failed when it was run again after a fault: {}",
+                outcome.failure->cause);
+    if (!outcome.status.ok()) return outcome;
+    // Only a body that reads a clock, or the like, can touch anything new.
+    step.log.note(outcome);
+  }
+  step.after = workspace.next_launch();
+  return std::nullopt;
+}
+
+Status Runner::renew_basis(Lock& lock) {
+  Result<Basis> next = recovering(lock, [&] { return footing_.take_next(program_, is_lasting_); });
+  if (!next.ok()) return next.status();
+  for (const std::shared_ptr<Step>& step : std::vector(steps_.all.begin(), steps_.all.end())) {
+    if (!step->fate.ok() || step->log.effects().read.empty()) continue;
+    const Outcome effects = step->log.effects();  // A copy, as the step may be rolled back.
+    const bool only_reads = !step->rerunnable && !step->follows && step->log.empty();
+    Status status =
+        recovering(lock, [&] { return footing_.basis().validate(program_, effects.read); });
+    if (status.ok()) continue;
+    if (status.code != Code::kConflict) return status;
+    status =
+        recovering(lock, [&] { return footing_.explain_conflict(program_, effects, only_reads); });
+    if (step->fate.ok()) doom_from(*step, status);
+  }
+  footing_.move_to(std::move(*next));
+  workspace_ = nullptr;
+  return {};
+}
+
+void Runner::doom_from(const Step& first, const Status& cause) {
+  steps_.doom_from(first, cause);
+  if (first.rerunnable) footing_.mark_stale();
+  workspace_ = nullptr;
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,69 @@
+#include "caller/loops/step.hpp"
+
+#include <algorithm>
+
+namespace tarn::loops {
+namespace {
+
+worker::Outcome writes_in(const worker::Outcome& outcome) {
+  return {.overwritten = outcome.overwritten,
+          .groups_written = outcome.groups_written,
+          .arrays_written = outcome.arrays_written};
+}
+
+}  // namespace
+
+void StepLog::share_globals(Operation& operation) const {
+  if (operation.job.globals.empty()) return;
+  const auto latest =
+      std::find_if(operations_.rbegin(), operations_.rend(),
+                   [](const Operation& kept) { return !kept.kept_globals.empty(); });
+  operation.kept_globals = {operation.job.globals,
+                            latest != operations_.rend() ? latest->kept_globals : KeptGlobals()};
+}
+
+void StepLog::append(Operation operation, const worker::Outcome& outcome, Duration spent) {
+  note(outcome);
+  if (outcome.groups_written.empty()) return;
+  kept_bytes_ += operation.bytes();
+  spent_ += spent;
+  operation.job.globals = {};
+  operation.job.watched_after.reset();
+  operation.is_replay = true;
+  operation.files = outcome.files;
+  operations_.push_back(std::move(operation));
+}
+
+// What the step has overwritten in full owes nothing to the snapshot.
+void StepLog::note(const worker::Outcome& outcome) {
+  for (const auto& [array, blocks] : outcome.read) {
+    const auto own = effects_.overwritten.find(array);
+    effects_.read[array].add(own == effects_.overwritten.end() ? blocks
+                                                               : blocks.without(own->second));
+  }
+  effects_.add(writes_in(outcome));
+}
+
+void StepLog::note_all_read(const std::map<Slot, Arrays::Pointer>& arrays) {
+  for (const auto& [slot, array] : arrays)
+    if (array->layout.block_count() > 0)
+      effects_.read[array->spec.id].add(0, array->layout.block_count());
+}
+
+Operation StepLog::replay_of(std::size_t position) const {
+  Operation operation = operations_.at(position);
+  operation.job.globals = operation.kept_globals.whole();
+  return operation;
+}
+
+Savepoint StepLog::savepoint() const { return {size(), kept_bytes_, spent_, writes_in(effects_)}; }
+
+void StepLog::roll_back(Savepoint savepoint) {
+  while (size() > savepoint.operations) operations_.pop_back();
+  kept_bytes_ = savepoint.kept_bytes;
+  spent_ = savepoint.spent;
+  savepoint.written.read = std::move(effects_.read);
+  effects_ = std::move(savepoint.written);
+}
+
+}  // namespace tarn::loops

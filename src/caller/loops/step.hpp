@@ -1,0 +1,68 @@
+// A step, and the log from which it can be made again in another workspace.
+#pragma once
+
+#include "caller/loops/arrays.hpp"
+#include "caller/loops/operation.hpp"
+#include "store/client/client.hpp"
+
+namespace tarn::loops {
+
+// What a step had written at some moment.
+struct Savepoint {
+  std::size_t operations = 0;
+  std::size_t kept_bytes = 0;
+  Duration spent{};
+  worker::Outcome written;  // StepLog::effects(), without the reads.
+};
+
+// The operations that have written, and what the step has read and written in all.
+class StepLog {
+ public:
+  std::size_t size() const { return operations_.size(); }
+  bool empty() const { return operations_.empty(); }
+  std::size_t kept_bytes() const { return kept_bytes_; }
+  // On its operations, and so about what a replay takes.
+  Duration spent() const { return spent_; }
+  const worker::Outcome& effects() const { return effects_; }
+
+  // Has the operation share what it can of its globals with earlier ones. This comes before its
+  // bytes are counted or it is appended.
+  void share_globals(Operation& operation) const;
+  void append(Operation operation, const worker::Outcome& outcome, Duration spent);
+  // For an outcome whose operation is not appended.
+  void note(const worker::Outcome& outcome);
+  void note_all_read(const std::map<Slot, Arrays::Pointer>& arrays);
+
+  // Its outcomes are then noted again, in order.
+  void begin_replay() { effects_.overwritten.clear(); }
+  Operation replay_of(std::size_t position) const;
+
+  Savepoint savepoint() const;
+  // Drops the later operations. What they have read still counts, as the closure has seen it.
+  void roll_back(Savepoint savepoint);
+
+ private:
+  std::vector<Operation> operations_;
+  std::size_t kept_bytes_ = 0;
+  Duration spent_{};
+  worker::Outcome effects_;
+};
+
+struct Step {
+  std::string name;
+  bool overlapped = false;  // Another step may begin before it is saved.
+  bool rerunnable = false;  // After kConflict its caller runs it again, rather than replay it.
+  store::Naming naming;     // Set before a named one is saved.
+  // Comes just before each attempt to commit, which is not made if it fails.
+  std::function<Status(store::Commit&)> before_commit;
+  bool has_all_arrays = false;  // It uses none that is opened after it began.
+
+  // Its chain keeps the rest.
+  std::uint32_t number = 0;
+  bool follows = false;  // The snapshot is older than it.
+  StepLog log;
+  std::uint32_t after = 0;  // Above its launches, in the present workspace.
+  Status fate;              // Why it can't be saved.
+};
+
+}  // namespace tarn::loops

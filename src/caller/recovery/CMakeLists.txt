@@ -1,0 +1,1 @@
+tarn_part(recovery tarn_base)

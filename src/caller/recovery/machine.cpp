@@ -1,0 +1,255 @@
+#include "caller/recovery/machine.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tarn::recovery {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMostFailedWorkers = 6;
+constexpr int kMostBriefLosses = 3;
+constexpr int kMostOutdatedRuns = 3;
+constexpr int kMostWidenings = 4;
+constexpr Duration kLongestPatience = 16s;
+
+// After this many faults, tries begin no closer together than this.
+constexpr int kFaultsWithoutPause = 8;
+constexpr Duration kBetweenTries = 100ms;
+
+// More than a few unexplained faults end a loop, once they have gone on for this long.
+constexpr int kFewestTries = 8;
+constexpr Duration kLongestStruggle = 60s;
+constexpr Duration kShortestProgress = 1s;
+constexpr int kMostFreshStarts = 1000;
+
+// Faults that go on for this long may have a lasting cause, which is then looked for.
+constexpr Duration kLongestUnchecked = 10s;
+constexpr Duration kShortestWaitForCluster = 30s;
+constexpr Duration kBetweenChecks = 200ms;
+constexpr Duration kWaitForMoreNodes = 300ms;
+// An older fault says nothing of how the cluster is now, so nothing is given up for it.
+constexpr Duration kNewsLasts = 1s;
+
+// Far longer than a dead caller or a failover stands in the way, so that only a deadlock lasts it.
+constexpr Duration kLongestUnlockedStruggle = 30s;
+constexpr Duration kLongestPauseAfterConflict = 200ms;
+// For a node that has refused a write to collect the snapshots of programs that have gone silent.
+constexpr Duration kTimeToMakeRoom = 1s;
+
+}  // namespace
+
+Action Machine::on(const Event& event, Time now) {
+  now_ = now;
+  return std::visit([this](const auto& happened) { return handle(happened); }, event);
+}
+
+Action Machine::handle(const Setback& setback) {
+  note_progress(setback);
+  last_ = setback;
+  is_news_ = now_ - setback.ended < kNewsLasts;
+  switch (setback.cause) {
+    case Cause::kFinal:
+      break;
+    case Cause::kNodeSilent:
+      return after_silence();
+    case Cause::kWorkerKilled:
+    case Cause::kWorkerFailed:
+    case Cause::kWorkerVanished:
+      return after_lost_worker();
+    case Cause::kWorkersReplaced:
+      note_fault();
+      tries_.needs_workers_alone = true;
+      return after_fault(true);
+    case Cause::kBusy:
+    case Cause::kSnapshotLost:
+      note_fault();
+      return after_fault(false);
+    case Cause::kOutage:
+      return is_news_ ? fail() : Action{Next::kTry};
+    case Cause::kConflict:
+      return after_conflict();
+    case Cause::kStrayed:
+      return {.next = ++lessons_.widenings > kMostWidenings ? Next::kTryWithAllGroups
+                                                            : Next::kTryWithGroup,
+              .needs_new_snapshot = true};
+    case Cause::kTooLarge:
+    case Cause::kCannotSpill:
+      return after_full_workspace();
+    case Cause::kNoSpace:
+      return after_no_space();
+    case Cause::kNeedsSerial:  // Its kernel has been marked.
+      return {Next::kTry};
+    case Cause::kNeedsCaller:
+      outdated_runs_ = 0;
+      return {Next::kRunInCaller};
+    case Cause::kOtherTables:
+      return revise(Next::kSendTables);
+    case Cause::kNeedsLibraries:
+      return revise(Next::kSendLibraries);
+    case Cause::kUsedCallersMemory:
+      return revise(Next::kSendMemory);
+    case Cause::kCutShort:
+      return revise(Next::kRunBelowFailure);
+    case Cause::kOverrun:
+      return revise(Next::kAllowOverrun);
+    case Cause::kInitialises:
+      return revise(Next::kRehearse);
+    case Cause::kRehearsed:
+      return revise(Next::kKeepStatics);
+    case Cause::kStaticsChanged:
+      return ++outdated_runs_ < kMostOutdatedRuns ? Action{Next::kRunInTurn} : fail();
+  }
+  return fail();
+}
+
+// When over a third of the members don't answer, the likely cause is an outage, and passing over
+// them all would put a whole step on the few that were first to return. So they are asked, and
+// again after a pause for as long as more keep coming back.
+Action Machine::handle(ChoosingHomes /*event*/) {
+  std::vector<NodeId> suspects = nodes_.to_probe(Time::max());
+  if (3 * suspects.size() <= nodes_.members_.size()) return {Next::kTry};
+  awaited_ = std::move(suspects);
+  return {.next = Next::kPing, .nodes = awaited_};
+}
+
+Action Machine::handle(const Pinged& answer) {
+  if (awaited_.empty()) return after_fault(answer.could_call && !answer.silent.empty());
+  const std::vector<NodeId> asked = std::exchange(awaited_, {});
+  for (const NodeId node : asked)
+    if (std::ranges::count(answer.silent, node) == 0) nodes_.note_answer(node);
+  if (answer.silent.empty() || answer.silent.size() == asked.size()) return {Next::kTry};
+  awaited_ = answer.silent;
+  return {.next = Next::kPing, .pause = kWaitForMoreNodes, .nodes = awaited_};
+}
+
+Action Machine::handle(const ClusterChecked& answer) {
+  const Duration waited = now_ - check_began_;
+  if (answer.obstacle.ok()) {
+    if (waited >= kNewsLasts) tries_.unexplained = {};  // Something was in the way.
+    return try_unless_hopeless();
+  }
+  if (is_overdue_(waited, check_patience_)) return {.verdict = answer.obstacle};
+  return {Next::kCheckCluster, kBetweenChecks};
+}
+
+// A try that went on for a while starts the count afresh, unless it met the same node as the last
+// and might have done nothing but wait for it.
+void Machine::note_progress(const Setback& setback) {
+  const Duration needed = setback.suspect != last_.suspect ? kShortestProgress : kLongestStruggle;
+  if (setback.ended - setback.began >= needed &&
+      ++tries_.unexplained.fresh_starts <= kMostFreshStarts)
+    tries_.unexplained.count = 0;
+}
+
+// It may have left uploads on the disks, put the work on too few of them, or kept other programs in
+// the way.
+void Machine::note_fault() {
+  tries_.waited_for_space = false;
+  tries_.bad_disks.clear();
+  tries_.first_conflict.reset();
+  lessons_.brief_losses = 0;
+}
+
+Action Machine::after_silence() {
+  note_fault();
+  const std::optional<NodeId> suspect = last_.suspect;
+  // A new suspect is passed over. One that comes up again may be merely slow. But more patience
+  // makes every later fault take longer to find, and can't help a try that didn't use up its own.
+  const bool is_again = !suspect || !tries_.fell_silent.insert(*suspect).second;
+  if (is_again && last_.ended - last_.began >= last_.patience)
+    lessons_.least_patience = std::min(2 * last_.patience, kLongestPatience);
+  if (suspect && nodes_.take_pause(*suspect)) return after_fault(true);
+  // Asking takes a moment, and a first fault has nothing to be forgiven.
+  if (!suspect || tries_.faults == 0) return after_fault(false);
+  return {.next = Next::kPing, .nodes = {*suspect}};
+}
+
+Action Machine::after_lost_worker() {
+  note_fault();
+  if (last_.suspect && !tries_.lost_worker.insert(*last_.suspect).second &&
+      tries_.passed_over.size() < nodes_.most_passed_over())
+    tries_.passed_over.insert(*last_.suspect);
+  if (last_.cause != Cause::kWorkerFailed) return after_fault(last_.cause == Cause::kWorkerKilled);
+  tries_.needs_workers_alone = true;
+  if (++tries_.failed_workers == kMostFailedWorkers) {
+    nodes_.stop_passing_over();
+    return {.verdict = fault(Code::kBodyFailed, Reason::kWorkersKeepEnding,
+                             "its workers keep ending: {}", last_.status.message)};
+  }
+  nodes_.pass_over(tries_.passed_over, now_);
+  return {Next::kTry};
+}
+
+// If this fault came from outside, the earlier ones may well have too.
+Action Machine::after_fault(bool is_explained) {
+  if (is_explained) tries_.unexplained = {};
+  if (!tries_.unchecked_since) tries_.unchecked_since = now_;
+  const Duration lasted = now_ - *tries_.unchecked_since;
+  if (lasted < kLongestUnchecked) return try_unless_hopeless();
+  tries_.unchecked_since.reset();
+  check_began_ = now_;
+  check_patience_ = std::max(kLongestStruggle - lasted, kShortestWaitForCluster);
+  return {Next::kCheckCluster};
+}
+
+Action Machine::try_unless_hopeless() {
+  Unexplained& run = tries_.unexplained;
+  if (run.count++ == 0) run.first = now_;
+  if (run.count > kFewestTries && is_news_ && is_overdue_(now_ - run.first, kLongestStruggle))
+    return {.verdict = fault(Code::kNoMajority, "gave up after {} tries: {}", run.count,
+                             last_.status.message)};
+  nodes_.pass_over(tries_.passed_over, now_);
+  const Time next = ++tries_.faults > kFaultsWithoutPause ? last_.began + kBetweenTries : now_;
+  return {Next::kTry, std::max(next, now_) - now_, last_.cause == Cause::kSnapshotLost};
+}
+
+Action Machine::after_conflict() {
+  outdated_runs_ = 0;
+  if (!tries_.first_conflict) tries_.first_conflict = now_;
+  // Letting go of exclusive locks in order to take more may let other writers in, so it is the last
+  // resort.
+  if (const Duration waited = now_ - *tries_.first_conflict;
+      last_.is_exclusive && waited < kLongestUnlockedStruggle)
+    return {Next::kTry, std::min(waited / 2, kLongestPauseAfterConflict), true};
+  if (last_.has_brief_locks && ++lessons_.brief_losses == kMostBriefLosses)
+    return {.needs_new_snapshot = true, .verdict = outlasted_brief_locks()};
+  return {.next = Next::kTryWithLocks, .needs_new_snapshot = true};
+}
+
+Action Machine::after_full_workspace() {
+  // A new workspace won't hold the earlier steps once they are saved, and may have room.
+  if (last_.follows_steps) return {Next::kTryAfterSaves};
+  if (last_.cause == Cause::kTooLarge) return fail();
+  // If more than a few disks are too small, it is the step that is too large.
+  if (!last_.suspect || !tries_.bad_disks.insert(*last_.suspect).second ||
+      !nodes_.have_few_disks(tries_.bad_disks)) {
+    nodes_.stop_passing_over();
+    return fail();
+  }
+  nodes_.pass_over(tries_.bad_disks, now_);
+  return {Next::kTry};
+}
+
+// A try that met a fault has left garbage of its own.
+Action Machine::after_no_space() {
+  if (std::exchange(tries_.waited_for_space, true)) return fail();
+  return {Next::kTry, tries_.faults > 0 ? kGarbageLasts
+                                        : std::max(last_.garbage_gone_at - now_, kTimeToMakeRoom)};
+}
+
+Action Machine::revise(Next next) {
+  tries_ = {};
+  return {next};
+}
+
+Status outlasted_brief_locks() {
+  return fault(
+      Code::kDenied,
+      "other programs keep changing an array that it reads. A user who may only read an "
+      "array can hold up its writers for 5 seconds at most, and this takes longer. Nothing "
+      "was written. Run it when they pause, or in shorter parts");
+}
+
+}  // namespace tarn::recovery

@@ -1,0 +1,152 @@
+// Decides what follows each failed try of an operation or a save. Events and the time come in, and
+// an action goes out. It has no thread, clock or socket, so tests/recovery can simulate it.
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "caller/recovery/cause.hpp"
+#include "caller/recovery/node_table.hpp"
+
+namespace tarn::recovery {
+
+// How long blocks that were replaced or removed stay on disk.
+inline constexpr Duration kGarbageLasts = std::chrono::seconds(5);
+
+// A try has ended without a result.
+struct Setback {
+  Cause cause = Cause::kFinal;
+  Status status;
+  std::optional<NodeId> suspect;
+  Time began{};
+  Time ended{};
+  Duration patience{};  // That its calls had, at least.
+  Time garbage_gone_at{};
+  bool follows_steps = false;  // Its workspace held those too.
+  bool is_exclusive = false;
+  bool has_brief_locks = false;  // A reader's, which may have run out.
+};
+struct ChoosingHomes {};
+// These two answer kPing and kCheckCluster.
+struct Pinged {
+  std::vector<NodeId> silent;
+  bool could_call = true;  // To a program that can open no socket, every node seems to be down.
+};
+struct ClusterChecked {
+  Status obstacle;
+};
+using Event = std::variant<Setback, ChoosingHomes, Pinged, ClusterChecked>;
+
+enum class Next : std::uint8_t {
+  kFail,
+
+  // Questions.
+  kPing,
+  kCheckCluster,  // Do all groups serve, and can the suspect reach their majorities?
+
+  // Another try, in a new workspace.
+  kTry,
+  kTryAfterSaves,  // Of the earlier steps.
+  kTryWithGroup,   // That it strayed to.
+  kTryWithAllGroups,
+  kTryWithLocks,
+
+  // Another try of a revised job.
+  kSendTables,
+  kSendLibraries,
+  kSendMemory,
+  kRunBelowFailure,
+  kAllowOverrun,
+  kRehearse,
+  kKeepStatics,
+
+  // The whole loop starts again.
+  kRunInCaller,
+  kRunInTurn,  // With no other thread's loop changing statics meanwhile.
+};
+
+struct Action {
+  Next next = Next::kFail;
+  Duration pause{};  // Comes first.
+  bool needs_new_snapshot = false;
+  std::vector<NodeId> nodes;  // To ping.
+  Status verdict;             // For kFail.
+};
+
+// What outlasts an operation, in a chain of steps.
+struct Lessons {
+  Duration least_patience{};  // For calls.
+  int widenings = 0;
+  int brief_losses = 0;
+};
+
+Status outlasted_brief_locks();
+
+class Machine {
+ public:
+  // Whether to give up after so long, under such a deadline.
+  using IsOverdue = std::function<bool(Duration, Duration)>;
+
+  Machine(NodeTable& nodes, Lessons& lessons, IsOverdue is_overdue = std::greater_equal())
+      : nodes_(nodes), lessons_(lessons), is_overdue_(std::move(is_overdue)) {}
+
+  // After a question, the next event must be its answer.
+  Action on(const Event& event, Time now);
+
+  // Workers have been lost to a body, which may be another thread's. A try that has them to itself
+  // can't be stopped by that again, and is alone to blame if they fail.
+  bool needs_workers_alone() const { return tries_.needs_workers_alone; }
+
+ private:
+  // Faults for which no cause was found. It may be the body that stalls whatever runs it.
+  struct Unexplained {
+    Time first{};
+    int count = 0;
+    int fresh_starts = 0;
+  };
+  // Since the job was last revised.
+  struct Tries {
+    int faults = 0;
+    int failed_workers = 0;
+    bool needs_workers_alone = false;
+    bool waited_for_space = false;
+    Unexplained unexplained;
+    std::optional<Time> unchecked_since;  // The first fault since the cluster was last checked.
+    std::optional<Time> first_conflict;
+    std::set<NodeId> lost_worker;
+    std::set<NodeId> fell_silent;
+    std::set<NodeId> passed_over;
+    std::set<NodeId> bad_disks;  // Since the last fault.
+  };
+
+  Action handle(const Setback& setback);
+  Action handle(ChoosingHomes);
+  Action handle(const Pinged& answer);
+  Action handle(const ClusterChecked& answer);
+
+  void note_progress(const Setback& setback);
+  void note_fault();
+  Action after_silence();
+  Action after_lost_worker();
+  Action after_fault(bool is_explained);
+  Action try_unless_hopeless();
+  Action after_conflict();
+  Action after_full_workspace();
+  Action after_no_space();
+  Action revise(Next next);
+  Action fail() const { return {.verdict = last_.status}; }
+
+  NodeTable& nodes_;
+  Lessons& lessons_;
+  const IsOverdue is_overdue_;
+  Time now_{};
+  Setback last_;
+  bool is_news_ = false;  // Or else its thread has had to wait for another since.
+  Tries tries_;
+  int outdated_runs_ = 0;
+  std::vector<NodeId> awaited_;  // After an outage, while they are pinged.
+  Time check_began_{};
+  Duration check_patience_{};
+};
+
+}  // namespace tarn::recovery

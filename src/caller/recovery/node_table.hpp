@@ -1,0 +1,53 @@
+// What a program knows against each node. Work goes only to those that are not suspect.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/scheduler.hpp"
+
+namespace tarn::recovery {
+
+class NodeTable {
+ public:
+  // With each one's machine.
+  void set_members(std::map<NodeId, std::string> members) { members_ = std::move(members); }
+
+  // A node is suspect from either of the first two until the third.
+  void note_silence(NodeId node, Time now);
+  void note_failed_call(NodeId node, Time now);
+  void note_answer(NodeId node) { states_[node].probe_from.reset(); }
+  // What it says of the program's worker. The first returns whether that is news.
+  bool set_useless(NodeId node, bool useless);
+  void note_pause(NodeId node) { states_[node].was_paused = true; }
+
+  bool is_suspect(NodeId node, Time now) const;
+  std::vector<NodeId> useless() const;
+  // The unanswering nodes that it is time to ask whether they are back.
+  std::vector<NodeId> to_probe(Time now) const;
+
+ private:
+  friend class Machine;
+
+  struct State {
+    std::optional<Time> probe_from;  // Set while it doesn't answer.
+    Time passed_over_until = Time::min();
+    bool is_useless = false;
+    bool was_paused = false;  // Since that last explained a silence.
+  };
+
+  bool take_pause(NodeId node);
+  void pass_over(const std::set<NodeId>& nodes, Time now);
+  void stop_passing_over();
+  std::size_t most_passed_over() const;
+  bool have_few_disks(const std::set<NodeId>& nodes) const;
+
+  std::map<NodeId, std::string> members_;
+  std::map<NodeId, State> states_;
+};
+
+}  // namespace tarn::recovery

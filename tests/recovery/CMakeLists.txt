@@ -1,0 +1,1 @@
+tarn_test(recovery tarn_recovery)

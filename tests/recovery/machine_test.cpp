@@ -1,0 +1,122 @@
+// Short series of events, and what the machine makes of them.
+#include "caller/recovery/machine.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tarn::recovery {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+class Decisions : public ::testing::Test {
+ protected:
+  Decisions() { start(6); }
+
+  void start(std::uint32_t count) {
+    std::map<NodeId, std::string> members;
+    for (std::uint32_t k = 0; k < count; ++k) members[NodeId{k}] = std::to_string(k);
+    nodes.set_members(members);
+    machine = std::make_unique<Machine>(nodes, lessons);
+  }
+
+  // Every node answers pings, and a check of the cluster finds it whole after `outage`.
+  Action after(Cause cause, Duration lasted, std::uint32_t node = 0, Duration outage = {}) {
+    now += lasted;
+    const Duration patience = std::max<Duration>(3s, lessons.least_patience);
+    Action action = machine->on(Setback{cause, {}, NodeId{node}, now - lasted, now, patience}, now);
+    if (action.next == Next::kPing) action = machine->on(Pinged{}, now);
+    if (action.next == Next::kCheckCluster) action = machine->on(ClusterChecked{}, now += outage);
+    return action;
+  }
+
+  // How many tries, each lasting so long and meeting the next of `count` nodes, are made.
+  std::uint32_t tries_made(Duration each, std::uint32_t count) {
+    start(6);
+    std::uint32_t tries = 1;
+    while (after(Cause::kNodeSilent, each, tries % count).next == Next::kTry) ++tries;
+    return tries;
+  }
+
+  NodeTable nodes;
+  Lessons lessons;
+  std::unique_ptr<Machine> machine;
+  Time now;
+};
+
+TEST_F(Decisions, FaultsOfOneNodeOrOfTriesThatFailAtOnceEndALoopAfterAMinute) {
+  EXPECT_EQ(tries_made(5s, 1), 13);
+  EXPECT_EQ(tries_made(500ms, 4), 121);
+}
+
+TEST_F(Decisions, TheirCountStartsAgainAfterProgressButNotForEver) {
+  EXPECT_EQ(tries_made(5s, 4), 1012);
+  EXPECT_EQ(tries_made(1h, 1), 1008);
+}
+
+TEST_F(Decisions, NoLoopEndsWhileFaultsComeFromOutside) {
+  for (int tries = 0; tries < 100'000; ++tries)
+    ASSERT_EQ(after(tries % 20 == 0 ? Cause::kWorkerKilled : Cause::kNodeSilent, 500ms).next,
+              Next::kTry);
+}
+
+TEST_F(Decisions, AnOutageThatWasAwaitedIsNotHeldAgainstTheLoop) {
+  while (now < Time(1h)) ASSERT_EQ(after(Cause::kNodeSilent, 500ms, 0, 50s).next, Next::kTry);
+}
+
+TEST_F(Decisions, AnOutageIsReportedOnlyWhileItIsNews) {
+  const Setback outage{.cause = Cause::kOutage, .status = {Code::kNoMajority}, .ended = now};
+  EXPECT_EQ(machine->on(outage, now + 10ms).verdict.code, Code::kNoMajority);
+  EXPECT_EQ(machine->on(outage, now + 3s).next, Next::kTry);
+}
+
+TEST_F(Decisions, PatienceGrowsOnlyIfATryHasUsedItUp) {
+  for (int tries = 0; tries < 26; ++tries) after(Cause::kNodeSilent, 200ms);
+  EXPECT_EQ(lessons.least_patience, 0s);
+  after(Cause::kNodeSilent, 3s);
+  EXPECT_EQ(lessons.least_patience, 6s);
+}
+
+TEST_F(Decisions, ALoopRunsThreeTimesAtMostForStaticsThatOthersChange) {
+  EXPECT_EQ(after(Cause::kStaticsChanged, 1s).next, Next::kRunInTurn);
+  EXPECT_EQ(after(Cause::kStaticsChanged, 1s).next, Next::kRunInTurn);
+  EXPECT_EQ(after(Cause::kStaticsChanged, 1s).next, Next::kFail);
+}
+
+// Node K answers from round K on, counting from 0.
+class Outage : public Decisions {
+ protected:
+  std::vector<NodeId> back(std::vector<NodeId> suspects, std::uint32_t members) {
+    start(members);
+    for (const NodeId node : suspects) nodes.note_silence(node, now);
+    for (Action action = machine->on(ChoosingHomes{}, now); action.next == Next::kPing; ++rounds) {
+      std::erase_if(action.nodes, [&](NodeId node) { return number(node) <= rounds; });
+      action = machine->on(Pinged{action.nodes}, now);
+    }
+    std::erase_if(suspects, [&](NodeId node) { return nodes.is_suspect(node, now); });
+    return suspects;
+  }
+
+  std::uint32_t rounds = 0;
+};
+
+TEST_F(Outage, AFewSuspectsCostNoWait) {
+  EXPECT_THAT(back({NodeId{0}, NodeId{1}}, 6), IsEmpty());
+  EXPECT_EQ(rounds, 0);
+}
+
+TEST_F(Outage, NodesThatReturnOneAfterAnotherAreAllAwaited) {
+  EXPECT_THAT(back({NodeId{0}, NodeId{1}, NodeId{2}}, 6),
+              UnorderedElementsAre(NodeId{0}, NodeId{1}, NodeId{2}));
+  EXPECT_EQ(rounds, 3);
+}
+
+TEST_F(Outage, ANodeThatStaysAwayIsNotAwaited) {
+  EXPECT_THAT(back({NodeId{0}, NodeId{9}}, 3), ElementsAre(NodeId{0}));
+  EXPECT_EQ(rounds, 2);
+}
+
+}  // namespace
+}  // namespace tarn::recovery
