@@ -1,0 +1,43 @@
+# One runner for steps
+
+**Problem.** A loop was retried by seven nested loops: `in_step`, `run_as_one`, `LoopTry::run`, `LoopTry::launch`, `run_to_lowest_failure`, `Chain::persist` and
+`see_through`. Their rules read the clock, slept and pinged, partly under the chain's mutex, so testing one took a real cluster and up to a minute. Over a dozen places told faults
+apart by their messages' text. [Two late answers](bugs/late-answers-under-load.md) had no test.
+
+**Choice.** `recovery::Machine` takes a typed cause and the time, and gives an action. Pings and checks of the cluster are actions too, whose answers come back as events.
+
+| loop | now |
+|---|---|
+| `Chain::persist`, `LoopTry::run`, `LoopTry::launch`, `run_to_lowest_failure` | `Runner::run`. The library gives it a function that revises the job, and has no loop of its own around it |
+| `in_step`, `run_as_one` | `in_step`, which asks the same machine. It can't join the first: it calls the work again, and so has to be outside it on the stack |
+| `see_through` | stays, as the rounds of one launch. A stand-in doesn't end the try, and there is nothing to decide but whether the workers can spare the node |
+
+## A typed reason
+
+The catalog stores each edit's `Status`, and a node refuses another release's program with one. So the old bytes had to stay readable both ways.
+
+| option | verdict |
+|---|---|
+| more values of `Code` | every test for `kNoWorker` or `kBusy` would have to list their kinds |
+| one more field, and a new format | 0.3.0 could no longer read why it is refused |
+| leave the field out where it is stored or crosses releases | the handshake needs a reason itself, and the next stored `Status` would be a trap |
+| **a flag in the code's byte, and the reason after the message if there is one** | one without a reason has the old bytes |
+
+`tarn up` still searches text in two places: for a taken port and a full disk. It may have only the last line of a dead node's log to go by.
+
+## What went wrong
+
+- One branch was on whether a message was *empty*, which told a rehearsal's verdict from news at second hand. The first pass gave the reason to four of the six places that
+  make that verdict. The library's tests passed, and the others were found by reading.
+- The simulation passed on its first run, which said little. So six faults were planted in the machine, one at a time:
+
+| planted | caught by |
+|---|---|
+| patience doubles at any second silence, as it did | seed 43: 18.0 s, for a bound of 6.0 |
+| an old report of an outage fails the loop, as it did | seed 23: an error 3.8 s late |
+| the wait for an outage counts against the loop, as it did | a scripted test only |
+| faults from outside count against the loop | seeds 213 and 443 |
+| an unknown outcome is tried again | seed 2: two commits |
+| a lost snapshot is kept | seed 3 |
+
+The simulation's 12,000 runs take a second. It runs the machine and the table of nodes. The runner, with its threads, is left to the fault tests.
