@@ -29,6 +29,8 @@ struct Description {
   // Only from list(): the nodes that were saving an extension of it don't answer. The extents and
   // attributes are those from before that.
   bool may_be_longer = false;
+  // It may lack saved writes since a loss was accepted, and can't be opened until `tarn accept`.
+  bool in_doubt = false;
 };
 
 namespace detail {

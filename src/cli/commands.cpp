@@ -38,6 +38,7 @@ constexpr std::array kCommands = {
     Command{"stats", "Show an array's count, minimum, maximum and mean", nullptr},
     Command{"ls", "List arrays", nullptr},
     Command{"rm", "Remove arrays", nullptr},
+    Command{"accept", "Take arrays as they are, after a loss has put them in doubt", define_accept},
     Command{"c++", "Compile and link a program", define_compile},
 };
 

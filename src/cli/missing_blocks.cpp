@@ -5,10 +5,8 @@
 
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
+#include "store/blocks/lost_blocks.hpp"
 #include "store/blocks/router.hpp"
-#include "store/blocks/salvage.hpp"
-#include "store/catalog/directory.hpp"
-#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/protocol.hpp"
 
@@ -72,44 +70,34 @@ Status explain_standstill(const Backlog& backlog) {
                name_of(backlog.nodes), backlog.missing);
 }
 
-Status salvage_group(Connection& connection, blocks::Router& router, GroupId group,
-                     std::map<ArrayId, blocks::Loss>& losses) {
+template <class Message>
+Result<typename Message::Reply> ask_while_busy(Connection& connection, blocks::Router& router,
+                                               const Message& message) {
   const Scheduler& clock = connection.transport().scheduler();
-  const Time deadline = clock.now() + kPatience;
-  while (true) {
-    const auto reply = connection.await<blocks::Salvage::Reply>(
-        [&](auto done) { router.call(blocks::Salvage{group}, done); });
-    if (!reply.ok()) return reply.status();
-    const Code code = reply->hindrance.code;
-    const bool again = (code == Code::kBusy || code == Code::kNotLeader) && clock.now() < deadline;
-    for (const auto& [array, loss] : reply->arrays) {
-      losses[array].went_back += loss.went_back;
-      losses[array].zeroed += loss.zeroed;
-      if (!again) losses[array].unreadable += loss.unreadable;
-    }
-    if (!again) return reply->hindrance;
-    connection.sleep(100ms);
+  for (const Time deadline = clock.now() + kPatience;; connection.sleep(100ms)) {
+    auto reply =
+        connection.await<typename Message::Reply>([&](auto done) { router.call(message, done); });
+    if (reply.code() != Code::kBusy || clock.now() > deadline) return reply;
   }
 }
 
-// A catalog that has gone back may name coordinates that were replaced and dropped since.
-Status check_coordinates(StoreConnection& store) {
-  const auto arrays =
-      store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
-  if (!arrays.ok()) return arrays.status();
-  std::set<std::string_view> names;
-  for (const catalog::ArrayInfo& array : *arrays) names.insert(array.name);
-  Status outcome;
-  for (const catalog::ArrayInfo& array : *arrays) {
-    const std::string_view reference = catalog::reference_in(array.attributes);
-    if (!catalog::is_coordinates(reference) || names.contains(reference)) continue;
-    fmt::print("{}: its coordinates are lost.\n", array.name);
-    outcome = fault(Code::kCorrupt,
-                    "some arrays have lost their coordinates. Import them again, or run "
-                    "`tarn set NAME --unset {}` to go on without",
-                    catalog::kCoordinatesKey);
-  }
-  return outcome;
+Status name_unreadable(StoreConnection& store, const std::map<ArrayId, std::uint64_t>& unreadable) {
+  if (unreadable.empty()) return {};
+  std::set<ArrayId> arrays;
+  for (const auto& [array, count] : unreadable) arrays.insert(array);
+  const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, arrays);
+  if (!names.ok() || names->empty()) return names.status();
+  for (const auto& [array, history] : *names)
+    fmt::print("{}: {} blocks are lost.\n", history.back(), unreadable.at(array));
+  return fault(Code::kCorrupt, "some blocks can't be read. Overwrite or remove their arrays");
+}
+
+Status name_doubted(StoreConnection& store) {
+  if (const auto spread = store.ask(&store::Client::spread_doubts); !spread.ok())
+    return spread.status();
+  const auto doubted = store.ask<catalog::ListDoubted::Reply>(&store::Client::list_doubted);
+  if (doubted.ok()) print_doubted(*doubted);
+  return doubted.status();
 }
 
 }  // namespace
@@ -148,54 +136,40 @@ Status await_blocks(const os::Path& cluster_file) {
   }
 }
 
-Status salvage_blocks(const os::Path& cluster_file) {
+Status take_stock_of_loss(const os::Path& cluster_file) {
   const auto store = StoreConnection::open(cluster_file);
   if (!store.ok()) return store.status();
-  // An array that is not listed, such as one that is being imported, goes by its number.
-  const auto arrays =
-      (*store)->ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
-  std::map<ArrayId, std::string> names;
-  if (arrays.ok()) {
-    for (const catalog::ArrayInfo& array : *arrays) names[array.id] = array.name;
-  }
-
   const catalog::ClusterMap map = (*store)->map();
   Connection& connection = (*store)->connection();
   blocks::Router router(
       connection.transport(), [&map](GroupId group) { return catalog::holders_of(map, group); },
       kPatience);
-  std::map<ArrayId, blocks::Loss> losses;
   Status outcome;
+  const auto note = [&outcome](const std::string& consequence, const Status& status) {
+    if (outcome.ok() && !status.ok()) outcome = {status.code, consequence + status.message};
+  };
+  std::map<ArrayId, std::uint64_t> unreadable;
   for (std::uint32_t group = 0; group < map.groups.size(); ++group) {
-    const Status status = salvage_group(connection, router, GroupId{group}, losses);
-    if (outcome.ok() && !status.ok())
-      outcome = fault(status.code, "group {} may still lack blocks: {}", group, status.message);
+    const auto lost = ask_while_busy(connection, router, blocks::GiveUpLost{GroupId{group}});
+    note(fmt::format("group {} may still lack blocks: ", group),
+         lost.ok() ? lost->hindrance : lost.status());
+    if (!lost.ok()) continue;
+    for (const auto& [array, count] : lost->blocks) unreadable[array] += count;
   }
-  const auto stocked =
-      connection.await<Nothing>([&](auto done) { router.call(catalog::TakeStock{}, done); });
-  if (outcome.ok() && !stocked.ok()) {
-    outcome = fault(stocked.code(), "forgotten blocks may still take up space: {}",
-                    stocked.status().message);
-  }
-  for (const auto& [array, loss] : losses) {
-    const std::string name =
-        names.contains(array) ? names[array] : fmt::format("Array {}", number(array));
-    if (const std::uint64_t older = loss.went_back - loss.zeroed; older > 0)
-      fmt::print("{}: {} blocks went back to an earlier version.\n", name, older);
-    if (loss.zeroed > 0)
-      fmt::print("{}: {} blocks went back to zeros, as before they were written.\n", name,
-                 loss.zeroed);
-    if (loss.unreadable == 0) continue;
-    fmt::print("{}: {} blocks are lost, with no earlier version.\n", name, loss.unreadable);
-    if (outcome.ok())
-      outcome =
-          fault(Code::kCorrupt, "some blocks can't be read. Overwrite or remove their arrays");
-  }
-  if (std::ranges::any_of(losses, [](const auto& item) { return item.second.went_back > 0; }))
-    fmt::print("Elements that were written or added to after a block's lost write are kept.\n");
-  if (!stocked.ok()) return outcome;
-  const Status coordinates = check_coordinates(**store);
-  return outcome.ok() ? coordinates : outcome;
+  note("forgotten blocks may still take up space: ",
+       ask_while_busy(connection, router, catalog::TakeStock{}).status());
+  note("", name_unreadable(**store, unreadable));
+  note("`tarn status` will name the arrays in doubt: ", name_doubted(**store));
+  return outcome;
+}
+
+void print_doubted(const catalog::ListDoubted::Reply& doubted) {
+  if (doubted.empty()) return;
+  fmt::print(
+      "These arrays are in doubt, as they may lack saved writes. Each refuses reads and writes "
+      "until its owner or the operator removes it, or takes it as it is with `tarn accept`:\n");
+  for (const auto& [name, owner] : doubted)
+    fmt::print("  {}, of {}\n", name, catalog::name_of_user(owner));
 }
 
 }  // namespace tarn::cli

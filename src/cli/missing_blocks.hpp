@@ -3,6 +3,7 @@
 
 #include "base/os/file.hpp"
 #include "base/status.hpp"
+#include "store/catalog/protocol.hpp"
 
 namespace tarn::cli {
 
@@ -11,8 +12,11 @@ namespace tarn::cli {
 // half a minute.
 Status await_blocks(const os::Path& cluster_file);
 
-// Takes the blocks that no replica has back to their last whole versions, and names their arrays.
-// Fails if any stay unreadable. Every group must serve.
-Status salvage_blocks(const os::Path& cluster_file);
+// Gives up the blocks that no replica has, and names their arrays and those that are in doubt.
+// Fails if any block is unreadable. Every group must serve.
+Status take_stock_of_loss(const os::Path& cluster_file);
+
+// Names the arrays, if there are any, and says what to do.
+void print_doubted(const catalog::ListDoubted::Reply& doubted);
 
 }  // namespace tarn::cli

@@ -197,19 +197,12 @@ Status recover(const RecoverOptions& options) {
                tarn::name_of(group), name_of({voters.front()}));
   }
   if (serving.ok()) fmt::print("Every group serves again.\n");
-  if (options.accept_loss) {
-    fmt::print(
-        "The last steps and loops may be lost, or left in part. A named step that is left in part "
-        "fails when its job is run again, unless 0.2.0 or an earlier release saved it. One that "
-        "is lost whole runs again, even after later steps of its job, so check their arrays "
-        "first.\n");
-  }
   if (options.accept_loss && !state->groups.front().leader) {
     fmt::print(
-        "The catalog may have forgotten its last changes. If it is known to have lost the lowering "
-        "of a right, every share has ended, and owners must share their arrays again. Repeat any "
-        "recent `tarn share --stop` and `tarn user revoke`, and check the nodes in `tarn "
-        "status`.\n");
+        "The catalog may have forgotten its last changes. If it lost most of its disks, every "
+        "share "
+        "and every user's key has ended. Issue new keys with `tarn user key`, and check the nodes "
+        "in `tarn status`.\n");
   }
   return serving;
 }
@@ -235,7 +228,7 @@ Action define_recover(CLI::App& command) {
       ->needs(yes);
   return [options] {
     const Status status = recover(*options);
-    return status.ok() && options->accept_loss ? salvage_blocks(options->cluster_file) : status;
+    return status.ok() && options->accept_loss ? take_stock_of_loss(options->cluster_file) : status;
   };
 }
 

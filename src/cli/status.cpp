@@ -5,6 +5,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/local_cluster.hpp"
+#include "cli/missing_blocks.hpp"
 #include "cli/survey.hpp"
 #include "cli/troubles.hpp"
 #include "store/catalog/placement.hpp"
@@ -102,7 +103,16 @@ Json json_of(const Survey& survey, const GroupSurvey& group) {
           {"replicas", replicas}};
 }
 
-void print_json(const Survey& survey) {
+// Nothing if the catalog doesn't answer.
+std::optional<catalog::ListDoubted::Reply> ask_for_doubted(Connection& connection,
+                                                           const Survey& survey) {
+  const std::optional<NodeId> leader = survey.groups.front().leader;
+  if (!leader) return std::nullopt;
+  const auto doubted = connection.ask_each({*leader}, catalog::ListDoubted{}).at(*leader);
+  return doubted.ok() ? std::optional(*doubted) : std::nullopt;
+}
+
+void print_json(const Survey& survey, const std::optional<catalog::ListDoubted::Reply>& doubted) {
   const std::map<GroupId, std::string> crowded = catalog::crowded_groups(survey.map);
   Json json = {{"version", TARN_VERSION},
                {"serving", describe_outage(survey).empty()},
@@ -111,6 +121,7 @@ void print_json(const Survey& survey) {
                {"groups_crowded", crowded.size()},
                {"nodes_leaving", survey.map.leaving},
                {"nodes_outside", survey.outsiders},
+               {"arrays_in_doubt", doubted ? Json(*doubted) : Json()},
                {"nodes", Json::array()},
                {"groups", Json::array()},
                {"programs", Json::array()}};
@@ -234,8 +245,9 @@ Status show(const StatusOptions& options) {
   auto state = survey(**connection);
   if (!state.ok()) return state.status();
   add_local_outsiders(LocalCluster::around((*connection)->cluster_file()), *state);
+  const auto doubted = ask_for_doubted(**connection, *state);
   if (options.json) {
-    print_json(*state);
+    print_json(*state, doubted);
   } else {
     print_nodes(*state);
     print_groups(*state);
@@ -243,6 +255,7 @@ Status show(const StatusOptions& options) {
     print_outsiders(*state);
     for (const std::string& line : describe_troubles(state->nodes, state->map))
       fmt::print("{}\n", line);
+    if (doubted) print_doubted(*doubted);
     print_programs(*state);
   }
   return {};

@@ -18,10 +18,8 @@ class CountedReferences final : public BlobReferences {
     ASSERT_NE(one, held.end());
     held.erase(one);
   }
-  bool holds(const BlobId& blob) const override { return !absent.contains(blob); }
 
   std::multiset<BlobId> held;
-  std::set<BlobId> absent;  // From the disk.
 };
 
 class StateTest : public testing::Test {

@@ -132,6 +132,7 @@ TEST(DurabilityTest, ResumesOnOneReplicaOnlyIfLossIsAccepted) {
   for (int node = 0; node < cluster.size(); ++node) cluster.restart(node);
   EXPECT_THAT(cluster.tarn({"recover", "--yes"}), fails_saying("damaged or empty"));
   ASSERT_THAT(cluster.tarn({"recover", "--yes", "--accept-loss"}), succeeds());
+  ASSERT_THAT(cluster.tarn({"accept", "--all"}), succeeds());
   EXPECT_THAT(Counters(cluster).read_all(), all_are(1));
 }
 

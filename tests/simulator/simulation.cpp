@@ -8,6 +8,7 @@
 #include "simulator/custody.hpp"
 #include "simulator/disk_swapper.hpp"
 #include "simulator/drills.hpp"
+#include "simulator/loss_drill.hpp"
 #include "simulator/nemesis.hpp"
 #include "simulator/restore_drill.hpp"
 #include "simulator/trace.hpp"
@@ -58,7 +59,7 @@ class Simulation {
            audit_.everything_can_be_read() && audit_.everything_can_be_written() &&
            audit_.replicas_agree() && audit_.superseded_blobs_are_collected() &&
            audit_.cluster_survives_disaster() && audit_.everything_can_be_read() &&
-           drills_.run_some() && restore_drill_.run_perhaps() &&
+           drills_.run_some() && restore_drill_.run_perhaps() && loss_drill_.run_perhaps() &&
            audit_.removed_arrays_are_collected();
   }
 
@@ -85,6 +86,7 @@ class Simulation {
   Audit audit_{workload_, cluster_};
   Drills drills_{workload_, cluster_, audit_};
   RestoreDrill restore_drill_{workload_, cluster_, audit_};
+  LossDrill loss_drill_{workload_, cluster_, audit_};
   std::map<net::Method, std::uint64_t> requests_;
   std::uint64_t digest_ = 0;
 };

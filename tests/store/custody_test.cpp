@@ -1,6 +1,6 @@
 // Blocks stay on two voters, and a node that lacks its own says so.
+#include "store/blocks/lost_blocks.hpp"
 #include "store/blocks/router.hpp"
-#include "store/blocks/salvage.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/topology.hpp"
 #include "store/fixture.hpp"
@@ -52,14 +52,14 @@ class Custody : public StoreTest {
     return commit;
   }
 
-  Result<blocks::Salvage::Reply> salvage(const Caller& caller) {
+  Result<blocks::GiveUpLost::Reply> give_up(const Caller& caller) {
     blocks::Router router(
         caller.process, [this](GroupId) { return replicas; }, kDeadline);
-    return world.await<blocks::Salvage::Reply>(
-        [&](auto done) { router.call(blocks::Salvage{kKeptGroup}, done); });
+    return world.await<blocks::GiveUpLost::Reply>(
+        [&](auto done) { router.call(blocks::GiveUpLost{kKeptGroup}, done); });
   }
   // Only the last replica is left with any blobs.
-  blocks::Loss lose_two_and_salvage() {
+  std::uint64_t lose_two_and_give_up() {
     crash(replicas[1]);
     EXPECT_THAT(disk(replicas[1]).remove("blobs.index"), IsOk());
     lose_blobs(replicas[0]);
@@ -68,11 +68,11 @@ class Custody : public StoreTest {
     world.run_for(20s);
     EXPECT_EQ(get(*user, array, kKeptGroup).code(), Code::kCorrupt);
     EXPECT_FALSE(is_up(replicas[0]));
-    auto reply = salvage(*admin);
+    auto reply = give_up(*admin);
     EXPECT_THAT(reply, IsOk());
     if (!reply.ok()) return {};
     EXPECT_THAT(reply->hindrance, IsOk());
-    return reply->arrays[array];
+    return reply->blocks[array];
   }
 
   std::optional<Caller> admin;
@@ -209,7 +209,7 @@ TEST_F(Custody, AnUploadThatANewReplicaMissedSurvivesTheMoveAndOneMoreLoss) {
   EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
 
-TEST_F(Custody, AnAcceptedLossGoesBackToTheLastWholeVersion) {
+TEST_F(Custody, ALostBlockDoesNotGoBackToAnEarlierVersion) {
   begin({0, 1, 2});
   ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
@@ -219,21 +219,21 @@ TEST_F(Custody, AnAcceptedLossGoesBackToTheLastWholeVersion) {
   world.run_for(20s);
   crash(replicas[2]);
   start_node(replicas[2]);
-  EXPECT_EQ(salvage(*user).code(), Code::kDenied);
-  EXPECT_EQ(lose_two_and_salvage().went_back, 1);
-  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(6));
+  EXPECT_EQ(give_up(*user).code(), Code::kDenied);
+  EXPECT_EQ(lose_two_and_give_up(), 1);
+  EXPECT_EQ(get(*user, array, kKeptGroup).code(), Code::kCorrupt);
   for (const NodeId node : replicas) await_up(node);
 }
 
-TEST_F(Custody, ABlockWhoseFirstWriteIsLostGoesBackToZeros) {
+TEST_F(Custody, ABlockWhoseFirstWriteIsLostDoesNotGoBackToZeros) {
   begin({0, 1, 2});
   refuse_blobs(replicas[2]);
   ASSERT_THAT(fill(*user, array, kKeptGroup, 7), IsOk());
-  EXPECT_EQ(lose_two_and_salvage().zeroed, 1);
-  EXPECT_THAT(get(*user, array, kKeptGroup), Gives(0));
+  EXPECT_EQ(lose_two_and_give_up(), 1);
+  EXPECT_EQ(get(*user, array, kKeptGroup).code(), Code::kCorrupt);
 }
 
-TEST_F(Custody, ABlockWithNoEarlierVersionIsReportedAndStaysUnreadable) {
+TEST_F(Custody, ABlockThatIsDamagedEverywhereIsReportedAndStaysUnreadable) {
   begin({0, 1, 2});
   ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
@@ -243,13 +243,13 @@ TEST_F(Custody, ABlockWithNoEarlierVersionIsReportedAndStaysUnreadable) {
   }
   world.run_for(2 * blobs::ServiceOptions{}.scrub_rest);
   for (const NodeId node : replicas) EXPECT_FALSE(is_up(node));
-  auto reply = salvage(*admin);
+  auto reply = give_up(*admin);
   ASSERT_THAT(reply, IsOk());
-  EXPECT_EQ(reply->arrays[array].unreadable, 1);
+  EXPECT_EQ(reply->blocks[array], 1);
   EXPECT_EQ(get(*user, array, kKeptGroup).code(), Code::kCorrupt);
 }
 
-TEST_F(Custody, NothingGoesBackWhileSomeMemberMayHoldIt) {
+TEST_F(Custody, NothingIsGivenUpWhileSomeMemberMayHoldIt) {
   begin({0, 1, 2});
   ASSERT_THAT(fill(*user, array, kKeptGroup, 6), IsOk());
   world.run_for(1s);
@@ -260,13 +260,13 @@ TEST_F(Custody, NothingGoesBackWhileSomeMemberMayHoldIt) {
   lose_blobs(replicas[1]);
   world.run_for(5s);
   crash(replicas[2]);
-  const auto without = salvage(*admin);
+  const auto without = give_up(*admin);
   ASSERT_THAT(without, IsOk());
   EXPECT_EQ(without->hindrance.code, Code::kUnreachable);
   start_node(replicas[2]);
-  const auto with = salvage(*admin);
+  const auto with = give_up(*admin);
   ASSERT_THAT(with, IsOk());
-  EXPECT_THAT(with->arrays, IsEmpty());
+  EXPECT_THAT(with->blocks, IsEmpty());
   EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
 
@@ -295,7 +295,7 @@ TEST_F(Custody, ALostBlockStopsNoMoveOnceItIsGivenUp) {
     ASSERT_THAT((*file)->write(0, std::vector<std::byte>(storage::kPageSize)), IsOk());
   }
   world.run_for(2 * blobs::ServiceOptions{}.scrub_rest);
-  for (int time = 0; time < 2; ++time) EXPECT_EQ(salvage(*admin)->arrays[array].unreadable, 1);
+  for (int time = 0; time < 2; ++time) EXPECT_EQ(give_up(*admin)->blocks[array], 1);
 
   for (const NodeId node : replicas) await_up(node);
   ASSERT_THAT(run(*admin, &Client::change_members, std::nullopt, replicas[0]), IsOk());

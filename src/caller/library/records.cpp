@@ -6,6 +6,7 @@
 #include "caller/library/arrays.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "store/blocks/doubts.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/placement.hpp"
 
@@ -79,7 +80,12 @@ Description description_of(const Record& record) {
           record.attributes,
           record.owner,
           record.shares,
-          record.reservation.step == catalog::Reservation::kUndecided};
+          record.reservation.step == catalog::Reservation::kUndecided,
+          record.doubt.exists()};
+}
+
+void check_sound(const Record& record) {
+  if (record.doubt.exists()) raise(opening(record.name), blocks::in_doubt("it"));
 }
 
 void check_kind(std::string_view what, const Record& record, ElementType type, int rank) {
@@ -128,6 +134,7 @@ Opened open(const std::string& name, const std::function<void(const Record&)>& c
   // the catalog has gone back.
   for (loops::Arrays::Pointer longer;;) {
     Record record = record_of(name);
+    check_sound(record);
     if (check) check(record);
     // If it has grown, its handles are replaced, but not under a step that may have used them.
     if (const auto known = arrays.find(record.id); known && open_step() != nullptr)

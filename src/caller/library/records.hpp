@@ -27,6 +27,8 @@ std::optional<std::string> name_now(ArrayId array);
 // Whether most of the catalog's nodes answer a ping, which takes a few seconds at most.
 bool does_catalog_answer();
 Description description_of(const Record& record);
+// Throws if the array is in doubt after a loss.
+void check_sound(const Record& record);
 // Throws unless the array has this type and rank.
 void check_kind(std::string_view what, const Record& record, ElementType type, int rank);
 

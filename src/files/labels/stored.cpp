@@ -107,6 +107,7 @@ std::vector<Labelled> look_up_together(const std::function<Look()>& look) {
         if (std::ranges::none_of(keepers, &Keeper::has_failed)) pause.reset();
       }
       for (const library::Record& record : seen.records) {
+        library::check_sound(record);
         const std::string reference = reference_in(record.attributes);
         auto packed = read_packed(reference);
         if (packed || reference.empty() || !missed.emplace(record.id, reference).second)

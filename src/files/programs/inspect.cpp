@@ -69,6 +69,7 @@ void print_as_json(const std::vector<Description>& arrays) {
                        {"dimensions", dimensions},
                        {"attributes", array.attributes}});
     if (array.may_be_longer) listing.back()["may_be_longer"] = true;
+    if (array.in_doubt) listing.back()["in_doubt"] = true;
   }
   fmt::print("{}\n", listing.dump(2, ' ', true, nlohmann::json::error_handler_t::replace));
 }
@@ -83,9 +84,10 @@ void print_list(const Arguments& given) {
   for (const Description& array : arrays) {
     const std::string units = units_of(array);
     fmt::print(
-        "{:{}}  {:7}  {}{}{}{}\n", printable(array.name), width, name_of(array.type),
+        "{:{}}  {:7}  {}{}{}{}{}\n", printable(array.name), width, name_of(array.type),
         fmt::join(array.extents, "x"), units.empty() ? "" : "  ", units,
-        array.may_be_longer ? "  (may be longer: nodes that were extending it don't answer)" : "");
+        array.may_be_longer ? "  (may be longer: nodes that were extending it don't answer)" : "",
+        array.in_doubt ? "  (in doubt after a loss: see `tarn accept`)" : "");
   }
 }
 

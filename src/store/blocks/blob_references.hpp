@@ -11,8 +11,6 @@ class BlobReferences {
   virtual ~BlobReferences() = default;
   virtual void reference(const BlobId& blob) = 0;
   virtual void release(const BlobId& blob) = 0;
-  // Whether this node has a good copy. Nothing that is replicated may depend on it.
-  virtual bool holds(const BlobId& blob) const = 0;
 };
 
 }  // namespace tarn::blocks

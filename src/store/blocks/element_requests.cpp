@@ -29,7 +29,7 @@ void load(Replica& replica, const ElementOp& op, const BlobId& blob,
 void read(Replica& replica, const ElementOp& op, Done<Bits> done) {
   replica.read(access_of(op, {}).footprint.reads, [&replica, op, done](const Status& status) {
     if (!status.ok()) return done(status);
-    if (Status exists = replica.state().check_exists(op.array); !exists.ok()) return done(exists);
+    if (Status usable = replica.state().check_usable(op.array); !usable.ok()) return done(usable);
     const auto element = locate(replica, op);
     if (const Bits* value = std::get_if<Bits>(&element)) return done(*value);
     load(replica, op, std::get<BlobId>(element),

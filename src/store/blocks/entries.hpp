@@ -4,13 +4,14 @@
 
 #include <variant>
 
+#include "store/blocks/doubts.hpp"
 #include "store/blocks/protocol.hpp"
 
 namespace tarn::blocks {
 
 // Of entries and of saved states.
-inline constexpr std::uint8_t kFormatVersion = 4;
-// All from this one on are read. Version 3 lacks the records with a later kSinceFormat. This one
+inline constexpr std::uint8_t kFormatVersion = 5;
+// All from this one on are read. Each lacks the records with a later kSinceFormat. This one
 // also lacks lists at the end: one of a Decide or CommitAlone, and two of a state.
 inline constexpr std::uint8_t kOlderFormatVersion = 2;
 inline constexpr int kMostAddedLists = 2;
@@ -36,11 +37,11 @@ struct Fold {
   LogIndex through = 0;
   BlobId folded;
   std::uint64_t oldest = 0;
-  // After a loss it may hold other contents, and then changes the block like any write.
+  // After a loss it may give the contents up, and then changes the block like any write.
   struct Effect {
     static constexpr std::uint32_t kSinceFormat = 4;
     bool changes = false;
-    LogIndex back_to = 0;  // When the block had those.
+    LogIndex back_to = 0;  // In format 4 it may hold those of this index instead.
     TARN_FIELDS(changes, back_to)
   } effect;
   TARN_FIELDS(array, block, base, through, folded, oldest, effect)
@@ -55,7 +56,7 @@ struct EndHour {
 };
 
 using Entry = std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock,
-                           Unlock, Settle, DropArray, Abandon, Fold, EndHour>;
+                           Unlock, Settle, DropArray, Abandon, Fold, EndHour, Doubts>;
 
 // What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
 struct Outcome {

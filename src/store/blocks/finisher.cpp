@@ -87,12 +87,25 @@ void Finisher::end_prepare(const CallId& id) {
   replica_->node().router.call(abort, [self = shared_from_this(), id](const Result<bool>& commit) {
     // A commit is remembered until every group has resolved it. So a transaction that has been
     // forgotten was aborted, or else it is resolved here already and this entry does nothing.
-    if (commit.ok() || commit.code() == Code::kExpired) {
-      self->conclude(id, Resolve{self->replica_->group(), id, commit.ok() && *commit});
-    } else {
-      self->under_way_.erase(id);
-    }
+    if (commit.ok() && *commit)
+      return self->conclude(id, Resolve{self->replica_->group(), id, true});
+    if (commit.ok() || commit.code() == Code::kExpired) return self->abort_prepare(id);
+    self->under_way_.erase(id);
   });
+}
+
+// The recording group may have lost a decision to commit. The catalog must then hear of the
+// transaction while it is still prepared.
+void Finisher::abort_prepare(const CallId& id) {
+  replica_->node().router.call(
+      WasApplied{id.group}, [self = shared_from_this(), id](const Result<NameRecord>& record) {
+        const auto try_later = [self, id](const auto& /*outcome*/) { self->under_way_.erase(id); };
+        if (!record.ok()) return try_later(record);
+        const Loss latest{id.group, record->epoch};
+        if (self->replica_->state().doubts().lacks(latest))
+          return self->replica_->review_doubts(latest, try_later);
+        self->conclude(id, Resolve{self->replica_->group(), id, false});
+      });
 }
 
 void Finisher::spread_old_commits() {

@@ -25,6 +25,7 @@ class Finisher : public std::enable_shared_from_this<Finisher> {
   void end_stalled_prepares();
   void spread_old_commits();
   void end_prepare(const CallId& id);
+  void abort_prepare(const CallId& id);
   void spread_commit(const CallId& id, const std::vector<GroupId>& others);
   // Proposes the last entry of the work on `id`.
   void conclude(const CallId& id, const Entry& entry);

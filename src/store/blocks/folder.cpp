@@ -29,18 +29,6 @@ void Folder::run() {
   }
 }
 
-void Folder::put_back(BlockKey key, const BlobId& lost, Version earlier, Done<> done) {
-  earlier.shape = replica_->state().versions().current(key).shape;
-  load({key.array,
-        key.block,
-        lost,
-        0,
-        {next_call()},
-        0,
-        {.changes = true, .back_to = earlier.since}},
-       earlier, std::move(done));
-}
-
 void Folder::give_up(BlockKey key, const BlobId& lost, Done<> done) {
   const Fold fold{key.array, key.block,        lost, 0, blobs::given_up(next_call()),
                   0,         {.changes = true}};

@@ -15,9 +15,6 @@ class Folder : public std::enable_shared_from_this<Folder> {
 
   // Starts the folds that are due, a few at a time, if the replica leads.
   void run();
-  // Gives a block whose blob is `lost` a new one with the contents of `earlier`, beneath its patch.
-  // No fold of the block may be running.
-  void put_back(BlockKey key, const BlobId& lost, Version earlier, Done<> done);
   // Leaves the block unreadable, and lets the replicas stop looking for its blob.
   void give_up(BlockKey key, const BlobId& lost, Done<> done);
 

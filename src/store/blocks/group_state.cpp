@@ -50,7 +50,7 @@ Outcome GroupState::on(const ElementWrite& entry) {
   const auto& [group, call, oldest, op] = entry.request;
   calls_.acknowledge(call, oldest);
   if (const auto record = calls_.find(call)) return outcome_of(*record);
-  if (is_dropped(op.array)) return {status_of(Fate::kArrayDropped)};
+  if (Status usable = check_usable(op.array); !usable.ok()) return {usable};
   if (obstacle_to(blocks::access_of(op, call)) != Obstacle::kNone) return busy();
 
   const BlockKey key{op.array, op.block};
@@ -86,6 +86,9 @@ Outcome GroupState::prepare(Part part) {
   Access access = access_of(part);
   if (obstacle_to(access) != Obstacle::kNone) return busy();
   const bool dropped = any_dropped(access.footprint.reads) || any_dropped(access.footprint.writes);
+  for (const BlockSets* blocks : {&access.footprint.reads, &access.footprint.writes}) {
+    if (Status usable = check_usable(*blocks); !usable.ok() && !dropped) return {usable};
+  }
   if (!dropped && has_receipt(part.receipt.name, access.footprint.writes)) {
     finish(id, Fate::kNameTaken);
     return {status_of(Fate::kNameTaken)};
@@ -293,6 +296,13 @@ Outcome GroupState::on(const EndHour& entry) {
   return {};
 }
 
+Outcome GroupState::on(Doubts entry) {
+  if (entry.as_of != doubts_.as_of) return busy();
+  doubts_ = std::move(entry);
+  doubts_.as_of = applied_;
+  return {};
+}
+
 Access GroupState::access_of(const Part& part) const {
   return {
       .call = part.transaction, .footprint = transactions_.footprint_of(part), .locks = part.locks};
@@ -331,8 +341,20 @@ Status GroupState::check_exists(ArrayId array) const {
   return is_dropped(array) ? status_of(Fate::kArrayDropped) : Status{};
 }
 
+Status GroupState::check_usable(ArrayId array) const {
+  const bool is_in_doubt = doubts_.arrays.contains(number(array)) && !is_dropped(array);
+  return is_in_doubt ? in_doubt("the array") : check_exists(array);
+}
+
+Status GroupState::check_usable(const BlockSets& blocks) const {
+  for (const auto& [array, numbers] : blocks) {
+    if (Status usable = check_usable(array); !usable.ok()) return usable;
+  }
+  return {};
+}
+
 Status GroupState::validate(const Claim& claim) const {
-  if (any_dropped(claim.blocks)) return status_of(Fate::kArrayDropped);
+  if (Status usable = check_usable(claim.blocks); !usable.ok()) return usable;
   return holds(claim) ? Status{} : status_of(Fate::kAborted);
 }
 
@@ -346,23 +368,24 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const Versions::Saved versions = versions_.save();
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
-                                   dropped_, superseded, written_under_, history_, eras_,
-                                   receipts_));
+                                   dropped_, superseded, written_under_, history_, eras_, receipts_,
+                                   doubts_));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex place, const Buffer& saved) {
   auto parts =
       decode_versioned<std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
                                   decltype(unresolved_), RangeSet, std::vector<Versions::Old>,
-                                  decltype(written_under_), NameHistory, Eras, Receipts>>(saved);
+                                  decltype(written_under_), NameHistory, Eras, Receipts, Doubts>>(
+          saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_, history_, eras_, receipts_) = std::move(*parts);
+           written_under_, history_, eras_, receipts_, doubts_) = std::move(*parts);
   std::vector<BlobId> blobs;
-  versions_.restore(versions, superseded, applied_, blobs);
+  versions_.restore(versions, superseded, blobs);
   transactions_.restore(std::move(transactions), blobs);
   applied_ = eras_.index_at(place);
   return blobs;

@@ -44,7 +44,9 @@ class GroupState {
   bool must_give_way(const Access& access) const;
   // kNotFound if the array was dropped.
   Status check_exists(ArrayId array) const;
-  // kNotFound or kConflict.
+  // That, or kDenied if it is in doubt.
+  Status check_usable(ArrayId array) const;
+  // Those, or kConflict.
   Status validate(const Claim& claim) const;
   // Whether no later entry can add a reference to the call's blobs that are unreferenced now.
   bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
@@ -57,6 +59,7 @@ class GroupState {
 
   LogIndex applied() const { return applied_; }
   const Eras& eras() const { return eras_; }
+  const Doubts& doubts() const { return doubts_; }
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }
   const RangeSet& dropped() const { return dropped_; }
@@ -80,6 +83,7 @@ class GroupState {
   Outcome on(const Abandon& entry);
   Outcome on(const Fold& entry);
   Outcome on(const EndHour& entry);
+  Outcome on(Doubts entry);
 
   Outcome prepare(Part part);
   // Records the first decision, resolves this group's part by it, and gives the one that stands.
@@ -94,6 +98,7 @@ class GroupState {
   bool holds(const Claim& claim) const;
   bool has_receipt(const std::string& name, const BlockSets& blocks) const;
   bool any_dropped(const BlockSets& blocks) const;
+  Status check_usable(const BlockSets& blocks) const;
   bool is_dropped(ArrayId array) const { return dropped_.contains(number(array)); }
 
   LogIndex applied_ = 0;
@@ -107,6 +112,7 @@ class GroupState {
   NameHistory history_;
   Eras eras_;
   Receipts receipts_;
+  Doubts doubts_;
 };
 
 }  // namespace tarn::blocks

@@ -110,8 +110,8 @@ struct NameRecord {
   RangeSet receipts_in;
   // One of those groups has lost its writes. Only Client::use_of_name finds that out.
   bool has_lost_writes = false;
-  bool has_gone_back = false;  // The recording group has resumed after a loss, at some time.
-  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes, has_gone_back)
+  std::uint64_t epoch = 0;  // The recording group's. It is 0 unless that has had a loss.
+  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes, epoch)
 
   // A release before format 4 applied it, and kept no list of its arrays.
   bool is_unlisted() const { return use == NameUse::kApplied && wrote.empty() && !is_idle; }

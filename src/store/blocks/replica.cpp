@@ -1,6 +1,7 @@
 #include "store/blocks/replica.hpp"
 
 #include <spdlog/spdlog.h>
+#include "store/catalog/gather.hpp"
 
 namespace tarn::blocks {
 namespace {
@@ -66,13 +67,52 @@ Status Replica::restore(LogIndex index, const Buffer& saved) {
 }
 
 void Replica::on_leadership(bool leading) {
-  leading_ = leading;
-  leading ? waiters_.begin_leading() : waiters_.fail_all(not_leader());
+  elected_ = leading;
+  leading_ = false;
+  if (!elected_) return waiters_.fail_all(not_leader());
+  begin_leading();
+}
+
+void Replica::begin_leading() {
+  if (!elected_ || leading_) return;
+  const std::optional<replication::Tenure> tenure = node_.host.tenure(group_);
+  if (!tenure || !tenure->leads) return;
+  epoch_ = replication::epoch_of(tenure->term);
+  leading_ = !state_.doubts().lacks({group_, epoch_});
+  if (leading_) return waiters_.begin_leading();
+  if (std::exchange(reporting_loss_, true)) return;
+  review_doubts({group_, epoch_}, [self = shared_from_this()](const Result<Nothing>& reviewed) {
+    self->reporting_loss_ = false;
+    if (reviewed.ok()) self->begin_leading();
+  });
+}
+
+void Replica::review_doubts(const Loss& latest, Done<> done) {
+  if (!elected_) return done(not_leader());
+  AskDoubts question{latest, state_.doubts().losses};
+  for (const auto& [id, prepared] : state_.transactions().prepared()) {
+    for (const auto& [array, blocks] : prepared.footprint.writes)
+      question.undecided[id.group].insert(array);
+  }
+  node_.router.call(question, [self = shared_from_this(), as_of = state_.doubts().as_of,
+                               done = std::move(done)](Result<Doubts> doubts) {
+    if (!doubts.ok()) return done(doubts.status());
+    if (!self->elected_) return done(self->not_leader());
+    doubts->as_of = as_of;
+    self->log(encode_versioned(Entry(std::move(*doubts))), [done](const Result<Outcome>& outcome) {
+      done(catalog::result_of(value_of(outcome).status()));
+    });
+  });
+}
+
+void Replica::tick() {
+  begin_leading();
+  waiters_.tick();
 }
 
 void Replica::retire() {
   retired_ = true;
-  leading_ = false;
+  elected_ = leading_ = false;
 }
 
 Status Replica::not_leader() const {
@@ -88,7 +128,10 @@ Status Replica::check_room(const CallId& call, std::size_t elements) const {
 }
 
 void Replica::append(Buffer entry, Done<Outcome> done) {
-  if (!leading_) return done(not_leader());
+  leading_ ? log(std::move(entry), std::move(done)) : done(not_leader());
+}
+
+void Replica::log(Buffer entry, Done<Outcome> done) {
   node_.host.propose(group_, std::move(entry),
                      [self = shared_from_this(), done = std::move(done)](Result<Buffer> result) {
                        const bool deposed =

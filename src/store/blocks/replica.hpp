@@ -46,7 +46,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // The host has let go of it. This touches nothing else, as the node may be shutting down.
   void retire();
 
-  void tick() { waiters_.tick(); }
+  void tick();
   std::optional<CallId> expect_writer(ArrayId array, const std::vector<CallId>& excepted) {
     return waiters_.expect_writer(array, excepted);
   }
@@ -58,6 +58,9 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // The index of the last entry applied. Unlike the state's, it is the same on all replicas, as
   // that counts Raft's own entries only where a snapshot ends with one.
   LogIndex reached() const { return state_.eras().index_at(node_.host.applied_index(group_)); }
+  // As of its last election.
+  std::uint64_t epoch() const { return epoch_; }
+  // After a loss, one that is elected leads only once it knows which arrays are in doubt.
   bool leading() const { return leading_; }
   bool retired() const { return retired_; }
   Status not_leader() const;
@@ -67,6 +70,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   Status check_room(const CallId& call, std::size_t elements) const;
   // Gives the value of the entry's outcome.
   void propose(const Entry& entry, Done<Bits> done);
+  // Does what a ReviewDoubts asks. `latest` is as in AskDoubts.
+  void review_doubts(const Loss& latest, Done<> done);
   // Proposes once nothing is in the way, and again if something got into the log first. kBusy if
   // that takes longer than `patience`.
   void write(Access access, std::optional<Duration> patience, MakeEntry make_entry,
@@ -94,15 +99,17 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   struct Write;
 
   Versions::Wanted leased() const;
+  void begin_leading();
   void find_stock();
   void owe_stock();
   void watch_for_deadlock(std::weak_ptr<Write> pending);
   void attempt(const std::shared_ptr<Write>& write);
   void submit(const std::shared_ptr<Write>& write, Buffer entry);
   void append(Buffer entry, Done<Outcome> done);
+  // The same, even before it leads.
+  void log(Buffer entry, Done<Outcome> done);
   void reference(const BlobId& blob) override { node_.blobs.reference(group_, blob); }
   void release(const BlobId& blob) override { node_.blobs.release(group_, blob); }
-  bool holds(const BlobId& blob) const override { return node_.blobs.holds(group_, blob); }
 
   GroupId group_;
   Surroundings& node_;
@@ -111,8 +118,11 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   LogIndex restored_at_ = 0;
   std::optional<LogIndex> stock_due_at_;  // What the leader of `stock_term_` had applied.
   std::uint64_t stock_term_ = 0;
+  std::uint64_t epoch_ = 0;
   bool finding_stock_ = false;
   bool took_stock_ = false;
+  bool elected_ = false;
+  bool reporting_loss_ = false;
   bool leading_ = false;
   bool retired_ = false;
 };

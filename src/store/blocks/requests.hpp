@@ -25,6 +25,10 @@ void answer(Replica& replica, Lock request, Done<> done);
 void answer(Replica& replica, const ExpectWriter& request, const Done<ExpectWriter::Reply>& done);
 void answer(Replica& replica, Abandon request, Done<> done);
 
+inline void answer(Replica& replica, ReviewDoubts /*request*/, Done<> done) {
+  replica.review_doubts({replica.group(), replica.epoch()}, std::move(done));
+}
+
 // Turns the value of an entry's outcome into a reply.
 template <class Reply>
 Done<Bits> replying(Done<Reply> done) {

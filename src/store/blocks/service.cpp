@@ -6,9 +6,9 @@
 #include "store/blocks/collector.hpp"
 #include "store/blocks/finisher.hpp"
 #include "store/blocks/folder.hpp"
+#include "store/blocks/lost_blocks.hpp"
 #include "store/blocks/request_checks.hpp"
 #include "store/blocks/requests.hpp"
-#include "store/blocks/salvage.hpp"
 
 namespace tarn::blocks {
 namespace {
@@ -19,7 +19,7 @@ constexpr Duration kDeadline = std::chrono::seconds(3);
 template <class Message>
 constexpr bool kOnlyFromNodes =
     std::is_same_v<Message, DropArray> || std::is_same_v<Message, Abandon> ||
-    std::is_same_v<Message, ListLastWhole> || std::is_same_v<Message, ListHoldings>;
+    std::is_same_v<Message, ReviewDoubts> || std::is_same_v<Message, ListHoldings>;
 
 class ReplicaMachine final : public replication::StateMachine {
  public:
@@ -236,7 +236,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                        std::move(check_handles)}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
-                Salvage, ListLastWhole, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
+                GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
       transport);
   parts_->serve<GetPatchRoom>(transport);
   parts_->tick();

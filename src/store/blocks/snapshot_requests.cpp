@@ -129,7 +129,7 @@ Result<Observation> observe(const GroupState& state, const std::vector<ArrayId>&
                             const std::vector<CallId>& own) {
   Observation seen{.applied = state.applied()};
   for (const ArrayId array : arrays) {
-    if (Status exists = state.check_exists(array); !exists.ok()) return exists;
+    if (Status usable = state.check_usable(array); !usable.ok()) return usable;
     seen.changed = std::max(seen.changed, state.versions().last_changed(array));
     seen.changed_by_others =
         std::max(seen.changed_by_others, state.versions().last_changed(array, own));
@@ -210,8 +210,7 @@ void answer(Replica& replica, WasApplied request, Done<NameRecord> done) {
       {}, [&replica, name = std::move(request.name), done = std::move(done)](const Status& status) {
         if (!status.ok()) return done(status);
         NameRecord record = replica.state().record_of(name);
-        const auto tenure = replica.node().host.tenure(replica.group());
-        record.has_gone_back = tenure && replication::epoch_of(tenure->term) > 0;
+        record.epoch = replica.epoch();
         done(std::move(record));
       });
 }

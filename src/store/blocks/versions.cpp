@@ -14,29 +14,16 @@ bool is_among(std::span<const CallId> calls, const CallId& call) {
   return std::find(calls.begin(), calls.end(), call) != calls.end();
 }
 
-Versions::Old old_of(BlockKey key, const Version& version, LogIndex until) {
-  const std::span<const Cell> cells = version.patch.cells();
-  return {key,
-          version.since,
-          until,
-          version.stamp,
-          version.shape,
-          version.blob,
-          {cells.begin(), cells.end()}};
-}
-
 }  // namespace
 
 void Versions::replace(BlockKey key, const codec::BlockShape& shape, const BlobId& blob,
                        const Change& change) {
-  const Version before = current(key);
   Block& block = begin_change(key, change);
   discount_patch(key, block);
   block.shape = shape;
   block.rests_on = 0;
   block.patch = {};
   set_blob(block, blob);
-  keep_if_last_whole(key, before);
 }
 
 void Versions::patch(BlockKey key, const codec::BlockShape& shape, const Patch& patch,
@@ -75,33 +62,16 @@ void Versions::set_blob(Block& block, const std::optional<BlobId>& blob) {
   block.blob = blob;
 }
 
-bool Versions::is_last_whole(BlockKey key, const Version& version) const {
-  const Block* block = find(key);
-  if (block == nullptr || is_whole(block->blob) || !is_whole(version.blob)) return false;
-  const auto kept = last_whole_.find(key);
-  return kept == last_whole_.end() || kept->second.since <= version.since;
-}
-
-void Versions::keep_if_last_whole(BlockKey key, const Version& version) {
-  if (!is_last_whole(key, version)) return;
-  Version& kept = last_whole_[key];
-  if (version.blob) references_.reference(*version.blob);
-  if (kept.blob) references_.release(*kept.blob);
-  kept = version;
-}
-
 void Versions::fold(const Fold& fold, LogIndex index) {
   const BlockKey key{fold.array, fold.block};
   const Block* found = find(key);
   if (found == nullptr || found->blob != fold.base) return;
-  const Version before = found->version();
   Block& block = fold.effect.changes ? begin_change(key, {index, fold.folded.call})
                                      : arrays_[key.array].blocks[key.block];
   discount_patch(key, block);
   block.patch = PatchLog(block.patch.written_after(fold.through));
   count_patch(key, block);
   set_blob(block, fold.folded);
-  keep_if_last_whole(key, before);
 }
 
 void Versions::drop(ArrayId array) {
@@ -115,20 +85,8 @@ void Versions::drop(ArrayId array) {
 }
 
 void Versions::collect(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone) {
-  // Not erase_if: the test searches this map, which that leaves unsound until it has finished.
-  for (auto kept = last_whole_.begin(); kept != last_whole_.end();) {
-    const auto& [key, version] = *kept;
-    if (is_last_whole(key, version)) {
-      ++kept;
-      continue;
-    }
-    if (version.blob) references_.release(*version.blob);
-    kept = last_whole_.erase(kept);
-  }
   absl::erase_if(superseded_, [&](const auto& item) {
     const auto& [version, until] = item.second;
-    // Its blob may have arrived only after it was superseded.
-    keep_if_last_whole(item.first.first, version);
     if (until > horizon) return false;
     if (wanted(item.first.first.array, version.since, until) &&
         !(version.blob && is_gone && is_gone(*version.blob))) {
@@ -235,13 +193,6 @@ std::vector<std::pair<BlobId, BlockKey>> Versions::current_blobs() const {
   return found;
 }
 
-std::vector<Versions::Old> Versions::last_whole() const {
-  std::vector<Old> found;
-  found.reserve(last_whole_.size());
-  for (const auto& [key, version] : last_whole_) found.push_back(old_of(key, version, 0));
-  return found;
-}
-
 std::map<ArrayId, BlockNumber> Versions::ends() const {
   std::map<ArrayId, BlockNumber> found;
   for (const auto& [id, array] : arrays_) {
@@ -262,45 +213,34 @@ Versions::Saved Versions::save() const {
 }
 
 std::vector<Versions::Old> Versions::save_superseded(const Wanted& wanted) const {
-  std::vector<Old> saved = last_whole();
+  std::vector<Old> saved;
   for (const auto& [place, superseded] : superseded_) {
     const auto& [version, until] = superseded;
-    if (wanted(place.first.array, version.since, until))
-      saved.push_back(old_of(place.first, version, until));
+    if (!wanted(place.first.array, version.since, until)) continue;
+    const std::span<const Cell> cells = version.patch.cells();
+    saved.push_back({place.first, version.since, until, version.stamp, version.shape, version.blob,
+                     std::vector(cells.begin(), cells.end())});
   }
   return saved;
 }
 
-void Versions::restore(const Saved& saved, const std::vector<Old>& superseded, LogIndex applied,
+void Versions::restore(const Saved& saved, const std::vector<Old>& superseded,
                        std::vector<BlobId>& blobs) {
-  const auto former_arrays = std::exchange(arrays_, {});
-  const auto former_whole = std::exchange(last_whole_, {});
+  arrays_.clear();
   superseded_.clear();
   by_fullness_.clear();
   patched_elements_ = 0;
-  const auto offer = [this](BlockKey key, const Version& version) {
-    if (is_last_whole(key, version)) last_whole_[key] = version;
-  };
   for (const auto& [key, header, cells] : saved) {
     Array& array = arrays_[key.array];
     const Block& block = array.blocks[key.block] = {header, PatchLog(cells)};
     array.by_change.emplace(block.changed, key.block);
     count_patch(key, block);
     if (block.blob) blobs.push_back(*block.blob);
-    if (applied > 0 && applied < block.first_written) offer(key, Version{});
   }
   for (const Old& old : superseded) {
-    offer(old.key, old.version());
     if (old.until == 0) continue;
     superseded_[{old.key, old.since}] = {old.version(), old.until};
     if (old.blob) blobs.push_back(*old.blob);
-  }
-  for (const auto& [key, version] : former_whole) offer(key, version);
-  for (const auto& [id, array] : former_arrays) {
-    for (const auto& [number, block] : array.blocks) offer({id, number}, block.version());
-  }
-  for (const auto& [key, version] : last_whole_) {
-    if (version.blob) blobs.push_back(*version.blob);
   }
 }
 

@@ -44,10 +44,6 @@ struct Change {
 // Current versions are replicated state. Superseded ones are not: each replica collects its own,
 // and saves only those that a snapshot needs. Time and memory are spent only on blocks that have
 // been written.
-//
-// While a replica lacks the blob of a block's current version, it also keeps the last version that
-// it had *whole*. No read sees that: it is for an operator who accepts the loss of the other
-// copies.
 class Versions {
  public:
   struct Header {
@@ -64,7 +60,7 @@ class Versions {
   struct Old {
     BlockKey key;
     LogIndex since = 0;
-    LogIndex until = 0;  // 0 for a last whole version.
+    LogIndex until = 0;  // Format 4 has some with 0, which no snapshot needs.
     Stamp stamp;
     codec::BlockShape shape;
     std::optional<BlobId> blob;
@@ -106,16 +102,13 @@ class Versions {
   std::size_t superseded_count() const { return superseded_.size(); }
   // Takes time for every block.
   std::vector<std::pair<BlobId, BlockKey>> current_blobs() const;
-  std::vector<Old> last_whole() const;
   // For each array, the number after that of its last written block.
   std::map<ArrayId, BlockNumber> ends() const;
 
   Saved save() const;
   std::vector<Old> save_superseded(const Wanted& wanted) const;
-  // Reports no references: it adds the blobs that it now refers to to `blobs` instead. The
-  // state that it replaces was as of `applied`.
-  void restore(const Saved& saved, const std::vector<Old>& superseded, LogIndex applied,
-               std::vector<BlobId>& blobs);
+  // Reports no references: it adds the blobs that it now refers to to `blobs` instead.
+  void restore(const Saved& saved, const std::vector<Old>& superseded, std::vector<BlobId>& blobs);
 
  private:
   struct Block : Header {
@@ -135,12 +128,6 @@ class Versions {
   const Block* find(BlockKey key) const;
   Block& begin_change(BlockKey key, const Change& change);
   void set_blob(Block& block, const std::optional<BlobId>& blob);
-  bool is_whole(const std::optional<BlobId>& blob) const {
-    return !blob || references_.holds(*blob);
-  }
-  // Whether the block lacks its blob, and `version` is whole and no older than the one kept.
-  bool is_last_whole(BlockKey key, const Version& version) const;
-  void keep_if_last_whole(BlockKey key, const Version& version);
   // A block is taken off the patch accounts before its shape or patch changes, and put back after.
   void count_patch(BlockKey key, const Block& block);
   void discount_patch(BlockKey key, const Block& block);
@@ -150,7 +137,6 @@ class Versions {
   std::size_t fold_after_;
   std::map<ArrayId, Array> arrays_;
   absl::btree_map<std::pair<BlockKey, LogIndex>, Superseded> superseded_;  // By block and `since`.
-  absl::btree_map<BlockKey, Version> last_whole_;
   // The blocks that have patches, the fullest first.
   absl::btree_set<std::pair<std::size_t, BlockKey>, std::greater<>> by_fullness_;
   std::size_t patched_elements_ = 0;

@@ -1,1 +1,1 @@
-tarn_part(catalog tarn_base tarn_blocks tarn_replication)
+tarn_part(catalog tarn_base tarn_blocks tarn_layout tarn_replication)

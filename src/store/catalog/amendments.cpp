@@ -59,6 +59,7 @@ Status Directory::check(const Amend& amend, const Origin& origin) const {
   const ArrayInfo* held = find(amend.array);
   if (held == nullptr) return fault(Code::kConflict, "another program removed it meanwhile");
   if (Status status = check_owned(held->name, origin); !status.ok()) return status;
+  if (Status status = check_sound(held->name); !status.ok()) return status;
   if (held->layout.length() != amend.length)
     return fault(Code::kConflict, "another program extended \"{}\" meanwhile", held->name);
   if (Status status = check_expected(*held, amend.expected); !status.ok()) return status;
@@ -135,6 +136,8 @@ std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const std::s
     const auto found = entries_.find(change->name);
     if (found != entries_.end() && claim_on(found->second.array.id) != nullptr)
       return found->second.array.id;
+  } else if (const auto* accept = std::get_if<Accept>(&edit)) {
+    if (claim_on(accept->array) != nullptr) return accept->array;
   } else if (const auto* removal = std::get_if<Remove>(&edit)) {
     // Its outcome says which coordinates are in use.
     for (const auto& [array, claim] : later_.claims) {

@@ -48,6 +48,7 @@ Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   array.owner = origin.user;
   array.shares.clear();
   array.reservation = {};
+  array.doubt = {};
   grants_[id].owner = origin.user;
   insert(std::move(array), origin);
   return {.array = id, .owner = origin.user};
@@ -76,6 +77,7 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
 
 Outcome Directory::rename(const std::string& from, const std::string& to, const Origin& origin) {
   if (Status status = check_owned(from, origin); !status.ok()) return {status};
+  if (Status status = check_sound(from); !status.ok()) return {status};
   if (entries_.contains(to)) return {taken(to)};
   ArrayInfo array = extract(from);
   const ArrayId id = array.id;
@@ -89,6 +91,7 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
   std::set<std::string_view> names;
   for (const auto& [from, to] : publish.renames) {
     if (Status status = check_owned(from, origin); !status.ok()) return {status};
+    if (Status status = check_sound(from); !status.ok()) return {status};
     if (!names.insert(from).second) return {missing(from)};
     if (entries_.contains(to) || !names.insert(to).second) return {taken(to)};
   }
@@ -98,6 +101,7 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
 
 Status Directory::set_attributes(const SetAttributes& change, const Origin& origin) {
   if (Status status = check_owned(change.name, origin); !status.ok()) return status;
+  if (Status status = check_sound(change.name); !status.ok()) return status;
   ArrayInfo& held = entries_.at(change.name).array;
   if (Status status = check_expected(held, change.expected); !status.ok()) return status;
   ArrayInfo changed = amended(held, {.changes = change.changes});
@@ -145,14 +149,15 @@ Result<ArrayInfo> Directory::open(const std::string& name, const std::string& us
   const auto found = entries_.find(name);
   if (found == entries_.end()) return missing(name);
   const ArrayInfo& array = found->second.array;
-  if (grant_of(array).right_of(user) != Right::none) return with_shares(array);
+  if (grant_of(array).right_of(user) != Right::none) return described(array);
   return fault(Code::kDenied,
                "\"{}\" belongs to {}, who has not shared it with {}. They can, with `tarn share`",
                name, name_of_user(array.owner), user);
 }
 
-ArrayInfo Directory::with_shares(ArrayInfo array) const {
+ArrayInfo Directory::described(ArrayInfo array) const {
   array.shares = grants_.at(array.id).shares;
+  if (doubted_.marks.contains(array.id)) array.doubt = {doubted_.marks.at(array.id)};
   return array;
 }
 
@@ -171,7 +176,7 @@ List::Reply Directory::list(const List& request, const std::string& user) const 
     if (bytes > kMaxListBytes) {
       reply.next = array.name;
     } else {
-      reply.arrays.push_back(with_shares(array));
+      reply.arrays.push_back(described(array));
     }
   }
   if (!request.from.empty() || !reply.next.empty()) reply.whole = whole;
@@ -192,8 +197,8 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
   const std::string& owner = found->second.array.owner;
   if (origin.user.empty() || origin.user == owner) return {};
   return fault(Code::kDenied,
-               "\"{}\" belongs to {}, so {} can't remove, rename, share or relabel it", name,
-               name_of_user(owner), origin.user);
+               "\"{}\" belongs to {}, so {} can't remove, rename, share, accept or relabel it",
+               name, name_of_user(owner), origin.user);
 }
 
 void Directory::insert(ArrayInfo array, const Origin& origin) {

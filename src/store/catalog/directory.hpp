@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "store/blocks/doubts.hpp"
 #include "store/catalog/former_names.hpp"
 #include "store/catalog/numbering.hpp"
 #include "store/catalog/protocol.hpp"
@@ -107,6 +108,18 @@ class Directory {
   void finish_removals(const RangeSet& dropped);
   std::uint64_t stock_epoch() const { return later_.stock_epoch; }
 
+  // Puts in doubt every array that the group may have had a part in, once for each loss.
+  void note_loss(const blocks::Loss& loss);
+  // The same for these, and for those that have them as coordinates.
+  void doubt(std::set<ArrayId> arrays);
+  // Those of its undecided arrays that have yet to be put in doubt.
+  std::set<ArrayId> left_undecided(const blocks::AskDoubts& question) const;
+  Status accept(const Accept& accept, const Origin& origin);
+  blocks::Doubts doubts() const;
+  // How often doubts() has changed in a way that the groups must hear of.
+  std::uint64_t changes_of_doubt() const { return doubted_.changes; }
+  ListDoubted::Reply list_doubted(const std::string& user) const;
+
   // The arrays that have been removed, and that some group may still hold.
   const std::set<ArrayId>& dropping() const { return dropping_; }
   // Those among them that an array which is still there used to have, the earliest first.
@@ -115,6 +128,7 @@ class Directory {
     std::erase_if(later_.replaced, [&](const Replaced& old) { return old.coordinates == array; });
     dropping_.erase(array);
     grants_.erase(array);
+    doubted_.marks.erase(array);
   }
 
   // Refuses an edit that would leave an array naming coordinates that are not there, or give the
@@ -130,7 +144,7 @@ class Directory {
   // For the replay of older logs.
   void sweep_as_format_3(std::uint32_t now_s);
 
-  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_)
+  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_)
 
  private:
   static constexpr std::uint64_t kIdsAhead = 1 << 16;
@@ -147,8 +161,19 @@ class Directory {
     TARN_FIELDS(claims, now_s, former_names, stock_epoch, left_coordinates, replaced)
   };
 
+  struct Doubted {
+    static constexpr std::uint32_t kSinceFormat = 5;
+
+    std::map<ArrayId, std::uint64_t> marks;  // They last until every group has dropped the array.
+    std::set<blocks::Loss> losses;
+    std::uint64_t changes = 0;
+    TARN_FIELDS(marks, losses, changes)
+  };
+
   std::vector<const NamedArray*> starting_with(std::string_view prefix) const;
   Status check_owned(const std::string& name, const Origin& origin) const;
+  // Refuses an array that is in doubt.
+  Status check_sound(std::string_view name) const;
   static Status check_expected(const ArrayInfo& array, const Attributes& expected);
   Status check_room(const ArrayInfo& held, const ArrayInfo& changed) const;
   Status check_reference(std::string_view reference, const std::string& user) const;
@@ -159,7 +184,8 @@ class Directory {
   void release(const std::string& reference, ArrayId array);
   void carry_out(const Amend& amend);
   void replace(ArrayInfo& held, ArrayInfo changed);
-  ArrayInfo with_shares(ArrayInfo array) const;
+  // With its shares and its doubt.
+  ArrayInfo described(ArrayInfo array) const;
   void insert(ArrayInfo array, const Origin& origin);
   ArrayInfo extract(const std::string& name);
 
@@ -170,6 +196,7 @@ class Directory {
   std::uint64_t bytes_ = 0;
   Later later_;
   ArrayRuns runs_;
+  Doubted doubted_;
 };
 
 }  // namespace tarn::catalog

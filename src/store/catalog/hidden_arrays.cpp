@@ -61,7 +61,8 @@ Grant Directory::grant_of(ArrayId array) const {
 }
 
 Status Directory::check_reference(std::string_view reference, const std::string& user) const {
-  if (!is_coordinates(reference) || open(std::string(reference), user).ok()) return {};
+  if (!is_coordinates(reference)) return {};
+  if (open(std::string(reference), user).ok()) return check_sound(reference);
   return fault(Code::kNotFound,
                "the coordinates that its attribute {} names have been replaced or removed, or are "
                "not shared with you. Describe the array that had them again",

@@ -1,7 +1,7 @@
 #include "store/catalog/janitor.hpp"
 
+#include "store/blocks/lost_blocks.hpp"
 #include "store/blocks/protocol.hpp"
-#include "store/blocks/salvage.hpp"
 #include "store/catalog/gather.hpp"
 
 namespace tarn::catalog {
@@ -18,6 +18,51 @@ Janitor::Janitor(net::Transport& transport, Replica& replica, const MapCache& ca
       replica_(replica),
       arbiter_(arbiter),
       router_(transport, cache.holders(), kDropDeadline) {}
+
+template <class Message>
+void Janitor::tell_groups(Message message, std::function<void(const Status&)> done) {
+  std::vector<std::pair<GroupId, net::Request>> requests;
+  for (const GroupId group : all_groups(replica_.state().map())) {
+    message.group = group;
+    if (group != kCatalogGroup) requests.emplace_back(group, net::request({}, message));
+  }
+  const auto one_done = gather(requests.size(), std::move(done));
+  router_.call_each(std::move(requests), [one_done](std::size_t, const Result<Buffer>& reply) {
+    one_done(reply.ok() ? Status{} : Status{Code::kBusy, reply.status().message});
+  });
+}
+
+void Janitor::answer(const blocks::AskDoubts& question, Done<blocks::Doubts> done) {
+  replica_.confirm([this, question, done = std::move(done)](const Result<Nothing>& confirmed) {
+    if (!confirmed.ok()) return done(confirmed.status());
+    const Directory& directory = replica_.state().directory();
+    const blocks::Doubts doubts = directory.doubts();
+    entry::Suspect suspect{question.known, directory.left_undecided(question)};
+    suspect.losses.insert(question.latest);
+    std::erase_if(suspect.losses, [&](const blocks::Loss& loss) { return !doubts.lacks(loss); });
+    if (suspect.losses.empty() && suspect.undecided.empty()) return done(doubts);
+    replica_.propose(suspect, [this, question, done](const Result<Outcome>& logged) {
+      if (!logged.ok()) return done(logged.status());
+      answer(question, done);
+      take_up();
+    });
+  });
+}
+
+// What one group tells the catalog may put more arrays in doubt, and so call for another round.
+void Janitor::spread_doubts(Done<> done) {
+  if (!replica_.leading()) return done(replica_.not_leader());
+  ++spread_->under_way;
+  const std::uint64_t changes = replica_.state().directory().changes_of_doubt();
+  tell_groups(blocks::ReviewDoubts{},
+              [this, changes, spread = spread_, done = std::move(done)](const Status& told) {
+                --spread->under_way;
+                if (changes != replica_.state().directory().changes_of_doubt())
+                  return spread_doubts(done);
+                if (told.ok()) spread->changes = changes;
+                told.ok() ? replica_.confirm(done) : done(told);
+              });
+}
 
 void Janitor::finish_removal(ArrayId array, Done<> done) {
   // An unconfirmed leader might not have heard of the removal, and take it for finished.
@@ -78,6 +123,9 @@ void Janitor::take_up() {
     if (!spared.contains(array)) drop_everywhere(array);
   }
   arbiter_.watch_all();
+  if (spread_->under_way == 0 &&
+      spread_->changes != replica_.state().directory().changes_of_doubt())
+    spread_doubts([](const Result<Nothing>&) {});
 }
 
 bool Janitor::Stopwatch::has_run(std::uint64_t count, Time now, Duration span) {
@@ -119,24 +167,14 @@ void Janitor::note_idleness() {
 
 void Janitor::drop_everywhere(ArrayId array) {
   if (!waiting_.try_emplace(array).second) return;
-  std::vector<std::pair<GroupId, net::Request>> requests;
-  for (const GroupId group : all_groups(replica_.state().map())) {
-    if (group == kCatalogGroup) continue;
-    requests.emplace_back(group, net::request({}, blocks::DropArray{group, array}));
-  }
-  const auto one_done =
-      gather(requests.size(), [this, array](const Status& status) { report(array, status); });
-  router_.call_each(std::move(requests), [one_done](std::size_t, const Result<Buffer>& reply) {
-    one_done(reply.status());
-  });
+  tell_groups(blocks::DropArray{.array = array}, std::bind_front(&Janitor::report, this, array));
 }
 
 void Janitor::report(ArrayId array, const Status& status) {
   // If this entry is lost the array is dropped again, which does no harm.
   if (status.ok()) replica_.propose(entry::Dropped{array}, [](const Result<Outcome>&) {});
-  const Status answer = status.ok() ? status : Status{Code::kBusy, status.message};
   const auto waiters = waiting_.extract(array);
-  for (const Done<>& done : waiters.mapped()) done(result_of(answer));
+  for (const Done<>& done : waiters.mapped()) done(result_of(status));
 }
 
 }  // namespace tarn::catalog

@@ -1,4 +1,4 @@
-// Drops removed arrays from the data groups, and sweeps away what has expired.
+// Tells the data groups of arrays that are removed or in doubt, and sweeps away what has expired.
 #pragma once
 
 #include <map>
@@ -21,7 +21,12 @@ class Janitor {
   // Does what a TakeStock message asks.
   void take_stock(Done<> done);
 
-  // Takes up the removals and claims that nobody is finishing.
+  // Do what a blocks::AskDoubts and a SpreadDoubts ask.
+  void answer(const blocks::AskDoubts& question, Done<blocks::Doubts> done);
+  void spread_doubts(Done<> done);
+  // Call it whenever this node begins or ceases to lead.
+  void forget_what_was_spread() { spread_ = std::make_shared<Spread>(); }
+  // Takes up the removals, claims and doubts that nobody is finishing.
   void take_up();
   // That, and it moves the catalog's clocks on. It is called every few seconds.
   void tidy();
@@ -37,6 +42,14 @@ class Janitor {
     Time since{};
   };
 
+  struct Spread {
+    std::uint64_t changes = 0;  // Of doubt, that every group has heard of.
+    int under_way = 0;
+  };
+
+  // Sends the message to every data group. `done` gets kBusy if any fails.
+  template <class Message>
+  void tell_groups(Message message, std::function<void(const Status&)> done);
   std::set<ArrayId> coordinates_to_spare();
   void drop_everywhere(ArrayId array);
   void report(ArrayId array, const Status& status);
@@ -48,6 +61,7 @@ class Janitor {
   bool taking_stock_ = false;  // Unasked.
   std::set<std::string> ageing_when_idle_;
   std::map<ArrayId, LogIndex> replaced_by_;  // How far the log was when each was first seen.
+  std::shared_ptr<Spread> spread_ = std::make_shared<Spread>();
   Stopwatch tick_;
   Stopwatch hour_;
   std::map<ArrayId, std::vector<Done<>>> waiting_;  // For each array that is being dropped.

@@ -68,6 +68,8 @@ Status check(const SetAttributes& change) {
 
 Status check(const Remove& remove) { return check_name(remove.name); }
 
+Status check(const Accept& accept) { return check_name(accept.name); }
+
 Status check(const Rename& rename) {
   const Status from = check_name(rename.from);
   return from.ok() ? check_name(rename.to) : from;

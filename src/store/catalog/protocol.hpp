@@ -195,8 +195,19 @@ struct Publish {
   TARN_FIELDS(renames)
 };
 
+// Ends the doubt about an array and its coordinates. Only its owner, or the operator, may.
+// kConflict unless the name still has this array, and that this mark. The groups hear of it soon,
+// or by the end of a SpreadDoubts.
+struct Accept {
+  std::string name;
+  ArrayId array{};
+  std::uint64_t mark = 0;
+  bool drops_coordinates = false;
+  TARN_FIELDS(name, array, mark, drops_coordinates)
+};
+
 using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes,
-                          Amend, Publish>;
+                          Amend, Publish, Accept>;
 
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {
@@ -249,6 +260,27 @@ struct TakeStock {
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = Nothing;
   static constexpr GroupId group = kCatalogGroup;
+  TARN_FIELDS()
+};
+
+// Succeeds once every group refuses just the arrays that are in doubt. kBusy as for FinishRemoval.
+struct SpreadDoubts {
+  static constexpr net::Method kMethod = 441;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  static constexpr GroupId group = kCatalogGroup;
+
+  TARN_FIELDS()
+};
+
+// The names and owners of the arrays in doubt that the caller may read, but for the library's own.
+// Linearizable.
+struct ListDoubted {
+  static constexpr net::Method kMethod = 442;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = std::map<std::string, std::string>;
+  static constexpr GroupId group = kCatalogGroup;
+
   TARN_FIELDS()
 };
 

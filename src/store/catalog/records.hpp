@@ -131,6 +131,16 @@ struct Reservation {
   bool exists() const { return !step.empty(); }
 };
 
+// Says that an array may lack saved writes, and refuses to be used. See blocks/doubts.hpp.
+struct Doubt {
+  static constexpr std::uint32_t kSinceFormat = 5;
+
+  std::uint64_t mark = 0;  // Each loss gives it another.
+  TARN_FIELDS(mark)
+
+  bool exists() const { return mark != 0; }
+};
+
 // The attribute in which labels/stored.hpp keeps an array's coordinates, or names their array.
 inline constexpr const char* kCoordinatesKey = "tarn:field";
 
@@ -143,7 +153,8 @@ struct ArrayInfo {
   std::map<std::string, std::string> attributes;
   Shares shares;            // Set by the catalog.
   Reservation reservation;  // Set by the catalog.
-  TARN_FIELDS(id, name, owner, type, layout, attributes, shares, reservation)
+  Doubt doubt;              // Set by the catalog.
+  TARN_FIELDS(id, name, owner, type, layout, attributes, shares, reservation, doubt)
 
   // Whether its size in bytes would pass 63 bits.
   bool size_overflows() const {

@@ -34,6 +34,7 @@ class Replica {
   void propose(const Entry& entry, Done<Outcome> done);
   // Succeeds once state() holds every entry that was committed before this call.
   void confirm(Done<> done);
+  Status not_leader() const;
 
  private:
   class Machine;
@@ -42,7 +43,6 @@ class Replica {
   void gather_maps(Task then);
   void propose_first(const Entry& entry);
   void update();
-  Status not_leader() const;
   Status for_caller(const Status& failure) const;
 
   replication::Host& host_;

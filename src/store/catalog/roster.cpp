@@ -39,6 +39,11 @@ Status Roster::change(const ChangeUser& change) {
   return {};
 }
 
+void Roster::revoke_all_keys() {
+  for (auto& [name, user] : map_.users) user.revoked = true;
+  ++map_.version;
+}
+
 UserNumber Roster::unused_number() const {
   std::set<UserNumber> used{UserNumber{}};
   for (const auto& [name, user] : map_.users) used.insert(user.number);

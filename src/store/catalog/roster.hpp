@@ -35,6 +35,7 @@ class Roster {
 
   // kNotFound or kLimit, with nothing changed.
   Status change(const ChangeUser& change);
+  void revoke_all_keys();
   // Makes nodes forget the rights that they have cached.
   void note_unsharing() { map_.unshared_at = ++map_.version; }
 

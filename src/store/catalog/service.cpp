@@ -20,7 +20,7 @@ constexpr std::size_t kTinyBytes = std::size_t{256} << 10;
 bool is_always_taken(const Edit& edit) {
   const auto* share = std::get_if<Share>(&edit);
   return std::holds_alternative<Remove>(edit) || std::holds_alternative<ChangeMembers>(edit) ||
-         std::holds_alternative<ChangeUser>(edit) ||
+         std::holds_alternative<ChangeUser>(edit) || std::holds_alternative<Accept>(edit) ||
          (share != nullptr && share->right != Right::write);
 }
 
@@ -73,6 +73,7 @@ struct Service::Parts {
   }
 
   void on_leadership() {
+    janitor.forget_what_was_spread();
     if (steward) std::exchange(steward, nullptr)->retire();
     if (!replica.leading()) return;
     steward = std::make_shared<Steward>(transport, replica, cache, janitor, router, options);
@@ -114,6 +115,9 @@ struct Service::Parts {
           if (!array.ok()) return done(array);
           arbiter.bring_up_to_date(std::move(*array), done);
         });
+    serve_confirmed<ListDoubted>([this](const std::string& user, ListDoubted, const auto& done) {
+      done(replica.state().directory().list_doubted(user));
+    });
     serve_confirmed<NamesOf>(
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
@@ -154,6 +158,9 @@ struct Service::Parts {
     net::serve<TakeStock>(transport, [this](const net::Caller& caller, TakeStock, auto done) {
       if (caller.user.empty()) return janitor.take_stock(done);
       done(fault(Code::kDenied, "only the operator's key may ask for this"));
+    });
+    net::serve<SpreadDoubts>(transport, [this](const net::Caller&, SpreadDoubts, auto done) {
+      janitor.spread_doubts(done);
     });
     net::serve<FinishRemoval>(transport,
                               [this](const net::Caller&, FinishRemoval request, auto done) {
@@ -235,6 +242,7 @@ struct Service::Parts {
       done(ProbeReply{cache.map().version, host.log_health().ok() && !options.disk_hangs(),
                       options.disk_is_full(), reshaper.astray()});
     });
+    serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);
     });

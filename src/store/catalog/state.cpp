@@ -48,11 +48,22 @@ Outcome State::on(const entry::Found& found) {
 Outcome State::on(const entry::Begin& begin) {
   directory_.renumber(begin.salt);
   roster_.renumber(begin.salt);
-  if (!begin.newest) return {};
-  // The map tells that a right was taken away in the entries that are lost, but not which.
-  if (begin.epoch > epoch() && begin.newest->unshared_at > map().unshared_at)
+  if (!begin.newest || begin.epoch <= epoch()) return {};
+  // Any right may have been taken away in the entries that are lost. Logs of format 4 went by the
+  // map.
+  const blocks::Loss loss{kCatalogGroup, begin.epoch};
+  if (loss.casts_doubt() || begin.newest->unshared_at > map().unshared_at)
     directory_.end_all_shares();
   roster_.resume(begin.epoch, *begin.newest);
+  if (!loss.casts_doubt()) return {};
+  roster_.revoke_all_keys();
+  directory_.note_loss(loss);
+  return {};
+}
+
+Outcome State::on(const entry::Suspect& suspect) {
+  for (const blocks::Loss& loss : suspect.losses) directory_.note_loss(loss);
+  if (!suspect.undecided.empty()) directory_.doubt(suspect.undecided);
   return {};
 }
 
@@ -189,6 +200,10 @@ Outcome State::edit(const Rename& rename, const Origin& origin) {
 
 Outcome State::edit(const SetAttributes& change, const Origin& origin) {
   return {directory_.set_attributes(change, origin)};
+}
+
+Outcome State::edit(const Accept& accept, const Origin& origin) {
+  return {directory_.accept(accept, origin)};
 }
 
 Outcome State::edit(const Amend& amend, const Origin& origin) {

@@ -104,12 +104,19 @@ struct Abandon {
   TARN_FIELDS(names)
 };
 
+// Puts arrays in doubt, as a blocks::AskDoubts required.
+struct Suspect {
+  std::set<blocks::Loss> losses;
+  std::set<ArrayId> undecided;
+  TARN_FIELDS(losses, undecided)
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
                            entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
                            entry::Apply, entry::Conclude, entry::Tick, entry::EndHour, entry::Begin,
-                           entry::Outrun, entry::Stock, entry::Abandon>;
+                           entry::Outrun, entry::Stock, entry::Abandon, entry::Suspect>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -137,6 +144,7 @@ class State {
   Outcome on(const entry::Begin& begin);
   Outcome on(const entry::Outrun& outrun);
   Outcome on(const entry::Stock& stock);
+  Outcome on(const entry::Suspect& suspect);
   Outcome on(const entry::Apply& apply);
   Outcome on(const entry::Settle& settle);
   Outcome on(const entry::Dropped& dropped);
@@ -159,6 +167,7 @@ class State {
   Outcome edit(const Share& share, const Origin& origin);
   Outcome edit(const ChangeUser& change, const Origin& origin);
   Outcome edit(const SetAttributes& change, const Origin& origin);
+  Outcome edit(const Accept& accept, const Origin& origin);
   Outcome edit(const Amend& amend, const Origin& origin);
   Outcome edit(const Publish& publish, const Origin& origin);
 

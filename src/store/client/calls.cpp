@@ -129,7 +129,7 @@ void Calls::settle(const std::string& call, Done<bool> done) {
                   cluster_.call(question, [=, this](const Result<blocks::NameRecord>& record) {
                     if (!record.ok()) return done(record.status());
                     if (*applied) return confirm_saved(question.name, *record, done);
-                    record->has_gone_back ? confirm_unsaved(question.name, done) : done(false);
+                    record->epoch > 0 ? confirm_unsaved(question.name, done) : done(false);
                   });
                 });
 }

@@ -1,6 +1,7 @@
 #include "store/client/client.hpp"
 
 #include "store/catalog/limits.hpp"
+#include "store/client/accepting.hpp"
 #include "store/client/calls.hpp"
 #include "store/client/committer.hpp"
 #include "store/client/replicas.hpp"
@@ -140,6 +141,18 @@ void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> do
 
 void Client::pause(const catalog::Pause& pause, Done<catalog::Pause::Reply> done) {
   parts_->cluster.call(pause, std::move(done));
+}
+
+void Client::accept(const ArrayInfo& array, Done<bool> done) {
+  store::accept(parts_->cluster, parts_->calls, parts_->replicas, array, std::move(done));
+}
+
+void Client::spread_doubts(Done<> done) {
+  parts_->cluster.call(catalog::SpreadDoubts{}, std::move(done));
+}
+
+void Client::list_doubted(Done<catalog::ListDoubted::Reply> done) {
+  parts_->cluster.call(catalog::ListDoubted{}, std::move(done));
 }
 
 void Client::share(std::string name, std::string user, Right right, Done<> done) {

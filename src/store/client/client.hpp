@@ -127,6 +127,12 @@ class Client {
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
   void names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done);
   void pause(const catalog::Pause& pause, Done<catalog::Pause::Reply> done);
+  // Ends the doubt about an array, as open() gave it. Gives false if that dropped its coordinates,
+  // as they were not whole. The array can be used once spread_doubts() has succeeded.
+  void accept(const catalog::ArrayInfo& array, Done<bool> done);
+  void spread_doubts(Done<> done);
+  void list_doubted(Done<catalog::ListDoubted::Reply> done);
+
   // Sets one user's right to an array, or kEverybody's. A right that is taken away is gone, on
   // return, from every node that the catalog can reach. kNotFound: no such array or user.
   void share(std::string name, std::string user, Right right, Done<> done);

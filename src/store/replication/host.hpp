@@ -122,6 +122,8 @@ struct ReplicaStatus {
 // never taken for the lost ones.
 inline constexpr int kEpochShift = 32;
 constexpr std::uint64_t epoch_of(std::uint64_t term) { return term >> kEpochShift; }
+// Up to release 0.3.0 a loss put no array in doubt, and began an epoch that is below this one.
+inline constexpr std::uint64_t kLastEpochWithoutDoubt = std::uint64_t{1} << 20;
 
 // A leader holds every entry that was committed before some moment if, after that moment, it leads
 // and a majority of its voters are in its term.

@@ -7,7 +7,7 @@ namespace {
 constexpr int kMostBackoff = 4;
 constexpr int kSuccessorHeadStartTicks = 3;
 // The lost log may itself have begun an epoch, whose number nobody knows any more.
-constexpr Term kLongestEpochLeap = 1 << 12;
+constexpr Term kLongestEpochLeap = 1 << 20;
 
 }  // namespace
 
@@ -113,7 +113,8 @@ void Raft::count_votes() {
 }
 
 Term Raft::next_epoch() {
-  return (epoch_of(local_.term) + 1 + random_() % kLongestEpochLeap) << kEpochShift;
+  const Term epoch = std::max(epoch_of(local_.term), kLastEpochWithoutDoubt);
+  return (epoch + 1 + random_() % kLongestEpochLeap) << kEpochShift;
 }
 
 Entry Raft::first_entry() const {

@@ -44,6 +44,7 @@ def check(is_paused: bool) -> None:
     lab.nodes[3].send_signal(signal.SIGCONT)
     done = lab.tarn("recover", "--yes", "--accept-loss", limit=90)
     moved = len(re.findall(r"group \d+ resumes from a replica that was being moved", done.stdout))
+    lab.tarn("accept", "--all")
     read = said(lab.python("import tarn; print(tarn.open('e')[:, 0].sum())", limit=45))
     verdict(
         moved > 0 and read == str(8 * moved),

@@ -112,6 +112,11 @@ def settle(cluster: Cluster, seconds: float = 60) -> None:
         undecided("the cluster did not settle")
 
 
+def accept_arrays(cluster: Cluster) -> str:
+    """Takes every array that a loss has put in doubt as it is."""
+    return must(TARN, "accept", "--all", env=cluster.env)
+
+
 def set_repair_after(cluster: Cluster, seconds: int) -> None:
     """Restarts the cluster."""
     must(TARN, "down", "--dir", cluster.dir)

@@ -3,7 +3,17 @@
 import shutil
 import time
 
-from _nodes import client, kill, prepare, replicas, set_repair_after, start, status, until
+from _nodes import (
+    accept_arrays,
+    client,
+    kill,
+    prepare,
+    replicas,
+    set_repair_after,
+    start,
+    status,
+    until,
+)
 from rig import Cluster, undecided, verdict
 
 COUNT = (
@@ -34,6 +44,7 @@ for _ in range(2):
     done = cluster.tarn("recover", "--yes", "--accept-loss")
     print(done.returncode, done.stdout, done.stderr)
 print(cluster.tarn("status").stdout)
+accept_arrays(cluster)
 found, names = client(cluster, COUNT), client(cluster, "print(tarn.names())")
 verdict(
     found == "{2: 48}" and "'b'" in names,

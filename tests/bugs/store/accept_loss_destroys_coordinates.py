@@ -1,21 +1,16 @@
-"""After `tarn recover --accept-loss`, an array whose last append was lost has its earlier length, with its coordinates.
+"""After `tarn recover --accept-loss`, an array whose coordinates may have gone back is in doubt.
 
-Promise (docs/operate/commands.md, tarn recover): the group "may lack the last saved writes", "One whose extension was
-lost has its earlier length", and the command "names each array that went back".
-
-Cause: an append replaces coordinates of over 32 KiB. If a data group goes back, the new ones are zeros, and the catalog
-has forgotten the old ones.
+Once it is accepted it has its true coordinates, or else `tarn accept` has said that they are lost, and it has none.
 
 NODES="0 1 2" takes the catalog back instead, for which the old coordinates are kept.
 STATIONS=100 leaves the trigger out: the coordinates then fit in the catalog. So does LAG=0.
 """
 
-# Open bug: expected to fail.
 
 import os
 import time
 
-from _nodes import client, kill, lose_disk, prepare, settle, start, status, until
+from _nodes import accept_arrays, client, kill, lose_disk, prepare, settle, start, status, until
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 
 DAY = f"""
@@ -54,19 +49,19 @@ recovered = cluster.tarn("recover", "--yes", "--accept-loss")
 print(recovered.stdout, recovered.stderr)
 if not until(lambda: status(cluster)["serving"], 30):
     undecided(f"the cluster did not resume: {recovered.stderr}")
-print(cluster.tarn("ls").stdout)
-said = client(
-    cluster,
-    DAY
-    + """
+CHECK = """
 try:
     tas = tarn.open('tas')
-    print(list(tas.coords['time'][:3]) == [0, 1, 2] and (tas.coords['lat'] == places).all())
+    print('lat' in tas.coords and list(tas.coords['time'][:3]) == [0, 1, 2] and (tas.coords['lat'] == places).all() or list(tas.coords))
 except tarn.Error as error:
     print(error)
-""",
-)
+"""
+listed = "in doubt" in cluster.tarn("ls").stdout
+before = client(cluster, DAY + CHECK)
+accepted = accept_arrays(cluster)
+after = client(cluster, DAY + CHECK)
 verdict(
-    said == "True",
-    f"recover exited {recovered.returncode}, naming tas: {'tas' in recovered.stdout}. Then: {said}",
+    ("in doubt" in before and "tas" in recovered.stdout if listed else before == "True")
+    and after == ("[]" if "tas is accepted without its coordinates" in accepted else "True"),
+    f"listed as in doubt: {listed}. It gave: {before}. Then: {accepted.strip()} It gave: {after}",
 )

@@ -1,4 +1,4 @@
-"""Blocks that no replica has go back to their last whole version only with --accept-loss, which names their arrays."""
+"""Blocks that no replica has are given up only with --accept-loss, which names their arrays. They can then be overwritten."""
 
 from _nodes import client, kill, prepare, settle, start, status, until
 from rig import TARN, Cluster, undecided, verdict
@@ -35,12 +35,15 @@ cluster.tarn("recover", "--yes")
 before = client(cluster, "tarn.open('overwritten')[0]; print('readable')")
 state = status(cluster)["nodes"][0]["state"]
 recovered = cluster.tarn("recover", "--yes", "--accept-loss")
-after = client(cluster, "print(check('overwritten', 4), check('untouched', 4))")
+lost = client(cluster, "print(check('overwritten', 4))")
 full.kill()
-named = [line.split(":")[0] for line in recovered.stdout.splitlines() if "went back" in line]
+prepare(cluster, "tarn.open('overwritten')[...] = values(4, 3)")
+after = client(cluster, "print(check('overwritten', 4, 3), check('untouched', 4))")
+named = [line.split(":")[0] for line in recovered.stdout.splitlines() if "are lost" in line]
 verdict(
     "no replica of group" in before
+    and "no replica of group" in lost
     and (state, recovered.returncode, named, after)
-    == ("recovering", 0, ["overwritten"], "whole whole"),
-    f"node 0 was {state}, and a read gave: {before[:80]}. The command said {recovered.stdout + recovered.stderr!r}, and then: {after}",
+    == ("recovering", 1, ["overwritten"], "whole whole"),
+    f"node 0 was {state}, and a read gave: {before[:80]}. The command said {recovered.stdout + recovered.stderr!r}, and then: {lost}; {after}",
 )

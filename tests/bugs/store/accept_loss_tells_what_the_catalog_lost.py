@@ -1,8 +1,8 @@
-"""If the catalog goes back, `tarn recover --accept-loss` names arrays that have lost their coordinates, and warns of shares."""
+"""If the catalog goes back, `tarn recover` says that rights have ended, and `tarn accept` names arrays that have lost their coordinates."""
 
 import time
 
-from _nodes import kill, lose_disk, prepare, settle, start, status, until
+from _nodes import accept_arrays, client, kill, lose_disk, prepare, settle, start, status, until
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 
 DAYS = f"""
@@ -38,13 +38,13 @@ recovered = cluster.tarn("recover", "--yes", "--accept-loss")
 said = recovered.stdout + recovered.stderr
 if not until(lambda: status(cluster)["serving"], 30):
     undecided(f"the cluster did not resume: {said}")
-named = [line.split(":")[0] for line in said.splitlines() if "its coordinates are lost" in line]
+named = [line.split()[0] for line in accept_arrays(cluster).splitlines() if "coordinates" in line]
 broken = [
     name
     for name in ("grown", "untouched")
-    if "is gone" in cluster.tarn("export", name, f"{name}.nc").stderr
+    if client(cluster, f"print(len(tarn.open('{name}').coords['lat']))") != "10000"
 ]
 verdict(
-    named == broken and (recovered.returncode != 0 or not broken) and "tarn share --stop" in said,
-    f"{broken} lost their coordinates. The command gave {recovered.returncode}: {said}",
+    named == broken and "untouched" not in broken and "every share and every user's key" in said,
+    f"{broken} lost their coordinates, and {named} were named. The recovery said: {said}",
 )

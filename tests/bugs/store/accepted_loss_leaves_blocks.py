@@ -1,6 +1,6 @@
 """After `tarn recover --accept-loss` has shortened an array, the new part of its next extension holds zeros."""
 
-from _nodes import kill, lose_disk, prepare, replicas, start, status, until
+from _nodes import accept_arrays, kill, lose_disk, prepare, replicas, start, status, until
 from rig import Cluster, program, undecided, verdict
 
 extender = program(
@@ -27,6 +27,7 @@ if not until(
     lambda: cluster.tarn("recover", "--yes", "--accept-loss") and status(cluster)["serving"], 50, 1
 ):
     undecided("the cluster did not resume")
+accept_arrays(cluster)
 done = cluster.run(extender, limit=30)
 if not done.stdout.startswith("12 "):
     undecided(f"the extension gave {done.stdout + done.stderr}")

@@ -1,10 +1,9 @@
-"""A block that `tarn recover --accept-loss` takes back holds a version that it once had."""
+"""A block whose contents are lost never reads as an earlier version with later elements on top."""
 
-# Open bug: expected to fail.
 
 import time
 
-from _nodes import client, kill, lose_disk, prepare, settle, start, status
+from _nodes import accept_arrays, client, kill, lose_disk, prepare, settle, start, status
 from rig import TARN, Cluster, undecided, verdict
 
 cluster = Cluster(3)
@@ -23,10 +22,14 @@ lose_disk(cluster, 0, 1)
 start(cluster, 0, 1)
 time.sleep(2)
 recovered = cluster.tarn("recover", "--yes", "--accept-loss")
-if "went back to an earlier version" not in recovered.stdout:
-    undecided(f"nothing went back: {recovered.stdout + recovered.stderr}")
-said = client(cluster, "print(check('a', 1), tarn.open('a')[5] == values(1, 2)[5] + 1)")
+if "a: " not in recovered.stdout:
+    undecided(f"no block was lost: {recovered.stdout + recovered.stderr}")
+before = client(cluster, "print(check('a', 1))")
+if "in doubt" not in before:
+    verdict(False, f"against the earlier version: {before}")
+accept_arrays(cluster)
+after = client(cluster, "print(check('a', 1))")
 full.kill()
 verdict(
-    said == "whole False", f"against the earlier version, and is element 5 of the lost one: {said}"
+    "no replica of group" in after, f"once it is accepted, against the earlier version: {after}"
 )

@@ -7,7 +7,7 @@ import os
 import time
 from collections import Counter
 
-from _nodes import kill, lose_disk, start, status, until
+from _nodes import accept_arrays, kill, lose_disk, start, status, until
 from rig import Cluster, program, undecided, verdict
 
 filler = program(
@@ -55,6 +55,7 @@ if not until(
     lambda: cluster.tarn("recover", "--yes", "--accept-loss") and status(cluster)["serving"], 20, 1
 ):
     undecided("the cluster did not resume")
+accept_arrays(cluster)
 time.sleep(3)
 counts = child.communicate("\n", timeout=150)[0].split()
 verdict(

@@ -1,6 +1,17 @@
 """A catalog that goes back finds the groups that lie only on nodes added since, also if every node has restarted."""
 
-from _nodes import client, kill, lose_disk, prepare, replicas, settle, start, status, until
+from _nodes import (
+    accept_arrays,
+    client,
+    kill,
+    lose_disk,
+    prepare,
+    replicas,
+    settle,
+    start,
+    status,
+    until,
+)
 from rig import TARN, Cluster, must, verdict
 
 cluster = Cluster(6)
@@ -19,6 +30,7 @@ lose_disk(cluster, *holders | {2})
 must("cp", "-a", "behind", cluster.dir / "node-2")
 start(cluster, *members)
 until(lambda: cluster.tarn("recover", "--yes", "--accept-loss").returncode == 0, 40, 1)
+accept_arrays(cluster)
 now = [node["id"] for node in status(cluster)["nodes"]]
 got = client(cluster, "print(check('a', 48))")
 verdict(got == "whole" and now == members, f"members were {members} and are {now}; {got}")

@@ -1,6 +1,6 @@
 """After `tarn recover --accept-loss` has shortened an array, a handle from before can't write beyond its length."""
 
-from _nodes import kill, lose_disk, prepare, start, status, until
+from _nodes import accept_arrays, kill, lose_disk, prepare, start, status, until
 from rig import Cluster, undecided, verdict
 
 WRITER = """
@@ -25,5 +25,6 @@ if not until(
     lambda: cluster.tarn("recover", "--yes", "--accept-loss") and status(cluster)["serving"], 50, 1
 ):
     undecided("the cluster did not resume")
+accept_arrays(cluster)
 said = "".join(writer.communicate("\n")).strip()
 verdict(said.startswith("error:") or said.endswith("is 12"), said)

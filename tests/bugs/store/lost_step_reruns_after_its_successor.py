@@ -1,15 +1,11 @@
 """After `tarn recover --accept-loss`, a job of named steps that is run again gives its right answer, or throws.
 
-Promises: "a job that is run again resumes where it stopped" (program/steps), and after an accepted loss "A step that had
-read a lost write fails" and a named step that is left in part "throws when its job is run again" (operate/commands).
-
-Cause: receipts catch only a step that is parted. One whose record and writes were all in groups that went back is taken
-for new, though a later step that had read its write survives elsewhere. It runs again after its successor, which is skipped.
+A step whose record and writes were all in groups that went back looks new, though a later step that had read its write
+survives elsewhere. It must not run again after its successor.
 
 LAG=0 leaves the trigger out: the surviving node has missed nothing.
 """
 
-# Open bug: expected to fail.
 
 import os
 import time

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from _nodes import kill, lose_disk, start, status, until
+from _nodes import accept_arrays, kill, lose_disk, start, status, until
 from rig import Cluster, must, program, undecided, verdict
 
 job = program(
@@ -49,6 +49,7 @@ if not until(
     1,
 ):
     undecided("the cluster did not resume")
+accept_arrays(cluster)
 early, late = run("early"), run("late")
 verdict(
     (early, late) == ({"skipped": 24}, {"refused": 24}),

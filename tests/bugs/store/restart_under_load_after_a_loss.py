@@ -2,7 +2,7 @@
 
 import time
 
-from _nodes import is_healthy, kill, lose_disk, prepare, start, until
+from _nodes import accept_arrays, is_healthy, kill, lose_disk, prepare, start, until
 from rig import Cluster, undecided, verdict
 
 cluster = Cluster(3)
@@ -14,6 +14,7 @@ if not until(
     lambda: cluster.tarn("recover", "--yes", "--accept-loss") and is_healthy(cluster), 50, 1
 ):
     undecided("the cluster did not resume")
+accept_arrays(cluster)
 for turn in range(4):
     writer = cluster.start(
         "/usr/bin/python3", "-c", "import tarn\na = tarn.open('a')\nwhile True: a[:, 0] = 2"

@@ -4,7 +4,17 @@ ROUNDS=1 leaves the trigger out.
 """
 import os
 import time
-from _nodes import applied, client, lose_disk, prepare, replicas, start, status, until
+from _nodes import (
+    accept_arrays,
+    applied,
+    client,
+    lose_disk,
+    prepare,
+    replicas,
+    start,
+    status,
+    until,
+)
 from rig import Cluster, program, undecided, verdict
 
 adder = program(
@@ -47,6 +57,7 @@ for turn in range(int(os.environ.get("ROUNDS", 5))):
         1,
     ):
         undecided("the cluster did not resume")
+    accept_arrays(cluster)
     prepare(cluster, f"tarn.open('a').fetch_add({k}, 1000)")
     said = step.communicate("\n")[0].strip()
     value = client(cluster, f"print(tarn.open('a')[{k}])")

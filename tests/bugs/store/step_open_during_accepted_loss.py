@@ -5,7 +5,7 @@ LAG=0 leaves the trigger out: the surviving node has missed nothing. EXCLUSIVE=1
 
 import os
 
-from _nodes import client, kill, lose_disk, prepare, start, status, until
+from _nodes import accept_arrays, client, kill, lose_disk, prepare, start, status, until
 from rig import Cluster, program, undecided, verdict
 
 adder = program(
@@ -42,6 +42,7 @@ if not until(
     lambda: cluster.tarn("recover", "--yes", "--accept-loss") and status(cluster)["serving"], 50, 1
 ):
     undecided("the cluster did not resume")
+accept_arrays(cluster)
 prepare(cluster, "tarn.open('a').fetch_add(0, 1000)")
 said = step.communicate("\n", timeout=120)[0].strip()
 value = client(cluster, "print(tarn.open('a')[0])")

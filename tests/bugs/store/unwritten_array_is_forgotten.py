@@ -3,7 +3,7 @@
 WRITTEN=1 leaves the trigger out: one element is written before the loss.
 """
 import time
-from _nodes import kill, lose_disk, prepare, start, status, until
+from _nodes import accept_arrays, kill, lose_disk, prepare, start, status, until
 from rig import Cluster, undecided, verdict
 
 PROGRAM = """
@@ -35,6 +35,7 @@ if not until(
     1,
 ):
     undecided("the cluster did not resume")
+accept_arrays(cluster)
 time.sleep(2)
 said = "".join(program.communicate("\n"))
 verdict(said.startswith("0 "), said)

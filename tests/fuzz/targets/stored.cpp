@@ -16,7 +16,6 @@ namespace {
 struct NoBlobs : blocks::BlobReferences {
   void reference(const BlobId& /*blob*/) override {}
   void release(const BlobId& /*blob*/) override {}
-  bool holds(const BlobId& /*blob*/) const override { return true; }
 };
 
 std::string text_of(const Buffer& bytes) { return std::string(bytes.text()); }

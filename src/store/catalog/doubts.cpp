@@ -1,0 +1,112 @@
+// The part of Directory that puts arrays in doubt after a loss, and accepts them.
+#include "base/layout/layout.hpp"
+#include "store/catalog/directory.hpp"
+#include "store/catalog/hidden_names.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+// A caller can make a layout up, so only a modest one is worked out. A true one that is larger is
+// spread over all groups anyway.
+bool may_have_blocks_in(const LayoutSpec& spec, GroupId group) {
+  constexpr double kMostBlocks = 0x1p20;
+  constexpr double kMostOfAnything = 0x1p30;
+  const auto is_modest = [](const Point<kMaxRank>& sides) {
+    double product = 1;
+    for (const Index side : sides) product *= static_cast<double>(std::max<Index>(side, 1));
+    return product <= kMostOfAnything;
+  };
+  double blocks = 1;
+  for (int axis = 0; axis < kMaxRank; ++axis)
+    blocks *= static_cast<double>(std::max<Index>(spec.extents[axis] / spec.block[axis], 1));
+  const Deal& deal = spec.deal;
+  const std::array sides{spec.block, spec.grid,  deal.cell,
+                         deal.cells, deal.brick, Point<kMaxRank>{deal.run}};
+  return blocks > kMostBlocks || spec.first_share >= spec.shares ||
+         !std::ranges::all_of(sides, is_modest) ||
+         std::ranges::count(layout::Layout(spec).groups(), group) > 0;
+}
+
+}  // namespace
+
+void Directory::note_loss(const blocks::Loss& loss) {
+  if (!doubted_.losses.insert(loss).second) return;
+  // A group may still hold those that are being dropped.
+  std::set<ArrayId> arrays = dropping_;
+  for (const auto& [name, entry] : entries_) {
+    LayoutSpec spec = entry.array.layout;
+    const Claim* claim = claim_on(entry.array.id);
+    if (claim != nullptr) spec.set_length(claim->amend.new_length);
+    if (loss.group == kCatalogGroup ||
+        (claim != nullptr && claim->amend.decider->transaction.group == loss.group) ||
+        may_have_blocks_in(spec, loss.group))
+      arrays.insert(entry.array.id);
+  }
+  doubt(std::move(arrays));
+}
+
+std::set<ArrayId> Directory::left_undecided(const blocks::AskDoubts& question) const {
+  std::set<ArrayId> arrays;
+  for (const blocks::Loss& loss : doubted_.losses) {
+    const auto found = question.undecided.find(loss.group);
+    if (found != question.undecided.end() && !question.known.contains(loss))
+      arrays.insert(found->second.begin(), found->second.end());
+  }
+  std::erase_if(arrays, [this](ArrayId array) {
+    return doubted_.marks.contains(array) || !grants_.contains(array);
+  });
+  return arrays;
+}
+
+void Directory::doubt(std::set<ArrayId> arrays) {
+  for (const auto& [reference, array] : references()) {
+    const auto coordinates = entries_.find(reference);
+    if (coordinates != entries_.end() && arrays.contains(coordinates->second.array.id))
+      arrays.insert(array);
+  }
+  ++doubted_.changes;
+  for (const ArrayId array : arrays) doubted_.marks[array] = doubted_.changes;
+}
+
+Status Directory::accept(const Accept& accept, const Origin& origin) {
+  if (Status status = check_owned(accept.name, origin); !status.ok()) return status;
+  const ArrayInfo array = described(entries_.at(accept.name).array);
+  if (array.id == accept.array && !array.doubt.exists()) return {};
+  if (array.id != accept.array || array.doubt.mark != accept.mark)
+    return fault(Code::kConflict, "\"{}\" has just been replaced, or had another loss", array.name);
+  const auto coordinates = entries_.find(reference_in(array.attributes));
+  if (accept.drops_coordinates) {
+    carry_out({.array = array.id, .changes = {{kCoordinatesKey, std::nullopt}}});
+  } else if (coordinates != entries_.end() && is_coordinates(coordinates->first)) {
+    doubted_.marks.erase(coordinates->second.array.id);
+  }
+  doubted_.marks.erase(array.id);
+  ++doubted_.changes;
+  return {};
+}
+
+Status Directory::check_sound(std::string_view name) const {
+  const auto found = entries_.find(name);
+  if (found == entries_.end() || !doubted_.marks.contains(found->second.array.id)) return {};
+  return blocks::in_doubt(is_reserved(name) ? "the array" : fmt::format("\"{}\"", name));
+}
+
+blocks::Doubts Directory::doubts() const {
+  blocks::Doubts doubts{.losses = doubted_.losses};
+  for (const auto& [array, mark] : doubted_.marks) doubts.arrays.add(number(array));
+  return doubts;
+}
+
+ListDoubted::Reply Directory::list_doubted(const std::string& user) const {
+  ListDoubted::Reply owners;
+  if (doubted_.marks.empty()) return owners;
+  for (const auto& [name, entry] : entries_) {
+    const ArrayInfo& array = entry.array;
+    if (doubted_.marks.contains(array.id) && !is_pending(name) && !is_coordinates(name) &&
+        grants_.at(array.id).right_of(user) != Right::none)
+      owners[name] = array.owner;
+  }
+  return owners;
+}
+
+}  // namespace tarn::catalog
