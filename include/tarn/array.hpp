@@ -141,6 +141,7 @@ void set_attributes(const std::string& name, const AttributeChanges& changes,
 
 // An array is private to the user who created it. This lets `user`, or kEverybody, read it, or read
 // and write it; Right::none takes that away again. Only its owner and the operator may.
+// If it lowers a right, it throws unless every group confirms that. The change then stays saved.
 void share(const std::string& name, const std::string& user, Right right);
 
 Description describe(const std::string& name);

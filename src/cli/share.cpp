@@ -3,7 +3,6 @@
 #include "cli/commands.hpp"
 #include "cli/store_connection.hpp"
 #include "store/catalog/roster.hpp"
-#include "store/server/uninformed.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -26,18 +25,6 @@ void print_shares(const catalog::ArrayInfo& array) {
   }
 }
 
-Status warn_of_uninformed_nodes(StoreConnection& store) {
-  if (const auto refreshed = store.ask(&store::Client::refresh_map); !refreshed.ok()) {
-    return fault(refreshed.code(), "the change is saved, but no node has confirmed it: {}",
-                 refreshed.status().message);
-  }
-  Connection& connection = store.connection();
-  const std::string warning = *connection.await<std::string>(
-      [&](auto done) { server::describe_uninformed(connection.transport(), store.map(), done); });
-  if (!warning.empty()) fmt::print(stderr, "{}\n", warning);
-  return {};
-}
-
 Status share(ShareOptions options) {
   if (options.everybody) options.users.emplace_back(kEverybody);
   if (options.users.empty() && (options.write || options.stop)) {
@@ -51,16 +38,18 @@ Status share(ShareOptions options) {
       return fault(known.code, "{}. Nothing changed", known.message);
   }
   const Right given = options.write ? Right::write : Right::read;
+  Status unconfirmed;  // The other users' rights are lowered all the same.
   for (const std::string& user : options.users) {
     const auto shared = (*store)->ask(&store::Client::share, options.array, user,
                                       options.stop ? Right::none : given);
-    if (!shared.ok()) return shared.status();
+    if (!shared.ok() && shared.code() != Code::kUnreachable) return shared.status();
+    if (!shared.ok()) unconfirmed = shared.status();
   }
+  if (!unconfirmed.ok()) return unconfirmed;
   const auto array = (*store)->ask<catalog::ArrayInfo>(&store::Client::open, options.array);
   if (!array.ok()) return array.status();
   print_shares(*array);
-  // Giving the right to read takes away any right to write.
-  return options.users.empty() || options.write ? Status{} : warn_of_uninformed_nodes(**store);
+  return {};
 }
 
 }  // namespace

@@ -22,20 +22,6 @@ struct UserOptions {
   std::string quota;
 };
 
-void warn_of_nodes_behind(StoreConnection& store) {
-  std::vector<NodeId> uninformed;
-  Connection& connection = store.connection();
-  for (const auto& [id, status] : connection.ask_each(connection.node_ids(), node::GetStatus{})) {
-    if (!status.ok() || status->store.map_version < store.map().version) uninformed.push_back(id);
-  }
-  if (uninformed.empty()) return;
-  fmt::print(
-      stderr,
-      "Not confirmed by {}. A node that is running but cut off from the catalog takes the old "
-      "key until it is back in touch.\n",
-      name_of(uninformed));
-}
-
 Status apply(StoreConnection& store, const ChangeUser& change) {
   const auto changed = store.ask(&store::Client::change_user, change);
   return changed.ok() ? store.ask(&store::Client::refresh_map).status() : changed.status();
@@ -81,21 +67,22 @@ Status issue_key(StoreConnection& store, const UserOptions& options) {
   if (status.ok()) status = apply(store, {ChangeUser::Kind::kIssueKey, options.user});
   if (!status.ok()) return status;
   const std::uint32_t generation = store.map().users.at(options.user).generation;
-  if (had_key) {
-    fmt::print("The earlier key of {} is revoked.\n", options.user);
-    warn_of_nodes_behind(store);
-  }
-  return write_users_files(store, *config::make_client_key(*secret, options.user, generation),
-                           options.folder);
+  status = write_users_files(store, *config::make_client_key(*secret, options.user, generation),
+                             options.folder);
+  if (!status.ok() || !had_key) return status;
+  const auto confirmed = store.ask(&store::Client::confirm_rights, store.map().version);
+  if (confirmed.ok()) fmt::print("The earlier key of {} is revoked.\n", options.user);
+  return confirmed.status();
 }
 
 Status revoke_key(StoreConnection& store, const UserOptions& options) {
   if (Status status = apply(store, {ChangeUser::Kind::kRevokeKey, options.user}); !status.ok()) {
     return status;
   }
+  const auto confirmed = store.ask(&store::Client::confirm_rights, store.map().version);
+  if (!confirmed.ok()) return confirmed.status();
   fmt::print("The key of {} is revoked, and their programs are stopped. Their arrays stay.\n",
              options.user);
-  warn_of_nodes_behind(store);
   return {};
 }
 

@@ -42,12 +42,12 @@ TEST_F(TwoUsers, UnsharingStopsARunningReader) {
   EXPECT_THAT(reader.wait(), fails_saying("bob may not read"));
 }
 
-TEST_F(TwoUsers, UnsharingNamesTheNodesThatDidNotConfirm) {
+TEST_F(TwoUsers, UnsharingAndRevokingNeedOnlyAMajority) {
   ASSERT_THAT(tarn_as(ann, {"share", "a", "bob"}), succeeds());
   cluster.kill(2);
-  const Outcome stopped = tarn_as(ann, {"share", "a", "bob", "--stop"});
-  EXPECT_THAT(stopped, succeeds());
-  EXPECT_THAT(stopped.err, ContainsRegex("Not confirmed by node.* 2\\."));
+  EXPECT_THAT(tarn_as(ann, {"share", "a", "bob", "--stop"}), succeeds());
+  EXPECT_THAT(tarn_as(bob, {"stats", "a"}), fails_saying("has not shared it"));
+  EXPECT_THAT(cluster.tarn({"user", "revoke", "bob"}), succeeds());
 }
 
 TEST_F(TwoUsers, ARevokedKeyStopsItsProgramAndStaysRevoked) {

@@ -2,7 +2,6 @@
 #include "store/blobs/protocol.hpp"
 #include "store/fixture.hpp"
 #include "store/replication/messages.hpp"
-#include "store/server/uninformed.hpp"
 
 namespace tarn::store {
 namespace {
@@ -28,6 +27,18 @@ class Rights : public StoreTest {
 
   void share(Right right) { ASSERT_THAT(run(ann, &Client::share, "a", "bob", right), IsOk()); }
   Scope scope() const { return {{array, {kGuardedGroup}}}; }
+
+  // Cuts or mends the links between these nodes and the others.
+  void set_apart(const std::set<NodeId>& nodes,
+                 void (sim::Network::*change)(sim::Site, sim::Site)) {
+    for (const NodeId apart : nodes) {
+      for (const auto& [other, server] : servers) {
+        if (nodes.contains(other)) continue;
+        (world.network().*change)(sim::site_of(other), sim::site_of(apart));
+        (world.network().*change)(sim::site_of(apart), sim::site_of(other));
+      }
+    }
+  }
 
   template <class Message>
   Code send(const Caller& caller, const Message& message) {
@@ -273,31 +284,53 @@ TEST_P(LoweredRights, EndTheirLocks) {
   EXPECT_TRUE(added.has_value() && added->ok());
 }
 
-TEST_P(LoweredRights, NameANodeThatIsCutOffUntilItHasHeard) {
+TEST_P(LoweredRights, HoldOnANodeThatWasCutOffAndLeadsAgain) {
   const auto [user, lowered] = GetParam();
+  // It has no replica of the catalog, and so hears of a new map only at the next probe.
+  constexpr NodeId kApart{3};
+  const auto led = static_cast<GroupId>(
+      std::ranges::find(first.groups, kApart, [](const auto& nodes) { return nodes[0]; }) -
+      first.groups.begin());
   ASSERT_THAT(run(ann, &Client::share, "a", user, Right::write), IsOk());
-  ASSERT_THAT(add(bob, array, kGuardedGroup, 1), IsOk());
-  const NodeId apart = ann.client.leader_of(kGuardedGroup);
-  for (const auto& [node, server] : servers) {
-    world.network().cut(sim::site_of(node), sim::site_of(apart));
-    world.network().cut(sim::site_of(apart), sim::site_of(node));
-  }
+  ASSERT_THAT(add(bob, array, led, 1), IsOk());
+  set_apart({kApart}, &sim::Network::cut);
   world.run_for(5s);
   ASSERT_THAT(run(ann, &Client::share, "a", user, lowered), IsOk());
-  ASSERT_THAT(run(ann, &Client::refresh_map), IsOk());
-  const auto uninformed = [&] {
-    return *world.await<std::string>(
-        [&](auto done) { server::describe_uninformed(ann.tap, ann.client.map(), done); });
-  };
-  EXPECT_THAT(uninformed(), testing::HasSubstr(fmt::format("by node {}.", number(apart))));
-  EXPECT_EQ(add(bob, array, kGuardedGroup, 1).code(), Code::kDenied);
-  for (const auto& [node, server] : servers) {
-    world.network().mend(sim::site_of(node), sim::site_of(apart));
-    world.network().mend(sim::site_of(apart), sim::site_of(node));
+  EXPECT_EQ(add(bob, array, led, 1).code(), Code::kDenied);
+  for (const NodeId peer : first.groups[number(led)]) {
+    if (peer == ann.client.leader_of(kCatalogGroup)) continue;
+    world.network().mend(sim::site_of(peer), sim::site_of(kApart));
+    world.network().mend(sim::site_of(kApart), sim::site_of(peer));
   }
-  world.run_for(10s);
-  EXPECT_EQ(uninformed(), "");
-  EXPECT_EQ(add(bob, array, kGuardedGroup, 1).code(), Code::kDenied);
+  const auto leads = [&] { return servers.at(kApart)->host().leader_of(led) == kApart; };
+  for (const NodeId peer : first.groups[number(led)]) {
+    if (peer == kApart || world.run_until(leads, 20s)) continue;
+    world.avoided = {peer};
+  }
+  ASSERT_TRUE(world.run_until(leads, 20s));
+  ASSERT_LT(servers.at(kApart)->map().version, ann.client.map().unshared_at);
+  EXPECT_THAT(add(bob, array, led, 1), testing::Not(IsOk()));
+  set_apart({kApart}, &sim::Network::mend);
+  EXPECT_THAT(get(ann, array, led), Gives(1));
+}
+
+TEST_P(LoweredRights, FailUntilMostOfEveryGroupHasHeard) {
+  const auto [user, lowered] = GetParam();
+  const catalog::Member added = start_new_node(4);
+  ASSERT_THAT(run(admin, &Client::change_members, added, std::nullopt), IsOk());
+  world.run_for(30s);
+  ASSERT_THAT(run(ann, &Client::share, "a", user, Right::write), IsOk());
+  set_apart({NodeId{3}, added.id}, &sim::Network::cut);
+  for (int time = 0; time < 2; ++time) {
+    EXPECT_THAT(run(ann, &Client::share, "a", user, lowered).status().message,
+                testing::HasSubstr("not confirmed by nodes 3, 4."));
+  }
+  create(ann, "b");
+  EXPECT_THAT(run(ann, &Client::share, "b", user, Right::read), IsOk());
+  set_apart({NodeId{3}, added.id}, &sim::Network::mend);
+  EXPECT_THAT(run(ann, &Client::share, "a", user, lowered), IsOk());
+  for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+    EXPECT_EQ(add(bob, array, GroupId{group}, 1).code(), Code::kDenied);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, LoweredRights,

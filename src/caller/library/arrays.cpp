@@ -5,7 +5,6 @@
 
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
-#include "caller/loops/unsharing.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
 
@@ -140,7 +139,6 @@ void share(const std::string& name, const std::string& user, Right right) {
           program.connection->ask([&](store::Client& store, auto done) {
             store.share(name, user, right, std::move(done));
           }));
-  if (right != Right::write) loops::warn_of_uninformed_nodes(*program.connection, name);
 }
 
 Description describe(const std::string& name) {

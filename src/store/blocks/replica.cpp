@@ -70,6 +70,7 @@ void Replica::on_leadership(bool leading) {
   elected_ = leading;
   leading_ = false;
   if (!elected_) return waiters_.fail_all(not_leader());
+  node_.on_elected(group_);
   begin_leading();
 }
 

@@ -24,6 +24,7 @@ struct Surroundings {
   blobs::Service& blobs;
   Router router;
   RoomGuard room;
+  std::function<void(GroupId)> on_elected;
   Leases leases{options};
   LoadBudget budget{options.loading_bytes};
   BlockCache cache{scheduler, blobs, budget, options.cache_bytes};

@@ -225,14 +225,15 @@ struct Service::Parts {
 
 Service::Service(NodeId self, net::Transport& transport, replication::Host& host,
                  blobs::Service& blobs, ReplicasOf replicas_of, ServiceOptions options,
-                 CheckHandles check_handles)
+                 CheckHandles check_handles, std::function<void(GroupId)> on_elected)
     : parts_(new Parts{{options,
                         transport,
                         transport.scheduler(),
                         host,
                         blobs,
                         Router(transport, std::move(replicas_of), kDeadline),
-                        {self, transport, host, blobs}},
+                        {self, transport, host, blobs},
+                        std::move(on_elected)},
                        std::move(check_handles)}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,

@@ -31,9 +31,10 @@ class Service {
  public:
   // It answers kNotLeader until `host` starts, which must be after `blobs` has. `replicas_of` reads
   // the newest cluster map.
-  Service(NodeId self, net::Transport& transport, replication::Host& host, blobs::Service& blobs,
-          ReplicasOf replicas_of, ServiceOptions options = {},
-          CheckHandles check_handles = nullptr);
+  Service(
+      NodeId self, net::Transport& transport, replication::Host& host, blobs::Service& blobs,
+      ReplicasOf replicas_of, ServiceOptions options = {}, CheckHandles check_handles = nullptr,
+      std::function<void(GroupId)> on_elected = [](GroupId) {});
   ~Service();
 
   // What the host's StateMachineFactory gives for a data group.

@@ -133,12 +133,13 @@ void Directory::replace(ArrayInfo& held, ArrayInfo changed) {
   held = std::move(changed);
 }
 
-Result<Right> Directory::share(const Share& share, const Origin& origin) {
+Result<std::pair<ArrayId, Right>> Directory::share(const Share& share, const Origin& origin) {
   if (Status status = check_owned(share.name, origin); !status.ok()) return status;
-  Grant& grant = grants_.at(entries_.at(share.name).array.id);
+  const ArrayId array = entries_.at(share.name).array.id;
+  Grant& grant = grants_.at(array);
   const Right before = grant.shared_with(share.user);
   grant.share_with(share.user, share.right);
-  return before;
+  return std::pair(array, before);
 }
 
 void Directory::end_all_shares() {

@@ -29,6 +29,16 @@ struct GetMap {
   TARN_FIELDS(known)
 };
 
+// To any node. Gives the version of the map by which it grants rights, or 0 if it has not heard
+// from the catalog since it started.
+struct GetRightsVersion {
+  static constexpr net::Method kMethod = 443;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::uint64_t;
+
+  TARN_FIELDS()
+};
+
 // Gives the current map, linearizably.
 struct ReadMap {
   static constexpr net::Method kMethod = 401;
@@ -212,7 +222,7 @@ using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUs
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {
   Status status;
-  ArrayId array{};    // The one created, removed or renamed.
+  ArrayId array{};    // The one created, removed or renamed, or shared no more than before.
   std::string owner;  // Of the one created.
   TARN_FIELDS(status, array, owner)
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include "store/replication/membership.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -26,7 +27,10 @@ Status foreign() {
 }  // namespace
 
 Rights::Rights(net::Transport& transport, MapCache& cache, const replication::Host& host)
-    : cache_(cache), host_(host), router_(transport, cache.holders(), kDeadline) {}
+    : transport_(transport),
+      cache_(cache),
+      host_(host),
+      router_(transport, cache.holders(), kDeadline) {}
 
 Status Rights::check_key(const std::string& user, std::uint32_t generation) {
   if (user.empty()) return {};
@@ -63,6 +67,22 @@ Status Rights::check_size(const Needs& needs) {
   return fault(Code::kLimit, "a request may name {} arrays", kMaxArraysInRequest);
 }
 
+void Rights::note_election(GroupId group) {
+  if (known_.empty() && !asking_) return;
+  unchecked_elections_.insert(++elections_);
+  const replication::Membership members = host_.members(group);
+  const auto level = std::make_shared<std::set<NodeId>>();
+  for (const NodeId voter : members.voters) {
+    net::call(
+        transport_, {voter}, GetRightsVersion{}, {},
+        [=, this, election = elections_](const Result<std::uint64_t>& theirs) {
+          if (theirs.ok() && *theirs > 0 && *theirs <= version()) level->insert(voter);
+          if (replication::most_voters(members, [&](NodeId node) { return level->contains(node); }))
+            unchecked_elections_.erase(election);
+        });
+  }
+}
+
 void Rights::note_own(const RangeSet& ids) {
   if (std::exchange(own_as_of_, cache_.map().unshared_at) != cache_.map().unshared_at)
     own_ids_ = {};
@@ -79,7 +99,7 @@ bool Rights::is_current(const std::string& user, const Needs& needs) const {
   if (user.empty()) return are_own(needs);
   return std::ranges::all_of(needs.arrays, [&](const auto& need) {
     const auto found = known_.find(need.first);
-    return found != known_.end() &&
+    return found != known_.end() && unchecked_elections_.empty() &&
            replication::epoch_of(found->second.version) ==
                replication::epoch_of(cache_.map().version) &&
            (found->second.grant.owner == user || found->second.version >= cache_.map().unshared_at);
@@ -112,12 +132,16 @@ void Rights::ask_catalog() {
     for (const auto& [array, needed] : question.needs.arrays) wanted.insert(array);
   }
   const ReadGrants request{cache_.map().version, {wanted.begin(), wanted.end()}};
-  router_.call(request, [this, arrays = request.arrays,
+  router_.call(request, [this, arrays = request.arrays, elections = elections_,
                          questions = std::exchange(waiting_, {})](Result<ReadGrants::Reply> reply) {
     if (reply.ok() && reply->founding != host_.founding())
       reply = fault(Code::kUnreachable, "it is of another founding of the cluster");
     const Status failure = reply.status();
-    if (failure.ok()) learn(arrays, std::move(*reply));
+    if (failure.ok()) {
+      learn(arrays, std::move(*reply));
+      unchecked_elections_.erase(unchecked_elections_.begin(),
+                                 unchecked_elections_.upper_bound(elections));
+    }
     for (const auto& [user, needs, then] : questions) {
       then(failure.ok()
                ? judge(user, needs)

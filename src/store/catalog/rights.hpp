@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <set>
 #include "store/catalog/map_cache.hpp"
 #include "store/catalog/protocol.hpp"
 
@@ -20,8 +21,8 @@ struct Needs {
 };
 
 // Only permissions come from its cache: the catalog is asked before anything is refused. A right
-// that is taken away lasts until this node hears of a newer map. It is used on the loop, and must
-// outlive the loop's last task.
+// that is taken away lasts until this node hears of a newer map, or comes to lead a group. It is
+// used on the loop, and must outlive the loop's last task.
 class Rights {
  public:
   Rights(net::Transport& transport, MapCache& cache, const replication::Host& host);
@@ -41,6 +42,11 @@ class Rights {
 
   // The map has come from the catalog's leader, and not only from this node's own disk.
   void note_map_is_fresh() { has_fresh_map_ = true; }
+  // As GetRightsVersion.
+  std::uint64_t version() const { return has_fresh_map_ ? cache_.map().version : 0; }
+  // This node has been elected by voters that may have confirmed the lowering of a right. It trusts
+  // its cache again once most of them have no newer map, or the catalog has answered.
+  void note_election(GroupId group);
   // The catalog's leader has said that no other founding's arrays have these IDs.
   void note_own(const RangeSet& ids);
 
@@ -61,6 +67,7 @@ class Rights {
   void ask_catalog();
   void learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply);
 
+  net::Transport& transport_;
   MapCache& cache_;
   const replication::Host& host_;
   blocks::Router router_;
@@ -70,6 +77,8 @@ class Rights {
   std::map<ArrayId, Known> known_;
   // One request to the catalog is under way at a time. These came too late for it.
   std::vector<Question> waiting_;
+  std::uint64_t elections_ = 0;
+  std::set<std::uint64_t> unchecked_elections_;  // By their count.
   bool asking_ = false;
   bool has_fresh_map_ = false;
 };

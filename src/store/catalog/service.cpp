@@ -106,6 +106,8 @@ struct Service::Parts {
       if (cache.map().version > request.known) reply.map = cache.map();
       done(std::move(reply));
     });
+    net::serve<GetRightsVersion>(transport, [this](const net::Caller&, GetRightsVersion,
+                                                   auto done) { done(rights.version()); });
     serve_confirmed<ReadMap>([this](const std::string&, ReadMap, const Done<ClusterMap>& done) {
       done(replica.state().map());
     });

@@ -233,9 +233,11 @@ Outcome State::edit(const Share& share, const Origin& origin) {
   if (share.user != kEverybody) {
     if (Status known = check_user_exists(map(), share.user); !known.ok()) return {known};
   }
-  const Result<Right> before = directory_.share(share, origin);
-  if (before.ok() && share.right < *before) roster_.note_unsharing();
-  return {before.status()};
+  const auto shared = directory_.share(share, origin);
+  if (!shared.ok()) return {shared.status()};
+  const auto [array, before] = *shared;
+  if (share.right < before) roster_.note_unsharing();
+  return {.array = share.right <= before ? array : ArrayId{}};
 }
 
 Outcome State::edit(const ChangeUser& change, const Origin& origin) {

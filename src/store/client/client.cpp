@@ -4,6 +4,7 @@
 #include "store/client/accepting.hpp"
 #include "store/client/calls.hpp"
 #include "store/client/committer.hpp"
+#include "store/client/confirming.hpp"
 #include "store/client/replicas.hpp"
 #include "store/client/snapshots.hpp"
 #include "store/client/staging.hpp"
@@ -156,8 +157,25 @@ void Client::list_doubted(Done<catalog::ListDoubted::Reply> done) {
 }
 
 void Client::share(std::string name, std::string user, Right right, Done<> done) {
-  parts_->calls.edit(catalog::Share{std::move(name), std::move(user), right},
-                     ignoring_value<Outcome>(std::move(done)));
+  const auto confirm = [this, done](const Result<Nothing>& refreshed) {
+    if (!refreshed.ok())
+      return done(fault(Code::kUnreachable,
+                        "the change is saved, but no group has confirmed it: {}",
+                        refreshed.status().message));
+    map().unshared_at > 0 ? confirm_rights(map().unshared_at, done) : done(Nothing{});
+  };
+  // One that changes nothing may be the repeat of a lowering that was not confirmed.
+  parts_->calls.edit(
+      catalog::Share{std::move(name), std::move(user), right},
+      [this, right, confirm, done = std::move(done)](const Result<Outcome>& outcome) {
+        if (!outcome.ok()) return done(outcome.status());
+        const bool raises = right == Right::write || outcome->array == ArrayId{};
+        raises ? done(Nothing{}) : refresh_map(confirm);
+      });
+}
+
+void Client::confirm_rights(std::uint64_t version, Done<> done) {
+  store::confirm_rights(parts_->cluster, version, std::move(done));
 }
 
 void Client::change_user(catalog::ChangeUser change, Done<> done) {

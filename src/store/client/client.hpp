@@ -133,11 +133,14 @@ class Client {
   void spread_doubts(Done<> done);
   void list_doubted(Done<catalog::ListDoubted::Reply> done);
 
-  // Sets one user's right to an array, or kEverybody's. A right that is taken away is gone, on
-  // return, from every node that the catalog can reach. kNotFound: no such array or user.
+  // Sets one user's right to an array, or kEverybody's. kNotFound: no such array or user. Unless it
+  // raises the right, it ends with confirm_rights().
   void share(std::string name, std::string user, Right right, Done<> done);
   // Only the operator may. On return, every node that the catalog can reach has heard of it.
   void change_user(catalog::ChangeUser change, Done<> done);
+  // Succeeds once no group will again grant a right by a map from before `version`. kUnreachable,
+  // naming the nodes, if some group has not confirmed that within a few seconds.
+  void confirm_rights(std::uint64_t version, Done<> done);
 
   // Adds a node, starts to drain one, or replaces one by doing both. Only the operator may. It
   // returns once the change is recorded, and replicas then move in the background. A drained node

@@ -121,6 +121,7 @@ Rule rule_for(net::Method method) {
                                           open_to_all<catalog::NamesOf>(),
                                           open_to_all<catalog::ListDoubted>(),
                                           open_to_all<catalog::SpreadDoubts>(),
+                                          open_to_all<catalog::GetRightsVersion>(),
                                           open_to_all<catalog::Pause>(),
                                           open_to_all<catalog::FinishRemoval>(),
                                           open_to_all<blocks::HasWrites>(),

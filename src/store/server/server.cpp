@@ -37,7 +37,8 @@ struct Server::Parts {
             options.blocks,
             [this](auto handles, auto then) {
               catalog.lengths().check(std::move(handles), std::move(then));
-            }),
+            },
+            [this](GroupId group) { catalog.rights().note_election(group); }),
         founding(self, unguarded, door, *host, Mark(disk, options.cluster, self), std::move(first),
                  {options.nodes, options.adopted, options.use_order, options.on_joined}) {}
 
