@@ -162,25 +162,21 @@ ArrayInfo Directory::described(ArrayInfo array) const {
   return array;
 }
 
+std::uint64_t listing_key(const ArrayInfo& array) {
+  return storage::checksum_of(wire::encode_flat(std::tie(array.id, array.name)).bytes());
+}
+
 List::Reply Directory::list(const List& request, const std::string& user) const {
-  List::Reply reply;
+  List::Reply reply{.gone = request.known};
   std::size_t bytes = 0;
-  std::uint64_t whole = 0;
   for (const NamedArray* entry : starting_with(request.prefix)) {
     const ArrayInfo& array = entry->array;
     if (is_pending(array.name) || grants_.at(array.id).right_of(user) == Right::none) continue;
-    const std::array<std::uint64_t, 3> words{
-        whole, number(array.id), storage::checksum_of(std::as_bytes(std::span(array.name)))};
-    whole = storage::checksum_of(std::as_bytes(std::span(words)));
-    if (array.name < request.from || !reply.next.empty()) continue;
+    if (!reply.gone.empty() && reply.gone.erase(listing_key(array)) > 0) continue;
     bytes += weight_of(array);
-    if (bytes > kMaxListBytes) {
-      reply.next = array.name;
-    } else {
-      reply.arrays.push_back(described(array));
-    }
+    reply.is_last = bytes <= kMaxListBytes;
+    if (reply.is_last) reply.arrays.push_back(described(array));
   }
-  if (!request.from.empty() || !reply.next.empty()) reply.whole = whole;
   return reply;
 }
 

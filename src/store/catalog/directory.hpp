@@ -45,6 +45,9 @@ struct Replaced {
 
 ArrayInfo amended(ArrayInfo array, const Amend& amend);
 
+// Stands for an array under its present name.
+std::uint64_t listing_key(const ArrayInfo& array);
+
 // The value of kCoordinatesKey, or nothing.
 std::string_view reference_in(const Attributes& attributes);
 std::string_view reference_in(const AttributeChanges& changes);

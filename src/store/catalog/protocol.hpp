@@ -67,15 +67,16 @@ struct List {
   static constexpr net::Lane kLane = net::Lane::kBulk;
   struct Reply {
     std::vector<ArrayInfo> arrays;
-    std::string next;  // If there are more, the `from` that gives them.
-    // If this is only a part: a checksum of all the parts' names and IDs, as they are now.
-    std::uint64_t whole = 0;
-    TARN_FIELDS(arrays, next, whole)
+    // With `arrays`, the request's `known` are the whole listing, once those that are gone are left
+    // out.
+    bool is_last = true;
+    std::set<std::uint64_t> gone;
+    TARN_FIELDS(arrays, is_last, gone)
   };
   static constexpr GroupId group = kCatalogGroup;
   std::string prefix;
-  std::string from;
-  TARN_FIELDS(prefix, from)
+  std::set<std::uint64_t> known;  // The listing_key() of each array that earlier replies gave.
+  TARN_FIELDS(prefix, known)
 };
 
 // For each of these arrays that exists, and that the caller may read: the latest names that it has

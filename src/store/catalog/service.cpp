@@ -124,16 +124,16 @@ struct Service::Parts {
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
         });
-    serve_confirmed<List>([this](const std::string& user, const List& list,
-                                 const Done<List::Reply>& done) {
-      List::Reply part = replica.state().directory().list(list, user);
-      arbiter.bring_all_up_to_date(std::move(part.arrays), [done, next = part.next,
-                                                            whole = part.whole](
-                                                               Result<std::vector<ArrayInfo>>
-                                                                   arrays) {
-        arrays.ok() ? done(List::Reply{std::move(*arrays), next, whole}) : done(arrays.status());
-      });
-    });
+    serve_confirmed<List>(
+        [this](const std::string& user, const List& list, const Done<List::Reply>& done) {
+          List::Reply part = replica.state().directory().list(list, user);
+          std::vector<ArrayInfo> found = std::exchange(part.arrays, {});
+          arbiter.bring_all_up_to_date(
+              std::move(found), [done, part](Result<std::vector<ArrayInfo>> arrays) {
+                arrays.ok() ? done(List::Reply{std::move(*arrays), part.is_last, part.gone})
+                            : done(arrays.status());
+              });
+        });
   }
 
   void serve_edits() {

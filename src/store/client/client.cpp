@@ -1,5 +1,6 @@
 #include "store/client/client.hpp"
 
+#include "store/catalog/directory.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/client/accepting.hpp"
 #include "store/client/calls.hpp"
@@ -16,36 +17,36 @@ using catalog::Outcome;
 
 namespace {
 
-constexpr int kListingTries = 30;
+constexpr int kMostListingParts = 64;
 
 struct Listing {
   std::string prefix;
   Done<std::vector<ArrayInfo>> done;
-  catalog::List::Reply so_far;
-  int tries = 1;
+  std::map<std::uint64_t, ArrayInfo> so_far;  // By listing_key().
+  int parts = 0;
 };
 
-// Parts that agree on the whole are cut from the same listing, whenever each was read.
+// The last part says which of the earlier arrays are gone, so the names are all as of that moment.
 void list_rest(Cluster& cluster, const std::shared_ptr<Listing>& listing) {
-  const auto add = [&cluster, listing](Result<catalog::List::Reply> part) {
+  catalog::List request{listing->prefix};
+  for (const auto& [key, array] : listing->so_far) request.known.insert(key);
+  cluster.call(request, [&cluster, listing](Result<catalog::List::Reply> part) {
     if (!part.ok()) return listing->done(part.status());
-    catalog::List::Reply& all = listing->so_far;
-    if (all.next.empty() || all.whole == part->whole) {
-      std::ranges::move(part->arrays, std::back_inserter(all.arrays));
-      all.next = part->next;
-      all.whole = part->whole;
-      if (all.next.empty()) return listing->done(std::move(all.arrays));
-    } else if (listing->tries++ < kListingTries) {
-      all = {};
-    } else {
-      return listing->done(fault(Code::kLimit,
-                                 "the listing has over {} MiB of names and attributes, and arrays "
-                                 "kept coming and going while it was read. Give a longer prefix",
-                                 catalog::kMaxListBytes >> 20));
+    for (const std::uint64_t key : part->gone) listing->so_far.erase(key);
+    if (part->is_last) {
+      for (auto& [key, array] : listing->so_far) part->arrays.push_back(std::move(array));
+      std::ranges::sort(part->arrays, {}, &ArrayInfo::name);
+      return listing->done(std::move(part->arrays));
     }
-    list_rest(cluster, listing);
-  };
-  cluster.call(catalog::List{listing->prefix, listing->so_far.next}, add);
+    for (ArrayInfo& array : part->arrays) {
+      const std::uint64_t key = catalog::listing_key(array);
+      listing->so_far.emplace(key, std::move(array));
+    }
+    if (++listing->parts < kMostListingParts) return list_rest(cluster, listing);
+    listing->done(
+        fault(Code::kLimit,
+              "arrays are being replaced faster than they can be listed. Give a longer prefix"));
+  });
 }
 
 }  // namespace

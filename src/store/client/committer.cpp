@@ -135,16 +135,19 @@ void Committer::commit(Commit commit, Done<> done) {
                     });
 }
 
-// Either a rival try has just been saved, or the name's record has been lost.
+// A rival try has just been saved, and its arrays may have been removed since. Or else the name's
+// record has been lost.
 void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal) {
-  cluster_.call(blocks::WasApplied{attempt->home(), attempt->transaction.name},
-                [this, attempt, refusal](const Result<blocks::NameRecord>& record) {
-                  if (!record.ok()) return conclude(attempt, record.status(), false);
-                  const bool is_taken =
-                      !record->is_idle && (record->use == blocks::NameUse::kApplied ||
-                                           record->use == blocks::NameUse::kPartlyLapsed);
-                  conclude(attempt, is_taken ? refusal : saved_in_part(), false);
-                });
+  cluster_.call(
+      blocks::WasApplied{attempt->home(), attempt->transaction.name},
+      [this, attempt, refusal](const Result<blocks::NameRecord>& record) {
+        if (!record.ok()) return conclude(attempt, record.status(), false);
+        const bool is_taken = !record->is_idle && (record->use == blocks::NameUse::kApplied ||
+                                                   record->use == blocks::NameUse::kPartlyLapsed);
+        if (is_taken) return conclude(attempt, refusal, false);
+        const Status removed{Code::kNotFound, "the array has been removed. Nothing was written"};
+        conclude(attempt, record->epoch > 0 ? saved_in_part() : removed, false);
+      });
 }
 
 void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {

@@ -1,9 +1,5 @@
-"""In a cluster that has lost nothing, a named step never says that a loss was accepted.
+"""In a cluster that has lost nothing, a named step never says that a loss was accepted."""
 
-Cause: Committer::explain_receipt (store/client/committer.cpp) takes a lapsed name for a lost record.
-"""
-
-# Open bug: expected to fail.
 
 from rig import Cluster, must, program, verdict
 

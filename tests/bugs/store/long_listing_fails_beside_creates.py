@@ -1,10 +1,8 @@
 """A long listing ends, and holds every array that stood throughout, while another thread creates arrays.
 
 Promise: docs/guarantees.md, "Creating, removing, renaming and listing arrays are linearizable".
-Cause: list_rest (src/store/client/client.cpp) starts again if any name under the prefix changed, and gives up after 30 tries.
 """
 
-# Open bug: expected to fail.
 
 from rig import Cluster, program, verdict
 
