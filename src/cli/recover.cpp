@@ -200,9 +200,8 @@ Status recover(const RecoverOptions& options) {
   if (options.accept_loss && !state->groups.front().leader) {
     fmt::print(
         "The catalog may have forgotten its last changes. If it lost most of its disks, every "
-        "share "
-        "and every user's key has ended. Issue new keys with `tarn user key`, and check the nodes "
-        "in `tarn status`.\n");
+        "share and every user's key has ended. Issue new keys with `tarn user key`, and check the "
+        "nodes in `tarn status`.\n");
   }
   return serving;
 }

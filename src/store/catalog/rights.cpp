@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+
 #include "store/replication/membership.hpp"
 
 namespace tarn::catalog {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
-#include <set>
 #include "store/catalog/map_cache.hpp"
 #include "store/catalog/protocol.hpp"
 
