@@ -6,12 +6,10 @@
 
 **Cause.** Keys and quotas are in the map, which the new leader takes from the nodes. Shares are only in the catalog's log, which goes back.
 
-**Fix.** The map has the version of the last lowering of a right. If the adopted map's is later than the surviving log's, the entry that begins the epoch ends every share, as nothing tells
-which it was. The command says so.
+**Fix.** The entry that begins the catalog's new epoch ends every share and every user's key. The command says so.
 
 **Tests.** `store.SharesGoingBack`, and `store/accept_loss_tells_what_the_catalog_lost` for the message.
 
-**Cost.** Owners must then share their arrays again. That also happens if the lost entries held an earlier recovery. If no node that heard of the lowering has kept its disk, the right
-still comes back, and the command says to repeat recent ones.
+**Cost.** The operator must issue new keys, and owners must share their arrays again.
 
-**Tried.** Nothing else. To end only that share, the map would have to list shares, which changes a stored format.
+**Tried.** Release 0.3.0 ended the shares only if some node's map told of a lowering that the log lacked. The right still came back if no such node had kept its disk.

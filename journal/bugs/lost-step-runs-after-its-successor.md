@@ -1,4 +1,4 @@
-# A wholly lost named step runs again after its successor (open)
+# A wholly lost named step runs again after its successor
 
 **Showed** as `store/lost_step_reruns_after_its_successor`. Jobs ran the named steps `y = x + 1` and `x = y * 10`, and a loss was accepted. When they were run again, 3 of 200 ran the first
 step on the second's `x`, skipped the second, and ended with a wrong `y` and no error.
@@ -8,11 +8,11 @@ step on the second's `x`, skipped the second, and ended with a wrong `y` and no 
 **Cause.** Receipts are kept only where a step wrote, so they catch only a step that is [parted](named-step-parted-by-a-loss.md). One whose record and writes all went back leaves no trace,
 and nothing records that a surviving step had read its writes.
 
-**Fix.** None. The manual and `tarn recover --accept-loss` say that it can happen.
+**Fix.** Every array that the lost step may have written is [in doubt](../accepted-losses.md), and refuses the second run.
 
-**Tests.** That case, which is expected to fail.
+**Tests.** That case.
 
-**Cost.** None.
+**Cost.** An owner who accepts the array and resumes the job can still get this order of steps. The manual says to check the values first.
 
 **Tried.** Four designs, none of them built.
 
