@@ -26,7 +26,7 @@ void Custody::check_logged(GroupId group, const server::Server& leader) {
   for (const BlobId& blob : blobs) {
     const std::size_t copies = replication::count_voters(
         members, [&](NodeId voter) { return cluster_.has_stored(voter, group, blob); });
-    if (copies >= 2) continue;
+    if (copies >= 2 || blobs::is_given_up(blob)) continue;
     ledger_.violate("the log of group {} names a blob that is on {} of its {} voters",
                     number(group), copies, members.voters.size());
   }

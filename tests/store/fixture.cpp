@@ -135,6 +135,15 @@ Result<blocks::Bits> StoreTest::add(const Caller& caller, ArrayId array, GroupId
   return run(caller, &Client::element, group, op(Kind::kFetchAdd, array, group, amount));
 }
 
+void StoreTest::accept_arrays() {
+  const Caller admin = connect("");
+  ASSERT_THAT(run(admin, &Client::spread_doubts), IsOk());
+  const auto doubted = run(admin, &Client::list_doubted);
+  for (const auto& [name, owner] : *doubted)
+    EXPECT_THAT(run(admin, &Client::accept, *run(admin, &Client::open, name)), Gives(true));
+  ASSERT_THAT(run(admin, &Client::spread_doubts), IsOk());
+}
+
 Commit StoreTest::patching(Transaction transaction, ArrayId array,
                            const std::vector<GroupId>& groups, blocks::Bits value) {
   Commit commit{std::move(transaction)};

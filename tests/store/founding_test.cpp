@@ -172,6 +172,7 @@ TEST_F(Founding, ADiskThatWasGivenUpForLostAdoptsTheNewHistory) {
   start_node(NodeId{2});
   world.run_for(1s);
   accept_loss();
+  accept_arrays();
   ASSERT_THAT(add(connect(""), array, kGroup, 1), Gives(1));
 
   for (const auto& [node, folder] : lost) {
@@ -210,6 +211,8 @@ TEST_F(Founding, TwoLostDisksReturnTogetherToAGroupThatHasSavedNothingSince) {
   world.run_for(200ms);
   folders[NodeId{2}] = disk(NodeId{2}).image();
   restart_on(folders);
+  EXPECT_EQ(get(connect(""), array, kGroup).code(), Code::kDenied);
+  accept_arrays();
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(1));
 }
 

@@ -82,16 +82,23 @@ class SharesGoingBack : public GoingBack {
 TEST_F(SharesGoingBack, ARightThatWasTakenAwayDoesNotComeBack) {
   share("a", Right::none);
   lose_the_others(false);
+  accept_arrays();
+  change(ChangeUser::Kind::kIssueKey, "bob");
   EXPECT_EQ(run(connect("bob"), &Client::open, "a").code(), Code::kDenied);
   EXPECT_EQ(get(connect("bob"), array, kElsewhere).code(), Code::kDenied);
   share("a", Right::read);
   EXPECT_THAT(get(connect("bob"), array, kElsewhere), Gives(0));
 }
 
-TEST_F(SharesGoingBack, SharesStayIfNoLoweringWasLost) {
-  change(ChangeUser::Kind::kIssueKey, "ann");
+TEST_F(SharesGoingBack, KeysAndSharesEndThoughNoNodeKnowsOfALowering) {
+  const catalog::User ann = change(ChangeUser::Kind::kIssueKey, "ann");
   lose_the_others(false);
-  EXPECT_THAT(get(connect("bob"), array, kElsewhere), Gives(0));
+  for (const auto& [node, server] : servers)
+    EXPECT_EQ(server->check_key("ann", ann.generation).code, Code::kDenied);
+  accept_arrays();
+  change(ChangeUser::Kind::kIssueKey, "bob");
+  EXPECT_THAT(get(connect(""), array, kElsewhere), Gives(0));
+  EXPECT_EQ(get(connect("bob"), array, kElsewhere).code(), Code::kDenied);
 }
 
 TEST_F(GoingBack, AForgottenRemovalIsMadeAgain) {
@@ -107,6 +114,7 @@ TEST_F(GoingBack, AForgottenRemovalIsMadeAgain) {
   const auto arrays = run(connect(""), &Client::list, "");
   ASSERT_THAT(arrays, IsOk());
   ASSERT_EQ(arrays->size(), 1);
+  accept_arrays();
   EXPECT_THAT(get(caller, arrays->front().id, kElsewhere), Gives(7));
 }
 
@@ -118,7 +126,12 @@ class ReplacedCoordinates : public GoingBack {
     const Caller caller = connect("");
     const ArrayId array = create(caller, "a");
     const auto give = [&](char digit) {
-      const ArrayId coordinates = create(caller, name(digit));
+      catalog::ArrayInfo wanted{.name = name(digit)};
+      wanted.layout.shares = first.groups.size();
+      wanted.layout.first_share = number(kElsewhere);
+      const ArrayId coordinates = run(caller, &Client::create, wanted)->id;
+      const auto first_block = op(blocks::ElementOp::Kind::kWrite, coordinates, GroupId{0}, digit);
+      EXPECT_THAT(run(caller, &Client::element, kElsewhere, first_block), IsOk());
       EXPECT_THAT(fill(caller, coordinates, kElsewhere, digit), IsOk());
       const Index length = run(caller, &Client::open, "a")->layout.length();
       const catalog::Amend amend{array, length, length, {{catalog::kCoordinatesKey, name(digit)}}};
@@ -142,6 +155,7 @@ TEST_F(ReplacedCoordinates, AreThereIfTheCatalogGoesBackToThem) {
   lose_the_others(true);
   world.run_for(10s);
   const Caller caller = connect("");
+  accept_arrays();
   EXPECT_THAT(run(caller, &Client::open, name('a')), IsOk());
   EXPECT_THAT(get(caller, sets.front(), kElsewhere), Gives('a'));
 }
@@ -160,10 +174,12 @@ TEST_F(ReplacedCoordinates, GoWithTheirArray) {
 }
 
 TEST_F(GoingBack, TheMapThatRunningNodesRememberIsKeptAndLaterOnesReachThem) {
-  const catalog::User ann = change(ChangeUser::Kind::kIssueKey, "ann");
+  const catalog::User before = change(ChangeUser::Kind::kIssueKey, "ann");
   for (int key = 0; key < 10; ++key) change(ChangeUser::Kind::kIssueKey, "bob");
   lose_the_others(false);
 
+  const catalog::User ann = change(ChangeUser::Kind::kIssueKey, "ann");
+  EXPECT_EQ(ann.number, before.number);
   for (const auto& [node, server] : servers)
     EXPECT_THAT(server->check_key("ann", ann.generation), IsOk());
   change(ChangeUser::Kind::kRevokeKey, "ann");
@@ -223,6 +239,7 @@ TEST_F(StoreTest, ASnapshotOfLostEntriesIsNeitherReadNorValid) {
   for (const auto& [node, server] : servers)
     net::call(caller.process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
   world.run_for(4s);
+  accept_arrays();
 
   blocks::Claim claim{lost->changed};
   claim.blocks[array].add(0);
@@ -259,6 +276,7 @@ TEST_F(StoreTest, ACommitWhosePreparesWereLostIsNotAcknowledged) {
     caller.tap.lose_requests = {};
     world.run_for(10s);
     EXPECT_EQ(outcome, home == GroupId{0} ? Code::kBusy : Code::kOutcomeUnknown);
+    accept_arrays();
     EXPECT_THAT(get(caller, array, GroupId{1}), Gives(0));
   }
 }
@@ -330,6 +348,8 @@ TEST_F(StoreTest, ANamedCommitThatALossHasPartedIsNeitherSkippedNorRepeated) {
   EXPECT_EQ(run(caller, &Client::settle, unwritten).code(), Code::kInvalid);
   EXPECT_EQ(run(caller, &Client::settle, unrecorded).code(), Code::kInvalid);
   EXPECT_THAT(run(caller, &Client::settle, name_in(lost, "never tried")), Gives(false));
+  EXPECT_EQ(save(undone, {lost}), Code::kDenied);
+  accept_arrays();
   EXPECT_EQ(save(unrecorded, {lost, kept}), Code::kInvalid);
   EXPECT_EQ(save(undone, {lost}), Code::kOk);
 

@@ -288,9 +288,12 @@ TEST_P(LoweredRights, HoldOnANodeThatWasCutOffAndLeadsAgain) {
   const auto [user, lowered] = GetParam();
   // It has no replica of the catalog, and so hears of a new map only at the next probe.
   constexpr NodeId kApart{3};
-  const auto led = static_cast<GroupId>(
-      std::ranges::find(first.groups, kApart, [](const auto& nodes) { return nodes[0]; }) -
-      first.groups.begin());
+  // While it is away, a node other than the catalog's leader stands in for it.
+  const auto suits = [&](const auto& nodes) {
+    return nodes[0] == kApart && nodes[1] != first.catalog[0];
+  };
+  const auto led =
+      static_cast<GroupId>(std::ranges::find_if(first.groups, suits) - first.groups.begin());
   ASSERT_THAT(run(ann, &Client::share, "a", user, Right::write), IsOk());
   ASSERT_THAT(add(bob, array, led, 1), IsOk());
   set_apart({kApart}, &sim::Network::cut);
@@ -303,10 +306,6 @@ TEST_P(LoweredRights, HoldOnANodeThatWasCutOffAndLeadsAgain) {
     world.network().mend(sim::site_of(kApart), sim::site_of(peer));
   }
   const auto leads = [&] { return servers.at(kApart)->host().leader_of(led) == kApart; };
-  for (const NodeId peer : first.groups[number(led)]) {
-    if (peer == kApart || world.run_until(leads, 20s)) continue;
-    world.avoided = {peer};
-  }
   ASSERT_TRUE(world.run_until(leads, 20s));
   ASSERT_LT(servers.at(kApart)->map().version, ann.client.map().unshared_at);
   EXPECT_THAT(add(bob, array, led, 1), testing::Not(IsOk()));

@@ -22,11 +22,11 @@ constexpr int kJobs = 200;
 int main(int count, char**) {
   const auto rows = tarn::Domain{12, kJobs}.distributed(tarn::Distribution::block, tarn::Point<2>{1, kJobs});
   if (count > 1) return tarn::create<long>("a", rows), 0;
-  const auto a = tarn::open<long, 2>("a");
   for (int job = 0; job < kJobs; ++job) {
     const int x = job % 12, y = (x + 5) % 12;
     const std::string name = "job-" + std::to_string(job);
     try {
+      const auto a = tarn::open<long, 2>("a");
       const bool first = tarn::step(tarn::named(name + "/1"), [&] { a(y, job) = a(x, job) + 1; });
       const bool second = tarn::step(tarn::named(name + "/2"), [&] { a(x, job) = a(y, job) * 10; });
       if (a(x, job) == 10 && a(y, job) == 1) std::puts("right");
