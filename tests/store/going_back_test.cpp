@@ -130,6 +130,7 @@ class ReplacedCoordinates : public GoingBack {
       wanted.layout.shares = first.groups.size();
       wanted.layout.first_share = number(kElsewhere);
       const ArrayId coordinates = run(caller, &Client::create, wanted)->id;
+      EXPECT_THAT(fill(caller, coordinates, kElsewhere, digit), IsOk());
       const auto first_block = op(blocks::ElementOp::Kind::kWrite, coordinates, GroupId{0}, digit);
       EXPECT_THAT(run(caller, &Client::element, kElsewhere, first_block), IsOk());
       EXPECT_THAT(fill(caller, coordinates, kElsewhere, digit), IsOk());
