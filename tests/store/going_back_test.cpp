@@ -278,6 +278,7 @@ TEST_F(StoreTest, ACommitWhosePreparesWereLostIsNotAcknowledged) {
     world.run_for(10s);
     EXPECT_EQ(outcome, home == GroupId{0} ? Code::kBusy : Code::kOutcomeUnknown);
     accept_arrays();
+    EXPECT_THAT(get(caller, array, GroupId{0}), Gives(0));
     EXPECT_THAT(get(caller, array, GroupId{1}), Gives(0));
   }
 }

@@ -288,27 +288,25 @@ TEST_P(LoweredRights, HoldOnANodeThatWasCutOffAndLeadsAgain) {
   const auto [user, lowered] = GetParam();
   // It has no replica of the catalog, and so hears of a new map only at the next probe.
   constexpr NodeId kApart{3};
-  // While it is away, a node other than the catalog's leader stands in for it.
-  const auto suits = [&](const auto& nodes) {
-    return nodes[0] == kApart && nodes[1] != first.catalog[0];
-  };
-  const auto led =
-      static_cast<GroupId>(std::ranges::find_if(first.groups, suits) - first.groups.begin());
+  const auto led = static_cast<GroupId>(
+      std::ranges::find(first.groups, kApart, [](const auto& nodes) { return nodes[0]; }) -
+      first.groups.begin());
   ASSERT_THAT(run(ann, &Client::share, "a", user, Right::write), IsOk());
   ASSERT_THAT(add(bob, array, led, 1), IsOk());
   set_apart({kApart}, &sim::Network::cut);
   world.run_for(5s);
   ASSERT_THAT(run(ann, &Client::share, "a", user, lowered), IsOk());
   EXPECT_EQ(add(bob, array, led, 1).code(), Code::kDenied);
-  for (const NodeId peer : first.groups[number(led)]) {
-    if (peer == ann.client.leader_of(kCatalogGroup)) continue;
-    world.network().mend(sim::site_of(peer), sim::site_of(kApart));
-    world.network().mend(sim::site_of(kApart), sim::site_of(peer));
-  }
+  // One peer is left to elect it, and no catalog to tell it.
+  std::vector<NodeId> stopped = first.catalog;
+  std::erase(stopped, first.groups[number(led)][1]);
+  for (const NodeId node : stopped) crash(node);
+  set_apart({kApart}, &sim::Network::mend);
   const auto leads = [&] { return servers.at(kApart)->host().leader_of(led) == kApart; };
   ASSERT_TRUE(world.run_until(leads, 20s));
   ASSERT_LT(servers.at(kApart)->map().version, ann.client.map().unshared_at);
   EXPECT_THAT(add(bob, array, led, 1), testing::Not(IsOk()));
+  for (const NodeId node : stopped) start_node(node);
   set_apart({kApart}, &sim::Network::mend);
   EXPECT_THAT(get(ann, array, led), Gives(1));
 }
