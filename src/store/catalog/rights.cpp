@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "store/catalog/gather.hpp"
 #include "store/replication/membership.hpp"
 
 namespace tarn::catalog {
@@ -56,9 +57,11 @@ bool Rights::was_refused(const std::string& user, ArrayId array, Right right) co
 void Rights::check(const std::string& user, Needs needs, std::function<void(const Status&)> then) {
   if (!needs.newest_map && is_current(user, needs) && judge(user, needs).ok()) return then({});
   if (const Status size = check_size(needs); !size.ok()) return then(size);
-  if (waiting_.size() >= kMaxWaiting) {
+  if (waiting_.size() + awaiting_voters_.size() >= kMaxWaiting) {
     return then(fault(Code::kBusy, "too many requests are waiting for their rights to be checked"));
   }
+  if (!polled_elections_.empty())
+    return awaiting_voters_.push_back({user, std::move(needs), std::move(then)});
   waiting_.push_back({user, std::move(needs), std::move(then)});
   ask_catalog();
 }
@@ -71,17 +74,29 @@ Status Rights::check_size(const Needs& needs) {
 void Rights::note_election(GroupId group) {
   if (known_.empty() && !asking_) return;
   unchecked_elections_.insert(++elections_);
+  polled_elections_.insert(elections_);
   const replication::Membership members = host_.members(group);
   const auto level = std::make_shared<std::set<NodeId>>();
+  const auto one_done = gather(
+      members.voters.size(), [this, election = elections_](const Status&) { end_poll(election); });
   for (const NodeId voter : members.voters) {
-    net::call(
-        transport_, {voter}, GetRightsVersion{}, {},
-        [=, this, election = elections_](const Result<std::uint64_t>& theirs) {
-          if (theirs.ok() && *theirs > 0 && *theirs <= version()) level->insert(voter);
-          if (replication::most_voters(members, [&](NodeId node) { return level->contains(node); }))
-            unchecked_elections_.erase(election);
-        });
+    net::call(transport_, {voter}, GetRightsVersion{}, {},
+              [=, this, election = elections_](const Result<std::uint64_t>& theirs) {
+                if (theirs.ok() && *theirs > 0 && *theirs <= version()) level->insert(voter);
+                if (replication::most_voters(members,
+                                             [&](NodeId node) { return level->contains(node); })) {
+                  unchecked_elections_.erase(election);
+                  end_poll(election);
+                }
+                one_done({});
+              });
   }
+}
+
+void Rights::end_poll(std::uint64_t election) {
+  if (polled_elections_.erase(election) == 0) return;
+  for (auto& [user, needs, then] : std::exchange(awaiting_voters_, {}))
+    check(user, std::move(needs), std::move(then));
 }
 
 void Rights::note_own(const RangeSet& ids) {

@@ -64,6 +64,7 @@ class Rights {
   bool is_current(const std::string& user, const Needs& needs) const;
   bool are_own(const Needs& needs) const;
   Status judge(const std::string& user, const Needs& needs) const;
+  void end_poll(std::uint64_t election);
   void ask_catalog();
   void learn(const std::vector<ArrayId>& arrays, ReadGrants::Reply reply);
 
@@ -79,6 +80,9 @@ class Rights {
   std::vector<Question> waiting_;
   std::uint64_t elections_ = 0;
   std::set<std::uint64_t> unchecked_elections_;  // By their count.
+  std::set<std::uint64_t> polled_elections_;     // Those whose voters have yet to answer.
+  // The cache may soon answer these, even if the catalog is down.
+  std::vector<Question> awaiting_voters_;
   bool asking_ = false;
   bool has_fresh_map_ = false;
 };

@@ -233,11 +233,11 @@ struct Service::Parts {
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
       if (probe.founding != host.founding())
         return done(fault(Code::kUnreachable, "the node is of another founding of the cluster"));
-      if (const auto map = wire::decode<ClusterMap>(probe.map)) {
-        cache.learn(*map);
+      if (const auto map = wire::decode<ClusterMap>(probe.map)) cache.learn(*map);
+      if (cache.map().version >= probe.version) {
         rights.note_map_is_fresh();
+        remember_map();
       }
-      if (cache.map().version >= probe.version) remember_map();
       rights.note_own(probe.next_ids);
       lengths.note_leader(probe.era, probe.next_ids);
       reshaper.drop_departed();
