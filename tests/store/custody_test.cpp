@@ -204,7 +204,7 @@ TEST_F(Custody, AnUploadThatANewReplicaMissedSurvivesTheMoveAndOneMoreLoss) {
   ASSERT_TRUE(
       world.run_until([&] { return !catalog::contains(members().voters, replicas[2]); }, 60s));
   ASSERT_THAT(run(*user, &Client::commit, std::move(commit)), IsOk());
-  crash(replicas[2]);
+  lose_blobs(replicas[2]);  // The catalog may still need its vote.
   replace_disk(replicas[0]);
   EXPECT_THAT(get(*user, array, kKeptGroup), Gives(7));
 }
