@@ -8,6 +8,7 @@
 #include "files/additions.hpp"
 #include "files/agreement.hpp"
 #include "files/calendar.hpp"
+#include "files/digest.hpp"
 #include "files/labels/reopening.hpp"
 #include "files/labels/stored.hpp"
 #include "native/bulk.hpp"
@@ -214,6 +215,24 @@ std::set<std::string> placing_labels(const Handle& self) {
   return names;
 }
 
+void check_digest(const Handle& self, const std::string& name,
+                  const std::vector<std::string>& dimensions, const Shape& extents,
+                  const py::object& numbers, const std::string& units) {
+  labels::Field given;
+  labels::Label& label = given.labels[name];
+  label.values = values_from(numbers);
+  label.variable = {name, label.values.type, dimensions, extents, {{"units", units}}};
+  if (std::cmp_not_equal(label.values.size(), dynamic::count_of(extents)))
+    throw std::invalid_argument("the values do not fit their extents");
+  const labels::Field field = labels::load(self);
+  try {
+    files::require_same_digests(field, given);
+  } catch (const Error& error) {
+    throw std::invalid_argument(
+        fmt::format("the array and the new values do not match: {}", error.what()));
+  }
+}
+
 void define_handle(py::module_& module) {
   py::class_<Handle> type(module, "Handle");
   type.def_property_readonly("name", [](const Handle& self) { return self.record.name; })
@@ -225,6 +244,7 @@ void define_handle(py::module_& module) {
           "dimensions",
           [](const Handle& self) { return labels::dimensions_of(self.description()); })
       .def("field", field_of)
+      .def("check_digest", check_digest)
       .def("placing_labels", placing_labels);
   define_elements(type);
   define_reads(type);
@@ -315,6 +335,7 @@ PYBIND11_MODULE(_native, module) {
       .value("min", dynamic::Reduction::kMin)
       .value("max", dynamic::Reduction::kMax)
       .value("count", dynamic::Reduction::kCount);
+  module.attr("digest_prefix") = files::kDigestPrefix;
   module.def("convert_times", convert_times);
   define_handle(module);
   define_names(module);

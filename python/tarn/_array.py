@@ -16,9 +16,11 @@ from tarn._alignment import Target, aligned, is_labelled, is_strict
 from tarn._appending import additions
 from tarn._attributes import attributes_of, numbers_of
 from tarn._coordinates import Coordinate
+from tarn._digests import check_digests
 from tarn._errors import Error
 from tarn._selection import Selection
 from tarn._sources import Source, are_default, unmasked
+from tarn._stored_times import as_stored
 from tarn._undecoded import check_decoded
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
@@ -216,6 +218,7 @@ class Array(Shaped):
         given = self._converted(values)
         check_decoded(self, values, given)
         given, more, meanings = additions(self, values, given, coords or {})
+        check_digests(self._handle, values)
         return Array(self._handle.append(given.shape, np.ascontiguousarray(given), more, meanings))
 
     def fetch_add(self, index: Index, increment: float) -> Any:
@@ -321,6 +324,8 @@ class Array(Shaped):
     def _converted(self, value: ArrayLike) -> NDArray[Any]:
         """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""
         given = unmasked(value)
+        if given.dtype.kind in "mM":
+            return self._exact_times(given)
         if self.dtype.kind != "f" and _may_be_rounded(value, given):
             return self._exact_integers(value)
         if given.dtype.kind not in "biuf":
@@ -335,6 +340,13 @@ class Array(Shaped):
             fits = np.array_equal(converted, given)
         if not fits:
             raise ValueError(f"{self.name!r} holds {self.dtype}, which would change these values")
+        return converted
+
+    def _exact_times(self, times: NDArray[Any]) -> NDArray[Any]:
+        counts = as_stored(times, self.attrs, self.name)
+        converted = self._converted(counts)
+        if not np.array_equal(converted.astype(counts.dtype), counts, equal_nan=True):
+            raise ValueError(f"{self.name!r} holds {self.dtype}, which would round these times")
         return converted
 
     def _exact_integers(self, value: ArrayLike) -> NDArray[Any]:

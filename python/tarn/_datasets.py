@@ -12,6 +12,7 @@ from tarn._attributes import native_attributes, native_numbers
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, lazy
 from tarn._lost_writes import wrap_values
+from tarn._time_variables import checked, encoded_on_cluster, holds_times, keep_on_cluster
 from tarn._together import loaded, wrap_xarray
 from tarn._xarray import ENCODING, UNLISTED, members_of, merged
 
@@ -42,10 +43,11 @@ def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
         if variable is None or isinstance(variable, xr.IndexVariable):  # An index has been read.
             continue
         values = lazy(member)
-        variable.data = values.astype(bool) if variable.dtype == bool else values
         variable.encoding.pop("dtype", None)  # After `a /= 30`, xarray would still write integers.
-        for key in {"units", "calendar"} & set(variable.encoding):  # Times stay numbers.
-            variable.attrs[key] = variable.encoding.pop(key)
+        if variable.dtype.kind in "mMO":
+            keep_on_cluster(variable, values, member.name)
+        else:
+            variable.data = values.astype(bool) if variable.dtype == bool else values
     return dataset
 
 
@@ -142,8 +144,9 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArr
     """The dataset's other variables become the labels of `key`."""
     main = dataset[key]
     _check(main, name)
-    values = lazy(main.data)
-    attributes = _attributes_of(main.variable)
+    numbers = _numbers_for(main.variable, name)
+    values = lazy(numbers.data)
+    attributes = _attributes_of(numbers)
     if main.encoding.get("grid_mapping") in main.coords:  # decode_coords="all" moves it there.
         attributes.setdefault("grid_mapping", main.encoding["grid_mapping"])
     others = [str(one) for one in main.coords if one not in main.dims]
@@ -152,6 +155,7 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArr
     given = dict(dataset.drop_vars(key).variables)
     known = {label: one for label, one in given.items() if not isinstance(one.data, LazyArray)}
     given.update(_as_numbers(known))
+    given.update({label: encoded_on_cluster(given[label]) for label in given.keys() - known.keys()})
     labels = {str(label): _label_of(str(label), variable) for label, variable in given.items()}
     dims = [str(dim) for dim in main.dims]
     return (
@@ -162,6 +166,14 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArr
         labels,
         native_attributes(dataset.attrs),
     )
+
+
+def _numbers_for(variable: xr.Variable, name: str) -> xr.Variable:
+    if isinstance(variable.data, LazyArray):
+        return encoded_on_cluster(variable)
+    if not holds_times(variable):
+        return variable
+    return checked(variable, _as_numbers({"": variable.to_base_variable()})[""], name)
 
 
 def _attributes_of(variable: xr.Variable) -> dict[Any, Any]:

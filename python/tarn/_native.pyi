@@ -13,6 +13,7 @@ _Buffer: TypeAlias = NDArray[Any]  # C-contiguous, and of the array's type unles
 _Shape: TypeAlias = Sequence[int]
 
 version: str
+digest_prefix: str  # See src/files/digest.hpp.
 
 class Distribution(Enum):
     block = 0
@@ -37,6 +38,10 @@ class Handle:
     def field(self) -> tuple[Attributes, dict[str, Label], Attributes]: ...
     # The labels in which appended values must agree with the array.
     def placing_labels(self) -> set[str]: ...
+    # Raises ValueError unless this is the coordinate of which the array keeps a digest.
+    def check_digest(
+        self, name: str, dimensions: list[str], shape: _Shape, values: Values, units: str, /
+    ) -> None: ...
     # Each takes two values. The first is the operand and the result; the second is `desired`.
     def read(self, index: _Shape, pair: _Buffer, /) -> None: ...
     def write(self, index: _Shape, pair: _Buffer, /) -> None: ...

@@ -20,7 +20,8 @@ def staged(arrays: Sequence[LazyArray]) -> Iterator[list[LazyArray]]:
     try:
         stored = (lazy(Array(handle)) for handle in made.handles)
         yield [
-            next(stored).reshape(one.shape).astype(one.dtype) if one.size else one for one in arrays
+            next(stored).reshape(one.shape).standing_for(one.dtype) if one.size else one
+            for one in arrays
         ]
     finally:
         made.discard()

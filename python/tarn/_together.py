@@ -49,6 +49,9 @@ def _held(data: Any) -> Iterator[Any]:
         return
     copy = data.copy(deep=False)
     computed = _computed_in(copy)
+    for variable in computed:
+        if variable.dtype.kind in "mM":  # xarray encodes times in Python, all at once.
+            variable.data.check_size()
     with staged([one.data for one in computed]) as arrays:
         for variable, array in zip(computed, arrays):
             variable.data = array if array.nbytes > MOST_IMPLICIT_BYTES else array.read()

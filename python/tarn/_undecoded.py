@@ -1,6 +1,6 @@
 """Refuses values that are still as a file stores them: packed, or with codes for missing."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from tarn._alignment import is_labelled
 from tarn._sources import source_of
+from tarn._stored_times import check_same_scale, scale_in
 
 if TYPE_CHECKING:
     from tarn._array import Array
@@ -17,6 +18,12 @@ DEFAULT_FILL = 9.969209968386869e36  # What NetCDF has in floats that were never
 
 def check_decoded(array: "Array", value: Any, values: NDArray[Any]) -> None:
     """An array may be meant for the codes if it has the attribute too, or integers and no units."""
+    for attributes in _attributes_in(value):
+        check_same_scale(attributes, array.attrs, array.name)
+        if scale_in(attributes) and (values == -(2**63)).any():
+            raise ValueError(
+                "the values have xarray's code for a missing time. Give them as xarray decodes them"
+            )
     for key in _unapplied(value, values):
         if key not in array.attrs and (array.dtype.kind == "f" or "units" in array.attrs):
             raise ValueError(
@@ -24,6 +31,15 @@ def check_decoded(array: "Array", value: Any, values: NDArray[Any]) -> None:
                 f"values. Read them with netCDF4 or xarray. To store them as they are, give "
                 f"np.asarray(values)"
             )
+
+
+def _attributes_in(value: Any) -> Iterator[Mapping[str, Any]]:
+    """Those of each part of `value` that has units."""
+    if isinstance(value, list | tuple) and is_labelled(value):
+        for item in value:
+            yield from _attributes_in(item)
+    elif is_labelled(value) and "units" in (attributes := source_of(value).attributes):
+        yield attributes
 
 
 def _unapplied(value: Any, values: NDArray[Any]) -> Iterator[str]:

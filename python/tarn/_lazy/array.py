@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from tarn import _native
 from tarn._array import Array, Shaped
-from tarn._lazy import views
+from tarn._lazy import times, views
 from tarn._native import Expression
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
@@ -40,6 +40,8 @@ def implements(*functions: Any) -> Callable[[Function], Function]:
 
 
 def stored_type(dtype: np.dtype[Any]) -> str:
+    if dtype.kind in "mM":
+        return "float64"
     if dtype.kind not in "biuf":
         raise TypeError(f"the cluster computes with real numbers, not {dtype}. {HOW_TO_READ}")
     return "int8" if dtype.kind == "b" else dtype.name
@@ -59,6 +61,9 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
 
     It has NumPy's operators and indexing, and those of its functions that xarray's methods need.
     """
+
+    # The units and calendar of the array from which these times were selected.
+    stored_in: dict[str, str] | None = None
 
     def __init__(self, expression: Expression, dtype: DTypeLike, of_objects: bool = False) -> None:
         self.expression = expression
@@ -160,10 +165,15 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def __array_function__(self, function: Any, types: Any, arguments: Any, options: Any) -> Any:
         if not all(issubclass(kind, (LazyArray, np.ndarray)) for kind in types):
             return NotImplemented
+        if function.__name__ not in times.FUNCTIONS and times.are_on_cluster(arguments):
+            return times.in_python(function, *arguments, **options)
         if function not in _FUNCTIONS:
             raise TypeError(f"numpy.{function.__name__} does not run on the cluster. {HOW_TO_READ}")
         options = {key: one for key, one in options.items() if one is not None or key == "axis"}
-        return _FUNCTIONS[function](*arguments, **options)
+        try:
+            return _FUNCTIONS[function](*arguments, **options)
+        except times.TooFine:
+            return times.in_python(function, *arguments, **options)
 
     def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
         for one in inputs:
@@ -173,6 +183,8 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             raise TypeError(
                 "a result on the cluster can't go into an array. For a += b, write a = a + b"
             )
+        if method == "__call__" and not options and any(map(times.are_times, inputs)):
+            return times.operate(ufunc, *inputs)
         if method != "__call__" or options or ufunc.__name__ not in _native.operations:
             raise TypeError(
                 f"this use of numpy.{ufunc.__name__} does not run on the cluster. {HOW_TO_READ}"
@@ -226,11 +238,20 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         raise TypeError("a computation's values can't be assigned. Use where(), or tarn.open()")
 
     def viewed(self, shape: Sequence[int], maps: Sequence["_native.AxisMap"]) -> "LazyArray":
-        return LazyArray(self.expression.view(shape, maps), self.dtype, self.of_objects)
+        return self._rearranged(self.expression.view(shape, maps))
+
+    def _rearranged(self, expression: Expression) -> "LazyArray":
+        result = LazyArray(expression, self.dtype, self.of_objects)
+        result.stored_in = self.stored_in
+        return result
+
+    def standing_for(self, dtype: DTypeLike) -> "LazyArray":
+        """The same numbers on the cluster, taken for times or for their microseconds."""
+        return LazyArray(self.expression, dtype)
 
     def laid_out(self, strides: Sequence[int]) -> "LazyArray":
         """Says how NumPy would hold the values, which decides the order in which it adds them."""
-        return LazyArray(self.expression.laid_out(strides), self.dtype, self.of_objects)
+        return self._rearranged(self.expression.laid_out(strides))
 
     def copied(self, order: Sequence[int]) -> "LazyArray":
         """The same for a new array, whose axes lie in this order from the outermost."""
@@ -239,6 +260,8 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     def astype(self, dtype: DTypeLike, **_: object) -> "LazyArray":
         if np.dtype(dtype) == self.dtype:
             return self
+        if times.are_times(self) or np.dtype(dtype).kind in "mM":
+            return cast(LazyArray, times.converted(self, np.dtype(dtype)))
         if np.dtype(dtype) == object and (self.dtype == bool or self.of_objects):
             return LazyArray(self.astype(float).expression, float, of_objects=True)
         if np.dtype(dtype).kind == "b":
@@ -280,9 +303,16 @@ for _name in (
 
 def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
     """Computes them all from one snapshot."""
-    results = [np.empty(array.shape, array.dtype.newbyteorder("=")) for array in arrays]
+    types = [float if times.are_times(one) else one.dtype.newbyteorder("=") for one in arrays]
+    results = [np.empty(array.shape, cast(Any, dtype)) for array, dtype in zip(arrays, types)]
     _native.read([(array.expression, out) for array, out in zip(arrays, results)])
-    return [out.astype(array.dtype, copy=False) for array, out in zip(arrays, results)]
+    return [_as_type(out, array.dtype) for array, out in zip(arrays, results)]
+
+
+def _as_type(values: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    if dtype.kind in "mM":
+        return times.from_microseconds(values, dtype)
+    return values.astype(dtype, copy=False)
 
 
 def samples_of(type_of: Callable[..., np.dtype[Any]], *values: Any) -> list[Any]:
@@ -355,6 +385,8 @@ def lazy(value: Any) -> LazyArray:
     given = unmasked(value)
     distinct = given[tuple(slice(None, None if stride else 1) for stride in given.strides)]
     stored = stored_type(given.dtype)
+    if times.are_times(given):
+        distinct = times.microseconds_of(np.asarray(distinct))
     doubles = np.ascontiguousarray(distinct, np.float64)
     values = Expression.of_values(stored, distinct.shape, doubles)
     array = broadcast_to(LazyArray(values, given.dtype), given.shape)

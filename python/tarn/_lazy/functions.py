@@ -6,13 +6,14 @@ from typing import Any
 
 import numpy as np
 
+from tarn._lazy import times
 from tarn._lazy.array import NUMPY, LazyArray, apply, implements, lazy, samples_of, still_fitting
 
 
 @implements(np.where)
 def where(condition: Any, x: Any, y: Any) -> Any:
     dtype = np.result_type(*samples_of(np.result_type, x, y))
-    if dtype.kind not in "biuf":  # Such as the times that idxmax() has picked.
+    if dtype.kind not in "biuf" and not times.are_on_cluster([x, y]):  # As idxmax() picks.
         return np.where(*map(np.asarray, (condition, x, y)))
     if np.ma.isMaskedArray(condition):  # NumPy goes by what lies under the mask.
         condition = np.ma.getdata(condition)

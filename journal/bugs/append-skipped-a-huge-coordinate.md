@@ -1,0 +1,8 @@
+# An append took files of other places
+
+- **Showed:** `tarn import --append` took a file whose latitudes were 50 degrees off, if they took over 256 MiB.
+- **Found by:** a reviewer (model), from reading.
+- **Cause:** the array kept nothing of such a coordinate.
+- **Fix:** it keeps [a digest](../dates-on-the-cluster.md#coordinates-that-are-too-large-to-keep). An array that 0.3.0 made has none.
+- **Tests:** `files/append_skips_huge_coordinate`.
+- **Cost:** the import of a single file now reads that coordinate too.

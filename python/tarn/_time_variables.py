@@ -1,0 +1,83 @@
+"""xarray's variables of dates or durations, on their way from an array and to one."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from tarn._lazy import LazyArray, lazy
+from tarn._stored_times import SINCE_1970, scale_in
+
+MICROSECOND = np.timedelta64(1, "us")
+
+
+def _microseconds_in(attributes: Mapping[Any, Any]) -> tuple[int, int] | None:
+    """Those of the origin, and of one unit. None unless the cluster can hold all such times."""
+    scale = scale_in(attributes)
+    if scale is None or scale[1] < MICROSECOND:
+        return None
+    return int(scale[0].astype(np.int64)), int(scale[1] // MICROSECOND)
+
+
+def keep_on_cluster(variable: xr.Variable, stored: LazyArray, name: str) -> None:
+    """Has the cluster compute the times that xarray would decode from `stored`.
+
+    Nanoseconds and cftime's dates stay xarray's own, and it reads them when they are used.
+    """
+    variable.attrs.pop("dtype", None)  # Older versions don't know this mark of a duration.
+    if variable.dtype == object and stored.dtype.kind == "f" and np.isnan(stored).any():
+        raise ValueError(
+            f"{name!r} has missing dates. cftime has no value for those, and xarray would take "
+            f"them for the origin. Open it with decode_times=False"
+        )
+    scale = _microseconds_in(variable.encoding)
+    if scale is None or variable.dtype == object:
+        return
+    zero, unit = scale
+    counts = stored.astype(float)
+    whole = np.floor(counts)
+    # The origin moves first, so that a distant one costs no digits.
+    times = (whole + zero // unit) * unit + zero % unit
+    if stored.dtype.kind == "f":
+        times = times + np.rint((counts - whole) * unit)
+    values = lazy(times).standing_for(variable.dtype)
+    known = variable.encoding
+    values.stored_in = {key: known[key] for key in ("units", "calendar") if key in known}
+    variable.data = values
+
+
+def holds_times(variable: xr.Variable) -> bool:
+    if variable.dtype == object and variable.size:
+        return hasattr(variable.values.flat[0], "calendar")
+    return variable.dtype.kind in "mM"
+
+
+def encoded_on_cluster(variable: xr.Variable) -> xr.Variable:
+    """Numbers for any times. A selection keeps its array's units, and others are microseconds."""
+    if not holds_times(variable):
+        return variable
+    dates = {"units": SINCE_1970, "calendar": "proleptic_gregorian"}
+    usual = dates if variable.dtype.kind == "M" else {"units": "microseconds"}
+    meaning = variable.data.stored_in or usual
+    zero, unit = _microseconds_in(meaning) or (0, 1)
+    counts = (np.rint(variable.data.standing_for(float)) - zero % unit) / unit - zero // unit
+    return xr.Variable(variable.dims, counts, {**variable.attrs, **meaning, **_mark(variable)})
+
+
+def checked(variable: xr.Variable, encoded: xr.Variable, name: str) -> xr.Variable:
+    """xarray's numbers for the times in `variable`, with NaN for those that are missing."""
+    is_missing = variable.isnull().values
+    counts = np.where(is_missing, np.nan, encoded.values) if is_missing.any() else encoded.values
+    if (abs(counts) >= 2**53).any():
+        raise ValueError(
+            f"the times for {name!r} are over 2^53 {encoded.attrs['units']}, and would be rounded. "
+            f'Make them coarser first, as with .dt.round("ms")'
+        )
+    attributes = {key: one for key, one in encoded.attrs.items() if key != "_FillValue"}
+    return xr.Variable(variable.dims, counts, {**attributes, **_mark(variable)})
+
+
+def _mark(variable: xr.Variable) -> dict[str, str]:
+    """Without it, newer versions of xarray leave durations as numbers."""
+    return {"dtype": variable.dtype.name} if variable.dtype.kind == "m" else {}
