@@ -42,6 +42,11 @@ The three guards are deleted, and with them the wait of `repair_after_s` that th
 - Under systemd a new cluster waits for the operator's first `tarn status`.
 - Each update in the log carries its origin.
 
+## A mistake of the simulator's
+
+Seeds 3660 and 5229 founded a cluster on empty folders. An earlier drill had handed out a second order, which went unused. A real node deletes
+the order whenever it joins, and the simulated ones did not. Now they do.
+
 ## What stays unseen
 
 A rollback beneath the file system keeps inodes. For a minority of a group's disks that is harmless, as every start is treated as one. If all

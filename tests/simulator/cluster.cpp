@@ -79,6 +79,7 @@ void Cluster::start(NodeId node) {
     if (!ordered_) ordered_ = founding;
     return ordered_ == founding;
   };
+  options.on_joined = [this] { ordered_ = replication::FoundingId{}; };  // The order is deleted.
   options.blobs.on_stored = [this, node](GroupId group, const BlobId& blob) {
     machines_[number(node)].stored.insert({group, blob});
   };
