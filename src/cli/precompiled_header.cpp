@@ -52,7 +52,7 @@ std::optional<Arguments> flags_for_header(const Arguments& arguments) {
     if (fits(word, "[!@-]*.cpp [!@-]*.cc [!@-]*.cxx")) {
       if (!begins_with_tarn(word)) return std::nullopt;
       has_source = true;
-    } else if (fits(word, "-Wp,* -fsyntax-only -fdump-* -fopt-info* -g3 -ggdb3")) {
+    } else if (fits(word, "-Wp,* -fsyntax-only -fdump-* -fopt-info* -g3 -ggdb3 -O0")) {
       return std::nullopt;
     } else if (fits(word, "-[OgfmWUI]* -w -D_* -DNDEBUG* -std=* -pthread -pedantic* --param=*")) {
       flags.push_back(word);
