@@ -1,3 +1,3 @@
 find_package(CLI11 REQUIRED)
 tarn_bench(scale tarn::tarn tarn_test_support CLI11::CLI11 nlohmann_json::nlohmann_json)
-add_dependencies(bench-scale nightly)
+add_dependencies(bench-scale nightly nightly-reference)

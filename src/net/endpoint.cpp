@@ -94,10 +94,7 @@ void Endpoint::send_frame(Link& link, const Header& header, Payload payload) {
 }
 
 Status Endpoint::link_closed(Link& link, const Status& cause) {
-  if (cause.code == Code::kDenied) {
-    return reworded(cause, "{} refused the connection: {}", link.peer().name, cause.message);
-  }
-  return reworded(cause, "cannot reach {}: {}", link.peer().name, cause.message);
+  return loss_of(link.peer(), cause);
 }
 
 void Endpoint::tidy() { trim_buffer_pool(); }

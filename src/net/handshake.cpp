@@ -126,10 +126,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void begin(std::unique_ptr<Stream> stream) {
     stream_ = std::move(stream);
     timer_.expires_after(kHandshakeTime);
-    timer_.async_wait(weakly(weak_from_this(), [this](std::error_code /*error*/) {
-      fail({Code::kUnreachable, "it did not finish the handshake"});
-    }));
+    timer_.async_wait(weakly(weak_from_this(), [this](std::error_code /*error*/) { give_up(); }));
   }
+
+  // Nothing fails while there is no stream.
+  void swap_stream(std::unique_ptr<Stream>& other) { stream_.swap(other); }
+  bool is_overdue() const { return timer_.expiry() <= asio::steady_timer::clock_type::now(); }
+  void give_up() { fail({Code::kUnreachable, "it did not finish the handshake"}); }
 
   void fail(Status cause) {
     if (!stream_) return;
@@ -324,7 +327,7 @@ class Admitting final : public Exchange {
 
 class Securing final : public Exchange {
  public:
-  using Exchange::Exchange;
+  Securing(EventLoop& loop, Done<Connection> done) : Exchange(loop, std::move(done)), loop_(loop) {}
 
   void start(std::unique_ptr<Stream> stream, Side side, const config::Secret& key) {
     stream->encrypt(side, key);
@@ -333,11 +336,28 @@ class Securing final : public Exchange {
   }
 
  private:
+  // The turn owns the stream meanwhile, as this object may be destroyed.
   void shake_hands() {
-    const auto finished = stream().shake_hands();
+    if (!loop_.has_movers()) return go_on(stream().shake_hands());
+    struct Turn {
+      std::unique_ptr<Stream> stream;
+      Result<bool> finished = false;
+    };
+    const auto turn = std::make_shared<Turn>();
+    swap_stream(turn->stream);
+    loop_.offload_to_mover([turn] { turn->finished = turn->stream->shake_hands(); },
+                           weakly(weak_from_this(), [this, turn] {
+                             swap_stream(turn->stream);
+                             is_overdue() ? give_up() : go_on(turn->finished);
+                           }));
+  }
+
+  void go_on(const Result<bool>& finished) {
     if (!finished.ok()) return fail(finished.status());
     *finished ? succeed({}) : when_readable([this] { shake_hands(); });
   }
+
+  EventLoop& loop_;
 };
 
 }  // namespace

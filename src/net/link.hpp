@@ -24,6 +24,9 @@ std::string name_of(Address address);
 // A node, or a worker of `user`.
 Peer peer_at(Address address, const std::string& user, Lane lane);
 
+// What a call fails with, if its connection to `peer` has failed with `cause`.
+Status loss_of(const Peer& peer, const Status& cause);
+
 class Link : public std::enable_shared_from_this<Link> {
  public:
   // Called only from the loop, never from within a member of the link.

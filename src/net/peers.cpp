@@ -58,16 +58,30 @@ Result<Link*> Peers::link_to(NodeId node, Lane lane) {
   }
   const auto rank = rank_of(node);
   if (!rank) return fault(Code::kUnreachable, "the cluster has no node {}", number(node));
+  Slot& slot = slot_for(node, lane);
+  if (Status due = slot.back_off.check(loop_.now()); !due.ok()) return due;
   const auto link = endpoint_.add_link({.caller = {.role = Caller::Role::kNode, .address = {node}},
                                         .lane = lane,
                                         .name = describe(nodes_[*rank])});
-  slot_for(node, lane) = {link, true};
+  slot = {.link = link, .dialled = true, .back_off = slot.back_off};
   link->await(
       dial(nodes_[*rank], lane, {}, [this, link = link.get()](Result<Connection> connection) {
+        note_dial(link->peer(), connection.status());
         connection.ok() ? open_when_secure(loop_, *link, std::move(*connection))
                         : link->close(connection.status());
       }));
   return link.get();
+}
+
+// A node that returns calls its peers, which ends their pauses. It can't call clients.
+void Peers::note_dial(const Peer& peer, const Status& outcome) {
+  if (credentials_.self.role != Caller::Role::kNode) return;
+  BackOff& back_off = slot_for(peer.caller.address.node, peer.lane).back_off;
+  if (outcome.ok()) {
+    back_off = {};
+  } else {
+    back_off.note_failure(loss_of(peer, outcome), loop_.now(), loop_.random());
+  }
 }
 
 bool Peers::is_connected(NodeId node) const {
@@ -114,6 +128,7 @@ std::shared_ptr<void> Peers::dial(const config::Node& node, Lane lane, Shortcut 
 void Peers::offer(const std::shared_ptr<Link>& link) {
   was_admitted_ = true;
   const NodeId node = link->peer().caller.address.node;
+  for (Slot& lane : slots_[node]) lane.back_off = {};
   Slot& slot = slot_for(node, link->peer().lane);
   if (const auto present = slot.link.lock(); present && present->usable()) {
     // When two nodes dial each other at once, both keep the connection of the lower.

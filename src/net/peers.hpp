@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "net/back_off.hpp"
 #include "net/endpoint.hpp"
 #include "net/handshake.hpp"
 
@@ -25,7 +26,7 @@ class Peers {
   std::optional<std::size_t> rank_of(NodeId node) const;
   std::string name_of(Address address) const;
 
-  // Fails if there is no such node.
+  // Fails if there is no such node. A node also fails for a while after its dials there have.
   Result<Link*> link_to(NodeId node, Lane lane);
 
   // Whether there is an open control link, which either end may have made.
@@ -43,12 +44,14 @@ class Peers {
     std::weak_ptr<Link> link;
     bool dialled = false;
     std::weak_ptr<Link> spare;  // The peer's, in case this end's can't be made.
+    BackOff back_off;
 
     std::shared_ptr<Link> best() const;  // Null if neither is usable.
   };
 
   std::shared_ptr<void> dial(const config::Node& node, Lane lane, Shortcut shortcut,
                              Done<Connection> done);
+  void note_dial(const Peer& peer, const Status& outcome);
   bool is_same_copy(std::uint64_t home);
   Slot& slot_for(NodeId node, Lane lane) { return slots_[node][static_cast<std::size_t>(lane)]; }
 

@@ -76,6 +76,8 @@ class Reachability {
 
   Peer& need(NodeId node);
   bool may_sweep() const;
+  bool are_most_silent() const;
+  bool may_search(const Peer& peer) const;
   void tick();
   void ping(NodeId node);
   void note_answer(NodeId node);
@@ -94,6 +96,7 @@ class Reachability {
   // Counts ticks that ran, so that a pause of this process is nobody's silence.
   Time now_ = Time{} + std::chrono::hours(1);
   bool ticking_ = false;
+  bool are_most_silent_ = false;  // At the last tick.
   Lifetime lifetime_;
 };
 

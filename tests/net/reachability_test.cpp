@@ -92,5 +92,49 @@ TEST(Reachability, FindsTheOneWayRoundThoughItIsAStranger) {
   }
 }
 
+// Counts the pings that one node of a grid sends through third nodes.
+class Crowd final : public Reachability::Owner {
+ public:
+  explicit Crowd(std::uint32_t nodes_on_machine) {
+    for (std::uint32_t node = 0; node < 100; ++node)
+      members_.push_back({.id = NodeId{node}, .machine = std::to_string(node / nodes_on_machine)});
+  }
+
+  // Node 99 calls the first 20, of which the first `silent` don't answer.
+  int searches_within(Duration time, std::uint32_t silent) {
+    for (const Duration end = world_.now() + time; world_.now() < end;) {
+      for (std::uint32_t node = 0; node < 20; ++node) {
+        reachability_.sent(NodeId{node}, true);
+        if (node >= silent) reachability_.heard(NodeId{node}, true);
+      }
+      world_.run_for(milliseconds(100));
+    }
+    return std::exchange(searches_, 0);
+  }
+
+ private:
+  void ping_through(NodeId first, NodeId to, Method /*method*/, Duration /*patience*/,
+                    Done<Buffer> /*done*/) override {
+    searches_ += first != to ? 1 : 0;
+  }
+  void abandon_links(NodeId /*node*/) override {}
+  const std::vector<config::Node>& members() const override { return members_; }
+  bool has_several_machines() const override { return true; }
+  bool are_neighbours(NodeId /*one*/, NodeId /*other*/) const override { return true; }
+
+  sim::World world_{1};
+  Reachability reachability_{world_.start_client(), *this, NodeId{99}};
+  std::vector<config::Node> members_;
+  int searches_ = 0;
+};
+
+TEST(Reachability, SeeksNoDetourWhileMostMachinesAreSilentUnlessThatLasts) {
+  Crowd storm(1);
+  EXPECT_EQ(storm.searches_within(seconds(9), 15), 0);
+  EXPECT_GT(storm.searches_within(seconds(3), 15), 0);
+  EXPECT_GT(Crowd(1).searches_within(seconds(2), 5), 0);
+  EXPECT_GT(Crowd(15).searches_within(seconds(2), 15), 0);
+}
+
 }  // namespace
 }  // namespace tarn::net

@@ -39,6 +39,8 @@ class LinkMeter {
   explicit LinkMeter(net::Transport& transport);
 
   void tick(std::vector<NodeId> peers, bool is_slow, double usual);
+  // Forgets what it has measured, and sends nothing until the next tick.
+  void stop();
   std::optional<double> rate() const { return gauge_.rate(usual_); }
   bool is_in_doubt() const { return gauge_.is_in_doubt(); }
 
@@ -68,6 +70,7 @@ class LinkMeter {
   Time began_;
   Time sound_at_;  // When its gauge was last not low.
   Time due_;
+  int starved_probes_ = 0;  // In a row.
   net::Lifetime lifetime_;
 };
 

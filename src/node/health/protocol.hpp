@@ -14,7 +14,8 @@ struct Report {
   struct Reply {
     placement::UsualRates usual;
     std::optional<placement::Health> health;  // If it is newer than `known`.
-    TARN_FIELDS(usual, health)
+    bool times_link = false;                  // Whether the node is to time its machine's link.
+    TARN_FIELDS(usual, health, times_link)
   };
   placement::Measurements measurements;
   placement::Health known;  // A new judge may not have heard the last word of the old one.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/grid.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/topology.hpp"
@@ -13,8 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTick = 250ms;
 constexpr std::uint64_t kTicksPerReport = 2;
-// It may have a thousand nodes, which have only to say that their disks answer.
-constexpr std::uint64_t kTicksPerReportOnOneMachine = 10;
+// A machine may have a thousand nodes, which have only to say that their disks answer.
+constexpr std::uint64_t kTicksPerQuietReport = 10;
 constexpr Duration kReportDeadline = 1s;
 constexpr Duration kLongestWait = 5s;
 constexpr std::size_t kMostWaiting = 4096;
@@ -79,9 +80,11 @@ void Service::tick() {
   Scheduler& loop = transport_.scheduler();
   loop.after(kTick, lifetime_.guard([this] { tick(); }));
   follow_map();
-  if (!is_on_one_machine_) measure();
-  if (++ticks_ % (is_on_one_machine_ ? kTicksPerReportOnOneMachine : kTicksPerReport) == 0 ||
-      has_bad_news())
+  // While a grid starts, its reports would only search through the relays for a judge.
+  const bool is_quiet =
+      is_on_one_machine_ || (!has_met_judge_ && members_.size() > net::kMaxNodesWithoutGrid);
+  if (!is_quiet) measure();
+  if (++ticks_ % (is_quiet ? kTicksPerQuietReport : kTicksPerReport) == 0 || has_bad_news())
     report();
   judge();
   for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
@@ -92,7 +95,11 @@ void Service::measure() {
   const auto is_slow = [&](placement::Resource resource) {
     return health_.slow.contains(self_) && health_.slow.at(self_).resource == resource;
   };
-  link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link);
+  if (times_link_) {
+    link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link);
+  } else {
+    link_.stop();
+  }
   disk_.tick(nodes_here_, is_slow(placement::Resource::kDisk), usual_.disk);
   processors_.tick(transport_.scheduler().now());
 }
@@ -121,7 +128,9 @@ void Service::report() {
   router_.call(Report{measurements(), health_}, [this](const Result<Report::Reply>& reply) {
     reporting_ = false;
     if (!reply.ok()) return;
+    has_met_judge_ = true;
     usual_ = reply->usual;
+    times_link_ = reply->times_link;
     if (reply->health) learn(*reply->health);
   });
 }
@@ -152,10 +161,11 @@ void Service::answer(NodeId node, const Report& report, const Done<Report::Reply
   if (!judge_)
     return done(blocks::not_leader(kCatalogGroup, server_.host().leader_of(kCatalogGroup)));
   learn(report.known);
-  judge_->hear(node, report.measurements, transport_.scheduler().now());
-  done(Report::Reply{judge_->usual(), health_.version > report.known.version
-                                          ? std::optional(health_)
-                                          : std::nullopt});
+  const Time now = transport_.scheduler().now();
+  judge_->hear(node, report.measurements, now);
+  done(Report::Reply{judge_->usual(),
+                     health_.version > report.known.version ? std::optional(health_) : std::nullopt,
+                     timers_.enlist(node, report.measurements.machine, now)});
 }
 
 void Service::learn(const placement::Health& health) {

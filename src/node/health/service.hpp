@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "node/health/link_timers.hpp"
 #include "node/health/meters.hpp"
 #include "node/health/protocol.hpp"
 #include "store/blocks/router.hpp"
@@ -50,13 +51,16 @@ class Service {
   std::vector<NodeId> peers_;  // With which it times its link.
   std::string machine_;
   std::size_t nodes_here_ = 1;
+  bool times_link_ = false;  // So a cluster that is starting has no echoes until it has a judge.
 
   placement::Health health_;
   placement::UsualRates usual_;
   std::optional<placement::Judge> judge_;
+  LinkTimers timers_;
   std::list<std::pair<Time, Done<placement::Health>>> waiting_;  // For a newer view, oldest first.
   std::uint64_t ticks_ = 0;
   bool reporting_ = false;
+  bool has_met_judge_ = false;
   net::Lifetime lifetime_;
 };
 

@@ -1,15 +1,7 @@
-"""With much memory, a loop that changes under 2,048 elements in each of many blocks is refused. That is about 1% of a real machine's field.
+"""A loop that changes 48 million scattered elements of one group is saved. That is about 1% of a real machine's field.
 
-Promise: docs/program/errors.md lists the limits, and does not have this one. With every majority up there is no error but Conflict (docs/guarantees.md).
-
-What happens, in 9c2dd481: the loop runs, and then fails with "a loop or step has over 512 MiB of scattered writes in one group". That is 45 million elements, or 1% of a group of 37 GB.
-It takes a --memory of over about 24G, as in the manual's example of 64G, since with less the worker keeps whole blocks. It showed in both runs.
-Allow it 12 GiB of memory and 8 of disk. Its array is of bytes, and nearly all unwritten, only to keep it small.
-
-Expected: the loop is saved.
-
-Cause: as in sparse_update_stalls_nodes, every lightly changed block is saved as a patch. Their sum passes kMaxStagedBytes (src/store/blocks/transactions.cpp).
-studies/beyond-memory/2-bound-patches.patch makes the case pass.
+As patches they would pass the limit on a group's staged writes. It takes a --memory of over about 24G to show that, since with less
+the worker keeps whole blocks anyway. The array is of bytes, and nearly all unwritten, only to keep it small.
 """
 
 from rig import Cluster, program, verdict
