@@ -1,0 +1,36 @@
+# Hundreds of nodes that start together
+
+## Problem
+
+In 0.3.0, 300 nodes in network namespaces on six cores were not serving after 40 s, and had made 23,652 connections. A thousand on 32 cores never began a run.
+The host's OpenSSL settings put P-384 first, and handshakes ran on the event loop. The overload then fed itself: late peers were sought through third nodes,
+a detour closed connections that were being made, and slow echoes were repeated larger.
+
+## What each change gains
+
+`./run bench scale network`, on six cores of a 32-core AMD EPYC machine that was also compiling. Each row is one run, and runs of one build differ by up to 4 s.
+
+| build | serving after, s | connections | MB sent |
+|---|---|---|---|
+| all the changes below | 8.2 | 10,218 | 972 |
+| without X25519 | 28.0 | 11,656 | 4,615 |
+| searching for detours while most peers are silent | 8.3 | 11,205 | 1,351 |
+| no pauses between failed dials | 7.5 | 10,032 | 1,662 |
+| no rests after echoes that waited for a core | 8.7 | 9,875 | 2,096 |
+| every node echoes from its start, unasked by the judge | 9.4 | 10,911 | 3,867 |
+| handshakes on another thread, though a node has one core | 9.3 | 10,722 | 897 |
+
+Only X25519 saves time beyond the noise. The others together let a start end even with P-384, so they stay, as a start can be overloaded in other ways.
+Handshakes go to the threads that already encrypt bulk data, which a node has from four threads on. Their gain there was not measured.
+
+## Reports to a judge that isn't there
+
+Those changes left 7.3 to 11.5 s in five runs. A node short of processors reports so four times a second, and while the catalog has no leader each report is
+retried every 50 ms, through the relays. Now a node of a grid measures nothing, and reports every 2.5 s, until it has reached the judge.
+Run in turn, that gave 7.1 and 7.1 s against 7.3 and 8.9. On three cores it served after 35 s.
+
+## What is left
+
+- A profile of the start is flat: the kernel takes 37%, and OpenSSL 19%.
+- The 300 idle nodes use 4.6 cores, and send 1 GB a second, nearly all of it echoes.
+- Dials are bounded in time for each peer, and not in number. A queue of dials would make the peers at its end look silent. That was only reasoned about.
