@@ -23,6 +23,7 @@ using detail::Point4;
 using detail::Slot;
 
 constexpr std::size_t kMostWritesInMemory = std::size_t{256} << 20;
+constexpr std::size_t kMostPinnedBytes = std::size_t{256} << 20;
 
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 bool is_sanitized_alone() { return false; }
@@ -69,11 +70,12 @@ Result<worker::Outcome> LocalLoop::run(const loops::Program& program, loops::Ope
 }
 
 void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
-  // With no block at hand and no place for its own elements, every access comes here.
+  // With no place for its own elements, every write comes here.
   const workspace::BlockTable<std::uintptr_t> no_blocks(arrays_.most_blocks + 1);
-  const std::vector<const std::uintptr_t*> tables(arrays_.slots, no_blocks.data());
+  own_tables_.resize(arrays_.slots);
+  tables_.assign(arrays_.slots, no_blocks.data());
   const std::vector<detail::Target> targets(arrays_.slots);
-  context = {.written = 0, .tables = tables.data(), .targets = targets.data(), .in_body = true};
+  context = {.written = 0, .tables = tables_.data(), .targets = targets.data(), .in_body = true};
   ambient::held.environment = ambient::flag_knowledge.cleared != 0;
   const globals::heap::TrackedLikeMain tracked;  // Later loops may use what it allocates.
   const ambient::LoopInCaller running;
@@ -170,8 +172,28 @@ Bits LocalLoop::read_absent(Slot slot, BlockNumber block, std::uint64_t shifted)
   const ambient::Kept kept;
   const Crew::Turn turn;
   const loops::KnownArray& array = array_in(slot);
-  return read(array,
-              {block, static_cast<std::uint32_t>(shifted) - workspace::low_shift(array, block)});
+  const Bits value = read(
+      array, {block, static_cast<std::uint32_t>(shifted) - workspace::low_shift(array, block)});
+  pin(array, block);
+  return value;
+}
+
+void LocalLoop::pin(const loops::KnownArray& array, BlockNumber block) {
+  Buffer contents = step_.cached_block(array, block);
+  if (contents.empty()) return;
+  for (; pinned_bytes_ > kMostPinnedBytes; pinned_.pop_front()) {
+    *pinned_.front().first = 0;
+    pinned_bytes_ -= pinned_.front().second.size();
+  }
+  auto& table = own_tables_[array.spec.slot];
+  if (table.data() == nullptr) {
+    table = workspace::BlockTable<std::uintptr_t>(array.layout.block_count());
+    tables_[array.spec.slot] = table.data();
+  }
+  table[block] = reinterpret_cast<std::uintptr_t>(contents.data()) -
+                 array.layout.shift_of(block) * array.element_size;
+  pinned_bytes_ += contents.size();
+  pinned_.emplace_back(&table[block], std::move(contents));
 }
 
 Bits LocalLoop::read(const loops::KnownArray& array, layout::Place place) {

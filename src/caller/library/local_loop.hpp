@@ -2,6 +2,8 @@
 // So its body has all of the program's state, and debuggers and sanitizers see it.
 #pragma once
 
+#include <deque>
+
 #include "caller/loops/kept_writes.hpp"
 #include "caller/loops/open_step.hpp"
 #include "worker/execute/lone_lane.hpp"
@@ -49,6 +51,7 @@ class LocalLoop {
   const loops::KnownArray& array_in(detail::Slot slot);
   layout::Place locate(detail::Slot slot, const detail::Point4& index);
   detail::Bits read(const loops::KnownArray& array, layout::Place place);
+  void pin(const loops::KnownArray& array, BlockNumber block);
   void note_write(detail::Slot slot);
   Index iteration() const;
 
@@ -61,6 +64,11 @@ class LocalLoop {
   const std::size_t memory_bytes_;  // For writes.
   const std::shared_ptr<loops::KeptWrites> kept_ =
       std::make_shared<loops::KeptWrites>(memory_bytes_);
+  // By slot, for the reads that a body makes inline. They lead to `pinned_`.
+  std::vector<workspace::BlockTable<std::uintptr_t>> own_tables_;
+  std::vector<const std::uintptr_t*> tables_;
+  std::deque<std::pair<std::uintptr_t*, Buffer>> pinned_;  // The oldest first.
+  std::size_t pinned_bytes_ = 0;
   worker::Outcome outcome_;
   bool is_in_operator_ = false;
   worker::LoneLane lane_;

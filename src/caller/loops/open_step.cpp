@@ -36,6 +36,13 @@ Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
   return total;
 }
 
+Buffer OpenStep::cached_block(const KnownArray& array, BlockNumber block) const {
+  const auto found = cache_.find({array.spec.id, block});
+  const bool is_whole =
+      found != cache_.end() && found->second.is_read && !found->second.only_offset;
+  return is_whole ? found->second.values : Buffer();
+}
+
 std::optional<Bits> OpenStep::read_cached(const KnownArray& array, layout::Place place) {
   const auto found = cache_.find({array.spec.id, place.block});
   if (found == cache_.end()) return std::nullopt;

@@ -16,6 +16,8 @@ class OpenStep {
   OpenStep(Chain& chain, Step& step) : chain_(chain), step_(step) {}
 
   Result<detail::Bits> read(const KnownArray& array, layout::Place place);
+  // After a read() of it: a block without the buffered writes. Empty unless it came whole.
+  Buffer cached_block(const KnownArray& array, BlockNumber block) const;
   Status assign(const Arrays::Pointer& array, layout::Place place, detail::Bits value);
   Status add(const Arrays::Pointer& array, layout::Place place, detail::Bits increment);
   // Keeps a term to be added to a float later, without a read. False if it can't.
