@@ -1,4 +1,4 @@
-tarn_part(worker tarn_exchange tarn_stencil tarn_placement tarn_net tarn_ambient tarn_diagnostics absl::strings)
+tarn_part(worker tarn_exchange tarn_stencil tarn_placement tarn_net tarn_process_state tarn_diagnostics absl::strings)
 file(GLOB nested CONFIGURE_DEPENDS execute/*.cpp launch/*.cpp)
 target_sources(tarn_worker PRIVATE ${nested})
 tarn_runs_on_fibers(tarn_worker PRIVATE)

@@ -3,19 +3,16 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 
-#include "process_state/ambient/fortran_units.hpp"
+#include "process_state/collect.hpp"
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/linking.hpp"
 #include "process_state/globals/start.hpp"
+#include "process_state/install.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/segments.hpp"
 
 namespace tarn::worker {
 namespace {
-
-// That of all launches which are not over. Their threads adopt it. Only the loop's thread uses
-// this.
-std::optional<ambient::ProcessState> process_in_use;
 
 globals::Access access_for(const StartLaunch& message) {
   return message.serial ? globals::Access::kWrite : globals::Access::kRead;
@@ -32,7 +29,8 @@ void check_libraries(Launch& launch) {
 // It has no values. A failure stands if it is a crash, or nothing was to be left in the program.
 Status end_of_rehearsal(const Job& job, const Outcome& outcome) {
   if (outcome.failure && outcome.failure->crashed) return {};
-  if (const void* written = globals::first_write_beside({})) return needs_serial(written);
+  if (const void* written = globals::first_write_beside({}))
+    return process_state::needs_serial(written);
   const std::optional<ambient::Left> left = ambient::take_left();
   if (outcome.failure && (!left || left->state.thread_locals == job.ambient.thread.thread_locals))
     return {};
@@ -107,43 +105,27 @@ void statics::hook_own_modules() {
 }
 
 bool statics::are_set_up(const StartLaunch& message) {
-  return !ambient::have_bodies_opened_units() && !ambient::has_stranded_threads() &&
-         !ambient::has_read_input() && !ambient::have_formats_changed() &&
-         ambient::threads_cause() == nullptr && process_in_use == message.job.ambient.process &&
-         globals::is_applied(message.job.globals, access_for(message));
+  return process_state::is_installed(message.job.ambient, message.job.globals, access_for(message));
 }
 
 Status statics::set_up(const StartLaunch& message) {
-  // Nothing else can stop them. The caller starts another worker.
-  if (!ambient::forget_stranded_threads()) std::_Exit(EXIT_FAILURE);
-  ambient::close_bodies_units();
-  ambient::forget_input_reads();
-  ambient::restore_formats();
-  process_in_use = message.job.ambient.process;
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
-  ambient::note_threads_cause(nullptr);
-  return globals::apply(message.job.globals, access_for(message));
+  return process_state::install(message.job.ambient, message.job.globals, access_for(message));
 }
 
 void statics::heed_write(Launch& launch) {
   check_libraries(launch);
   const void* written = globals::first_write();
   if (written != nullptr && !launch.is_over()) [[unlikely]]
-    launch.give_up(needs_serial(written));
+    launch.give_up(process_state::needs_serial(written));
 }
 
 void statics::check_for_writes(Launch& launch) {
   check_libraries(launch);
   if (ambient::has_read_input()) [[unlikely]]
     launch.give_up({Code::kBodyFailed, ambient::kReadInput});
-  if (!ambient::have_lasting_formats(launch.message().job.ambient.process.formats) &&
-      ambient::have_formats_changed()) [[unlikely]]
-    launch.ask_for_caller(
-        "its body changes the format of std::cout, std::cerr or std::clog, which the next "
-        "iteration would print in. Set it in main, or print with std::printf");
-  if (ambient::have_bodies_opened_units()) [[unlikely]]
-    launch.ask_for_caller(ambient::kOpensUnit);
-  if (const char* cause = ambient::threads_cause(); cause != nullptr) [[unlikely]]
+  if (const char* cause = process_state::cause_to_run_in_program(launch.message().job.ambient))
+      [[unlikely]]
     launch.ask_for_caller(cause);
   heed_write(launch);
   if (errno != EFAULT) [[likely]]
@@ -168,14 +150,14 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
     return;
   }
   if (!segments::divide(message)) return;
-  const std::optional<ambient::Left> left = ambient::take_left();
-  if (!left) return;
-  Result<Buffer> written = globals::written(left->places);
-  outcome.thread = left->state;
-  outcome.status = written.status();
-  if (!written.ok()) return;
-  outcome.statics = std::move(*written);
-  segments::conclude(launch, *left, outcome);
+  auto result = process_state::collect();
+  outcome.status = result.status();
+  if (!result.ok()) return;
+  if (std::optional<process_state::Collected>& collected = *result) {
+    outcome.thread = collected->left.state;
+    outcome.statics = std::move(collected->statics);
+    segments::conclude(launch, collected->left, outcome);
+  }
 }
 
 }  // namespace tarn::worker

@@ -1,8 +1,8 @@
 // Keeps a launch's use of static variables to what a serial loop would make of them.
 //
 // Bodies that run in parallel may only read them. One that writes makes its loop serial, and what
-// that writes goes back to the caller. One that reaches a function-local static's initialiser makes
-// the caller rehearse the loop, as execute/rehearsal.hpp describes.
+// segments write goes back to the caller. One that reaches a function-local static's initialiser
+// makes the caller rehearse the loop, as execute/rehearsal.hpp describes.
 #pragma once
 
 #include "worker/launch/launch.hpp"

@@ -8,8 +8,7 @@
 
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
-#include "process_state/ambient/fortran.hpp"
-#include "process_state/ambient/redirects.hpp"
+#include "process_state/install.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/team.hpp"
@@ -37,7 +36,7 @@ void tune_heap(const node::WorkerSetup& setup) {
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   mathematics_fingerprint();      // It writes signgam, which may soon be among the watched globals.
   statics::hook_own_modules();
-  ambient::redirect_own_modules();
+  process_state::watch_worker(Team::run_region);
   diagnostics::redirect_stops();
   diagnostics::capture_output();
 
@@ -64,10 +63,9 @@ void tune_heap(const node::WorkerSetup& setup) {
 
 void serve_if_worker() {
   const char* text = std::getenv(node::kWorkerVariable);
-  if (text == nullptr) return ambient::watch_fortran_options();
+  if (text == nullptr) return;
   const auto setup = wire::decode<node::WorkerSetup>(Buffer::adopt(absl::HexStringToBytes(text)));
   TARN_CHECK(setup.has_value());
-  openmp::hook_own_modules(Team::run_region);
   serve(*setup);
 }
 

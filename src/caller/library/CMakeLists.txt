@@ -3,13 +3,10 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(tarn SHARED ${sources})
 target_include_directories(tarn PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                        $<INSTALL_INTERFACE:include>)
-target_link_libraries(tarn PRIVATE tarn_loops $<TARGET_OBJECTS:tarn_exact> ${CMAKE_DL_LIBS})
+target_link_libraries(tarn PRIVATE tarn_interposed tarn_loops $<TARGET_OBJECTS:tarn_exact> ${CMAKE_DL_LIBS})
 target_link_options(tarn PRIVATE LINKER:--no-undefined LINKER:--build-id)
 tarn_runs_on_fibers(tarn PRIVATE)
 set_source_files_properties(extremes.cpp missing.cpp PROPERTIES COMPILE_OPTIONS -O3)
-# These define functions of the C library, whose calls from other files must not be inlined.
-file(GLOB interposed CONFIGURE_DEPENDS interposed*.cpp)
-set_source_files_properties(${interposed} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 # A body that is compiled beside this definition can't tell its versions apart.
 set_source_files_properties(body_versions.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 

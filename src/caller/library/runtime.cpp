@@ -16,6 +16,7 @@
 #include "caller/library/report.hpp"
 #include "caller/library/saves.hpp"
 #include "net/offloaded_work.hpp"
+#include "process_state/capture.hpp"
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/heap.hpp"
 #include "process_state/globals/start.hpp"
@@ -153,7 +154,7 @@ void before_main(const char* built_with) {
   check_version(built_with);
   globals::mark_start();
   worker::serve_if_worker();
-  openmp::hook_own_modules(Crew::run);
+  process_state::watch_program(Crew::run);
   if (runs_bodies_itself()) prepare_local_loops();
   has_own_executable = !runs_bodies_itself();
   is_in_main = true;
@@ -201,9 +202,7 @@ Buffer capture_globals(std::span<const globals::Range> roots) {
 
 ambient::Settings capture_settings() {
   if (!has_own_executable) return {.thread = {.error_number = errno}};
-  ambient::Settings settings = ambient::Settings::capture();
-  openmp::describe_teams(settings);
-  return settings;
+  return process_state::capture_settings();
 }
 
 void raise(std::string_view what, const Status& status) {

@@ -247,7 +247,7 @@ bool Ambient::is_in_region() { return omp_get_level != nullptr && omp_get_level(
 
 bool Ambient::is_in_team() { return omp_in_parallel != nullptr && omp_in_parallel() != 0; }
 
-void Ambient::note_file_use(const char* path, bool /*has_failed*/) {
+void Ambient::note_file_use(const char* path) {
   has_used_files_ = true;
   const Kept kept;
   if (path == nullptr || !is_in_workers_folder(path)) return;

@@ -176,7 +176,7 @@ class Ambient {
   void ask_for_caller(const char* cause) { object({cause, Remedy::kSerial}); }
   void refuse(std::string cause);
   static bool is_in_team();  // Of more than this thread.
-  void note_file_use(const char* path, bool has_failed);
+  void note_file_use(const char* path);
   bool may_share_files() const { return own_files_->may_share(); }
   int disk_fault() const { return own_files_->disk_fault(); }
 

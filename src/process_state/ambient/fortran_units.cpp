@@ -2,11 +2,9 @@
 
 #include <absl/strings/match.h>
 #include <dlfcn.h>
-#include <fcntl.h>
 
 #include <array>
 #include <atomic>
-#include <cerrno>
 #include <cstring>
 #include <mutex>
 
@@ -41,13 +39,10 @@ struct Opening : Statement {
 };
 constexpr std::int32_t kFailed = 3, kHasStatus = 1 << 5;
 constexpr std::int32_t kOpensFile = 1 << 8, kOpensKind = 1 << 9, kOpensNewUnit = 1 << 23;
-constexpr std::int32_t kOpensWithAction = 1 << 14;
 // blank, delim, pad, decimal, round and sign.
 constexpr std::int32_t kOpensWithModes = 1 << 12 | 1 << 15 | 1 << 16 | 1 << 18 | 1 << 20 | 1 << 21;
 constexpr std::int32_t kInquiresIfOpen = 1 << 8, kInquiresOfFile = 1 << 14;
 constexpr std::int32_t kInquiresFurther = ~(2 * kInquiresIfOpen - 1);
-// action, write and readwrite.
-constexpr std::int32_t kInquiresIfWritable = 1 << 19 | 1 << 28 | 1 << 29;
 
 enum class Verb : std::uint8_t {
   kOpen,
@@ -73,18 +68,7 @@ std::set<int>& units() {
   return open;
 }
 
-// Those that bodies have opened with no action, and that only a worker's confinement may have made
-// read-only.
-std::set<int>& unwritable_units() {
-  static auto& open = *new std::set<int>;
-  return open;
-}
-
 std::atomic<bool> has_body_opened = false;
-
-// Where this thread is in a body's `open` that names no action.
-enum class Access : std::uint8_t { kNamed, kTriesToWrite, kOnlyReads };
-[[gnu::tls_model("initial-exec")]] constinit thread_local Access access_of_open = Access::kNamed;
 
 bool is_terminals(int unit) { return unit == 0 || unit == 5 || unit == 6; }
 
@@ -102,59 +86,6 @@ void note(Verb verb, const Statement& done) {
 bool is_private(const Opening& opening) {
   return (opening.flags & kOpensNewUnit) != 0 && (opening.flags & kOpensKind) != 0 &&
          absl::StartsWithIgnoreCase({opening.kind, opening.kind_length}, "scratch");
-}
-
-void note_shared_unit() {
-  has_body_opened = true;
-  if (Ambient::current() != nullptr) diagnostics::stop(kOpensUnit);
-}
-
-// GNU's extensions can write to a unit without a statement.
-bool may_write_unseen() {
-  const Kept kept;
-  return std::ranges::any_of(globals::program_objects(), [](const globals::Object& object) {
-    return std::ranges::any_of(object.imports(), [](std::string_view name) {
-      return name.starts_with("_gfortran_fputc") || name.starts_with("_gfortran_fnum");
-    });
-  });
-}
-
-bool is_unwritable(int unit) {
-  const std::lock_guard lock(mutex);
-  return unwritable_units().contains(unit);
-}
-
-[[noreturn]] void refuse_unwritable(const char* use) {
-  diagnostics::stop(fmt::format(
-      "the body {} a file that its Fortran opened with no action, and a worker may only "
-      "read that file. Open it with action='read', and write it in main",
-      use));
-}
-
-// libgfortran would give `iostat` an error, or `inquire` an answer, that a plain loop doesn't get.
-void check_writable(Verb verb, const Statement& statement) {
-  if (!has_body_opened) return;
-  if ((verb == Verb::kWrite || verb == Verb::kEndFile) && is_unwritable(statement.unit))
-    refuse_unwritable("wrote to");
-  if (verb == Verb::kOpen &&
-      (statement.flags & (kOpensWithAction | kOpensNewUnit)) == kOpensWithAction &&
-      is_unwritable(statement.unit))
-    refuse_unwritable("gave an action to");
-  if (verb != Verb::kInquire || (statement.flags & kInquiresIfWritable) == 0) return;
-  std::unique_lock lock(mutex);
-  const bool may_be_unwritable = (statement.flags & kInquiresOfFile) != 0
-                                     ? !unwritable_units().empty()
-                                     : unwritable_units().contains(statement.unit);
-  lock.unlock();
-  if (may_be_unwritable) refuse_unwritable("asked whether it can write to");
-}
-
-// After an `open` or a `close`.
-void note_access(Verb verb, const Statement& done, Access access) {
-  if ((done.flags & kFailed) != 0) return;
-  const std::lock_guard lock(mutex);
-  if (access == Access::kOnlyReads) unwritable_units().insert(done.unit);
-  if (verb == Verb::kClose) unwritable_units().erase(done.unit);
 }
 
 [[gnu::section("tarn_fortran"), gnu::noinline]] void pass_on(Function real, Statement* statement) {
@@ -182,10 +113,10 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
     diagnostics::stop(
         "the body changed the settings of Fortran's terminal, which main would not see. Put them "
         "in each statement");
-  if (verb == Verb::kOpen && !is_private(*static_cast<Opening*>(statement))) note_shared_unit();
-  check_writable(verb, *statement);
-  if (verb == Verb::kOpen && (statement->flags & kOpensWithAction) == 0)
-    access_of_open = Access::kTriesToWrite;
+  if (verb == Verb::kOpen && !is_private(*static_cast<Opening*>(statement))) {
+    has_body_opened = true;
+    diagnostics::stop(kOpensUnit);
+  }
   const bool changes_units = verb == Verb::kOpen || verb == Verb::kClose;
   if (changes_units || verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;
   pass_on(real, statement);
@@ -193,7 +124,6 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
   --held.locks;
   const Kept kept;
   note(verb, *statement);
-  note_access(verb, *statement, std::exchange(access_of_open, Access::kNamed));
 }
 
 void close(int unit) {
@@ -265,20 +195,11 @@ bool passes_on_a_statement(const void* code) {
   return code >= &__start_tarn_fortran && code < &__stop_tarn_fortran;
 }
 
-bool will_open_for_reading(int flags) {
-  if (access_of_open != Access::kTriesToWrite || (errno != EACCES && errno != EROFS) ||
-      (flags & (O_ACCMODE | O_TRUNC | O_EXCL)) != O_RDWR || may_write_unseen())
-    return false;
-  access_of_open = Access::kOnlyReads;
-  return true;
-}
-
 bool have_bodies_opened_units() { return has_body_opened; }
 
 void close_bodies_units() {
   const std::lock_guard lock(mutex);
   for (const int unit : std::exchange(units(), {})) close(unit);
-  unwritable_units().clear();
   has_body_opened = false;
 }
 

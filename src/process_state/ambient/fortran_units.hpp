@@ -1,5 +1,5 @@
 // libgfortran's table of units is each process's own, so a body must not use a unit that main has
-// open, or leave one of its own open. All its threads share it, so a body that opens one is serial.
+// open. All its threads share it, so a body that opens one runs in the program.
 #pragma once
 
 #include <set>
@@ -16,10 +16,6 @@ std::set<int> open_fortran_units();
 
 // Whether this code of the runtime's only hands a body's statement to libgfortran.
 bool passes_on_a_statement(const void* code);
-
-// After open(2) has failed with these flags, and set errno: whether libgfortran will try again for
-// reading alone. If so, a body that then writes to that unit is stopped.
-bool will_open_for_reading(int flags);
 
 // In a worker: whether a body has tried to open a shared one since close_bodies_units(). Quick.
 bool have_bodies_opened_units();

@@ -1,12 +1,14 @@
 #include "worker/execute/rehearsal.hpp"
 
+#include "process_state/collect.hpp"
 #include "process_state/globals/globals.hpp"
-#include "process_state/globals/system_libraries.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
 namespace {
+
+using process_state::needs_serial;
 
 using detail::Bits;
 using detail::context;
@@ -23,17 +25,6 @@ Status must_go_on(const void* guard) {
 }
 
 }  // namespace
-
-Status needs_serial(const void* written) {
-  if (globals::system_library_at(globals::address_of(written)) != nullptr)
-    return fault(Code::kNeedsSerial, "its body writes {}. {}", globals::describe(written),
-                 globals::kCureForLibrary);
-  return fault(Code::kNeedsSerial,
-               "its body writes {}. To keep it parallel, make scratch space local "
-               "(in Fortran, compile with -frecursive), fill tables before the loop, and count "
-               "with reduce",
-               globals::describe(written));
-}
 
 void Rehearsal::enter(const void* guard) {
   ++entries_;

@@ -17,9 +17,6 @@ namespace tarn::worker {
 
 class ThreadScheduler;
 
-// Why a loop is serial whose body has written there.
-Status needs_serial(const void* written);
-
 class Rehearsal {
  public:
   explicit Rehearsal(ThreadScheduler& thread) : thread_(thread) {}

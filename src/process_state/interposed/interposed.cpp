@@ -1,6 +1,6 @@
 // The functions of the thread's and process's state that are interposed, apart from those in the
 // files beside this.
-#include "caller/library/interposed.hpp"
+#include "process_state/interposed/interposed.hpp"
 
 #include <execinfo.h>
 #include <pthread.h>

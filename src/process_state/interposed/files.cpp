@@ -14,8 +14,8 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "caller/library/interposed.hpp"
 #include "process_state/ambient/fortran_units.hpp"
+#include "process_state/interposed/interposed.hpp"
 
 namespace tarn::ambient {
 namespace {
@@ -62,8 +62,7 @@ bool is_own_file(const void* code, const char* path) {
 
 // A path that leads nowhere here may well lead somewhere for main, unless it is the system's.
 void check_path(const void* code, const char* path, bool has_failed) {
-  if (Ambient* ambient = ambient_of(code))
-    ambient->note_file_use(path, has_failed && errno == ENOENT);
+  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(path);
   if (Descriptors* descriptors = descriptors_of(code); descriptors != nullptr && path != nullptr)
     descriptors->note_path(path);
   if (ambient_of(code) == nullptr && is_own_file(code, path))
@@ -127,11 +126,6 @@ int opened(const void* code, const char* path, int descriptor) {
     note_opened_input(*descriptors, path, descriptor);
   }
   return descriptor;
-}
-
-int opened(const void* code, const char* path, int flags, int descriptor) {
-  return descriptor < 0 && will_open_for_reading(flags) ? descriptor
-                                                        : opened(code, path, descriptor);
 }
 
 // Null if it starts from a folder that has been checked already.
@@ -204,13 +198,11 @@ int changed_mode(const void* code, int result) {
   return result;
 }
 
-// A folder's entries are as if each had been looked for, as main's $TMPDIR may have others.
 void check_listing(const void* code, const char* folder) {
   if (folder == nullptr || descriptors_of(code) == nullptr) return;
   const Kept kept;
-  const std::string entries = std::string(folder) + "/*";
   descriptors_of(code)->note_path((std::string(folder) + kListing).c_str());
-  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(entries.c_str(), true);
+  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(folder);
 }
 
 int listed(const void* code, const char* folder, int result) {
@@ -219,7 +211,7 @@ int listed(const void* code, const char* folder, int result) {
 }
 
 int matched(const void* code, const char* pattern, int result) {
-  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(pattern, true);
+  if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(pattern);
   check_path(code, pattern, result != 0);
   return result;
 }
@@ -232,7 +224,7 @@ int matched(const void* code, const char* pattern, int result) {
 #define TARN_OPEN(name)                                                                         \
   TARN_INTERPOSE(int, name, (const char* path, int flags, ...), std::va_list rest;              \
                  va_start(rest, flags); const mode_t mode = va_arg(rest, mode_t); va_end(rest); \
-                 return opened(caller, path, flags, real(path, flags, mode)))
+                 return opened(caller, path, real(path, flags, mode)))
 
 #define TARN_OPEN_AT(name)                                                           \
   TARN_INTERPOSE(                                                                    \
@@ -245,9 +237,9 @@ TARN_OPEN_AT(openat64)
 TARN_OPEN(open)
 TARN_OPEN(open64)
 TARN_INTERPOSE(int, __open_2, (const char* path, int flags),
-               return opened(caller, path, flags, real(path, flags)))
+               return opened(caller, path, real(path, flags)))
 TARN_INTERPOSE(int, __open64_2, (const char* path, int flags),
-               return opened(caller, path, flags, real(path, flags)))
+               return opened(caller, path, real(path, flags)))
 TARN_PATH(std::FILE*, fopen, (const char* path, const char* mode), (path, mode))
 TARN_PATH(std::FILE*, fopen64, (const char* path, const char* mode), (path, mode))
 TARN_PATH(int, access, (const char* path, int mode), (path, mode))

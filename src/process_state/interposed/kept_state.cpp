@@ -4,8 +4,8 @@
 #include <ctime>
 #include <cwchar>
 
-#include "caller/library/interposed.hpp"
 #include "process_state/globals/start.hpp"
+#include "process_state/interposed/interposed.hpp"
 
 namespace tarn::ambient {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstdio>
 #include <cwchar>
 
-#include "caller/library/interposed.hpp"
+#include "process_state/interposed/interposed.hpp"
 
 namespace tarn::ambient {
 namespace {

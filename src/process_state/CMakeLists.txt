@@ -1,0 +1,1 @@
+tarn_part(process_state tarn_ambient)
