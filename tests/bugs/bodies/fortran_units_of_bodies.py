@@ -32,20 +32,22 @@ end function
 program = rig.program(
     """
 #include <cstdio>
+#include <future>
 #include <tarn/tarn.hpp>
 extern "C" int look_up(int, int);
 int main() {
   const auto domain = tarn::Domain(2000).distributed(tarn::Distribution::block, {100});
+  std::printf("%d ", tarn::reduce(tarn::Domain(9), tarn::max, [](tarn::Index k) { return std::async(std::launch::async, look_up, 0, k).get(); }));
   for (const int way : {0, 1, 2}) {
     const auto got = tarn::collect(domain, [=](tarn::Index k) { return look_up(way, k); });
     int wrong = 0;
     for (int k = 0; k < 2000; ++k) wrong += got[k] != 1 + (way == 0 ? k % 50 : k);
     std::printf("%d ", wrong);
   }
-  std::printf("%d", look_up(2, 0));
+  std::printf("%d ", look_up(2, 0));
 }
 """,
     "own.f90",
 )
 done = rig.Cluster(3, "--threads", 2).run(program)
-rig.verdict(done.stdout == "0 0 0 2001", f"wrong values of each loop: {done.stdout}")
+rig.verdict(done.stdout == "9 0 0 0 2001 ", f"wrong values of each loop: {done.stdout}")

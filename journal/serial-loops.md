@@ -1,0 +1,48 @@
+# Serial loops run in the program
+
+## The problem
+
+A loop whose body writes a static ran on one worker, which had to pass for `main`'s process and then hand its changes back. Each fix
+added a guess: which blocks had leaked, whether a sleeping body waited for a thread of `main`'s, what `strtok` pointed to. Seven cases
+still gave wrong answers or hung.
+
+## Options
+
+| option | verdict |
+|---|---|
+| imitate more | reasoned only. A disguised pointer can't be told from a leak, nor a spin from a computation |
+| run in the program, and undo a try that fails or conflicts | this was `TARN_DEBUG`. It can't be done beside a running thread, or for a library's state |
+| **run in the program, once, under locks** | chosen. A plain loop that throws leaves its statics changed too, so nothing needs undoing |
+
+What had to go was the silent second run. A conflict is prevented by locking first. A lost worker is made good from the kept writes.
+
+Segments stay, as they are the only way for scratch space to use every node. They are used only if the bodies leave nothing that plain pointers
+don't lead to. A step that must replay such a loop runs it on workers again, and takes only its writes.
+
+## Figures
+
+Seconds from `./run bench serial`, on three nodes of two threads that share five cores of a busy machine. The two builds ran in turn, three
+times each. A run times each loop four times, and these are the ranges of the last three. Loops have ten million iterations unless stated.
+
+| a serial loop with | in a worker (0.3.0) | in the program |
+|---|---|---|
+| no array | 0.015–0.021 | 0.010–0.037 |
+| an assignment | 2.6–3.5 | 0.75–1.08 |
+| a read | 0.048–0.070 | 0.068–0.150 |
+| a million scattered reads | 0.036–0.063 | 0.078–0.155 |
+| scratch space, so in segments | 0.044–0.055 | 0.047–0.074 |
+| 10 assignments, 50 times | 0.10–0.15 | 0.27–1.06 |
+
+So a short loop costs at least 3 ms more. It now takes locks, though that part was not timed alone. On one machine these figures don't show that
+all the blocks cross the program's own link.
+
+## What failed
+
+- **Reading through the step's cache,** as `TARN_DEBUG` did, took 0.63–0.85 s for the loop with a read, and 0.20–0.24 s for the scattered one, in one
+  run. Whole blocks now go into the table that a body reads inline.
+- **Deleting the segments' watchdog,** since the caller's alarms also watch them. After a stalled tile the patience is 16 s, so
+  `bodies/stencil_starves_set_up` took 21 s for 6.6. It is back.
+
+## What it costs
+
+A crash in a serial body ends the program. Every open array is locked, used or not. A thread that the body waits for can't write one.
