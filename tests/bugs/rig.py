@@ -5,6 +5,7 @@ bug, and 2 if it could not tell. Its last line says what it saw.
 """
 
 import atexit
+import glob
 import os
 import shutil
 import signal
@@ -85,9 +86,9 @@ def program(source: str, *flags: object, name: str = "program") -> Path:
 
 def children(pid: int) -> list[int]:
     found: list[int] = []
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+    for path in glob.glob(f"/proc/{pid}/task/*/children"):
         try:
-            found += map(int, path.read_text().split())
+            found += map(int, Path(path).read_text().split())
         except OSError:
             pass
     return found

@@ -1,8 +1,6 @@
 #include "caller/library/job_draft.hpp"
 
 #include "caller/library/runtime.hpp"
-#include "process_state/ambient/openmp.hpp"
-#include "process_state/globals/globals.hpp"
 
 namespace tarn::library {
 namespace {
@@ -16,23 +14,26 @@ constexpr const char* kUsesTeamsMemory =
 JobDraft::JobDraft(loops::Program& program, loops::Operation operation,
                    std::optional<globals::PendingWrites>& statics,
                    const std::optional<ambient::ThreadState>& thread)
-    : program_(program), operation_(std::move(operation)), statics_(statics), thread_(thread) {
+    : program_(program),
+      operation_(std::move(operation)),
+      statics_(statics),
+      thread_(thread),
+      variables_(is_own_worker()) {
   worker::Job& job = operation_.job;
-  job.ambient.thread.team = team_;
   // A single call has nothing to wait for, unless it is another thread of the program.
   if (std::holds_alternative<loops::Operation::Loop>(operation_.kind) || job.ambient.has_threads)
     job.watched_after = 0;
-  send(capture_globals(roots_));
+  send();
 }
 
 bool JobDraft::revise(recovery::Next next, worker::Outcome& outcome) {
   switch (next) {
     case recovery::Next::kSendTables:
-      return send(globals::capture_more_than(captured_, roots_));
+      return variables_.add_tables() && send();
     case recovery::Next::kSendLibraries: {
-      Result<Buffer> with = globals::capture_with(outcome.status.subject, captured_, roots_);
-      if (!with.ok()) outcome.status = with.status();
-      return with.ok() && send(std::move(*with));
+      const Status added = variables_.add_libraries(outcome.status.subject);
+      if (!added.ok()) outcome.status = added;
+      return added.ok() && send();
     }
     case recovery::Next::kSendMemory:
       return send_more_memory(outcome);
@@ -54,20 +55,17 @@ void JobDraft::restore_output(worker::Outcome& outcome) const {
     outcome.output.add(printed_);
 }
 
-bool JobDraft::send(std::optional<Buffer> captured) {
-  if (!captured) return false;
-  captured_ = std::move(*captured);
+bool JobDraft::send() {
   worker::Job& job = operation_.job;
   job.known_failure.reset();
-  job.globals = statics_ ? statics_->over(captured_) : captured_;
-  // Which libraries' thread_local variables travel is settled with the globals.
-  if (!captured_.empty()) job.ambient.thread.thread_locals = ambient::capture_thread_locals();
+  job.globals = statics_ ? statics_->over(variables_.statics()) : variables_.statics();
+  variables_.add_to(job.ambient.thread);
   if (thread_) job.ambient.thread.go_on_from(*thread_);
   return true;
 }
 
 bool JobDraft::send_more_memory(worker::Outcome& outcome) {
-  if (send(globals::capture_more_after(captured_, roots_))) return true;
+  if (variables_.add_memory()) return send();
   if (!openmp::has_had_team()) return false;
   const worker::CodeAddress kernel = operation_.serial_substitute.value_or(operation_.job.kernel);
   program_.serial_kernels.add(kernel, kUsesTeamsMemory);
@@ -85,8 +83,9 @@ bool JobDraft::allow_overrun(Index iteration) {
   // Several sweeps are first tried one by one, to find which it is.
   if (!has_stalled_tile_ || loop->sweeps == 1)
     program_.longest_iteration = loops::more_patient(program_.longest_iteration);
-  return !has_stalled_tile_ &&
-         send(operation_.job.ambient.has_threads ? capture_globals(roots_) : captured_);
+  if (has_stalled_tile_) return false;
+  if (operation_.job.ambient.has_threads) variables_.capture_again();
+  return send();
 }
 
 }  // namespace tarn::library

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "caller/loops/chain.hpp"
+#include "process_state/capture.hpp"
 #include "process_state/globals/pending.hpp"
 
 namespace tarn::library {
@@ -27,7 +28,7 @@ class JobDraft {
   bool has_stalled_tile() const { return has_stalled_tile_; }
 
  private:
-  bool send(std::optional<Buffer> captured);
+  bool send();
   bool send_more_memory(worker::Outcome& outcome);
   bool allow_overrun(Index iteration);
 
@@ -35,9 +36,7 @@ class JobDraft {
   loops::Operation operation_;
   std::optional<globals::PendingWrites>& statics_;
   const std::optional<ambient::ThreadState>& thread_;
-  const ambient::TeamValues team_ = ambient::TeamValues::capture();
-  const std::vector<globals::Range> roots_ = team_.places();
-  Buffer captured_;
+  process_state::Variables variables_;
   diagnostics::Output printed_;  // By the try that found the job's known failure.
   bool has_stalled_tile_ = false;
 };

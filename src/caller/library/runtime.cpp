@@ -196,9 +196,7 @@ loops::Program& program(std::string_view what) {
 
 bool is_forked_child() { return is_forked; }
 
-Buffer capture_globals(std::span<const globals::Range> roots) {
-  return has_own_executable ? globals::capture(roots) : Buffer();
-}
+bool is_own_worker() { return has_own_executable; }
 
 ambient::Settings capture_settings() {
   if (!has_own_executable) return {.thread = {.error_number = errno}};

@@ -20,8 +20,8 @@ loops::Program& program(std::string_view what);
 // Such a process can't use the connection, or wait for its parent's saves.
 bool is_forked_child();
 
-// The program's globals, for its workers.
-Buffer capture_globals(std::span<const globals::Range> roots);
+// Whether the program's workers run its own executable. Only then does its state travel.
+bool is_own_worker();
 ambient::Settings capture_settings();
 
 // What kRuledOut is thrown as. To users it is a plain Error.
