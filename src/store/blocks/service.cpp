@@ -273,12 +273,6 @@ std::vector<ArrayId> Service::locked_by(const CallId& lock) const {
   return arrays;
 }
 
-bool Service::holds_blocks() const {
-  return std::ranges::any_of(parts_->members, [](const auto& item) {
-    return !item.second.replica->state().versions().ends().empty();
-  });
-}
-
 void Service::tidy() {
   parts_->node.leases.note_idleness();
   parts_->remove_retired();

@@ -44,9 +44,6 @@ class Service {
   // the blobs that they then lacked or have found damaged since.
   std::set<GroupId> incomplete();
 
-  // Whether any replica here has a block that was written.
-  bool holds_blocks() const;
-
   // See Server::tidy.
   void tidy();
 

@@ -100,7 +100,6 @@ class Directory {
                                  std::uint64_t quota) const;
 
   void renumber(std::uint64_t salt) { last_id_ = runs_.begin_run(last_id_, salt); }
-  bool has_had_arrays() const { return !runs_.through(last_id_).empty(); }
   // The IDs that this leader will hand out next, and those and all earlier ones.
   RangeSet next_ids() const;
   RangeSet own_ids() const { return runs_.through(last_id_ + kIdsAhead); }

@@ -294,23 +294,11 @@ void Service::read_last_map() {
   if (!parts_->remembered && applied.version > 0) parts_->remembered = applied;
 }
 
-const ClusterMap* Service::last_map() const {
-  const std::optional<ClusterMap>& remembered = parts_->remembered;
-  if (!remembered) return nullptr;
-  return remembered->version > map().version ? &*remembered : &map();
-}
-
 void Service::recall_map() {
   if (parts_->remembered) parts_->cache.learn(*parts_->remembered);
 }
 
 void Service::recall_map(const ClusterMap& map) { parts_->cache.learn(map); }
-
-void Service::read_map(Done<ClusterMap> done) { parts_->router.call(ReadMap{}, std::move(done)); }
-
-bool Service::has_had_arrays() const {
-  return parts_->replica.state().directory().has_had_arrays();
-}
 
 void Service::has_left(GroupId group, NodeId node, Done<bool> done) {
   parts_->router.call(HasLeft{group, node}, std::move(done));

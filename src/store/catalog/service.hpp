@@ -57,24 +57,18 @@ class Service {
   const ClusterMap& map() const;
   // Call it once the host has read its log.
   void read_last_map();
-  // The newer of map() and the one that the catalog last sent, perhaps before this node restarted.
-  // Null if it has never sent one to this disk.
-  const ClusterMap* last_map() const;
-  // Makes that the map(). This is for a catalog that has been lost: otherwise it could be one of a
-  // history that the cluster has left behind.
+  // Takes up the map that the catalog last sent, perhaps before this node restarted. This is for a
+  // catalog that has been lost: otherwise it could be one of a history that the cluster has left
+  // behind.
   void recall_map();
   // The same for one that another node remembers, if it is newer.
   void recall_map(const ClusterMap& map);
-  // Asks the catalog's leader. What the nodes have cached may be of another history.
-  void read_map(Done<ClusterMap> done);
   Rights& rights();
   Lengths& lengths();
   // See server::Server::tidy.
   void tidy();
   // Asks the group's leader whether the group has committed to going on without `node`.
   void has_left(GroupId group, NodeId node, Done<bool> done);
-  // As far as this node's replica knows, if it has one.
-  bool has_had_arrays() const;
 
  private:
   struct Parts;
