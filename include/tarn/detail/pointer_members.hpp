@@ -30,9 +30,9 @@ concept Taken = kTaking == Taking::kAll ||
 template <Taking kTaking, std::size_t kPlace>
 struct AnyMember {
   template <class T>
-  // NOLINTNEXTLINE(google-explicit-constructor): it stands for a member's initialiser.
+  // It stands for a member's initialiser.
   requires Taken<T, kTaking>
-  operator T() const;
+  operator T() const;  // NOLINT(google-explicit-constructor)
 
  private:
   // Were it deleted, clang would go on to try the member's own first member.
