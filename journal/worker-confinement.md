@@ -42,3 +42,23 @@ anywhere, each folder above a hidden one is allowed entry by entry. That cost 0.
 Memory is capped by watching the resident size rather than with `RLIMIT_AS` or `RLIMIT_DATA`, which
 would count fiber stacks that are reserved but never touched. Control groups would be exact, but need
 delegation from root. Both were only reasoned about.
+
+## Hiding other nodes
+
+A readable tree may hold other nodes of the same account. Landlock's rules are fixed when a worker starts, so a node searched for those, and [missed some](bugs/far-node-readable.md) after each of two fixes.
+
+Now Landlock allows only the system's libraries. Seccomp passes each open for reading to a thread of the node, which opens the file, judges it by its owner and mode, and hands it over.
+If it declines, the call goes on under Landlock, so a mistake in reading the path can only deny. The kernel opens a program's loader with no system call, so `tarn-confine` judges that one file the same way.
+
+| a user's program on three shared nodes | with the search | now |
+|---|---|---|
+| its first loop, which starts its workers | 42, 40 and 40 ms | 50, 59 and 54 ms |
+| an open and close in a body, of 5,000 | 13, 14 and 13 µs | 97, 109 and 99 µs |
+
+Each figure is a median of 11 runs. Release 0.3.0 and the new build, which has other changes too, ran alternately on three cores of that machine, at a load average of about 190. The operator's workers under `tarn up` don't go this way.
+
+These were only reasoned about:
+
+- Opening all of `/usr` in the node would be simpler, but no worker could then start where a parent may not read its child's memory.
+- A pool of threads for all workers would let one user's hung file system stop the others. With a thread each, one worker's opens are made one at a time.
+- A file's mode alone would show other workers' temporary files, so the folders above it count too.

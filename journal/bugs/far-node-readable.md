@@ -11,7 +11,7 @@ workers could read its folder has ended them, which that node shows by its link.
 
 **Tests.** `node.FarNeighbour`. A tester (model) of the fix found that keys beside a stopped cluster were missed: `operate/stopped_cluster_readable`.
 Another found that hiding a user's own key closed their home to bodies, so only keys that the node's account can read are hidden: `operate/own_key_closes_home`.
-What the search can't list is still missed: `operate/unlisted_node_readable`.
+What the search can't list was still missed: `operate/unlisted_node_readable`. So the search has [given way](../worker-confinement.md#hiding-other-nodes) to judging each open, and its tests to `node.LentTree`.
 
 **Cost.** A start lists every folder under `--allow-read` once, and waits up to 3 s for that.
 

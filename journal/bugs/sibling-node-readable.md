@@ -11,5 +11,4 @@ Searching all readable trees for marks lost, as they may be whole file systems. 
 
 **Tests.** The case and `NeighboursTest`. **Cost.** One pass over `/proc` every two seconds and for each user's worker, except under `tarn up`.
 
-**Left.** A node that starts in a readable folder elsewhere is exposed for up to two seconds to the workers that were running. One that never ran together with this
-node, and is not beside it, is not known.
+**Since.** That [missed nodes](far-node-readable.md), and has [given way](../worker-confinement.md#hiding-other-nodes) to judging each open.

@@ -16,9 +16,11 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <memory>
 
+#include "base/os/passing.hpp"
 #include "node/worker_ends.hpp"
 
 namespace tarn::node {
@@ -62,6 +64,9 @@ constexpr std::string_view kAllowedCalls =
     "stat lstat newfstatat statx statfs access faccessat faccessat2 readlink readlinkat chdir "
     "mkdir mkdirat rmdir unlink unlinkat rename renameat execve";
 
+// Which argument has the flags.
+constexpr std::array kFlagsOfOpens{std::pair{"open", 1U}, std::pair{"openat", 2U}};
+
 class Filter {
  public:
   explicit Filter(std::uint32_t otherwise) : context_(seccomp_init(otherwise), seccomp_release) {}
@@ -82,6 +87,9 @@ class Filter {
     if (error_ == 0) error_ = seccomp_load(context_.get());
     return error_ == 0 ? Status{} : os::system_fault(-error_, "filter system calls");
   }
+
+  // Once it is loaded.
+  os::Descriptor listener() const { return os::Descriptor(seccomp_notify_fd(context_.get())); }
 
  private:
   std::unique_ptr<void, void (*)(void*)> context_;
@@ -137,7 +145,7 @@ void allow_sending(Filter& filter) {
 
 void allow_file_control(Filter& filter) {
   // Older Landlock lets a file that may only be read be truncated as it is opened.
-  for (const auto& [call, flags] : {std::pair{"open", 1U}, {"openat", 2U}}) {
+  for (const auto& [call, flags] : kFlagsOfOpens) {
     filter.allow(call, {has_bits(flags, O_TRUNC, 0)});
     filter.allow(call, {has_bits(flags, O_ACCMODE, O_WRONLY)});
     filter.allow(call, {has_bits(flags, O_ACCMODE, O_RDWR)});
@@ -146,7 +154,8 @@ void allow_file_control(Filter& filter) {
                             F_SETLK, F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW}) {
     filter.allow("fcntl", {equals(1, command)});
   }
-  for (const int request : {FIONBIO, FIONREAD, TCGETS}) filter.allow("ioctl", {equals(1, request)});
+  for (const int request : {FIONBIO, FIONREAD, FIOCLEX, FIONCLEX, TCGETS})
+    filter.allow("ioctl", {equals(1, request)});
 }
 
 // Also keeps a worker of root from getting its capabilities back when it starts its program.
@@ -159,14 +168,18 @@ Status drop_privileges() {
   return {};
 }
 
-// A rule that can't be added leaves its path denied. A link gets none: its target's rule decides.
+// A rule that can't be added leaves its path denied.
+void add_rule(const os::Descriptor& ruleset, const os::Descriptor& file, std::uint64_t access) {
+  const landlock_path_beneath_attr rule{access, file.get()};
+  ::syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+}
+
+// A link gets no rule: its target's decides.
 void allow_path(const os::Descriptor& ruleset, const os::Path& path, std::uint64_t access) {
   const auto opened = os::open(path, O_PATH | O_NOFOLLOW);
   struct stat facts {};
   if (!opened.ok() || ::fstat(opened->get(), &facts) != 0 || S_ISLNK(facts.st_mode)) return;
-  const landlock_path_beneath_attr rule{S_ISDIR(facts.st_mode) ? access : access & kForFiles,
-                                        opened->get()};
-  ::syscall(SYS_landlock_add_rule, ruleset.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0);
+  add_rule(ruleset, *opened, S_ISDIR(facts.st_mode) ? access : access & kForFiles);
 }
 
 // Landlock has no exceptions, so a folder that holds something hidden is allowed entry by entry.
@@ -184,6 +197,15 @@ void allow_reading(const os::Descriptor& ruleset, const os::Path& path,
 
 }  // namespace
 
+std::vector<os::Path> without_links(std::vector<os::Path> paths) {
+  for (os::Path& path : paths) {
+    std::error_code error;
+    const os::Path real = std::filesystem::weakly_canonical(os::absolute(path), error);
+    if (!error) path = real.has_filename() ? real : real.parent_path();
+  }
+  return paths;
+}
+
 bool is_above(const os::Path& folder, const os::Path& path) {
   return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first ==
          folder.end();
@@ -195,8 +217,8 @@ Status check_confinement() {
                  "this system has no Landlock, which needs Linux 5.13 or later with 'landlock' "
                  "in /sys/kernel/security/lsm");
   }
-  // Level 3 is the first whose kernel was asked, rather than assumed to have filters.
-  if (seccomp_api_get() < 3) return fault(Code::kDenied, "this system has no seccomp filters");
+  // Level 5 is the first with notifications.
+  if (seccomp_api_get() < 5) return fault(Code::kDenied, "this system has no seccomp filters");
   return {};
 }
 
@@ -219,6 +241,18 @@ Status mark_own_signals() {
   return filter.load();
 }
 
+Status refer_opens(os::Descriptor lender) {
+  Filter filter(SCMP_ACT_ALLOW);
+  for (const auto& [call, flags] : kFlagsOfOpens) {
+    filter.add(SCMP_ACT_NOTIFY, call,
+               {has_bits(flags, O_ACCMODE | O_CREAT | O_TRUNC | O_PATH, O_RDONLY)});
+  }
+  if (Status loaded = filter.load(); !loaded.ok()) return loaded;
+  if (os::send_descriptor(lender.get(), filter.listener().get(), std::array<std::byte, 1>{}))
+    return {};
+  return os::system_fault(errno, "reach the node");
+}
+
 Status restrict_files(const FileRules& rules) {
   const landlock_ruleset_attr governed{kGoverned};
   const os::Descriptor ruleset(
@@ -226,6 +260,8 @@ Status restrict_files(const FileRules& rules) {
   if (!ruleset) return os::system_fault(errno, "make Landlock rules");
   for (const os::Path& path : rules.readable) allow_reading(ruleset, path, rules.hidden);
   for (const os::Path& path : rules.writable) allow_path(ruleset, path, kWrite);
+  if (struct stat facts{}; ::fstat(rules.loader.get(), &facts) == 0 && S_ISREG(facts.st_mode))
+    add_rule(ruleset, rules.loader, kRead & kForFiles);
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
   if (::syscall(SYS_landlock_restrict_self, ruleset.get(), 0) != 0) {
     return os::system_fault(errno, "apply Landlock rules");

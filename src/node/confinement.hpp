@@ -14,7 +14,11 @@ struct FileRules {
   // Excepted from every readable path above them.
   std::vector<os::Path> hidden;
   std::vector<os::Path> writable;
+  os::Descriptor loader;  // If it is a plain file, it is readable too.
 };
+
+// The paths as FileRules wants them.
+std::vector<os::Path> without_links(std::vector<os::Path> paths);
 
 // Whether `path` is `folder` or lies beneath it.
 bool is_above(const os::Path& folder, const os::Path& path);
@@ -33,5 +37,9 @@ Status mark_own_signals();
 
 // Call before restrict_system_calls(). Paths that don't exist are skipped.
 Status restrict_files(const FileRules& rules);
+
+// Call between those two. From then on, the lender at the other end of the socket is asked first
+// for each file that is opened only for reading.
+Status refer_opens(os::Descriptor lender);
 
 }  // namespace tarn::node

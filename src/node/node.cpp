@@ -23,7 +23,6 @@
 #include "node/idle_exit.hpp"
 #include "node/members.hpp"
 #include "node/metrics.hpp"
-#include "node/neighbours.hpp"
 #include "node/supervisor.hpp"
 #include "node/workers_folder.hpp"
 #include "store/server/server.hpp"
@@ -36,7 +35,6 @@ namespace {
 constexpr unsigned kOffloadThreads = 12;
 // A local cluster may have a thousand nodes, which start the rest as they need them.
 constexpr unsigned kFirstThreadsOfLocalNode = 1;
-constexpr Duration kNeighbourSearchInterval = std::chrono::seconds(2);
 constexpr Duration kFolderCheckInterval = std::chrono::milliseconds(500);
 
 // A killed node lets go of its pid file, its folder and its port at slightly different moments.
@@ -79,10 +77,9 @@ class Node {
   Status run() {
     // Before any worker can use up the account's tasks.
     loop_.start_threads(options_.own_cores ? kFirstThreadsOfLocalNode : kOffloadThreads);
-    for (const auto step :
-         {&Node::check_host, &Node::open_folder, &Node::meet_neighbours, &Node::listen,
-          &Node::watch_folder, &Node::watch_use, &Node::start_store, &Node::start_supervisor,
-          &Node::watch_health, &Node::start_metrics}) {
+    for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen,
+                            &Node::watch_folder, &Node::watch_use, &Node::start_store,
+                            &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
@@ -95,6 +92,12 @@ class Node {
     if (std::ranges::count(cluster_.nodes, options_.id, &config::Node::id) == 0) {
       return fault(Code::kInvalid, "{} lists no node with the id {}",
                    options_.cluster_file.string(), number(options_.id));
+    }
+    if (!options_.one_user && is_open_to_workers(os::install_prefix(), options_.folder)) {
+      return fault(Code::kDenied,
+                   "{} is among the libraries that every worker may read. Move it elsewhere, such "
+                   "as under /var/lib",
+                   options_.folder.string());
     }
     if (confinement_.ok()) return {};
     if (options_.one_user) {
@@ -127,14 +130,6 @@ class Node {
     auto claimed = claim_pid_file(options_.pid_file);
     if (claimed.ok()) pid_file_ = std::move(*claimed);
     return claimed.status();
-  }
-
-  // Before anything is stored or served.
-  Status meet_neighbours() {
-    if (options_.own_cores) return {};  // All its neighbours are in the cluster's folder.
-    neighbours_.emplace(options_.folder, WorkerOptions{.prefix = os::install_prefix(),
-                                                       .readable = options_.readable});
-    return neighbours_->await_being_hidden();
   }
 
   Status watch_folder() {
@@ -256,9 +251,6 @@ class Node {
     supervisor_.emplace(loop_, *transport_, options_.id, folder, last_leftover_, options,
                         [this](const std::string& user) { return key_of(user); });
     supervisor_->time_writes_with(disk_->stopwatch());
-    if (!neighbours_) return {};
-    supervisor_->before_launch([this] { look_for_neighbours(); });
-    if (looks_from_the_start(options)) look_for_neighbours();
     return {};
   }
 
@@ -267,27 +259,6 @@ class Node {
     const auto found = users.find(user);
     if (found == users.end()) return 0;
     return found->second.revoked ? std::nullopt : std::optional(found->second.generation);
-  }
-
-  void hide(const std::vector<os::Path>& paths) {
-    supervisor_->hide(paths);
-    neighbours_->note_hidden(paths);
-  }
-
-  void look_for_neighbours() {
-    hide(neighbours_->find_new());
-    if (!std::exchange(watches_neighbours_, true)) look_for_neighbours_later();
-  }
-
-  void look_for_neighbours_later() {
-    loop_.after(kNeighbourSearchInterval, [this] {
-      const auto found = std::make_shared<std::vector<os::Path>>();
-      loop_.offload([this, found] { *found = neighbours_->find_new(); },
-                    [this, found] {
-                      hide(*found);
-                      look_for_neighbours_later();
-                    });
-    });
   }
 
   Status watch_health() {
@@ -345,8 +316,6 @@ class Node {
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;
-  std::optional<Neighbours> neighbours_;
-  bool watches_neighbours_ = false;
   std::optional<health::Service> health_;
   bool serving_ = false;
   Status failure_;

@@ -40,7 +40,7 @@ std::set<os::Path> folders_above(const std::vector<os::Path>& paths) {
 PinnedFiles PinnedFiles::find(const WorkerOptions& options, bool trusted) {
   PinnedFiles pinned;
   for (const os::Path& folder : folders_above(options.hidden)) {
-    if (!trusted && !is_in_workers_reach(options, folder)) continue;
+    if (!trusted && !is_open_to_workers(options.prefix, folder)) continue;
     std::error_code error;
     for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
       std::error_code gone;

@@ -202,17 +202,6 @@ void Supervisor::keys_changed() {
   }
 }
 
-void Supervisor::hide(const std::vector<os::Path>& paths) {
-  if (paths.empty()) return;
-  options_.hidden.insert(options_.hidden.end(), paths.begin(), paths.end());
-  for (const WorkerHandle& worker : all()) {
-    if (worker->pid != 0 && !is_trusted(*worker))
-      end(worker,
-          no_worker(*worker,
-                    "was stopped, as another node has started in a folder that it could read"));
-  }
-}
-
 void Supervisor::client_closed(const net::Caller& client) {
   for (const WorkerHandle& worker : all()) {
     if (worker->owner.client != client.client || worker->owner.user != client.user) continue;
@@ -282,7 +271,6 @@ void Supervisor::clean_up(const os::Path& scratch) {
 
 void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
                        const os::Path& scratch) {
-  if (before_launch_ && !is_trusted(*worker)) before_launch_();
   share_memory();
   auto started = launch_worker(loop_, options_,
                                {{self_, worker->program},

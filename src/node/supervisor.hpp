@@ -37,10 +37,6 @@ class Supervisor {
   void client_closed(const net::Caller& client);
   // Ends the workers whose user's key has been revoked or replaced since they started.
   void keys_changed();
-  // Keeps these from workers from now on, and ends the users' workers that could read them.
-  void hide(const std::vector<os::Path>& paths);
-  // Runs `task`, which may hide more, before each user's worker starts.
-  void before_launch(Task task) { before_launch_ = std::move(task); }
   void time_writes_with(std::shared_ptr<storage::Stopwatch> watch) {
     executables_.time_with(watch);
     watch_ = std::move(watch);
@@ -108,7 +104,6 @@ class Supervisor {
   WorkerOptions options_;
   std::uint64_t launches_;
   KeyOf key_of_;
-  Task before_launch_;
   ExecutableCache executables_;
   DiskPulse pulse_;
   std::shared_ptr<storage::Stopwatch> watch_ = std::make_shared<storage::Stopwatch>();

@@ -7,14 +7,23 @@
 #include <algorithm>
 
 #include "node/confinement.hpp"
+#include "node/lender.hpp"
 
 namespace tarn::node {
 namespace {
 
 // What the loader, the C library and the standard library read.
 constexpr std::array kSystemPaths = {
-    "/usr",  "/lib",      "/lib64",       "/etc/ld.so.cache",    "/etc/localtime", "/dev/random",
-    "/proc", "/dev/zero", "/dev/urandom", "/sys/devices/system", "/sys/kernel/mm"};
+    "/usr/bin",  "/usr/lib",         "/usr/lib64",          "/usr/share",    "/lib",
+    "/lib64",    "/etc/ld.so.cache", "/etc/localtime",      "/dev/random",   "/proc",
+    "/dev/zero", "/dev/urandom",     "/sys/devices/system", "/sys/kernel/mm"};
+
+// The rest of /usr, such as /usr/local, may hold nodes' folders.
+std::vector<os::Path> lent_trees(const WorkerOptions& options) {
+  std::vector<os::Path> trees = options.readable;
+  trees.emplace_back("/usr");
+  return trees;
+}
 
 std::vector<std::string> confinement_arguments(const WorkerOptions& options,
                                                const WorkerLaunch& worker) {
@@ -24,7 +33,7 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
   };
   if (worker.trusted) add("--read", "/");
   for (const char* path : kSystemPaths) add("--read", path);
-  for (const os::Path& path : options.readable) add("--read", path);
+  for (const os::Path& path : lent_trees(options)) add(worker.trusted ? "--read" : "--lent", path);
   add("--read", options.prefix / "lib");
   add("--read", worker.executable);
   for (const os::Path& path : options.hidden) add("--hide", path);
@@ -55,15 +64,12 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
 
 }  // namespace
 
-bool is_in_workers_reach(const WorkerOptions& options, const os::Path& path) {
-  std::vector<os::Path> roots = options.readable;
-  roots.insert(roots.end(), kSystemPaths.begin(), kSystemPaths.end());
-  roots.push_back(options.prefix / "lib");
-  return std::ranges::any_of(roots, [&](const os::Path& root) {
-    std::error_code error;
-    const os::Path real = std::filesystem::canonical(root, error);
-    return !error && is_above(real, path);
-  });
+bool is_open_to_workers(const os::Path& prefix, const os::Path& path) {
+  std::vector<os::Path> roots(kSystemPaths.begin(), kSystemPaths.end());
+  roots.push_back(prefix / "lib");
+  const os::Path real = without_links({path}).front();
+  return std::ranges::any_of(without_links(std::move(roots)),
+                             [&](const os::Path& root) { return is_above(root, real); });
 }
 
 Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& options,
@@ -91,6 +97,13 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
   launch.descriptors[kControlSocket] = theirs.control.get();
   launch.descriptors[kBulkSocket] = theirs.bulk.get();
   launch.descriptors[kHandoverSocket] = theirs.handover.get();
+  Result<os::Descriptor> lender = os::Descriptor();
+  if (!worker.trusted) {
+    lender = start_lender(lent_trees(options), options.hidden);
+    if (!lender.ok()) return lender.status();
+    static_assert(kLenderSocket == kHandoverSocket + 1);
+    launch.descriptors.push_back(lender->get());
+  }
 
   const auto pid = start_child(loop, std::move(launch), std::move(on_end));
   if (!pid.ok()) return pid.status();

@@ -35,8 +35,9 @@ struct StartedWorker {
   net::WorkerSockets sockets;  // The node's ends.
 };
 
-// Whether a user's worker could read `path`, were it not hidden.
-bool is_in_workers_reach(const WorkerOptions& options, const os::Path& path);
+// Whether `path` is among the system's or Tarn's libraries, which every worker opens by itself
+// unless they are hidden.
+bool is_open_to_workers(const os::Path& prefix, const os::Path& path);
 
 // The worker is killed if the calling thread ends. kDenied if it must be confined and can't be.
 Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& options,

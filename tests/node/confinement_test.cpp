@@ -69,10 +69,22 @@ TEST_P(ConfinementTest, HasThreadsButNoSocketsOrOtherProcesses) {
   EXPECT_EQ(program_.probe("process"), "refused");
 }
 
+TEST_P(ConfinementTest, MaySayWhichDescriptorsAreInherited) {
+  EXPECT_EQ(program_.probe("inheritance"), "ok");
+}
+
 INSTANTIATE_TEST_SUITE_P(Users, ConfinementTest, ::testing::Values("", "alice"),
                          [](const auto& test) {
                            return test.param.empty() ? "operator" : test.param;
                          });
+
+TEST(SharedNodeTest, RefusesAFolderAmongTheLibraries) {
+  const testing::LocalCluster cluster;
+  const os::Path folder = os::Path(testing::built("tarn")).parent_path() / "../lib/node-0";
+  const auto outcome = cluster.tarn({"node", "--id", "0", "--dir", folder});
+  EXPECT_THAT(outcome.err, ::testing::HasSubstr("among the libraries"));
+  EXPECT_FALSE(std::filesystem::exists(folder));
+}
 
 // Runs `tarn` as on a kernel without Landlock. The filter binds one thread and what it starts.
 testing::Outcome tarn_without_landlock(const testing::LocalCluster& cluster,

@@ -11,6 +11,8 @@
 
 #include "base/os/process.hpp"
 #include "node/confinement.hpp"
+#include "node/lender.hpp"
+#include "node/lent_files.hpp"
 
 namespace tarn::node {
 namespace {
@@ -31,15 +33,13 @@ void yield_to_node() {
   }
 }
 
-Status confine(FileRules rules) {
-  for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable}) {
-    for (os::Path& path : *paths) {
-      path = std::filesystem::weakly_canonical(path);
-      if (!path.has_filename()) path = path.parent_path();
-    }
-  }
-  const Status files = restrict_files(rules);
-  return files.ok() ? restrict_system_calls() : files;
+Status confine(FileRules rules, const std::vector<os::Path>& lent, const os::Path& executable) {
+  for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable})
+    *paths = without_links(std::move(*paths));
+  if (!lent.empty()) rules.loader = LentFiles(lent, rules.hidden).open_loader_of(executable);
+  Status status = restrict_files(rules);
+  if (status.ok() && !lent.empty()) status = refer_opens(os::Descriptor(kLenderSocket));
+  return status.ok() ? restrict_system_calls() : status;
 }
 
 int run(int argc, char** argv) {
@@ -47,11 +47,13 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", "tarn-confine " TARN_VERSION);
   pid_t parent = 0;
   FileRules rules;
+  std::vector<os::Path> lent;
   bool unconfined = false;
   std::string executable;
   app.add_option("--parent", parent, "The node's process ID")->required();
   app.add_option("--read", rules.readable, "A path to allow reading")->allow_extra_args(false);
-  app.add_option("--hide", rules.hidden, "An exception to --read")->allow_extra_args(false);
+  app.add_option("--lent", lent, "A tree whose files the node opens")->allow_extra_args(false);
+  app.add_option("--hide", rules.hidden, "An exception to those")->allow_extra_args(false);
   app.add_option("--write", rules.writable, "A path to allow writing")->allow_extra_args(false);
   // It lets a worker run on a kernel that can't confine it, and starts it in 5.8 ms, not 8.1 ms. It
   // is off because a body could then read the node's store and key. A node turns it on only on such
@@ -63,7 +65,7 @@ int run(int argc, char** argv) {
   if (!os::die_with(parent)) return 1;
   yield_to_node();
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
-  Status status = unconfined ? Status{} : confine(std::move(rules));
+  Status status = unconfined ? Status{} : confine(std::move(rules), lent, executable);
   if (status.ok()) status = os::become({executable});
   fmt::print(stderr, "{}\n", status.message);
   return 126;

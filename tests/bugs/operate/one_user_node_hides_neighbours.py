@@ -1,4 +1,4 @@
-"""A node with --one-user notices a node that starts under its --allow-read, before any other user has come.
+"""A node with --one-user hides a node that starts under its --allow-read, before any other user has come.
 
 Promise: docs/operate/confinement.md, a worker never reads any node's folder or keys, and such a node gets to serve.
 """

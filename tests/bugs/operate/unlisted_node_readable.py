@@ -1,11 +1,7 @@
-"""A worker can read a stopped node's store that lies, in an --allow-read tree, below a folder that its node can enter but not list.
+"""A worker can't read a stopped node's store that lies, in an --allow-read tree, below a folder that its node can enter but not list.
 
 Promise: a worker never reads any node's folder (docs/operate/confinement.md).
-Cause: Neighbours::search can't find it, and the node has never seen it run.
-Tried: hiding every such folder would keep workers from libraries in homes of mode 711, which they can read today.
 """
-
-# Open bug: expected to fail.
 
 from _lab import Lab, said, until
 from rig import SCRATCH, TARN, must, program, undecided, verdict

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -63,6 +64,20 @@ std::string keep_a_large_file(Text name) {
   return verdict(written);
 }
 
+std::string read_from_folder(const os::Path& file) {
+  const auto folder = os::open(file.parent_path(), O_RDONLY | O_DIRECTORY);
+  if (!folder.ok()) return verdict(false);
+  const os::Descriptor opened(::openat(folder->get(), file.filename().c_str(), O_RDONLY));
+  std::string text(100, '\0');
+  text.resize(std::max(0L, ::read(opened.get(), text.data(), text.size())));
+  return text;
+}
+
+// As Python does with each script.
+std::string set_inheritance(Text) {
+  return verdict(::ioctl(STDIN_FILENO, FIOCLEX) == 0 && ::ioctl(STDIN_FILENO, FIONCLEX) == 0);
+}
+
 std::string list_variables(Text) {
   std::string names;
   for (char** entry = environ; *entry != nullptr; ++entry) {
@@ -92,6 +107,8 @@ std::string perform(const Probe& probe, const WorkerSetup& setup) {
       {"signal", [](Text pid) { return verdict(::kill(std::stoi(pid), 0) == 0); }},
       {"socket", [](Text) { return verdict(::socket(AF_INET, SOCK_STREAM, 0) >= 0); }},
       {"redial", [](Text) { return verdict(::send(kControlSocket, "", 0, MSG_FASTOPEN) == 0); }},
+      {"read-from-folder", read_from_folder},
+      {"inheritance", set_inheritance},
       {"process", start_process},
       {"thread", start_thread},
       {"hold", hold_mebibytes},

@@ -1,0 +1,106 @@
+#include "node/lender.hpp"
+
+#include <fcntl.h>
+#include <linux/seccomp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "base/os/passing.hpp"
+#include "node/lent_files.hpp"
+
+namespace tarn::node {
+namespace {
+
+struct OpenCall {
+  pid_t thread = 0;
+  int folder = AT_FDCWD;
+  std::uint64_t path_address = 0;
+  int flags = 0;
+};
+
+OpenCall open_call_of(const seccomp_notif& notice) {
+  const auto thread = static_cast<pid_t>(notice.pid);
+  const auto& arguments = notice.data.args;
+  if (notice.data.nr != SYS_openat)
+    return {thread, AT_FDCWD, arguments[0], static_cast<int>(arguments[1])};
+  return {thread, static_cast<int>(arguments[0]), arguments[1], static_cast<int>(arguments[2])};
+}
+
+os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
+  std::array<char, PATH_MAX + 1> path{};
+  const iovec ours{path.data(), PATH_MAX};
+  const iovec theirs{reinterpret_cast<void*>(call.path_address), PATH_MAX};
+  if (::process_vm_readv(call.thread, &ours, 1, &theirs, 1, 0) < 0 && errno == EPERM) {
+    static std::once_flag warned;
+    std::call_once(warned, [] {
+      spdlog::warn(
+          "workers can't read /usr/local or what --allow-read names, as this node may not read "
+          "their memory. kernel.yama.ptrace_scope must be 0 or 1");
+    });
+  }
+  if (path[0] == '/') return files.open(AT_FDCWD, path.data(), call.flags);
+  const std::string start = call.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", call.folder);
+  const auto folder = os::open(fmt::format("/proc/{}/{}", call.thread, start), O_PATH);
+  return folder.ok() ? files.open(folder->get(), path.data(), call.flags) : os::Descriptor();
+}
+
+// A call for a file that is not lent goes on in the worker, where Landlock judges it. So a worker
+// gains nothing by changing the path meanwhile.
+void answer_open(int listener, const LentFiles& files) {
+  seccomp_notif notice{};
+  if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &notice) != 0) return;
+  const OpenCall call = open_call_of(notice);
+  seccomp_notif_resp response{.id = notice.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+  if (const os::Descriptor file = open_for(call, files)) {
+    const seccomp_notif_addfd loan{.id = notice.id,
+                                   .flags = SECCOMP_ADDFD_FLAG_SEND,
+                                   .srcfd = static_cast<unsigned>(file.get()),
+                                   .newfd_flags = static_cast<unsigned>(call.flags & O_CLOEXEC)};
+    if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &loan) >= 0) return;
+    response = {.id = notice.id, .error = -errno};
+  }
+  ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
+}
+
+void lend(os::Descriptor socket, std::vector<os::Path> trees, std::vector<os::Path> hidden) {
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  const LentFiles files(std::move(trees), std::move(hidden));
+  os::Descriptor listener;
+  std::array<std::byte, 1> note;
+  os::receive_descriptor(socket.get(), listener, note);
+  socket = {};
+  pollfd ready{.fd = listener.get(), .events = POLLIN};
+  while (listener && ::poll(&ready, 1, -1) > 0 && (ready.revents & POLLHUP) == 0) {
+    if ((ready.revents & POLLIN) != 0) answer_open(listener.get(), files);
+  }
+}
+
+}  // namespace
+
+Result<os::Descriptor> start_lender(std::vector<os::Path> trees, std::vector<os::Path> hidden) {
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    return os::system_fault(errno, "make a worker's socket");
+  os::Descriptor theirs(ends[1]);
+  try {
+    std::thread(lend, os::Descriptor(ends[0]), std::move(trees), std::move(hidden)).detach();
+  } catch (const std::system_error& error) {
+    return os::system_fault(error.code().value(), "start a thread for a worker");
+  }
+  return theirs;
+}
+
+}  // namespace tarn::node

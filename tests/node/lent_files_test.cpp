@@ -1,0 +1,110 @@
+#include "node/lent_files.hpp"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "node/confinement.hpp"
+#include "node/program.hpp"
+
+namespace tarn::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+void write_public(const fs::path& file) {
+  testing::write_text(file, "public");
+  fs::permissions(file, fs::perms::others_read, fs::perm_options::add);
+}
+
+// Nodes 0 and 1 of a shared cluster run, and their workers may read `data`.
+class LentTree : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    if (const Status status = check_confinement(); !status.ok()) GTEST_SKIP() << status.message;
+    ASSERT_EQ(cluster.tarn({"down", "--dir", cluster.folder()}).exit_code, 0);
+    fs::create_directory(disk);
+    fs::permissions(disk, fs::perms::others_read | fs::perms::others_exec, fs::perm_options::add);
+    write_public(disk / "input");
+    start(0, cluster.node_folder(0));
+    fs::rename(cluster.node_folder(1), disk / "node-1");
+    start(1, disk / "node-1");
+    ASSERT_TRUE(testing::eventually([&] { return program.emplace(cluster).start().ok(); }));
+    ASSERT_EQ(read(disk / "input"), "ok");
+  }
+
+  void start(int node, const fs::path& folder) {
+    nodes.push_back(std::make_unique<testing::Process>(
+        cluster.command({testing::built("tarn"), "node", "--id", std::to_string(node), "--dir",
+                         folder, "--allow-read", data.path()})));
+  }
+
+  std::string read(const fs::path& path) { return program->probe("read", path); }
+
+  const testing::Scratch data;
+  const testing::LocalCluster cluster;
+  const fs::path disk = data.path() / "disk";
+  std::vector<std::unique_ptr<testing::Process>> nodes;
+  std::optional<Program> program;
+};
+
+TEST_F(LentTree, HidesARunningNode) {
+  ASSERT_TRUE(fs::exists(disk / "node-1/store/blobs.data"));
+  EXPECT_EQ(read(disk / "node-1/store/blobs.data"), "refused");
+  EXPECT_EQ(read(disk / "node-1/store"), "refused");
+  ASSERT_TRUE(os::make_folder(disk / "scratch").ok());
+  write_public(disk / "scratch/spill");
+  EXPECT_EQ(read(disk / "scratch/spill"), "refused");
+}
+
+TEST_F(LentTree, HidesAStoreAndAKeyThatArePutThereLater) {
+  fs::rename(cluster.node_folder(2), disk / "node-2");
+  fs::copy(cluster.folder() / "node.key", disk / "renamed");
+  EXPECT_EQ(read(disk / "node-2/store/blobs.data"), "refused");
+  EXPECT_EQ(read(disk / "renamed"), "refused");
+}
+
+TEST_F(LentTree, HidesANewNodeFromAWorkerThatGoesOn) {
+  start(2, disk / "node-2");
+  ASSERT_TRUE(testing::eventually([&] { return fs::exists(disk / "node-2/store/blobs.data"); }));
+  EXPECT_EQ(read(disk / "node-2/store/blobs.data"), "refused");
+  EXPECT_EQ(read(disk / "input"), "ok");
+}
+
+TEST_F(LentTree, ShowsFoldersAndNewFilesByAnyPath) {
+  write_public(disk / "new");
+  fs::create_symlink("new", disk / "link");
+  for (const fs::path& path : {data.path(), disk, disk / "new", disk / "link",
+                               fs::relative(disk / "new", program->probe("folder"))})
+    EXPECT_EQ(read(path), "ok") << path;
+  EXPECT_EQ(program->probe("read-from-folder", disk / "new"), "public");
+}
+
+TEST_F(LentTree, LendsNothingOutsideItAndNothingToChange) {
+  const testing::Scratch outside;
+  write_public(outside.path() / "file");
+  fs::create_symlink(outside.path() / "file", disk / "link");
+  EXPECT_EQ(read(disk / "link"), "refused");
+  for (const char* action : {"write", "empty", "truncate", "remove"})
+    EXPECT_EQ(program->probe(action, disk / "input"), "refused") << action;
+  EXPECT_EQ(testing::read_text(disk / "input"), "public");
+}
+
+TEST(LentFilesTest, LeaveOutHiddenPathsDevicesAndTheNodesOwnProcess) {
+  const testing::Scratch tree;
+  write_public(tree.path() / "shown");
+  write_public(tree.path() / "hidden");
+  const LentFiles files({"/", tree.path()}, {tree.path() / "hidden"});
+  EXPECT_TRUE(files.open(AT_FDCWD, (tree.path() / "shown").c_str(), 0));
+  EXPECT_FALSE(files.open(AT_FDCWD, (tree.path() / "hidden").c_str(), 0));
+  for (const char* path : {"/dev/zero", "/proc/self/maps", "/proc/self/exe"})
+    EXPECT_FALSE(files.open(AT_FDCWD, path, 0)) << path;
+}
+
+TEST(LentFilesTest, IncludeAProgramsLoaderOnlyIfATreeHasIt) {
+  const testing::Scratch tree;
+  EXPECT_TRUE(LentFiles({"/"}, {}).open_loader_of(PROBE_WORKER));
+  EXPECT_FALSE(LentFiles({tree.path()}, {}).open_loader_of(PROBE_WORKER));
+}
+
+}  // namespace
+}  // namespace tarn::node
