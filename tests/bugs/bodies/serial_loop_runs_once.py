@@ -96,10 +96,14 @@ start_rival().wait()
 loop.send_signal(signal.SIGCONT)
 saw["suspended"] = go_on(loop).stdout.readline().strip()
 
+loop = reach(cluster.start(job, "lone"), "in the loop")
+cluster.signal(0, signal.SIGKILL)
+saw["without a node"] = go_on(loop).stdout.readline().strip()
+
 verdict(
     saw["beside a rival"] in ("1000000 2000000", "1000000 2001000")
     and rival.returncode == 0
-    and saw["replayed"] == "1000000 2000000"
+    and saw["replayed"] == saw["without a node"] == "1000000 2000000"
     and saw["suspended"] in ("lost 1000000 1000", "lost 500000 1000"),
     f"visits and totals: {saw}",
 )
