@@ -1,6 +1,7 @@
 """Machines in racks, each with one node and a loopback address of its own."""
 
 import atexit
+import http.client
 import json
 import random
 import subprocess
@@ -56,6 +57,8 @@ class Machines(rig.Cluster):
             "--dir",
             f"node-{k}",
             "--one-user",
+            "--metrics",
+            f"{self.network}.{k + 1}:{self.port + 1}",
             *self.flags,
         ]
         self.nodes[k] = subprocess.Popen(
@@ -63,6 +66,11 @@ class Machines(rig.Cluster):
             stdout=subprocess.DEVNULL,
             stderr=open(f"node-{k}.log", "a"),
         )
+
+    def metrics(self, k: int) -> str:
+        connection = http.client.HTTPConnection(f"{self.network}.{k + 1}", self.port + 1)
+        connection.request("GET", "/metrics")
+        return connection.getresponse().read().decode()
 
     def kill_node(self, k: int) -> None:
         self.nodes[k].kill()
