@@ -1,6 +1,7 @@
 #include "caller/loops/chain.hpp"
 
 #include "caller/loops/commit.hpp"
+#include "caller/loops/run_operation.hpp"
 
 namespace tarn::loops {
 
@@ -51,7 +52,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   Duration spent{};
   const auto attempt = [&](WorkerGroup& worker_group) {
     const Time began = program_.connection->loop().now();
-    Outcome ran = worker_group.run(operation, step.number);
+    Outcome ran = run_operation(worker_group, operation, step.number);
     spent = program_.connection->loop().now() - began;
     if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
     return ran;
@@ -72,16 +73,15 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   return outcome;
 }
 
-Status Chain::read(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
-                   const WorkerGroup::TakeBox& take) {
+Status Chain::read(Step& step, Slot slot, const Boxes& boxes, const TakeBox& take) {
   Lock lock = runner_.lock();
   const Outcome outcome = fetch(lock, step, slot, boxes, take);
   if (outcome.status.ok()) step.log.note(outcome);
   return outcome.status;
 }
 
-Result<std::uint64_t> Chain::read_ahead(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
-                                        const WorkerGroup::TakeBox& take) {
+Result<std::uint64_t> Chain::read_ahead(Step& step, Slot slot, const Boxes& boxes,
+                                        const TakeBox& take) {
   Lock lock = runner_.lock();
   const Outcome outcome = fetch(lock, step, slot, boxes, take);
   if (!outcome.status.ok()) return outcome.status;
@@ -97,11 +97,11 @@ bool Chain::note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNu
   return true;
 }
 
-Outcome Chain::fetch(Lock& lock, Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
-                     const WorkerGroup::TakeBox& take) {
+Outcome Chain::fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, const TakeBox& take) {
   cover_new_arrays(step);
-  return runner_.run(
-      lock, step, [&](WorkerGroup& worker_group) { return worker_group.read(slot, boxes, take); });
+  return runner_.run(lock, step, [&](WorkerGroup& worker_group) {
+    return fetch_boxes(worker_group, slot, boxes, take);
+  });
 }
 
 // An operation may use any array that was open when it began. Those that other threads open later

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "caller/loops/runner.hpp"
+#include "caller/loops/transfers.hpp"
 
 namespace tarn::loops {
 
@@ -24,11 +25,9 @@ class Chain {
 
   // The outcome may have a failure, and then the operation has written nothing.
   Result<worker::Outcome> run(Step& step, Operation operation, const Revise& revise = {});
-  Status read(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
-              const WorkerGroup::TakeBox& take);
+  Status read(Step& step, Slot slot, const Boxes& boxes, const TakeBox& take);
   // Like read(), but nothing counts as read yet. It gives the number of the snapshot that it saw.
-  Result<std::uint64_t> read_ahead(Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
-                                   const WorkerGroup::TakeBox& take);
+  Result<std::uint64_t> read_ahead(Step& step, Slot slot, const Boxes& boxes, const TakeBox& take);
   // Counts such a block as read. False if the snapshot has been replaced, so that it may be stale.
   bool note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNumber block);
 
@@ -46,8 +45,7 @@ class Chain {
  private:
   using Lock = Runner::Lock;
 
-  worker::Outcome fetch(Lock& lock, Step& step, Slot slot, const WorkerGroup::Boxes& boxes,
-                        const WorkerGroup::TakeBox& take);
+  worker::Outcome fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, const TakeBox& take);
   void welcome_back(Lock& lock);
   void cover_new_arrays(const Step& step);
 

@@ -66,7 +66,7 @@ Status OpenStep::fetch(const KnownArray& array, layout::Place place) {
       !scanning && !cache_.contains({id, place.block}) && array.shape.bytes() > kSmallBlockBytes;
   const std::size_t wanted =
       scanning ? std::clamp<std::size_t>(kReadAheadBytes / array.shape.bytes(), 1, 64) : 1;
-  WorkerGroup::Boxes boxes;
+  Boxes boxes;
   for (BlockNumber block = place.block;
        block < std::min(place.block + wanted, array.layout.block_count()); ++block)
     boxes.push_back(worker::BlockBox::whole(array, block));
@@ -136,7 +136,7 @@ Status OpenStep::make_room(const Arrays::Pointer& array) {
 Status OpenStep::get(const KnownArray& array, const layout::Region& region,
                      std::span<std::byte> values) {
   if (Status status = flush(); !status.ok()) return status;
-  WorkerGroup::Boxes boxes;
+  Boxes boxes;
   for (const BlockNumber block : array.layout.blocks_in(region)) {
     const detail::Lattice box = layout::overlap_of(array.layout, block, region).in_block;
     boxes.push_back({block, box.first, box.count});

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "caller/loops/obstacles.hpp"
+#include "caller/loops/run_operation.hpp"
 #include "process_state/globals/changes.hpp"
 #include "process_state/globals/more_tables.hpp"
 
@@ -215,7 +216,8 @@ std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& works
     Operation operation = step.log.replay_of(position);
     for (int k = 0; k < table_refusals_; ++k)
       operation.job.globals = globals::with_more_tables(operation.job.globals);
-    Outcome outcome = recovering(lock, [&] { return workspace.run(operation, step.number); });
+    Outcome outcome =
+        recovering(lock, [&] { return run_operation(workspace, operation, step.number); });
     if (!step.fate.ok() || step.log.size() != size) return Outcome{};  // Dropped meanwhile.
     if (outcome.status.code == Code::kOtherTables && table_refusals_ < kMostTableRefusals) {
       ++table_refusals_;

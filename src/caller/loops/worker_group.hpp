@@ -1,4 +1,5 @@
-// The caller's side of one workspace: its workers, and one try at each thing that is asked of them.
+// The caller's side of one workspace: its workers, their homes, and the launches and calls that go
+// to them.
 #pragma once
 
 #include <atomic>
@@ -8,7 +9,6 @@
 
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
-#include "worker/read_boxes.hpp"
 
 namespace tarn::loops {
 
@@ -33,55 +33,50 @@ class WorkerGroup {
   bool is_short_of(const std::vector<NodeId>& leaders) const;
   // How long the operations took that would have to be replayed if this workspace were lost.
   void set_stake(Duration stake) { stake_ = stake; }
+  Duration stake() const { return stake_; }
   Duration patience() const;
+  // How long to wait for a silent node, in something that began then.
+  Duration grace(NodeId node, Time began) const;
 
-  worker::Outcome run(const Operation& operation, std::uint32_t step);
+  Program& program() const { return program_; }
+  const catalog::ClusterMap& map() const { return *map_; }
+  const workspace::Snapshot& snapshot() const { return snapshot_; }
+  placement::Holders& holders() { return holders_; }
+  Incarnations incarnations() const;
+  NodeId node_for(GroupId group) const;
+  // Whether it holds something that a stand-in would lack.
+  bool needs(NodeId node) const { return needed_.contains(node); }
+  void find_stand_in(NodeId silent, worker::StartLaunch& message);
+  void note_writes(const worker::Outcome& outcome);
 
-  // Gives each box's elements, packed, to `take`, on the loop's thread and in any order.
-  using Boxes = std::vector<worker::BlockBox>;
-  using TakeBox = std::function<void(const worker::BlockBox&, Bytes)>;
-  worker::Outcome read(Slot slot, const Boxes& boxes, const TakeBox& take);
+  // Starts the workers that aren't running.
+  worker::Outcome enrol(const std::set<NodeId>& nodes);
+  worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
+                         const worker::Job& job, std::uint32_t step, bool serial = false);
+  // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
+  // is filled in.
+  template <class Reply>
+  worker::Outcome call_each(std::vector<net::Request> requests,
+                            std::function<void(std::size_t, Reply, worker::Outcome&)> take,
+                            MonitoredCalls::Terms terms = {}) {
+    const auto parse = [&](std::size_t position, Result<Buffer> bytes, worker::Outcome& outcome) {
+      Result<Reply> reply = net::parse<Reply>(std::move(bytes));
+      if (reply.ok()) take(position, std::move(*reply), outcome);
+      return reply.status();
+    };
+    return call_for_bytes(std::move(requests), parse, std::move(terms));
+  }
 
   // Has the homes of `groups` upload their writes, and gathers their replies.
   worker::Outcome save(worker::SaveStep request, const std::set<GroupId>& groups,
                        worker::SaveStep::Reply& gathered);
 
  private:
-  worker::Outcome run_job(const Operation& operation, std::uint32_t step, bool serial,
-                          bool in_segments = false);
-  worker::Outcome run_in_turn(const Operation& operation, std::uint32_t step, bool serial,
-                              bool in_segments);
-  bool may_divide(const Operation& operation) const;
-  worker::Outcome run_in_segments(const Operation& operation, std::uint32_t step);
-  NodeId node_for(GroupId group) const;
-  NodeId runner_for(const Operation::Call& call, std::size_t packed_size) const;
-  // Starts the workers that aren't running.
-  worker::Outcome enrol(const std::set<NodeId>& nodes);
-  std::vector<std::pair<NodeId, worker::ReadBoxes>> address_reads(
-      const workspace::OpenArray& array, std::span<const worker::BlockBox> boxes) const;
-  worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
-                         const worker::Job& job, std::uint32_t step, bool serial = false);
+  using TakeBytes = std::function<Status(std::size_t, Result<Buffer>, worker::Outcome&)>;
+
   worker::Outcome compare_files(const ambient::UsedFiles& used);
-  worker::Outcome call_once(worker::StartLaunch message, NodeId runner);
-  worker::Outcome see_through(worker::StartLaunch message);
-  bool is_suspicious(const std::optional<worker::Overrun>& overrun, const worker::Job& job,
-                     Time began) const;
-  worker::AskAbout::Reply ask_about(NodeId node, Duration lately,
-                                    const worker::StartLaunch& message);
-  void find_stand_in(NodeId silent, worker::StartLaunch& message);
-  void note_writes(const worker::Outcome& outcome);
-  worker::Outcome write(const Operation::Writes& writes, std::uint32_t step);
-  // To the latest launch, which has been `sent` that many messages.
-  void deliver(KeptWrites::Batch writes, std::uint64_t& sent, worker::Outcome& outcome);
-  worker::Outcome add(const Operation::Sums& sums, std::uint32_t step);
-  // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
-  // is filled in.
-  template <class Reply>
-  worker::Outcome call_each(std::vector<net::Request> requests,
-                            std::function<void(std::size_t, Reply, worker::Outcome&)> take,
-                            MonitoredCalls::Terms terms = {});
-  Duration grace(NodeId node, Time began) const;
-  Incarnations incarnations() const;
+  worker::Outcome call_for_bytes(std::vector<net::Request> requests, const TakeBytes& take,
+                                 MonitoredCalls::Terms terms);
 
   Program& program_;
   const Time chosen_;  // When its homes were.

@@ -1,0 +1,108 @@
+#include "caller/loops/homes.hpp"
+
+#include <absl/strings/match.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/exact/own_arithmetic.hpp"
+#include "placement/homes.hpp"
+
+namespace tarn::loops {
+namespace {
+
+constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are too few.
+
+placement::SpeedOf speeds_in(const Program& program) {
+  return [&program, now = program.connection->loop().now(),
+          health = program.health.view()](NodeId node) {
+    return program.recovery.nodes()->is_suspect(node, now) ? 0 : health->speed_of(node);
+  };
+}
+
+std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog::ClusterMap& map,
+                              Program& program) {
+  const exact::OwnArithmetic own_arithmetic;
+  program.recovery.recheck_suspects();
+  std::vector<NodeId> members(map.members.size());
+  std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
+  return placement::choose_homes(leaders, map.groups, members, speeds_in(program));
+}
+
+// A workspace of one group, as a single call has, can be at home anywhere.
+std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::ClusterMap& map,
+                                    const Program& program, const store::Snapshot& snapshot) {
+  if (program.policy.kind != placement::Policy::Kind::kAdaptive || snapshot.index.size() != 1)
+    return homes;
+  const exact::OwnArithmetic own_arithmetic;
+  const std::size_t group = number(snapshot.index.begin()->first);
+  std::vector<NodeId> replicas = map.groups.at(group);
+  std::vector<NodeId> others;
+  for (std::size_t k = 1; k <= std::min(kOtherHomes, map.members.size()); ++k)
+    others.push_back(map.members[(group * kOtherHomes + k) % map.members.size()].id);
+  const placement::SpeedOf speed_of = speeds_in(program);
+  for (std::vector<NodeId>* nodes : {&replicas, &others})
+    std::erase_if(*nodes, [&](NodeId node) { return speed_of(node) < 1; });
+  homes.at(group) = program.queues.choose(homes.at(group), replicas, others, now_ns(program));
+  return homes;
+}
+
+bool is_on_this_machine(const catalog::Member& member) {
+  static const std::string kName = [] {
+    std::array<char, 256> name{};
+    gethostname(name.data(), name.size() - 1);
+    return std::string(name.data());
+  }();
+  return member.host == kName || member.machine == kName || member.host == "localhost" ||
+         absl::StartsWith(member.host, "127.");
+}
+
+}  // namespace
+
+std::vector<NodeId> choose_homes(Program& program, const catalog::ClusterMap& map,
+                                 const std::vector<NodeId>& leaders,
+                                 const store::Snapshot& snapshot) {
+  return avoiding_queues(homes_for(leaders, map, program), map, program, snapshot);
+}
+
+bool can_improve_on(const std::vector<NodeId>& present, Program& program,
+                    const catalog::ClusterMap& map, const std::vector<NodeId>& leaders) {
+  const auto count = [](const std::vector<NodeId>& nodes) {
+    return std::set(nodes.begin(), nodes.end()).size();
+  };
+  if (leaders.size() != present.size()) return false;
+  const exact::OwnArithmetic own_arithmetic;
+  const std::vector<NodeId> homes = homes_for(leaders, map, program);
+  const placement::SpeedOf speed_of = speeds_in(program);
+  return count(homes) > count(present) ||
+         placement::time_on(homes, speed_of) < placement::time_on(present, speed_of);
+}
+
+// A call that fetches runs on the caller's machine, where there is a node on it.
+NodeId runner_for(const Program& program, const catalog::ClusterMap& map, NodeId owner,
+                  const Operation::Call& call, std::size_t packed_size) {
+  std::vector<NodeId> near;
+  std::vector<NodeId> far;
+  const placement::SpeedOf speed_of = speeds_in(program);
+  for (const catalog::Member& member : map.members)
+    if (speed_of(member.id) == 1) (is_on_this_machine(member) ? near : far).push_back(member.id);
+
+  thread_local std::minstd_rand random(std::random_device{}());
+  const placement::Policy& policy = program.policy;
+  const bool adaptive = policy.kind == placement::Policy::Kind::kAdaptive;
+  const bool ship =
+      adaptive
+          ? packed_size <= call.block_bytes || near.empty() || std::ranges::count(near, owner) > 0
+          : std::bernoulli_distribution(
+                policy.kind == placement::Policy::Kind::kRandom ? 0.5 : policy.shipped)(random);
+  const std::vector<NodeId>& choices = near.empty() ? far : near;
+  return ship || choices.empty() ? owner
+                                 : choices[static_cast<std::size_t>(getpid()) % choices.size()];
+}
+
+double now_ns(const Program& program) {
+  return static_cast<double>(program.connection->loop().now().time_since_epoch().count());
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,23 @@
+// Where a workspace's groups and single calls go, given what the program knows of the nodes.
+#pragma once
+
+#include "caller/loops/program.hpp"
+
+namespace tarn::loops {
+
+// A node for each group, by number, as `leaders` are.
+std::vector<NodeId> choose_homes(Program& program, const catalog::ClusterMap& map,
+                                 const std::vector<NodeId>& leaders,
+                                 const store::Snapshot& snapshot);
+// Whether a new choice would spread the groups better.
+bool can_improve_on(const std::vector<NodeId>& present, Program& program,
+                    const catalog::ClusterMap& map, const std::vector<NodeId>& leaders);
+
+// `owner` is the home of the element that the call names.
+NodeId runner_for(const Program& program, const catalog::ClusterMap& map, NodeId owner,
+                  const Operation::Call& call, std::size_t packed_size);
+
+// The time, as placement takes it.
+double now_ns(const Program& program);
+
+}  // namespace tarn::loops

@@ -1,0 +1,119 @@
+#include "caller/loops/run_operation.hpp"
+
+#include "base/exact/own_arithmetic.hpp"
+#include "caller/loops/homes.hpp"
+#include "caller/loops/transfers.hpp"
+#include "worker/segments.hpp"
+
+namespace tarn::loops {
+namespace {
+
+using worker::Outcome;
+
+Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
+                    bool serial, bool in_segments) {
+  if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
+    const NodeId runner =
+        runner_for(workers.program(), workers.map(), workers.node_for(call->group), *call,
+                   operation.job.packed.size());
+    workers.program().queues.begin(runner);
+    Outcome outcome =
+        workers.launch(worker::SingleCall{runner}, {runner}, operation.job, step, serial);
+    workers.program().queues.end(runner, outcome.traffic.queued_ns, outcome.traffic.ran_ns,
+                                 now_ns(workers.program()));
+    return outcome;
+  }
+  const auto& given = std::get<Operation::Loop>(operation.kind);
+  worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
+  std::set<NodeId> runners;
+  const auto groups = layout::Layout(loop.layout).groups();
+  for (const GroupId group : groups)
+    runners.insert(
+        loop.runners
+            .emplace_back(group, workers.node_for(serial && !in_segments ? groups[0] : group))
+            .second);
+  std::ranges::sort(loop.runners);
+  if (!loop.stencil) return workers.launch(std::move(loop), runners, operation.job, step, serial);
+  Outcome outcome;
+  for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;
+       left -= loop.stencil->depth) {
+    loop.stencil->depth = std::min(loop.stencil->depth, left);
+    outcome.append(workers.launch(loop, runners, operation.job, step));
+  }
+  return outcome;
+}
+
+Outcome run_job(WorkerGroup& workers, const Operation& operation, std::uint32_t step, bool serial,
+                bool in_segments) {
+  const Turns::Turn turn = workers.program().turns.wait(operation.job, serial);
+  Outcome outcome = run_in_turn(workers, operation, step, serial, in_segments);
+  if (!serial) outcome.add({.failure = operation.job.known_failure});
+  // They can't be trusted any more, and must be gone before the next launch has its turn.
+  if ((outcome.failure && outcome.failure->crashed) || outcome.needs_new_workers ||
+      outcome.status.reason == Reason::kOwnFailure)
+    workers.program().workers.stop();
+  return outcome;
+}
+
+bool may_divide(WorkerGroup& workers, const Operation& operation) {
+  if (!workers.program().serial_kernels.may_divide(operation)) return false;
+  const auto groups = layout::Layout(std::get<Operation::Loop>(operation.kind).layout).groups();
+  return std::ranges::any_of(groups, [&](GroupId group) {
+    return workers.node_for(group) != workers.node_for(groups[0]);
+  });
+}
+
+// A segment may have started from the wrong state, so only a whole run's failure is the body's.
+Outcome run_in_segments(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
+  Outcome outcome = run_job(workers, operation, step, true, true);
+  if (outcome.status.ok() && !outcome.failure && worker::segments::join_up(outcome.segments)) {
+    workers.program().serial_kernels.announce(operation, true);
+    return outcome;
+  }
+  workers.program().workers.stop();
+  static constexpr std::array kOfBodies{Code::kOk,       Code::kNeedsSerial, Code::kBodyFailed,
+                                        Code::kNoWorker, Code::kLimit,       Code::kCannotSpill};
+  if (std::ranges::count(kOfBodies, outcome.status.code) == 0) return outcome;
+  workers.program().serial_kernels.keep_whole(operation.job.kernel);
+  return {.status = {Code::kNeedsSerial}};
+}
+
+}  // namespace
+
+Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
+  const exact::OwnArithmetic own_arithmetic;
+  if (const auto* writes = std::get_if<Operation::Writes>(&operation.kind))
+    return send_writes(workers, *writes, step);
+  if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind))
+    return send_sums(workers, *sums, step);
+  const bool serial =
+      operation.can_be_serial() && workers.program().serial_kernels.has(operation.job.kernel);
+  if (serial && may_divide(workers, operation)) return run_in_segments(workers, operation, step);
+  if (serial && !operation.is_replay) return {.status = {Code::kRunsInCaller}};
+  Outcome outcome = run_job(workers, operation, step, serial || operation.job.is_rehearsal, false);
+  if (serial && outcome.status.code == Code::kNeedsSerial)
+    return {.failure = worker::Failure{0, outcome.status.message}};
+  if (operation.job.is_rehearsal && outcome.is_cut_short)
+    return {.status = fault(Code::kInitialises, Reason::kCannotRehearse,
+                            "an iteration may be waiting for the program")};
+  // A rehearsal that has got its values ends as a failure does, with nothing written.
+  if (outcome.status.code == Code::kInitialises && !outcome.statics.empty())
+    return {.failure = worker::Failure{},
+            .read = std::move(outcome.read),
+            .statics = std::move(outcome.statics)};
+  // Bodies have been stopped in mid-course, and other threads may have used that library.
+  if (outcome.status.code == Code::kNeedsLibraries) workers.program().workers.stop();
+  if (outcome.status.code != Code::kNeedsSerial) return outcome;
+  workers.program().serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
+                                       outcome.status.message);
+  // Their state has been changed by iterations that will run again.
+  workers.program().workers.stop();
+  if (!operation.can_be_serial())
+    outcome.status =
+        fault(Code::kBodyFailed, Reason::kMustBeSerial,
+              "its body would have to run serially, which it can do only in a forall: {}",
+              outcome.status.message);
+  return outcome;
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,133 @@
+#include "caller/loops/transfers.hpp"
+
+#include "caller/loops/sums.hpp"
+
+namespace tarn::loops {
+namespace {
+
+using worker::Outcome;
+
+constexpr std::size_t kBytesPerRound = std::size_t{64}
+                                       << 20;  // Of blocks read or written by the caller.
+constexpr std::size_t kMostBoxesInRound = 4096;
+constexpr std::size_t kBlockBytesPerRead = std::size_t{2} << 20;  // One thread decodes them.
+
+// To the latest launch, which has been `sent` that many messages.
+void deliver(WorkerGroup& workers, KeptWrites::Batch writes, std::uint64_t& sent,
+             Outcome& outcome) {
+  auto messages =
+      address_writes(std::move(writes), workers.snapshot(),
+                     {workers.snapshot().spec().id, workers.next_launch() - 1}, outcome);
+  workers.note_writes(outcome);
+  const ProgramId program = workers.incarnations().program;
+  for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
+    std::vector<net::Request> requests;
+    for (std::size_t bytes = 0; next < messages.size() && bytes < kBytesPerRound; ++next) {
+      messages[next].second.id = sent++;
+      requests.push_back(net::request({messages[next].first, program}, messages[next].second));
+      bytes += size_of(requests.back().payload);
+    }
+    outcome.add(
+        workers.call_each<Nothing>(std::move(requests), [](std::size_t, Nothing, Outcome&) {}));
+  }
+}
+
+// Each message is for one group.
+std::vector<std::pair<NodeId, worker::ReadBoxes>> address_reads(
+    WorkerGroup& workers, const workspace::OpenArray& array,
+    std::span<const worker::BlockBox> boxes) {
+  std::vector<std::pair<NodeId, worker::ReadBoxes>> messages;
+  std::map<GroupId, std::size_t> latest;
+  for (const worker::BlockBox& box : boxes) {
+    const GroupId group = array.layout.group_of(box.block);
+    auto [position, is_new] = latest.try_emplace(group, messages.size());
+    if (is_new || messages[position->second].second.boxes.size() * array.shape.bytes() >=
+                      kBlockBytesPerRead) {
+      position->second = messages.size();
+      worker::ReadBoxes message{.after = {workers.snapshot().spec().id, workers.next_launch()},
+                                .slot = array.spec.slot};
+      if (const workspace::Home* home = workers.snapshot().home_of(group);
+          home && workers.next_launch() == 0)
+        message.spec = {.arrays = {array.spec}, .homes = {{group, *home}}};
+      messages.emplace_back(workers.node_for(group), std::move(message));
+    }
+    messages[position->second].second.boxes.push_back(box);
+  }
+  return messages;
+}
+
+}  // namespace
+
+Outcome fetch_boxes(WorkerGroup& workers, Slot slot, const Boxes& boxes, const TakeBox& take) {
+  const workspace::OpenArray* array = workers.snapshot().array(slot);
+  if (array == nullptr) return {.status = workspace::dead_handle()};
+  const auto bytes_in = [&](const worker::BlockBox& box) {
+    return static_cast<std::size_t>(box.lattice().size()) * array->element_size;
+  };
+  std::set<NodeId> homes;
+  for (const worker::BlockBox& box : boxes)
+    homes.insert(workers.node_for(array->layout.group_of(box.block)));
+  Outcome outcome = workers.enrol(homes);
+  const ProgramId program = workers.incarnations().program;
+  for (std::span rest(boxes); !rest.empty() && outcome.status.ok();) {
+    std::size_t count = 0;
+    for (std::size_t bytes = 0;
+         count < std::min(rest.size(), kMostBoxesInRound) && bytes < kBytesPerRound; ++count) {
+      bytes += bytes_in(rest[count]);
+      outcome.read[array->spec.id].add(rest[count].block);
+    }
+    const auto messages = address_reads(workers, *array, rest.first(count));
+    rest = rest.subspan(count);
+    std::vector<net::Request> requests;
+    requests.reserve(messages.size());
+    for (const auto& [node, message] : messages)
+      requests.push_back(net::request({node, program}, message));
+    outcome.add(workers.call_each<worker::ReadBoxes::Reply>(
+        std::move(requests), [&](std::size_t position, const auto& parts, Outcome&) {
+          const Boxes& asked = messages[position].second.boxes;
+          for (std::size_t k = 0; k < asked.size(); ++k) {
+            const std::size_t size = bytes_in(asked[k]);
+            const bool is_given = k < parts.size() && parts[k].size() == size;
+            take(asked[k], (is_given ? parts[k] : workspace::zero_block(size)).bytes());
+          }
+        }));
+  }
+  return outcome;
+}
+
+Outcome send_writes(WorkerGroup& workers, const Operation::Writes& writes, std::uint32_t step) {
+  Outcome outcome = workers.launch(worker::Idle{}, {}, {}, step);
+  std::uint64_t sent = 0;
+  deliver(workers, writes.blocks, sent, outcome);
+  for (std::size_t k = 0; writes.more && k < writes.more->batches() && outcome.status.ok(); ++k) {
+    Result<KeptWrites::Batch> batch = writes.more->batch(k);
+    if (!batch.ok()) return {.status = batch.status()};
+    deliver(workers, std::move(*batch), sent, outcome);
+  }
+  return outcome;
+}
+
+// The results are written as increments and the reads go unreported, so that if another program
+// changes the elements, the step is replayed and doesn't fail.
+Outcome send_sums(WorkerGroup& workers, const Operation::Sums& sums, std::uint32_t step) {
+  if (workers.snapshot().array(sums.slot) == nullptr) return {.status = workspace::dead_handle()};
+  const workspace::OpenArray& array = *workers.snapshot().array(sums.slot);
+  Boxes boxes;
+  for (const auto& [block, elements] : sums.terms)
+    boxes.push_back(worker::BlockBox::whole(array, block));
+  Operation::Writes writes;
+  const Outcome outcome =
+      fetch_boxes(workers, sums.slot, boxes, [&](const worker::BlockBox& box, Bytes contents) {
+        const BlockNumber block = box.block;
+        workspace::BlockWrites& changes =
+            writes.blocks.emplace_back(workspace::BlockWrites{sums.slot, block});
+        for (const auto& [offset, terms] : sums.terms.at(block)) {
+          const detail::Bits before = array.load(contents.data(), offset);
+          add_difference(array.spec.type, before, add_in_turn(array.spec.type, before, terms),
+                         offset, changes.increments);
+        }
+      });
+  return outcome.status.ok() ? send_writes(workers, writes, step) : outcome;
+}
+
+}  // namespace tarn::loops
