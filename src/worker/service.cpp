@@ -144,11 +144,11 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
   if (open.launch) {
     open.launch->supersede(over());
-    open.launch->unpin();
+    open.launch->blocks().unpin();
   }
   const std::shared_ptr<Launch> previous = std::exchange(
       open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
-  if (previous) open.launch->keep_copies_of(*previous);
+  if (previous) open.launch->blocks().keep_copies_of(*previous);
   open.launch->begin();
   for (std::size_t k = 0; k < executors_.size(); ++k) {
     if (k < open.launch->threads()) {

@@ -97,7 +97,7 @@ Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
     return local->read_absent(slot, block, place);
   worker::ThreadScheduler& thread = worker::ThreadScheduler::current();
   thread.records().ship_if_scouted(slot, block, place, __builtin_return_address(0));
-  const worker::View* view = thread.launch().view(slot);
+  const worker::View* view = thread.launch().blocks().view(slot);
   if (view == nullptr) [[unlikely]]
     thread.fibers().refuse_index(view, 0, 0, 0, 0);
   if (Bits value = 0;

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "worker/protocol.hpp"
+#include "worker/job.hpp"
 
 namespace tarn::loops {
 

@@ -296,7 +296,7 @@ void BodyFibers::stopped(Fibers::Ending ending) {
   thread_.ambient().note_stop();
   if (thread_.ambient().has_objection()) [[unlikely]]
     heed_objection();
-  context.tables = launch_.tables();
+  context.tables = launch_.blocks().tables();
   if (ending == Fibers::Ending::kCrashed) {
     // If the body died holding the allocator's lock, this ends the worker rather than hang it, and
     // sooner than its caller would take it for a silent one and try the body elsewhere.

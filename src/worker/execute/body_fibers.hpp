@@ -97,7 +97,7 @@ class BodyFibers {
   void end_iteration();
 
   const View& checked_view(Slot slot, const Point4& index) {
-    const View* view = launch_.view(slot);
+    const View* view = launch_.blocks().view(slot);
     if (view == nullptr || !view->array->layout.contains(index)) [[unlikely]]
       refuse_index(view, index[0], index[1], index[2], index[3]);
     return *view;

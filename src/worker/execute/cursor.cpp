@@ -9,7 +9,7 @@ namespace tarn::worker {
 Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
   const Slot slot = array.spec.slot;
   if (dense[slot]) return {};
-  Result<workspace::DenseWrites> space = launch.dense_writes({slot, *block});
+  Result<workspace::DenseWrites> space = launch.writes().dense_writes({slot, *block});
   if (!space.ok()) return space.status();
   dense[slot] = std::move(*space);
   const std::size_t taken = array.shape.elements() * (array.element_size + sizeof(detail::Mark));

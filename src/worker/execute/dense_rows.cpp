@@ -81,7 +81,7 @@ bool DenseRows::attempt(Index count, std::byte* results) {
 
 // How many of the iterations that were tried would not have left in that way.
 Index DenseRows::cut_for(const Exit& exit, Index first, Index count) {
-  const View* view = launch_.view(exit.slot);
+  const View* view = launch_.blocks().view(exit.slot);
   if (view == nullptr) return 0;
   if (exit.distance < 0 && exit.distance >= -kWidestMargin)
     before_ = std::max(before_, -exit.distance);

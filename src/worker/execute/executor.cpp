@@ -56,7 +56,7 @@ void Executor::work() {
     if (!busy || has_tasks_) run_tasks(!busy);
     std::erase_if(launches_, [](const auto& part) {
       if (!part->launch().is_over()) return false;
-      part->launch().unpin();
+      part->launch().blocks().unpin();
       return true;
     });
     busy = false;

@@ -85,7 +85,7 @@ Bits IterationWrites::read(const View& view, Place place) {
 bool IterationWrites::has_written() {
   take_back_logged();
   for (Slot slot = 0; slot < launch_.message().slots; ++slot) {
-    const View* view = launch_.view(slot);
+    const View* view = launch_.blocks().view(slot);
     if (view != nullptr && view->array->layout.contains(context.index) &&
         has_written(*view, view->array->layout.place_of(context.index)))
       return true;
@@ -138,7 +138,7 @@ void IterationWrites::take_back() {
   std::vector<Write> logged = std::exchange(held_writes().set_aside, {});
   logged.insert(logged.end(), log.next, log.next + count);
   for (const Write& write : logged) {
-    const workspace::OpenArray& array = *launch_.view(write.slot)->array;
+    const workspace::OpenArray& array = *launch_.blocks().view(write.slot)->array;
     const Place place{write.block, write.place - workspace::low_shift(array, write.block)};
     workspace::OwnWrites& writes = own_writes(write.slot);
     write.kind != Write::Kind::kAssignment
@@ -188,7 +188,8 @@ void IterationWrites::export_to(CallRecords& records) {
   take_back_logged();
   if (context.written == 0) return;
   for (Slot slot = 0; fiber_.kind != Kind::kCall && slot < launch_.message().slots; ++slot) {
-    const View* view = (context.written & bit_of(slot)) != 0 ? launch_.view(slot) : nullptr;
+    const View* view =
+        (context.written & bit_of(slot)) != 0 ? launch_.blocks().view(slot) : nullptr;
     if (view == nullptr || !view->array->layout.contains(context.index)) continue;
     const Place place = view->array->layout.place_of(context.index);
     if (const OwnElement own = own_element(*view, place, false); own.is_assigned())
@@ -200,7 +201,7 @@ void IterationWrites::export_to(CallRecords& records) {
 
 void IterationWrites::import_from(const CallRecord& record) {
   record.for_each_write([this](Slot slot, Place place, bool is_term, Bits bits) {
-    const View& view = *launch_.view(slot);
+    const View& view = *launch_.blocks().view(slot);
     is_term ? own_writes(slot).add(*view.array, place, bits) : assign(view, place, bits);
   });
 }
@@ -208,7 +209,7 @@ void IterationWrites::import_from(const CallRecord& record) {
 void IterationWrites::pass_on(Index iteration) {
   if (fiber_.writes == nullptr) return;
   for (const auto& entry : fiber_.writes->entries())
-    outbox_.add(*launch_.view(entry.slot)->array, entry, iteration);
+    outbox_.add(*launch_.blocks().view(entry.slot)->array, entry, iteration);
   pass_on(fiber_.writes->set_aside);
   release_own_writes();
   make_room();

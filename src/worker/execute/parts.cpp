@@ -90,7 +90,7 @@ void Parts::send(Batch& batch) {
   const FetchParts fetch{thread_.launch().ref(), batch.slot,
                          Buffer::copy_of(std::as_bytes(std::span(batch.parts)))};
   const double load_ns = thread_.model().assign_parts(batch.node, batch.parts.size(), batch.bytes);
-  const View& view = *thread_.launch().view(batch.slot);
+  const View& view = *thread_.launch().blocks().view(batch.slot);
   thread_.moved(view).elements_fetched += batch.bytes / view.array->element_size;
   batch.parts.clear();
   batch.body_ns = 0;

@@ -39,7 +39,8 @@ void Reads::begin_slice() {
   for (const workspace::ArraySpec& spec : launch.workspace().spec().arrays) {
     ArrayReads& array = arrays_[spec.slot];
     if (array.copy_after_ns == kAtOnce) continue;
-    const double copy_ns = thread_.model().copy_ns(launch.view(spec.slot)->array->shape.bytes());
+    const double copy_ns =
+        thread_.model().copy_ns(launch.blocks().view(spec.slot)->array->shape.bytes());
     const bool are_alike =
         array.blocks_copied > 1 + kTellingCopies * array.blocks_missed && !launch.is_paging();
     array.copy_after_ns = static_cast<float>(
@@ -138,7 +139,7 @@ Bits Reads::await(Batch& batch, layout::Place place) {
   if (!thread_.fibers().may_suspend()) [[unlikely]] {
     if (thread_.fibers().state().kind == FiberState::Kind::kRecords)
       thread_.fibers().detach_iteration();
-    return read_unshared(*thread_.launch().view(batch.slot), place);
+    return read_unshared(*thread_.launch().blocks().view(batch.slot), place);
   }
   batch.addresses.push_back(address_of(place));
   ++awaited_;
@@ -187,7 +188,8 @@ bool Reads::is_cheaper_alone(const View& view, BlockNumber block) {
   Launch& launch = thread_.launch();
   const workspace::BlockKey key{view.array->spec.slot, block};
   Route& known = route(view, block);
-  if (!known.logged || known.home == launch.host().self.node || launch.bring(key)) return false;
+  if (!known.logged || known.home == launch.host().self.node || launch.blocks().bring(key))
+    return false;
   known.spent_ns += static_cast<float>(thread_.model().links().least_round_trip_ns());
   if (known.spent_ns < kCopyOverFetches * thread_.model().copy_ns(view.array->shape.bytes()))
     return true;
@@ -221,11 +223,11 @@ void Reads::copy(const View& view, BlockNumber block) {
   Route& known = route(view, block);
   note(known, key, true);
   Launch& launch = thread_.launch();
-  if (launch.bring(key)) return;
+  if (launch.blocks().bring(key)) return;
   known.kept = false;
   thread_.meter().note_wait();
   if (known.batch == nullptr || !thread_.fibers().may_suspend()) {
-    if (!launch.load(key).ok()) thread_.fibers().quit();
+    if (!launch.blocks().load(key).ok()) thread_.fibers().quit();
     return;
   }
   const auto [waiting, first] = copying_.try_emplace(key);
@@ -243,14 +245,14 @@ void Reads::copy(const View& view, BlockNumber block) {
           bytes_copying_ -= bytes;
           thread.replies().wake(std::move(copying_.extract(key).mapped()), {std::move(*copy)});
         });
-    launch.fetch_copy(key, source, [copy, wake](Buffer contents) {
+    launch.blocks().fetch_copy(key, source, [copy, wake](Buffer contents) {
       *copy = std::move(contents);
       wake();
     });
   }
   thread_.fibers().suspend(waiting->second);
   // The copy is held until all who waited have resumed.
-  if (!launch.load(key).ok()) thread_.fibers().quit();
+  if (!launch.blocks().load(key).ok()) thread_.fibers().quit();
   // If it leaves memory, another must be earned.
   route(view, block).spent_ns =
       static_cast<float>(-kCopyOverFetches * thread_.model().copy_ns(view.array->shape.bytes()));
@@ -276,13 +278,13 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   }
   Route& known = is_vast ? array.sparse_routes[block] : array.routes[block];
   if (known.located) return known;
-  const workspace::Home* home = thread_.launch().home_of({slot, block});
+  const workspace::Home* home = thread_.launch().blocks().home_of({slot, block});
   if (home == nullptr) thread_.fibers().quit();
   known.located = true;
   known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
   known.home = home->node;
   if (home->node == thread_.launch().host().self.node || thread_.launch().is_serial()) return known;
-  known.kept = thread_.launch().has_kept({slot, block});
+  known.kept = thread_.launch().blocks().has_kept({slot, block});
   if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
   known.batch = &batch_to(home->node, slot);
   ++array.blocks_missed;
@@ -321,14 +323,14 @@ bool Reads::send_all() {
 Reads::Batch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known) {
   Launch& launch = thread_.launch();
   last_route_ = &known;
-  if (!std::exchange(known.loaded, true) || launch.is_serial() || launch.bring(key) ||
+  if (!std::exchange(known.loaded, true) || launch.is_serial() || launch.blocks().bring(key) ||
       !launch.is_paging())
     return nullptr;
   return &batch_to(launch.host().self.node, key.first);
 }
 
 void Reads::send(Batch& batch) {
-  const View& view = *thread_.launch().view(batch.slot);
+  const View& view = *thread_.launch().blocks().view(batch.slot);
   const std::size_t count = batch.addresses.size();
   const Gather gather{thread_.launch().ref(), batch.slot,
                       AddressForm(*view.array).pack(batch.addresses)};

@@ -54,7 +54,7 @@ void RecordRunner::prepare() {
   targets_.resize(slots);
   for (const workspace::ArraySpec& array : launch_.workspace().spec().arrays)
     targets_[array.slot].is_logged = array.layout == loop.spec() && !loop.is_cyclic();
-  empty_tables_.assign(slots, launch_.empty_table());
+  empty_tables_.assign(slots, launch_.blocks().empty_table());
   list_.allocations = &globals::heap::allocations;
   if (launch_.kernel().value_size > 0) {
     values_ = space_for_values(launch_.kernel(), 2 * kMostInTurn);
@@ -87,7 +87,7 @@ void RecordRunner::begin(Listing listing, std::size_t count) {
   list_.block = reinterpret_cast<std::uintptr_t>(space_->data());
   list_.hint_scale = list_.stream_end = 0;
   if (!listing_.contents.empty() && listing_.type.kind == RecordType::Kind::kRead) {
-    const workspace::OpenArray& array = *launch_.view(listing_.type.slot)->array;
+    const workspace::OpenArray& array = *launch_.blocks().view(listing_.type.slot)->array;
     list_.block = reinterpret_cast<std::uintptr_t>(listing_.contents.data());
     list_.hint_shift = workspace::low_shift(array, *listing_.block) >> hint_drop_;
     list_.hint_scale = array.element_size << hint_drop_;
@@ -115,7 +115,7 @@ bool RecordRunner::run_some() {
   if (launch_.lowest_failure() < filtered_below_) drop_after_failure();
   list_.end = list_.next +
               std::min<std::size_t>(std::min(most, kMostInTurn) * list_.words, end_ - list_.next);
-  tables_ = launch_.tables();
+  tables_ = launch_.blocks().tables();
   const bool is_blind = logs_ || list_.words > RecordType{}.words();
   list_.tables = is_blind ? empty_tables_.data() : tables_;
   while (list_.next != list_.end && !launch_.is_over() && thread_.fibers().has_room() &&
@@ -243,12 +243,12 @@ bool RecordRunner::lacks(const View& view, BlockNumber block) {
     return true;
 
   const InRuntime in_runtime;
-  if (came_for_it) launch_.take(key, listing_.contents);
-  if (launch_.bring(key)) {
+  if (came_for_it) launch_.blocks().take(key, listing_.contents);
+  if (launch_.blocks().bring(key)) {
     thread_.reads().note(key, true);
     return false;
   }
-  const workspace::Home* home = launch_.home_of(key);
+  const workspace::Home* home = launch_.blocks().home_of(key);
   if (home == nullptr) return false;
   if (home->node == launch_.host().self.node) return launch_.is_on_disk(key.first);
   if (is_scattered && absent_.size() < absent_.capacity()) absent_.push_back(block);
@@ -273,7 +273,7 @@ RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber b
   if (listing_.contents.empty()) return CallPlace::kFetching;
   if (view.find(block) == nullptr) {
     const InRuntime in_runtime;
-    launch_.take({slot, block}, listing_.contents);
+    launch_.blocks().take({slot, block}, listing_.contents);
   }
   return CallPlace::kAtItsBlock;
 }

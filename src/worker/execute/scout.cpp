@@ -114,7 +114,7 @@ void Scout::judge() {
   const auto& [array, blocks] = *std::ranges::max_element(
       by_array, {}, [](const auto& entry) { return entry.second.size(); });
   const auto [slot, calls] = array;
-  const workspace::OpenArray& open = *launch_.view(slot)->array;
+  const workspace::OpenArray& open = *launch_.blocks().view(slot)->array;
   const placement::Movement movement =
       placement::choose_movement({.missed = blocks,
                                   .iteration_ns = iteration_ns_,

@@ -62,13 +62,13 @@ bool Sweeper::advance() {
     if (queues.is_paced() && std::exchange(has_run_, false)) {
       // Its records may still join this sweep, and the pager knows best which blocks to keep.
       thread_.record_outbox().send_iterations();
-      launch_.unpin();
+      launch_.blocks().unpin();
     }
     if (queues.empty() || !(slice_ = queues.take(slice_size()))) return false;
     if (block() != last_block_) read_ahead();
   }
   if (!slice_->key.writes && slice_->key.access != Access::kFetching && !get_block()) return true;
-  const workspace::OpenArray& array = *launch_.view(block().first)->array;
+  const workspace::OpenArray& array = *launch_.blocks().view(block().first)->array;
   if (Status status = slice_->hold(); !status.ok()) {
     launch_.give_up(std::move(status));
   } else if (slice_->key.type.kind == RecordType::Kind::kValue) {
@@ -84,16 +84,16 @@ bool Sweeper::advance() {
 
 void Sweeper::read_ahead() {
   const std::size_t fitting =
-      launch_.all_working_bytes() / 2 / launch_.view(block().first)->array->shape.bytes();
+      launch_.all_working_bytes() / 2 / launch_.blocks().view(block().first)->array->shape.bytes();
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
            std::min(kMostSweptAhead + launch_.threads(), fitting))) {
     if (next.writes || next.access == Access::kFetching) continue;
     if (next.access == Access::kAtHome) {
-      launch_.ask_ahead({next.slot, next.block});
-    } else if (launch_.hold_at_once({next.slot, next.block}).empty()) {
-      launch_.fetch_copy({next.slot, next.block},
-                         launch_.exchange().source_of(next.type.block(next.block)),
-                         [](const Buffer&) {});
+      launch_.blocks().ask_ahead({next.slot, next.block});
+    } else if (launch_.blocks().hold_at_once({next.slot, next.block}).empty()) {
+      launch_.blocks().fetch_copy({next.slot, next.block},
+                                  launch_.exchange().source_of(next.type.block(next.block)),
+                                  [](const Buffer&) {});
     }
   }
 }
@@ -101,29 +101,30 @@ void Sweeper::read_ahead() {
 // False if it is yet to come, or the launch has been given up.
 bool Sweeper::get_block() {
   const workspace::BlockKey key = block();
-  if (contents_.empty()) contents_ = launch_.hold_at_once(key);
+  if (contents_.empty()) contents_ = launch_.blocks().hold_at_once(key);
   if (!contents_.empty()) return true;
-  if (launch_.is_home_of(key)) {
-    const Result<Buffer> held = launch_.hold(key);
+  if (launch_.blocks().is_home_of(key)) {
+    const Result<Buffer> held = launch_.blocks().hold(key);
     if (held.ok()) contents_ = *held;
     return held.ok();
   }
   awaits_copy_ = true;
   const auto copy = std::make_shared<Buffer>();
-  launch_.fetch_copy(key, launch_.exchange().source_of(slice_->key.type.block(slice_->key.block)),
-                     [copy, wake = thread_.later([this, copy](ThreadScheduler&) {
-                       contents_ = std::move(*copy);
-                       awaits_copy_ = false;
-                     })](Buffer contents) {
-                       *copy = std::move(contents);
-                       wake();
-                     });
+  launch_.blocks().fetch_copy(
+      key, launch_.exchange().source_of(slice_->key.type.block(slice_->key.block)),
+      [copy, wake = thread_.later([this, copy](ThreadScheduler&) {
+        contents_ = std::move(*copy);
+        awaits_copy_ = false;
+      })](Buffer contents) {
+        *copy = std::move(contents);
+        wake();
+      });
   return false;
 }
 
 void Sweeper::write(const workspace::OpenArray& array) {
   if (launch_.has_failed()) return;
-  const Result<workspace::DenseWrites> dense = launch_.dense_writes(block());
+  const Result<workspace::DenseWrites> dense = launch_.writes().dense_writes(block());
   if (!dense.ok()) return;
   const std::uint32_t shift = workspace::low_shift(array, block().second);
   bool fits = true;
@@ -161,7 +162,7 @@ void Sweeper::run(const workspace::OpenArray& array) {
   const RecordType type = slice_->key.type;
   const std::size_t bytes = array.shape.bytes();
   if (!contents_.empty()) {
-    launch_.take(block(), contents_);
+    launch_.blocks().take(block(), contents_);
     thread_.reads().note(block(), true);
   }
   if (type.kind == RecordType::Kind::kRead) {

@@ -39,7 +39,7 @@ bool ThreadScheduler::advance(bool must_wait) {
   }
   running = this;
   const ambient::Ambient::Turn turn(ambient_);
-  detail::context.tables = launch_->tables();
+  detail::context.tables = launch_->blocks().tables();
   detail::context.in_body = true;
   detail::context.window = {};
   const std::uint64_t epoch = launch_->work_epoch();
@@ -68,7 +68,7 @@ bool ThreadScheduler::advance(bool must_wait) {
 // Lets go of what other threads' loops may need the memory for.
 void ThreadScheduler::make_way() {
   if (!launch_->is_paging() || !launch_->pager().is_shared()) return;
-  launch_->unpin();
+  launch_->blocks().unpin();
   record_outbox_.free_if_empty();
 }
 
@@ -82,7 +82,7 @@ std::size_t ThreadScheduler::concurrency() const {
 
 void ThreadScheduler::report_reads(Outcome& outcome) {
   for (const auto& [slot, block] : std::exchange(reads_.unreported(), {}))
-    outcome.read[launch_->view(slot)->array->spec.id].add(block);
+    outcome.read[launch_->blocks().view(slot)->array->spec.id].add(block);
 }
 
 bool ThreadScheduler::waits_for_row() const {

@@ -39,7 +39,7 @@ bool WindowCalls::try_unchecked(const detail::WindowCalls& calls, Use& use,
 bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockKey& key,
                            const std::byte* packed) {
   const auto [slot, block] = key;
-  const View* view = thread_.launch().view(slot);
+  const View* view = thread_.launch().blocks().view(slot);
   if (kernel.in_window == nullptr || !thread_.ambient().may_move() || context.written != 0 ||
       view == nullptr || view->array->layout.is_cyclic() || view->find(block) == nullptr)
     return false;

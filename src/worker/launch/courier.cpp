@@ -97,7 +97,7 @@ Status Courier::admit(std::vector<workspace::BlockWrites> writes, Intake& intake
     if (array == nullptr || !block.fit(*array)) return misfit("writes");
     if (intake.writes.empty() &&
         workspace.takes_writes_at_once({block.slot, block.block}, launch_.ref().number)) {
-      if (Status status = launch_.keep(std::move(block)); !status.ok()) return status;
+      if (Status status = launch_.writes().keep(std::move(block)); !status.ok()) return status;
     } else {
       intake.writes.push_back(std::move(block));
     }
@@ -114,7 +114,7 @@ void Courier::finish(Intake intake, Done<> done) {
       [launch, status, intake = std::move(intake)]() mutable {
         if (intake.packs) *status = launch->exchange().pack();
         for (std::size_t k = 0; k < intake.writes.size() && status->ok(); ++k)
-          *status = launch->keep(std::move(intake.writes[k]));
+          *status = launch->writes().keep(std::move(intake.writes[k]));
       },
       [launch, status, done = std::move(done)] { status->ok() ? done(Nothing{}) : done(*status); });
 }
@@ -134,7 +134,8 @@ void Courier::follow(const placement::Plan& plan) {
       // Copies of blocks on disk would not stay in memory until they are needed.
       if (transfer.to == self && transfer.access == placement::Access::kOnCopy &&
           !launch_.is_on_disk(slot))
-        launch_.obtain({slot, block}, exchange.source_of(transfer.block), [](const auto&) {});
+        launch_.blocks().obtain({slot, block}, exchange.source_of(transfer.block),
+                                [](const auto&) {});
     }
   }
   for (const placement::Transfer& transfer : plan.moves)

@@ -5,7 +5,7 @@
 
 #include "placement/links.hpp"
 #include "worker/once.hpp"
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 
 namespace tarn::worker {
 

@@ -47,7 +47,7 @@ bool Exchange::has_long_queues() const {
 
 // If there is none the launch has been given up, and it no longer matters where anything goes.
 NodeId Exchange::home_of(Slot slot, BlockNumber block) const {
-  const workspace::Home* home = launch_.home_of({slot, block});
+  const workspace::Home* home = launch_.blocks().home_of({slot, block});
   return home != nullptr ? home->node : launch_.host().self.node;
 }
 
@@ -119,7 +119,7 @@ void Exchange::send(std::vector<workspace::BlockWrites> writes, Outcome& outcome
   post(std::move(parcels));
   for (auto& [node, delivery] : messages)
     for (std::size_t k = 0; node == launch_.host().self.node && k < delivery.writes.size(); ++k)
-      if (Status status = launch_.keep(std::move(delivery.writes[k])); !status.ok())
+      if (Status status = launch_.writes().keep(std::move(delivery.writes[k])); !status.ok())
         return launch_.give_up(status);
 }
 

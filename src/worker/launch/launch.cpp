@@ -1,10 +1,7 @@
 #include "worker/launch/launch.hpp"
 
-#include <future>
-
 #include "store/blocks/coarse.hpp"
 #include "worker/statics.hpp"
-#include "worker/stray.hpp"
 
 namespace tarn::worker {
 
@@ -12,31 +9,19 @@ using workspace::BlockKey;
 
 namespace {
 
-constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one launch leaves the next.
 constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
-constexpr Index kMostBlocksAhead = 4;
 // A run of blocks that have been read takes a tenth of this, with its copies on the way to the
 // caller.
 constexpr std::size_t kMemoryPerRunRead = 1024;
 constexpr std::size_t kFewestRunsRead = 1 << 16;
 
-std::uint64_t mark_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
-
 }  // namespace
 
 Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
                const detail::Kernel* kernel)
-    : host_(host),
-      workspace_(std::move(workspace)),
-      message_(std::move(message)),
-      kernel_(kernel),
-      no_blocks_(message_.most_blocks) {
+    : host_(host), workspace_(std::move(workspace)), message_(std::move(message)), kernel_(kernel) {
   if (message_.job.known_failure && !is_serial())
     lowest_failure_ = message_.job.known_failure->iteration;
-  const std::size_t seats = kernel == nullptr ? 1 : host.threads + 1;
-  pinned_.reserve(seats);
-  while (pinned_.size() < seats)
-    pinned_.emplace_back(*workspace_, message_.slots, no_blocks_.data());
   if (std::holds_alternative<Loop>(message_.kind)) {
     pieces_ = pieces_of(host.self.node);
     const auto load = [this] { state_ = kernel_->load(message_.job.packed.data()); };
@@ -45,7 +30,6 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
 }
 
 Launch::~Launch() {
-  if (forecast_) forecast_->end();
   if (state_ != nullptr) state_heap_.empty([this] { kernel_->unload(state_); });
 }
 
@@ -65,60 +49,13 @@ std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
                                   threads_);
 }
 
-void Launch::keep_copies_of(Launch& previous) {
-  if (previous.ref().number + 1 != ref().number) return;
-  copies_.inherit(
-      previous.copies_, host_.cache.capacity_bytes() / kKeptShare,
-      [this](BlockKey key) { return !message_.written.contains(array(key.first).spec.id); });
-}
-
 void Launch::begin() {
-  on_shortage_ = std::make_shared<Task>([&host = host_, weak = weak_from_this()] {
-    host.wake_threads();
-    host.loop.post([weak] {
-      if (const std::shared_ptr<Launch> self = weak.lock())
-        self->pinned_.front().heed(self->pager_, 0);
-    });
-  });
-  pager_.watch_shortages(on_shortage_);
-  forecast_writes();
+  blocks_.begin();
+  writes_.forecast();
   const auto* loop = std::get_if<Loop>(&message_.kind);
   if (loop == nullptr || !loop->stencil) return;
   sweeps_ = std::make_unique<Sweeps>(*this, *loop);
   sweeps_->fetch_halos();
-}
-
-void Launch::forecast_writes() {
-  if (progress() && pieces_->can_sample()) {
-    const auto array_bytes = [this] {
-      double bytes = 0;
-      for (const workspace::ArraySpec& spec : workspace_->spec().arrays) {
-        const workspace::OpenArray& open = array(spec.slot);
-        if ((written_slots_ & mark_of(spec.slot)) != 0)
-          bytes += static_cast<double>(open.layout.block_count()) *
-                   static_cast<double>(open.shape.bytes());
-      }
-      return bytes;
-    };
-    forecast_ = std::make_shared<workspace::SpillForecast>(
-        workspace::SpillForecast::Loop{[this] { return pieces_->progress(); }, array_bytes,
-                                       [this] { pieces_->begin_sample(); },
-                                       [this] { return pieces_->is_sampling(); }},
-        message_.nodes.size());
-  }
-  pager_.heed(forecast_);
-}
-
-const workspace::Home* Launch::home_of(const BlockKey& key) {
-  const GroupId group = array(key.first).layout.group_of(key.second);
-  const workspace::Home* home = workspace_->home_of(group);
-  if (home == nullptr) report(strayed_to(group));
-  return home;
-}
-
-bool Launch::is_home_of(const BlockKey& key) const {
-  const workspace::Home* home = workspace_->home_of(array(key.first).layout.group_of(key.second));
-  return home != nullptr && home->node == host_.self.node;
 }
 
 std::size_t Launch::working_bytes() const {
@@ -131,140 +68,6 @@ bool Launch::is_on_disk(Slot slot) const {
       std::min<std::uint64_t>(open.spec.layout.shares, message_.nodes.size());
   return open.layout.block_count() * open.shape.bytes() / std::max<std::uint64_t>(homes, 1) >
          pager_.allowance() / 2;
-}
-
-// What one thread has paid to copy, the others should not go on reading element by element.
-const std::uintptr_t* const* Launch::tables() {
-  PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
-  hand.heed(pager_, working_bytes() / 2);
-  while (hand.copies_seen < copies_.count()) {
-    const BlockKey key = copies_.added(hand.copies_seen++);
-    if (!pager_.is_paging()) bring(key);
-  }
-  return hand.tables();
-}
-
-Result<Buffer> Launch::hold(const BlockKey& key) {
-  TARN_CHECK(is_home_of(key));
-  read_ahead_.take(key);
-  return or_give_up(workspace_->read(key, message_.turn.launch));
-}
-
-Buffer Launch::hold_at_once(const BlockKey& key) {
-  return is_home_of(key) ? workspace_->read_at_once(key, message_.turn.launch)
-                         : copies_.hold_at_once(key);
-}
-
-void Launch::take(const BlockKey& key, Buffer contents) {
-  PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
-  hand.heed(pager_, PinnedBlocks::seat() == 0 ? 0 : working_bytes() / 2);
-  // Unless iterations are long, all threads have pieces that read the same blocks.
-  if (PinnedBlocks::seat() != 0 && !workspace::is_zero_block(contents))
-    bytes_scanned_ += contents.size() / (kernel_->has_long_iterations ? 1 : threads());
-  hand.take(key, std::move(contents));
-}
-
-bool Launch::bring(const BlockKey& key) {
-  if (view(key.first)->find(key.second) != nullptr) return true;
-  Buffer contents = hold_at_once(key);
-  if (contents.empty()) return false;
-  take(key, std::move(contents));
-  if (pager_.is_paging() && is_home_of(key)) read_ahead_of(key);
-  return true;
-}
-
-Status Launch::load(const BlockKey& key) {
-  if (bring(key)) return {};
-  read_ahead_of(key);
-  pinned_[PinnedBlocks::seat()].heed(pager_, working_bytes() / 2);
-  Result<Buffer> contents = is_home_of(key) ? hold(key) : await_copy(key);
-  if (contents.ok()) take(key, std::move(*contents));
-  return contents.status();
-}
-
-// The thread waits, and not just its fiber, so nothing else runs in the middle of an iteration.
-Result<Buffer> Launch::await_copy(const BlockKey& key) {
-  const auto copy = std::make_shared<std::promise<Buffer>>();
-  std::future<Buffer> coming = copy->get_future();
-  fetch_copy(key, std::nullopt, [copy](Buffer contents) { copy->set_value(std::move(contents)); });
-  Buffer contents = coming.get();
-  if (contents.empty()) return fault(Code::kUnreachable, "the loop was given up");
-  return contents;
-}
-
-void Launch::fetch_copy(const BlockKey& key, std::optional<NodeId> source,
-                        std::function<void(Buffer)> done) {
-  host_.loop.post([self = shared_from_this(), key, source, done = std::move(done)] {
-    self->obtain(key, source, [done](const Result<Buffer>& contents) {
-      done(contents.ok() ? *contents : Buffer());
-    });
-  });
-}
-
-void Launch::read_ahead_of(const BlockKey& key) {
-  using enum ReadAhead::Order;
-  const workspace::OpenArray& open = array(key.first);
-  if (!pieces_ || open.layout.is_cyclic()) return;
-  const auto order = kernel_->has_long_iterations && !kernel_->works_by_rows ? kColumns : kOwn;
-  const auto depth =
-      std::min<Index>(kMostBlocksAhead + (order == kOwn ? threads_ : 0),
-                      static_cast<Index>(all_working_bytes() / 4 / open.shape.bytes()));
-  for (const BlockNumber block : read_ahead_.after(key, open.layout, order, depth))
-    ask_ahead({key.first, block});
-}
-
-void Launch::ask_ahead(const BlockKey& key) {
-  if (is_home_of(key) && hold_at_once(key).empty() && read_ahead_.ask(key))
-    host_.loop.post([self = shared_from_this(), key] { self->loader_.read_ahead(key); });
-}
-
-Result<std::shared_ptr<workspace::Draft>> Launch::draft(const BlockKey& key) {
-  written_slots_ |= mark_of(key.first);
-  {
-    const std::lock_guard lock(mutex_);
-    assigned_.insert(key);
-  }
-  return workspace_->draft(key, message_.turn);
-}
-
-Result<workspace::DenseWrites> Launch::dense_writes(const BlockKey& key) {
-  const auto found = draft(key);
-  return or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());
-}
-
-Result<workspace::BlockMemory> Launch::whole_writes(const BlockKey& key) {
-  const auto found = draft(key);
-  return or_give_up<workspace::BlockMemory>(found.ok() ? (*found)->open_whole() : found.status());
-}
-
-void Launch::obtain(const BlockKey& key, std::optional<NodeId> source, Done<Buffer> done) {
-  const workspace::Home* home = home_of(key);
-  if (home == nullptr || is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
-  if (Buffer contents = hold_at_once(key); !contents.empty()) return done(std::move(contents));
-  if (home->node == host_.self.node) return loader_.read(key, std::move(done));
-  // Workers that joined a launch after a stand-in rank the holders differently.
-  loader_.copy(key, source && !peers_.has_stand_ins() ? *source : home->node, source.has_value(),
-               std::move(done));
-}
-
-Buffer Launch::keep_copy(const BlockKey& key, const Buffer& received) {
-  if (Buffer earlier = hold_at_once(key); !earlier.empty()) return earlier;
-  const std::size_t size = array(key.first).shape.bytes();
-  workspace::Page page = workspace::Page::zeros(size);
-  Buffer contents = workspace::zero_block(size);
-  if (received.size() == size) {
-    const workspace::Pager::Fresh fresh = pager_.allocate(size);
-    std::memcpy(fresh.memory.data(), received.data(), size);
-    page = fresh.page.loose();
-    contents = fresh.memory.freeze();
-  }
-  // Any iteration or call may now find it at hand.
-  read_log_.add(key);
-  const std::lock_guard lock(mutex_);
-  outcome_.read[array(key.first).spec.id].add(key.second);
-  outcome_.traffic.arrays[array(key.first).spec.name].bytes_copied += received.size();
-  copies_.add(key, std::move(page));
-  return contents;
 }
 
 void Launch::send(Peers::Call call) {
@@ -286,19 +89,10 @@ void Launch::accept(const StandIn& stand_in) {
   loop_side_.courier.replace(stand_in);
   peers_.replace(stand_in);
   // A copy that was to come by way of the silent worker might now wait for itself.
-  loader_.ask_homes_again();
+  blocks_.loader().ask_homes_again();
   if (stand_in.node != host_.self.node || !pieces_ || sweeps_) return;
   pieces_->adopt(pieces_of(stand_in.silent));
   add_work();
-}
-
-Status Launch::keep(workspace::BlockWrites writes) {
-  written_slots_ |= mark_of(writes.slot);
-  if (!writes.assignments.offsets.empty()) {
-    const std::lock_guard lock(mutex_);
-    assigned_.emplace(writes.slot, writes.block);
-  }
-  return workspace_->add_writes(std::move(writes), message_.turn);
 }
 
 void Launch::reply_to(Done<Outcome> done) {
@@ -336,6 +130,13 @@ void Launch::report(Outcome outcome) {
   host_.wake_threads();
 }
 
+void Launch::note_copy(const BlockKey& key, std::size_t bytes) {
+  read_log_.add(key);
+  const std::lock_guard lock(mutex_);
+  outcome_.read[array(key.first).spec.id].add(key.second);
+  outcome_.traffic.arrays[array(key.first).spec.name].bytes_copied += bytes;
+}
+
 void Launch::supersede(Status status) {
   const std::lock_guard lock(mutex_);
   if (!over_) end({.status = std::move(status)});
@@ -347,7 +148,7 @@ void Launch::end(Outcome outcome) {
   on_loop([this](LaunchLoop& loop) {
     loop.reporter.review();
     loop.courier.close();
-    loader_.fail_all(why_over().status);
+    blocks_.loader().fail_all(why_over().status);
   });
 }
 
@@ -372,13 +173,7 @@ bool Launch::is_idle() {
 
 Outcome Launch::outcome() {
   std::unique_lock lock(mutex_);
-  for (const BlockKey& key : std::exchange(assigned_, {})) {
-    const workspace::OpenArray& open = array(key.first);
-    outcome_.groups_written.insert(open.layout.group_of(key.second));
-    outcome_.arrays_written.insert(open.spec.id);
-    if (workspace_->is_covered(key, message_.turn.launch))
-      outcome_.overwritten[open.spec.id].add(key.second);
-  }
+  writes_.report(outcome_);
   for (ambient::UsedFile& file : read_log_.files()->after(0))
     outcome_.files.insert(std::move(file));
   if (sweeps_) add_to(outcome_.read, sweeps_->read());

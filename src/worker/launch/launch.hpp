@@ -10,17 +10,16 @@
 
 #include "process_state/globals/sealed_heap.hpp"
 #include "worker/host.hpp"
-#include "worker/launch/copies.hpp"
 #include "worker/launch/courier.hpp"
 #include "worker/launch/exchange.hpp"
-#include "worker/launch/loader.hpp"
+#include "worker/launch/launch_blocks.hpp"
+#include "worker/launch/launch_writes.hpp"
 #include "worker/launch/peers.hpp"
 #include "worker/launch/pieces.hpp"
-#include "worker/launch/pinned_blocks.hpp"
 #include "worker/launch/read_log.hpp"
 #include "worker/launch/reporter.hpp"
 #include "worker/launch/sweeps.hpp"
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 
 namespace tarn::worker {
 
@@ -40,6 +39,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
   Host& host() const { return host_; }
   workspace::Workspace& workspace() const { return *workspace_; }
+  const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
   const StartLaunch& message() const { return message_; }
   double age_ns() const { return static_cast<double>((host_.loop.now() - arrived_).count()); }
   LaunchRef ref() const { return {workspace_->spec().id, message_.turn.launch}; }
@@ -50,8 +50,9 @@ class Launch : public std::enable_shared_from_this<Launch> {
   Exchange& exchange() { return exchange_; }
   workspace::Pager& pager() const { return pager_; }
   ReadLog& read_log() { return read_log_; }
-  // Of the blocks that iterations have gone through.
-  std::uint64_t bytes_scanned() const { return bytes_scanned_; }
+  LaunchBlocks& blocks() { return blocks_; }
+  const LaunchBlocks& blocks() const { return blocks_; }
+  LaunchWrites& writes() { return writes_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
 
   bool is_serial() const { return message_.serial; }
@@ -72,56 +73,12 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // An iteration has failed in a way that leaves it to a rehearsal to find the lowest that does.
   void ask_for_rehearsal() { report({.status = {Code::kInitialises}, .needs_new_workers = true}); }
 
-  // The calling thread's. Null for a slot that is not in the snapshot.
-  const View* view(Slot slot) const { return pinned_[PinnedBlocks::seat()].view(slot); }
-  // A thread that runs bodies asks for these between fibers, and may then let blocks go.
-  const std::uintptr_t* const* tables();
-  const std::uintptr_t* empty_table() const { return no_blocks_.data(); }
-
-  // Between fibers: lets go of the calling thread's blocks, so that they can leave memory or, once
-  // the launch is over, change in place.
-  void unpin() { pinned_[PinnedBlocks::seat()].let_all_go(); }
-
-  // Null, once the launch has been given up, if the block's group is not in the snapshot.
-  const workspace::Home* home_of(const workspace::BlockKey& key);
-  // A block of this home, which stays in memory until the buffer is dropped. It may wait for the
-  // disk or the store, so it is not for the loop's thread. A fault gives the launch up.
-  Result<Buffer> hold(const workspace::BlockKey& key);
-  // Like hold(), but brings the block to this thread's hand. It stays there at least until the
-  // thread brings another, or its fiber is suspended or ends. A serial launch may load any block.
-  Status load(const workspace::BlockKey& key);
-  // Like load(), if that needs no wait: the block, or a copy of another home's, is in memory.
-  bool bring(const workspace::BlockKey& key);
-  // Starts to read a block of this home into memory, as it will soon be held or loaded.
-  void ask_ahead(const workspace::BlockKey& key);
   // How much its threads may hold at once, in blocks and in buffers of their own; and one of them.
   std::size_t all_working_bytes() const { return working_bytes() * threads_; }
   std::size_t working_bytes() const;
   // Whether a home's share of the array is too large to stay in its memory.
   bool is_on_disk(Slot slot) const;
   bool is_paging() const { return pager_.is_paging(); }
-  bool is_home_of(const workspace::BlockKey& key) const;
-  // A block of this home, or a copy of another's. Empty unless it is in memory.
-  Buffer hold_at_once(const workspace::BlockKey& key);
-  // Like obtain(), from any thread. `done` runs on the loop's, with nothing after a fault.
-  void fetch_copy(const workspace::BlockKey& key, std::optional<NodeId> source,
-                  std::function<void(Buffer)> done);
-  // Brings contents that obtain() gave to this thread's hand.
-  void take(const workspace::BlockKey& key, Buffer contents);
-  // On the loop's thread: holds any block. If this is not its home it takes a copy, from `source`
-  // if that is for one of its own threads.
-  void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<Buffer> done);
-  // `received` is empty for zeros.
-  Buffer keep_copy(const workspace::BlockKey& key, const Buffer& received);
-  // Whether an earlier launch left a copy of another home's block, though it may have left memory
-  // since. It is brought to hand only when it is wanted, so that the read is noted.
-  bool has_kept(const workspace::BlockKey& key) const { return copies_.is_inherited(key); }
-  // Space for this launch's own elements of a block of this home. It is held as by hold().
-  Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
-  // The same without marks, for a launch that writes every element of the block, or fails.
-  Result<workspace::BlockMemory> whole_writes(const workspace::BlockKey& key);
-  // Takes other writes to a block of this home. It too may wait.
-  Status keep(workspace::BlockWrites writes);
 
   // Calls another worker. `done` runs on the loop's thread; after a fault it doesn't, and the
   // launch is given up.
@@ -140,7 +97,6 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
   // On the loop's thread.
   LaunchLoop& loop_side() { return loop_side_; }
-  void keep_copies_of(Launch& previous);  // Before it begins.
   void begin();
   Peers& peers() { return peers_; }
   void accept(const StandIn& stand_in);
@@ -154,6 +110,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
   // An outcome that is not ok gives the launch up at once.
   void report(Outcome outcome);
+  // Any iteration or call may now find this copy at hand.
+  void note_copy(const workspace::BlockKey& key, std::size_t bytes);
   // The epoch moves on whenever the threads are given more to do. Each rests when it has nothing,
   // naming the epoch that it saw before it looked.
   void add_work();
@@ -171,6 +129,11 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void give_up(Status status, std::optional<NodeId> suspect = {}) {
     report({.status = std::move(status), .suspect = suspect});
   }
+  template <class T>
+  Result<T> or_give_up(Result<T> result) {
+    if (!result.ok()) give_up(result.status());
+    return result;
+  }
   // For one that the workspace's next launch replaces. Whoever starts that wakes the threads.
   void supersede(Status status);
   bool is_over() const { return over_.load(std::memory_order_relaxed); }
@@ -186,18 +149,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
  private:
   std::uint32_t choose_threads() const;
   void send(Peers::Call call);
-  void forecast_writes();
   void end(Outcome outcome);  // Needs the mutex.
   std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
-  Result<Buffer> await_copy(const workspace::BlockKey& key);
-  const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
-  void read_ahead_of(const workspace::BlockKey& key);
-  Result<std::shared_ptr<workspace::Draft>> draft(const workspace::BlockKey& key);
-  template <class T>
-  Result<T> or_give_up(Result<T> result) {
-    if (!result.ok()) give_up(result.status());
-    return result;
-  }
 
   Host& host_;
   const Time arrived_ = host_.loop.now();
@@ -210,29 +163,21 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::unique_ptr<Sweeps> sweeps_;
   workspace::Pager& pager_ = host_.cache.pager();
   const std::uint32_t threads_ = choose_threads();
-  std::atomic<std::uint64_t> written_slots_ = 0;  // On this worker. Some share a bit.
   ReadLog read_log_{host_.self.node};
-  workspace::BlockTable<std::uintptr_t> no_blocks_;
-  std::vector<PinnedBlocks> pinned_;  // By seat.
-  std::shared_ptr<Task> on_shortage_;
-  std::shared_ptr<workspace::SpillForecast> forecast_;
+  LaunchBlocks blocks_{*this};
+  LaunchWrites writes_{*this};
   Exchange exchange_{*this};
-  Copies copies_;
-  ReadAhead read_ahead_;
-  std::atomic<std::uint64_t> bytes_scanned_ = 0;
   std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
   std::atomic<std::uint64_t> epoch_ = 0;
   std::atomic<bool> over_ = false;
   std::atomic<std::uint32_t> caller_count_ = 0;
 
   std::mutex mutex_;
-  absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
   Outcome outcome_;
   std::uint64_t rested_epoch_ = 0;  // The latest that any thread has rested in,
   std::uint32_t resting_ = 0;       // and how many have.
 
   // The loop's thread owns the rest.
-  Loader loader_{*this, read_ahead_};
   std::optional<std::uint64_t> concluded_at_;  // The epoch.
   absl::flat_hash_set<NodeId> callers_;
   Peers peers_{*this};

@@ -77,13 +77,13 @@ void Loader::start_copies() {
 }
 
 void Loader::start_copy(const Key& key, NodeId source) {
-  const std::size_t size = launch_.view(key.first)->array->shape.bytes();
+  const std::size_t size = launch_.blocks().view(key.first)->array->shape.bytes();
   if (copying_.insert(key).second) bytes_copying_ += size;
   launch_.call<FetchBlock>(source, {launch_.ref(), key.first, key.second},
                            [this, key, size](const FetchBlock::Reply& reply, Duration) {
                              if (copying_.erase(key) == 0) return;
                              bytes_copying_ -= size;
-                             finish(key, launch_.keep_copy(key, reply.contents));
+                             finish(key, launch_.blocks().keep_copy(key, reply.contents));
                              start_copies();
                            });
 }
@@ -93,7 +93,7 @@ void Loader::ask_homes_again() {
   for (const auto& [key, source] : std::exchange(to_copy_, {})) keys.insert(key);
   bytes_copying_ = 0;
   for (const Key& key : keys) {
-    const NodeId home = launch_.home_of(key)->node;
+    const NodeId home = launch_.blocks().home_of(key)->node;
     home == launch_.host().self.node ? void(to_read_.insert(key)) : start_copy(key, home);
   }
   start_reads();

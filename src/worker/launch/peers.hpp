@@ -8,7 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 
 namespace tarn::worker {
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 
 namespace tarn::worker {
 

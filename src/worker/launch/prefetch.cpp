@@ -66,7 +66,8 @@ std::size_t Prefetch::start(const std::shared_ptr<Prefetch>& self, Launch& launc
     const workspace::Home* home = block < array.layout.block_count()
                                       ? launch.workspace().home_of(array.layout.group_of(block))
                                       : nullptr;
-    if (home == nullptr || home->node == launch.host().self.node || launch.has_kept({slot, block}))
+    if (home == nullptr || home->node == launch.host().self.node ||
+        launch.blocks().has_kept({slot, block}))
       continue;
     auto& lists = requests[home->node];
     if (lists.empty() || lists.back().size() >= kAddressesPerRequest) {

@@ -11,7 +11,7 @@
 #include <span>
 #include <vector>
 
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 
 namespace tarn::worker {
 

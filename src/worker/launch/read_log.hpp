@@ -10,7 +10,7 @@
 #include <deque>
 #include <mutex>
 
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 
 namespace tarn::worker {
 

@@ -92,7 +92,7 @@ void Reporter::time_iterations() {
   if (launch_.pieces() == nullptr) return;
   const Mark now{launch_.pieces()->started(), launch_.age_ns(),
                  launch_.host().idle_poll.working_cpu_ns(),
-                 static_cast<double>(launch_.bytes_scanned())};
+                 static_cast<double>(launch_.blocks().bytes_scanned())};
   if (launch_.exchange().awaits_calls) iterations_ = start_;
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {

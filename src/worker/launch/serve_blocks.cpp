@@ -79,7 +79,7 @@ Result<Answer> begin_answer(const View& view, const FetchParts& request) {
 template <class Request>
 void answer(const std::shared_ptr<Launch>& launch, const Request& request,
             Done<Gather::Reply> done) {
-  const View* view = launch->view(request.slot);
+  const View* view = launch->blocks().view(request.slot);
   if (view == nullptr) return done(no_such_element());
   const Time arrived = launch->host().loop.now();
   Result<Answer> begun = begin_answer(*view, request);
@@ -98,10 +98,10 @@ void answer(const std::shared_ptr<Launch>& launch, const Request& request,
       std::make_shared<Waiting>(Waiting{std::move(*begun), blocks, std::move(done)});
   for (const auto& [block, items] : waiting->answer.put_off) {
     const workspace::BlockKey key{request.slot, block};
-    launch->obtain(key, std::nullopt, [=, items = &items](const Result<Buffer>& contents) {
+    launch->blocks().obtain(key, std::nullopt, [=, items = &items](const Result<Buffer>& contents) {
       if (contents.ok()) {
         for (const std::uint32_t item : *items) waiting->answer.fill(item, contents->data());
-        launch->take(key, *contents);
+        launch->blocks().take(key, *contents);
       } else {
         waiting->status = contents.status();
       }
@@ -134,19 +134,19 @@ void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
 
 void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
            Done<FetchBlock::Reply> done) {
-  const View* view = launch->view(request.slot);
+  const View* view = launch->blocks().view(request.slot);
   if (view == nullptr || request.block >= view->array->layout.block_count() ||
       (request.box && !view->array->has_box(request.box->first, request.box->second)))
     return done(no_such_element());
-  launch->obtain({request.slot, request.block}, std::nullopt,
-                 [launch, array = view->array, box = request.box, done = std::move(done),
-                  arrived = launch->host().loop.now()](const Result<Buffer>& result) {
-                   if (!result.ok()) return done(result.status());
-                   const auto [first, count] =
-                       box.value_or(std::pair(Point4{}, array->spec.layout.block));
-                   Buffer contents = part_of(*array, *result, {first, count});
-                   done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
-                 });
+  launch->blocks().obtain(
+      {request.slot, request.block}, std::nullopt,
+      [launch, array = view->array, box = request.box, done = std::move(done),
+       arrived = launch->host().loop.now()](const Result<Buffer>& result) {
+        if (!result.ok()) return done(result.status());
+        const auto [first, count] = box.value_or(std::pair(Point4{}, array->spec.layout.block));
+        Buffer contents = part_of(*array, *result, {first, count});
+        done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
+      });
 }
 
 }  // namespace tarn::worker

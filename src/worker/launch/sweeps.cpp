@@ -41,14 +41,14 @@ class HeldBlocks {
 Sweeps::Sweeps(Launch& launch, const Loop& loop)
     : launch_(launch), pass_(*loop.stencil), extents_(loop.layout.extents) {
   for (const Slot slot : pass_.arrays) {
-    if (launch.view(slot) != nullptr) continue;
+    if (launch.blocks().view(slot) != nullptr) continue;
     launch.give_up(workspace::dead_handle());
     return;
   }
   std::vector<GroupId> groups;
   for (const auto& [group, runner] : loop.runners)
     if (runner == launch.host().self.node) groups.push_back(group);
-  const workspace::OpenArray& swept = *launch.view(pass_.arrays.front())->array;
+  const workspace::OpenArray& swept = *launch.blocks().view(pass_.arrays.front())->array;
   // The plan takes memory for every block, so it isn't made for a pass that will be refused.
   std::uint64_t blocks = 0;
   for (const GroupId group : groups)
@@ -86,16 +86,17 @@ void Sweeps::for_each_input(const Tile& tile, Visit visit) const {
   for (const layout::Region& needed :
        stencil_form::unwrapped(grown(tile.region, extents_, pass_, pass_.depth), extents_))
     for (std::size_t k = 0; k < pass_.arrays.size(); ++k)
-      for (const BlockNumber block : launch_.view(pass_.arrays[k])->array->layout.blocks_in(needed))
+      for (const BlockNumber block :
+           launch_.blocks().view(pass_.arrays[k])->array->layout.blocks_in(needed))
         visit(k, BlockKey{pass_.arrays[k], block}, needed);
 }
 
 Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
   Halos halos;
   for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
-    const workspace::OpenArray& array = *launch_.view(key.first)->array;
+    const workspace::OpenArray& array = *launch_.blocks().view(key.first)->array;
     read_[array.spec.id].add(key.second);
-    const workspace::Home* home = launch_.home_of(key);
+    const workspace::Home* home = launch_.blocks().home_of(key);
     if (home == nullptr || home->node == launch_.host().self.node) return;
     const detail::Lattice part = layout::overlap_of(array.layout, key.second, needed).in_block;
     std::shared_ptr<Halo>& halo = of_band[key];
@@ -133,7 +134,7 @@ std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<Halo>& halo
     release_tiles();
   });
   return detail::Lattice{.count = halo->box.extents}.size() *
-         launch_.view(key.first)->array->element_size;
+         launch_.blocks().view(key.first)->array->element_size;
 }
 
 void Sweeps::release_tiles() {
@@ -167,29 +168,29 @@ const Tile* Sweeps::next_tile() {
 void Sweeps::ask_ahead(std::size_t tile) const {
   if (tile >= tiles_.size()) return;
   for_each_input(tiles_[tile], [&](std::size_t, const BlockKey& key, const layout::Region&) {
-    const workspace::Home* home = launch_.home_of(key);
-    if (home != nullptr && home->node == launch_.host().self.node) launch_.ask_ahead(key);
+    const workspace::Home* home = launch_.blocks().home_of(key);
+    if (home != nullptr && home->node == launch_.host().self.node) launch_.blocks().ask_ahead(key);
   });
 }
 
 Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   const Halos halos = std::move(halos_[&tile - tiles_.data()]);
   std::vector<HeldBlocks> held;
-  for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.view(slot)->array);
+  for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.blocks().view(slot)->array);
   for_each_input(tile, [&](std::size_t k, const BlockKey& key, const layout::Region&) {
     if (launch_.is_over()) return;
     if (const auto halo = halos.find(key); halo != halos.end())
       return held[k].add(key.second, halo->second->values, halo->second->box);
-    if (tarn::Result<Buffer> values = launch_.hold(key); values.ok())
+    if (tarn::Result<Buffer> values = launch_.blocks().hold(key); values.ok())
       held[k].add(key.second, std::move(*values));
   });
   if (launch_.is_over()) return Result::kGivenUp;
 
   for (const Slot slot : std::span(pass_.arrays).first(pass_.swept)) {
-    const workspace::OpenArray& swept = *launch_.view(slot)->array;
+    const workspace::OpenArray& swept = *launch_.blocks().view(slot)->array;
     HeldBlocks& output = held.emplace_back(swept);
     for (const BlockNumber block : swept.layout.blocks_in(tile.region)) {
-      const auto memory = launch_.whole_writes({slot, block});
+      const auto memory = launch_.writes().whole_writes({slot, block});
       if (!memory.ok()) return Result::kGivenUp;
       // It is frozen only to be held. Nothing reads it before the next launch.
       output.add(block, memory->freeze());

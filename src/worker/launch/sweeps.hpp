@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 #include "worker/stencil/wave.hpp"
 
 namespace tarn::worker {

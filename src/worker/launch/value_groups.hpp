@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "worker/exchange/records.hpp"
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 
 namespace tarn::worker {
 

@@ -1,7 +1,7 @@
 // What a program's caller and its workers say to each other.
 #include "fuzz/targets/samples.hpp"
 #include "process_state/globals/changes.hpp"
-#include "worker/protocol.hpp"
+#include "worker/peer_protocol.hpp"
 #include "worker/read_boxes.hpp"
 #include "worker/relay.hpp"
 #include "worker/stamp_files.hpp"

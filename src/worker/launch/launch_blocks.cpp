@@ -1,0 +1,175 @@
+#include "worker/launch/launch_blocks.hpp"
+
+#include <future>
+
+#include "worker/launch/launch.hpp"
+#include "worker/stray.hpp"
+
+namespace tarn::worker {
+
+using workspace::BlockKey;
+
+namespace {
+
+constexpr std::size_t kKeptShare = 8;  // Of the memory, for copies that one launch leaves the next.
+constexpr Index kMostBlocksAhead = 4;
+
+}  // namespace
+
+LaunchBlocks::LaunchBlocks(Launch& launch)
+    : launch_(launch), pager_(launch.pager()), no_blocks_(launch.message().most_blocks) {
+  const std::size_t seats = launch.threads() == 0 ? 1 : launch.host().threads + 1;
+  pinned_.reserve(seats);
+  while (pinned_.size() < seats)
+    pinned_.emplace_back(launch.workspace(), launch.message().slots, no_blocks_.data());
+}
+
+void LaunchBlocks::keep_copies_of(Launch& previous) {
+  if (previous.ref().number + 1 != launch_.ref().number) return;
+  copies_.inherit(previous.blocks().copies_, launch_.host().cache.capacity_bytes() / kKeptShare,
+                  [this](BlockKey key) {
+                    return !launch_.message().written.contains(launch_.array(key.first).spec.id);
+                  });
+}
+
+void LaunchBlocks::begin() {
+  on_shortage_ = std::make_shared<Task>([&host = launch_.host(), weak = launch_.weak_from_this()] {
+    host.wake_threads();
+    host.loop.post([weak] {
+      if (const std::shared_ptr<Launch> self = weak.lock())
+        self->blocks().pinned_.front().heed(self->blocks().pager_, 0);
+    });
+  });
+  pager_.watch_shortages(on_shortage_);
+}
+
+const workspace::Home* LaunchBlocks::home_of(const BlockKey& key) {
+  const GroupId group = launch_.array(key.first).layout.group_of(key.second);
+  const workspace::Home* home = launch_.workspace().home_of(group);
+  if (home == nullptr) launch_.report(strayed_to(group));
+  return home;
+}
+
+bool LaunchBlocks::is_home_of(const BlockKey& key) const {
+  const workspace::Home* home =
+      launch_.workspace().home_of(launch_.array(key.first).layout.group_of(key.second));
+  return home != nullptr && home->node == launch_.host().self.node;
+}
+
+// What one thread has paid to copy, the others should not go on reading element by element.
+const std::uintptr_t* const* LaunchBlocks::tables() {
+  PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
+  hand.heed(pager_, launch_.working_bytes() / 2);
+  while (hand.copies_seen < copies_.count()) {
+    const BlockKey key = copies_.added(hand.copies_seen++);
+    if (!pager_.is_paging()) bring(key);
+  }
+  return hand.tables();
+}
+
+Result<Buffer> LaunchBlocks::hold(const BlockKey& key) {
+  TARN_CHECK(is_home_of(key));
+  read_ahead_.take(key);
+  return launch_.or_give_up(launch_.workspace().read(key, launch_.message().turn.launch));
+}
+
+Buffer LaunchBlocks::hold_at_once(const BlockKey& key) {
+  return is_home_of(key) ? launch_.workspace().read_at_once(key, launch_.message().turn.launch)
+                         : copies_.hold_at_once(key);
+}
+
+void LaunchBlocks::take(const BlockKey& key, Buffer contents) {
+  PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
+  hand.heed(pager_, PinnedBlocks::seat() == 0 ? 0 : launch_.working_bytes() / 2);
+  // Unless iterations are long, all threads have pieces that read the same blocks.
+  if (PinnedBlocks::seat() != 0 && !workspace::is_zero_block(contents))
+    bytes_scanned_ +=
+        contents.size() / (launch_.kernel().has_long_iterations ? 1 : launch_.threads());
+  hand.take(key, std::move(contents));
+}
+
+bool LaunchBlocks::bring(const BlockKey& key) {
+  if (view(key.first)->find(key.second) != nullptr) return true;
+  Buffer contents = hold_at_once(key);
+  if (contents.empty()) return false;
+  take(key, std::move(contents));
+  if (pager_.is_paging() && is_home_of(key)) read_ahead_of(key);
+  return true;
+}
+
+Status LaunchBlocks::load(const BlockKey& key) {
+  if (bring(key)) return {};
+  read_ahead_of(key);
+  pinned_[PinnedBlocks::seat()].heed(pager_, launch_.working_bytes() / 2);
+  Result<Buffer> contents = is_home_of(key) ? hold(key) : await_copy(key);
+  if (contents.ok()) take(key, std::move(*contents));
+  return contents.status();
+}
+
+// The thread waits, and not just its fiber, so nothing else runs in the middle of an iteration.
+Result<Buffer> LaunchBlocks::await_copy(const BlockKey& key) {
+  const auto copy = std::make_shared<std::promise<Buffer>>();
+  std::future<Buffer> coming = copy->get_future();
+  fetch_copy(key, std::nullopt, [copy](Buffer contents) { copy->set_value(std::move(contents)); });
+  Buffer contents = coming.get();
+  if (contents.empty()) return fault(Code::kUnreachable, "the loop was given up");
+  return contents;
+}
+
+void LaunchBlocks::fetch_copy(const BlockKey& key, std::optional<NodeId> source,
+                              std::function<void(Buffer)> done) {
+  launch_.host().loop.post(
+      [self = launch_.shared_from_this(), key, source, done = std::move(done)] {
+        self->blocks().obtain(key, source, [done](const Result<Buffer>& contents) {
+          done(contents.ok() ? *contents : Buffer());
+        });
+      });
+}
+
+void LaunchBlocks::read_ahead_of(const BlockKey& key) {
+  using enum ReadAhead::Order;
+  const workspace::OpenArray& open = launch_.array(key.first);
+  if (launch_.pieces() == nullptr || open.layout.is_cyclic()) return;
+  const auto order =
+      launch_.kernel().has_long_iterations && !launch_.kernel().works_by_rows ? kColumns : kOwn;
+  const auto depth =
+      std::min<Index>(kMostBlocksAhead + (order == kOwn ? launch_.threads() : 0),
+                      static_cast<Index>(launch_.all_working_bytes() / 4 / open.shape.bytes()));
+  for (const BlockNumber block : read_ahead_.after(key, open.layout, order, depth))
+    ask_ahead({key.first, block});
+}
+
+void LaunchBlocks::ask_ahead(const BlockKey& key) {
+  if (is_home_of(key) && hold_at_once(key).empty() && read_ahead_.ask(key))
+    launch_.host().loop.post(
+        [self = launch_.shared_from_this(), key] { self->blocks().loader_.read_ahead(key); });
+}
+
+void LaunchBlocks::obtain(const BlockKey& key, std::optional<NodeId> source, Done<Buffer> done) {
+  const workspace::Home* home = home_of(key);
+  if (home == nullptr || launch_.is_over())
+    return done(fault(Code::kUnreachable, "the loop was given up"));
+  if (Buffer contents = hold_at_once(key); !contents.empty()) return done(std::move(contents));
+  if (home->node == launch_.host().self.node) return loader_.read(key, std::move(done));
+  // Workers that joined a launch after a stand-in rank the holders differently.
+  loader_.copy(key, source && !launch_.peers().has_stand_ins() ? *source : home->node,
+               source.has_value(), std::move(done));
+}
+
+Buffer LaunchBlocks::keep_copy(const BlockKey& key, const Buffer& received) {
+  if (Buffer earlier = hold_at_once(key); !earlier.empty()) return earlier;
+  const std::size_t size = launch_.array(key.first).shape.bytes();
+  workspace::Page page = workspace::Page::zeros(size);
+  Buffer contents = workspace::zero_block(size);
+  if (received.size() == size) {
+    const workspace::Pager::Fresh fresh = pager_.allocate(size);
+    std::memcpy(fresh.memory.data(), received.data(), size);
+    page = fresh.page.loose();
+    contents = fresh.memory.freeze();
+  }
+  launch_.note_copy(key, received.size());
+  copies_.add(key, std::move(page));
+  return contents;
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,80 @@
+#include "worker/launch/launch_writes.hpp"
+
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+using workspace::BlockKey;
+
+namespace {
+
+std::uint64_t mark_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
+
+}  // namespace
+
+LaunchWrites::~LaunchWrites() {
+  if (forecast_) forecast_->end();
+}
+
+void LaunchWrites::forecast() {
+  if (launch_.progress() && launch_.pieces()->can_sample()) {
+    const auto array_bytes = [this] {
+      double bytes = 0;
+      for (const workspace::ArraySpec& spec : launch_.workspace().spec().arrays) {
+        const workspace::OpenArray& open = launch_.array(spec.slot);
+        if ((written_slots_ & mark_of(spec.slot)) != 0)
+          bytes += static_cast<double>(open.layout.block_count()) *
+                   static_cast<double>(open.shape.bytes());
+      }
+      return bytes;
+    };
+    forecast_ = std::make_shared<workspace::SpillForecast>(
+        workspace::SpillForecast::Loop{[this] { return launch_.pieces()->progress(); }, array_bytes,
+                                       [this] { launch_.pieces()->begin_sample(); },
+                                       [this] { return launch_.pieces()->is_sampling(); }},
+        launch_.message().nodes.size());
+  }
+  launch_.pager().heed(forecast_);
+}
+
+Result<std::shared_ptr<workspace::Draft>> LaunchWrites::draft(const BlockKey& key) {
+  written_slots_ |= mark_of(key.first);
+  {
+    const std::lock_guard lock(mutex_);
+    assigned_.insert(key);
+  }
+  return launch_.workspace().draft(key, launch_.message().turn);
+}
+
+Result<workspace::DenseWrites> LaunchWrites::dense_writes(const BlockKey& key) {
+  const auto found = draft(key);
+  return launch_.or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());
+}
+
+Result<workspace::BlockMemory> LaunchWrites::whole_writes(const BlockKey& key) {
+  const auto found = draft(key);
+  return launch_.or_give_up<workspace::BlockMemory>(found.ok() ? (*found)->open_whole()
+                                                               : found.status());
+}
+
+Status LaunchWrites::keep(workspace::BlockWrites writes) {
+  written_slots_ |= mark_of(writes.slot);
+  if (!writes.assignments.offsets.empty()) {
+    const std::lock_guard lock(mutex_);
+    assigned_.emplace(writes.slot, writes.block);
+  }
+  return launch_.workspace().add_writes(std::move(writes), launch_.message().turn);
+}
+
+void LaunchWrites::report(Outcome& outcome) {
+  const std::lock_guard lock(mutex_);
+  for (const BlockKey& key : std::exchange(assigned_, {})) {
+    const workspace::OpenArray& open = launch_.array(key.first);
+    outcome.groups_written.insert(open.layout.group_of(key.second));
+    outcome.arrays_written.insert(open.spec.id);
+    if (launch_.workspace().is_covered(key, launch_.message().turn.launch))
+      outcome.overwritten[open.spec.id].add(key.second);
+  }
+}
+
+}  // namespace tarn::worker

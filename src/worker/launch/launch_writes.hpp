@@ -1,0 +1,45 @@
+// What a launch writes to the blocks of one home.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "worker/outcome.hpp"
+
+namespace tarn::worker {
+
+class Launch;
+
+// Any thread may call it. A fault gives the launch up, except in keep().
+class LaunchWrites {
+ public:
+  explicit LaunchWrites(Launch& launch) : launch_(launch) {}
+  ~LaunchWrites();
+
+  // On the loop's thread, as the launch begins: lets the pager foresee how much it will write.
+  void forecast();
+
+  // Space for this launch's own elements of a block of this home. It is held as by
+  // LaunchBlocks::hold().
+  Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
+  // The same without marks, for a launch that writes every element of the block, or fails.
+  Result<workspace::BlockMemory> whole_writes(const workspace::BlockKey& key);
+  // Takes other writes to a block of this home. It too may wait.
+  Status keep(workspace::BlockWrites writes);
+
+  // Adds the blocks that have been assigned to since the last time.
+  void report(Outcome& outcome);
+
+ private:
+  Result<std::shared_ptr<workspace::Draft>> draft(const workspace::BlockKey& key);
+
+  Launch& launch_;
+  std::atomic<std::uint64_t> written_slots_ = 0;  // On this worker. Some share a bit.
+  std::shared_ptr<workspace::SpillForecast> forecast_;
+  std::mutex mutex_;
+  absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,155 @@
+// What a launch's workers say to each other.
+#pragma once
+
+#include "net/traffic.hpp"
+#include "worker/exchange/router.hpp"
+#include "worker/protocol.hpp"
+
+namespace tarn::worker {
+
+// Replies between workers carry what the cost model needs.
+struct Load {
+  float held_ns = 0;          // From the request's arrival to its reply.
+  float backlog_ns = 0;       // The work waiting at the worker.
+  std::uint32_t callers = 0;  // How many workers have shipped calls to it in this launch.
+  float ns_per_byte = 0;      // Of its link, if the thread that answers has timed that.
+  TARN_FIELDS(held_ns, backlog_ns, callers, ns_per_byte)
+};
+
+// An element's block and offset in one word.
+inline constexpr int kOffsetBits = 21;
+inline std::uint64_t address_of(layout::Place place) {
+  return place.block << kOffsetBits | place.offset;
+}
+
+// How an array's addresses are sent: in four bytes each, where they fit.
+struct AddressForm {
+  explicit AddressForm(const workspace::OpenArray& array)
+      : offset_bits(std::bit_width(array.shape.elements() - 1)),
+        size(array.layout.block_count() << offset_bits <= std::uint64_t{1} << 32 ? 4 : 8) {}
+
+  Buffer pack(std::span<const std::uint64_t> addresses) const;
+  layout::Place unpack(const std::byte*& in) const {
+    const std::uint64_t word =
+        size == 4 ? detail::unpack<std::uint32_t>(in) : detail::unpack<std::uint64_t>(in);
+    return {word >> offset_bits, static_cast<std::uint32_t>(word & ((1U << offset_bits) - 1))};
+  }
+
+  int offset_bits;
+  std::size_t size;
+};
+
+struct Gather {
+  static constexpr net::Method kMethod = 601;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  Slot slot = 0;
+  Buffer addresses;
+  TARN_FIELDS(launch, slot, addresses)
+  struct Reply {
+    Load load;
+    Buffer values;  // One Bits for each address.
+    TARN_FIELDS(load, values)
+  };
+};
+
+struct FetchParts {
+  static constexpr net::Method kMethod = 621;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  struct Part {
+    std::uint32_t block;
+    std::array<std::uint32_t, kMaxRank> first;
+    std::array<std::uint32_t, kMaxRank> count;
+
+    detail::Lattice box() const {
+      return {{first[0], first[1], first[2], first[3]}, {count[0], count[1], count[2], count[3]}};
+    }
+  };
+  LaunchRef launch;
+  Slot slot = 0;
+  Buffer parts;
+  TARN_FIELDS(launch, slot, parts)
+  using Reply = Gather::Reply;  // Each part's elements, packed.
+};
+
+// A worker that is not the block's home takes a copy first, and passes it on.
+struct FetchBlock {
+  static constexpr net::Method kMethod = 602;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  LaunchRef launch;
+  Slot slot = 0;
+  BlockNumber block = 0;
+  std::optional<std::pair<Point4, Point4>> box;  // The first and count of a part to send, packed.
+  TARN_FIELDS(launch, slot, block, box)
+  struct Reply {
+    Load load;
+    Buffer contents;  // Empty for zeros.
+    TARN_FIELDS(load, contents)
+  };
+};
+
+// The same for a stencil, whose bytes are counted apart.
+struct FetchHalo : FetchBlock {
+  static constexpr net::Method kMethod = 608;
+};
+static_assert(net::kind_of(FetchBlock::kMethod) == net::TrafficKind::kBlockCopies &&
+              net::kind_of(FetchHalo::kMethod) == net::TrafficKind::kHalos);
+
+// Shipped `on` calls of one kernel and size class, in the form that call_records.hpp gives.
+struct RunCalls {
+  static constexpr net::Method kMethod = 603;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  // How much of a worker's ReadLog has been received.
+  struct LogMark {
+    NodeId node{};
+    std::uint64_t length = 0;
+    std::uint64_t files = 0;
+    TARN_FIELDS(node, length, files)
+  };
+  LaunchRef launch;
+  NodeId caller{};
+  CodeAddress kernel;
+  std::uint32_t count = 0;
+  Buffer records;
+  LogMark known;
+  TARN_FIELDS(launch, caller, kernel, count, records, known)
+  struct Reply {
+    Load load;
+    float body_ns = 0;  // The latest estimates, or less than 0 if there are none.
+    float reads = 0;
+    std::vector<std::uint32_t> offsets;  // Of each call's record.
+    Buffer records;
+    std::vector<workspace::BlockKey> read;  // The rest of the log.
+    std::vector<ambient::UsedFile> files;
+    LogMark known;
+    diagnostics::Output output;       // Its worker may have answered the caller already.
+    std::optional<Outcome> given_up;  // Set instead of the rest.
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, given_up)
+  };
+};
+
+// Iterations in a block, or an ordered reduction's chunk.
+struct PieceRef {
+  std::uint64_t block_or_chunk = 0;
+  Index begin = 0;
+  Index count = 0;
+  TARN_FIELDS(block_or_chunk, begin, count)
+};
+
+// The reply comes once all its parcels have been taken in where they are going.
+struct SendBundle {
+  static constexpr net::Method kMethod = 650;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  LaunchRef launch;
+  std::uint64_t id = 0;  // Random, so that a duplicate is known.
+  exchange::Bundle bundle;
+  TARN_FIELDS(launch, id, bundle)
+  using Reply = Nothing;
+};
+
+// The same number on every worker.
+inline std::uint64_t key_of(const workspace::OpenArray& array, BlockNumber block) {
+  return number(array.spec.id) << 32 ^ block;
+}
+
+}  // namespace tarn::worker
