@@ -10,7 +10,7 @@ apart by their messages' text. [Two late answers](bugs/late-answers-under-load.m
 |---|---|
 | `Chain::persist`, `LoopTry::run`, `LoopTry::launch`, `run_to_lowest_failure` | `Runner::run`. The library gives it a function that revises the job, and has no loop of its own around it |
 | `in_step`, `run_as_one` | `in_step`, which asks the same machine. It can't join the first: it calls the work again, and so has to be outside it on the stack |
-| `see_through` | stays, as the rounds of one launch. A stand-in doesn't end the try, and there is nothing to decide but whether the workers can spare the node |
+| `see_through` | `run_rounds`, for single calls too. It polls a launch's workers, and the machine says whether to go on, use a stand-in or cut the launch short. None of that starts a new try |
 
 ## A typed reason
 

@@ -85,6 +85,30 @@ TEST_F(Decisions, ALoopRunsThreeTimesAtMostForStaticsThatOthersChange) {
   EXPECT_EQ(after(Cause::kStaticsChanged, 1s).next, Next::kFail);
 }
 
+TEST_F(Decisions, ALaunchWithAFailureGoesOnForAsLongAsItWouldTakeToGetThereAgain) {
+  const Round round{.is_running = true, .has_failure = true, .spent = 10s};
+  EXPECT_EQ(machine->on(round, now).next, Next::kGoOn);
+  EXPECT_EQ(machine->on(Round{.has_lost_spare_node = true}, now + 1s).next, Next::kUseStandIn);
+  EXPECT_EQ(machine->on(round, now + 12s).next, Next::kGoOn);
+  EXPECT_EQ(machine->on(round, now + 13s).next, Next::kCutShort);
+}
+
+TEST_F(Decisions, AnIterationMayLastAsLongAsAllThatCameBeforeIt) {
+  const auto next = [&](Duration before, Duration overrun) {
+    return machine
+        ->on(Round{.is_running = true,
+                   .spent = before + overrun,
+                   .overrun = overrun,
+                   .longest_iteration = 4s},
+             now)
+        .next;
+  };
+  EXPECT_EQ(next(0s, 4s), Next::kGoOn);
+  EXPECT_EQ(next(0s, 5s), Next::kCutShort);
+  EXPECT_EQ(next(60s, 60s), Next::kGoOn);
+  EXPECT_EQ(next(60s, 61s), Next::kCutShort);
+}
+
 // Node K answers from round K on, counting from 0.
 class Outage : public Decisions {
  protected:

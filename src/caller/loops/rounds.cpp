@@ -8,8 +8,6 @@ namespace {
 
 using worker::Outcome;
 
-constexpr Duration kLeastWaitAfterFailure = std::chrono::seconds(2);
-
 std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node) {
   std::erase(nodes, node);
   return nodes;
@@ -25,29 +23,27 @@ bool is_busy(const Outcome& outcome) {
          std::ranges::any_of(outcome.census.workers, &placement::WorkerLoad::is_busy);
 }
 
-// For its overrun. No part of a stencil can be run without the rest.
-Outcome cut_short(Outcome outcome) {
-  const Index iteration = outcome.overrun->iteration;
-  outcome.failure = {.iteration = iteration == worker::Overrun::kOfTile ? 0 : iteration,
-                     .is_overrun = true};
+// No part of a stencil can be run without the rest.
+Outcome cut_short(Outcome outcome, bool at_failure) {
+  if (!at_failure) {
+    const Index iteration = outcome.overrun->iteration;
+    outcome.failure = {.iteration = iteration == worker::Overrun::kOfTile ? 0 : iteration,
+                       .is_overrun = true};
+  }
   outcome.is_cut_short = outcome.needs_new_workers = true;
   return outcome;
 }
 
-// It has lasted longer than all that would have to be done again.
-bool is_suspicious(WorkerGroup& workers, const std::optional<worker::Overrun>& overrun,
-                   const worker::Job& job, Time began) {
-  if (!overrun || !job.watched_after) return false;
-  Duration patience = workers.program().longest_iteration;
+void note_overrun(const Program& program, const worker::Job& job, const Outcome& outcome,
+                  recovery::Round& round) {
+  if (!outcome.overrun || !job.watched_after) return;
+  round.longest_iteration = program.longest_iteration;
   // No lower iteration has a global to set for this one, but a thread of the program may.
-  if (overrun->iteration <= *job.watched_after) {
-    if (!job.ambient.has_threads) return false;
-    patience = more_patient(patience);
+  if (outcome.overrun->iteration <= *job.watched_after) {
+    if (!job.ambient.has_threads) return;
+    round.longest_iteration = more_patient(round.longest_iteration);
   }
-  const Duration lasted(overrun->ns);
-  const Duration before =
-      workers.program().connection->loop().now() - began - lasted + workers.stake();
-  return lasted > std::max(before, patience);
+  round.overrun = Duration(outcome.overrun->ns);
 }
 
 worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration lately,
@@ -70,86 +66,99 @@ worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration la
   return all;
 }
 
-// Only its runner needs the arguments.
-Outcome run_call(WorkerGroup& workers, worker::StartLaunch message) {
-  const NodeId runner = std::get<worker::SingleCall>(message.kind).runner;
-  const Time began = workers.program().connection->loop().now();
-  const ProgramId program = workers.incarnations().program;
-  std::vector<net::Request> requests{net::request({runner, program}, message)};
-  message.job.packed = {};
-  std::ranges::move(requests_for(without(message.nodes, runner), program, message),
-                    std::back_inserter(requests));
-  Outcome outcome = workers.call_each<Outcome>(std::move(requests), add_up);
-  while (is_busy(outcome)) {
-    if (is_suspicious(workers, outcome.overrun, message.job, began))
-      return cut_short(std::move(outcome));
-    outcome = workers.call_each<Outcome>(worker::launch_requests(program, message, look_again()),
-                                         add_up, {message.nodes});
-  }
-  return outcome;
-}
-
-// When a node that can be spared is lost, the launch is sent again with a stand-in. The others go
-// on from where they are, or repeat their replies.
-Outcome run_loop(WorkerGroup& workers, worker::StartLaunch message) {
-  const Time began = workers.program().connection->loop().now();
-  for (const ArrayId array : message.written)
+class Rounds {
+ public:
+  Rounds(WorkerGroup& workers, worker::StartLaunch message)
+      : workers_(workers), message_(std::move(message)) {
+    if (std::holds_alternative<worker::SingleCall>(message_.kind)) return;
     for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays)
-      if (spec.id == array) placement::forget(workers.holders(), spec.slot);
-  placement::Planner planner({message.policy, message.nodes}, workers.holders(),
-                             began.time_since_epoch().count());
-  const auto* loop = std::get_if<worker::Loop>(&message.kind);
-  std::optional<placement::Plan> plan;
-  std::optional<Time> cut_short_at;
-  while (true) {
+      if (message_.written.contains(spec.id)) placement::forget(workers.holders(), spec.slot);
+    planner_.emplace(placement::Planner({message_.policy, message_.nodes}, workers.holders(),
+                                        began_.time_since_epoch().count()));
+  }
+
+  Outcome run() {
+    recovery::Lessons none;
+    recovery::Machine machine = program_.recovery.machine_for(none);
+    while (true) {
+      recovery::Round round;
+      Outcome outcome = planner_ ? poll_loop(*planner_, round) : poll_call();
+      round.is_running = plan_.has_value();
+      round.spent = program_.connection->loop().now() - began_ + workers_.stake();
+      note_overrun(program_, message_.job, outcome, round);
+      const recovery::Next next = program_.recovery.decide(machine, round).next;
+      if (next == recovery::Next::kEndLaunch) return outcome;
+      if (next == recovery::Next::kCutShort)
+        return cut_short(std::move(outcome), round.has_failure);
+      if (next == recovery::Next::kUseStandIn) {
+        workers_.find_stand_in(*outcome.suspect, message_);
+        planner_->lose(*outcome.suspect);
+      }
+    }
+  }
+
+ private:
+  std::vector<net::Request> next_requests() const {
+    return worker::launch_requests(workers_.incarnations().program, message_, plan_);
+  }
+
+  // Only its runner needs the arguments.
+  std::vector<net::Request> first_requests_of_call() {
+    const NodeId runner = std::get<worker::SingleCall>(message_.kind).runner;
+    const ProgramId id = workers_.incarnations().program;
+    std::vector<net::Request> requests{net::request({runner, id}, message_)};
+    message_.job.packed = {};
+    std::ranges::move(requests_for(without(message_.nodes, runner), id, message_),
+                      std::back_inserter(requests));
+    return requests;
+  }
+
+  Outcome poll_call() {
+    Outcome outcome = workers_.call_each<Outcome>(
+        plan_ ? next_requests() : first_requests_of_call(), add_up, {message_.nodes});
+    plan_ = is_busy(outcome) ? std::optional(look_again()) : std::nullopt;
+    return outcome;
+  }
+
+  Outcome poll_loop(placement::Planner& planner, recovery::Round& round) {
     std::optional<NodeId> spared;  // Is given up at once, so the answer is still good below.
     // A node whose link is full answers pings late, but the others go on hearing from it.
     const auto grace_for = [&](NodeId node, Duration silence) {
-      const auto [can_spare, heard] = ask_about(workers, node, silence / 2, message);
-      if (heard && !workers.program().health.view()->is_set_aside(node))
-        return silence + silence / 2;
+      const auto [can_spare, heard] = ask_about(workers_, node, silence / 2, message_);
+      if (heard && !program_.health.view()->is_set_aside(node)) return silence + silence / 2;
       if (can_spare) spared = node;
-      return can_spare ? Duration{} : workers.grace(node, began);
+      return can_spare ? Duration{} : workers_.grace(node, began_);
     };
-    const double asked_ns = now_ns(workers.program());
-    Outcome outcome = workers.call_each<Outcome>(
-        worker::launch_requests(workers.incarnations().program, message, plan), add_up,
-        {message.nodes, grace_for});
-    if (loop != nullptr && (loop->stencil || message.serial) && is_busy(outcome)) {
-      if (is_suspicious(workers, outcome.overrun, message.job, began))
-        return cut_short(std::move(outcome));
-      plan = look_again();
-      continue;
-    }
-    plan = outcome.status.ok()
-               ? planner.answer(outcome.census, now_ns(workers.program()) - asked_ns)
-               : std::nullopt;
-    if (plan && outcome.failure) {
-      // Later iterations may never end. It waits for as long as it would take to get here again.
-      const Time now = workers.program().connection->loop().now();
-      if (!cut_short_at)
-        cut_short_at = now + kLeastWaitAfterFailure + (now - began) + workers.stake();
-      outcome.is_cut_short = outcome.needs_new_workers = now > *cut_short_at;
-      if (outcome.is_cut_short) return outcome;
-    }
-    if (plan && !outcome.failure && is_suspicious(workers, outcome.overrun, message.job, began))
-      return cut_short(std::move(outcome));
-    if (plan) continue;
-    outcome.traffic.decisions = planner.decisions();
-    if (outcome.status.code != Code::kUnreachable || !outcome.suspect ||
-        (outcome.suspect != spared && !ask_about(workers, *outcome.suspect, {}, message).can_spare))
+    const double asked_ns = now_ns(program_);
+    Outcome outcome =
+        workers_.call_each<Outcome>(next_requests(), add_up, {message_.nodes, grace_for});
+    const auto* loop = std::get_if<worker::Loop>(&message_.kind);
+    if (loop != nullptr && (loop->stencil || message_.serial) && is_busy(outcome)) {
+      plan_ = look_again();
       return outcome;
-    workers.find_stand_in(*outcome.suspect, message);
-    planner.lose(*outcome.suspect);
+    }
+    plan_ = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
+                                : std::nullopt;
+    outcome.traffic.decisions = planner.decisions();
+    round.has_failure = outcome.failure.has_value();
+    round.has_lost_spare_node = outcome.status.code == Code::kUnreachable && outcome.suspect &&
+                                (outcome.suspect == spared ||
+                                 ask_about(workers_, *outcome.suspect, {}, message_).can_spare);
+    return outcome;
   }
-}
+
+  WorkerGroup& workers_;
+  Program& program_ = workers_.program();
+  worker::StartLaunch message_;
+  const Time began_ = program_.connection->loop().now();
+  std::optional<placement::Planner> planner_;  // Unless it is a single call.
+  std::optional<placement::Plan> plan_;        // For the next round, if it is running.
+};
 
 }  // namespace
 
 Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
-  return std::holds_alternative<worker::SingleCall>(message.kind)
-             ? run_call(workers, std::move(message))
-             : run_loop(workers, std::move(message));
+  return Rounds(workers, std::move(message)).run();
 }
 
 }  // namespace tarn::loops

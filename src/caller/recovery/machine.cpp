@@ -13,6 +13,7 @@ constexpr int kMostBriefLosses = 3;
 constexpr int kMostOutdatedRuns = 3;
 constexpr int kMostWidenings = 4;
 constexpr Duration kLongestPatience = 16s;
+constexpr Duration kLeastWaitAfterFailure = 2s;
 
 // After this many faults, tries begin no closer together than this.
 constexpr int kFaultsWithoutPause = 8;
@@ -102,6 +103,19 @@ Action Machine::handle(const Setback& setback) {
       return ++outdated_runs_ < kMostOutdatedRuns ? Action{Next::kRunInTurn} : fail();
   }
   return fail();
+}
+
+Action Machine::handle(const Round& round) {
+  if (round.has_lost_spare_node) return {Next::kUseStandIn};
+  if (!round.is_running) return {Next::kEndLaunch};
+  if (round.has_failure) {
+    // Later iterations may never end. It waits for as long as it would take to get here again.
+    if (!cut_short_at_) cut_short_at_ = now_ + kLeastWaitAfterFailure + round.spent;
+    return {now_ > *cut_short_at_ ? Next::kCutShort : Next::kGoOn};
+  }
+  // An iteration is suspicious once it has lasted longer than all that came before it.
+  const Duration allowed = std::max(round.spent - round.overrun, round.longest_iteration);
+  return {round.overrun > allowed ? Next::kCutShort : Next::kGoOn};
 }
 
 // When over a third of the members don't answer, the likely cause is an outage, and passing over

@@ -1,5 +1,6 @@
-// Decides what follows each failed try of an operation or a save. Events and the time come in, and
-// an action goes out. It has no thread, clock or socket, so tests/recovery can simulate it.
+// Decides what follows each round of a launch, and each failed try of an operation or a save.
+// Events and the time come in, and an action goes out. It has no thread, clock or socket, so
+// tests/recovery can simulate it.
 #pragma once
 
 #include <functional>
@@ -26,6 +27,16 @@ struct Setback {
   bool is_exclusive = false;
   bool has_brief_locks = false;  // A reader's, which may have run out.
 };
+// A launch's workers have all replied, or one has failed to.
+struct Round {
+  bool is_running = false;
+  bool has_lost_spare_node = false;  // One that holds nothing that a stand-in would lack.
+  bool has_failure = false;          // In a parallel loop.
+  Duration spent{};                  // On all that would have to be done again.
+  // How long a watched iteration has kept its thread, and may do so unquestioned.
+  Duration overrun{};
+  Duration longest_iteration{};
+};
 struct ChoosingHomes {};
 // These two answer kPing and kCheckCluster.
 struct Pinged {
@@ -35,7 +46,7 @@ struct Pinged {
 struct ClusterChecked {
   Status obstacle;
 };
-using Event = std::variant<Setback, ChoosingHomes, Pinged, ClusterChecked>;
+using Event = std::variant<Setback, Round, ChoosingHomes, Pinged, ClusterChecked>;
 
 enum class Next : std::uint8_t {
   kFail,
@@ -43,6 +54,12 @@ enum class Next : std::uint8_t {
   // Questions.
   kPing,
   kCheckCluster,  // Do all groups serve, and can the suspect reach their majorities?
+
+  // After a round.
+  kGoOn,
+  kUseStandIn,
+  kCutShort,  // At its failure, or else at its overrun.
+  kEndLaunch,
 
   // Another try, in a new workspace.
   kTry,
@@ -120,6 +137,7 @@ class Machine {
   };
 
   Action handle(const Setback& setback);
+  Action handle(const Round& round);
   Action handle(ChoosingHomes);
   Action handle(const Pinged& answer);
   Action handle(const ClusterChecked& answer);
@@ -144,6 +162,7 @@ class Machine {
   bool is_news_ = false;  // Or else its thread has had to wait for another since.
   Tries tries_;
   int outdated_runs_ = 0;
+  std::optional<Time> cut_short_at_;
   std::vector<NodeId> awaited_;  // After an outage, while they are pinged.
   Time check_began_{};
   Duration check_patience_{};
