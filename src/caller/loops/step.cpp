@@ -1,9 +1,20 @@
 #include "caller/loops/step.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace tarn::loops {
 namespace {
+
+// Of operations that are joined for a replay, and so copied.
+constexpr std::size_t kMostJoinedBytes = std::size_t{16} << 20;
+
+// Null unless it is only writes that are in the caller's memory.
+const std::vector<workspace::BlockWrites>* own_writes_of(const Operation& operation) {
+  const auto* writes = std::get_if<Operation::Writes>(&operation.kind);
+  return writes != nullptr && !writes->more ? &writes->blocks : nullptr;
+}
 
 worker::Outcome writes_in(const worker::Outcome& outcome) {
   return {.overwritten = outcome.overwritten,
@@ -50,10 +61,23 @@ void StepLog::note_all_read(const std::map<Slot, Arrays::Pointer>& arrays) {
       effects_.read[array->spec.id].add(0, array->layout.block_count());
 }
 
-Operation StepLog::replay_of(std::size_t position) const {
-  Operation operation = operations_.at(position);
-  operation.job.globals = operation.kept_globals.whole();
-  return operation;
+Operation StepLog::next_replay(std::size_t& position) const {
+  Operation joined = operations_.at(position++);
+  joined.job.globals = joined.kept_globals.whole();
+  if (own_writes_of(joined) == nullptr) return joined;
+  auto& blocks = std::get<Operation::Writes>(joined.kind).blocks;
+  absl::flat_hash_set<workspace::BlockKey> written;
+  const auto is_new = [&](const workspace::BlockWrites& writes) {
+    return written.emplace(writes.slot, writes.block).second;
+  };
+  std::ranges::for_each(blocks, is_new);
+  for (std::size_t bytes = joined.bytes(); position < size(); ++position) {
+    const auto* more = own_writes_of(operations_[position]);
+    bytes += operations_[position].bytes();
+    if (more == nullptr || bytes > kMostJoinedBytes || !std::ranges::all_of(*more, is_new)) break;
+    blocks.insert(blocks.end(), more->begin(), more->end());
+  }
+  return joined;
 }
 
 Savepoint StepLog::savepoint() const { return {size(), kept_bytes_, spent_, writes_in(effects_)}; }

@@ -35,7 +35,9 @@ class StepLog {
 
   // Its outcomes are then noted again, in order.
   void begin_replay() { effects_.overwritten.clear(); }
-  Operation replay_of(std::size_t position) const;
+  // One operation that has the effect of those from `position` on that can share a launch, which it
+  // moves past. The caller's own writes can, so long as no two are to one block.
+  Operation next_replay(std::size_t& position) const;
 
   Savepoint savepoint() const;
   // Drops the later operations. What they have read still counts, as the closure has seen it.
