@@ -79,19 +79,21 @@ struct Unpublished {
   }
 };
 
-Unpublished save(const std::vector<NewArray>& arrays) {
+Unpublished save(const std::vector<NewArray>& arrays, bool replaces) {
   std::vector<dynamic::Expression> expressions;
   std::vector<Draft> drafts;
   drafts.reserve(arrays.size());
   for (const NewArray& array : arrays) drafts.push_back(draft_of(array, expressions));
-  return call(Effect::kWrites, [expressions, drafts = std::move(drafts)]() mutable {
+  return call(Effect::kWrites, [expressions, replaces, drafts = std::move(drafts)]() mutable {
+    Unpublished made;
+    if (replaces)
+      for (const Draft& draft : drafts) made.arrays->replace(draft.name);
     std::optional<dynamic::Results> results;
     library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
     for (Draft& draft : drafts) {
       for (const auto& [label, which] : draft.computed)
         results->read(which, draft.field.labels.at(label).values.bytes);
     }
-    Unpublished made;
     for (const Draft& draft : drafts) {
       made.handles.push_back(made.arrays->add(
           draft.name, draft.field, [&](const std::string& hidden, const Attributes& stored) {

@@ -1,7 +1,7 @@
 """xarray's objects over values that stay on the cluster."""
 
 from collections.abc import Callable, Hashable, Mapping
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 import xarray as xr
@@ -62,23 +62,34 @@ def load(data: Labelled) -> Labelled:
     return copy
 
 
-def save(data: Labelled, name: str) -> Labelled:
+def save(data: Labelled, name: str, mode: Literal["w-", "w"] = "w-") -> Labelled:
     """Computes a DataArray into a new array, with its coordinates and attributes, and opens that.
 
     A Dataset's variables are computed together, and saved under the prefix `name`. Others see all
-    that is saved or nothing. Raises Error if a name is taken.
+    that is saved or nothing. Raises Error if a name is taken, unless `mode` is "w". The new array
+    then replaces the old one, which `data` may read. Raises Conflict if that grows or loses its
+    name meanwhile.
     """
+    if mode not in ("w-", "w"):
+        raise ValueError(f'the mode is "w-" to make a new array or "w" to replace one, not {mode!r}')
     if isinstance(data, xr.DataArray):
         key: Hashable = name.rpartition("/")[2]
-        return _save([_new_array(data.to_dataset(name=key), key, name)], lambda all: all[key])
+        return _save([_new_array(data.to_dataset(name=key), key, name)], mode, lambda all: all[key])
     folder = name.removesuffix("/") + "/"
     arrays = [_new_array(part, key, f"{folder}{key}") for key, part in _members_of(data).items()]
-    return _save(arrays, lambda all: all)
+    return _save(arrays, mode, lambda all: all)
 
 
-def _save(arrays: "list[_native.NewArray]", wanted: Callable[[xr.Dataset], Labelled]) -> Labelled:
+def _save(
+    arrays: "list[_native.NewArray]", mode: str, wanted: Callable[[xr.Dataset], Labelled]
+) -> Labelled:
     """Opens them before they are published, so that nothing can fail afterwards."""
-    made = _native.save(arrays)
+    for name, *_ in arrays:
+        if mode != "w" and _native.exists(name):
+            raise tarn.Error(
+                f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
+            )
+    made = _native.save(arrays, mode == "w")
     try:
         members = [tarn.Array(handle) for handle in made.handles]
         try:
@@ -136,8 +147,6 @@ def _check(values: xr.DataArray, name: str) -> None:
                 f"the values for {name!r} still have the attribute {key}, and an array holds only "
                 f"decoded values. Apply it with xarray.decode_cf(), or delete it"
             )
-    if _native.exists(name):
-        raise tarn.Error(f"{name!r} already exists. Choose another name, or call tarn.remove()")
 
 
 def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArray":

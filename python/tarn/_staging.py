@@ -16,7 +16,7 @@ from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, lazy
 @contextlib.contextmanager
 def staged(arrays: Sequence[LazyArray]) -> Iterator[list[LazyArray]]:
     """Computes them from one snapshot into hidden arrays, which last until the end of the block."""
-    made = _native.save([_new_array(one) for one in arrays if one.size])
+    made = _native.save([_new_array(one) for one in arrays if one.size], False)
     try:
         stored = (lazy(Array(handle)) for handle in made.handles)
         yield [

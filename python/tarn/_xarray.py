@@ -112,9 +112,16 @@ def members_of(name: str) -> list[tarn.Array]:
     """Opens the array of this name, or else those directly under it."""
     name = name.removeprefix(SCHEME)
     folder = name.removesuffix("/") + "/"
-    under = [] if _native.exists(name) else tarn.names(folder)
-    members = [one for one in under if one.rpartition("/")[0] + "/" == folder]
-    return [tarn.open(one) for one in members or [name]]
+
+    def listed() -> list[str]:
+        return [one for one in tarn.names(folder) if one.rpartition("/")[0] + "/" == folder]
+
+    while not _native.exists(name) and (members := listed()):
+        arrays = [tarn.open(one) for one in members]
+        # A save may have replaced them meanwhile, so that only some are new.
+        if listed() == members and all(_native.name_of(one._handle.id) for one in arrays[:-1]):
+            return arrays
+    return [tarn.open(name)]
 
 
 def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:

@@ -155,7 +155,7 @@ void check_new_name(std::string_view what, const std::string& name) {
                     catalog::kPendingPrefix, catalog::kCoordinatesPrefix));
 }
 
-void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final) {
+void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final, const std::vector<Record>& replaced) {
   constexpr std::string_view kWhat = "naming a new array";
   loops::Program& running = program(kWhat);
   finish_saves();
@@ -164,9 +164,12 @@ void publish(const std::vector<std::pair<std::string, std::string>>& pending_and
     check_new_name(kWhat, name);
     edit.renames.push_back({pending, name});
   }
+  for (const Record& old : replaced) edit.replacing.lengths[old.id] = old.layout.length();
   checked(kWhat, running.connection->ask([&](store::Client& store, auto done) {
     store.publish(edit, std::move(done));
   }));
+  for (const Record& old : replaced) running.arrays.forget(old.id);
+  if (!replaced.empty()) running.note_garbage();
 }
 
 void create_bytes(const std::string& name, std::string_view bytes) {

@@ -2,10 +2,14 @@
 
 namespace tarn::labels {
 
+void NewArrays::replace(const std::string& name) {
+  if (auto old = library::find_record(name)) replaced_.push_back(std::move(*old));
+}
+
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
   if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
-  if (find(name))
-    fail("an array of that name already exists. Choose another name, or remove it with `tarn rm`");
+  if (std::ranges::count(replaced_, name, &library::Record::name) == 0 && find(name))
+    fail("an array of that name already exists. Choose another name. To replace it with that array afterwards, use Python's tarn.save(x, name, mode=\"w\")");
   Attributes attributes = plain_attributes(field);
   const Draft& draft = drafts_.emplace_back(name, field);
   attributes[kFieldKey] = draft.packed.reference();
@@ -18,11 +22,12 @@ Opened NewArrays::add(const std::string& name, const Field& field, const Make& m
 void NewArrays::publish() {
   std::vector<std::pair<std::string, std::string>> names;
   for (const Draft& draft : drafts_) names.emplace_back(draft.hidden.text(), draft.name);
-  library::publish(names);
+  library::publish(names, replaced_);
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();
     draft.packed.keep();
   }
+  for (const library::Record& old : replaced_) release_field(old.attributes);
 }
 
 Opened make_array(const std::string& name, const Field& field, const NewArrays::Make& make) {

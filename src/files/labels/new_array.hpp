@@ -11,6 +11,9 @@ namespace tarn::labels {
 // What has not been published is removed with it.
 class NewArrays {
  public:
+  // Lets a new array take the place of the one that has this name now, if any does.
+  void replace(const std::string& name);
+
   // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
   // `name`. It never throws OutcomeUnknown, since nobody can see what it has done.
   using Make = std::function<void(const std::string&, const Attributes&)>;
@@ -30,6 +33,7 @@ class NewArrays {
   };
 
   std::deque<Draft> drafts_;
+  std::vector<library::Record> replaced_;
 };
 
 // Adds one array, and publishes it.

@@ -245,10 +245,12 @@ std::optional<Description> find(const std::string& name) {
   return record ? std::optional(library::description_of(*record)) : std::nullopt;
 }
 
+void release_field(const Attributes& attributes) { release(reference_in(attributes)); }
+
 bool remove_with_field(const std::string& name) {
   const std::optional<Description> array = find(name);
   const bool removed = remove(name);
-  if (array) release(reference_in(array->attributes));
+  if (array) release_field(array->attributes);
   return removed;
 }
 

@@ -99,7 +99,9 @@ void update(const std::string& array_name, const std::function<void(Field&)>& ch
 // The array of exactly this name, if there is one.
 std::optional<Description> find(const std::string& name);
 
-// tarn::remove, and then its array of coordinates if no other array has that.
+// Removes the array of coordinates that a removed array had, unless another array has that.
+void release_field(const Attributes& attributes);
+// tarn::remove, and then release_field().
 bool remove_with_field(const std::string& name);
 
 // Whether this is an array that holds a field.

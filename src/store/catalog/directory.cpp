@@ -9,7 +9,8 @@ namespace {
 
 Status taken(const std::string& name) {
   return fault(Code::kExists,
-               "an array named \"{}\" exists already. Open it, remove it, or choose another name",
+               "an array named \"{}\" exists already. Open it, or choose another name. To replace "
+               "it, fill its successor first, as Python's tarn.save(x, name, mode=\"w\") does",
                name);
 }
 
@@ -89,13 +90,28 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
 
 Outcome Directory::publish(const Publish& publish, const Origin& origin) {
   std::set<std::string_view> names;
+  std::map<ArrayId, Index> lengths;
   for (const auto& [from, to] : publish.renames) {
     if (Status status = check_owned(from, origin); !status.ok()) return {status};
     if (Status status = check_sound(from); !status.ok()) return {status};
     if (!names.insert(from).second) return {missing(from)};
-    if (entries_.contains(to) || !names.insert(to).second) return {taken(to)};
+    if (!names.insert(to).second) return {taken(to)};
+    if (!entries_.contains(to)) continue;
+    if (publish.replacing.lengths.empty() || is_reserved(to)) return {taken(to)};
+    if (Status status = check_owned(to, origin); !status.ok()) return {status};
+    const ArrayInfo& old = entries_.at(to).array;
+    lengths[old.id] = old.layout.length();
   }
-  for (const auto& [from, to] : publish.renames) rename(from, to, origin);
+  if (lengths != publish.replacing.lengths) {
+    return {fault(Code::kConflict,
+                  "an array that it would replace has been extended, replaced, renamed or removed "
+                  "meanwhile, so nothing was saved. Open it again")};
+  }
+  for (const auto& [from, to] : publish.renames) {
+    if (entries_.contains(to))
+      grants_.at(entries_.at(from).array.id).inherit(grants_.at(remove(to, origin).array));
+    rename(from, to, origin);
+  }
   return {};
 }
 

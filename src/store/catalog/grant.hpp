@@ -25,6 +25,12 @@ struct Grant {
     if (right == Right::none) shares.erase(user);
   }
 
+  // Lets in whoever could use the array that this one replaces.
+  void inherit(const Grant& old) {
+    shares = old.shares;
+    if (old.owner != owner && !old.owner.empty()) share_with(old.owner, Right::write);
+  }
+
   Right shared_with(const std::string& user) const {
     const auto found = shares.find(user);
     return found == shares.end() ? Right::none : found->second;

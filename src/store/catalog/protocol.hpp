@@ -200,10 +200,18 @@ struct Amend {
   TARN_FIELDS(array, length, new_length, changes, expected, decider, pause, cleared)
 };
 
-// Gives pending arrays their names, all or none.
+// Gives pending arrays their names, all or none. Arrays that had the names are removed, and whoever
+// could use one can use its successor. Only its owner, or the operator, may replace an array.
 struct Publish {
+  // kConflict unless the names belong to just these arrays, or kExists if there are none here.
+  struct Replacing {
+    static constexpr std::uint32_t kSinceFormat = 5;
+    std::map<ArrayId, Index> lengths;
+    TARN_FIELDS(lengths)
+  };
   std::vector<Rename> renames;
-  TARN_FIELDS(renames)
+  Replacing replacing;
+  TARN_FIELDS(renames, replacing)
 };
 
 // Ends the doubt about an array and its coordinates. Only its owner, or the operator, may.

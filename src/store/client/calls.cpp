@@ -91,6 +91,9 @@ void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done) {
     return cluster_.give(std::move(done), status);
   }
   const bool removes = std::holds_alternative<catalog::Remove>(edit);
+  std::vector<ArrayId> replaced;
+  if (const auto* publish = std::get_if<catalog::Publish>(&edit))
+    for (const auto& [array, length] : publish->replacing.lengths) replaced.push_back(array);
   const CallId call = sessions_.open(kCatalogGroup);
   const auto finish = [this, call, done = std::move(done)](Result<catalog::Outcome> outcome) {
     sessions_.close(call);
@@ -99,13 +102,22 @@ void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done) {
   send_once(catalog::Change{.call = call, .edit = std::move(edit)},
             [=, this](const Result<catalog::Outcome>& outcome) {
               if (outcome.ok() && !outcome->status.ok()) return finish(outcome->status);
-              if (!outcome.ok() || !removes) return finish(outcome);
-              cluster_.call(
-                  catalog::FinishRemoval{outcome->array},
+              if (!outcome.ok()) return finish(outcome);
+              finish_removals(
+                  removes ? std::vector{outcome->array} : replaced,
                   [=, this](const Result<Nothing>& dropped) {
                     finish(dropped.ok() ? outcome : leave_unknown(call, dropped.status()));
                   });
             });
+}
+
+void Calls::finish_removals(std::vector<ArrayId> arrays, const Done<>& done) {
+  if (arrays.empty()) return done(Nothing{});
+  const catalog::FinishRemoval last{arrays.back()};
+  arrays.pop_back();
+  cluster_.call(last, [=, this](const Result<Nothing>& dropped) {
+    dropped.ok() ? finish_removals(arrays, done) : done(dropped);
+  });
 }
 
 void Calls::settle(const CallId& call, Done<bool> done) {

@@ -24,6 +24,8 @@ class Calls {
   void edit(catalog::Edit edit, Done<catalog::Outcome> done);
 
  private:
+  // Waits until no handle on them works.
+  void finish_removals(std::vector<ArrayId> arrays, const Done<>& done);
   void find_writes(const std::string& name, blocks::NameRecord record,
                    Done<blocks::NameRecord> done);
   void confirm_saved(const std::string& name, const blocks::NameRecord& record, Done<bool> done);
