@@ -25,6 +25,20 @@ std::vector<dynamic::Expression> expressions_of(const std::vector<Formula>& form
   return expressions;
 }
 
+// An offset, strides, and then nothing, a table, or a divisor and a modulus.
+using AxisMap = std::tuple<Index, Shape, py::object>;
+
+dynamic::AxisMap axis_map_of(const AxisMap& given) {
+  const auto& [offset, strides, rest] = given;
+  dynamic::AxisMap map{offset, strides};
+  if (py::isinstance<py::tuple>(rest)) {
+    std::tie(map.divisor, map.modulus) = rest.cast<std::pair<Index, Index>>();
+  } else if (!rest.is_none()) {
+    map.table = copy_of<Index>(rest);
+  }
+  return map;
+}
+
 using Names = std::vector<std::string>;
 using Labels = std::map<std::string, std::tuple<Names, Shape, py::object, py::dict>>;
 // A name, values, dimensions, attributes, labels, and the file's attributes.
@@ -174,12 +188,9 @@ void define_expressions(py::module_& module) {
                     return Formula{dynamic::join(expressions_of(inputs), axis)};
                   })
       .def("view",
-           [](const Formula& self, const Shape& extents,
-              const std::vector<std::tuple<Index, Shape, std::optional<py::buffer>>>& given) {
+           [](const Formula& self, const Shape& extents, const std::vector<AxisMap>& given) {
              std::vector<dynamic::AxisMap> maps;
-             maps.reserve(given.size());
-             for (const auto& [offset, strides, table] : given)
-               maps.push_back({offset, strides, table ? copy_of<Index>(*table) : Shape{}});
+             std::ranges::transform(given, std::back_inserter(maps), axis_map_of);
              return Formula{dynamic::view(self.expression, extents, std::move(maps))};
            })
       .def("reduce", [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold,

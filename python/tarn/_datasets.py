@@ -71,7 +71,9 @@ def save(data: Labelled, name: str, mode: Literal["w-", "w"] = "w-") -> Labelled
     name meanwhile.
     """
     if mode not in ("w-", "w"):
-        raise ValueError(f'the mode is "w-" to make a new array or "w" to replace one, not {mode!r}')
+        raise ValueError(
+            f'the mode is "w-" to make a new array or "w" to replace one, not {mode!r}'
+        )
     if isinstance(data, xr.DataArray):
         key: Hashable = name.rpartition("/")[2]
         return _save([_new_array(data.to_dataset(name=key), key, name)], mode, lambda all: all[key])

@@ -93,8 +93,9 @@ class Adding(Enum):
     paired_terms = 2
     paired_products = 3
 
-# An offset, a stride for each axis of a view, and perhaps a table that their sum is looked up in.
-AxisMap: TypeAlias = tuple[int, _Shape, _Buffer | None]
+# An offset, a stride for each axis of a view, and perhaps a table that their sum is looked up in,
+# or a divisor and a modulus for it.
+AxisMap: TypeAlias = tuple[int, _Shape, _Buffer | tuple[int, int] | None]
 
 # src/caller/dynamic/expressions/expression.hpp describes it.
 class Expression:

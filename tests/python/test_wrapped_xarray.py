@@ -38,8 +38,7 @@ def test_computed_indexers() -> None:
 
 
 @pytest.mark.parametrize("dtype", ["f4", "i2"])
-def test_argmax_along_axes_too_large_to_merge(monkeypatch: pytest.MonkeyPatch, dtype: str) -> None:
-    monkeypatch.setattr("tarn._lazy.views.MOST_MERGED", 5)
+def test_argmax_along_several_axes(dtype: str) -> None:
     values = np.random.default_rng(1).integers(0, 7, (5, 3, 4)).astype(dtype)  # With ties.
     plain = xr.DataArray(values, dims=["time", "lat", "lon"])
     if dtype == "f4":
@@ -50,6 +49,25 @@ def test_argmax_along_axes_too_large_to_merge(monkeypatch: pytest.MonkeyPatch, d
         for method, skipna in ("argmax", True), ("argmin", False):
             found, wanted = (getattr(a, method)(dims, skipna=skipna) for a in (stored, plain))
             xr.testing.assert_equal(tarn.load(xr.Dataset(found)), xr.Dataset(wanted))
+
+
+@pytest.mark.parametrize("shape", [(5, 3, 4), (3, 70, 131)])
+def test_merged_axes_can_be_rearranged(shape: tuple[int, ...]) -> None:
+    plain = np.random.default_rng(1).normal(size=shape)
+    stored = tarn.save(xr.DataArray(plain), new_name()).data
+    ways: list[Any] = [
+        lambda a: a.ravel(),
+        lambda a: a.T.ravel()[::-1],
+        lambda a: a.ravel()[7::3],
+        lambda a: a.ravel()[[17, 2, 59, 2]],
+        lambda a: a.reshape(shape[::-1]),
+        lambda a: a.reshape(shape[::-1]).T.reshape(2, -1)[:, ::-2],
+        lambda a: a[:, ::-1].reshape(-1, shape[2]).max(0),
+        lambda a: a.reshape(-1, 5)[::-1].max(1),
+        lambda a: a.reshape(-1, 2).T.argmax(1),
+    ]
+    for way in ways:
+        assert np.array_equal(way(stored).read(), way(plain))
 
 
 def test_argmax_of_many_maps() -> None:

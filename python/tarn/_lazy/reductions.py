@@ -16,7 +16,7 @@ from tarn._lazy.array import (
     stored_type,
     widened,
 )
-from tarn._lazy.shapes import Merged, axes_of, expand_dims, stack
+from tarn._lazy.shapes import axes_of, expand_dims, stack
 from tarn._native import Adding, Between, Fold
 
 
@@ -34,8 +34,6 @@ def reduce(
     """For a quantile, `ddof` is the quantile."""
     array = lazy(array)
     axes = sorted(axes_of(axis, array.ndim))
-    if isinstance(array, Merged) and axes == [array.ndim - 1] and not keepdims:
-        array, axes = array.source, list(range(axes[0], array.source.ndim))
     terms = math.prod(array.shape[one] for one in axes)
     may_lose_digits = array.dtype.kind == "i" and np.iinfo(array.dtype).max * terms >= INTEGER_LIMIT
     if fold in (Fold.min, Fold.max, Fold.argmin, Fold.argmax):

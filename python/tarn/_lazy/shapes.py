@@ -35,28 +35,8 @@ def swapaxes(array: LazyArray, axis1: int, axis2: int) -> LazyArray:
     return transpose(array, np.broadcast_to(False, range(array.ndim)).swapaxes(axis1, axis2).shape)
 
 
-class Merged(LazyArray):
-    """The last axes of `source` as one, which is too long for a view. It can yet be reduced, as
-    xarray does for an `argmax` along several axes.
-    """
-
-    def __init__(self, source: LazyArray, shape: tuple[int, ...]) -> None:
-        self.source, self.shape, self.dtype = source, shape, source.dtype
-        self.of_objects, self.made_from = source.of_objects, None
-
-    @property
-    def expression(self) -> Expression:  # type: ignore[override]
-        """Raises, with the reason."""
-        return self.source.viewed(*views.reshaped(self.source.shape, self.shape)).expression
-
-
 @implements(np.reshape)
 def reshape(array: LazyArray, shape: Any) -> LazyArray:
-    result = np.broadcast_to(False, array.shape).reshape(shape).shape
-    kept = len(result) - 1
-    if result and result[:kept] == array.shape[:kept] and array.size:
-        if result[kept] > views.MOST_MERGED and result[kept] not in array.shape[kept:]:
-            return Merged(array, result)
     view = array.viewed(*views.reshaped(array.shape, shape))
     return view.laid_out(views.reshaped_strides(array.shape, array.expression.strides, view.shape))
 

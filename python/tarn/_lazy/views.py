@@ -12,7 +12,6 @@ from tarn._selection import BY_ARRAYS, Selection
 
 Shape: TypeAlias = tuple[int, ...]
 View: TypeAlias = tuple[Shape, list["_native.AxisMap"]]
-MOST_MERGED = 1 << 24  # Each axis that is merged has a table of this many indices.
 
 
 def along(rank: int, *axes: int, step: int = 1, first: int = 0) -> "_native.AxisMap":
@@ -101,20 +100,12 @@ def reshaped(shape: Shape, wanted: Any) -> View:
     result = np.broadcast_to(False, shape).reshape(wanted).shape
     maps = [along(len(result))] * len(shape)
     for merged, split in _matching_axes(shape, result):
-        size = math.prod(shape[a] for a in merged)
         strides = [
             math.prod(result[a + 1 : split[-1] + 1]) * (a in split) for a in range(len(result))
         ]
-        if len(merged) == 1:
-            maps[merged[0]] = 0, strides, None
-            continue
-        if size > MOST_MERGED:
-            raise ValueError(
-                f"the cluster can't merge axes that have {size} elements between them. In place of "
-                f"stack(), give a reduction the list of axes"
-            )
-        for axis, table in zip(merged, np.indices([shape[a] for a in merged], np.int64)):
-            maps[axis] = 0, strides, table
+        for axis in merged:
+            divisor = math.prod(shape[axis + 1 : merged[-1] + 1])
+            maps[axis] = 0, strides, (divisor, shape[axis]) if len(merged) > 1 else None
     return result, maps
 
 

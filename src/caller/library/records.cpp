@@ -155,7 +155,8 @@ void check_new_name(std::string_view what, const std::string& name) {
                     catalog::kPendingPrefix, catalog::kCoordinatesPrefix));
 }
 
-void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final, const std::vector<Record>& replaced) {
+void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
+             const std::vector<Record>& replaced) {
   constexpr std::string_view kWhat = "naming a new array";
   loops::Program& running = program(kWhat);
   finish_saves();

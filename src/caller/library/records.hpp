@@ -45,9 +45,11 @@ Record create_record(const std::string& name, ElementType type, const detail::An
 // A new name under one of the prefixes in store/catalog/hidden_names.hpp. No other name under those
 // is accepted.
 std::string hidden_name(std::string_view prefix);
-// Gives each pending array its name, all or none. The arrays in `replaced` have some of those names,
-// and are removed at the same moment. Throws Conflict if one has since lost its name, or grown.
-void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final, const std::vector<Record>& replaced);
+// Gives each pending array its name, all or none. The arrays in `replaced` have some of those
+// names, and are removed at the same moment. Throws Conflict if one has since lost its name, or
+// grown.
+void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
+             const std::vector<Record>& replaced);
 
 // An array of bytes, whole. These leave no handle behind, and are no part of the caller's step.
 void create_bytes(const std::string& name, std::string_view bytes);

@@ -9,7 +9,9 @@ void NewArrays::replace(const std::string& name) {
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
   if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
   if (std::ranges::count(replaced_, name, &library::Record::name) == 0 && find(name))
-    fail("an array of that name already exists. Choose another name. To replace it with that array afterwards, use Python's tarn.save(x, name, mode=\"w\")");
+    fail(
+        "an array of that name already exists. Choose another name. To replace it with that array "
+        "afterwards, use Python's tarn.save(x, name, mode=\"w\")");
   Attributes attributes = plain_attributes(field);
   const Draft& draft = drafts_.emplace_back(name, field);
   attributes[kFieldKey] = draft.packed.reference();

@@ -1,9 +1,4 @@
-"""`stack` merges axes that have more than 2^24 elements between them.
-
-Cause: a view merges axes through tables of indices. See journal/bugs/large-axes-were-not-merged.md.
-"""
-
-# Open bug: expected to fail.
+"""`stack` merges axes that have more than 2^24 elements between them."""
 
 from _script import check
 

@@ -43,7 +43,7 @@ std::optional<std::pair<Array, Region>> box_of(const Node& node) {
   Region box;
   int latest = -1;
   for (const AxisMap& map : node.maps) {
-    if (!map.table.empty()) return std::nullopt;
+    if (!map.is_linear()) return std::nullopt;
     box.first.push_back(map.offset);
     box.extents.push_back(1);
     for (int a = 0; a < node.rank(); ++a) {

@@ -68,6 +68,21 @@ void read_values(const Node& node, const Lanes& lanes, double* out) {
 
 void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t from, double* out);
 
+// Turns the lanes' sums into their indices, if those are sure to be evenly spaced too.
+bool map_evenly(const AxisMap& map, const Lanes& lanes, Lanes::Axis& sum) {
+  const Index across = sum.step * (lanes.count - 1);
+  const Index down = sum.down * (lanes.rows - 1);
+  const Index least = sum.first + std::min<Index>(across, 0) + std::min<Index>(down, 0);
+  const Index most = least + std::abs(across) + std::abs(down);
+  if (least / map.divisor == most / map.divisor) {
+    sum.step = sum.down = 0;
+  } else if (map.modulus == 0 || map.divisor != 1 || least / map.modulus != most / map.modulus) {
+    return false;
+  }
+  sum.first = map.index_at(sum.first);
+  return true;
+}
+
 // For an axis whose indices are not evenly spaced.
 [[gnu::noinline]] void list_axis(const Node& node, const Lanes& lanes, Lanes& mapped,
                                  std::size_t axis, double* out) {
@@ -76,7 +91,7 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
   for (int n = 0; n < lanes.count; ++n) {
     Index sum = map.offset;
     for (int a = 0; a < node.rank(); ++a) sum += map.strides[a] * lanes.axes[a].at(n);
-    listed[n] = map.table.empty() ? sum : map.table[sum];
+    listed[n] = map.index_at(sum);
   }
   mapped.axes[axis] = {.listed = listed.data()};
   map_axes(node, lanes, mapped, axis + 1, out);
@@ -94,11 +109,9 @@ void map_axes(const Node& node, const Lanes& lanes, Lanes& mapped, std::size_t f
       sum.step += map.strides[a] * lanes.axes[a].step;
       sum.down += map.strides[a] * lanes.axes[a].down;
     }
-    if (is_listed || !map.table.empty()) {
-      if (sum.down != 0) return evaluate_by_rows(node, lanes, out);
-      if (is_listed || sum.varies()) return list_axis(node, lanes, mapped, axis, out);
-      sum.first = map.table[sum.first];
-    }
+    if (is_listed || (!map.is_linear() && !map_evenly(map, lanes, sum)))
+      return sum.down != 0 ? evaluate_by_rows(node, lanes, out)
+                           : list_axis(node, lanes, mapped, axis, out);
     mapped.axes[axis] = sum;
   }
   evaluate(*node.inputs.front(), mapped, out);

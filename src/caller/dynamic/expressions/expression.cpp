@@ -64,13 +64,14 @@ bool stays_inside(const AxisMap& map, const Shape& extents, Index limit) {
   Index most = map.offset;
   for (std::size_t a = 0; a < extents.size(); ++a)
     (map.strides[a] < 0 ? least : most) += map.strides[a] * (extents[a] - 1);
+  if (map.modulus != 0) return least >= 0 && map.divisor > 0 && map.modulus == limit;
   return least >= 0 && most < (map.table.empty() ? limit : std::ssize(map.table)) &&
          std::ranges::all_of(map.table, [&](Index index) { return index >= 0 && index < limit; });
 }
 
-// `inner`, as a map from the indices that `outer` takes. That has no tables.
+// `inner`, as a map from the indices that `outer` takes. That is linear.
 AxisMap composed(const AxisMap& inner, const std::vector<AxisMap>& outer, std::size_t rank) {
-  AxisMap map{inner.offset, Shape(rank), inner.table};
+  AxisMap map{inner.offset, Shape(rank), inner.table, inner.divisor, inner.modulus};
   for (std::size_t a = 0; a < outer.size(); ++a) {
     map.offset += inner.strides[a] * outer[a].offset;
     for (std::size_t b = 0; b < rank; ++b) map.strides[b] += inner.strides[a] * outer[a].strides[b];
@@ -80,7 +81,7 @@ AxisMap composed(const AxisMap& inner, const std::vector<AxisMap>& outer, std::s
 
 bool is_identity(const std::vector<AxisMap>& maps, const Shape& extents) {
   for (std::size_t a = 0; a < maps.size(); ++a) {
-    if (maps[a].offset != 0 || !maps[a].table.empty()) return false;
+    if (maps[a].offset != 0 || !maps[a].is_linear()) return false;
     for (std::size_t b = 0; b < extents.size(); ++b)
       if (extents[b] != 1 && maps[a].strides[b] != (a == b ? 1 : 0)) return false;
   }
@@ -95,11 +96,12 @@ auto plain_fields(AnyNode& node) {
                   node.dense_rows.piece, fold, skips_nan, parameter, between, is_old, adding);
 }
 
-using PackedMaps = std::vector<std::tuple<Index, Shape, Shape>>;
+using PackedMaps = std::vector<std::tuple<Index, Shape, Shape, Index, Index>>;
 
 PackedMaps maps_of(const Node& node) {
   PackedMaps maps;
-  for (const AxisMap& map : node.maps) maps.emplace_back(map.offset, map.strides, map.table);
+  for (const AxisMap& map : node.maps)
+    maps.emplace_back(map.offset, map.strides, map.table, map.divisor, map.modulus);
   return maps;
 }
 
@@ -132,7 +134,7 @@ Expression view(const Expression& input, Shape extents, std::vector<AxisMap> map
   Shape strides = strides_of_view(*input, extents, maps);
   Expression base = input;
   if (input->kind == kView &&
-      std::ranges::all_of(maps, [](const AxisMap& map) { return map.table.empty(); })) {
+      std::ranges::all_of(maps, [](const AxisMap& map) { return map.is_linear(); })) {
     std::vector<AxisMap> through;
     for (const AxisMap& inner : input->maps)
       through.push_back(composed(inner, maps, extents.size()));
@@ -311,8 +313,8 @@ Expression unpack_expression(const std::byte*& in) {
                plain_fields(node));
     node.array = detail::unpack<Array>(in);
     for (const Index input : detail::unpack<Shape>(in)) node.inputs.push_back(nodes[input]);
-    for (auto& [offset, strides, table] : detail::unpack<PackedMaps>(in))
-      node.maps.push_back({offset, std::move(strides), std::move(table)});
+    for (auto& [offset, strides, table, divisor, modulus] : detail::unpack<PackedMaps>(in))
+      node.maps.push_back({offset, std::move(strides), std::move(table), divisor, modulus});
     nodes.push_back(made(std::move(node)));
   }
   return nodes.back();

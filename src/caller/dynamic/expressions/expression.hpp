@@ -21,6 +21,15 @@ struct AxisMap {
   Index offset = 0;
   Shape strides;  // One for each axis of the view.
   Shape table;    // Unless it is empty, the sum is a position in it, and the index is found there.
+  // Unless the modulus is 0, the index is sum / divisor % modulus, as where axes are merged.
+  Index divisor = 1;
+  Index modulus = 0;
+
+  bool is_linear() const { return table.empty() && modulus == 0; }
+  Index index_at(Index sum) const {
+    if (modulus != 0) return sum / divisor % modulus;
+    return table.empty() ? sum : table[sum];
+  }
 };
 
 enum class Fold : std::uint8_t {

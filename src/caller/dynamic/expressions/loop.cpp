@@ -111,7 +111,7 @@ Shape grain_of(const Expression& root) {
         if (node->kind != Node::Kind::kView && grain[a] == 0) grain[a] = inner[a];
         for (std::size_t b = 0; b < node->maps.size(); ++b) {
           const AxisMap& map = node->maps[b];
-          if (map.strides[a] != 0 && map.table.empty() && inner[b] != 0)
+          if (map.strides[a] != 0 && map.is_linear() && inner[b] != 0)
             grain[a] = std::max<Index>(inner[b] / std::abs(map.strides[a]), 1);
         }
       }

@@ -72,7 +72,7 @@ Rows rows_of(const Shape& runs, bool is_before_2_3) {
 Shape strides_of_view(const Node& input, const Shape& extents, const std::vector<AxisMap>& maps) {
   Shape strides(extents.size());
   for (int from = 0; from < input.rank(); ++from) {
-    if (!maps[from].table.empty()) return dense(extents, {});
+    if (!maps[from].is_linear()) return dense(extents, {});
     for (std::size_t a = 0; a < extents.size(); ++a)
       if (extents[a] > 1) strides[a] += maps[from].strides[a] * input.strides[from];
   }

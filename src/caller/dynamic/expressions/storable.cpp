@@ -15,7 +15,7 @@ std::vector<Merged> merged_axes(const Shape& extents) {
   for (int a = 0; a < std::ssize(extents); ++a)
     if (extents.size() <= kMaxRank || extents[a] != 1) all.push_back({{a}, extents[a]});
   while (all.size() > kMaxRank) {
-    // A merged axis needs tables as long as itself, so the shortest is made.
+    // The shortest are merged, which leaves a large map as it is.
     auto first = all.begin();
     for (auto one = first; one + 1 != all.end(); ++one)
       if (one[0].extent * one[1].extent < first[0].extent * first[1].extent) first = one;
@@ -37,8 +37,8 @@ Expression storable(const Expression& expression) {
     Index stride = 1;
     for (auto a = axes.rbegin(); a != axes.rend(); stride *= expression->extents[*a++]) {
       maps[*a].strides[extents.size()] = 1;
-      for (Index k = 0; axes.size() > 1 && k < extent; ++k)
-        maps[*a].table.push_back(k / stride % expression->extents[*a]);
+      maps[*a].divisor = stride;
+      if (axes.size() > 1) maps[*a].modulus = expression->extents[*a];
     }
     extents.push_back(extent);
   }
