@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Hashable, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,17 +12,15 @@ from tarn import _native
 from tarn._alignment import Dims, Target, aligned, is_labelled
 from tarn._attributes import native_attributes
 from tarn._coordinates import Coordinate
+from tarn._description import Description
 from tarn._sources import source_of, unmasked
-
-if TYPE_CHECKING:
-    from tarn._array import Array
 
 # How the names begin of attributes that tell how a file stores values.
 STORAGE = ("_", "scale_factor", "add_offset", "missing_value", "valid_")
 
 
 def additions(
-    array: "Array", value: Any, values: NDArray[Any], coords: Mapping[str, Any]
+    array: Description, value: Any, values: NDArray[Any], coords: Mapping[str, Any]
 ) -> tuple[NDArray[Any], dict[str, Any], "list[tuple[str, _native.Attributes]]"]:
     """The `values` of `value` in the array's order, the new elements of its coordinates, and the
     attributes that came with any of them.

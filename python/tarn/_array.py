@@ -1,11 +1,9 @@
 """Arrays, as Python sees them."""
 
 import functools
-import math
 import operator
 import uuid
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from types import MappingProxyType
 from typing import Any, Literal, NoReturn, TypeAlias
 
 import numpy as np
@@ -14,39 +12,17 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from tarn import _native
 from tarn._alignment import Target, aligned, is_labelled, is_strict
 from tarn._appending import additions
-from tarn._attributes import attributes_of, numbers_of
 from tarn._coordinates import Coordinate
+from tarn._description import Description
 from tarn._digests import check_digests
 from tarn._errors import Error
 from tarn._selection import Selection
-from tarn._sources import Source, are_default, unmasked
+from tarn._sources import are_default, unmasked
 from tarn._stored_times import as_stored
 from tarn._undecoded import check_decoded
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
 Index: TypeAlias = int | tuple[int, ...]
-
-
-def _frozen(values: dict[str, Any]) -> Mapping[str, Any]:
-    """An edit to a copy would be lost, so it raises."""
-    for value in values.values():
-        if isinstance(value, np.ndarray):
-            value.flags.writeable = False
-    return MappingProxyType(values)
-
-
-class Shaped:
-    """What NumPy's arrays derive from their shape."""
-
-    shape: tuple[int, ...]
-
-    @property
-    def ndim(self) -> int:
-        return len(self.shape)
-
-    @property
-    def size(self) -> int:
-        return math.prod(self.shape)
 
 
 def _unpickled(name: str, identity: int, length: int) -> "Array":
@@ -87,47 +63,12 @@ class _Sameness:
         raise TypeError(NO_COMPARISON)
 
 
-class Array(Shaped):
+class Array(Description):
     """A handle on a named array, which `create` and `open` give.
 
     It is indexed as a NumPy array is, but a read returns a copy. Each read sees one snapshot, and
     each write is saved whole when it returns. Threads may share a handle.
     """
-
-    name: str
-    dtype: np.dtype[Any]
-    block: tuple[int, ...]
-    dims: tuple[str, ...]
-    _handle: _native.Handle
-
-    def __init__(self, handle: _native.Handle) -> None:
-        vars(self).update(
-            name=handle.name,
-            dtype=np.dtype(handle.type),
-            shape=tuple(handle.shape),
-            block=tuple(handle.block),
-            dims=tuple(handle.dimensions),
-            _handle=handle,
-        )
-
-    def __setattr__(self, name: str, value: object) -> None:
-        raise AttributeError(f"can't set {name!r}: an array is described when it is created")
-
-    @property
-    def attrs(self) -> Mapping[str, Any]:
-        """The attributes, read-only, as they are fixed when an array is created."""
-        return _frozen(attributes_of(self._handle.field()[0]))
-
-    @property
-    def coords(self) -> Mapping[str, NDArray[Any]]:
-        """The coordinates that were imported with the array, read-only. Times are plain numbers."""
-        labels = self._handle.field()[1].items()
-        return _frozen(
-            {name: numbers_of(values).reshape(shape) for name, (_, shape, values, _) in labels}
-        )
-
-    def __len__(self) -> int:
-        return self.shape[0]
 
     def __iter__(self) -> Iterator[Any]:
         return (self[index] for index in range(len(self)))
@@ -309,17 +250,6 @@ class Array(Shaped):
             }
 
         return Target(dims, [extents[dim] for dim in dims], self.dims, coordinates)
-
-    def _coordinates(self) -> dict[Hashable, Coordinate]:
-        found: dict[Hashable, Coordinate] = {}
-        for name, (dims, shape, stored, attrs) in self._handle.field()[1].items():
-            values = numbers_of(stored).reshape(shape)
-            found[name] = Coordinate(tuple(dims), values, attributes_of(attrs), whole=values)
-        return found
-
-    def _as_source(self) -> Source:
-        coordinates = functools.cache(self._coordinates)
-        return Source(self.dims, self.attrs, lambda name: coordinates().get(name), is_strict=True)
 
     def _converted(self, value: ArrayLike) -> NDArray[Any]:
         """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""

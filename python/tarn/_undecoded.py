@@ -1,22 +1,20 @@
 """Refuses values that are still as a file stores them: packed, or with codes for missing."""
 
 from collections.abc import Iterator, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tarn._alignment import is_labelled
+from tarn._description import Description
 from tarn._sources import source_of
 from tarn._stored_times import check_same_scale, scale_in
-
-if TYPE_CHECKING:
-    from tarn._array import Array
 
 DEFAULT_FILL = 9.969209968386869e36  # What NetCDF has in floats that were never written.
 
 
-def check_decoded(array: "Array", value: Any, values: NDArray[Any]) -> None:
+def check_decoded(array: Description, value: Any, values: NDArray[Any]) -> None:
     """An array may be meant for the codes if it has the attribute too, or integers and no units."""
     for attributes in _attributes_in(value):
         check_same_scale(attributes, array.attrs, array.name)

@@ -9,7 +9,8 @@ from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 
 from tarn import _native
-from tarn._array import Array, Shaped
+from tarn._array import Array
+from tarn._description import Shaped
 from tarn._lazy import times, views
 from tarn._native import Expression
 from tarn._selection import BY_ARRAYS, Selection
