@@ -9,9 +9,9 @@ import xarray as xr
 import tarn
 from tarn import _native
 from tarn._attributes import native_attributes, native_numbers
+from tarn._foreign_code import wrap_foreign_calls
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, lazy
-from tarn._lost_writes import wrap_values
 from tarn._time_variables import checked, encoded_on_cluster, holds_times, keep_on_cluster
 from tarn._together import loaded, wrap_xarray
 from tarn._xarray import ENCODING, UNLISTED, members_of, merged
@@ -22,7 +22,7 @@ NOTES = ("bounds", "climatology", "grid_mapping", "formula_terms")
 
 wrap_xarray()
 wrap_indexing()
-wrap_values()
+wrap_foreign_calls()
 
 
 def open_dataset(name: str, **options: Any) -> xr.Dataset:
@@ -34,9 +34,6 @@ def open_dataset(name: str, **options: Any) -> xr.Dataset:
 
 
 def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
-    # xarray would give a rolling window's values to these, if they are installed.
-    known = xr.get_options()
-    xr.set_options(**{key: False for key in ("use_bottleneck", "use_numbagg") if key in known})
     dataset = merged(members, **options)
     for member in members:
         variable = dataset.variables.get(member.name.rpartition("/")[2])

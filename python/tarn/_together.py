@@ -16,7 +16,9 @@ READING_LESS = (("DataArray", "to_pandas"), ("DataTree", "to_dict"))
 
 
 def _computed_in(data: Any) -> list[xr.Variable]:
-    if isinstance(data, xr.DataArray):
+    if isinstance(data, xr.Variable):
+        variables = [data]
+    elif isinstance(data, xr.DataArray):
         variables = [data.variable, *data.coords.variables.values()]
     else:
         parts = [data] if isinstance(data, xr.Dataset) else getattr(data, "subtree", [])
@@ -34,18 +36,25 @@ def loaded(objects: Sequence[Any]) -> list[Any]:
     return copies
 
 
-def _settled(objects: Sequence[Any]) -> Sequence[Any]:
-    computed = [variable for data in objects for variable in _computed_in(data)]
-    for variable in computed:
-        variable.data.check_size()
-    return loaded(objects) if computed else objects
+def settled(objects: Sequence[Any]) -> list[Any]:
+    """Like `loaded`, within the limit on size. What has no values on the cluster stays as it is."""
+    computed = {}
+    for k, data in enumerate(objects):
+        named = xr.DataArray(data) if isinstance(data, LazyArray) else data
+        for variable in _computed_in(named):
+            variable.data.check_size()
+            computed[k] = named
+    results = list(objects)
+    for k, copy in zip(computed, loaded(list(computed.values())) if computed else []):
+        results[k] = copy.data if isinstance(objects[k], LazyArray) else copy
+    return results
 
 
 @contextlib.contextmanager
 def _held(data: Any) -> Iterator[Any]:
-    """Like `_settled`, but what is too large for Python stays in hidden arrays."""
+    """Like `settled`, but what is too large for Python stays in hidden arrays."""
     if all(one.data.nbytes <= MOST_IMPLICIT_BYTES for one in _computed_in(data)):
-        yield _settled([data])[0]
+        yield settled([data])[0]
         return
     copy = data.copy(deep=False)
     computed = _computed_in(copy)
@@ -65,7 +74,7 @@ def _method_on_one_snapshot(method: Callable[..., Any]) -> Callable[..., Any]:
             with _held(self) as held:
                 return method(held, *arguments, **options)
         is_outline = method.__name__ == "to_dict" and False in (*arguments[:1], options.get("data"))
-        return method(self if is_outline else _settled([self])[0], *arguments, **options)
+        return method(self if is_outline else settled([self])[0], *arguments, **options)
 
     return wrapper
 
@@ -81,7 +90,7 @@ def wrap_xarray() -> None:
 
     @functools.wraps(save)
     def save_mfdataset(datasets: Iterable[Any], *arguments: Any, **options: Any) -> Any:
-        return save(_settled(list(datasets)), *arguments, **options)
+        return save(settled(list(datasets)), *arguments, **options)
 
     save_mfdataset.__module__ = xr.__name__  # It is pickled by that name.
     xr.save_mfdataset = save_mfdataset

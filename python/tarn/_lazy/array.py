@@ -1,6 +1,7 @@
 """LazyArray, and the protocols through which NumPy and xarray reach it."""
 
 import math
+import operator
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar, cast
 
@@ -12,6 +13,7 @@ from tarn import _native
 from tarn._array import Array
 from tarn._description import Shaped
 from tarn._lazy import times, views
+from tarn._lazy.aliases import Aliased, Step
 from tarn._native import Expression
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
@@ -40,6 +42,10 @@ def implements(*functions: Any) -> Callable[[Function], Function]:
     return register
 
 
+def is_implemented(function: Any) -> bool:
+    return any(function is one for one in _FUNCTIONS)
+
+
 def stored_type(dtype: np.dtype[Any]) -> str:
     if dtype.kind in "mM":
         return "float64"
@@ -57,7 +63,29 @@ def _method(function: Any) -> Callable[..., Any]:
     return lambda *arguments, **options: function(*arguments, **options)
 
 
-class LazyArray(Shaped, NDArrayOperatorsMixin):
+def _in_place(operation: Callable[[Any, Any], Any]) -> Any:
+    """As in NumPy, the array keeps its type and shape."""
+
+    def method(self: "LazyArray", other: Any) -> Any:
+        result = operation(self, other)
+        if not self.ndim and not self._aliases():  # NumPy's single numbers never change.
+            return result
+        result = result if isinstance(result, LazyArray) else lazy(result.data)  # Of xarray's.
+        if result.shape != self.shape:
+            raise ValueError(f"a result of shape {result.shape} can't go into one of {self.shape}")
+        if not np.can_cast(result.dtype, self.dtype, "same_kind"):
+            raise TypeError(
+                f"a result of {result.dtype} can't go into an array of {self.dtype}. For a /= b, "
+                f"write a = a / b"
+            )
+        self._change(result.astype(self.dtype).expression.laid_out(self.expression.strides))
+        self.made_from = self.stored_in = None
+        return self
+
+    return method
+
+
+class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     """Values that the cluster will compute from its arrays, each time that they are read or saved.
 
     It has NumPy's operators and indexing, and those of its functions that xarray's methods need.
@@ -111,7 +139,6 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         )
 
     def __copy__(self, memo: object = None) -> "LazyArray":
-        """It never changes, so a copy differs only in how NumPy would hold it."""
         strides = self.expression.strides
         return self.copied(sorted(range(self.ndim), key=lambda axis: -abs(strides[axis])))
 
@@ -128,7 +155,9 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         if copy is False:
             raise ValueError("an array on a cluster can't be read without copying it")
         self.check_size()
-        return np.asarray(self.read(), dtype)
+        values = self.read()
+        values.flags.writeable = bool(copy)  # Otherwise a write is meant for this array.
+        return np.asarray(values, dtype)
 
     def check_size(self) -> None:
         """Raises if it is too large to be read without being asked for."""
@@ -143,6 +172,12 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         is_single = np.isscalar(exponent) or isinstance(exponent, np.ndarray) and not exponent.ndim
         is_root = self.dtype.kind == "f" and is_single and exponent == 0.5
         return np.sqrt(self) if is_root else super().__pow__(exponent)
+
+    __iadd__, __isub__, __imul__ = map(_in_place, (operator.add, operator.sub, operator.mul))
+    __itruediv__, __ifloordiv__ = map(_in_place, (operator.truediv, operator.floordiv))
+    __imod__, __ipow__ = map(_in_place, (operator.mod, operator.pow))
+    __iand__, __ior__, __ixor__ = map(_in_place, (operator.and_, operator.or_, operator.xor))
+    __ilshift__, __irshift__ = map(_in_place, (operator.lshift, operator.rshift))
 
     def __bool__(self) -> bool:
         return bool(self.item())
@@ -172,9 +207,11 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             raise TypeError(f"numpy.{function.__name__} does not run on the cluster. {HOW_TO_READ}")
         options = {key: one for key, one in options.items() if one is not None or key == "axis"}
         try:
-            return _FUNCTIONS[function](*arguments, **options)
+            result = _FUNCTIONS[function](*arguments, **options)
         except times.TooFine:
             return times.in_python(function, *arguments, **options)
+        is_copy = result is self and function is not np.broadcast_to  # Though nothing changed.
+        return self.__copy__() if is_copy else result
 
     def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
         for one in inputs:
@@ -227,6 +264,9 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         selection = Selection(key, self.shape)
         view = self.viewed(*views.indexed(self.shape, selection))
         sources = selection.result_axes()
+        parts = key if isinstance(key, tuple) else (key,)
+        if not view.ndim and not any(part is ... for part in parts):  # NumPy gives a number.
+            return view.copy()
         if BY_ARRAYS not in sources or view.size == 0:
             return view
         # NumPy makes a copy, in which the axes that arrays pick are the outermost.
@@ -239,10 +279,17 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         raise TypeError("a computation's values can't be assigned. Use where(), or tarn.open()")
 
     def viewed(self, shape: Sequence[int], maps: Sequence["_native.AxisMap"]) -> "LazyArray":
-        return self._rearranged(self.expression.view(shape, maps))
+        return self._view(lambda expression: expression.view(shape, maps))
 
-    def _rearranged(self, expression: Expression) -> "LazyArray":
-        result = LazyArray(expression, self.dtype, self.of_objects)
+    def laid_out(self, strides: Sequence[int]) -> "LazyArray":
+        """Says how NumPy would hold the values, which decides the order in which it adds them."""
+        return self._view(lambda expression: expression.laid_out(strides))
+
+    def _view(self, step: Step) -> "LazyArray":
+        return self._adopted(self._like(step(self.expression)), step)
+
+    def _like(self, expression: Expression) -> "LazyArray":
+        result = type(self)(expression, self.dtype, self.of_objects)
         result.stored_in = self.stored_in
         return result
 
@@ -250,17 +297,15 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
         """The same numbers on the cluster, taken for times or for their microseconds."""
         return LazyArray(self.expression, dtype)
 
-    def laid_out(self, strides: Sequence[int]) -> "LazyArray":
-        """Says how NumPy would hold the values, which decides the order in which it adds them."""
-        return self._rearranged(self.expression.laid_out(strides))
-
     def copied(self, order: Sequence[int]) -> "LazyArray":
-        """The same for a new array, whose axes lie in this order from the outermost."""
-        return self.laid_out(views.dense(self.shape, order))
+        """A new array, whose axes NumPy would hold in this order from the outermost."""
+        return self._like(self.expression.laid_out(views.dense(self.shape, order)))
 
-    def astype(self, dtype: DTypeLike, **_: object) -> "LazyArray":
+    def astype(self, dtype: DTypeLike, copy: bool = True, **_: object) -> "LazyArray":
         if np.dtype(dtype) == self.dtype:
-            return self
+            same = self._like(self.expression) if copy else self
+            same.made_from = self.made_from
+            return same
         if times.are_times(self) or np.dtype(dtype).kind in "mM":
             return cast(LazyArray, times.converted(self, np.dtype(dtype)))
         if np.dtype(dtype) == object and (self.dtype == bool or self.of_objects):
@@ -269,7 +314,7 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
             return apply("not_equal", bool, self, 0)
         converted = apply("positive", dtype, self)
         if self.dtype.kind == "f" != converted.dtype.kind:
-            converted.made_from = self
+            converted.made_from = self._like(self.expression)
         return converted
 
     def transpose(self, *axes: Any) -> "LazyArray":
@@ -282,24 +327,6 @@ class LazyArray(Shaped, NDArrayOperatorsMixin):
     argmax, argmin, max, min = map(_method, (np.argmax, np.argmin, np.max, np.min))
     mean, prod, std, sum, var = map(_method, (np.mean, np.prod, np.std, np.sum, np.var))
     ravel, round, squeeze = map(_method, (np.ravel, np.around, np.squeeze))
-
-
-# `a += b` makes a new array, as it does for a number.
-for _name in (
-    "add",
-    "sub",
-    "mul",
-    "truediv",
-    "floordiv",
-    "mod",
-    "pow",
-    "and",
-    "or",
-    "xor",
-    "lshift",
-    "rshift",
-):
-    setattr(LazyArray, f"__i{_name}__", getattr(LazyArray, f"__{_name}__"))
 
 
 def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:

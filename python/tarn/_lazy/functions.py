@@ -35,6 +35,8 @@ def clip(array: Any, min: Any = None, max: Any = None) -> Any:
 
 @implements(np.around, np.round)
 def around(array: Any, decimals: int = 0, out: None = None) -> Any:
+    if out is not None:
+        raise TypeError("a result on the cluster can't go into an array. Write a = a.round()")
     if decimals >= 0:
         return (
             np.rint(array * 10.0**decimals) / 10.0**decimals
@@ -46,7 +48,7 @@ def around(array: Any, decimals: int = 0, out: None = None) -> Any:
 
 
 @implements(np.nan_to_num)
-def nan_to_num(array: Any, nan: float = 0, posinf: Any = None, neginf: Any = None) -> Any:
+def nan_to_num(array: Any, *, nan: float = 0, posinf: Any = None, neginf: Any = None) -> Any:
     if array.dtype.kind != "f":
         return array
     special = np.array([np.nan, np.inf, -np.inf], array.dtype)

@@ -38,12 +38,14 @@ def swapaxes(array: LazyArray, axis1: int, axis2: int) -> LazyArray:
 @implements(np.reshape)
 def reshape(array: LazyArray, shape: Any) -> LazyArray:
     view = array.viewed(*views.reshaped(array.shape, shape))
-    return view.laid_out(views.reshaped_strides(array.shape, array.expression.strides, view.shape))
+    strides = views.reshaped_strides(array.shape, array.expression.strides, view.shape)
+    return view.copy() if strides is None else view.laid_out(strides)
 
 
 @implements(np.ravel)
 def ravel(array: LazyArray) -> LazyArray:
-    return reshape(array, -1).copied([0])
+    is_dense = array.expression.strides == views.dense(array.shape, range(array.ndim))
+    return reshape(array if is_dense else array.copy(), -1)
 
 
 @implements(np.squeeze)

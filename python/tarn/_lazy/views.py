@@ -85,12 +85,12 @@ def _matching_axes(shape: Shape, result: Shape) -> Iterator[tuple[list[int], lis
         yield merged, split
 
 
-def reshaped_strides(shape: Shape, strides: Sequence[int], result: Shape) -> list[int]:
-    """NumPy makes a copy unless the axes that it merges follow each other in memory."""
+def reshaped_strides(shape: Shape, strides: Sequence[int], result: Shape) -> list[int] | None:
+    """None if NumPy makes a copy, as the axes that it merges don't follow each other in memory."""
     kept = [0] * len(result)
     for merged, split in _matching_axes(shape, result):
         if any(strides[a] != strides[b] * shape[b] for a, b in zip(merged, merged[1:])):
-            return dense(result, range(len(result)))
+            return None
         for axis in split:
             kept[axis] = strides[merged[-1]] * math.prod(result[axis + 1 : split[-1] + 1])
     return kept

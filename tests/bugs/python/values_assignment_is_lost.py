@@ -17,11 +17,11 @@ for what, pr in {"as opened": remote.copy(), "after load()": remote.copy().load(
     with contextlib.suppress(*REFUSALS):
         if (got := cleaned_mean(pr)) != 3:
             faults.append(f"{what}, the mean is {got}, not 3")
-for statement in "a.values[:2] -= 1", "a.variable.values[0] = 1", "a.to_dataset().pr.values[:][0] = 1":
-    with contextlib.suppress(TypeError):
-        exec(statement, {"a": remote})
+for statement in "v = a.values; v[0] = 1", "a.to_numpy()[0] = 1", "np.asarray(a).fill(1)", "a.values[:2] -= 1", "a.variable.values[0] = 1", "a.to_dataset().pr.values[:][0] = 1":
+    with contextlib.suppress(TypeError, ValueError):
+        exec(statement, {"a": remote, "np": np})
         faults.append(f"{statement} is lost")
-copy = remote.values
+copy = remote.values.copy()
 copy[remote.values < 0] = remote.values[0]
 assert copy.tolist() == [1, 1, 3, 5]
 remote.values = copy

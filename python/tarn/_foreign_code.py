@@ -1,0 +1,60 @@
+"""Keeps xarray from handing a LazyArray to code that was written for NumPy's arrays."""
+
+import functools
+import inspect
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from tarn._lazy import LazyArray, is_implemented
+from tarn._together import settled
+
+# Every call of apply_ufunc comes to these, under whatever name the program has imported it.
+APPLIERS = "apply_dataset_vfunc", "apply_variable_ufunc", "apply_array_ufunc"
+# In different versions, it chooses between NumPy's functions and bottleneck's or numbagg's.
+ROLLERS = "_array_reduce", "_numpy_or_bottleneck_reduce"
+
+
+def _takes_lazy_arrays(function: Any) -> bool:
+    """These either run on the cluster, or refuse at once."""
+    if isinstance(function, functools.partial):
+        is_applier = getattr(function.func, "__name__", None) in APPLIERS
+        return _takes_lazy_arrays(function.args[0] if is_applier else function.func)
+    is_xarrays = str(getattr(function, "__module__", "")).startswith("xarray.")
+    return is_xarrays or isinstance(function, np.ufunc) or is_implemented(function)
+
+
+def _applying(applier: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(applier)
+    def wrapper(function: Any, /, *arguments: Any, **options: Any) -> Any:
+        given = arguments if _takes_lazy_arrays(function) else settled(arguments)
+        return applier(function, *given, **options)
+
+    return wrapper
+
+
+def _rolling(method: Callable[..., Any]) -> Callable[..., Any]:
+    signature = inspect.signature(method)
+
+    @functools.wraps(method)
+    def wrapper(self: Any, /, *arguments: Any, **options: Any) -> Any:
+        call = signature.bind(self, *arguments, **options)
+        if isinstance(self.obj.variable._data, LazyArray):
+            for name in call.arguments.keys() & {"bottleneck_move_func", "numbagg_move_func"}:
+                call.arguments[name] = None
+        return method(*call.args, **call.kwargs)
+
+    return wrapper
+
+
+def wrap_foreign_calls() -> None:
+    """Objects that have no values on the cluster behave as before."""
+    module = sys.modules[xr.apply_ufunc.__module__]
+    for name in APPLIERS:
+        setattr(module, name, _applying(getattr(module, name)))
+    windows = type(xr.DataArray([0], dims="x").rolling(x=1))
+    for name in vars(windows).keys() & ROLLERS:
+        setattr(windows, name, _rolling(getattr(windows, name)))
