@@ -8,12 +8,12 @@ from typing import Any, NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from tarn._agreement import agree, is_nearly_same, is_only_ordered, is_reordered, stand_for
+from tarn._agreement import agree, is_nearly_same, is_reordered
 from tarn._coordinates import Coordinate, are_same
 from tarn._sources import Source, are_default, source_of
-from tarn._written_dates import YEAR
 
 BY_POSITION = "To go by position, give the plain values, as from np.asarray()"
+YEAR = r"1[6-9]\d\d|2[0-2]\d\d"
 CYCLES = re.compile("minute|hour|day|week|month|season|lead|step", re.IGNORECASE)
 
 Dims = Sequence[Hashable]
@@ -100,8 +100,8 @@ def aligned(value: Any, values: NDArray[Any], target: Target, loosely: bool = Fa
     axes = {**{dim: dim for dim in source.dims}, **renamed, **placed}
     lined = lined_up(values, [axes[dim] for dim in source.dims], target.dims)
     _check_coordinates(source, target, axes, renamed)
-    _check_order(source, target, placed)
-    _check_labels(source, target, axes)
+    for dim in source.levels or placed:
+        _check_axis(source, dim, target, axes[dim])
     return lined
 
 
@@ -182,10 +182,9 @@ def _check_coordinates(
     for name, given in shared.items():
         wanted, dims = own[name], [axes.get(dim, dim) for dim in given.dims]
         is_new = target.placing is not None and target.array_dims[0] in wanted.dims
-        if not source.is_strict and is_only_ordered(given, wanted):
-            if given.values.ndim == wanted.values.ndim == 1 and is_reordered(given, wanted):
-                _refuse(name, given, wanted)
-        elif target.placing is not None:
+        if given.is_of_table and (wanted.dims == (name,) and dims == [name]):
+            continue  # It may go by another coordinate of the axis.
+        if target.placing is not None:
             is_alike = given.sort == wanted.sort
             if is_alike and not (given.meaning or wanted.meaning):  # Times are compared as dates.
                 target.meanings.append((str(name), given.attributes))
@@ -216,46 +215,28 @@ def _can_follow(given: Coordinate, wanted: Coordinate, matches: Callable[..., bo
     return matches(given._replace(values=first), wanted._replace(values=second))
 
 
-def _check_order(source: Source, target: Target, placed: Mapping[Any, Any]) -> None:
-    """An axis of another name may have any labels, except the array's own in another order, and
-    other dates than its own.
-    """
-    for dim, place in placed.items():
-        given = source.coordinate(dim)
-        if given is None or given.dims != (dim,):
-            continue
-        own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
-        for name, wanted in own.items():
-            may_be_dates = given.sort == "text" or given.reads_as_dates
-            are_dates = name == place and wanted.quantity == "date" and may_be_dates
-            if are_dates and given.values.size == wanted.values.size and not agree(given, wanted):
-                _refuse(name, given, wanted)
-            if is_reordered(given, wanted):
-                _refuse(name, given, wanted)
-
-
-def _check_labels(source: Source, target: Target, axes: Mapping[Any, Any]) -> None:
-    """Where an axis has a coordinate, a table's labels must name its elements, in any of the ways
-    that the array does. Labels that merely don't contradict them may be of other places or times.
-    """
-    for dim, place in axes.items():
-        given = source.coordinate(dim)
-        if given is None or not given.is_of_table or not given.values.size:
-            continue
-        own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
-        if place not in own or own[place].values.size != given.values.size:
-            continue
-        main = own.pop(place)  # First, since comparing dates with the others is slow.
-        if not any(stand_for(given, wanted) for wanted in (main, *own.values())):
-            _refuse(place, given, main)
+def _check_axis(source: Source, dim: Hashable, target: Target, place: Hashable) -> None:
+    """If the array names the elements along an axis, labels must name them in one of its ways."""
+    own = {name: one for name, one in target.coordinates().items() if one.dims == (place,)}
+    if not own or not target.shape[target.dims.index(place)]:
+        return
+    main = source.coordinate(dim)
+    labels = source.levels.get(dim, [main] if main is not None and main.dims == (dim,) else [])
+    names = sorted(own, key=lambda name: name != place)
+    if labels and not any(agree(given, own[name]) for name in names for given in labels):
+        _refuse(names[0], labels[0], own[names[0]])
+    if not labels and dim in source.levels and place in own:  # Its rows' numbers may be labels.
+        rows = Coordinate((dim,), np.arange(own[place].values.size), {})
+        if own[place].sort == "numbers" and is_reordered(rows, own[place]):
+            _refuse(place, rows, own[place])
 
 
 def _refuse(name: Hashable, given: Coordinate, wanted: Coordinate) -> NoReturn:
-    are_written = "text" in (given.sort, wanted.sort) and "date" in (
-        given.quantity,
-        wanted.quantity,
+    needs_dates = wanted.quantity == "date" != given.quantity
+    form = (
+        ", and convert the labels to dates, as with pd.to_datetime(labels, format=...)"
+        * needs_dates
     )
-    form = ", and write dates in a form that can be read, such as 2000-01-31" * are_written
     theirs, ours = (
         np.array2string(one.values.ravel(), 999, threshold=4, edgeitems=2)
         for one in (given, wanted)

@@ -1,20 +1,22 @@
 """Whether two coordinates stand for the same places or times."""
 
-import math
 import re
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Hashable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tarn import _native
-from tarn._written_dates import DAY_OF_YEAR, fields_in
 
 MONTHS = re.compile(r"^\s*(month|year)s?\s", re.IGNORECASE)
 TIME_UNITS = re.compile(r"\ssince\s|^(day|hour|minute|(milli|micro|nano)?second)s$", re.IGNORECASE)
 DIRECTIONS = re.compile(r"^degrees?_?(n|e)(orth|ast)?$", re.IGNORECASE)
-DATES_NAMES = re.compile("time|date|day|month", re.IGNORECASE)
+# Dates in any other form can be read in several ways, or taken for IDs.
+ISO_DATE = re.compile(
+    r"(\d{4})-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])"
+    r"(?:[ T](\d\d):(\d\d)(?::(\d\d)(?:\.0+)?)?(?:Z|\+00:00)?)? *"
+)
 EXACTLY = np.timedelta64(0, "s")
 
 
@@ -48,30 +50,12 @@ class Coordinate(NamedTuple):
     def quantity(self) -> str:
         """By the CF conventions, whether it holds dates, latitudes or longitudes."""
         units = str(self.attributes.get("units", ""))
-        if self.sort == "dates" or " since " in units or self._is_written_date:
+        are_written = self.sort == "text" and all(
+            map(ISO_DATE.fullmatch, map(str, self.values.flat))
+        )
+        if self.sort == "dates" or " since " in units or are_written:
             return "date"
         return match[1].lower() if (match := DIRECTIONS.match(units)) else ""
-
-    @property
-    def reads_as_dates(self) -> bool:
-        """Whether it is text or digits that could be dates. They may yet be IDs."""
-        return self._ends_have(lambda text: 3 if text.isdigit() else 2)
-
-    @property
-    def _is_written_date(self) -> bool:
-        """17010101, 2001-01 and 2019-001 may be IDs, so for them the axis's name decides."""
-        if any(DATES_NAMES.search(str(dim)) for dim in self.dims):
-            return self.reads_as_dates
-        return self._ends_have(
-            lambda text: math.inf if text.isdigit() or DAY_OF_YEAR.fullmatch(text) else 3
-        )
-
-    def _ends_have(self, least_fields: Callable[[str], float]) -> bool:
-        is_written = self.sort == "text" or self.values.dtype.kind in "iu" and not self.meaning
-        if not self.values.size or not is_written:
-            return False
-        ends = [str(self.values.flat[k]).strip() for k in (0, -1)]
-        return all(len(fields_in(text)) >= least_fields(text) for text in ends)
 
     def decoded(self) -> NDArray[Any]:
         if not self.meaning:

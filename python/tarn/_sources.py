@@ -17,6 +17,8 @@ class Source(NamedTuple):
     attributes: Mapping[str, Any]
     coordinate: Callable[[Hashable], Coordinate | None] = lambda name: None
     is_strict: bool = False  # Otherwise an axis whose name the array lacks goes by position.
+    # Of a table: for each axis, every level of its index. An index that counts rows has none.
+    levels: Mapping[Hashable, list[Coordinate]] = {}
 
 
 def unmasked(value: Any) -> NDArray[Any]:
@@ -70,19 +72,27 @@ def _labels_in(index: Any) -> NDArray[Any]:
     return np.asarray(index.tz_convert(None) if getattr(index, "tz", None) else index)
 
 
+def _counts_rows(index: Any) -> bool:
+    """Whether it is the index that pandas gives by default."""
+    is_range = type(index).__name__ == "RangeIndex"
+    return is_range and index.name is None and (index.start, index.step) == (0, 1)
+
+
 def _of_pandas(value: Any) -> Source:
     dims: list[Hashable] = []
-    labels: dict[Hashable, Coordinate] = {}
+    named: dict[Hashable, Coordinate] = {}
+    levels: dict[Hashable, list[Coordinate]] = {}
     for axis, index in enumerate(value.axes):
-        levels = [index.get_level_values(k) for k in range(index.nlevels)]
-        varying = [level for level in levels if len(levels) == 1 or level.nunique() > 1]
+        every = [index.get_level_values(k) for k in range(index.nlevels)]
+        varying = [level for level in every if level.nunique() > 1] or every
         dims.append(varying[0].name or axis if len(varying) == 1 else axis)
-        for level in varying:
-            values = _labels_in(level)
-            if level.name or (len(varying) == 1 and values.dtype.kind not in "iu"):  # Not rows.
-                one = _decoded(Coordinate((dims[-1],), values, {}), dims)
-                labels[level.name or axis] = one._replace(is_of_table=True)
-    return Source(tuple(dims), value.attrs, labels.get)
+        dims[-1] = axis if dims[-1] in dims[:-1] else dims[-1]
+        levels[dims[-1]] = []
+        for level in [] if _counts_rows(index) else varying:
+            one = _decoded(Coordinate((dims[-1],), _labels_in(level), {}), dims)
+            levels[dims[-1]].append(one := one._replace(is_of_table=True))
+            named.setdefault(dims[-1] if len(varying) == 1 else level.name, one)
+    return Source(tuple(dims), value.attrs, named.get, levels=levels)
 
 
 def _decoded(one: Coordinate, dims: Sequence[Hashable], is_raw: bool = True) -> Coordinate:

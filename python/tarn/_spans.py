@@ -1,18 +1,17 @@
 """Whether times agree though one side gives them less finely, as a day does beside its noon."""
 
-from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tarn import _native
-from tarn._coordinates import MONTHS, Coordinate
+from tarn._coordinates import ISO_DATE, MONTHS, Coordinate
 from tarn._errors import Error
-from tarn._mentions import Date, mention, say_something_of_dates
-from tarn._written_dates import NO_MONTH, SOME_DAYS, SOME_MONTHS, Fields, readings_of
 
-SECONDS, MONTHS_SINCE = "seconds since 2000-01-01", "months since 2000-01-01"
+Fields = tuple[int, ...]  # The year, month, day, hour, minute and second, as far as they are given.
+
+SECONDS = "seconds since 2000-01-01"
 UNITS = "years", "months", "days", "hours", "minutes", "seconds"
 REAL_CALENDARS = {"standard", "proleptic_gregorian"}
 CALENDARS_NAMES = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
@@ -30,15 +29,7 @@ class Spans(NamedTuple):
 
 def _span_of(date: Fields, calendar: str) -> tuple[float, float]:
     if not date:
-        return -1e300, np.inf  # It contradicts nothing.
-    if date[1:2] == (NO_MONTH,) and len(date) == 3:
-        return _span_of((date[0], 1, 1), calendar)[0] + (date[2] - 1) * DAY, DAY
-    if date[1:2] == (SOME_DAYS,):
-        return _span_of((date[0], NO_MONTH, date[2]), calendar)[0], date[3] * DAY
-    if date[1:2] == (SOME_MONTHS,):
-        months = [12.0 * (date[0] - 2000) + date[2] - 1 + k for k in (0, date[3])]
-        start, end = _native.convert_times(months, MONTHS_SINCE, SECONDS, calendar)
-        return start, end - start
+        return np.nan, 0
     origin = "{}-{}-{} {}:{}:{}".format(*date, *(1, 1, 1, 0, 0, 0)[len(date) :])
     try:
         units = f"{UNITS[len(date) - 1]} since {origin}"
@@ -88,16 +79,15 @@ def _of_numbers(values: NDArray[Any], units: str, calendar: str) -> Spans:
     return Spans(starts, np.zeros_like(starts), [], rounding)
 
 
-def _readings(one: Coordinate, calendar: str, near: Sequence[int] = ()) -> list[Spans]:
+def _spans_of(one: Coordinate, calendar: str) -> Spans:
     values = one.values.ravel()
     if one.meaning:
-        is_dated = " since " in one.meaning["units"]
-        return [_of_numbers(values, one.meaning["units"], calendar)] if is_dated else []
+        return _of_numbers(values, one.meaning["units"], calendar)
     if one.sort == "dates":
-        return [_of_objects(values, calendar)]
-    is_written = one.sort == "text" or values.dtype.kind in "iu"
-    written = readings_of([str(item) for item in values.tolist()], near) if is_written else []
-    return [_of_dates(dates, calendar) for dates in written]
+        return _of_objects(values, calendar)
+    matches = [ISO_DATE.fullmatch(str(text)) for text in values]
+    dates = [tuple(map(int, filter(None, match.groups()))) if match else () for match in matches]
+    return _of_dates(dates, calendar)
 
 
 def _calendar_of(one: Coordinate) -> str | None:
@@ -129,8 +119,6 @@ def _name_the_same_steps(given: Spans, wanted: Spans, axis: Spans, calendar: str
         return True
     if not given.dates or not steps.size or np.any(steps < 28 * DAY):
         return False
-    if any(date[1:2] in ((SOME_DAYS,), (SOME_MONTHS,)) for date in given.dates):
-        return False
     for fields in (2,) if np.any(steps < 360 * DAY) else (2, 1):
         periods = _of_dates([date[:fields] for date in given.dates], calendar)
         theirs, ours = given.starts - periods.starts, wanted.starts - periods.starts
@@ -142,78 +130,21 @@ def _name_the_same_steps(given: Spans, wanted: Spans, axis: Spans, calendar: str
     return False
 
 
-def _years_of(times: Spans, calendar: str) -> list[int]:
-    starts = np.where(abs(times.starts) < 1e300, times.starts, 0)
-    firsts = _span_of((2000,), calendar)[0], _span_of((2400,), calendar)[0]
-    rough = (2000 + starts // ((firsts[1] - firsts[0]) / 400)).astype(int).tolist()
-    spans = _of_dates([(year,) for year in rough], calendar)
-    is_later, is_earlier = starts >= spans.starts + spans.lengths, starts < spans.starts
-    return [int(year) for year in np.add(rough, is_later) - is_earlier]
-
-
-def _dates_of(times: Spans, calendar: str) -> list[Date]:
-    years = _years_of(times, calendar)
-    months = {
-        year: _of_dates([(year, month) for month in range(1, 13)], calendar).starts
-        for year in set(years)
-    }
-    dates = []
-    for year, start in zip(years, times.starts + times.rounding + 1e-3):
-        firsts = months[year]
-        month = max(int(np.sum(firsts <= start)), 1)
-        day, of_year = np.nan_to_num((start - firsts[[month - 1, 0]]) // DAY + 1).tolist()
-        dates.append(
-            Date(year, month, int(day), int(of_year), int(np.nan_to_num(start) % DAY // 60))
-        )
-    return dates
-
-
-def times_in(one: Coordinate) -> list[tuple[NDArray[Any], list[Date]]]:
-    """Its seconds and dates, by each way to read them that leaves none missing."""
-    calendar = _calendar_of(one) or "standard"
-    try:
-        known = [times for times in _readings(one, calendar) if np.all(abs(times.starts) < 1e300)]
-        return [(times.starts, _dates_of(times, calendar)) for times in known]
-    except Error:
-        return []
-
-
-def are_same_times(given: Coordinate, wanted: Coordinate) -> bool | None:
-    """None if either says nothing of dates."""
-    if not given.values.size or given.values.size != wanted.values.size:
-        return None
+def are_same_times(given: Coordinate, wanted: Coordinate) -> bool:
+    """Both hold dates, and equally many."""
+    if not given.values.size:
+        return True
     named = [name for name in map(_calendar_of, (wanted, given)) if name]
-    calendar = named[0] if named else "standard"
-    is_text = given.sort == "text"
-    try:
-        ours = _readings(wanted, calendar)
-        theirs = _readings(
-            given, calendar, _years_of(ours[0], calendar) if ours and is_text else ()
-        )
-        whole = wanted.whole
-        is_axis = whole is not None and whole.ndim == 1
-        axes = _readings(wanted._replace(values=np.asarray(whole)), calendar) if is_axis else []
-    except Error:
-        return None
-    steps = abs(np.diff(axes[0].starts)) if axes and axes[0].starts.size > 1 else np.array([DAY])
-    step_days = np.nan_to_num(steps, nan=np.inf).min(initial=366 * DAY) / DAY
-    # A step of a year may be stamped anywhere in it, and yet stand for one season.
-    are_seasons = bool(theirs) and all(date[1:2] == (SOME_MONTHS,) for date in theirs[0].dates)
-    if ours and is_text and (not theirs or are_seasons and step_days >= 360):
-        texts = [str(item) for item in given.values.flat]
-        if not say_something_of_dates(texts):
-            return None
-        if any(mention(texts, _dates_of(one, calendar), step_days) for one in ours):
-            return True
-        if not theirs:
-            return False
-    if not theirs or not ours:
-        return None
     if len(set(named)) > 1 and not set(named) <= REAL_CALENDARS:
         return False
-    return any(
-        _overlap(one, other)
-        or any(_name_the_same_steps(one, other, axis, calendar) for axis in axes)
-        for one in theirs
-        for other in ours
-    )
+    calendar = named[0] if named else "standard"
+    try:
+        theirs, ours = _spans_of(given, calendar), _spans_of(wanted, calendar)
+        if _overlap(theirs, ours):
+            return True
+        if wanted.whole is None or wanted.whole.ndim != 1:
+            return False
+        axis = _spans_of(wanted._replace(values=wanted.whole), calendar)
+    except Error:
+        return False
+    return _name_the_same_steps(theirs, ours, axis, calendar)
