@@ -87,10 +87,12 @@ def aligned(value: Any, values: NDArray[Any], target: Target, loosely: bool = Fa
         ]
         return np.stack(np.broadcast_arrays(*items)) if is_along else _only(items)
     source = source_of(value)
-    if loosely:
+    if loosely or are_default(target.array_dims):
         source = source._replace(is_strict=False)
     target.meanings.append(("", source.attributes))
-    if len(source.dims) != values.ndim or are_default(target.array_dims):
+    if len(source.dims) != values.ndim:
+        return values
+    if are_default(target.array_dims) and not target.coordinates():
         return values
     if not source.dims and target.placing is None:
         return values
@@ -120,12 +122,12 @@ def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
     given = source.coordinate(dim)
     if given is None or not given.is_of_table or given.quantity == "date":
         return False
-    if given.sort == "text" and all(re.search(YEAR, str(one)) for one in given.values.flat):
+    if given.sort != "other" and all(re.search(YEAR, str(one)) for one in given.values.flat):
         return False  # Each has a year.
     own = target.coordinates().get(dim)
     if not (own.quantity == "date" if own else re.search("time|date", str(dim), re.IGNORECASE)):
         return False
-    if given.sort == "numbers" or (dim, given.values.size) not in zip(target.dims, target.shape):
+    if (dim, given.values.size) not in zip(target.dims, target.shape):
         return True
     # Durations and other text may well be the times, unless something else has a better claim.
     others = [source.coordinate(other) for other in source.dims if other != dim]

@@ -17,7 +17,7 @@ from tarn._description import Description
 from tarn._digests import check_digests
 from tarn._errors import Error
 from tarn._selection import Selection
-from tarn._sources import are_default, unmasked
+from tarn._sources import unmasked
 from tarn._stored_times import as_stored
 from tarn._undecoded import check_decoded
 
@@ -129,7 +129,7 @@ class Array(Description):
         selection = self._selection(key)
         given = self._converted(value)
         check_decoded(self, value, given)
-        if not are_default(self.dims) and is_labelled(value):
+        if is_labelled(value) and self._has_labels():
             if selection.has_names or is_strict(value):
                 given = aligned(value, given, self._target(selection))
         shape = selection.result_shape()
@@ -229,7 +229,7 @@ class Array(Description):
 
     def _selection(self, key: object) -> Selection:
         def line_up(given: Any, mask: NDArray[Any], first: int) -> Any:
-            if are_default(self.dims) or not is_labelled(given):
+            if not (is_labelled(given) and self._has_labels()):
                 return mask
             dims = self.dims[first:][: mask.ndim]
             return aligned(given, mask, self._target(Selection(..., self.shape, self.dims), dims))

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from tarn import _native
 from tarn._attributes import attributes_of, numbers_of
 from tarn._coordinates import Coordinate
-from tarn._sources import Source
+from tarn._sources import Source, are_default
 
 
 def _frozen(values: dict[str, Any]) -> Mapping[str, Any]:
@@ -81,6 +81,9 @@ class Description(Shaped):
             values = numbers_of(stored).reshape(shape)
             found[name] = Coordinate(tuple(dims), values, attributes_of(attrs), whole=values)
         return found
+
+    def _has_labels(self) -> bool:
+        return not are_default(self.dims) or bool(self._coordinates())
 
     def _as_source(self) -> Source:
         coordinates = functools.cache(self._coordinates)

@@ -44,7 +44,10 @@ def source_of(value: Any) -> Source:
         source = _of_xarray(value)
     else:
         source = _of_file(value)
-    return source._replace(dims=()) if are_default(source.dims) else source
+    if not are_default(source.dims):
+        return source
+    has_labels = any(source.coordinate(dim) is not None for dim in source.dims)
+    return source._replace(is_strict=False) if has_labels else source._replace(dims=())
 
 
 def _of_xarray(value: Any) -> Source:

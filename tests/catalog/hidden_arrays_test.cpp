@@ -128,5 +128,39 @@ TEST_F(HiddenArrays, PendingArraysTakeTheirNamesTogetherOrNotAtAll) {
   EXPECT_THAT(names(), ElementsAre("a", "b", "c"));
 }
 
+TEST_F(HiddenArrays, PendingArraysReplaceJustThoseThatTheirProgramFound) {
+  const std::string other = ".pending/" + kToken;
+  const ArrayId a = edit(create("a")).array;
+  const ArrayId b = edit(create("b")).array;
+  const ArrayId made = edit(create(kLeased)).array;
+  edit(create(other));
+  const Index length = state.directory().find(a)->layout.length();
+  const auto replace = [&](std::map<ArrayId, Index> found) {
+    return edit(Publish{{{kLeased, "a"}, {other, "b"}}, {std::move(found)}}).status;
+  };
+  EXPECT_EQ(replace({{a, length}}).code, Code::kConflict);
+  EXPECT_EQ(replace({{a, length}, {b, length + 1}}).code, Code::kConflict);
+  EXPECT_EQ(replace({{a, length}, {made, length}}).code, Code::kConflict);
+  EXPECT_THAT(state.directory().dropping(), IsEmpty());
+  EXPECT_TRUE(replace({{a, length}, {b, length}}).ok());
+  EXPECT_THAT(state.directory().dropping(), ElementsAre(a, b));
+  EXPECT_EQ(state.directory().open("a", "ann")->id, made);
+}
+
+TEST_F(HiddenArrays, OnlyItsOwnerOrTheOperatorReplacesAnArrayAndItsUsersKeepTheirRights) {
+  for (const char* user : {"ann", "bob"}) edit(ChangeUser{.user = user}, "");
+  const ArrayId old = edit(create("a")).array;
+  edit(Share{"a", "bob", Right::write});
+  const Publish replace{{{kLeased, "a"}}, {{{old, state.directory().find(old)->layout.length()}}}};
+  edit(create(kLeased), "bob");
+  EXPECT_EQ(edit(replace, "bob").status.code, Code::kDenied);
+  edit(Remove{kLeased}, "bob");
+  const ArrayId made = edit(create(kLeased), "").array;
+  EXPECT_TRUE(edit(replace, "").status.ok());
+  for (const char* user : {"ann", "bob"})
+    EXPECT_EQ(state.directory().grant_of(made).right_of(user), Right::write);
+  EXPECT_EQ(state.directory().grant_of(made).right_of("carol"), Right::none);
+}
+
 }  // namespace
 }  // namespace tarn::catalog

@@ -1,4 +1,4 @@
-"""Labels in another form than the array's are taken if they mean the same, and refused if not."""
+"""Labels are taken if they name the array's elements, and refused if that would be a guess."""
 
 import uuid
 from collections.abc import Callable
@@ -62,23 +62,13 @@ def appends(array: tarn.Array, given: Any, time: Any) -> bool:
     return True
 
 
-FORMS = [
-    "%Y-%m-%d",
-    "%Y/%m/%d",
-    "%Y%m%d",
-    "%Y%m%d%H",
-    "%Y-%m-%dT%H:%M:%SZ",
-    "%Y-%m-%d_%H:%M:%S",
-    "%Y-%m-%d 02:00+02:00",
-    "%d %b %Y",
-    "%m/%d/%Y",
-    "%d.%m.%Y",
-    "%Y-%j",
-    "%Y%j",
-    "%HZ%d%b%Y",
-    "%Y%m%d.00",
-    "%Y-%m-%d-00000",
-]
+FORMS = ["%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%dT%H:%M:%SZ", "%Y-%m-%dT%H:%M:%S.%f000"]
+OTHER_FORMS = (
+    "%Y/%m/%d,%Y%m%d,%Y%m%d%H,%Y-%m-%d_%H:%M:%S,%Y-%m-%d 00:00+02:00,%d %b %Y,%m/%d/%Y,%d.%m.%Y,"
+    "%Y-%j,%Y%j,%HZ%d%b%Y,%Y%m%d.00,%Y-%m-%d-00000,%d-%b-%y,%m/%d/%y,%y-%m-%d,sst_%Y%m%d.nc,"
+    "t=%Y-%m-%d (%a),%Y年%m月%d日,%d %b,%B %d,%b,%Y-%m,%Y_%m,%YM%m,%Y,FY%Y,day %d,"
+    "%G-W%V,%Y-W%W,%Y week %U,%YQ1,JFM %Y"
+).split(",")
 
 
 def test_dates_as_text_are_compared(growing: Maker) -> None:
@@ -94,9 +84,24 @@ def test_dates_as_text_are_compared(growing: Maker) -> None:
         assert takes(array, series(days.strftime(form), "date")), form
         for wrong in days[::-1], days.shift(1):
             assert not takes(array, series(wrong.strftime(form))), form
-    assert takes(array, series(days.strftime("%Y%m%d").astype(int)))
-    assert not takes(array, series(days.shift(1).strftime("%Y%m%d").astype(int)))
-    assert takes(array, series([f"day {k}" for k in range(len(array))]))
+
+
+@pytest.mark.parametrize("step", ["D", "7D", "MS", "366D"])
+def test_dates_in_other_forms_are_refused(growing: Maker, step: str) -> None:
+    times = pd.date_range("2000-01-01", periods=4, freq=step)
+    array, short = saved(time=times[:3]), growing([-1.0])
+    digits = times.strftime("%Y%m%d").astype(int)
+    for labels in *map(times.strftime, OTHER_FORMS), digits, digits.astype("Int64"):
+        for given in labels[:3], labels[1:], labels[2::-1]:
+            assert not takes(array, series(given)) and not takes(array, series(given, None)), given
+            assert not appends(short, dated(given[0]), 0), given
+    with pytest.raises(ValueError, match=r"pd\.to_datetime.*np\.asarray"):
+        array[...] = series(digits[:3])
+    assert takes(array, series(pd.to_datetime(digits[:3], format="%Y%m%d")))
+    written = times.strftime("%m/%d/%Y")
+    array = saved(time=list(written[:3]))
+    assert takes(array, series(written[:3]))
+    assert not any(takes(array, series(one)) for one in (written[1:], times[:3], times[1:]))
 
 
 @pytest.mark.parametrize(
@@ -104,11 +109,17 @@ def test_dates_as_text_are_compared(growing: Maker) -> None:
     [
         ([58.0, 59], DAYS, "360_day", "2000-02-30", "2000-03-01"),
         ([58.0, 59], DAYS, "noleap", "2000-03-01", "2000-02-29"),
-        ([15.5, 45.5], DAYS, "standard", "2000-02", "2000-03"),
-        ([182.0, 548], DAYS, "standard", "2001", "2002"),
+        ([15.5, 45.5], DAYS, "standard", pd.Period("2000-02"), pd.Period("2000-03")),
+        ([182.0, 548], DAYS, "standard", pd.Period("2001"), pd.Period("2002")),
         ([0.5, 1.5], MONTHS, "standard", "2000-02-15", "2000-01-15"),
         ([0.5, 1.5], MONTHS, "standard", pd.Timestamp("2000-02-15"), pd.Timestamp("2000-03-15")),
-        (np.array([9000, 9000 + 1 / 24], "f4"), DAYS, "standard", "2024-08-22 01:00", "2024082202"),
+        (
+            np.array([9000, 9000 + 1 / 24], "f4"),
+            DAYS,
+            "standard",
+            "2024-08-22 01:00",
+            "2024-08-22 02:00",
+        ),
         ([0.5, 1.5], DAYS, "standard", pd.Timestamp("2000-01-02"), pd.Timestamp("2000-01-03")),
         ([0.5, 1.5], DAYS, "standard", pd.Timestamp("2000-01-02"), pd.Timestamp("2000-01-02 06")),
         ([0, 1], DAYS, "standard", pd.Timestamp("2000-01-02 12"), pd.Timestamp("2000-01-01 12")),
@@ -125,89 +136,21 @@ def test_an_append_is_of_its_own_date(
     assert appends(array, dated(right), times[1])
 
 
-def test_short_years_and_nullable_integers(growing: Maker) -> None:
-    days = pd.date_range("1950-03-24", periods=3)
-    array = saved(time=days)
-    for form in "%d-%b-%y", "%m/%d/%y", "%d.%m.%y %H:%M", "%y-%m-%d":
-        assert takes(array, series(days.strftime(form))), form
-        assert not takes(array, series(days.shift(1).strftime(form))), form
-    for given, is_right in (days, True), (days.shift(1), False):
-        assert (
-            takes(array, series(given.strftime("%Y%m%d").astype(int).astype("Int64"))) == is_right
-        )
-    array = growing([12.0])
-    assert not appends(array, dated("03/25/00"), 13) and appends(array, dated("01/14/00"), 13)
-
-
-@pytest.mark.parametrize(
-    "step, form",
-    [
-        ("D", "sst_%Y%m%d.nc"),
-        ("D", "t=%Y-%m-%d (%a)"),
-        ("D", "%Y年%m月%d日"),
-        ("D", "%d %b"),
-        ("D", "%B %d"),
-        ("W", "%G-W%V"),
-        ("MS", "%Y年%m月"),
-        ("MS", "%b"),
-        ("D", "tas_%Y%m%d_v2.nc"),
-        ("D", "tas_%Y_%m_%d_r1i1.nc"),
-        ("MS", "%Y_%m"),
-        ("MS", "%YM%m"),
-        ("MS", "tas.%Y.%m.v2.nc"),
-        ("365D", "FY%Y"),
-    ],
-)
-@pytest.mark.parametrize("name", ["time", None])
-def test_dates_in_rarer_forms(step: str, form: str, name: str | None) -> None:
-    times = pd.date_range("1959-12-30", periods=5, freq=step)
-    later = slice(1, 4)
-    array, labels = saved(time=times[:3]), times.strftime(form)
-    assert takes(array, series(labels[:3], name))
-    assert not takes(array, series(labels[later], name))
-    assert not takes(array, series(labels[2::-1], name))
-    assert takes(saved(time=list(labels[:3])), series(times[:3]))
-    assert not takes(saved(time=list(labels[:3])), series(times[later]))
-
-
 @pytest.mark.parametrize("year", [2000, 2002, 2006])
 @pytest.mark.parametrize("step", ["W-THU", "W-SUN"])
 def test_a_week_is_not_taken_for_its_neighbour(year: int, step: str) -> None:
     times = pd.date_range(f"{year}-03-01", periods=4, freq=step)
     array, periods = saved(time=times[1:3]), times.to_period("W")
-    is_certain = year != 2002 and step == "W-THU"  # Else the ways to count weeks differ.
-    for labels, is_taken in [
-        (times.strftime("%G-W%V"), True),
-        (periods, True),
-        (periods.astype(str), True),
-        (times.strftime("%Y week %U"), is_certain),
-        (times.strftime("W%W %Y"), is_certain),
-    ]:
-        assert takes(array, series(labels[1:3])) == is_taken, labels
-        assert not takes(array, series(labels[:2])) and not takes(array, series(labels[2:])), labels
+    assert takes(array, series(periods[1:3]))
+    assert not takes(array, series(periods[:2])) and not takes(array, series(periods[2:]))
 
 
-def test_seasons_and_quarters(growing: Maker) -> None:
+def test_quarters(growing: Maker) -> None:
     array = saved(time=pd.to_datetime(["2000-01-15", "2000-04-15"]))
-    for right in (
-        ["2000Q1", "2000Q2"],
-        ["DJF 2000", "MAM 2000"],
-        ["1999-DJF", "2000-MAM"],
-        ["DJF", "MAM"],
-    ):
-        assert takes(array, series(right)) and not takes(array, series(right[::-1]))
+    quarters = pd.period_range("2000Q1", periods=3, freq="Q")
+    assert takes(array, series(quarters[:2])) and not takes(array, series(quarters[1::-1]))
     array = growing([0.0])
-    assert not appends(array, dated("2000Q3"), 91) and appends(array, dated("2000Q2"), 91)
-
-
-def test_a_date_that_cannot_be_read_is_refused(growing: Maker) -> None:
-    array = saved(time=pd.to_datetime(["2000-01-01", "2000-02-01"]))
-    with pytest.raises(ValueError, match="a form that can be read"):
-        array[...] = series(["février 2000", "janvier 2000"])
-    assert not appends(growing([9.0]), dated("sst_20000112.nc"), 10)  # Not day 011.
-    for wrong in "sst_20000915.nc", "Sep":
-        assert not takes(saved(time=pd.to_datetime(["2000-01-01"])), series([wrong]))
-    assert not appends(growing([0.0]), dated("3 janvier 2000"), 1)
+    assert not appends(array, dated(quarters[2]), 91) and appends(array, dated(quarters[1]), 91)
 
 
 def test_years_fit_their_middles() -> None:
@@ -216,7 +159,7 @@ def test_years_fit_their_middles() -> None:
         assert takes(array, series(pd.to_datetime(right)))
     for wrong in ["2001-01-01", "2002-01-01"], ["2000-02-01", "2001-02-01"]:
         assert not takes(array, series(pd.to_datetime(wrong)))
-    assert takes(array, series(["2000-01", "2001-02"], "water_year"))
+    assert not takes(array, series(["2000-01", "2001-02"], "water_year"))
     assert not takes(array, series(["2001-02", "2000-01"], "water_year"))
 
 
@@ -248,16 +191,19 @@ def test_dates_fit_the_stamps_of_their_days_and_months(growing: Maker, calendar:
 def test_bands_that_pandas_has_grouped_by() -> None:
     table = pd.DataFrame({"lat": [-3.0, 4, 18], "lon": [1.0, 12, 23], "v": [1.0, 2, 3]})
     rising, falling = saved(lat=[-5.0, 5, 15]), saved(lat=[15.0, 5, -5])
-    for bands in table.lat // 10 * 10, pd.cut(table.lat, [-10, 0, 10, 20]):
-        means = table.groupby(bands, observed=True).v.mean()
-        assert takes(rising, means) and takes(falling, means[::-1])
-        assert not takes(falling, means)
+    means = table.groupby(pd.cut(table.lat, [-10, 0, 10, 20]), observed=True).v.mean()
+    assert takes(rising, means) and takes(falling, means[::-1])
+    assert not takes(falling, means)
+    assert takes(saved(lat=[0.0, 10, 20]), means) and not takes(saved(lat=[-10.0, 0, 10]), means)
+    assert not takes(rising, table.groupby(table.lat // 10 * 10).v.mean())
     assert not takes(saved(lat=[5.0, 15, 25]), table.groupby(table.lat // 10 * 10).v.mean())
     assert not takes(rising, table.groupby(table.lat // 10).v.mean())
     assert not takes(saved(lat=[10.0, 20, 30]), series([1.0, 2, 3], "lat"))
     assert not takes(saved(station=[10, 20, 30]), series([1, 2, 3], "station"))
     grid = (
-        table.groupby([table.lat // 10 * 10, table.lon // 10 * 10]).v.mean().unstack(fill_value=0)
+        table.groupby([table.lat // 10 * 10 + 5, table.lon // 10 * 10 + 5])
+        .v.mean()
+        .unstack(fill_value=0)
     )
     assert takes(saved(lat=[-5, 5, 15], lon=[5, 15, 25]), grid)
 
@@ -268,50 +214,67 @@ THREE_HOURS = pd.date_range("2001-03-05 06:00", periods=3, freq="90min")
 
 
 @pytest.mark.parametrize(
-    "dim, axis, right, wrong",
+    "dim, axis, others",
     [
-        ("time", THREE_DAYS, ["day 5", "day 6", "day 7"], ["day 7", "day 6", "day 5"]),
-        ("time", THREE_DAYS, [64.0, 65, 66], ["c", "b", "a"]),
-        ("time", THREE_MONTHS, [4.0, 5, 6], [1.0, 2, 3]),
-        ("time", THREE_HOURS, ["06:00", "07:30", "09:00"], ["09:00", "10:30", "12:00"]),
-        ("year", [2001], THREE_DAYS[:1], pd.to_datetime(["2002-01-01"])),
-        ("month", [4, 5, 6], ["Apr", "May", "Jun"], ["Apr", "Jun", "May"]),
-        ("level", [1000, 850], ["1000 hPa", "850 hPa"], ["850 hPa", "1000 hPa"]),
-        ("hour", [6, 7.5, 9], THREE_HOURS.time, THREE_HOURS.time[::-1]),
-        ("time", THREE_HOURS, THREE_HOURS.time, THREE_HOURS.time[::-1]),
-        ("rate", [1e-5, 1e-4], ["1e-05", "0.0001"], ["1e-06", "0.0001"]),
-        ("lat", [-10.0, 10], ["lat_-10", "lat_10"], ["lat_10", "lat_-10"]),
-        ("lat", [10.0, 20], ["10N", "20N"], ["10S", "20S"]),
-        ("lon", [-10.0, 10], ["10°W", "10°E"], ["10°E", "10°W"]),
-        ("power", [10, 20], ["10 W", "20 W"], ["20 W", "10 W"]),
-        ("lat", [-15.0, 15], ["-15", "15.0"], ["north", "south"]),
-        ("lat", [15.0, 25, 35], [15.0, 25, 35], [1.0, 2, 3]),
-        ("lat", [15.0, 25], pd.interval_range(10, 30, 2), pd.interval_range(40, 60, 2)),
-        ("lat", [0.5, 1.5], pd.array([0.5, 1.5], "Float64"), pd.array([1.5, 2.5], "Float64")),
-        ("year", [2001, 2002], ["2001", "2002"], pd.to_datetime(["2001-01-01", None])),
-        ("lat", [15.0, 25], [15, 25], pd.interval_range(THREE_DAYS[0], periods=2)),
-        ("station", ["Oslo", "Bergen"], ["Oslo", "Bergen"], ["Paris", "Rome"]),
-        ("member", [0, 1], ["run 0", "run 1"], ["run 1", "run 0"]),
+        ("time", THREE_DAYS, [["day 5", "day 6", "day 7"], [64.0, 65, 66], ["c", "b", "a"]]),
+        ("time", THREE_DAYS, [pd.to_timedelta([1, 2, 3], "D"), THREE_DAYS[:2].insert(2, pd.NaT)]),
+        ("time", THREE_MONTHS, [[4.0, 5, 6], [1, 2, 3]]),
+        ("time", THREE_HOURS, [["06:00", "07:30", "09:00"], THREE_HOURS.time]),
+        ("time", [0, 1, 2], [THREE_DAYS, ["low", "middle", "high"], [2, 0, 1]]),
+        ("year", [2001], [THREE_DAYS[:1], [2002]]),
+        ("month", [4, 5, 6], [["Apr", "May", "Jun"], ["Apr", "Jun", "May"], [5]]),
+        ("level", [1000, 850], [["1000 hPa", "850 hPa"], [850, 1000], [1000, np.nan]]),
+        ("hour", [1, 2, 3], [[0, 1, 2], pd.RangeIndex(3, 0, -1), THREE_HOURS.time]),
+        ("lat", [10.0, 20], [["10N", "20N"], ["10S", "20S"], ["10", "20"], [1.0, 2]]),
+        ("lat", [15.0, 25], [pd.interval_range(40, 60, 2), pd.array([15.5, 25], "Float64")]),
+        ("lat", [15.0, 25], [pd.interval_range(THREE_DAYS[0], periods=2)]),
+        ("year", [2001, 2002], [pd.to_datetime(["2001-01-01", None]), pd.array([2001, None])]),
+        ("station", ["Oslo", "Bergen"], [["Paris", "Rome"], ["Oslo", None], [1, 0]]),
+        ("dim_0", [7, 9], [[9, 7], ["run 7", "run 9"]]),
     ],
 )
-def test_a_tables_labels_must_name_the_elements(
-    dim: str, axis: Any, right: Any, wrong: Any
-) -> None:
+def test_a_tables_labels_must_name_the_elements(dim: str, axis: Any, others: Any) -> None:
     array = saved(**{dim: axis})
     for name in dim, "other", None:
-        assert takes(array, series(right, name)), name
-        assert not takes(array, series(wrong, name)), name
-    assert takes(array, series(wrong).reset_index(drop=True))
-    assert takes(array, np.asarray(series(wrong)))
+        assert takes(array, series(axis, name)), name
+        for labels in others:
+            assert not takes(array, series(labels, name)), (name, labels)
+    assert takes(array, series(others[0]).reset_index(drop=True))
+    assert takes(array, np.asarray(series(others[0])))
+
+
+def test_numbers_of_any_type_name_the_elements() -> None:
+    array = saved(lat=[15.0, 25])
+    for labels in [15, 25], pd.array([15, 25], "Float64"), pd.interval_range(10, 30, 2):
+        assert takes(array, series(labels, None))
+
+
+def test_rows_numbers_that_could_be_labels_are_refused() -> None:
+    assert not takes(saved(level=[2, 1, 0]), pd.Series([1.0, 2, 3]))
+
+
+def test_an_index_of_several_levels_needs_one_that_names_the_elements() -> None:
+    months = pd.date_range("2000-11-01", periods=3, freq="MS", name="time")
+    array = saved(time=months)
+    for names in [None, None], ["time", "time"], ["year", "month"]:
+        for level, is_taken in (months, True), (months[::-1], False), (months.month, False):
+            index = pd.MultiIndex.from_arrays([months.year, level], names=names)
+            assert takes(array, pd.Series([1.0, 2, 3], index)) == is_taken, index
+
+
+def test_an_axis_of_another_name_must_have_the_same_labels() -> None:
+    array = saved(run=[1], level=[500, 850, 1000])
+    for levels, is_taken in ([500, 850, 1000], True), ([1000, 850, 700], False):
+        assert takes(array, [xr.DataArray([1.0, 2, 3], {"plev": levels})]) == is_taken
+
+
+def test_numbers_that_are_named_as_the_dates_keep_their_axis() -> None:
+    tarn.save(xr.DataArray(np.eye(3), {"time": THREE_DAYS}, ["time", "x"]), name := new_name())
+    columns = pd.Index([20010305, 20010306, 20010307], name="time")
+    assert not takes(tarn.open(name), pd.DataFrame(np.tri(3), columns=columns))
 
 
 def test_labels_that_nothing_contradicts_or_that_another_coordinate_has() -> None:
-    assert takes(saved(time=THREE_DAYS), series(pd.RangeIndex(3)))
-    leads = pd.to_timedelta([1, 2, 3], "D")
-    assert takes(saved(time=THREE_DAYS), series(leads, "lead"))
-    assert not takes(saved(time=THREE_DAYS), series(leads[::-1], "lead"))
-    assert takes(saved(time=[0, 1, 2]), series(THREE_DAYS))
-    assert takes(saved(x=[0, 1]), series(["low", "high"], None))
     assert takes(tarn.create(new_name(), 2, dims=["time"]), series(["day 2", "day 1"]))
     name, coords = new_name(), {"station": [7, 9], "town": ("station", ["Oslo", "Bergen"])}
     tarn.save(xr.DataArray(np.zeros(2), coords, ["station"]), name)
@@ -328,20 +291,11 @@ def test_numbers_that_pandas_holds_as_objects(levels: list[float]) -> None:
     assert not takes(saved(level=levels), table.iloc[::-1])
 
 
-def test_dates_are_not_taken_apart_without_need(monkeypatch: pytest.MonkeyPatch) -> None:
-    """That takes most of a minute for 100,000 of them."""
-    name, coords = new_name(), {"time": THREE_DAYS, "expver": ("time", [1, 1, 5])}
-    tarn.save(xr.DataArray(np.zeros(3), coords, ["time"]), name)
-    monkeypatch.setattr("tarn._numbering.times_in", lambda _: pytest.fail("taken apart"))
-    for array in tarn.open(name), saved(time=[0, 1, 2]):
-        assert takes(array, series(THREE_DAYS))
-
-
 def test_an_appended_table_must_name_its_step(growing: Maker) -> None:
     array = growing([3.0])
-    for wrong in series(["tomorrow"]), series([9]):
+    for wrong in series(["tomorrow"]), series([9]), series(["day 5"]):
         assert not appends(array, wrong, 4)
-    for day, right in enumerate([series([4]), series([0], None), series(["day 7"])], 4):
+    for day, right in enumerate([series([4]), pd.Series([1.0]), series(["2000-01-07"])], 4):
         assert appends(tarn.open(array.name), right, day)
 
 

@@ -1,4 +1,4 @@
-"""Monthly and yearly means that pandas grouped are assigned, and a projection's attributes may have any names."""
+"""Monthly and yearly means that pandas grouped by periods are assigned, and a projection's attributes may have any names."""
 
 from _script import check
 
@@ -9,8 +9,8 @@ days = pd.Series(1.0, pd.date_range("2000-01-01", "2001-12-31", name="time"))
 faults = []
 for what, starts, means in [
     ("control", "MS", days.resample("MS").mean()),
-    ("months", "MS", days.groupby([days.index.year, days.index.month]).mean()),
-    ("years", "YS", days.groupby(days.index.year).mean()),
+    ("months", "MS", days.groupby(days.index.to_period("M")).mean()),
+    ("years", "YS", days.groupby(days.index.to_period("Y")).mean()),
 ]:
     tarn.save(days.resample(starts).mean().to_xarray() * 0, what)
     try:

@@ -1,4 +1,4 @@
-"""A table whose labels are right is taken, in whatever form they have the dates."""
+"""A table whose labels are right is taken once they are dates, and the refusal says how to convert them."""
 
 from _script import check
 
@@ -18,9 +18,11 @@ for k, (step, form) in enumerate([
         bug(f"{form} was taken backwards")
     try:
         tarn.open(f"a{k}")[...] = pd.Series([1.0, 2, 3], pd.Index(times.strftime(form), name="time"))
-    except ValueError:
-        assert k, "the control failed"
-        faults.append(times.strftime(form)[1])
-bug(f"refused: {faults}") if faults else right("all are taken")
+        faults.append(form)
+    except ValueError as error:
+        assert "pd.to_datetime" in str(error) and not tarn.open(f"a{k}")[...].any(), error
+    tarn.open(f"a{k}")[...] = pd.Series([1.0, 2, 3], times)
+    assert tarn.open(f"a{k}")[...].tolist() == [1, 2, 3]
+bug(f"guessed at: {faults}") if faults else right("all are refused as text, and taken as dates")
 """
 )
