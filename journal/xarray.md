@@ -16,7 +16,7 @@ These were judged by reading xarray 2023.1 and 2026.9 and flox 0.11. Only the la
 | `__array_namespace__` | It would keep bottleneck away in 2026.9. But xarray then indexes through an adapter for the array API, which has no pointwise selection |
 | `__array_function__` and `__array_ufunc__` | Both versions keep such an array as it is, and pass flox by. Chosen |
 
-The price is a function of our own to open arrays, a `.load()` that does nothing, and turning off bottleneck and numbagg.
+The price is a function of our own to open arrays, a `.load()` that does nothing, and a wrapper that keeps windows from bottleneck and numbagg.
 
 xarray then does the labels, and breaks everything into a few pieces. A group's mean is a selection, a reduction and a
 join; a rolling mean is a padding, a window view and sums. So C++ has no word for month, group or window. Running each

@@ -3,7 +3,7 @@
 - **Showed:** `tas.argmax(...)` raised `ValueError` for 17 maps of ERA5.
 - **Found by:** a tester (model) of the clients.
 - **Cause:** xarray merges the axes first, and a view needs a table of indices for each, as long as the merged axis.
-- **Fix:** such a reshape waits (`Merged`), and a reduction along its axis reduces the source's axes. `stack` is still refused, with a message that says what to do.
-- **Tests:** `test_argmax_of_many_maps` and the one before it in `tests/python/test_wrapped_xarray.py`. `python/stack_of_a_large_array` is expected to fail.
-- **Cost:** none.
-- **Tried:** on paper, a divisor and a modulus in place of the tables. Every part of the cluster that reads or composes views would have to learn them.
+- **Fix:** a view finds each index by a divisor and a modulus. Lanes that lie within one row of the input are still read as a row.
+- **Tests:** `test_argmax_of_many_maps` and the two before it in `tests/python/test_wrapped_xarray.py`, and `python/stack_of_a_large_array`.
+- **Cost:** COST
+- **Tried:** to have such a reshape wait, so that a reduction along its axis reduced the source's axes. That mended `argmax`, and not `stack`.
