@@ -103,6 +103,8 @@ def are_same(given: Coordinate, wanted: Coordinate, within: np.timedelta64 = EXA
     if first.size != second.size:
         return False
     if given.sort == wanted.sort == "text":  # Files pad their names.
+        if not all(isinstance(one, str | bytes) for one in (*first, *second)):
+            return False  # A label is missing.
         return [one.rstrip() for one in first.tolist()] == [one.rstrip() for one in second.tolist()]
     if first.size and hasattr(first[0], "start_time") and wanted.meaning:  # Periods of pandas.
         dates = zip(first, wanted.decoded())
