@@ -5,5 +5,5 @@
 - **Cause:** xarray merges the axes first, and a view needs a table of indices for each, as long as the merged axis.
 - **Fix:** a view finds each index by a divisor and a modulus. Lanes that lie within one row of the input are still read as a row.
 - **Tests:** `test_argmax_of_many_maps` and the two before it in `tests/python/test_wrapped_xarray.py`, and `python/stack_of_a_large_array`.
-- **Cost:** COST
+- **Cost:** a division for each element of lanes that cross a row. It was not timed.
 - **Tried:** to have such a reshape wait, so that a reduction along its axis reduced the source's axes. That mended `argmax`, and not `stack`.

@@ -304,7 +304,8 @@ def test_years_keep_their_order_and_hours_their_axis() -> None:
     with pytest.raises(ValueError, match="another coordinate 'time'"):
         array[:, 0] = series([2001, 2000])
     hours = pd.Index(["0000", "1200"], name="time")
-    assert takes(array, pd.DataFrame([[1.0, 2], [3, 4]], columns=hours))
+    assert not takes(array, pd.DataFrame([[1.0, 2], [3, 4]], columns=hours))
+    assert takes(array, pd.DataFrame([[1.0, 2], [3, 4]], columns=hours.astype(int) // 100))
     leads = pd.to_timedelta([0, 6], "h").rename("lead_time")
     array = tarn.create(new_name(), (2, 2), dims=("lead_time", "month"))
     array[...] = pd.DataFrame([[1.0, 2], [3, 4]], columns=leads)

@@ -58,7 +58,8 @@ def test_rows_that_outgrow_numpys_buffer(text: str, skipna: bool) -> None:
     whole = xr.DataArray(values, dims=["t", "z", "y", "x"])
     stored, plain = (eval(text, {"a": a}) for a in (tarn.save(whole, new_name()), whole))
     for fold in "sum", "mean", "std":
-        found, expected = (getattr(a, fold)(a.dims[1:], skipna=skipna) for a in (stored, plain))
+        with xr.set_options(use_bottleneck=False):  # It adds in another order than NumPy.
+            found, expected = (getattr(a, fold)(a.dims[1:], skipna=skipna) for a in (stored, plain))
         np.testing.assert_array_equal(found, expected, fold)
 
 

@@ -95,8 +95,8 @@ def test_a_handle_appends_to_its_array_under_a_new_name_until_that_grows() -> No
 def test_a_dataset_is_saved_whole_or_not_at_all(monkeypatch: pytest.MonkeyPatch) -> None:
     folder, plain = new_name(), tarn._native.save
 
-    def saving(arrays: Any) -> Any:
-        made = plain(arrays)
+    def saving(*arguments: Any) -> Any:
+        made = plain(*arguments)
         tarn.create(f"{folder}/b", 1)
         return made
 

@@ -1,4 +1,4 @@
-"""A table of days by hours keeps its axes, in whatever form pandas has taken the hours from `time`."""
+"""A table of days by hours keeps its axes, though pandas names both `time`. Hours that are not the axis's numbers are refused."""
 
 from _script import check
 
@@ -17,12 +17,17 @@ for what, hours in [
 ]:
     table = series.groupby([times.date, hours]).mean().unstack()
     for key, given in (..., table), (0, series.groupby(hours).mean()):
+        array[...] = 0
+        is_guess = what in ("text", "durations")
         try:
             array[key] = given
+            if is_guess:
+                faults.append(f"{what} is guessed at")
             if (array[key] != np.asarray(given)).any():
                 faults.append(f"{what} is TRANSPOSED")
         except REFUSALS:
-            faults.append(f"{what} is refused at {key}")
-bug("; ".join(faults)) if faults else right("all are stored as given")
+            if not is_guess or array[...].any():
+                faults.append(f"{what} is refused at {key}")
+bug("; ".join(faults)) if faults else right("numbers are stored as given, and the rest refused")
 """
 )
