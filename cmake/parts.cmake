@@ -1,6 +1,10 @@
-# Adds each folder under `parent` that has a CMakeLists.txt.
+# Adds each folder under `parent` that has a CMakeLists.txt. Those that the other arguments name come last.
 function(tarn_add_folders parent)
   file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(name ${ARGN})
+    list(REMOVE_ITEM lists ${PROJECT_SOURCE_DIR}/${parent}/${name}/CMakeLists.txt)
+    list(APPEND lists ${PROJECT_SOURCE_DIR}/${parent}/${name}/CMakeLists.txt)
+  endforeach()
   foreach(list ${lists})
     get_filename_component(folder ${list} DIRECTORY)
     add_subdirectory(${folder})
@@ -26,7 +30,7 @@ function(tarn_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       PROPERTIES TIMEOUT ${TARN_TEST_TIMEOUT})
+                       PROPERTIES TIMEOUT ${TARN_TEST_TIMEOUT} PROCESSORS ${TARN_TEST_SLOTS})
 endfunction()
 
 # Builds this folder's sources as the program that `./run bench NAME` runs. The other arguments are
@@ -55,7 +59,8 @@ function(tarn_python_test name)
     get_filename_component(stem ${script} NAME_WE)
     add_test(NAME ${name}.${stem}
              COMMAND ${Python_EXECUTABLE} -B -m pytest -q -p no:cacheprovider ${script})
-    set_tests_properties(${name}.${stem} PROPERTIES TIMEOUT ${TARN_TEST_TIMEOUT} ENVIRONMENT
+    set_tests_properties(${name}.${stem} PROPERTIES
+      TIMEOUT ${TARN_TEST_TIMEOUT} PROCESSORS ${TARN_TEST_SLOTS} ENVIRONMENT
       "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python;TARN_SANITIZE=${TARN_SANITIZE}")
   endforeach()
 endfunction()

@@ -11,7 +11,6 @@ target_include_directories(tarn_python PRIVATE .)
 set_target_properties(tarn_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${site}/tarn CXX_VISIBILITY_PRESET hidden
   INSTALL_RPATH "$ORIGIN/prefix/lib;$ORIGIN/../..")
-add_dependencies(tarn_python tarn_cli)
 add_dependencies(product tarn_python)
 
 file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} tarn/*.py tarn/*.pyi)

@@ -1,6 +1,5 @@
 # With a sanitizer, the compiler makes other code of a body, and takes several times as long.
 if(NOT TARN_SANITIZE)
   add_test(NAME bodies.drawn COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR})
-  set_tests_properties(bodies.drawn PROPERTIES TIMEOUT 900 PROCESSORS 4
-                                               ENVIRONMENT PYTHON=${Python_EXECUTABLE})
+  set_tests_properties(bodies.drawn PROPERTIES TIMEOUT 900 ENVIRONMENT PYTHON=${Python_EXECUTABLE})
 endif()

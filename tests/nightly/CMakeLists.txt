@@ -6,6 +6,3 @@ set_target_properties(nightly-reference PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 
 tarn_test(nightly tarn_test_support)
 add_dependencies(nightly_test nightly nightly-reference)
-if(TARN_SANITIZE)
-  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/first.cmake)
-endif()

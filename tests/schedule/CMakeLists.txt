@@ -1,0 +1,6 @@
+string(REGEX MATCH "^[a-z]+" kind "${TARN_SANITIZE}")
+if(NOT kind)
+  set(kind plain)
+endif()
+configure_file(schedule.cmake.in schedule.cmake @ONLY)
+set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_BINARY_DIR}/schedule.cmake)
