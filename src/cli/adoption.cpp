@@ -84,6 +84,14 @@ config::NodeKey pending_or_new_key(const LocalCluster& local) {
   return key;
 }
 
+// Whether an adoption was interrupted after it had marked its stores and installed its keys.
+bool is_nearly_adopted(const LocalCluster& local, const config::Cluster& cluster) {
+  const auto pending = config::read_node_key(pending_key_file(local));
+  const auto installed = config::read_node_key(cluster.node_key);
+  return pending.ok() && installed.ok() && pending->founding != 0 &&
+         pending->founding == installed->founding;
+}
+
 // Keys that lie outside the folder may still be those of the cluster that it was copied from.
 Status install_keys(const LocalCluster& local, const config::Cluster& cluster,
                     const config::NodeKey& key) {
@@ -94,19 +102,18 @@ Status install_keys(const LocalCluster& local, const config::Cluster& cluster,
   Status status = config::write_key(own.client_key, *config::make_client_key(key, "", 0));
   if (status.ok()) status = config::write_key(own.node_key, key);
   if (status.ok() && own != cluster) status = config::write_cluster(local.config_file(), own);
-  if (!status.ok()) return status;
-  config::Order(local.config_file(), cluster.id).discard();
-  std::error_code error;
-  std::filesystem::remove(pending_key_file(local), error);
-  return error ? os::system_fault(error.value(), "remove " + pending_key_file(local).string())
-               : Status{};
+  if (status.ok()) config::Order(local.config_file(), cluster.id).discard();
+  return status;
 }
 
-Result<Adoption> choose_stores(const std::map<NodeId, StoreFacts>& stores, FoundingId pending) {
+Result<Adoption> choose_stores(const std::map<NodeId, StoreFacts>& stores, FoundingId pending,
+                               bool are_marked) {
   Adoption choice;
-  for (const auto& [node, facts] : stores)
-    (facts.provenance == Provenance::kOriginal ? choice.passed_over : choice.adopted)
-        .push_back(node);
+  for (const auto& [node, facts] : stores) {
+    const bool is_chosen =
+        are_marked ? facts.founding == pending : facts.provenance != Provenance::kOriginal;
+    (is_chosen ? choice.adopted : choice.passed_over).push_back(node);
+  }
   if (choice.adopted.empty()) std::swap(choice.adopted, choice.passed_over);
   std::map<FoundingId, std::vector<NodeId>> histories;
   for (const NodeId node : choice.adopted)
@@ -159,7 +166,8 @@ Result<Adoption> adopt(const LocalCluster& local) {
   if (const auto old = config::read_client_key(cluster->client_key); old.ok() && !old->user.empty())
     return fault(Code::kDenied, "only the operator's folder can be restored. Nothing changed");
   const config::NodeKey key = pending_or_new_key(local);
-  auto choice = choose_stores(inspect_stores(local, *cluster), founding_of(key));
+  auto choice = choose_stores(inspect_stores(local, *cluster), founding_of(key),
+                              is_nearly_adopted(local, *cluster));
   if (!choice.ok()) return choice;
   if (choice->adopted.empty()) {
     const auto kept = keep_old_keys(local, *cluster);
@@ -186,6 +194,9 @@ Result<Adoption> adopt(const LocalCluster& local) {
     if (status.ok()) status = server::make_original(*disk);
   }
   if (!status.ok()) return status;
+  std::error_code error;
+  std::filesystem::remove(pending_key_file(local), error);
+  if (error) return os::system_fault(error.value(), "remove " + pending_key_file(local).string());
   return choice;
 }
 
@@ -227,7 +238,7 @@ Status settle_stores(const LocalCluster& local, bool starts_all) {
       left_over.push_back(node);
     }
   }
-  if (idle_copies.size() == cluster->nodes.size()) {
+  if (idle_copies.size() == cluster->nodes.size() || is_nearly_adopted(local, *cluster)) {
     if (const auto adoption = adopt(local); !adoption.ok()) return adoption.status();
     fmt::print(stderr, "{} is a copy, so it is now a cluster of its own, with new keys.\n",
                local.folder().string());
