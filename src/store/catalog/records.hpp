@@ -33,8 +33,7 @@ struct User {
   TARN_FIELDS(number, generation, revoked, quota_bytes)
 };
 
-// A random number for each member that was added. It tells two nodes apart that were given one ID,
-// before and after a restore. Earlier releases drew none.
+// Nothing uses these. It is a field because release 0.3.0's maps have it.
 struct Admissions {
   static constexpr std::uint32_t kSinceFormat = 4;
 
@@ -58,13 +57,6 @@ struct ClusterMap {
   Admissions admissions;
   TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving, users,
               unshared_at, admissions)
-
-  // Nothing for a node that is not a member, and 0 for one that has no number.
-  std::optional<std::uint64_t> admission_of(NodeId node) const {
-    if (std::ranges::count(members, node, &Member::id) == 0) return std::nullopt;
-    const auto found = admissions.numbers.find(node);
-    return found != admissions.numbers.end() ? found->second : 0;
-  }
 
   std::uint32_t share_count() const { return groups.size() / groups_per_share; }
 

@@ -85,7 +85,6 @@ Status Roster::change(const ChangeMembers& change) {
   if (change.add) {
     map_.members.push_back(*change.add);
     highest_id_ = change.add->id;
-    if (tenure_.salt != 0) map_.admissions.numbers[highest_id_] = tenure_.salt;
   }
   if (change.drain) map_.leaving.insert(*change.drain);
   publish();
@@ -138,7 +137,6 @@ void Roster::publish() {
     for (const NodeId node : replicas_of(map_, group)) emptied.erase(node);
   }
   std::erase_if(map_.members, [&](const Member& member) { return emptied.contains(member.id); });
-  for (const NodeId node : emptied) map_.admissions.numbers.erase(node);
   std::erase_if(map_.leaving, [&](NodeId node) { return emptied.contains(node); });
 }
 

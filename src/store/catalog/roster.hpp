@@ -22,7 +22,7 @@ class Roster {
   // Only the first has an effect.
   void found(const ClusterMap& first);
 
-  // From now on, users' numbers, keys' generations and admissions depend on `salt`.
+  // From now on, users' numbers and keys' generations depend on `salt`.
   void renumber(std::uint64_t salt) { tenure_.salt = salt; }
   // Takes back what `newest` remembers and the catalog has lost, and passes every lost version.
   void resume(std::uint64_t epoch, const ClusterMap& newest);
