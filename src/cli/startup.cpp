@@ -83,7 +83,8 @@ class Startup {
     }
     if (auto outage = describe_outage(*state); !outage.empty()) {
       outstanding.verdict = {Code::kNoMajority, std::move(outage)};
-      if (!stranded_copies(*state).empty()) outstanding.patience = kPatienceForFolder;
+      if (!stranded_copies(*state).empty() || !older_backups(*state).empty())
+        outstanding.patience = kPatienceForFolder;
     }
     for (const auto& [id, status] : state->nodes) {
       // One that is not ours to start may be paused, and the others serve without it.

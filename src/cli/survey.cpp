@@ -272,6 +272,17 @@ std::vector<NodeId> stranded_copies(const Survey& survey) {
   return copies;
 }
 
+std::vector<NodeId> older_backups(const Survey& survey) {
+  std::vector<NodeId> nodes;
+  for (const GroupSurvey& group : survey.groups) {
+    for (const auto& [node, report] : group.replicas) {
+      if (report && !group.leader)
+        std::ranges::copy(report->older_backups, std::back_inserter(nodes));
+    }
+  }
+  return nodes;
+}
+
 std::string explain_copies(const std::vector<NodeId>& nodes) {
   return fmt::format(
       "the stores of {} are copies, with too few originals to catch up from. Put the originals "
@@ -295,6 +306,13 @@ std::string describe_outage(const Survey& survey) {
   const std::string count = fmt::format("{} of {} groups", stalled, survey.groups.size());
   if (const std::vector<NodeId> copies = stranded_copies(survey); !copies.empty()) {
     return fmt::format("{} don't serve, as {}", count, explain_copies(copies));
+  }
+  if (const std::vector<NodeId> older = older_backups(survey); !older.empty()) {
+    return fmt::format(
+        "{} don't serve, as the backups of {} are older than the others', so arrays would hold "
+        "parts of both. Restore every node from one backup or, if there is none, see --accept-loss "
+        "in `tarn recover --help`",
+        count, name_of(older));
   }
   if (silent.empty()) {
     return count +

@@ -68,6 +68,8 @@ std::string format_bytes(std::uint64_t bytes);
 // The nodes with a copied replica whose group has too few originals for it ever to catch up.
 std::vector<NodeId> stranded_copies(const Survey& survey);
 std::string explain_copies(const std::vector<NodeId>& nodes);
+// The nodes that keep a group waiting as they were adopted from an earlier backup than its others.
+std::vector<NodeId> older_backups(const Survey& survey);
 
 // Why some groups don't serve and what to do, or nothing if all do.
 std::string describe_outage(const Survey& survey);

@@ -124,6 +124,30 @@ TEST_F(Copies, ThatWereAdoptedServeAndTheirOwnCopiesDoNot) {
   expect_all_to_wait();
 }
 
+TEST_F(Copies, OfTwoAgesWaitIfMostAreTheOlderUntilALossIsAccepted) {
+  add_everywhere(1, 1);
+  restart(three);
+  const Backup tuesday = back_up();
+  put_back(tuesday, three);
+  put_back(monday, {NodeId{0}});
+  adopt(three);
+  restart(three);
+  add_everywhere(0, 2);
+
+  put_back(tuesday, three);
+  put_back(monday, two);
+  adopt(three);
+  for (int starts = 0; starts < 2; ++starts) {
+    restart(three);
+    recover(false);
+    expect_all_to_wait();
+  }
+  recover(true);
+  EXPECT_EQ(get(connect(""), array, GroupId{0}).code(), Code::kDenied);
+  accept_arrays();
+  add_everywhere(0, 2);
+}
+
 TEST_F(Copies, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
   const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
   for (const int machine : {3, 4}) {

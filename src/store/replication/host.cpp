@@ -226,6 +226,8 @@ class NodeHost final : public Host {
       }
       if (is_copy(*stored, provenance))
         stored->condition = std::min(stored->condition, Condition::kCopied);
+      stored->is_adopted =
+          stored->condition == Condition::kIntact && is_copy(*stored, Provenance::kUnknown);
       auto machine = factory_(group);
       // An empty state is that of a machine that has applied nothing.
       if (const LogIndex index = stored->entries.base().index; index > 0) {

@@ -114,8 +114,9 @@ struct ReplicaStatus {
   std::vector<NodeId> waiting_for;
   std::uint64_t last_term = 0;  // Of the entry at `last_index`.
   bool is_copy = false;  // Its log was written in another folder, and it has yet to catch up.
+  std::vector<NodeId> older_backups;  // See Survey::older_backups.
   TARN_FIELDS(group, role, leader, term, last_index, commit_index, applied_index, members,
-              waiting_for, last_term, is_copy)
+              waiting_for, last_term, is_copy, older_backups)
 };
 
 // The high bits of a term. They rise when a group resumes after a loss, so that its new entries are

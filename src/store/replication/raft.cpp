@@ -18,7 +18,8 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       written_era_(era_of_commit()),
       written_(local_.entries.last().index),
       needs_checkpoint_(stored.needs_checkpoint),
-      recovery_(Recovery{.is_of_copy = condition_ == Condition::kCopied}) {
+      recovery_(Recovery{.survey = Survey(stored.is_adopted),
+                         .is_of_copy = condition_ == Condition::kCopied}) {
   local_.saved = written_;
   review_survey();
   ask_for_reports();
@@ -306,8 +307,10 @@ Update Raft::begin_write(LogIndex kept) {
   written_era_ = era_of_commit();
   update_due_ = false;
   writes_.push_back({local_.term, written_, recovery_ && recovery_->reached_floor});
+  const bool is_adopted =
+      recovery_ && recovery_->survey.is_of_backups() && !recovery_->reached_floor;
   const storage::Origin origin =
-      condition_ == Condition::kCopied ? storage::Origin::kElsewhere : origin_;
+      condition_ == Condition::kCopied || is_adopted ? storage::Origin::kElsewhere : origin_;
   return {local_.term, condition_ != Condition::kDamaged, local_.commit,
           kept,        local_.entries.copy(kept + 1),     {origin}};
 }
@@ -380,6 +383,7 @@ ReplicaStatus Raft::status() const {
   if (recovery_) {
     status.role = Role::kRecovering;
     status.is_copy = recovery_->is_of_copy;
+    if (!recovery_->verdict) status.older_backups = recovery_->survey.older_backups();
     if (!recovery_->reached_floor) status.waiting_for = recovery_->survey.waiting_for();
   } else if (leader_) {
     status.role = Role::kLeader;

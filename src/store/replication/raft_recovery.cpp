@@ -14,7 +14,8 @@ Report Raft::report(Incarnation asker) const {
           condition_,
           entries.position(last),
           entries.members_at(last),
-          tombstone_ ? tombstone_->last : Position{}};
+          tombstone_ ? tombstone_->last : Position{},
+          {.commit = entries.position(local_.commit)}};
 }
 
 Tombstone Raft::tombstone() const {
@@ -224,7 +225,8 @@ void Raft::replace_voters(std::vector<NodeId> voters) {
 
 bool Raft::force_recovery(bool accept_loss) {
   if (!recovery_ || recovery_->reached_floor) return false;
-  const bool vouched = condition_ == Condition::kIntact;
+  const bool vouched =
+      condition_ == Condition::kIntact && recovery_->survey.older_backups().empty();
   if (vouched) condition_ = Condition::kTrusted;
   if (accept_loss) recovery_->survey.accept_loss();
   review_survey();

@@ -82,6 +82,7 @@ struct Stored {
   bool dropped = false;                // And has not been added since.
   bool needs_checkpoint = true;
   storage::Origin origin = storage::Origin::kUnknown;  // As in Update.
+  bool is_adopted = false;  // It is from a backup, and has not caught up since.
 };
 
 // Fails with kDenied if a record has an unknown version.

@@ -59,6 +59,18 @@ std::vector<NodeId> Survey::waiting_for() const {
   return silent.empty() ? damaged : silent;
 }
 
+std::vector<NodeId> Survey::older_backups() const {
+  if (!is_of_backups_) return {};
+  const Report& best = best_report();
+  const auto is_older = [&](NodeId voter) {
+    return at_least(voter, Condition::kCopied) && report_of(voter)->last < best.log.commit;
+  };
+  std::vector<NodeId> older;
+  if (most_voters(best.members, is_older))
+    std::ranges::copy_if(best.members.voters, std::back_inserter(older), is_older);
+  return older;
+}
+
 // Any majority of trusted voters will do. The lowest is taken, as the others may never return.
 std::optional<Position> Survey::trusted_floor() const {
   const Membership& members = best_report().members;
@@ -83,7 +95,7 @@ bool Survey::all_have_reported() const {
 }
 
 bool Survey::best_of_all_suffices() const {
-  if (!all_have_reported()) return false;
+  if (!all_have_reported() || !older_backups().empty()) return false;
   const Report& best = best_report();
   const Membership& members = best.members;
   const bool every_majority_has_an_intact_log = !most_old_or_new_voters(

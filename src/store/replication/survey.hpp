@@ -17,6 +17,9 @@ class Survey {
     bool after_loss = false;     // Only the operator's word makes the reports enough.
   };
 
+  Survey() = default;
+  explicit Survey(bool is_of_backups) : is_of_backups_(is_of_backups) {}
+
   // Takes a report that was made after the replica started. Its own is one of them.
   void record(NodeId from, Term term, Report report);
   // Adds a node to ask, which this replica's out-of-date membership may not name.
@@ -29,6 +32,8 @@ class Survey {
   void expect_voters(std::vector<NodeId> voters);
 
   bool accepts_loss() const { return accepts_loss_; }
+  // Whether it is the replica's first since its store was adopted.
+  bool is_of_backups() const { return is_of_backups_; }
 
   // Call it at each tick.
   void age_reports();
@@ -39,6 +44,9 @@ class Survey {
   std::set<NodeId> nodes_to_ask() const;
   // The voters that have not reported lately or, if all have, those that are damaged.
   std::vector<NodeId> waiting_for() const;
+  // The adopted voters that lack a committed entry, if most do. Backups of one moment never do, so
+  // other groups may have gone back further than this one.
+  std::vector<NodeId> older_backups() const;
 
   // Empty for as long as all the sources could be stale.
   std::optional<Verdict> verdict() const;
@@ -61,6 +69,7 @@ class Survey {
   std::set<NodeId> others_;
   std::vector<NodeId> expected_voters_;
   bool accepts_loss_ = false;
+  bool is_of_backups_ = false;
 };
 
 }  // namespace tarn::replication
