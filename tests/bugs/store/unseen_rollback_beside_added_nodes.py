@@ -1,0 +1,32 @@
+"""After the founders' disks are rolled back in place and not adopted, nodes that were added since undo no later write.
+
+Cause: a group that had moved to the added nodes now has two majorities, its old members and its new ones.
+"""
+
+# Open bug: expected to fail.
+
+from _nodes import client, is_healthy, kill, prepare, roll_back, start, status, until
+from rig import TARN, Cluster, must, verdict
+
+cluster = Cluster(3)
+prepare(cluster, "tarn.create('a', (48, 1024), 'int64', block=(1, 1024))[...] = 1")
+cluster.down()
+must("cp", "-a", cluster.dir, "backup")
+cluster.up()
+for _ in range(2):
+    must(TARN, "add", env=cluster.env)
+until(lambda: is_healthy(cluster) and all(n["replicas"] >= 3 for n in status(cluster)["nodes"]), 60)
+prepare(cluster, "for _ in range(4): tarn.open('a')[...] = 2")
+cluster.down()
+roll_back(cluster, "backup", 0, 1, 2)
+start(cluster, *range(5))
+until(lambda: status(cluster)["serving"], 30)
+prepare(cluster, "tarn.open('a')[...] = 3", limit=30)
+for node in range(3):
+    kill(cluster, node)
+    start(cluster, node)
+    until(lambda: status(cluster)["nodes"][node]["state"] == "up", 10)
+    found = client(cluster, "print(np.unique(tarn.open('a')[...]))", limit=30)
+    if found != "[3]":
+        verdict(False, f"3 was saved throughout, and after node {node}'s restart: {found}")
+verdict(True, "the later write stays")
