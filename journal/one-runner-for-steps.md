@@ -41,3 +41,18 @@ The catalog stores each edit's `Status`, and a node refuses another release's pr
 | a lost snapshot is kept | seed 3 |
 
 The simulation's 12,000 runs take a second. It runs the machine and the table of nodes. The runner, with its threads, is left to the fault tests.
+
+## What it costs
+
+Four nodes of one thread on four cores, of a machine that was busy with other work. The builds took turns, and they differ in other changes too. The nightly run is 512 by 640,
+and all gave the same lines.
+
+| build | nightly run, s | a small loop in a step, ms | replay of 2,000 puts, ms |
+|---|---|---|---|
+| 0.3.0 | 1.57, 1.10, 1.60, 1.35 | 0.80, 0.52, 0.47, 0.66 | 1,876, 803, 1,127, 1,513 |
+| with the machine and the runner | 1.33, 1.31, 1.34, 1.36 | 0.62, 0.60, 0.62, 0.87 | 2,183, 1,386, 1,193, 1,287 |
+| also split by job, and with one launch for a run of writes in a replay | 1.15, 1.40, 1.43, 1.31 | 0.52, 0.52, 0.65, 0.87 | 16, 14, 7, 11 |
+
+The noise would hide a tenth. Loops still take a launch each: one that throws at its call can't wait for the next.
+
+It was meant to make the code smaller, and it added 1,170 lines to `src/caller` and `src/worker`. No rule went away, and each new part needs its declarations.
