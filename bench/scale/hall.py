@@ -25,7 +25,7 @@ def batch(tool: str, lines: Iterable[str], enter: Iterable[str] = ()) -> None:
 class Machine:
     """It is routed through the hub by fixed entries, as the kernel learns only 1,024 neighbours."""
 
-    def __init__(self, number: int, mbit: int) -> None:
+    def __init__(self, number: int, mbit: int, mtu: int, offloads: bool) -> None:
         self.address, self.device = f"10.9.{number // 250}.{number % 250 + 1}", f"v{number}"
         hold = ["unshare", "-n", "sh", "-c", "exec sleep infinity >&-"]
         self.holder = subprocess.Popen(hold, stdout=subprocess.PIPE)
@@ -34,15 +34,16 @@ class Machine:
             until_ready.read()
         self.enter = ["nsenter", "-n", "-t", str(self.holder.pid)]
         far_end = f"name eth0 address 02:00:00:00:00:02 netns {self.holder.pid}"
+        offload = "" if offloads else "gso_max_segs 1"
         outside = [
             f"link add name {self.device} type veth peer {far_end}",
-            f"link set {self.device} up",
+            f"link set {self.device} mtu {mtu} {offload} up",
             f"route add {self.address} dev {self.device} src {HUB}",
         ]
         inside = [
             "link set lo up",
             f"addr add {self.address}/32 dev eth0",
-            "link set eth0 up",
+            f"link set eth0 mtu {mtu} {offload} up",
             f"route add default via {HUB} dev eth0 onlink",
             f"neigh add {HUB} lladdr 02:00:00:00:00:01 dev eth0 nud permanent",
         ]

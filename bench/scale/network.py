@@ -93,6 +93,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--each", type=int, default=1, help="nodes on a machine")
     parser.add_argument("--racks", type=int, default=10, help="among which the machines are shared")
     parser.add_argument("--mbit", type=int, default=0, help="each machine's link, or 0 for no cap")
+    parser.add_argument("--mtu", type=int, default=1500, help="the largest packet")
+    parser.add_argument("--tunnel", action="store_true", help="handle packets singly, as one does")
     parser.add_argument("--memory", default="256M", help="of each node")
     parser.add_argument("--tmpfs", action="store_true", help="keep the stores in memory")
     parser.add_argument("--lat", default="512", help="of the nightly run")
@@ -113,7 +115,8 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
     if options.tmpfs:
         subprocess.check_call(["mount", "-t", "tmpfs", "hall", folder])
     make_hub()
-    machines = [Machine(k, options.mbit) for k in range(options.machines)]
+    link = options.mbit, options.mtu, not options.tunnel
+    machines = [Machine(k, *link) for k in range(options.machines)]
     tarn = options.bin.resolve() / "tarn"
     hall = Hall(tarn, folder, machines, options.each, options.racks, options.memory)
     start(hall, options.limit)

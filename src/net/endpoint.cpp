@@ -91,6 +91,7 @@ void Endpoint::reply(Link& link, CallNumber call, Method method, Result<Payload>
 void Endpoint::send_frame(Link& link, const Header& header, Payload payload) {
   note_sent(link, header.method, sizeof header + size_of(payload));
   link.send(header, std::move(payload));
+  large_packets_.sent_on(link);
 }
 
 Status Endpoint::link_closed(Link& link, const Status& cause) {
@@ -212,6 +213,7 @@ void Endpoint::on_frame(Link& link, Frame frame) {
 
 void Endpoint::on_closed(Link& link, const Status& cause) {
   quiet_for_.erase(&link);
+  large_packets_.forget(link);
   links_.erase(&link);
   calls_.lose_all(link, link_closed(link, cause));
 }

@@ -6,6 +6,7 @@
 
 #include "net/calls.hpp"
 #include "net/event_loop.hpp"
+#include "net/large_packets.hpp"
 #include "net/link.hpp"
 #include "net/tree.hpp"
 
@@ -78,6 +79,7 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
   EventLoop& loop_;
   Caller self_;
   absl::flat_hash_map<Link*, std::shared_ptr<Link>> links_;
+  LargePacketWatch large_packets_{loop_, links_};
   absl::node_hash_map<Method, Handler> handlers_;
   std::vector<NodeId> avoided_;
   // For how many checks each link with calls that could go another way has brought no answer.

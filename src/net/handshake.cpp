@@ -16,6 +16,8 @@ using config::Secret;
 // Long, because a peer may be paused or starved; calls that can't wait fail by their patience.
 constexpr Duration kHandshakeTime = std::chrono::seconds(30);
 constexpr std::size_t kMaxMessageBytes = 500;
+constexpr Duration kTrialCheckInterval = std::chrono::milliseconds(100);
+constexpr int kTimeoutsToFailTrial = 2;
 
 // Prefix, Greeting and Answer never change, so that any two versions can refuse each other clearly.
 struct Prefix {
@@ -46,7 +48,8 @@ struct Hello {
   Secret nonce{};
   Shortcut shortcut;
   std::uint64_t home = 0;
-  TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce, shortcut, home)
+  std::uint16_t trial_bytes = 0;  // Of the large packet that each end sends after the Proof.
+  TARN_FIELDS(cluster, to, from, generation, lane, encrypt, nonce, shortcut, home, trial_bytes)
 };
 
 // Follows an Answer that is no refusal.
@@ -58,6 +61,12 @@ struct Welcome {
 struct Proof {
   Secret proof{};
   TARN_FIELDS(proof)
+};
+
+// From the dialler, once a large packet has passed each way.
+struct TrialPassed {
+  std::uint16_t bytes = 0;
+  TARN_FIELDS(bytes)
 };
 
 Secret make_nonce() {
@@ -116,17 +125,20 @@ Connection connection_for(Peer peer, Side side, const Hello& hello, const Sessio
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(EventLoop& loop, Done<Connection> done)
-      : timer_(loop.context()), done_(std::move(done)) {}
+      : loop_(loop), timer_(loop.context()), done_(std::move(done)) {}
   virtual ~Exchange() = default;
 
  protected:
+  EventLoop& loop() const { return loop_; }
   Stream& stream() { return *stream_; }
-  void report(Status cause) { done_(std::move(cause)); }
+  virtual void report(Status cause) { done_(std::move(cause)); }
 
   void begin(std::unique_ptr<Stream> stream) {
     stream_ = std::move(stream);
     timer_.expires_after(kHandshakeTime);
-    timer_.async_wait(weakly(weak_from_this(), [this](std::error_code /*error*/) { give_up(); }));
+    timer_.async_wait(weakly(weak_from_this(), [this](std::error_code was_replaced) {
+      if (!was_replaced) give_up();
+    }));
   }
 
   // Nothing fails while there is no stream.
@@ -170,6 +182,19 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     });
   }
 
+  // The exchange fails if the packet keeps being lost.
+  void send_trial(std::size_t bytes) {
+    trial_.resize(bytes);
+    iovec piece{trial_.data(), bytes};
+    const auto sent = stream_->write({&piece, 1});
+    watch_trial(sent.ok() && *sent == bytes);
+  }
+
+  void expect_trial(std::size_t bytes, Task next) {
+    trial_.resize(bytes);
+    fill({trial_.data(), bytes}, std::move(next));
+  }
+
   void when_readable(Task next) {
     stream_->when_readable(weakly(weak_from_this(), [this, next = std::move(next)] {
       if (stream_) next();
@@ -177,6 +202,16 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
  private:
+  void watch_trial(bool was_sent) {
+    loop_.after(kTrialCheckInterval, weakly(weak_from_this(), [this, was_sent] {
+                  if (!stream_) return;
+                  if (was_sent && delivery_on(*stream_).timeouts < kTimeoutsToFailTrial)
+                    return watch_trial(true);
+                  reset_on_close(*stream_);
+                  fail({Code::kUnreachable, "the link to it loses large packets"});
+                }));
+  }
+
   void fill(iovec room, Task next) {
     when_readable([this, room, next = std::move(next)]() mutable {
       const auto size = stream_->read({&room, 1});
@@ -186,11 +221,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     });
   }
 
+  EventLoop& loop_;
   asio::steady_timer timer_;
   Done<Connection> done_;
   std::unique_ptr<Stream> stream_;
   Prefix prefix_;
   std::array<std::byte, kMaxMessageBytes> message_{};
+  std::vector<std::byte> trial_;
 };
 
 class Dialling final : public Exchange {
@@ -198,25 +235,40 @@ class Dialling final : public Exchange {
   Dialling(EventLoop& loop, Credentials credentials, Done<Connection> done)
       : Exchange(loop, std::move(done)), credentials_(std::move(credentials)) {}
 
-  void start(EventLoop& loop, const config::Node& node, Lane lane, Shortcut shortcut) {
+  // The control lane must work whatever becomes of large packets, and has few bytes to gain on.
+  void start(const config::Node& node, Lane lane, Shortcut shortcut) {
+    node_ = node;
     hello_ = {.cluster = credentials_.cluster,
               .to = node.id,
               .from = credentials_.self,
               .generation = credentials_.generation,
               .lane = lane,
-              .nonce = make_nonce(),
               .shortcut = std::move(shortcut),
               .home = credentials_.home};
+    connect(lane == Lane::kBulk ? Packets::kLarge : Packets::kOrdinary);
+  }
+
+ private:
+  // If the listener's packet is the one that is lost, this end sees only the connection break.
+  void report(Status cause) override {
+    if (!std::exchange(is_on_trial_, false)) return Exchange::report(std::move(cause));
+    fell_back_ = true;
+    connect(Packets::kOrdinary);
+  }
+
+  void connect(Packets packets) {
     connector_ = connect_to(
-        loop, node, weakly(weak_from_this(), [this](Result<std::unique_ptr<Stream>> stream) {
+        loop(), node_, packets,
+        weakly(weak_from_this(), [this, packets](Result<std::unique_ptr<Stream>> stream) {
           if (!stream.ok()) return report(stream.status());
           begin(std::move(*stream));
+          hello_.trial_bytes = packets == Packets::kLarge ? large_packet_bytes(this->stream()) : 0;
           greet();
         }));
   }
 
- private:
   void greet() {
+    hello_.nonce = make_nonce();
     hello_.encrypt = must_encrypt(credentials_, stream());
     const Greeting greeting{credentials_.options.version, wire::encode_flat(hello_)};
     say(greeting);
@@ -230,16 +282,30 @@ class Dialling final : public Exchange {
       if (!is_proved) return fail(wrong_key());
       say(Proof{keys.dialler_proof});
       expect<Welcome>([this, keys](const Welcome& welcome) {
-        const auto& [program, user] = hello_.shortcut;
-        Connection connection = connection_for(peer_at({hello_.to, program}, user, hello_.lane),
-                                               Side::kDialler, hello_, keys);
-        connection.home = welcome.home;
-        succeed(std::move(connection));
+        if (hello_.trial_bytes == 0) return finish(keys, welcome);
+        is_on_trial_ = true;
+        send_trial(hello_.trial_bytes);
+        expect_trial(hello_.trial_bytes, [this, keys, welcome] {
+          say(TrialPassed{hello_.trial_bytes});
+          finish(keys, welcome);
+        });
       });
     });
   }
 
+  void finish(const SessionKeys& keys, const Welcome& welcome) {
+    const auto& [program, user] = hello_.shortcut;
+    Connection connection = connection_for(peer_at({hello_.to, program}, user, hello_.lane),
+                                           Side::kDialler, hello_, keys);
+    connection.home = welcome.home;
+    connection.fell_back = fell_back_;
+    succeed(std::move(connection));
+  }
+
   Credentials credentials_;
+  config::Node node_;
+  bool is_on_trial_ = false;
+  bool fell_back_ = false;
   Hello hello_;
   std::shared_ptr<void> connector_;
 };
@@ -273,8 +339,16 @@ class Admitting final : public Exchange {
     say(Welcome{credentials_.home});
     expect<Proof>([this, keys](const Proof& reply) {
       if (!same(reply.proof, keys.dialler_proof)) return fail(wrong_key());
-      succeed(connection_for(dialler_in(hello_), Side::kListener, hello_, keys));
+      if (hello_.trial_bytes == 0) return finish(keys);
+      expect_trial(hello_.trial_bytes, [this, keys] {
+        send_trial(hello_.trial_bytes);
+        expect<TrialPassed>([this, keys](const TrialPassed&) { finish(keys); });
+      });
     });
+  }
+
+  void finish(const SessionKeys& keys) {
+    succeed(connection_for(dialler_in(hello_), Side::kListener, hello_, keys));
   }
 
   // The key that the dialler must hold, to be who it says it is.
@@ -327,7 +401,7 @@ class Admitting final : public Exchange {
 
 class Securing final : public Exchange {
  public:
-  Securing(EventLoop& loop, Done<Connection> done) : Exchange(loop, std::move(done)), loop_(loop) {}
+  using Exchange::Exchange;
 
   void start(std::unique_ptr<Stream> stream, Side side, const config::Secret& key) {
     stream->encrypt(side, key);
@@ -338,26 +412,24 @@ class Securing final : public Exchange {
  private:
   // The turn owns the stream meanwhile, as this object may be destroyed.
   void shake_hands() {
-    if (!loop_.has_movers()) return go_on(stream().shake_hands());
+    if (!loop().has_movers()) return go_on(stream().shake_hands());
     struct Turn {
       std::unique_ptr<Stream> stream;
       Result<bool> finished = false;
     };
     const auto turn = std::make_shared<Turn>();
     swap_stream(turn->stream);
-    loop_.offload_to_mover([turn] { turn->finished = turn->stream->shake_hands(); },
-                           weakly(weak_from_this(), [this, turn] {
-                             swap_stream(turn->stream);
-                             is_overdue() ? give_up() : go_on(turn->finished);
-                           }));
+    loop().offload_to_mover([turn] { turn->finished = turn->stream->shake_hands(); },
+                            weakly(weak_from_this(), [this, turn] {
+                              swap_stream(turn->stream);
+                              is_overdue() ? give_up() : go_on(turn->finished);
+                            }));
   }
 
   void go_on(const Result<bool>& finished) {
     if (!finished.ok()) return fail(finished.status());
     *finished ? succeed({}) : when_readable([this] { shake_hands(); });
   }
-
-  EventLoop& loop_;
 };
 
 }  // namespace
@@ -366,7 +438,7 @@ std::shared_ptr<void> dial(EventLoop& loop, const Credentials& credentials,
                            const config::Node& node, Lane lane, Shortcut shortcut,
                            Done<Connection> done) {
   auto dialling = std::make_shared<Dialling>(loop, credentials, std::move(done));
-  dialling->start(loop, node, lane, std::move(shortcut));
+  dialling->start(node, lane, std::move(shortcut));
   return dialling;
 }
 

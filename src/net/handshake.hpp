@@ -40,6 +40,7 @@ struct Connection {
   Side side{};
   // Set while TLS has still to start. It is good for this connection alone.
   std::optional<config::Secret> tls_key;
+  bool fell_back = false;  // To ordinary packets, as large ones were lost. Only the dialler knows.
   TARN_FIELDS(peer, side, tls_key)
 
   ProgramId program{};     // As in Shortcut.

@@ -52,6 +52,9 @@ class Link : public std::enable_shared_from_this<Link> {
   bool usable() const { return !closed_ && !retired_; }
   bool was_opened() const { return was_opened_; }
   std::size_t queued_bytes() const { return pipe_->outbox.bytes(); }
+  bool has_large_packets() const { return has_large_packets_; }
+  // Null unless it is open. Only for asking about, as a mover may be using it.
+  Stream* stream() const { return pipe_->stream.get(); }
 
   // All that is sent in one turn of the loop leaves together.
   void send(const Header& header, Payload payload);
@@ -106,6 +109,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::size_t calls_ = 0;
   Duration linger_{};
   bool was_opened_ = false;
+  bool has_large_packets_ = false;
   bool reading_stopped_ = false;
   bool read_put_off_ = false;
   bool flush_scheduled_ = false;

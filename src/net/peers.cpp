@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "net/tcp.hpp"
+#include "net/weakly.hpp"
 
 namespace tarn::net {
 namespace {
+
+constexpr Duration kFallBackFor = std::chrono::minutes(1);
 
 Status another_copy() {
   return {Code::kDenied,
@@ -67,10 +70,17 @@ Result<Link*> Peers::link_to(NodeId node, Lane lane) {
   link->await(
       dial(nodes_[*rank], lane, {}, [this, link = link.get()](Result<Connection> connection) {
         note_dial(link->peer(), connection.status());
+        if (connection.ok() && connection->fell_back) retry_large_packets_later(*link);
         connection.ok() ? open_when_secure(loop_, *link, std::move(*connection))
                         : link->close(connection.status());
       }));
   return link.get();
+}
+
+// The loss may have been brief, and nodes stay connected for months.
+void Peers::retry_large_packets_later(Link& link) {
+  if (credentials_.self.role != Caller::Role::kNode) return;
+  loop_.after(kFallBackFor, weakly(link.weak_from_this(), [&link] { link.retire(); }));
 }
 
 // A node that returns calls its peers, which ends their pauses. It can't call clients.

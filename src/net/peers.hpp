@@ -52,6 +52,7 @@ class Peers {
   std::shared_ptr<void> dial(const config::Node& node, Lane lane, Shortcut shortcut,
                              Done<Connection> done);
   void note_dial(const Peer& peer, const Status& outcome);
+  void retry_large_packets_later(Link& link);
   bool is_same_copy(std::uint64_t home);
   Slot& slot_for(NodeId node, Lane lane) { return slots_[node][static_cast<std::size_t>(lane)]; }
 

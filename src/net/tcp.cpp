@@ -1,6 +1,7 @@
 #include "net/tcp.hpp"
 
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <asio/ip/tcp.hpp>
@@ -23,9 +24,16 @@ constexpr int kDeadPeerSeconds = 10;
 // A shortcut's calls have another way, which is watched for cuts, so it is given up much sooner.
 constexpr int kDeadShortcutSeconds = 2;
 
-// What an ordinary Ethernet packet holds, even over IPv6. One switch that is not set up for jumbo
-// frames loses them without a word, and passes the pings that would show it.
-constexpr int kLargestSegment = 1440;
+// What an ordinary Ethernet packet holds.
+constexpr int kOrdinarySegmentOverIpv6 = 1440;
+constexpr unsigned kOrdinarySegmentOverIpv4 = 1460;
+
+tcp_info facts_of(Stream& stream) {
+  tcp_info facts{};
+  socklen_t size = sizeof facts;
+  getsockopt(stream.socket(), IPPROTO_TCP, TCP_INFO, &facts, &size);
+  return facts;
+}
 
 void set_option(Stream& stream, int level, int name, int value) {
   setsockopt(stream.socket(), level, name, &value, sizeof value);
@@ -62,8 +70,8 @@ bool is_numeric(const std::string& host) {
 
 class Connector : public std::enable_shared_from_this<Connector> {
  public:
-  Connector(EventLoop& loop, Done<std::unique_ptr<Stream>> done)
-      : loop_(loop), done_(std::move(done)) {}
+  Connector(EventLoop& loop, Packets packets, Done<std::unique_ptr<Stream>> done)
+      : loop_(loop), packets_(packets), done_(std::move(done)) {}
 
   void start(const config::Node& node) {
     if (is_numeric(node.host)) {
@@ -97,8 +105,8 @@ class Connector : public std::enable_shared_from_this<Connector> {
     if (!opened.ok()) return try_next(opened.status());
     stream_ = std::move(*opened);
     // It binds the other end too.
-    if (!address.address().is_loopback())
-      set_option(*stream_, IPPROTO_TCP, TCP_MAXSEG, kLargestSegment);
+    if (packets_ == Packets::kOrdinary && !address.address().is_loopback())
+      set_option(*stream_, IPPROTO_TCP, TCP_MAXSEG, kOrdinarySegmentOverIpv6);
     if (connect(stream_->socket(), address.data(), address.size()) != 0 && errno != EINPROGRESS) {
       return try_next(system_fault(errno));
     }
@@ -123,6 +131,7 @@ class Connector : public std::enable_shared_from_this<Connector> {
   }
 
   EventLoop& loop_;
+  Packets packets_;
   std::shared_ptr<void> lookup_;
   Done<std::unique_ptr<Stream>> done_;
   Addresses addresses_;
@@ -150,9 +159,9 @@ std::string describe(const config::Node& node) {
   return fmt::format("node {} at {}:{}", number(node.id), node.host, node.port);
 }
 
-std::shared_ptr<void> connect_to(EventLoop& loop, const config::Node& node,
+std::shared_ptr<void> connect_to(EventLoop& loop, const config::Node& node, Packets packets,
                                  Done<std::unique_ptr<Stream>> done) {
-  auto connector = std::make_shared<Connector>(loop, std::move(done));
+  auto connector = std::make_shared<Connector>(loop, packets, std::move(done));
   connector->start(node);
   return connector;
 }
@@ -187,6 +196,24 @@ Result<std::unique_ptr<Stream>> accept_from(EventLoop& loop, Stream& listener) {
 }
 
 void tune_as_shortcut(Stream& stream) { break_after(stream, kDeadShortcutSeconds); }
+
+std::uint16_t large_packet_bytes(Stream& stream) {
+  const unsigned bytes = peer_is_loopback(stream) ? 0 : facts_of(stream).tcpi_snd_mss;
+  return bytes > kOrdinarySegmentOverIpv4 ? std::min<unsigned>(bytes, UINT16_MAX) : 0;
+}
+
+Delivery delivery_on(Stream& stream) {
+  const tcp_info facts = facts_of(stream);
+  int pending_bytes = 0;
+  ioctl(stream.socket(), TIOCOUTQ, &pending_bytes);
+  return {pending_bytes > 0, facts.tcpi_retransmits,
+          std::chrono::milliseconds(facts.tcpi_last_data_recv)};
+}
+
+void reset_on_close(Stream& stream) {
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  setsockopt(stream.socket(), SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
 
 std::uint16_t local_port(Stream& stream) {
   Tcp::endpoint address;
