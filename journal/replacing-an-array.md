@@ -15,4 +15,4 @@ see, or a day that was appended meanwhile. That field makes catalog format 5. Th
 Two things turned up on the way. Shares belong to an array and not to its name, so a correction would have locked out every reader, and the new array now inherits them.
 And `open_dataset` opened a prefix's arrays one by one, so it could have got some old and some new. It now looks again afterwards.
 
-The catalog doesn't see writes to elements. One that another program makes during the save goes with the old array, as it would before any overwrite.
+The catalog doesn't see writes to elements. So a save that reads the old array [looks for them itself](bugs/replace-lost-others-writes.md).

@@ -90,3 +90,26 @@ def test_an_append_during_the_save_is_kept(monkeypatch: pytest.MonkeyPatch, tmp_
     with pytest.raises(tarn.Conflict):
         tarn.save(doubled * 2, name, mode="w")
     assert tarn.open(name)[:, 0].tolist() == [2, 2, 2, 3, 4]
+
+
+def test_a_write_during_the_save_is_kept(monkeypatch: pytest.MonkeyPatch) -> None:
+    old, save = tarn.save(xr.DataArray([1.0, 2]), name := new_name()), _native.save
+
+    def save_and_swap(*arguments: Any) -> Any:
+        made = save(*arguments)
+        tarn.open(name)[:] = tarn.open(name)[::-1]
+        return made
+
+    monkeypatch.setattr(_native, "save", save_and_swap)
+    with pytest.raises(tarn.Conflict, match="written to it"):
+        tarn.save(old * 2, name, mode="w")
+    assert tarn.open(name)[:].tolist() == [2, 1]
+    assert tarn.save(xr.DataArray([7]), name, mode="w") == 7  # It only assigns, so it comes second.
+
+
+def test_a_dataset_does_not_pass_for_an_arrays_successor() -> None:
+    tarn.save(xr.DataArray([1.0]), name := new_name())
+    with pytest.raises(ValueError, match="give the prefix"):
+        tarn.save(tarn.open_dataset(name) * 2, name, mode="w")
+    tarn.save(tarn.open_dataset(name) * 2, name.removesuffix("v"), mode="w")
+    assert tarn.names(name) == [name] and tarn.open(name)[0] == 2

@@ -128,6 +128,12 @@ Opened create(const std::string& name, ElementType type, const detail::AnyDomain
   return {std::move(record), handle};
 }
 
+std::optional<Opened> already_open(const Record& record) {
+  const auto known = program("tarn::open").arrays.find(record.id);
+  if (!known) return std::nullopt;
+  return Opened{record.with_length(known->spec.layout.length()), handle_for(*known)};
+}
+
 Opened open(const std::string& name, const std::function<void(const Record&)>& check) {
   loops::Arrays& arrays = program("tarn::open").arrays;
   // Another thread may come to know a greater length after the look-up. If the next is short too,
@@ -137,8 +143,8 @@ Opened open(const std::string& name, const std::function<void(const Record&)>& c
     check_sound(record);
     if (check) check(record);
     // If it has grown, its handles are replaced, but not under a step that may have used them.
-    if (const auto known = arrays.find(record.id); known && open_step() != nullptr)
-      return {record.with_length(known->spec.layout.length()), handle_for(*known)};
+    if (open_step() != nullptr)
+      if (auto known = already_open(record)) return std::move(*known);
     longer = arrays.add(record, longer);
     if (longer->spec.layout == record.layout) return {std::move(record), handle_for(*longer)};
   }

@@ -37,6 +37,8 @@ Opened create(const std::string& name, ElementType type, const detail::AnyDomain
               const Attributes& attributes);
 // `check` may refuse the array before any handle on it is replaced.
 Opened open(const std::string& name, const std::function<void(const Record&)>& check = {});
+// The handle that this program has on the array, if any, and the record at that handle's length.
+std::optional<Opened> already_open(const Record& record);
 
 // Leaves no handle behind.
 Record create_record(const std::string& name, ElementType type, const detail::AnyDomain& domain,

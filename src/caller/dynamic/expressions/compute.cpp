@@ -74,6 +74,8 @@ class Plan {
     }
   }
 
+  void add(const std::function<void()>& stage) { stages_.push_back(stage); }
+
   void run(const Checkpoint& checkpoint) const {
     const auto run_all = [&] {
       for (const auto& stage : stages_) {
@@ -184,8 +186,10 @@ class Plan {
 
 }  // namespace
 
-Results::Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint) {
+Results::Results(const std::vector<Expression>& expressions,
+                 const std::vector<std::function<void()>>& others, const Checkpoint& checkpoint) {
   Plan plan;
+  for (const auto& other : others) plan.add(other);
   for (const Expression& expression : expressions)
     arrays_.push_back(plan.add(expression, names_.emplace_back().text()));
   plan.run(checkpoint);
@@ -199,6 +203,13 @@ void Results::hand_over(std::size_t which, const std::string& name,
                         const Attributes& attributes) const {
   rename(names_[which].text(), name);
   set_attributes(name, {attributes.begin(), attributes.end()});
+}
+
+bool any_reads(const std::vector<Expression>& expressions, const Array& array) {
+  for (const Expression& expression : expressions)
+    for (const Expression& node : nodes_of(expression))
+      if (node->kind == kArray && node->array.slot() == array.slot()) return true;
+  return false;
 }
 
 void compute_values(const std::vector<Reading>& readings, const Checkpoint& checkpoint) {

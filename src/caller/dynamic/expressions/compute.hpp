@@ -15,7 +15,9 @@ using Checkpoint = std::function<void()>;
 // The values of some expressions, each in a hidden array for as long as this lives.
 class Results {
  public:
-  Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint);
+  // Each of `others` runs on the same snapshot, and may only read.
+  Results(const std::vector<Expression>& expressions,
+          const std::vector<std::function<void()>>& others, const Checkpoint& checkpoint);
 
   // In row-major order.
   void read(std::size_t which, std::span<std::byte> values) const;
@@ -26,6 +28,8 @@ class Results {
   std::deque<PendingName> names_;
   std::vector<Array> arrays_;
 };
+
+bool any_reads(const std::vector<Expression>& expressions, const Array& array);
 
 struct Reading {
   Expression expression;
