@@ -6,3 +6,4 @@
 - **Fix:** it keeps [a digest](../dates-on-the-cluster.md#coordinates-that-are-too-large-to-keep). An array that 0.3.0 made has none.
 - **Tests:** `files/append_skips_huge_coordinate`.
 - **Cost:** the import of a single file now reads that coordinate too.
+- **Later:** a tester (model) found that text of over 2^26 characters had no digest, and that Python compared no text. NetCDF's is now read in parts (`files/append_skips_huge_text`).

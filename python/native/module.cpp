@@ -217,12 +217,17 @@ std::set<std::string> placing_labels(const Handle& self) {
 
 void check_digest(const Handle& self, const std::string& name,
                   const std::vector<std::string>& dimensions, const Shape& extents,
-                  const py::object& numbers, const std::string& units) {
+                  const py::object& values, const std::string& units) {
   labels::Field given;
   labels::Label& label = given.labels[name];
-  label.values = values_from(numbers);
+  if (py::isinstance<py::list>(values)) {
+    label.text = values.cast<labels::Strings>();
+  } else {
+    label.values = values_from(values);
+  }
   label.variable = {name, label.values.type, dimensions, extents, {{"units", units}}};
-  if (std::cmp_not_equal(label.values.size(), dynamic::count_of(extents)))
+  if (std::cmp_not_equal(label.text ? label.text->size() : label.values.size(),
+                         dynamic::count_of(extents)))
     throw std::invalid_argument("the values do not fit their extents");
   const labels::Field field = labels::load(self);
   try {

@@ -23,10 +23,11 @@ def _check(handle: _native.Handle, value: Any, name: str, units: str, dims: list
             _check(handle, item, name, units, dims)
         return
     given = source_of(value).coordinate(name)
-    if given is None or given.values.dtype.kind not in "iuf":
+    if given is None or given.values.dtype.kind not in "iufU":
         return
     values, order = given.values, [str(dim) for dim in given.dims]
     if sorted(order) == sorted(dims):
         values, order = values.transpose([order.index(dim) for dim in dims]), dims
     units = str(given.attributes.get("units", units))
-    handle.check_digest(name, order, values.shape, native_numbers(values), units)
+    native = values.ravel().tolist() if values.dtype.kind == "U" else native_numbers(values)
+    handle.check_digest(name, order, values.shape, native, units)

@@ -40,7 +40,13 @@ class Handle:
     def placing_labels(self) -> set[str]: ...
     # Raises ValueError unless this is the coordinate of which the array keeps a digest.
     def check_digest(
-        self, name: str, dimensions: list[str], shape: _Shape, values: Values, units: str, /
+        self,
+        name: str,
+        dimensions: list[str],
+        shape: _Shape,
+        values: Values | list[str],
+        units: str,
+        /,
     ) -> None: ...
     # Each takes two values. The first is the operand and the result; the second is `desired`.
     def read(self, index: _Shape, pair: _Buffer, /) -> None: ...

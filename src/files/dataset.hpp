@@ -47,6 +47,8 @@ struct Stored : Variable {
 };
 
 // The elements of a variable of text, such as the names of stations.
+constexpr Index kMostTextElements = Index{1} << 26;  // In one read.
+
 struct Text {
   std::vector<std::string> dimensions;   // Without one that only runs along each line.
   std::optional<labels::Strings> lines;  // None if they can't be read.
@@ -66,6 +68,13 @@ class Reader {
   // For a variable that is not numbers. The last axis of one of characters runs along each line,
   // unless `is_one_letter_each`.
   virtual Text read_text(const Stored& variable, bool is_one_letter_each) const = 0;
+  // The same for a region of whole lines. A format may have none to give unless that is all of
+  // them.
+  virtual Text read_lines(const Stored& variable, bool is_one_letter_each,
+                          const Region& region) const {
+    return region.extents == variable.extents ? read_text(variable, is_one_letter_each)
+                                              : Text{variable.dimensions};
+  }
 };
 
 // What an export puts in one file.

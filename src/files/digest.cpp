@@ -53,7 +53,8 @@ void Digest::add(const Label& part, const Shape& first) {
       for (Index k = 0; k < length; ++k) {
         if (part.text) {
           const std::string& line = (*part.text)[row + k];
-          exact_ += XXH3_64bits_withSeed(line.data(), line.size(), start + k);
+          const std::size_t unpadded = line.find_last_not_of(' ') + 1;
+          exact_ += XXH3_64bits_withSeed(line.data(), unpadded, start + k);
         } else {
           const T number = part.values.elements<T>()[row + k];
           exact_ += hash_at(start + k, number);

@@ -20,6 +20,21 @@ bool is_too_large(const Stored& label, Index most) {
   return dynamic::count_of(label.extents) * static_cast<Index>(size_of(label.type)) > most;
 }
 
+// The parts in which to read a label that is too large to keep. None cuts a line of text.
+std::vector<Region> tiles_of(const Stored& label) {
+  if (label.holds.empty())
+    return plan_tiles(label.extents, Shape(label.extents.size(), 1), label.chunk, sizeof(Number))
+        .tiles;
+  Shape rows = label.extents;
+  rows[0] = std::max<Index>(1, kMostTextElements / (dynamic::count_of(rows) / rows[0]));
+  const Region all = dynamic::whole(label.extents);
+  std::vector<Region> tiles;
+  dynamic::for_each_cell(all, rows, [&](const Shape& /*position*/, const Region& cell) {
+    tiles.push_back(dynamic::intersection(cell, all));
+  });
+  return tiles;
+}
+
 // The paths that a reference may mean, nearest first (CF 2.7).
 std::vector<std::string> paths_for(const std::string& user, const std::string& reference) {
   std::vector<std::string> paths;
@@ -284,12 +299,14 @@ class LabelReader {
     if (const auto known = kept_.find(stored.name); known != kept_.end()) return known->second;
     std::string name = Path(stored.name).filename();
     std::string reason = misfit(stored, key);
-    if (is_too_large(stored, kMostLabelBytes) && key != "ancillary_variables" &&
+    const bool is_long_text =
+        !stored.holds.empty() && dynamic::count_of(stored.extents) > kMostTextElements;
+    if ((is_long_text || is_too_large(stored, kMostLabelBytes)) && key != "ancillary_variables" &&
         key != "cell_measures")
       large_places_.push_back(stored);
     Text text;
     if (reason.empty() && !stored.holds.empty()) {
-      text = read_text(stored);
+      text = read_text(stored, dynamic::whole(stored.extents));
       if (!text.lines) reason = "it holds " + stored.holds;
       if (!text.lines && key != "ancillary_variables") result_.unread[name] = text.dimensions;
     }
@@ -308,37 +325,35 @@ class LabelReader {
 
   void add_digest(const Stored& stored) {
     const std::string name = Path(stored.name).filename();
+    std::optional<Digest> digest;
     Label part;
-    if (!stored.holds.empty()) {
-      Text text = read_text(stored);
-      if (!text.lines) {
+    Stored piece = stored;
+    piece.written.reset();
+    for (const Region& tile : tiles_of(stored)) {
+      piece.extents = tile.extents;
+      if (stored.holds.empty()) {
+        part = decoded(piece, reader_.read(stored, tile), {.by_limits = false}, readings_);
+      } else if (Text text = read_text(stored, tile); text.lines) {
+        part = text_label(piece, std::move(text));
+      } else {
         result_.unread[name] = text.dimensions;
         return;
       }
-      part = text_label(stored, std::move(text));
+      if (!digest)
+        digest.emplace(Shape(stored.extents.begin(),
+                             stored.extents.begin() + std::ssize(part.variable.extents)));
+      digest->add(part, tile.first);
     }
-    Digest digest(part.text ? part.variable.extents : stored.extents);
-    if (part.text) {
-      digest.add(part, Shape(stored.extents.size()));
-    } else {
-      const Shape one(stored.extents.size(), 1);
-      Stored piece = stored;
-      piece.written.reset();
-      for (const Region& tile :
-           plan_tiles(stored.extents, one, stored.chunk, sizeof(Number)).tiles) {
-        piece.extents = tile.extents;
-        part = decoded(piece, reader_.read(stored, tile), {.by_limits = false}, readings_);
-        digest.add(part, tile.first);
-      }
-    }
-    result_.field.file_attributes[std::string(kDigestPrefix) + name] = digest.lines(part.variable);
+    if (!digest) return;
+    result_.unread.erase(name);
+    result_.field.file_attributes[std::string(kDigestPrefix) + name] = digest->lines(part.variable);
   }
 
-  Text read_text(const Stored& stored) const {
+  Text read_text(const Stored& stored, const Region& region) const {
     const bool is_one_letter_each =
         !stored.dimensions.empty() &&
         std::ranges::count(main_.dimensions, stored.dimensions.back()) > 0;
-    Text text = reader_.read_text(stored, is_one_letter_each);
+    Text text = reader_.read_lines(stored, is_one_letter_each, region);
     if (text.lines && !text.is_utf8 &&
         !convert_to_utf8(*text.lines, labels::text_of(stored.attributes, "_Encoding")))
       warnings_.add(

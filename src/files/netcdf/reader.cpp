@@ -224,27 +224,31 @@ class NetcdfReader : public Reader {
   }
 
   Text read_text(const Stored& variable, bool is_one_letter_each) const override {
-    constexpr Index kMostElements = Index{1} << 26;
+    return read_lines(variable, is_one_letter_each, dynamic::whole(variable.extents));
+  }
+
+  Text read_lines(const Stored& variable, bool is_one_letter_each,
+                  const Region& region) const override {
     const Address address = addresses_.at(variable.name);
     Text text{variable.dimensions};
     nc_type type = NC_NAT;
-    if (dynamic::count_of(variable.extents) > kMostElements) return text;
+    if (dynamic::count_of(region.extents) > kMostTextElements) return text;
     {
       const netcdf::Lock lock;
       check(nc_inq_vartype(address.group, address.id, &type));
       if (type == NC_STRING) {
-        std::vector<char*> lines(dynamic::count_of(variable.extents));
-        check(nc_get_var_string(address.group, address.id, lines.data()));
+        std::vector<char*> lines(dynamic::count_of(region.extents));
+        check(nc_get_vara_string(address.group, address.id, netcdf::sizes_of(region.first).data(),
+                                 netcdf::sizes_of(region.extents).data(), lines.data()));
         text.lines = take_strings(lines);
       }
     }
     if (type == NC_CHAR) {
-      Shape extents = variable.extents;
+      Shape extents = region.extents;
       if (!is_one_letter_each) extents.pop_back();
-      if (dynamic::count_of(extents) > kMostElements) return text;
+      if (dynamic::count_of(extents) > kMostTextElements) return text;
       text.dimensions.resize(extents.size());
-      text.lines =
-          lines_of(read(variable, dynamic::whole(variable.extents)), dynamic::count_of(extents));
+      text.lines = lines_of(read(variable, region), dynamic::count_of(extents));
     }
     return text;
   }
