@@ -102,6 +102,8 @@ def aligned(value: Any, values: NDArray[Any], target: Target, loosely: bool = Fa
     axes = {**{dim: dim for dim in source.dims}, **renamed, **placed}
     lined = lined_up(values, [axes[dim] for dim in source.dims], target.dims)
     _check_coordinates(source, target, axes, renamed)
+    if source.levels:
+        _check_named_levels(source, target, axes)
     for dim in source.levels or placed:
         _check_axis(source, dim, target, axes[dim])
     return lined
@@ -133,12 +135,33 @@ def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
     others = [source.coordinate(other) for other in source.dims if other != dim]
     if any(other is not None and other.quantity == "date" for other in others):
         return True
-    return not CYCLES.search(str(dim)) and any(CYCLES.search(str(one)) for one in target.dims)
+    if own is not None:
+        rivals = [one for one in target.coordinates().values() if dim not in one.dims]
+        return not agree(given, own) and any(agree(given, one) for one in rivals)
+    as_long = [one for one, size in zip(target.dims, target.shape) if size == given.values.size]
+    cycles = [one for one in as_long if one not in source.dims and CYCLES.search(str(one))]
+    if cycles and (dim, dim) not in zip(reversed(source.dims), reversed(target.dims)):
+        raise ValueError(
+            f"the table's {dim!r} holds no dates, so it may be meant for the axis {dim!r} or for "
+            f"{cycles[0]!r}. Convert it to dates, or rename it with rename_axis(). {BY_POSITION}"
+        )
+    return False
+
+
+def _claims_of_levels(source: Source, dim: Hashable, target: Target, free: Dims) -> Dims:
+    """The axes that the levels of a table's index are named after, or whose dates they hold."""
+    levels = source.levels.get(dim, [])
+    if len(levels) < 2:
+        return []
+    own = target.coordinates()
+    named = [one for one in free if any(source.coordinate(one) is level for level in levels)]
+    quantities = {level.quantity for level in levels} - {""}
+    return named or [one for one in free if one in own and own[one].quantity in quantities]
 
 
 def _places_of(source: Source, target: Target) -> tuple[dict[Any, Any], dict[Any, Any]]:
     """The target's axes for those whose names the array lacks: first for any that hold the same
-    quantity, as `latitude` and `lat` do, and then for the rest, by position.
+    quantity, as `latitude` and `lat` do, and then for the rest, by their levels or by position.
     """
     strange = [
         dim
@@ -146,7 +169,7 @@ def _places_of(source: Source, target: Target) -> tuple[dict[Any, Any], dict[Any
         if dim not in target.array_dims or _may_be_misnamed(source, dim, target)
     ]
     free = [dim for dim in target.dims if dim not in source.dims or dim in strange]
-    renamed = {}
+    renamed, placed = {}, {}
     for dim in strange:
         given = source.coordinate(dim)
         if given is None or not given.quantity:
@@ -156,8 +179,12 @@ def _places_of(source: Source, target: Target) -> tuple[dict[Any, Any], dict[Any
         if len(alike) == 1:
             renamed[dim] = alike[0]
             free.remove(alike[0])
-    rest = [dim for dim in strange if dim not in renamed]
-    return renamed, dict(zip(reversed(rest), reversed(free)))
+    for dim in strange:
+        if len(claims := _claims_of_levels(source, dim, target, free)) == 1:
+            placed[dim] = claims[0]
+            free.remove(claims[0])
+    rest = [dim for dim in strange if dim not in renamed and dim not in placed]
+    return renamed, placed | dict(zip(reversed(rest), reversed(free)))
 
 
 def lined_up(values: NDArray[Any], own: Dims, dims: Dims) -> NDArray[Any]:
@@ -207,6 +234,21 @@ def _check_coordinates(
                 _refuse(name, given, wanted)
 
 
+def _check_named_levels(source: Source, target: Target, axes: Mapping[Any, Any]) -> None:
+    """One that has a coordinate's name and kind must agree with it, whatever else does."""
+    for name, wanted in target.coordinates().items():
+        given = source.coordinate(name)
+        if given is not None and (axes[given.dims[0]],) == wanted.dims:
+            if _is_of_kind(given, wanted) and not agree(given, wanted):
+                _refuse(name, given, wanted)
+
+
+def _is_of_kind(given: Coordinate, wanted: Coordinate) -> bool:
+    if "date" in (given.quantity, wanted.quantity):
+        return given.quantity == wanted.quantity
+    return given.sort == wanted.sort
+
+
 def _can_follow(given: Coordinate, wanted: Coordinate, matches: Callable[..., bool]) -> bool:
     """Whether they agree at every element. One may have axes along which the other is constant."""
     dims = list(dict.fromkeys([*wanted.dims, *given.dims]))
@@ -225,12 +267,17 @@ def _check_axis(source: Source, dim: Hashable, target: Target, place: Hashable) 
     main = source.coordinate(dim)
     labels = source.levels.get(dim, [main] if main is not None and main.dims == (dim,) else [])
     names = sorted(own, key=lambda name: name != place)
-    if labels and not any(agree(given, own[name]) for name in names for given in labels):
+    fitting = [given for given in labels if any(agree(given, own[name]) for name in names)]
+    if len(fitting) < len(labels) and _distinct_rows(fitting) < _distinct_rows(labels):
         _refuse(names[0], labels[0], own[names[0]])
     if not labels and dim in source.levels and place in own:  # Its rows' numbers may be labels.
         rows = Coordinate((dim,), np.arange(own[place].values.size), {})
         if own[place].sort == "numbers" and is_reordered(rows, own[place]):
             _refuse(place, rows, own[place])
+
+
+def _distinct_rows(levels: list[Coordinate]) -> int:
+    return len(set(zip(*(level.values.tolist() for level in levels))))
 
 
 def _refuse(name: Hashable, given: Coordinate, wanted: Coordinate) -> NoReturn:

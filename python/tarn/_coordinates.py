@@ -114,7 +114,7 @@ def are_same(given: Coordinate, wanted: Coordinate, within: np.timedelta64 = EXA
     if has_other_units or first.dtype.kind in "mMO":
         calendars, first = _comparable(given.decoded())
         others, second = _comparable(wanted.decoded())
-        if calendars != others:
+        if calendars != others or first.shape != second.shape:  # As for tuples.
             return False
     kinds = {first.dtype.kind, second.dtype.kind}
     if kinds <= set("iuf"):

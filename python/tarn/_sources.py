@@ -84,6 +84,7 @@ def _counts_rows(index: Any) -> bool:
 def _of_pandas(value: Any) -> Source:
     dims: list[Hashable] = []
     named: dict[Hashable, Coordinate] = {}
+    constant: dict[Hashable, Coordinate] = {}
     levels: dict[Hashable, list[Coordinate]] = {}
     for axis, index in enumerate(value.axes):
         every = [index.get_level_values(k) for k in range(index.nlevels)]
@@ -91,11 +92,15 @@ def _of_pandas(value: Any) -> Source:
         dims.append(varying[0].name or axis if len(varying) == 1 else axis)
         dims[-1] = axis if dims[-1] in dims[:-1] else dims[-1]
         levels[dims[-1]] = []
-        for level in [] if _counts_rows(index) else varying:
+        for level in [] if _counts_rows(index) else every:
             one = _decoded(Coordinate((dims[-1],), _labels_in(level), {}), dims)
-            levels[dims[-1]].append(one := one._replace(is_of_table=True))
-            named.setdefault(dims[-1] if len(varying) == 1 else level.name, one)
-    return Source(tuple(dims), value.attrs, named.get, levels=levels)
+            one = one._replace(is_of_table=True)
+            if any(level is other for other in varying):
+                levels[dims[-1]].append(one)
+                named.setdefault(dims[-1] if len(varying) == 1 else level.name, one)
+            else:
+                constant[level.name] = one
+    return Source(tuple(dims), value.attrs, (constant | named).get, levels=levels)
 
 
 def _decoded(one: Coordinate, dims: Sequence[Hashable], is_raw: bool = True) -> Coordinate:

@@ -262,6 +262,41 @@ def test_an_index_of_several_levels_needs_one_that_names_the_elements() -> None:
             assert takes(array, pd.Series([1.0, 2, 3], index)) == is_taken, index
 
 
+def by_levels(**levels: Any) -> Any:
+    return pd.DataFrame({**levels, "v": [1.0, 2, 3]}).set_index(list(levels)).v
+
+
+def test_no_level_may_contradict_the_coordinate_of_its_name() -> None:
+    array, rising, falling = saved(level=[1, 2, 3]), [1, 2, 3], [3, 2, 1]
+    assert takes(array, by_levels(rank=falling, level=rising))
+    for wrong in falling, [3, 3, 3]:
+        assert not takes(array, by_levels(rank=rising, level=wrong))
+    assert not takes(saved(time=THREE_DAYS), by_levels(start=THREE_DAYS, time=THREE_DAYS.shift(1)))
+    coords = {"station": rising, "code": ("station", falling), "region": ("station", [7, 7, 8])}
+    tarn.save(xr.DataArray(np.zeros(3), coords, ["station"]), name := new_name())
+    assert takes(tarn.open(name), series(falling, "code"))
+    assert not takes(tarn.open(name), series(falling, "station"))
+    assert not takes(tarn.open(name), by_levels(region=[7, 7, 8], site=[2, 1, 3]))
+
+
+def test_a_level_says_which_axis_a_series_lies_along() -> None:
+    array = saved(time=THREE_DAYS, y=[0, 1, 2], lead=[0, 1, 2])
+    for given, axis in [
+        (by_levels(y=[0, 1, 2], town=list("abc")), 1),
+        (by_levels(day=THREE_DAYS, observer=list("abc")), 0),
+        (series([0, 1, 2], "time"), 0),
+    ]:
+        array[...] = given
+        assert (np.moveaxis(array[...], axis, -1) == given.values).all()
+
+
+def test_labels_named_as_the_dates_do_not_move_to_an_axis_that_has_none() -> None:
+    tarn.save(xr.DataArray(np.eye(3), {"time": THREE_DAYS}, ["time", "lead"]), name := new_name())
+    for array in tarn.open(name), tarn.create(new_name(), (3, 3), dims=["time", "lead"]):
+        with pytest.raises(ValueError, match="to dates"):
+            array[...] = series(THREE_DAYS.strftime("%d/%m/%y"))
+
+
 def test_an_axis_of_another_name_must_have_the_same_labels() -> None:
     array = saved(run=[1], level=[500, 850, 1000])
     for levels, is_taken in ([500, 850, 1000], True), ([1000, 850, 700], False):

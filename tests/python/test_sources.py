@@ -161,5 +161,10 @@ def test_tables_of_pandas() -> None:
 def test_hours_that_pandas_named_after_their_dates() -> None:
     hours = xr.DataArray([[1.0, 2], [3, 4]], {"time": [0, 12]}, ["day", "time"]).to_pandas()
     array = tarn.create(new_name(), (2, 2), dims=("time", "hour"))
-    array[...] = hours
-    assert array[...].tolist() == [[1, 2], [3, 4]]
+    with pytest.raises(ValueError, match="rename_axis"):
+        array[...] = hours
+    assert not array[...].any()
+    for table in hours.rename_axis(columns="hour"), hours.rename_axis(index="time", columns=None):
+        array[...] = 0
+        array[...] = table
+        assert array[...].tolist() == [[1, 2], [3, 4]]
