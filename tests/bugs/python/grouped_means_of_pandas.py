@@ -17,6 +17,13 @@ for what, starts, means in [
         tarn.open(what)[:] = means
     except REFUSALS:
         faults.append(what)
+    if (tarn.open(what)[:] != 1).any():
+        bug(f"the {what} were not stored")
+for what, numbers in ("months", [days.index.year, days.index.month]), ("years", days.index.year):
+    with contextlib.suppress(ValueError):
+        tarn.open(what)[:] = days.groupby(numbers).mean() * 2
+        bug(f"numbers were taken for {what}")
+    assert (tarn.open(what)[:] == 1).all()
 
 def day(time, key):
     crs = (), 0, {"grid_mapping_name": "mercator", key: 5.0}

@@ -18,6 +18,7 @@ for k, days in enumerate(([10, 11, 12], [0, 1, 2])):  # The first is the control
         array[:] = table["tas"]
         assert array[:].tolist() == [1, 2, 3]
         array[table["tas"] > 2] = 0
+        assert array[:].tolist() == [1, 2, 0]
     except REFUSALS as error:
         faults.append(f"{days}: {error}")
 bug("; ".join(faults)) if faults else right("taken")
