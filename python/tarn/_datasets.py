@@ -12,7 +12,13 @@ from tarn._attributes import native_attributes, native_numbers
 from tarn._foreign_code import wrap_foreign_calls
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, lazy
-from tarn._time_variables import checked, encoded_on_cluster, holds_times, keep_on_cluster
+from tarn._time_variables import (
+    check_exact,
+    checked,
+    encoded_on_cluster,
+    holds_times,
+    keep_on_cluster,
+)
 from tarn._together import loaded, wrap_xarray
 from tarn._xarray import ENCODING, UNLISTED, members_of, merged
 
@@ -75,6 +81,11 @@ def save(data: Labelled, name: str, mode: Literal["w-", "w"] = "w-") -> Labelled
         key: Hashable = name.rpartition("/")[2]
         return _save([_new_array(data.to_dataset(name=key), key, name)], mode, lambda all: all[key])
     folder = name.removesuffix("/") + "/"
+    if mode == "w" and _native.exists(name):
+        raise ValueError(
+            f"{name!r} is an array, and a Dataset would go under {folder!r} and leave it as it is. "
+            f"Save one of its variables, or give the prefix that the array is under"
+        )
     arrays = [_new_array(part, key, f"{folder}{key}") for key, part in _members_of(data).items()]
     return _save(arrays, mode, lambda all: all)
 
@@ -181,7 +192,7 @@ def _numbers_for(variable: xr.Variable, name: str) -> xr.Variable:
         return encoded_on_cluster(variable)
     if not holds_times(variable):
         return variable
-    return checked(variable, _as_numbers({"": variable.to_base_variable()})[""], name)
+    return checked(variable, _as_numbers({name: variable.to_base_variable()})[name], name)
 
 
 def _attributes_of(variable: xr.Variable) -> dict[Any, Any]:
@@ -205,6 +216,7 @@ def _as_numbers(variables: Mapping[Any, xr.Variable]) -> dict[Any, xr.Variable]:
     decoded: Any = xr.decode_cf(xr.Dataset(encoded)).variables if times else {}
     if not all(decoded[name].equals(variables[name]) for name in times):
         encoded = encoded_with("calendar")
+    check_exact(variables, encoded)
     return encoded
 
 

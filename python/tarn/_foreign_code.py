@@ -1,5 +1,6 @@
 """Keeps xarray from handing a LazyArray to code that was written for NumPy's arrays."""
 
+import copy
 import functools
 import inspect
 import sys
@@ -50,6 +51,20 @@ def _rolling(method: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+def _unstacking(method: Callable[..., xr.Dataset]) -> Callable[..., xr.Dataset]:
+    """It gives a copy of NumPy's arrays and a view of any other, which `a -= b` would change."""
+
+    @functools.wraps(method)
+    def wrapper(self: xr.Dataset, /, *arguments: Any, **options: Any) -> xr.Dataset:
+        result = method(self, *arguments, **options)
+        for name, one in result.variables.items():
+            if isinstance(one._data, LazyArray) and one.dims != self.variables[name].dims:
+                one.data = copy.copy(one.data)
+        return result
+
+    return wrapper
+
+
 def wrap_foreign_calls() -> None:
     """Objects that have no values on the cluster behave as before."""
     module = sys.modules[xr.apply_ufunc.__module__]
@@ -58,3 +73,4 @@ def wrap_foreign_calls() -> None:
     windows = type(xr.DataArray([0], dims="x").rolling(x=1))
     for name in vars(windows).keys() & ROLLERS:
         setattr(windows, name, _rolling(getattr(windows, name)))
+    setattr(xr.Dataset, "unstack", _unstacking(xr.Dataset.unstack))

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 from numpy.typing import NDArray
@@ -67,6 +67,13 @@ def as_stored(times: NDArray[Any], attributes: Mapping[str, Any], name: str) -> 
     if is_missing.any() and (abs(counts) > 2**53).any():
         raise ValueError(f"{name!r} can't hold a missing time beside times as fine as these")
     return np.where(is_missing, np.nan, counts) if is_missing.any() else np.asarray(counts)
+
+
+def refuse_missing_dates(name: str) -> NoReturn:
+    raise ValueError(
+        f"{name!r} has missing dates. cftime has no value for those, and xarray would take them "
+        f"for the origin. Open it with decode_times=False"
+    )
 
 
 def check_same_scale(given: Mapping[str, Any], own: Mapping[str, Any], name: str) -> None:

@@ -1,13 +1,13 @@
 """xarray's variables of dates or durations, on their way from an array and to one."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 import xarray as xr
 
 from tarn._lazy import LazyArray, lazy
-from tarn._stored_times import SINCE_1970, scale_in
+from tarn._stored_times import SINCE_1970, refuse_missing_dates, scale_in
 
 MICROSECOND = np.timedelta64(1, "us")
 
@@ -27,10 +27,7 @@ def keep_on_cluster(variable: xr.Variable, stored: LazyArray, name: str) -> None
     """
     variable.attrs.pop("dtype", None)  # Older versions don't know this mark of a duration.
     if variable.dtype == object and stored.dtype.kind == "f" and np.isnan(stored).any():
-        raise ValueError(
-            f"{name!r} has missing dates. cftime has no value for those, and xarray would take "
-            f"them for the origin. Open it with decode_times=False"
-        )
+        refuse_missing_dates(name)
     scale = _microseconds_in(variable.encoding)
     if scale is None or variable.dtype == object:
         return
@@ -61,7 +58,7 @@ def encoded_on_cluster(variable: xr.Variable) -> xr.Variable:
     usual = dates if variable.dtype.kind == "M" else {"units": "microseconds"}
     meaning = variable.data.stored_in or usual
     zero, unit = _microseconds_in(meaning) or (0, 1)
-    counts = (np.rint(variable.data.standing_for(float)) - zero % unit) / unit - zero // unit
+    counts = (variable.data.standing_for(float) - zero % unit) / unit - zero // unit
     return xr.Variable(variable.dims, counts, {**variable.attrs, **meaning, **_mark(variable)})
 
 
@@ -70,12 +67,27 @@ def checked(variable: xr.Variable, encoded: xr.Variable, name: str) -> xr.Variab
     is_missing = variable.isnull().values
     counts = np.where(is_missing, np.nan, encoded.values) if is_missing.any() else encoded.values
     if (abs(counts) >= 2**53).any():
-        raise ValueError(
-            f"the times for {name!r} are over 2^53 {encoded.attrs['units']}, and would be rounded. "
-            f'Make them coarser first, as with .dt.round("ms")'
-        )
+        _refuse_rounding(name)
     attributes = {key: one for key, one in encoded.attrs.items() if key != "_FillValue"}
     return xr.Variable(variable.dims, counts, {**attributes, **_mark(variable)})
+
+
+def check_exact(times: Mapping[Any, xr.Variable], encoded: Mapping[Any, xr.Variable]) -> None:
+    """Older versions of xarray encode durations, and dates beside a missing one, through floats."""
+    names = [name for name, variable in times.items() if variable.dtype.kind in "mM"]
+    if large := [name for name in names if (abs(encoded[name].values) >= 2**53).any()]:
+        numbers = xr.Dataset({name: encoded[name] for name in names})
+        decoded: Any = xr.decode_cf(numbers, decode_timedelta=True).variables
+        for name in large:
+            if not decoded[name].equals(times[name]):
+                _refuse_rounding(name)
+
+
+def _refuse_rounding(name: str) -> NoReturn:
+    raise ValueError(
+        f"the times for {name!r} span over 2^53 of their units, and would be rounded. Make them "
+        f'coarser first, as with .dt.round("ms")'
+    )
 
 
 def _mark(variable: xr.Variable) -> dict[str, str]:

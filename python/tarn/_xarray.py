@@ -16,6 +16,7 @@ import tarn
 from tarn import _native
 from tarn._attributes import attributes_of, numbers_of
 from tarn._lazy import MOST_IMPLICIT_BYTES
+from tarn._stored_times import refuse_missing_dates
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
@@ -40,9 +41,12 @@ class FileLikeArray(BackendArray):
         self.dtype = array.dtype
         # Dask names tasks after this object's pickle, which does not change with the values.
         self.opening = uuid.uuid4().hex
+        self.is_for_cftime = False
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         values = self._read(key)
+        if self.is_for_cftime and np.isnan(values).any():
+            refuse_missing_dates(self.array.name)
         if values.nbytes > MOST_IMPLICIT_BYTES:
             warnings.warn(
                 f"{values.nbytes >> 20} MiB of {self.array.name!r} came into Python. To compute on "
@@ -74,7 +78,9 @@ class FileLikeArray(BackendArray):
         return np.asarray(self.array[np.ix_(*axes)]).squeeze(dropped)
 
 
-def dataset_of(array: tarn.Array, variable_name: str) -> xr.Dataset:
+def _undecoded(stored: FileLikeArray) -> xr.Dataset:
+    array = stored.array
+    variable_name = array.name.rpartition("/")[2]
     attributes, labels, file_attributes = array._handle.field()
     variables = {
         name: xr.Variable(dims, numbers_of(values).reshape(shape), attributes_of(attrs))
@@ -84,12 +90,26 @@ def dataset_of(array: tarn.Array, variable_name: str) -> xr.Dataset:
         raise tarn.Error(f"{array.name!r} has the same name as one of its coordinates. Rename it")
     variables[variable_name] = xr.Variable(
         array.dims,
-        indexing.LazilyIndexedArray(FileLikeArray(array)),
+        indexing.LazilyIndexedArray(stored),
         {key: value for key, value in attributes_of(attributes).items() if key not in ENCODING},
         {"preferred_chunks": dict(zip(array.dims, array.block, strict=True))},
     )
     dataset = xr.Dataset(variables, attrs=attributes_of(file_attributes))
     return dataset.set_coords([name for name in labels if UNLISTED.search(name)])
+
+
+def _decoded(array: tarn.Array, **options: Any) -> xr.Dataset:
+    stored = FileLikeArray(array)
+    numbers = _undecoded(stored)
+    dataset: xr.Dataset = xr.decode_cf(numbers, **options)
+    for name, variable in dataset.variables.items():
+        if variable.dtype != object or numbers[name].dtype.kind != "f":
+            continue
+        if name == array.name.rpartition("/")[2]:
+            stored.is_for_cftime = True
+        elif np.isnan(numbers[name].values).any():
+            refuse_missing_dates(str(name))
+    return dataset
 
 
 def check_shared_attributes(parts: list[xr.Dataset]) -> None:
@@ -126,9 +146,7 @@ def members_of(name: str) -> list[tarn.Array]:
 
 def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
     # Each is decoded first, as the same numbers may be different times.
-    parts = [
-        xr.decode_cf(dataset_of(one, one.name.rpartition("/")[2]), **options) for one in arrays
-    ]
+    parts = [_decoded(one, **options) for one in arrays]
     check_shared_attributes(parts)
     return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
 

@@ -126,3 +126,20 @@ def test_windows_stay_on_the_cluster_with_xarrays_options_unchanged() -> None:
             assert isinstance(means.data, tarn.LazyArray)
             xr.testing.assert_allclose(tarn.load(means), PLAIN.rolling(time=3).mean())
         assert dict(xr.get_options()) == options
+
+
+def test_arithmetic_in_place_reaches_only_what_numpy_would_share() -> None:
+    plain = xr.DataArray(np.arange(6.0).reshape(2, 3), dims=["y", "x"])
+    results = []
+    for array in tarn.save(plain, new_name()), plain:
+        others = array.stack(cell=["y", "x"]).unstack(), array.conj()
+        array -= 1
+        results.append([one.values.tolist() for one in others])
+    assert results[0] == results[1]
+
+
+def test_an_array_for_the_result_is_not_ignored() -> None:
+    array = tarn.save(xr.DataArray(np.ones((2, 3))), new_name()).data
+    for function in np.max, np.nanmin, np.argmax:
+        with pytest.raises(TypeError, match="can't go into an array"):
+            function(array, 0, np.zeros(3))

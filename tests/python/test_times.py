@@ -57,11 +57,9 @@ ON_CLUSTER = [
     lambda d: d.start - d.start.values[::-1],
     lambda d: d.wet > 0 * DAY,
     lambda d: (d.end - d.start) / DAY,
-    lambda d: d.wet / 7 / DAY,
+    lambda d: d.wet / DAY / 7,
     lambda d: 3 * abs(-d.wet),
-    lambda d: d.wet * d.rain,
     lambda d: d.wet % DAY,
-    lambda d: d.start + d.rain * np.timedelta64(86400 * 10**9, "ns"),
     lambda d: d.end.isnull(),
     lambda d: d.end.count("y"),
     lambda d: d.end.fillna(d.start),
@@ -81,6 +79,14 @@ ON_CLUSTER = [
     lambda d: xr.concat([d.dry, d.wet], "kind"),
 ]
 IN_PYTHON = [
+    lambda d: d.wet / 7 / DAY,
+    lambda d: d.wet * d.rain,
+    lambda d: d.start + d.rain * np.timedelta64(86400 * 10**9, "ns"),
+    lambda d: d.wet / 7,
+    lambda d: d.start[0, 0] + d.dry / 7,
+    lambda d: d.start - np.timedelta64(1, "ns") < d.start,
+    lambda d: d.wet + np.timedelta64(500, "ns"),
+    lambda d: d.rain.astype(int).astype("m8[ns]"),
     lambda d: d.end.dt.dayofyear,
     lambda d: d.end.dt.floor("D"),
     lambda d: (d.start - d.old).dt.days,
@@ -124,6 +130,23 @@ def test_what_has_no_meaning_is_refused(seasons: Any) -> None:
     finest = xr.DataArray(np.array([1, 2**60 + 2], "M8[ns]"))
     with pytest.raises(ValueError, match="would be rounded"):
         tarn.save(finest, new_name())
+
+
+def test_a_coordinates_times_are_not_rounded() -> None:
+    plain = xr.DataArray(
+        [1, 2, 3], {"wait": ("x", np.array([1, "NaT", 2**55 + 1], "m8[ns]"))}, "x"
+    )
+    try:
+        saved = tarn.save(plain, new_name())
+    except ValueError as error:
+        assert "would be rounded" in str(error)
+    else:
+        xr.testing.assert_equal(saved.wait, plain.wait)
+
+
+def test_microseconds_are_scaled_on_the_cluster(seasons: Any) -> None:
+    found, expected = (d.wet.data.astype("m8[us]") * d.rain.data / 7 for d in seasons)
+    np.testing.assert_array_equal(found.read(), expected)
 
 
 def test_results_reach_files(seasons: Any, tmp_path: Path) -> None:
@@ -171,6 +194,12 @@ def test_a_missing_date_of_another_calendar_is_not_the_origin() -> None:
     with pytest.raises(ValueError, match="has missing dates"):
         tarn.open_dataarray(name)
     assert tarn.open_dataarray(name, decode_times=False).count() == 2
+    with pytest.raises(ValueError, match="has missing dates"):
+        xr.load_dataset(name, engine="tarn")
+    dated = xr.DataArray([1, 2, 3], {"onset": ("x", [1, np.nan, 3], meaning)}, "x")
+    assert tarn.save(dated, name := new_name()).onset.count() == 2
+    with pytest.raises(ValueError, match="'onset' has missing dates"):
+        tarn.open_dataarray(name)
 
 
 def test_arithmetic_in_place_keeps_times(seasons: Any) -> None:

@@ -70,7 +70,7 @@ def _in_place(operation: Callable[[Any, Any], Any]) -> Any:
         result = operation(self, other)
         if not self.ndim and not self._aliases():  # NumPy's single numbers never change.
             return result
-        result = result if isinstance(result, LazyArray) else lazy(result.data)  # Of xarray's.
+        result = lazy(result.data if hasattr(result, "dims") else result)
         if result.shape != self.shape:
             raise ValueError(f"a result of shape {result.shape} can't go into one of {self.shape}")
         if not np.can_cast(result.dtype, self.dtype, "same_kind"):
@@ -114,6 +114,11 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     def real(self) -> "LazyArray":
         return self
 
+    def conj(self) -> "LazyArray":
+        return self
+
+    conjugate = conj
+
     @property
     def imag(self) -> "LazyArray":
         return lazy(np.zeros_like(self))
@@ -142,7 +147,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
         strides = self.expression.strides
         return self.copied(sorted(range(self.ndim), key=lambda axis: -abs(strides[axis])))
 
-    conj = conjugate = __deepcopy__ = __copy__
+    __deepcopy__ = __copy__
 
     def copy(self) -> "LazyArray":
         return self.copied(range(self.ndim))

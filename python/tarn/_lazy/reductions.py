@@ -37,6 +37,8 @@ def reduce(
     terms = math.prod(array.shape[one] for one in axes)
     may_lose_digits = array.dtype.kind == "i" and np.iinfo(array.dtype).max * terms >= INTEGER_LIMIT
     if fold in (Fold.min, Fold.max, Fold.argmin, Fold.argmax):
+        if dtype is not None:  # In NumPy, these take `out` in its place.
+            raise TypeError("a result on the cluster can't go into an array")
         if 0 in (array.shape[one] for one in axes):
             raise ValueError(f"there is no {fold.name} of no values")
         dtype = array.dtype if fold in (Fold.min, Fold.max) else np.int64

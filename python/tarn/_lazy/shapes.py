@@ -74,7 +74,7 @@ def sliding_window_view(array: LazyArray, window_shape: Any, axis: Any = None) -
 def concatenate(arrays: Sequence[Any], axis: int = 0) -> LazyArray:
     parts = [lazy(array) for array in arrays]
     dtype = np.result_type(*{part.dtype for part in parts})
-    expressions = [part.astype(dtype).expression for part in parts]
+    expressions = [lazy(part.astype(dtype)).expression for part in parts]
     joined = Expression.join(expressions, *axes_of(axis, parts[0].ndim))
     return LazyArray(joined, dtype, any(part.of_objects for part in parts))
 

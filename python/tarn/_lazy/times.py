@@ -1,7 +1,7 @@
 """Dates and durations on the cluster.
 
-A LazyArray of either computes a float64 of microseconds, which for dates are since 1970, with NaN
-for NaT. So no two differ in their units or origin, and their arithmetic is that of numbers. What
+A LazyArray of either computes a float64 of whole microseconds, which for dates are since 1970, with
+NaN for NaT. So no two differ in their units or origin, and their arithmetic is that of numbers. What
 that can't give is left to NumPy, for as many values as may be read without being asked for.
 """
 
@@ -49,7 +49,7 @@ def _is_lazy(value: Any) -> bool:
 
 def microseconds_of(times: NDArray[Any]) -> NDArray[Any]:
     whole = times.astype(f"{times.dtype.kind}8[us]")
-    counts = np.asarray(whole.astype(float) + (times - whole) / np.timedelta64(1, "us"))
+    counts = np.where(np.isnat(times), np.nan, whole.astype(float))
     if not np.all((from_microseconds(counts, times.dtype) == times) | np.isnat(times)):
         raise TooFine('the cluster holds times to the microsecond. Use .dt.round("us") first')
     return counts
@@ -61,10 +61,7 @@ def from_microseconds(counts: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any
     is_fine = _nanoseconds_in(dtype) == 1
     if (abs(known) >= 2.0**63 / (1000 if is_fine else 1)).any():
         raise OverflowError(f"a time is beyond the range of {dtype}")
-    whole = np.floor(known)
-    times = whole.astype(np.int64).astype(f"{dtype.kind}8[us]")
-    if is_fine:
-        times = times + np.rint((known - whole) * 1000).astype(np.int64).astype("m8[ns]")
+    times = known.astype(np.int64).astype(f"{dtype.kind}8[us]")
     return np.where(is_missing, np.array("NaT", dtype), times.astype(dtype))
 
 
@@ -89,13 +86,12 @@ def converted(array: Any, dtype: np.dtype[Any]) -> Any:
     """`array.astype(dtype)`, where either type is of times."""
     is_from_times, is_to_times = are_times(array), dtype.kind in "mM"
     unit = _nanoseconds_in(dtype if is_to_times else array.dtype)
-    if unit is None or dtype.kind not in "mMf":
+    if unit is None or dtype.kind not in "mMf" or (unit < 1000 and not is_from_times):
         return np.asarray(array).astype(dtype)
     if not is_from_times:
         counts = np.trunc(array.astype(float))
         counts = np.where(np.isfinite(counts), counts, np.nan)
-        scaled = counts * unit / 1000 if unit < 1000 else counts * (unit / 1000)
-        return scaled.standing_for(dtype)
+        return (counts * (unit / 1000)).standing_for(dtype)
     counts = array.standing_for(float)
     if not is_to_times:
         counts = counts * 1000 / unit if unit < 1000 else counts / (unit / 1000)
@@ -135,6 +131,8 @@ def operate(ufunc: Any, *given: Any) -> Any:
         return in_python(ufunc, *inputs)
     is_whole_multiple = name == "multiply" and numbers[0].dtype.kind != "f"
     if name in SCALING and dtype.kind == "m" and not is_whole_multiple:
+        if _nanoseconds_in(dtype) == 1:
+            return in_python(ufunc, *inputs)
         # NumPy scales the count of the duration's own units, and drops any fraction.
         own = [np.where(np.isnan(n), np.nan, one.astype(float)) for n, one in zip(counts, inputs)]
         return converted(ufunc(*own), dtype)
