@@ -140,7 +140,8 @@ def _may_be_misnamed(source: Source, dim: Hashable, target: Target) -> bool:
         return not agree(given, own) and any(agree(given, one) for one in rivals)
     as_long = [one for one, size in zip(target.dims, target.shape) if size == given.values.size]
     cycles = [one for one in as_long if one not in source.dims and CYCLES.search(str(one))]
-    if cycles and (dim, dim) not in zip(reversed(source.dims), reversed(target.dims)):
+    is_in_place = (dim, dim) in zip(reversed(source.dims), reversed(target.dims))
+    if cycles and not is_in_place and not CYCLES.search(str(dim)):
         raise ValueError(
             f"the table's {dim!r} holds no dates, so it may be meant for the axis {dim!r} or for "
             f"{cycles[0]!r}. Convert it to dates, or rename it with rename_axis(). {BY_POSITION}"
