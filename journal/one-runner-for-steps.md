@@ -29,6 +29,8 @@ The catalog stores each edit's `Status`, and a node refuses another release's pr
 
 - One branch was on whether a message was *empty*, which told a rehearsal's verdict from news at second hand. The first pass gave the reason to four of the six places that
   make that verdict. The library's tests passed, and the others were found by reading.
+- At first any check of the cluster that took a second counted as an outage, and cleared the count of unexplained faults. But the check asks the suspect's worker, so a body that stalls
+  its workers would have been excused again and again. A review found it. The model had let that question take no time, and with a second for it a loop ran for 15 hours.
 - The simulation passed on its first run, which said little. So six faults were planted in the machine, one at a time:
 
 | planted | caught by |

@@ -95,6 +95,7 @@ class World {
         event = Pinged{action.nodes};
       } else if (action.next == Next::kCheckCluster) {
         const Status served = await_majority();
+        if (scenario_.body == Body::kStalls) pass(1s);  // The suspect's worker is asked in vain.
         event = ClusterChecked{
             active(Kind::kSplit) != nullptr ? fault(Code::kNoMajority, "cut in two") : served};
       } else {

@@ -140,8 +140,10 @@ Action Machine::handle(const Pinged& answer) {
 
 Action Machine::handle(const ClusterChecked& answer) {
   const Duration waited = now_ - check_began_;
-  if (answer.obstacle.ok()) {
-    if (waited >= kNewsLasts) tries_.unexplained = {};  // Something was in the way.
+  const bool was_blocked = std::exchange(is_blocked_, !answer.obstacle.ok());
+  if (!is_blocked_) {
+    // A stalled worker makes the check take a few seconds too, and that excuses nothing.
+    if (was_blocked || waited >= kLongestUnchecked) tries_.unexplained = {};
     return try_unless_hopeless();
   }
   if (is_overdue_(waited, check_patience_)) return {.verdict = answer.obstacle};

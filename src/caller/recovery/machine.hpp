@@ -163,6 +163,7 @@ class Machine {
   Tries tries_;
   int outdated_runs_ = 0;
   std::optional<Time> cut_short_at_;
+  bool is_blocked_ = false;      // The last check of the cluster found an obstacle.
   std::vector<NodeId> awaited_;  // After an outage, while they are pinged.
   Time check_began_{};
   Duration check_patience_{};
