@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 #include "samples.hpp"
 #include "support/scratch.hpp"
@@ -23,6 +24,15 @@ class Queues : public ::testing::Test {
     RecordSorter sorter(type, blocks.size());
     for (const std::uint32_t block : blocks) add(sorter, block, 0);
     queues.add(batch_of(sorter, kBlocks), false);
+  }
+
+  // One record for each of so many blocks, with its block's number as its serial.
+  void add_singles(std::uint32_t first, std::uint32_t count) {
+    RecordSorter sorter(kReads, count);
+    for (std::uint32_t block = first; block < first + count; ++block) add(sorter, block, block);
+    Batch batch = batch_of(sorter, first + count);
+    ASSERT_EQ(batch.singles.count, count);
+    queues.add(std::move(batch), false);
   }
 
   std::vector<std::uint32_t> take(std::size_t slices = ~0U) {
@@ -94,6 +104,52 @@ TEST_F(Queues, WhenPacedLetOnlyBlocksAheadOrInTheWindowJoinASweep) {
   EXPECT_THAT(take(), ElementsAre(1));
   queues.allow_sweeps(3);
   EXPECT_THAT(take(), ElementsAre(20));
+}
+
+TEST_F(Queues, SortSinglesInTimeForASweepAndLetLaterOnesJoinIt) {
+  queues.pace(1);
+  add_singles(200, 100);
+  add_singles(100, 100);
+  EXPECT_EQ(queues.iterations(), 200);
+  EXPECT_THAT(take(), ElementsAre());
+  queues.allow_sweeps(1);
+  EXPECT_THAT(take(2), ElementsAre(100, 101));
+  add_singles(0, 100);
+  add_singles(300, 100);
+  const std::vector<std::uint32_t> rest = take();
+  EXPECT_EQ(rest.size(), 298);
+  EXPECT_TRUE(std::ranges::is_sorted(rest));
+  EXPECT_FALSE(queues.empty());
+  queues.allow_sweeps(2);
+  EXPECT_EQ(take().size(), 100);
+  EXPECT_TRUE(queues.empty());
+}
+
+TEST_F(Queues, GiveEachSingleOnceToThreadsThatAddPackAndTake) {
+  constexpr std::uint32_t kSingles = 500;
+  constexpr int kRounds = 200;
+  constexpr int kThreads = 4;
+  std::vector<std::atomic<int>> taken(kSingles);
+  const auto work = [&] {
+    for (int round = 1; round <= kRounds; ++round) {
+      add_singles(0, kSingles);
+      ASSERT_TRUE(queues.pack(kAllowance / 8).ok());
+      if (round % 50 != 0) continue;
+      while (std::optional<Slice> slice = queues.take(100)) {
+        ASSERT_TRUE(slice->hold().ok());
+        Contents found;
+        const std::uint32_t block = slice->key.block;
+        for (const Buffer& run : slice->loose) note(found, kReads, block, run.bytes());
+        taken[block] += static_cast<int>(found[block].count(block));
+      }
+    }
+  };
+  std::vector<std::jthread> threads(kThreads);
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+  threads.clear();
+  EXPECT_TRUE(queues.empty());
+  EXPECT_EQ(std::ranges::count_if(taken, [](int count) { return count == kRounds * kThreads; }),
+            kSingles);
 }
 
 TEST_F(Queues, PutWritesLastAndGiveUpTheLongestToBeMoved) {

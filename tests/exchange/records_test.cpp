@@ -67,12 +67,57 @@ TEST(Routes, ShareOutPlannedBlocksAndSendTheRestHome) {
 }
 
 TEST(Batch, IsRefusedIfItIsCutShort) {
-  BatchWriter writer(kReads, BatchWriter::bytes_for(1, 2 * kReads.bytes()));
-  writer.add(5, Access::kAtHome, std::vector<std::byte>(2 * kReads.bytes()));
+  const std::vector<std::byte> records(2 * kReads.bytes());
+  BatchWriter::Size size;
+  const std::size_t empty = BatchWriter(kReads, size).finish().size();
+  size.add(records);
+  BatchWriter writer(kReads, size);
+  writer.add(5, Access::kAtHome, records);
   const Buffer whole = writer.finish();
   EXPECT_TRUE(Batch::parse(whole));
-  for (std::size_t size = 0; size < whole.size(); ++size)
-    EXPECT_EQ(Batch::parse(whole.slice(0, size)).has_value(), size == sizeof(RecordType)) << size;
+  for (std::size_t bytes = 0; bytes < whole.size(); ++bytes)
+    EXPECT_EQ(Batch::parse(whole.slice(0, bytes)).has_value(), bytes == empty) << bytes;
+}
+
+TEST(Batch, CarriesSinglesAcrossGapsOfAnyWidth) {
+  RecordSorter sorter(kReads, 1000);
+  Contents given;
+  Word serial = 0;
+  const auto give = [&](std::uint32_t block, int count) {
+    for (; count > 0; --count) {
+      given[block].insert(serial);
+      add(sorter, block, serial++);
+    }
+  };
+  for (std::uint32_t block = 0; block < 100; ++block) give(block, 1 + block % 3);
+  give(50, 20);
+  std::uint32_t highest = 99;
+  for (const std::uint32_t gap : {0xfffeU, 0xffffU, 0x10000U, 0xf0000000U}) give(highest += gap, 2);
+
+  Batch batch = batch_of(sorter, std::uint64_t{1} << 32);
+  EXPECT_TRUE(batch.fits(highest + 1));
+  EXPECT_FALSE(batch.fits(highest));
+  ASSERT_EQ(batch.runs.size(), 1);
+  Contents found;
+  note(found, kReads, batch.runs[0].block, batch.runs[0].records.bytes());
+  for (const auto& run : join(kReads, {batch.singles}))
+    note(found, kReads, run.block, run.records.bytes());
+  EXPECT_EQ(found, given);
+}
+
+TEST(Routes, AddAQuarterToRecordsThatAreScatteredAmongHundredsOfWorkers) {
+  constexpr std::uint32_t kBlocksEach = 75'000;
+  constexpr std::uint32_t kBlocks = 400 * kBlocksEach;
+  constexpr std::size_t kRecords = 400'000;
+  std::minstd_rand random(1);
+  RecordSorter sorter(kReads, kRecords);
+  while (!sorter.is_full()) add(sorter, random() % kBlocks, 0);
+  std::size_t bytes = 0;
+  for (const auto& [node, batch] : Routes().deal(
+           kReads, sorter.sort(kBlocks),
+           [](std::uint32_t block) { return NodeId{block / kBlocksEach}; }, 0))
+    bytes += batch.size();
+  EXPECT_LT(bytes, 1.26 * kRecords * kReads.bytes());
 }
 
 }  // namespace

@@ -10,6 +10,9 @@ constexpr std::size_t kPagesPerPacking = 32;
 constexpr std::size_t kSmallestPage = std::size_t{32} << 10;
 constexpr std::size_t kLargestPage = std::size_t{1} << 20;
 constexpr std::size_t kMostWrites = std::size_t{1} << 18;
+// The piles are sorted at this part of the loose bytes, as that takes thrice their memory. In a
+// sweep they are also sorted at this part of the records, so that most can still join it.
+constexpr std::size_t kPiledShare = 8;
 
 }  // namespace
 
@@ -23,32 +26,79 @@ Status Slice::hold() {
   return {};
 }
 
-// A run keeps all of its batch in memory, so bytes count as loose until no run is.
 void BlockQueues::add(Batch batch, bool is_own) {
+  if (const std::size_t count = batch.singles.count; count > 0) {
+    const std::size_t bytes = batch.singles.records.size() + batch.singles.gaps.size();
+    const std::lock_guard lock(piles_mutex_);
+    Pile& pile = piles_[batch.type];
+    pile.singles.push_back(std::move(batch.singles));
+    pile.count += count;
+    pile.own += is_own ? count : 0;
+    piled_ += count;
+    piled_bytes_ += bytes;
+    count_in(batch.type, count);
+  }
+  if (batch.runs.empty()) return;
+  std::size_t bytes = 0;
+  for (const Run& run : batch.runs) bytes += run.records.size();
+  count_in(batch.type, bytes / batch.type.bytes());
+  enqueue(batch.type, std::move(batch.runs), is_own ? 1 : 0);
+}
+
+void BlockQueues::count_in(RecordType type, std::size_t count) {
+  count_ += count;
+  if (type.is_iteration()) iterations_ += count;
+}
+
+// A run keeps all of its batch in memory, so bytes count as loose until no run is.
+void BlockQueues::enqueue(RecordType type, std::vector<Run> runs, double own_share) {
   const std::lock_guard lock(mutex_);
+  const auto own_among = [&](std::size_t count) {
+    return static_cast<std::size_t>(own_share * static_cast<double>(count));
+  };
   std::size_t added = 0;
   auto queue = queues_.begin();
-  for (Run& run : batch.runs) {
-    const QueueKey key = QueueKey::of(batch.type, run.block, run.access);
+  for (Run& run : runs) {
+    const QueueKey key = QueueKey::of(type, run.block, run.access);
     queue = queues_.try_emplace(queue, key, Slice{key});
-    const std::size_t count = run.records.size() / batch.type.bytes();
+    const std::size_t count = run.records.size() / type.bytes();
     queue->second.count += count;
-    queue->second.own += is_own ? count : 0;
+    queue->second.own += own_among(added + count) - own_among(added);
     queue->second.loose.push_back(std::move(run.records));
     added += count;
     ++queue;
   }
-  count_ += added;
-  if (batch.type.is_iteration()) iterations_ += added;
-  loose_runs_ += batch.runs.size();
-  loose_bytes_ += added * batch.type.bytes() + batch.runs.size() * 2 * sizeof(Buffer);
+  loose_runs_ += runs.size();
+  loose_bytes_ += added * type.bytes() + runs.size() * 2 * sizeof(Buffer);
+}
+
+void BlockQueues::sort_piles_if(absl::FunctionRef<bool()> is_due) {
+  if (!is_due()) return;
+  const std::lock_guard sorting(sorting_);
+  if (!is_due()) return;
+  const std::uint32_t sweep = sweeps_;
+  std::unique_lock lock(piles_mutex_);
+  auto piles = std::exchange(piles_, {});
+  piled_bytes_ = 0;
+  lock.unlock();
+  for (auto& [type, pile] : piles) {
+    enqueue(type, join(type, std::move(pile.singles)),
+            static_cast<double>(pile.own) / static_cast<double>(pile.count));
+    piled_ -= pile.count;
+  }
+  sorted_for_sweep_ = sweep;
+}
+
+bool BlockQueues::should_pack(std::size_t most_bytes) const {
+  return loose_bytes() > most_bytes || piled_bytes_ > most_bytes / kPiledShare;
 }
 
 // Neighbours share a page, so a sweep reads each page once, as in merging the runs of a sort.
 Status BlockQueues::pack(std::size_t most_bytes) {
+  sort_piles_if([&] { return piled_bytes_ > most_bytes / kPiledShare; });
   const std::lock_guard packing(packing_);
   const std::size_t bytes = loose_bytes_;
-  if (bytes <= most_bytes) return {};
+  if (bytes == 0 || loose_bytes() <= most_bytes) return {};
   const std::size_t size =
       std::clamp(std::bit_floor(most_bytes / kPagesPerPacking), kSmallestPage, kLargestPage);
   QueueKey next;
@@ -96,13 +146,27 @@ void BlockQueues::pace(std::size_t window_blocks) {
 
 bool BlockQueues::allow_sweeps(std::uint32_t count, bool has_iterations) {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(sweeps_, count) == count) return false;
+  if (sweeps_.exchange(count) == count) return false;
   window_ = {QueueKey{}};
   holds_writes_ = has_iterations;
   return is_paced_;
 }
 
 std::optional<Slice> BlockQueues::take(std::size_t most) {
+  sort_piles_if([&] { return sorted_for_sweep_ != sweeps_; });
+  while (true) {
+    // This is read first, as another thread may move them to the queues at any moment.
+    const bool had_piles = piled_ > 0;
+    if (std::optional<Slice> slice = take_sorted(most)) {
+      sort_piles_if([&] { return piled_bytes_ > count_ * slice->key.type.bytes() / kPiledShare; });
+      return slice;
+    }
+    if (is_paced_ || !had_piles) return std::nullopt;
+    sort_piles_if([&] { return piled_ > 0; });
+  }
+}
+
+std::optional<Slice> BlockQueues::take_sorted(std::size_t most) {
   const std::lock_guard lock(mutex_);
   if (window_.empty()) return std::nullopt;
   auto queue = queues_.lower_bound(window_.front());

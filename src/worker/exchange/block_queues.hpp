@@ -52,14 +52,18 @@ struct Slice {
 // the end until it is allowed another, so that each read of a block serves all who will want it.
 // Records still join it if their block is ahead, or in the *window* of those that it has just
 // passed. Writes wait for a sweep that has no iterations.
+//
+// Singles wait in a *pile*, which costs add() nothing for each. pack() and take() sort the pile
+// into runs, once it is large or a sweep needs it.
 class BlockQueues {
  public:
   explicit BlockQueues(workspace::Pager& pager) : pager_(pager) {}
 
   void add(Batch batch, bool is_own);
-  // The memory that add() has taken. If it is over `most_bytes`, pack() trades it for pages that
-  // can leave memory, and may wait for the disk.
-  std::size_t loose_bytes() const { return loose_bytes_; }
+  // The memory that add() has taken. If it is too much for `most_bytes`, pack() trades it for pages
+  // that can leave memory, and may wait for the disk.
+  std::size_t loose_bytes() const { return loose_bytes_ + piled_bytes_; }
+  bool should_pack(std::size_t most_bytes) const;
   Status pack(std::size_t most_bytes);
 
   void pace(std::size_t window_blocks);
@@ -75,28 +79,48 @@ class BlockQueues {
   // The next queues for other blocks. It starts to read the records of theirs that are on disk.
   std::vector<QueueKey> look_ahead(std::size_t count);
 
+  std::size_t size() const { return count_; }
   bool empty() const { return count_ == 0; }
   std::size_t iterations() const { return iterations_; }
   // With the number of iterations in each.
   std::vector<std::pair<QueueKey, std::size_t>> longest(std::size_t count) const;
 
  private:
+  struct Pile {
+    std::vector<Singles> singles;
+    std::size_t count = 0;
+    std::size_t own = 0;
+  };
+
+  void count_in(RecordType type, std::size_t count);
+  // This worker made `own_share` of their records.
+  void enqueue(RecordType type, std::vector<Run> runs, double own_share);
+  // Waits for any other thread's sorting, and then does nothing unless it is still due.
+  void sort_piles_if(absl::FunctionRef<bool()> is_due);
+  std::optional<Slice> take_sorted(std::size_t most);
   Slice cut(absl::btree_map<QueueKey, Slice>::iterator queue, std::size_t most);
   // Returns whether there are more to pack.
   bool pack_into(const workspace::Pager::Fresh& page, QueueKey& next);
 
   workspace::Pager& pager_;
-  std::atomic<std::size_t> count_ = 0;
+  std::atomic<std::size_t> count_ = 0;  // Of records, piled or not.
   std::atomic<std::size_t> iterations_ = 0;
   std::atomic<std::size_t> loose_bytes_ = 0;
   std::atomic<bool> is_paced_ = false;
+  std::atomic<std::uint32_t> sweeps_ = 0;
   std::mutex packing_;
+
+  std::atomic<std::size_t> piled_ = 0;        // With those that are being sorted.
+  std::atomic<std::size_t> piled_bytes_ = 0;  // Without, so the next piles fill meanwhile.
+  std::atomic<std::uint32_t> sorted_for_sweep_ = 0;
+  std::mutex sorting_;
+  std::mutex piles_mutex_;
+  absl::btree_map<RecordType, Pile> piles_;
 
   mutable std::mutex mutex_;
   absl::btree_map<QueueKey, Slice> queues_;  // None is empty.
   std::deque<QueueKey> window_{QueueKey{}};  // Oldest first. Empty between paced sweeps.
   std::size_t window_blocks_ = 1;
-  std::uint32_t sweeps_ = 0;
   bool holds_writes_ = false;
   std::size_t loose_runs_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "worker/exchange/records.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <numeric>
 
@@ -9,6 +10,16 @@ namespace {
 constexpr int kMostDigitBits = 11;
 constexpr int kAccessBits = 2;
 
+// The singles' records follow it, then the runs, and then the singles' gaps.
+struct BatchHeader {
+  RecordType type;
+  std::uint32_t singles;
+  std::uint32_t gap_bytes;
+};
+
+using Gap = std::uint16_t;
+constexpr Gap kWideGap = 0xffff;  // The block's own number follows.
+
 struct RunHeader {
   std::uint32_t block;
   std::uint32_t count_and_access;
@@ -17,6 +28,28 @@ struct RunHeader {
 template <class T>
 void put(std::byte*& out, const T& value) {
   std::memcpy(std::exchange(out, out + sizeof value), &value, sizeof value);
+}
+
+// Visits each single's block. False if the gaps are not those of `count` records.
+template <class Visit>
+bool for_each_block(const Singles& singles, Visit visit) {
+  const std::byte* in = singles.gaps.data();
+  const std::byte* const end = in + singles.gaps.size();
+  std::uint32_t block = 0;
+  for (std::size_t left = singles.count; left > 0; --left) {
+    if (std::cmp_less(end - in, sizeof(Gap))) return false;
+    const auto gap = detail::unpack<Gap>(in);
+    if (gap == kWideGap && std::cmp_less(end - in, sizeof block)) return false;
+    block = gap == kWideGap ? detail::unpack<std::uint32_t>(in) : block + gap;
+    visit(block);
+  }
+  return in == end;
+}
+
+Buffer copy_of(Bytes bytes) {
+  const workspace::BlockMemory memory(bytes.size());
+  std::ranges::copy(bytes, memory.data());
+  return memory.freeze();
 }
 
 // Block numbers, and their records.
@@ -44,37 +77,109 @@ void distribute(Columns from, Columns to, std::size_t count, std::size_t words, 
 
 }  // namespace
 
-std::size_t BatchWriter::bytes_for(std::size_t runs, std::size_t record_bytes) {
-  return sizeof(RecordType) + runs * sizeof(RunHeader) + record_bytes;
+void BatchWriter::Size::add(Bytes records) { run_bytes_ += sizeof(RunHeader) + records.size(); }
+
+void BatchWriter::Size::add_singles(std::uint32_t block, std::size_t count) {
+  singles_ += count;
+  gap_bytes_ += count * sizeof(Gap);
+  if (block - std::exchange(last_block_, block) >= kWideGap) gap_bytes_ += sizeof block;
 }
 
-BatchWriter::BatchWriter(RecordType type, std::size_t bytes)
-    : record_bytes_(type.bytes()), memory_(bytes), next_(memory_.data()) {
-  put(next_, type);
+BatchWriter::BatchWriter(RecordType type, const Size& size)
+    : record_bytes_(type.bytes()),
+      memory_(sizeof(BatchHeader) + size.singles_ * record_bytes_ + size.run_bytes_ +
+              size.gap_bytes_),
+      next_single_(memory_.data() + sizeof(BatchHeader)),
+      next_run_(next_single_ + size.singles_ * record_bytes_),
+      next_gap_(next_run_ + size.run_bytes_) {
+  std::byte* start = memory_.data();
+  put(start, BatchHeader{type, size.singles_, size.gap_bytes_});
 }
 
 void BatchWriter::add(std::uint32_t block, Access access, Bytes records) {
   const auto count = static_cast<std::uint32_t>(records.size() / record_bytes_);
-  put(next_, RunHeader{block, count << kAccessBits | static_cast<std::uint32_t>(access)});
-  next_ = std::copy(records.begin(), records.end(), next_);
+  put(next_run_, RunHeader{block, count << kAccessBits | static_cast<std::uint32_t>(access)});
+  next_run_ = std::copy(records.begin(), records.end(), next_run_);
+}
+
+void BatchWriter::add_singles(std::uint32_t block, Bytes records) {
+  for (std::size_t at = 0; at < records.size(); at += record_bytes_) {
+    const std::uint32_t gap = block - std::exchange(last_block_, block);
+    put(next_gap_, static_cast<Gap>(std::min<std::uint32_t>(gap, kWideGap)));
+    if (gap >= kWideGap) put(next_gap_, block);
+  }
+  next_single_ = std::copy(records.begin(), records.end(), next_single_);
 }
 
 std::optional<Batch> Batch::parse(const Buffer& bytes) {
+  if (bytes.size() < sizeof(BatchHeader)) return std::nullopt;
   const std::byte* in = bytes.data();
-  const auto left = [&] { return static_cast<std::size_t>(bytes.data() + bytes.size() - in); };
-  if (left() < sizeof(RecordType)) return std::nullopt;
-  Batch batch{detail::unpack<RecordType>(in)};
-  if (batch.type.kind > RecordType::Kind::kValue || batch.type.carried > kMostCarried)
+  const auto [type, count, gap_bytes] = detail::unpack<BatchHeader>(in);
+  if (type.kind > RecordType::Kind::kValue || type.carried > kMostCarried) return std::nullopt;
+  const std::size_t runs_at = sizeof(BatchHeader) + count * type.bytes();
+  if (runs_at + gap_bytes > bytes.size()) return std::nullopt;
+  const std::size_t gaps_at = bytes.size() - gap_bytes;
+
+  Batch batch{.type = type,
+              .singles = {.count = count,
+                          .records = bytes.slice(sizeof(BatchHeader), count * type.bytes()),
+                          .gaps = bytes.slice(gaps_at, gap_bytes)}};
+  std::uint32_t highest = 0;
+  if (!for_each_block(batch.singles,
+                      [&](std::uint32_t block) { highest = std::max(highest, block); }))
     return std::nullopt;
+  batch.singles.highest_block = highest;
+
+  Buffer runs = bytes.slice(runs_at, gaps_at - runs_at);
+  // They must not keep the singles in memory, once those have been joined.
+  if (count > 0 && !runs.empty()) runs = copy_of(runs.bytes());
+  in = runs.data();
+  const auto left = [&] { return static_cast<std::size_t>(runs.data() + runs.size() - in); };
   while (left() >= sizeof(RunHeader)) {
     const auto [block, count_and_access] = detail::unpack<RunHeader>(in);
-    const std::size_t size = (count_and_access >> kAccessBits) * batch.type.bytes();
+    const std::size_t size = (count_and_access >> kAccessBits) * type.bytes();
     const auto access = static_cast<Access>(count_and_access % (1U << kAccessBits));
     if (size == 0 || size > left() || access > Access::kFetching) return std::nullopt;
-    batch.runs.push_back({block, access, bytes.slice(in - bytes.data(), size)});
+    batch.runs.push_back({block, access, runs.slice(in - runs.data(), size)});
     in += size;
   }
   return left() == 0 ? std::optional(std::move(batch)) : std::nullopt;
+}
+
+bool Batch::fits(std::uint64_t block_count) const {
+  return singles.highest_block < block_count &&
+         std::ranges::all_of(runs, [&](const Run& run) { return run.block < block_count; });
+}
+
+std::vector<Run> join(RecordType type, std::vector<Singles> all) {
+  std::size_t count = 0;
+  std::uint64_t highest = 0;
+  for (const Singles& singles : all) {
+    count += singles.count;
+    highest = std::max<std::uint64_t>(highest, singles.highest_block);
+  }
+  if (count == 0) return {};
+  const RecordSorter::Sorted sorted = [&] {
+    RecordSorter sorter(type, count);
+    with_words(type.words(), [&](auto words) {
+      for (const Singles& singles : std::exchange(all, {})) {
+        const std::byte* in = singles.records.data();
+        for_each_block(singles, [&](std::uint32_t block) {
+          std::memcpy(sorter.add(block), in, words * sizeof(Word));
+          in += words * sizeof(Word);
+        });
+      }
+    });
+    return sorter.sort(highest + 1);
+  }();
+  // The copy leaves the blocks' numbers behind.
+  const std::byte* const first = sorted.runs.front().second.data();
+  const Buffer records = copy_of({first, count * type.bytes()});
+  std::vector<Run> runs;
+  runs.reserve(sorted.runs.size());
+  for (const auto& [block, run] : sorted.runs)
+    runs.push_back({block, Access::kAtHome, records.slice(run.data() - first, run.size())});
+  return runs;
 }
 
 RecordSorter::RecordSorter(RecordType type, std::size_t capacity)

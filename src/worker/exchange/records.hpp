@@ -1,8 +1,8 @@
 // Records: iterations that wait for a block, and elements on their way to one.
 //
 // An iteration's record is in the form that detail::RecordList gives. A write's is the low bits of
-// its shifted place, and then its value. An ordered reduction's value follows its place in its
-// group.
+// its shifted place, and then its value or term. An ordered reduction's value follows its place in
+// its group.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -22,15 +22,16 @@ using placement::Access;
 inline constexpr std::uint32_t kMostCarried = 40;
 
 struct RecordType {
-  enum class Kind : std::uint16_t { kRead, kCall, kWrite, kValue };
+  enum class Kind : std::uint16_t { kRead, kCall, kWrite, kIncrement, kValue };
   detail::Slot slot = detail::kNoSlot;
   Kind kind = Kind::kRead;
   std::uint16_t carried = 0;  // The values that the iteration has read so far, or a value's words.
 
   auto operator<=>(const RecordType&) const = default;
   constexpr bool is_iteration() const { return kind < Kind::kWrite; }
+  constexpr bool is_write() const { return kind == Kind::kWrite || kind == Kind::kIncrement; }
   constexpr std::size_t words() const {
-    return is_iteration() ? 2 + 3 * carried : kind == Kind::kWrite ? 3 : 1 + carried;
+    return is_iteration() ? 2 + 3 * carried : is_write() ? 3 : 1 + carried;
   }
   constexpr std::size_t bytes() const { return words() * sizeof(Word); }
   placement::BlockRef block(std::uint32_t number) const {
@@ -45,28 +46,59 @@ struct Run {
   Buffer records;
 };
 
-// The bytes in which runs of one type travel.
+// Records for blocks at their home, too few for each block to be worth a run. Among hundreds of
+// workers, nearly all scattered records travel so.
+struct Singles {
+  std::size_t count = 0;
+  std::uint32_t highest_block = 0;
+  Buffer records;
+  Buffer gaps;  // From each record's block to the next one's.
+};
+
+// The bytes in which records of one type travel.
 class BatchWriter {
  public:
-  static std::size_t bytes_for(std::size_t runs, std::size_t record_bytes);
+  // Is told of all that a writer will be, and in the same order.
+  class Size {
+   public:
+    void add(Bytes records);
+    void add_singles(std::uint32_t block, std::size_t count);
 
-  BatchWriter(RecordType type, std::size_t bytes);
+   private:
+    friend BatchWriter;
+    std::size_t run_bytes_ = 0;
+    std::uint32_t singles_ = 0;
+    std::uint32_t gap_bytes_ = 0;
+    std::uint32_t last_block_ = 0;
+  };
+
+  BatchWriter(RecordType type, const Size& size);
   void add(std::uint32_t block, Access access, Bytes records);
+  // They take least room in order of block.
+  void add_singles(std::uint32_t block, Bytes records);
   Buffer finish() const { return memory_.freeze(); }
 
  private:
   std::size_t record_bytes_;
   workspace::BlockMemory memory_;
-  std::byte* next_;
+  std::byte* next_single_;
+  std::byte* next_run_;
+  std::byte* next_gap_;
+  std::uint32_t last_block_ = 0;
 };
 
 struct Batch {
   // Nothing if the bytes are not a batch.
   static std::optional<Batch> parse(const Buffer& bytes);
+  bool fits(std::uint64_t block_count) const;
 
   RecordType type;
   std::vector<Run> runs;
+  Singles singles;
 };
+
+// Sorts the singles of many batches into runs.
+std::vector<Run> join(RecordType type, std::vector<Singles> all);
 
 // Gathers records of one type as they come, and gives them back by block.
 class RecordSorter {

@@ -1,6 +1,21 @@
 #include "worker/exchange/routes.hpp"
 
 namespace tarn::exchange {
+namespace {
+
+// To queue a run costs as much as to sort some dozens of records again. But a run's header takes
+// less room than the gaps of more singles than this.
+constexpr std::size_t kLongestShortRun = 4;
+constexpr std::size_t kFewestShortRuns = 64;
+
+bool has_mostly_short_runs(RecordType type, const RecordSorter::Sorted& sorted) {
+  const std::size_t count = std::ranges::count_if(sorted.runs, [&](const auto& run) {
+    return run.second.size() <= kLongestShortRun * type.bytes();
+  });
+  return count >= std::max(kFewestShortRuns, sorted.runs.size() / 2);
+}
+
+}  // namespace
 
 Routes::Routes(std::span<const placement::Transfer> routes) {
   for (const placement::Transfer& route : routes) shares_[route.block.fields()].push_back(route);
@@ -17,9 +32,13 @@ std::vector<NodeId> Routes::holders_of(const placement::BlockRef& block) const {
 std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     RecordType type, const RecordSorter::Sorted& sorted,
     absl::FunctionRef<NodeId(std::uint32_t)> home_of, double dither) const {
+  const std::size_t record_bytes = type.bytes();
+  const std::size_t most_single_bytes =
+      has_mostly_short_runs(type, sorted) ? kLongestShortRun * record_bytes : 0;
+  const bool is_planned = type.is_iteration() && !shares_.empty();
+
   struct Destination {
-    std::size_t runs = 0;
-    std::size_t bytes = 0;
+    BatchWriter::Size size;
     std::optional<BatchWriter> batch;
   };
   struct Part {
@@ -30,39 +49,47 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
   };
   std::vector<Destination> destinations;  // By number.
   std::vector<Part> parts;
-  parts.reserve(sorted.runs.size());
+  std::vector<std::pair<NodeId, std::uint32_t>> singles;  // With their place among the runs.
+  const auto size_for = [&](NodeId node) -> BatchWriter::Size& {
+    if (number(node) >= destinations.size()) destinations.resize(number(node) + 1);
+    return destinations[number(node)].size;
+  };
   const auto add = [&](const Part& part) {
     if (part.records.empty()) return;
-    if (number(part.node) >= destinations.size()) destinations.resize(number(part.node) + 1);
-    ++destinations[number(part.node)].runs;
-    destinations[number(part.node)].bytes += part.records.size();
+    size_for(part.node).add(part.records);
     parts.push_back(part);
   };
+  most_single_bytes > 0 ? singles.reserve(sorted.runs.size()) : parts.reserve(sorted.runs.size());
 
-  const bool is_planned = type.is_iteration() && !shares_.empty();
-  for (const auto& [block, records] : sorted.runs) {
+  for (std::uint32_t place = 0; place < sorted.runs.size(); ++place) {
+    const auto& [block, records] = sorted.runs[place];
+    const std::size_t count = records.size() / record_bytes;
     std::size_t dealt = 0;
     const placement::BlockRef ref = type.block(block);
     if (const auto found = is_planned ? shares_.find(ref.fields()) : shares_.end();
         found != shares_.end()) {
-      const std::size_t count = records.size() / type.bytes();
       double due = dither;
       for (const placement::Transfer& share : found->second) {
         due += share.amount * static_cast<double>(count);
-        const std::size_t end = std::min(static_cast<std::size_t>(due), count) * type.bytes();
+        const std::size_t end = std::min(static_cast<std::size_t>(due), count) * record_bytes;
         add({share.to, block, share.access, records.subspan(dealt, end - dealt)});
         dealt = end;
       }
+    } else if (records.size() <= most_single_bytes) {
+      size_for(singles.emplace_back(home_of(block), place).first).add_singles(block, count);
+      continue;
     }
     if (dealt < records.size())
       add({home_of(block), block, Access::kAtHome, records.subspan(dealt)});
   }
 
-  for (const Part& part : parts) {
-    Destination& to = destinations[number(part.node)];
-    if (!to.batch) to.batch.emplace(type, BatchWriter::bytes_for(to.runs, to.bytes));
-    to.batch->add(part.block, part.access, part.records);
-  }
+  const auto batch_for = [&](NodeId node) -> BatchWriter& {
+    Destination& to = destinations[number(node)];
+    return to.batch ? *to.batch : to.batch.emplace(type, to.size);
+  };
+  for (const Part& part : parts) batch_for(part.node).add(part.block, part.access, part.records);
+  for (const auto& [node, place] : singles)
+    batch_for(node).add_singles(sorted.runs[place].first, sorted.runs[place].second);
   std::vector<std::pair<NodeId, Buffer>> batches;
   for (std::size_t node = 0; node < destinations.size(); ++node)
     if (destinations[node].batch)

@@ -117,9 +117,14 @@ void IterationWrites::drain_log() {
 
 void IterationWrites::pass_on(std::span<const Write> logged) {
   RecordOutbox& records = thread_.record_outbox();
+  const std::size_t room = outbox_bytes();
   for (const Write& write : logged) {
-    write.kind != Write::Kind::kAssignment ? outbox_.add(write, launch_.workspace())
-                                           : records.add_write(write);
+    if (write.kind == Write::Kind::kAssignment) {
+      records.add_write(write, exchange::RecordType::Kind::kWrite, write.bits);
+    } else if (!outbox_.try_add(write, launch_.workspace(), room)) {
+      records.add_write(write, exchange::RecordType::Kind::kIncrement,
+                        workspace::term_of(launch_.array(write.slot).spec.type, write));
+    }
   }
 }
 
@@ -229,8 +234,12 @@ void IterationWrites::release_own_writes() {
   own_writes_.give(std::exchange(fiber_.writes, nullptr));
 }
 
+std::size_t IterationWrites::outbox_bytes() const {
+  return launch_.working_bytes() / (launch_.is_paging() ? 4 : 1);
+}
+
 void IterationWrites::send_if_full() {
-  if (outbox_.is_full(launch_.working_bytes() / (launch_.is_paging() ? 4 : 1))) send_all();
+  if (outbox_.is_full(outbox_bytes())) send_all();
 }
 
 bool IterationWrites::send_all() {

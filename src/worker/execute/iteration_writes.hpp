@@ -81,6 +81,7 @@ class IterationWrites {
   void drain_log();
   void pass_on(std::span<const detail::Write> logged);
   void make_room();
+  std::size_t outbox_bytes() const;
   void set_aside();
   void take_back();
   HeldWrites& held_writes();

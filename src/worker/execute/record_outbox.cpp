@@ -49,9 +49,8 @@ void RecordOutbox::free_if_empty() {
   if (std::ranges::any_of(sorters_, [](const auto& entry) { return entry.second.size() > 0; }))
     return;
   sorters_.clear();
-  last_type_ = {};
+  last_type_ = written_type_ = {};
   last_ = written_ = nullptr;
-  written_slot_ = detail::kNoSlot;
 }
 
 bool RecordOutbox::send_all(bool with_writes) {

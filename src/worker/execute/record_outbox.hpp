@@ -21,12 +21,13 @@ class RecordOutbox {
       last_ = &with_room(last_type_ = type);
     return last_->add(block);
   }
-  void add_write(const detail::Write& write) {
-    if (write.slot != written_slot_ || written_->is_full()) [[unlikely]]
-      written_ = &with_room({written_slot_ = write.slot, exchange::RecordType::Kind::kWrite});
+  void add_write(const detail::Write& write, exchange::RecordType::Kind kind, Bits bits) {
+    if (const exchange::RecordType type{write.slot, kind};
+        type != written_type_ || written_->is_full()) [[unlikely]]
+      written_ = &with_room(written_type_ = type);
     exchange::Word* record = written_->add(write.block);
     record[0] = write.place;
-    std::memcpy(record + 1, &write.bits, sizeof write.bits);
+    std::memcpy(record + 1, &bits, sizeof bits);
   }
 
   // The one with the most iterations, or null.
@@ -47,7 +48,7 @@ class RecordOutbox {
   // No array has the slot that these begin with.
   exchange::RecordType last_type_;
   exchange::RecordSorter* last_ = nullptr;
-  Slot written_slot_ = detail::kNoSlot;
+  exchange::RecordType written_type_;
   exchange::RecordSorter* written_ = nullptr;
 };
 

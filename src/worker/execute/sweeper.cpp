@@ -26,6 +26,10 @@ constexpr std::size_t kBytesPerCall = 16 << 10;
 
 Word word_at(const std::byte* record) { return detail::unpack<Word>(record); }
 
+Status writes_fit_no_block() {
+  return fault(Code::kInvalid, "a worker was sent writes that fit no block");
+}
+
 template <class Value>
 bool store(Bytes records, const workspace::DenseWrites& into, std::uint32_t shift,
            std::size_t elements) {
@@ -58,14 +62,14 @@ std::size_t Sweeper::slice_size() const {
 bool Sweeper::advance() {
   if (awaits_copy_) return false;
   if (!slice_) {
-    exchange::BlockQueues& queues = launch_.exchange().queues();
-    if (queues.is_paced() && std::exchange(has_run_, false)) {
+    if (launch_.exchange().queues().is_paced() && std::exchange(has_run_, false)) {
       // Its records may still join this sweep, and the pager knows best which blocks to keep.
       thread_.record_outbox().send_iterations();
       launch_.blocks().unpin();
     }
-    if (queues.empty() || !(slice_ = queues.take(slice_size()))) return false;
-    if (block() != last_block_) read_ahead();
+    if (!(slice_ = launch_.exchange().take(slice_size()))) return false;
+    if (block() != last_block_ && slice_->key.type.kind != RecordType::Kind::kIncrement)
+      read_ahead();
   }
   if (!slice_->key.writes && slice_->key.access != Access::kFetching && !get_block()) return true;
   const workspace::OpenArray& array = *launch_.blocks().view(block().first)->array;
@@ -73,6 +77,8 @@ bool Sweeper::advance() {
     launch_.give_up(std::move(status));
   } else if (slice_->key.type.kind == RecordType::Kind::kValue) {
     thread_.ordered_values().receive(*slice_);
+  } else if (slice_->key.type.kind == RecordType::Kind::kIncrement) {
+    increment(array);
   } else {
     slice_->key.writes ? write(array) : run(array);
   }
@@ -86,7 +92,7 @@ void Sweeper::read_ahead() {
   const std::size_t fitting =
       launch_.all_working_bytes() / 2 / launch_.blocks().view(block().first)->array->shape.bytes();
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
-           std::min(kMostSweptAhead + launch_.threads(), fitting))) {
+           slice_->key.writes ? 1 : std::min(kMostSweptAhead + launch_.threads(), fitting))) {
     if (next.writes || next.access == Access::kFetching) continue;
     if (next.access == Access::kAtHome) {
       launch_.blocks().ask_ahead({next.slot, next.block});
@@ -132,7 +138,26 @@ void Sweeper::write(const workspace::OpenArray& array) {
     for (const Buffer& run : slice_->loose)
       fits &= store<decltype(value)>(run.bytes(), *dense, shift, array.shape.elements());
   });
-  if (!fits) launch_.give_up(fault(Code::kInvalid, "a worker was sent writes that fit no block"));
+  if (!fits) launch_.give_up(writes_fit_no_block());
+}
+
+void Sweeper::increment(const workspace::OpenArray& array) {
+  if (launch_.has_failed()) return;
+  const std::uint32_t shift = workspace::low_shift(array, block().second);
+  workspace::Increments increments(array.shape);
+  for (const Buffer& run : slice_->loose) {
+    for (const std::byte *at = run.data(), *end = at + run.size(); at != end;) {
+      const std::uint32_t offset = detail::unpack<Word>(at) - shift;
+      increments.list(offset, detail::unpack<Bits>(at));
+    }
+  }
+  workspace::BlockWrites writes{
+      .slot = block().first, .block = block().second, .increments = increments.take()};
+  if (!writes.fit(array)) return launch_.give_up(writes_fit_no_block());
+  thread_.outcome().groups_written.insert(array.layout.group_of(writes.block));
+  thread_.outcome().arrays_written.insert(array.spec.id);
+  if (Status status = launch_.writes().keep(std::move(writes)); !status.ok())
+    launch_.give_up(std::move(status));
 }
 
 template <class BucketOf>

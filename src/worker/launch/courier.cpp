@@ -81,11 +81,7 @@ Status Courier::unpack(const Parcel& parcel, Intake& intake) {
     return {};
   }
   std::optional<exchange::Batch> batch = exchange::Batch::parse(parcel.bytes);
-  const std::uint64_t blocks = batch ? launch_.exchange().block_count(batch->type) : 0;
-  if (blocks == 0 || std::ranges::any_of(batch->runs, [&](const exchange::Run& run) {
-        return run.block >= blocks;
-      }))
-    return misfit("records");
+  if (!batch || !batch->fits(launch_.exchange().block_count(batch->type))) return misfit("records");
   intake.packs |= launch_.exchange().file(std::move(*batch), false);
   return {};
 }
@@ -153,8 +149,9 @@ void Courier::move(const placement::Transfer& move) {
   for (exchange::Slice& slice :
        exchange.queues().take_loose(move.block, static_cast<std::size_t>(move.amount))) {
     const exchange::RecordType type = slice.key.type;
-    exchange::BatchWriter batch(
-        type, exchange::BatchWriter::bytes_for(slice.loose.size(), slice.count * type.bytes()));
+    exchange::BatchWriter::Size size;
+    for (const Buffer& run : slice.loose) size.add(run.bytes());
+    exchange::BatchWriter batch(type, size);
     for (const Buffer& run : slice.loose) batch.add(move.block.block, move.access, run.bytes());
     parcels.push_back({move.to, Parcel::Kind::kRecords, batch.finish()});
     moved.iterations += slice.count;

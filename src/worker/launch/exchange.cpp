@@ -34,6 +34,7 @@ constexpr std::size_t kLargestSample = 4096;
 Exchange::Exchange(Launch& launch)
     : launch_(launch),
       queues_(launch.pager()),
+      increments_(launch.pager()),
       credit_bytes_(std::min(launch.pager().launch_share() / kCreditShare,
                              kMostCreditBytes * launch.host().threads)) {}
 
@@ -41,8 +42,27 @@ std::size_t Exchange::most_loose_bytes() const {
   return std::min(launch_.pager().launch_share() / kLooseShare, kMostLooseBytes);
 }
 
+bool Exchange::has_many_increments() const {
+  constexpr exchange::RecordType kType{.kind = exchange::RecordType::Kind::kIncrement};
+  return increments_.size() * kType.bytes() > most_loose_bytes() / 2;
+}
+
 bool Exchange::has_long_queues() const {
-  return queues_.iterations() * sizeof(std::uint64_t) > most_loose_bytes() / 2;
+  return queues_.iterations() * sizeof(std::uint64_t) > most_loose_bytes() / 2 ||
+         has_many_increments();
+}
+
+std::optional<exchange::Slice> Exchange::take(std::size_t most) {
+  std::optional<exchange::Slice> slice;
+  if (has_many_increments()) slice = increments_.take(most);
+  if (!slice && !queues_.empty()) slice = queues_.take(most);
+  if (!slice && !increments_.empty()) slice = increments_.take(most);
+  return slice;
+}
+
+Status Exchange::pack() {
+  const Status status = queues_.pack(most_loose_bytes());
+  return status.ok() ? increments_.pack(most_loose_bytes()) : status;
 }
 
 // If there is none the launch has been given up, and it no longer matters where anything goes.
@@ -89,13 +109,13 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
       own = std::move(bytes);
       continue;
     }
-    (type.kind == exchange::RecordType::Kind::kWrite ? moved.write_bytes : moved.iteration_bytes) +=
-        bytes.size();
+    (type.is_write() ? moved.write_bytes : moved.iteration_bytes) += bytes.size();
     parcels.push_back({node, Parcel::Kind::kRecords, std::move(bytes)});
   }
   post(std::move(parcels));
   if (own && !launch_.is_over()) {
     exchange::Batch batch = *exchange::Batch::parse(*own);
+    count -= batch.singles.count;
     for (const exchange::Run& run : batch.runs) count -= run.records.size() / type.bytes();
     if (Status status = file(std::move(batch), true) ? pack() : Status{}; !status.ok())
       launch_.give_up(status);
@@ -162,12 +182,16 @@ void Exchange::wait_while_overdrawn() {
 }
 
 bool Exchange::file(exchange::Batch batch, bool is_own) {
-  if ((launch_.is_on_disk(batch.type.slot) && (batch.type.is_iteration() || !is_own)) ||
-      (batch.type.kind == exchange::RecordType::Kind::kValue && !values_fit()))
+  using Kind = exchange::RecordType::Kind;
+  const exchange::RecordType type = batch.type;
+  if (type.kind != Kind::kIncrement &&
+      ((launch_.is_on_disk(type.slot) && (type.is_iteration() || !is_own)) ||
+       (type.kind == Kind::kValue && !values_fit())))
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
-  queues_.add(std::move(batch), is_own);
+  exchange::BlockQueues& queues = type.kind == Kind::kIncrement ? increments_ : queues_;
+  queues.add(std::move(batch), is_own);
   launch_.add_work();
-  return queues_.loose_bytes() > most_loose_bytes();
+  return queues.should_pack(most_loose_bytes());
 }
 
 std::size_t Exchange::sample_size() const {

@@ -31,6 +31,8 @@ class Exchange {
   std::uint64_t block_count(exchange::RecordType type);
   // Whether so many records wait that running some should come before making more.
   bool has_long_queues() const;
+  // As BlockQueues::take(), but it may give a block's increments.
+  std::optional<exchange::Slice> take(std::size_t most);
 
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
   void send(exchange::RecordSorter& records, Outcome& outcome);
@@ -48,7 +50,7 @@ class Exchange {
   // Queues records that fit the launch, and wakes the threads. If it returns true, pack() is due,
   // which may wait for the disk.
   bool file(exchange::Batch batch, bool is_own);
-  Status pack() { return queues_.pack(most_loose_bytes()); }
+  Status pack();
 
   // How many scouted iterations make a sample; none once a thread has given one.
   std::size_t sample_size() const;
@@ -77,9 +79,12 @@ class Exchange {
   NodeId home_of(Slot slot, BlockNumber block) const;
   std::shared_ptr<const exchange::Routes> routes() const;
   std::size_t most_loose_bytes() const;
+  bool has_many_increments() const;
 
   Launch& launch_;
   exchange::BlockQueues queues_;
+  // Never paced: increments don't need their block, and take less room once they are merged.
+  exchange::BlockQueues increments_;
   const std::size_t credit_bytes_;
   std::atomic<std::size_t> unarrived_bytes_ = 0;
   std::atomic<std::uint64_t> delivered_ = 0;

@@ -1,7 +1,5 @@
 #include "worker/workspace/outbox.hpp"
 
-#include <algorithm>
-
 namespace tarn::workspace {
 
 Outbox::Pending& Outbox::start(const OpenArray& array, BlockNumber block) {
@@ -25,8 +23,7 @@ void Outbox::merge(Increments& increments) {
 
 // Merged sums don't grow, so they are kept for as long as there is room.
 bool Outbox::is_full(std::size_t most_bytes) const {
-  constexpr std::size_t kFlushBytes = std::size_t{4} << 20;
-  return listed_bytes_ >= std::min(kFlushBytes, most_bytes / 8) || merged_bytes_ >= most_bytes / 2;
+  return listed_bytes_ >= most_listed_bytes(most_bytes) || merged_bytes_ >= most_bytes / 2;
 }
 
 std::vector<BlockWrites> Outbox::take() {

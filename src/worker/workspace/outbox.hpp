@@ -1,6 +1,7 @@
 // Gathers writes by block, on their way to the blocks' homes.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -28,12 +29,19 @@ class Outbox {
     for (const Bits term : entry.terms) add(pending, entry.place.offset, term);
   }
 
-  // Its array must be in the snapshot.
-  void add(const detail::Write& increment, const Snapshot& snapshot) {
+  // Its array must be in the snapshot. It is refused if its block would be one too many for each to
+  // get a long list within `most_bytes`.
+  bool try_add(const detail::Write& increment, const Snapshot& snapshot, std::size_t most_bytes) {
     Pending* pending = find(increment.slot, increment.block);
-    if (pending == nullptr) [[unlikely]]
+    if (pending == nullptr) [[unlikely]] {
+      if (pending_.size() > most_listed_bytes(most_bytes) / kBytesPerBlock) {
+        ++listed_bytes_;  // So it fills up in the end, and blocks that are busy by then get in.
+        return false;
+      }
       pending = &start(*snapshot.array(increment.slot), increment.block);
+    }
     add(*pending, increment.place - pending->shift, term_of(pending->type, increment));
+    return true;
   }
 
   // Whether it is time to send, for one who may hold about this much.
@@ -43,6 +51,11 @@ class Outbox {
 
  private:
   static constexpr std::size_t kAssignmentBytes = 20;
+  static constexpr std::size_t kBytesPerBlock = 2048;
+
+  static std::size_t most_listed_bytes(std::size_t most_bytes) {
+    return std::min(std::size_t{4} << 20, most_bytes / 8);
+  }
 
   struct Pending {
     Slot slot;
