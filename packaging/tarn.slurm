@@ -23,7 +23,7 @@ default_memory() {
 # With --no-kill, Slurm may keep the job even when it has lost the host that runs the command. That
 # host keeps rewriting a file, and Slurm is asked about it only if it stops.
 cancel_if_lost() {
-  local setup=$1 first_host=$2 pulse last= list
+  local setup=$1 first_host=$2 pulse last='' list
   while sleep 20; do
     pulse=$(cat "$setup/pulse" 2>/dev/null) || continue
     if [[ $pulse == "$last" ]] && list=$(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%N) &&
@@ -59,6 +59,7 @@ run_node() {
   local folder=$1 setup=$2 first_host=$3 id=$SLURM_NODEID
   local clean_up
   clean_up=$(printf 'delete_keys_if_over %q; delete_data %q' "$setup" "$folder")
+  # shellcheck disable=SC2174  # Only the job's own folder is private.
   mkdir -p -m 700 "$folder" || return
   [[ -O $folder && ! -L $folder ]] || { echo "$folder is another user's" >&2 && return 1; }
   mkdir -m 700 "$folder/node-$id" || return
