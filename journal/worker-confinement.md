@@ -60,5 +60,5 @@ Each figure is a median of 11 runs. Release 0.3.0 and the new build, which has o
 These were only reasoned about:
 
 - Opening all of `/usr` in the node would be simpler, but no worker could then start where a parent may not read its child's memory.
-- A pool of threads for all workers would let one user's hung file system stop the others. With a thread each, one worker's opens are made one at a time.
+- A pool of threads for all workers would let one user's hung file system stop the others. With one thread for each, a slow file held up all of that worker's opens, so each now has up to 16. The figures above are of one.
 - A file's mode alone would show other workers' temporary files, so the folders above it count too.

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <linux/filter.h>
 #include <linux/landlock.h>
 #include <sched.h>
 #include <seccomp.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -88,8 +90,23 @@ class Filter {
     return error_ == 0 ? Status{} : os::system_fault(-error_, "filter system calls");
   }
 
-  // Once it is loaded.
-  os::Descriptor listener() const { return os::Descriptor(seccomp_notify_fd(context_.get())); }
+  // As load(), with a flag that libseccomp lacks: no signal interrupts a call that the listener has
+  // taken up. Linux has that from 5.19. Gives the listener, or -1 and errno.
+  int load_with_listener() {
+    const os::Descriptor file(::memfd_create("filter", MFD_CLOEXEC));
+    if (error_ == 0) error_ = seccomp_export_bpf(context_.get(), file.get());
+    if (error_ != 0) return errno = -error_, -1;
+    std::vector<sock_filter> code(BPF_MAXINSNS);
+    const ssize_t bytes = ::pread(file.get(), code.data(), code.size() * sizeof code[0], 0);
+    if (bytes < 0) return -1;
+    const sock_fprog program{static_cast<std::uint16_t>(bytes / sizeof code[0]), code.data()};
+    const auto load_with = [&](std::uint64_t flag) {
+      return static_cast<int>(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                        SECCOMP_FILTER_FLAG_NEW_LISTENER | flag, &program));
+    };
+    const int listener = load_with(SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV);
+    return listener < 0 && errno == EINVAL ? load_with(0) : listener;
+  }
 
  private:
   std::unique_ptr<void, void (*)(void*)> context_;
@@ -158,16 +175,6 @@ void allow_file_control(Filter& filter) {
     filter.allow("ioctl", {equals(1, request)});
 }
 
-// Also keeps a worker of root from getting its capabilities back when it starts its program.
-Status drop_privileges() {
-  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
-  __user_cap_data_struct none[_LINUX_CAPABILITY_U32S_3]{};
-  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || ::syscall(SYS_capset, &header, none) != 0) {
-    return os::system_fault(errno, "drop privileges");
-  }
-  return {};
-}
-
 // A rule that can't be added leaves its path denied.
 void add_rule(const os::Descriptor& ruleset, const os::Descriptor& file, std::uint64_t access) {
   const landlock_path_beneath_attr rule{access, file.get()};
@@ -222,6 +229,16 @@ Status check_confinement() {
   return {};
 }
 
+// Also keeps a worker of root from getting its capabilities back when it starts its program.
+Status drop_privileges() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  __user_cap_data_struct none[_LINUX_CAPABILITY_U32S_3]{};
+  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || ::syscall(SYS_capset, &header, none) != 0) {
+    return os::system_fault(errno, "drop privileges");
+  }
+  return {};
+}
+
 Status restrict_system_calls() {
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
   Filter filter(SCMP_ACT_ERRNO(EPERM));
@@ -247,8 +264,13 @@ Status refer_opens(os::Descriptor lender) {
     filter.add(SCMP_ACT_NOTIFY, call,
                {has_bits(flags, O_ACCMODE | O_CREAT | O_TRUNC | O_PATH, O_RDONLY)});
   }
-  if (Status loaded = filter.load(); !loaded.ok()) return loaded;
-  if (os::send_descriptor(lender.get(), filter.listener().get(), std::array<std::byte, 1>{}))
+  const int listener = filter.load_with_listener();
+  // A process can have only one listener, and some containers have theirs. Nothing is lent there.
+  if (listener < 0) return errno == EBUSY ? Status{} : os::system_fault(errno, "filter opens");
+  // The worker keeps it, though it may not use it. Otherwise its opens would fail as its node dies,
+  // and a body could take that for a missing file.
+  if (::fcntl(listener, F_SETFD, 0) == 0 &&
+      os::send_descriptor(lender.get(), listener, std::array<std::byte, 1>{}))
     return {};
   return os::system_fault(errno, "reach the node");
 }

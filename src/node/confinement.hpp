@@ -26,6 +26,9 @@ bool is_above(const os::Path& folder, const os::Path& path);
 // Ok if this kernel can confine workers. Otherwise the message says what it lacks.
 Status check_confinement();
 
+// For good, in the calling thread and those that it starts.
+Status drop_privileges();
+
 // These bind the calling process, which must have one thread, and every program that it becomes.
 // They can't be undone.
 

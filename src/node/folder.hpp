@@ -18,8 +18,9 @@ inline constexpr std::string_view kPulsePrefix = "pulse-";
 // An empty file, whose name says whose the folder is. A running node holds a lock on it.
 inline constexpr std::string_view kMarkPrefix = "i-am-";
 
-inline bool is_mark(const os::Path& file) {
-  return file.filename().native().starts_with(std::string(kMarkPrefix) + "node-");
+inline bool has_blobs(const os::Path& folder) {
+  std::error_code error;
+  return std::filesystem::exists(folder / kStoreFolder / "blobs.data", error);
 }
 
 // Nothing if no node has claimed the folder.

@@ -14,7 +14,7 @@ Status check_not_foreign(const os::Path& folder) {
   if (find_mark(folder)) return {};
   const bool has_store =
       std::filesystem::exists(folder / kStoreFolder / storage::Tenancy::kLockName, error) ||
-      std::filesystem::exists(folder / kStoreFolder / "blobs.data", error);
+      has_blobs(folder);
   for (const std::string_view part : {kStoreFolder, kWorkersFolder}) {
     for (std::filesystem::directory_iterator entry(folder / part, error); entry != end(entry);
          entry.increment(error)) {

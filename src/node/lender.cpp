@@ -11,12 +11,14 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <atomic>
 #include <climits>
 #include <csignal>
 #include <mutex>
 #include <thread>
 
 #include "base/os/passing.hpp"
+#include "node/confinement.hpp"
 #include "node/lent_files.hpp"
 
 namespace tarn::node {
@@ -57,35 +59,79 @@ os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
 
 // A call for a file that is not lent goes on in the worker, where Landlock judges it. So a worker
 // gains nothing by changing the path meanwhile.
-void answer_open(int listener, const LentFiles& files) {
-  seccomp_notif notice{};
-  if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &notice) != 0) return;
+void answer_open(int listener, const seccomp_notif& notice, const LentFiles& files) {
   const OpenCall call = open_call_of(notice);
   seccomp_notif_resp response{.id = notice.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
   if (const os::Descriptor file = open_for(call, files)) {
+    // Linux 5.13 can't add the file and answer in one call.
     const seccomp_notif_addfd loan{.id = notice.id,
-                                   .flags = SECCOMP_ADDFD_FLAG_SEND,
                                    .srcfd = static_cast<unsigned>(file.get()),
                                    .newfd_flags = static_cast<unsigned>(call.flags & O_CLOEXEC)};
-    if (::ioctl(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &loan) >= 0) return;
-    response = {.id = notice.id, .error = -errno};
+    const int lent = ::ioctl(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &loan);
+    response = {.id = notice.id, .val = lent, .error = lent < 0 ? -errno : 0};
   }
   ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
 }
+
+// Its threads take turns to listen, so that a slow file holds up no other.
+class Lender : public std::enable_shared_from_this<Lender> {
+ public:
+  Lender(os::Descriptor listener, LentFiles files)
+      : listener_(std::move(listener)), files_(std::move(files)) {}
+
+  void serve() {
+    while (const std::optional<seccomp_notif> notice = take_notice()) {
+      answer_open(listener_.get(), *notice, files_);
+      --busy_;
+    }
+  }
+
+ private:
+  static constexpr int kMostThreads = 16;
+
+  // Nothing once the worker has ended.
+  std::optional<seccomp_notif> take_notice() {
+    const std::lock_guard turn(mutex_);
+    pollfd ready{.fd = listener_.get(), .events = POLLIN};
+    while (::poll(&ready, 1, -1) < 0 || (ready.revents & POLLHUP) == 0) {
+      seccomp_notif notice{};
+      if ((ready.revents & POLLIN) == 0 ||
+          ::ioctl(ready.fd, SECCOMP_IOCTL_NOTIF_RECV, &notice) != 0)
+        continue;
+      if (++busy_ == threads_ && threads_ < kMostThreads) add_thread();
+      return notice;
+    }
+    return std::nullopt;
+  }
+
+  void add_thread() {
+    try {
+      std::thread(&Lender::serve, shared_from_this()).detach();
+      ++threads_;
+    } catch (const std::system_error& error) {
+      spdlog::debug("a worker's opens wait for each other: {}", error.what());
+    }
+  }
+
+  const os::Descriptor listener_;
+  const LentFiles files_;
+  std::mutex mutex_;
+  int threads_ = 1;
+  std::atomic<int> busy_ = 0;
+};
 
 void lend(os::Descriptor socket, std::vector<os::Path> trees, std::vector<os::Path> hidden) {
   sigset_t all;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-  const LentFiles files(std::move(trees), std::move(hidden));
+  LentFiles files(std::move(trees), std::move(hidden));
+  // A node of root could otherwise open every account's private files.
+  if (!drop_privileges().ok()) return;
   os::Descriptor listener;
   std::array<std::byte, 1> note;
   os::receive_descriptor(socket.get(), listener, note);
   socket = {};
-  pollfd ready{.fd = listener.get(), .events = POLLIN};
-  while (listener && ::poll(&ready, 1, -1) > 0 && (ready.revents & POLLHUP) == 0) {
-    if ((ready.revents & POLLIN) != 0) answer_open(listener.get(), files);
-  }
+  if (listener) std::make_shared<Lender>(std::move(listener), std::move(files))->serve();
 }
 
 }  // namespace

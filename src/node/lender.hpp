@@ -10,8 +10,8 @@ namespace tarn::node {
 // The descriptor under which tarn-confine inherits its socket to the lender.
 inline constexpr int kLenderSocket = 6;
 
-// Starts a thread that lends one worker the LentFiles of these paths, so that a file system that
-// hangs holds up nothing else. Gives the socket for refer_opens(). The thread ends with the worker,
+// Lends one worker the LentFiles of these paths, on threads of its own, so that a file system that
+// hangs holds up nothing else. Gives the socket for refer_opens(). The threads end with the worker,
 // or when the socket is closed unused.
 Result<os::Descriptor> start_lender(std::vector<os::Path> trees, std::vector<os::Path> hidden);
 

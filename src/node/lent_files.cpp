@@ -13,13 +13,21 @@
 #include <array>
 #include <climits>
 
+#include "net/config/key_heading.hpp"
 #include "node/confinement.hpp"
+#include "node/folder.hpp"
 
 namespace tarn::node {
 namespace {
 
 bool is_kept_from_others(const struct stat& facts, mode_t permission) {
   return facts.st_uid == ::geteuid() && (facts.st_mode & permission) == 0;
+}
+
+// Whatever has become of its name, owner and mode.
+bool is_key_file(const os::Descriptor& file) {
+  std::string start(config::kKeyHeading.size(), '\0');
+  return ::pread(file.get(), start.data(), start.size(), 0) > 0 && start == config::kKeyHeading;
 }
 
 // Empty if it names none.
@@ -65,8 +73,11 @@ os::Descriptor LentFiles::open(int folder, const char* path, int flags) const {
            is_reached_from(tree, file);
   };
   if (error || std::ranges::none_of(trees_, lends_it)) return {};
-  auto opened = os::open(link, O_RDONLY | (flags & (O_NONBLOCK | O_DIRECT)));
-  return opened.ok() ? std::move(*opened) : os::Descriptor();
+  auto opened = os::open(link, O_RDONLY | (flags & O_NONBLOCK));
+  if (!opened.ok() || is_key_file(*opened) ||
+      ::fcntl(opened->get(), F_SETFL, flags & (O_NONBLOCK | O_DIRECT)) != 0)
+    return {};
+  return std::move(*opened);
 }
 
 os::Descriptor LentFiles::open_loader_of(const os::Path& program) const {
@@ -80,9 +91,12 @@ bool LentFiles::is_reached_from(const os::Path& tree, const os::Path& file) cons
   };
   if (!is_above(tree, file) || std::ranges::any_of(hidden_, is_between)) return false;
   if (file == tree) return true;
+  if (has_blobs(tree)) return false;
   for (os::Path folder = file.parent_path(); folder != tree; folder = folder.parent_path()) {
     struct stat facts {};
-    if (::lstat(folder.c_str(), &facts) != 0 || is_kept_from_others(facts, S_IXOTH)) return false;
+    if (::lstat(folder.c_str(), &facts) != 0 || is_kept_from_others(facts, S_IXOTH) ||
+        has_blobs(folder))
+      return false;
   }
   return true;
 }

@@ -16,6 +16,7 @@ class LentFiles {
 
   // As openat(2) for reading. It gives none unless that leads to a plain file or a folder in a
   // tree, nor if this account keeps that from others, by its mode or by a folder's within the tree.
+  // Nor does it give a key, or anything in a node's folder.
   os::Descriptor open(int folder, const char* path, int flags) const;
 
   // The same for the loader that a program names, which the kernel opens by itself.

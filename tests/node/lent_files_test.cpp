@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <csignal>
+#include <thread>
+
 #include "node/confinement.hpp"
 #include "node/program.hpp"
 
@@ -54,6 +57,32 @@ TEST_F(LentTree, HidesARunningNode) {
   ASSERT_TRUE(os::make_folder(disk / "scratch").ok());
   write_public(disk / "scratch/spill");
   EXPECT_EQ(read(disk / "scratch/spill"), "refused");
+}
+
+TEST_F(LentTree, HidesItsOwnAndAStoppedNodeAfterARestart) {
+  program.reset();
+  nodes.front().reset();
+  fs::rename(cluster.node_folder(0), disk / "node-0");
+  fs::rename(cluster.node_folder(2), disk / "node-2");
+  start(0, disk / "node-0");
+  ASSERT_TRUE(testing::eventually([&] { return program.emplace(cluster).start().ok(); }));
+  for (const char* node : {"node-0", "node-1", "node-2"})
+    EXPECT_EQ(read(disk / node / "store/blobs.data"), "refused") << node;
+  EXPECT_EQ(read(disk / "input"), "ok");
+}
+
+// A lease holds up an open, as a file server may.
+TEST_F(LentTree, OpensOtherFilesWhileOneIsSlow) {
+  write_public(disk / "slow");
+  const auto slow = os::open(disk / "slow", O_RDONLY);
+  ASSERT_EQ(::fcntl(slow->get(), F_SETSIG, SIGURG), 0);  // Which is ignored.
+  ASSERT_EQ(::fcntl(slow->get(), F_SETLEASE, F_WRLCK), 0);
+  const std::jthread starter([&] {
+    EXPECT_TRUE(testing::eventually([&] { return ::fcntl(slow->get(), F_GETLEASE) != F_WRLCK; }));
+    write_public(disk / "go");
+  });
+  EXPECT_EQ(program->probe("read-beside-slow", disk / "input"), "ok");
+  EXPECT_FALSE(os::open(disk / "slow", O_RDONLY | O_NONBLOCK).ok()) << "the lease has run out";
 }
 
 TEST_F(LentTree, HidesAStoreAndAKeyThatArePutThereLater) {

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "net/config/key_heading.hpp"
 #include "net/config/toml_file.hpp"
 
 namespace tarn::config {
@@ -53,10 +54,9 @@ Secret read_secret(TomlReader& reader) {
 
 Status write_key_file(const std::filesystem::path& file, std::string_view kind,
                       std::string_view details, const Secret& secret) {
-  const std::string text = fmt::format(
-      "# A key to a Tarn cluster. Keep it private.\n"
-      "format = {}\nkind = \"{}\"\n{}secret = \"{:02x}\"\n",
-      kKeyFormat, kind, details, fmt::join(secret, ""));
+  const std::string text =
+      fmt::format("{}\nformat = {}\nkind = \"{}\"\n{}secret = \"{:02x}\"\n", kKeyHeading,
+                  kKeyFormat, kind, details, fmt::join(secret, ""));
   return replace_file(file, text, kOwnerOnly);
 }
 

@@ -73,6 +73,14 @@ std::string read_from_folder(const os::Path& file) {
   return text;
 }
 
+// Opens the file while another thread waits to open its neighbour "slow". It begins once "go"
+// exists.
+std::string read_beside_slow(const os::Path& file) {
+  std::thread([slow = file.parent_path() / "slow"] { return os::open(slow, O_RDONLY); }).detach();
+  while (::access((file.parent_path() / "go").c_str(), F_OK) != 0) ::usleep(1000);
+  return verdict(os::open(file, O_RDONLY).ok());
+}
+
 // As Python does with each script.
 std::string set_inheritance(Text) {
   return verdict(::ioctl(STDIN_FILENO, FIOCLEX) == 0 && ::ioctl(STDIN_FILENO, FIONCLEX) == 0);
@@ -108,6 +116,7 @@ std::string perform(const Probe& probe, const WorkerSetup& setup) {
       {"socket", [](Text) { return verdict(::socket(AF_INET, SOCK_STREAM, 0) >= 0); }},
       {"redial", [](Text) { return verdict(::send(kControlSocket, "", 0, MSG_FASTOPEN) == 0); }},
       {"read-from-folder", read_from_folder},
+      {"read-beside-slow", read_beside_slow},
       {"inheritance", set_inheritance},
       {"process", start_process},
       {"thread", start_thread},
