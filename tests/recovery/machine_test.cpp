@@ -51,6 +51,20 @@ TEST_F(Decisions, FaultsOfOneNodeOrOfTriesThatFailAtOnceEndALoopAfterAMinute) {
   EXPECT_EQ(tries_made(500ms, 4), 121);
 }
 
+TEST_F(Decisions, AProgramWaitsOutTheRestOfAnOutageOnWhichAWorkerHasGivenUp) {
+  Setback outage{.cause = Cause::kOutage, .ended = now};
+  EXPECT_EQ(machine->on(outage, now).next, Next::kFail);
+
+  Machine patient(nodes, lessons, 600s);
+  const ClusterChecked cut{{Code::kNoMajority, "cut"}};
+  EXPECT_EQ(patient.on(outage, now).next, Next::kCheckCluster);
+  EXPECT_EQ(patient.on(cut, now + 569s).next, Next::kCheckCluster);
+  EXPECT_EQ(patient.on(cut, now + 570s).next, Next::kFail);
+
+  outage.has_caller_waited = true;
+  EXPECT_EQ(Machine(nodes, lessons, 600s).on(outage, now).next, Next::kFail);
+}
+
 TEST_F(Decisions, TheirCountStartsAgainAfterProgressButNotForEver) {
   EXPECT_EQ(tries_made(5s, 4), 1012);
   EXPECT_EQ(tries_made(1h, 1), 1008);

@@ -1,35 +1,51 @@
 #include "caller/loops/connection.hpp"
 
+#include <thread>
+
 namespace tarn::loops {
 
-Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path& cluster_file) {
+Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path& cluster_file,
+                                                     Duration deadline) {
   const Result<config::Cluster> cluster = config::read_cluster(cluster_file);
   if (!cluster.ok()) return cluster.status();
   const Result<config::ClientKey> key = config::read_client_key(cluster->client_key);
   if (!key.ok()) return key.status();
-  std::unique_ptr<Connection> connection(new Connection(cluster_file, *cluster, *key));
-  const Result<Nothing> connected = connection->ask([&](store::Client& store, const Done<>& done) {
-    store.connect([&, done](const Result<Nothing>& result) {
-      if (result.ok()) connection->learn(store.map());
-      done(result);
-    });
-  });
-  if (!connected.ok()) return connected.status();
+  std::unique_ptr<Connection> connection(new Connection(cluster_file, *cluster, *key, deadline));
+  if (Status connected = connection->connect(); !connected.ok()) return connected;
   return connection;
 }
 
+Status Connection::connect() {
+  constexpr Duration kBetweenTries = std::chrono::seconds(1);
+  for (const Time began = loop_.now();; std::this_thread::sleep_for(kBetweenTries)) {
+    const Result<Nothing> connected = ask([&](store::Client& store, const Done<>& done) {
+      store.connect([&, done](const Result<Nothing>& result) {
+        if (result.ok()) learn(store.map());
+        done(result);
+      });
+    });
+    if (connected.code() != Code::kUnreachable ||
+        transport_->is_time_to_give_up(loop_.now() - began, wait_.deadline()))
+      return connected.status();
+    wait_.explain(connected.status());
+  }
+}
+
 Connection::Connection(const std::filesystem::path& cluster_file, const config::Cluster& cluster,
-                       const config::ClientKey& key)
+                       const config::ClientKey& key, Duration deadline)
     : path_(std::filesystem::absolute(cluster_file)),
       file_(cluster),
       worker_memory_bytes_(cluster.memory_bytes),
       user_(key.user),
+      wait_(loop_, deadline),
       transport_(net::make_client_transport(loop_, cluster, key)) {
   store_ = std::make_unique<store::Client>(
       *transport_, config::ids_of(cluster.nodes),
-      store::ClientOptions{.on_map = [this](const auto& map) { learn(map); },
+      store::ClientOptions{.deadline = deadline,
+                           .on_map = [this](const auto& map) { learn(map); },
                            .user = key.user,
-                           .find_seeds = [this](auto done) { find_seeds(std::move(done)); }});
+                           .find_seeds = [this](auto done) { find_seeds(std::move(done)); },
+                           .on_wait = [this](const Status& obstacle) { wait_.explain(obstacle); }});
 }
 
 void Connection::find_seeds(Done<std::vector<NodeId>> done) {

@@ -9,6 +9,7 @@
 
 #include "base/os/process.hpp"
 #include "caller/loops/driver.hpp"
+#include "caller/loops/wait.hpp"
 #include "net/sockets.hpp"
 #include "store/client/client.hpp"
 
@@ -17,10 +18,12 @@ namespace tarn::loops {
 // Any thread but the loop's may call it. Members that return a Result wait for it.
 class Connection {
  public:
-  static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file);
+  static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file,
+                                                  Duration deadline);
 
   Scheduler& loop() { return loop_; }
   net::ClientTransport& transport() { return *transport_; }  // For use on the loop.
+  Wait& wait() { return wait_; }
   std::shared_ptr<const catalog::ClusterMap> map() const;
   const std::string& user() const { return user_; }  // Empty for the operator.
   std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
@@ -28,7 +31,9 @@ class Connection {
   // Runs `start(store, done)` on the loop.
   template <class T = Nothing, class Start>
   Result<T> ask(Start start) {
-    return driver_.await<T>([&](Done<T> done) { start(*store_, std::move(done)); });
+    Result<T> result = driver_.await<T>([&](Done<T> done) { start(*store_, std::move(done)); });
+    if (result.code() == Code::kNoMajority) wait_.note_run_out();
+    return result;
   }
 
   // Makes the calls, and doesn't wait.
@@ -36,7 +41,8 @@ class Connection {
 
  private:
   Connection(const std::filesystem::path& cluster_file, const config::Cluster& cluster,
-             const config::ClientKey& key);
+             const config::ClientKey& key, Duration deadline);
+  Status connect();
   void list_members(const catalog::ClusterMap& map);
   void learn(const catalog::ClusterMap& map);
   void find_seeds(Done<std::vector<NodeId>> done);
@@ -46,6 +52,7 @@ class Connection {
   const std::size_t worker_memory_bytes_;
   const std::string user_;
   net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};
+  Wait wait_;
   std::unique_ptr<net::ClientTransport> transport_;
   std::unique_ptr<store::Client> store_;
   mutable std::mutex mutex_;

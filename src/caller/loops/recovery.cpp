@@ -5,13 +5,16 @@
 namespace tarn::loops {
 
 recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
-  return {nodes_, lessons, [this](Duration spent, Duration deadline) {
+  return {nodes_, lessons, connection_.wait().deadline(),
+          [this](Duration spent, Duration deadline) {
             return connection_.transport().is_time_to_give_up(spent, deadline);
           }};
 }
 
 recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event event,
                                   const std::function<Status()>& find_obstacle) {
+  if (auto* setback = std::get_if<recovery::Setback>(&event))
+    setback->has_caller_waited = connection_.wait().has_run_out_since(setback->began);
   while (true) {
     recovery::Action action = tell(machine, event);
     std::this_thread::sleep_for(action.pause);
@@ -19,7 +22,11 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
       event =
           recovery::Pinged{calls_.silent_among(action.nodes), os::check_spare_descriptors().ok()};
     } else if (action.next == recovery::Next::kCheckCluster) {
-      event = recovery::ClusterChecked{find_obstacle()};
+      const Time began = connection_.loop().now();
+      const Status obstacle = find_obstacle();
+      if (!obstacle.ok() && !connection_.wait().has_run_out_since(began))
+        connection_.wait().explain(obstacle);
+      event = recovery::ClusterChecked{obstacle};
     } else {
       return action;
     }

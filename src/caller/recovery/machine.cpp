@@ -27,7 +27,6 @@ constexpr int kMostFreshStarts = 1000;
 
 // Faults that go on for this long may have a lasting cause, which is then looked for.
 constexpr Duration kLongestUnchecked = 10s;
-constexpr Duration kShortestWaitForCluster = 30s;
 constexpr Duration kBetweenChecks = 200ms;
 constexpr Duration kWaitForMoreNodes = 300ms;
 // An older fault says nothing of how the cluster is now, so nothing is given up for it.
@@ -68,7 +67,7 @@ Action Machine::handle(const Setback& setback) {
       note_fault();
       return after_fault(false);
     case Cause::kOutage:
-      return is_news_ ? fail() : Action{Next::kTry};
+      return after_outage();
     case Cause::kConflict:
       return after_conflict();
     case Cause::kStrayed:
@@ -204,9 +203,20 @@ Action Machine::after_fault(bool is_explained) {
   if (!tries_.unchecked_since) tries_.unchecked_since = now_;
   const Duration lasted = now_ - *tries_.unchecked_since;
   if (lasted < kLongestUnchecked) return try_unless_hopeless();
+  return check_cluster(std::max(std::min(2 * wait_, kLongestStruggle) - lasted, wait_));
+}
+
+Action Machine::after_outage() {
+  if (!is_news_) return {Next::kTry};
+  if (last_.has_caller_waited || wait_ <= kUsualWait) return fail();
+  note_fault();
+  return check_cluster(wait_ - kUsualWait);
+}
+
+Action Machine::check_cluster(Duration patience) {
   tries_.unchecked_since.reset();
   check_began_ = now_;
-  check_patience_ = std::max(kLongestStruggle - lasted, kShortestWaitForCluster);
+  check_patience_ = patience;
   return {Next::kCheckCluster};
 }
 

@@ -14,6 +14,9 @@ namespace tarn::recovery {
 // How long blocks that were replaced or removed stay on disk.
 inline constexpr Duration kGarbageLasts = std::chrono::seconds(5);
 
+// How long a program waits for a majority unless it is told otherwise. Its workers always do so.
+inline constexpr Duration kUsualWait = std::chrono::seconds(30);
+
 // A try has ended without a result.
 struct Setback {
   Cause cause = Cause::kFinal;
@@ -25,7 +28,8 @@ struct Setback {
   Time garbage_gone_at{};
   bool follows_steps = false;  // Its workspace held those too.
   bool is_exclusive = false;
-  bool has_brief_locks = false;  // A reader's, which may have run out.
+  bool has_brief_locks = false;    // A reader's, which may have run out.
+  bool has_caller_waited = false;  // In an outage. Or else only a worker has.
 };
 // A launch's workers have all replied, or one has failed to.
 struct Round {
@@ -104,8 +108,9 @@ class Machine {
   // Whether to give up after so long, under such a deadline.
   using IsOverdue = std::function<bool(Duration, Duration)>;
 
-  Machine(NodeTable& nodes, Lessons& lessons, IsOverdue is_overdue = std::greater_equal())
-      : nodes_(nodes), lessons_(lessons), is_overdue_(std::move(is_overdue)) {}
+  Machine(NodeTable& nodes, Lessons& lessons, Duration wait = kUsualWait,
+          IsOverdue is_overdue = std::greater_equal())
+      : nodes_(nodes), lessons_(lessons), wait_(wait), is_overdue_(std::move(is_overdue)) {}
 
   // After a question, the next event must be its answer.
   Action on(const Event& event, Time now);
@@ -147,6 +152,8 @@ class Machine {
   Action after_silence();
   Action after_lost_worker();
   Action after_fault(bool is_explained);
+  Action after_outage();
+  Action check_cluster(Duration patience);
   Action try_unless_hopeless();
   Action after_conflict();
   Action after_full_workspace();
@@ -156,6 +163,7 @@ class Machine {
 
   NodeTable& nodes_;
   Lessons& lessons_;
+  const Duration wait_;
   const IsOverdue is_overdue_;
   Time now_{};
   Setback last_;

@@ -46,8 +46,11 @@ struct Router::Call {
   }
 };
 
-Router::Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline)
-    : transport_(transport), replicas_of_(std::move(replicas_of)), deadline_(deadline) {}
+Router::Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline, OnWait on_wait)
+    : transport_(transport),
+      replicas_of_(std::move(replicas_of)),
+      deadline_(deadline),
+      on_wait_(std::move(on_wait)) {}
 
 NodeId Router::leader_of(GroupId group) const { return known_or_first(leaders_, group); }
 
@@ -120,6 +123,7 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   const Duration pause = std::min<Duration>(pauses * 5ms, kLongestPause);
   call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
   if (transport_.is_time_to_give_up(call->spent, deadline_)) return call->done(call->no_majority());
+  if (on_wait_ && call->spent >= kLongWait) on_wait_(call->no_majority());
   scheduler.after(pause, [this, alive = std::weak_ptr(alive_), call] {
     if (!alive.expired()) attempt(call);
   });

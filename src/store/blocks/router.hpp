@@ -16,6 +16,10 @@ using ReplicasOf = std::function<std::vector<NodeId>(GroupId)>;
 // With the router's other timings, this brings a client to a new leader soon after it is elected.
 inline constexpr net::CallOptions kRouterCalls{.patience = std::chrono::milliseconds(400)};
 
+// Hears, again and again, what stands in the way of a call that has been repeated for kLongWait.
+using OnWait = std::function<void(const Status&)>;
+inline constexpr Duration kLongWait = std::chrono::seconds(10);
+
 // Sends a request again after kNotLeader, kNoMajority or kUnreachable, following hints and
 // otherwise trying the replicas in turn, so requests must be safe to repeat. Any other fault is the
 // caller's to handle. It fails with kNoMajority, naming the silent nodes, once it has spent
@@ -23,7 +27,7 @@ inline constexpr net::CallOptions kRouterCalls{.patience = std::chrono::millisec
 // leader doesn't count. Destroying the router drops its calls without completing them.
 class Router {
  public:
-  Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline);
+  Router(net::Transport& transport, ReplicasOf replicas_of, Duration deadline, OnWait on_wait = {});
 
   bool knows(GroupId group) const { return !replicas_of_(group).empty(); }
   // The replica to ask next. The group must be known.
@@ -66,6 +70,7 @@ class Router {
   net::Transport& transport_;
   ReplicasOf replicas_of_;
   Duration deadline_;
+  OnWait on_wait_;
   std::map<GroupId, NodeId> leaders_;
   std::map<GroupId, NodeId> last_leaders_;
   std::map<NodeId, Time> silent_at_;

@@ -92,6 +92,8 @@ struct ClientOptions {
   // Gives the seeds that a new client would have. It is asked while members of the map are silent,
   // since all of them may have been replaced.
   std::function<void(Done<std::vector<NodeId>>)> find_seeds;
+  // Called on the loop, many times, with what an operation has long been waiting for.
+  std::function<void(const Status&)> on_wait;
 };
 
 // Finds leaders, retries, and keeps call IDs. It touches the world only through its transport, and

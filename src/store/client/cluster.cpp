@@ -59,7 +59,7 @@ Cluster::Cluster(net::Transport& transport, std::vector<NodeId> seeds, ClientOpt
       seeds_(std::move(seeds)),
       link_(transport, [this] { suspect_map(); }),
       cache_({}, options_.on_map),
-      router_(link_, cache_.holders(), options_.deadline) {}
+      router_(link_, cache_.holders(), options_.deadline, options_.on_wait) {}
 
 void Cluster::ask_seeds(std::size_t wave, const Status& failure, Done<> done) {
   const bool asked_all = wave > 1 && seeds_.size() <= kWaves.at(wave - 1);

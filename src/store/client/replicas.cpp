@@ -151,6 +151,8 @@ void Replicas::end_pass(const std::shared_ptr<Call>& call) {
   call->spent += pause;
   if (cluster_.transport().is_time_to_give_up(call->spent, cluster_.options().deadline))
     return give_up(call);
+  if (cluster_.options().on_wait && call->spent >= blocks::kLongWait)
+    cluster_.options().on_wait(no_majority(call->group, {}, call->last_fault));
   cluster_.scheduler().after(pause, [this, call] { start_pass(call); });
 }
 

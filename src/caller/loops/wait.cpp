@@ -1,0 +1,35 @@
+#include "caller/loops/wait.hpp"
+
+#include <absl/strings/numbers.h>
+#include <unistd.h>
+
+#include "caller/recovery/machine.hpp"
+
+namespace tarn::loops {
+
+Result<Duration> parse_wait(std::string_view text) {
+  constexpr int kMostSeconds = 1'000'000'000;
+  if (text.empty()) return recovery::kUsualWait;
+  int seconds = 0;
+  if (!absl::SimpleAtoi(std::string(text), &seconds) || seconds < 1 || seconds > kMostSeconds)
+    return fault(
+        Code::kInvalid,
+        "TARN_WAIT is \"{}\", but must be a whole number of seconds from 1 to {}, such as 600",
+        text, kMostSeconds);
+  return Duration(std::chrono::seconds(seconds));
+}
+
+void Wait::explain(const Status& obstacle) {
+  const Time now = clock_.now();
+  Time until = quiet_until_;
+  if (now < until || !quiet_until_.compare_exchange_strong(until, now + std::chrono::minutes(1)))
+    return;
+  // Its later sentences are for a program that has given up.
+  const std::string line = fmt::format("tarn: waiting for the cluster (TARN_WAIT={}): {}\n",
+                                       deadline_ / std::chrono::seconds(1),
+                                       obstacle.message.substr(0, obstacle.message.find(". ")));
+  // Not through stdio, whose lock one of the program's threads may hold.
+  [[maybe_unused]] const auto written = ::write(STDERR_FILENO, line.data(), line.size());
+}
+
+}  // namespace tarn::loops
