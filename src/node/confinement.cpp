@@ -265,14 +265,16 @@ Status refer_opens(os::Descriptor lender) {
                {has_bits(flags, O_ACCMODE | O_CREAT | O_TRUNC | O_PATH, O_RDONLY)});
   }
   const int listener = filter.load_with_listener();
-  // A process can have only one listener, and some containers have theirs. Nothing is lent there.
-  if (listener < 0) return errno == EBUSY ? Status{} : os::system_fault(errno, "filter opens");
+  // A process can have only one listener, and some containers have theirs. A bare note says so.
+  if (listener < 0 && errno == EBUSY && ::write(lender.get(), "", 1) == 1) return {};
+  if (listener < 0) return os::system_fault(errno, "filter opens");
   // The worker keeps it, though it may not use it. Otherwise its opens would fail as its node dies,
   // and a body could take that for a missing file.
-  if (::fcntl(listener, F_SETFD, 0) == 0 &&
-      os::send_descriptor(lender.get(), listener, std::array<std::byte, 1>{}))
-    return {};
-  return os::system_fault(errno, "reach the node");
+  std::array<std::byte, 1> note{};
+  if (::fcntl(listener, F_SETFD, 0) != 0 || !os::send_descriptor(lender.get(), listener, note))
+    return os::system_fault(errno, "reach the node");
+  if (::read(lender.get(), note.data(), note.size()) > 0) return {};
+  return fault(Code::kIo, "its node can't open files for it, and may be out of descriptors");
 }
 
 Status restrict_files(const FileRules& rules) {

@@ -39,18 +39,20 @@ OpenCall open_call_of(const seccomp_notif& notice) {
   return {thread, static_cast<int>(arguments[0]), arguments[1], static_cast<int>(arguments[2])};
 }
 
+void warn_of_no_loans(const char* cause) {
+  static std::once_flag warned;
+  std::call_once(warned, [&] {
+    spdlog::warn("workers can't read /usr/local or what --allow-read names, as {}", cause);
+  });
+}
+
 os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
   std::array<char, PATH_MAX + 1> path{};
   const iovec ours{path.data(), PATH_MAX};
   const iovec theirs{reinterpret_cast<void*>(call.path_address), PATH_MAX};
-  if (::process_vm_readv(call.thread, &ours, 1, &theirs, 1, 0) < 0 && errno == EPERM) {
-    static std::once_flag warned;
-    std::call_once(warned, [] {
-      spdlog::warn(
-          "workers can't read /usr/local or what --allow-read names, as this node may not read "
-          "their memory. kernel.yama.ptrace_scope must be 0 or 1");
-    });
-  }
+  if (::process_vm_readv(call.thread, &ours, 1, &theirs, 1, 0) < 0 && errno == EPERM)
+    warn_of_no_loans(
+        "this node may not read their memory. kernel.yama.ptrace_scope must be 0 or 1");
   if (path[0] == '/') return files.open(AT_FDCWD, path.data(), call.flags);
   const std::string start = call.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", call.folder);
   const auto folder = os::open(fmt::format("/proc/{}/{}", call.thread, start), O_PATH);
@@ -129,9 +131,11 @@ void lend(os::Descriptor socket, std::vector<os::Path> trees, std::vector<os::Pa
   if (!drop_privileges().ok()) return;
   os::Descriptor listener;
   std::array<std::byte, 1> note;
-  os::receive_descriptor(socket.get(), listener, note);
+  if (os::receive_descriptor(socket.get(), listener, note) > 0 && !listener)
+    warn_of_no_loans("this node runs under another seccomp listener, or is out of descriptors");
+  if (!listener || ::send(socket.get(), note.data(), note.size(), MSG_NOSIGNAL) < 0) return;
   socket = {};
-  if (listener) std::make_shared<Lender>(std::move(listener), std::move(files))->serve();
+  std::make_shared<Lender>(std::move(listener), std::move(files))->serve();
 }
 
 }  // namespace
