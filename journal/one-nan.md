@@ -11,7 +11,7 @@ the first. So a NaN's sign followed the block shape (`bodies/signs_by_version`),
 | do that to results too, and have `copysign` and `signbit` take any NaN as positive | chosen. Both cases pass |
 
 We had turned this down because a copy loses its NaN's bits. But C++ promises nothing about those of a computed NaN, and Tarn promises one answer.
-A stencil does it in a pass of its own over what it stores, so that the sweeps in between pay nothing.
+At first a stencil did it in a pass of its own over what it stores, so that the sweeps in between paid nothing.
 
 **What is left.** A body can still see the sign by printing a NaN, by reading its bits, or in Fortran. The reference calls that unspecified.
 
@@ -30,3 +30,25 @@ step, over 2,048² doubles.
 | the same, ten sweeps | 0.89–0.94 | 0.88–1.36 | 2.07–2.28 | 2.08–2.89 |
 
 By `-fopt-info-vec`, no file has fewer vectorised loops. The nightly's `cycle.cpp` has 39, from 34, and `bench/kernels` has 318, from 277.
+
+## Winning it back
+
+A stencil's pass of its own is gone. The runtime does the same as it copies a tile out to its block, where it waits for memory anyway, and
+now in the widest vectors. Elements at a fixed edge are then copied again as they are, since no body has stored them.
+
+A `forall` pays a comparison and a blend for each vector, which is the least that AVX2 allows. With both forms in one program, they made
+the row loop of `b = 2.5 * a + 1` take 1.24 to 1.30 times as long, and that is about half of the loop's time. It was won back elsewhere:
+
+| change | the row loop's time, against the form without it in the same run |
+|---|---|
+| prefetching the rows that are written, as those that are read are | 0.66, 0.89, 0.91 |
+| storing the row's `Span` by members. A copy through the stack waited for the last row's stores | 0.79, 0.92, 1.00 |
+
+`run_rows` no longer copies a `Row` that it won't use, for the same reason. That was not timed by itself.
+
+Milliseconds of user time in bodies' threads, measured as above, in turn, on 32 x 256 x 768 doubles:
+
+| | without one NaN | with it, at first | now |
+|---|---|---|---|
+| 60 stencils of four points, one sweep each | 293, 273, 277, 305 | 306, 287, 323, 354 | 250, 246, 271, 306 |
+| 120 times `b = 2.5 * a + 1` | 1,164, 1,112, 1,212 | 1,214, 1,045, 1,314 | 939, 927, 1,084 |

@@ -139,6 +139,12 @@ struct Totals : Reducer {
   }
 };
 
+// Whether a reducer needs nothing of its values but their wrapping sum, in their own type.
+template <class AnyReducer, class T>
+inline constexpr bool kOnlyAdds = false;
+template <bool kSkipNan, std::integral T>
+inline constexpr bool kOnlyAdds<Totals<Total::kSum, kSkipNan>, T> = std::is_same_v<SumOf<T>, T>;
+
 // The position of the first least or greatest value. -0 is less than +0, and a NaN beats every
 // number or, if skipped, loses to every number.
 Index extreme_position(ElementType type, const void* values, Index count, bool greatest,
@@ -252,6 +258,45 @@ auto& item(AnyList& list) {
   }
 }
 
+// One reducer's values, side by side.
+template <class AnyReducer, class T, bool = kOnlyAdds<AnyReducer, T>>
+class Column {
+ public:
+  explicit Column(Index count)
+      : space_(std::make_unique_for_overwrite<T[]>(count + kLine / sizeof(T))) {}
+
+  // Numbers start at a cache line, so that no vector of them lies in two.
+  T* data() {
+    return space_.get() + -reinterpret_cast<std::uintptr_t>(space_.get()) % kLine / sizeof(T);
+  }
+  static void put(T* data, Index k, const T& value) { data[k] = value; }
+  auto fold(const AnyReducer& reducer, const Stretch& stretch) {
+    return reducer.fold(data(), stretch);
+  }
+
+ private:
+  static constexpr std::size_t kLine = 64;
+  std::unique_ptr<T[]> space_;
+};
+
+// These are added as they come.
+template <class AnyReducer, class T>
+class Column<AnyReducer, T, true> {
+ public:
+  explicit Column(Index /*count*/) {}
+
+  T* data() { return &sum_; }
+  static void put(T* sum, Index /*k*/, T value) {
+    *sum = static_cast<T>(static_cast<std::uint64_t>(*sum) + value);
+  }
+  auto fold(const AnyReducer& reducer, const Stretch& /*stretch*/) {
+    return reducer.fold(&sum_, {.count = 1});
+  }
+
+ private:
+  T sum_ = 0;
+};
+
 // Several reducers in one pass. Each takes its own part of a tuple, or all take a single value.
 template <class Indices, class... Reducers>
 struct Several;
@@ -276,20 +321,20 @@ struct Several<std::index_sequence<I...>, Reducers...> : Reducer {
   template <class T>
   using Partial = List<typename Reducers::template Partial<Part<I, T>>...>;
 
-  // Each reducer's part of some tuples, side by side.
+  // Each reducer's part of some tuples.
   template <class T>
   struct Columns {
     const T* values;
     Index count;
-    std::tuple<std::unique_ptr<Part<I, T>[]>...> parts{
-        std::make_unique_for_overwrite<Part<I, T>[]>(count)...};
+    std::tuple<Column<Reducers, Part<I, T>>...> parts{Column<Reducers, Part<I, T>>(count)...};
 
     template <int Bytes>
     static void run(Columns& columns) {
-      fill(columns.values, columns.count, std::get<I>(columns.parts).get()...);
+      fill(columns.values, columns.count, std::get<I>(columns.parts).data()...);
     }
     static void fill(const T* values, Index count, Part<I, T>* __restrict... parts) {
-      for (Index k = 0; k < count; ++k) ((parts[k] = part<I>(values[k])), ...);
+      for (Index k = 0; k < count; ++k)
+        (Column<Reducers, Part<I, T>>::put(parts, k, part<I>(values[k])), ...);
     }
   };
 
@@ -298,7 +343,7 @@ struct Several<std::index_sequence<I...>, Reducers...> : Reducer {
     if constexpr (Product<T>) {
       Columns<T> columns{values, stretch.count};
       Versions<Columns<T>, Columns<T>&>::kAll[vector_level()](columns);
-      return list_of(item<I>(reducers).fold(std::get<I>(columns.parts).get(), stretch)...);
+      return list_of(std::get<I>(columns.parts).fold(item<I>(reducers), stretch)...);
     } else {
       return list_of(item<I>(reducers).fold(values, stretch)...);
     }

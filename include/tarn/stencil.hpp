@@ -88,8 +88,7 @@ struct SweepBox {
   Point4 count{};
   // For each axis, the arrays' indices from the box's corner on. They wrap where it overhangs.
   std::array<const Index*, kMaxRank> indices{};
-  Point4 reach{};         // The kernel sets these to the largest offsets that the body used.
-  bool is_stored = true;  // Its values go to the arrays, and not only to the next sweep.
+  Point4 reach{};  // The kernel sets these to the largest offsets that the body used.
 };
 
 struct AnyStencil {
@@ -189,32 +188,15 @@ class Sweeper {
   // Returns how far the body reached.
   template <Index kWidth, class... T>
   Point4 run(T*... out) {
-    each_row([&](Index i, Index j, Index k, Index place) {
-      sweep_row<kWidth>(i, j, k, out + place...);
-    });
-    if (box_.is_stored)
-      each_row([&](Index, Index, Index, Index place) { (unify_row(out + place), ...); });
+    for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
+      for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
+        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k)
+          sweep_row<kWidth>(i, j, k, out + places_[0][i] + places_[1][j] + places_[2][k]...);
     note_constants(std::make_integer_sequence<Index, kLargestRadius + 1>{});
     return reach_;
   }
 
  private:
-  template <class Visit>
-  void each_row(Visit visit) const {
-    for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
-      for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
-        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k)
-          visit(i, j, k, places_[0][i] + places_[1][j] + places_[2][k]);
-  }
-
-  // A pass of its own, so that the sweeps in between pay nothing for it.
-  template <class T>
-  void unify_row(T* row) const {
-    const Index end = box_.first + box_.count[3];
-#pragma GCC unroll 1
-    for (Index x = box_.first; x < end; ++x) row[x] = one_nan(row[x]);
-  }
-
   // The first and last vectors may overlap their neighbours, so that the rest are aligned and none
   // is partial.
   template <Index kWidth, class... T>

@@ -9,7 +9,8 @@
 namespace tarn::testing {
 namespace {
 
-Outcome compile(const std::string& statements, const std::string& level = "") {
+Outcome compile(const std::string& statements, const std::string& level = "",
+                const std::string& option = "-S") {
   const Scratch scratch;
   write_text(scratch.path() / "program.cpp", R"(
     #include <cstdio>
@@ -22,7 +23,7 @@ Outcome compile(const std::string& statements, const std::string& level = "") {
       const double* p = v.data();
   )" + statements + "}");
   return run({.arguments = {built("tarn"), "c++", "program.cpp", "-S",
-                            level.empty() ? "-fsyntax-only" : level},
+                            level.empty() ? "-fsyntax-only" : level, option},
               .folder = scratch.path()});
 }
 
@@ -119,6 +120,22 @@ TEST(Compiling, RefusesInexactArithmeticInTheHeaderToo) {
   EXPECT_EQ(errors("-mfma").find("fuses") != std::string::npos, TARN_VECTORISER_FUSES == 1);
 #endif
 }
+
+#if defined(__x86_64__) && !defined(__clang__)
+TEST(Compiling, VectorisesTheRowsOfAReductionThatUsesItsCaptures) {
+  const Outcome outcome = compile(R"(
+      const Index width = a(0);
+      const auto b = tarn::create<double>("b", tarn::Domain{10, width});
+      tarn::reduce(b.domain(), std::pair(tarn::max, tarn::sum), [=](Index y, Index x) {
+        const double value = b(y, x);
+        return std::pair(value, std::bit_cast<std::uint64_t>(value) ^ (y * width + x));
+      });)",
+                                  "-fopt-info-vec", "--param=vect-epilogues-nomask=0");
+  for (const std::string bytes : {"32", "64"})
+    EXPECT_THAT(outcome.err,
+                ::testing::ContainsRegex("dense.hpp[^\n]*loop vectorized using " + bytes));
+}
+#endif
 
 TEST(Compiling, RefusesUnsafeFlagsWhereverTheyAreGiven) {
   for (const std::string flag : {"-mveclibabi=svml", "-fno-stack-clash-protection",

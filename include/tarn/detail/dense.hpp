@@ -121,8 +121,9 @@ template <class T>
   const Target& target = context.targets[array.slot];
   if (target.values == 0) leave(at);
   using Written = Cell<T, Stage::kHasWritten>;
-  reinterpret_cast<Written*>(target.values + array.place * sizeof(T))[at].value =
-      static_cast<typename Written::Value>(assigned);
+  Written* const cell = reinterpret_cast<Written*>(target.values + array.place * sizeof(T)) + at;
+  if (static_cast<bool>(iteration.is_first)) prefetch_later_row(cell);
+  cell->value = static_cast<typename Written::Value>(assigned);
   reinterpret_cast<Mark*>(target.marks + array.place)[at] = Mark::kWritten;
   iteration.written = Word{value(iteration.written) | bit_of(array.slot)};
   iteration.stage = Stage::kHasWritten;
@@ -171,23 +172,16 @@ template <int Rank, bool kIsFirst, class Result, class State>
   examine();
 }
 
-// Runs `count` iterations from Context::index, or calls examine() if that is 0. A processor without
-// these vectors does without it.
+// The compiler knows that this is true only if it has inlined all of it into a dense version.
 template <int Rank, class State, class Result>
-[[TARN_INLINES_ALL, TARN_MIDDLE_TARGET]] void run_row(const void* state, Index count,
-                                                      void* __restrict space) {
-  if (count <= 0) {
-    examine();
-    asm volatile("");  // Keeps this frame on the stack to be examined.
-    return;
-  }
-  begin_version<Version::kDense>();
-  if (TARN_ONE_VERSION || !is_in(Version::kDense)) return rule_out();
+[[TARN_FLATTENED]] inline bool run_iterations(const void* state, Index count, void* space) {
+  if (TARN_ONE_VERSION || !is_in(Version::kDense)) return false;
   const State& bound = *static_cast<const State*>(state);
   const Point4& start = context.index;
   const Span row{Word{Rank > 3 ? start[0] : 0}, Word{Rank > 2 ? start[1] : 0},
                  Word{Rank > 1 ? start[2] : 0}, Word{start[3]}, Word{start[3] + count - 1}};
-  span = row;
+  // Copied whole, it would pass through the stack, and wait there for the last row's stores.
+  span.i = row.i, span.j = row.j, span.k = row.k, span.first = row.first, span.last = row.last;
   auto* const results = static_cast<Result*>(space);
 
   // The first iteration that gets far enough runs again, in a second loop. There the compiler knows
@@ -196,10 +190,10 @@ template <int Rank, class State, class Result>
   constexpr Stage kFarEnough = std::is_void_v<Result> ? Stage::kHasWritten : Stage::kHasRead;
   Index done = 0;
   for (;; ++done) {
-    if (done == count) return;
+    if (done == count) return true;
     iteration.clouded = Word{};
     iterate<Rank, true>(bound, row, done, results);
-    if (iteration.clouded != Word{}) return rule_out();
+    if (iteration.clouded != Word{}) return false;
     const Stage stage = iteration.stage;
     forget();
     if (stage >= kFarEnough) [[likely]]
@@ -210,6 +204,40 @@ template <int Rank, class State, class Result>
     iterate<Rank, false>(bound, row, done, results);
     forget();
   }
+  return true;
 }
+
+// False if the row has no iterations, and is only to be examined.
+[[gnu::always_inline]] inline bool begin_row(Index count) {
+  if (count > 0) return true;
+  examine();
+  asm volatile("");  // Keeps the frame on the stack to be examined.
+  return false;
+}
+
+// Runs `count` iterations from Context::index, or calls examine() if that is 0. A processor without
+// these vectors does without it. The state is read-only, but unless it is told so, the compiler
+// loads it again after each result that is stored, and doesn't vectorise.
+template <int Rank, class State, class Result>
+[[TARN_INLINES_ALL, TARN_MIDDLE_TARGET]] void run_row(const void* __restrict state, Index count,
+                                                      void* __restrict space) {
+  if (!begin_row(count)) return;
+  begin_version<Version::kDense>();
+  if (!run_iterations<Rank, State, Result>(state, count, space)) rule_out();
+}
+
+// The same for vectors of 64 bytes. If it can't be used, it does nothing at all.
+#if TARN_WIDER_TARGETS
+template <int Rank, class State, class Result>
+[[TARN_INLINES_ALL, TARN_WIDE_TARGET]] void run_wide_row(const void* __restrict state, Index count,
+                                                         void* __restrict space) {
+  if (rest_may_differ() || !begin_row(count)) return;
+  begin_version<Version::kDense>();
+  if (!run_iterations<Rank, State, Result>(state, count, space)) rule_out();
+}
+#else
+template <int Rank, class State, class Result>
+void run_wide_row(const void* /*state*/, Index /*count*/, void* /*space*/) {}
+#endif
 
 }  // namespace tarn::detail::dense

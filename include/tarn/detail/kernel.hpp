@@ -83,6 +83,8 @@ struct Kernel {
   void (*run_records)(const void* state, RecordList& list) = nullptr;
   // As dense::run_row. May be null.
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
+  // As dense::run_wide_row. May be null.
+  void (*run_wide_row)(const void* state, Index count, void* results) = nullptr;
   // The state is kept in read-only memory, so a body that writes it through a cast fails.
   bool is_read_only = false;
   // Each iteration reads on and on, so few share the wait for a read.

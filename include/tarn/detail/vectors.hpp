@@ -30,33 +30,38 @@ struct VectorOf {
 #define TARN_MIDDLE_TARGET
 #endif
 
-// Whether the rest of the calling function has an instruction that a vectoriser fused unasked. The
-// assembler finds out: a macro for each such instruction puts a 1 after this function's label,
-// where there is otherwise the 0 that comes before the next label, or the one that ends the
-// section.
-[[gnu::always_inline]] inline bool rest_is_fused() {
-  bool fused = false;
-#if defined(__x86_64__) && TARN_VECTORISER_FUSES
+// Whether the rest of the calling function has an instruction with which it could differ from other
+// versions: one that a vectoriser fused unasked, or a conversion to an unsigned integer, which
+// wraps a negative number only without AVX-512. The assembler finds out: a macro for each such
+// instruction puts a 1 after this function's label, where there is otherwise the 0 that comes
+// before the next label, or the one that ends the section.
+[[gnu::always_inline]] inline bool rest_may_differ() {
+  bool found = false;
+#if TARN_WIDER_TARGETS
   asm volatile(R"(
     .ifndef .Ltarn_watching
       .set .Ltarn_watching, 1
-      .pushsection .rodata.tarn_fused, 1, "a"; .byte 0; .popsection
-      .irp kind, vfmaddsub, vfmsubadd
-      .irp form, 132ps, 213ps, 231ps, 132pd, 213pd, 231pd
-        .macro \kind\form operands:vararg
-          .pushsection .rodata.tarn_fused; .byte 1; .popsection
-          %{load%} \kind\form \operands
+      .pushsection .rodata.tarn_watched, 1, "a"; .byte 0; .popsection
+      .macro tarn_watch instruction
+        .macro \instruction operands:vararg
+          .pushsection .rodata.tarn_watched; .byte 1; .popsection
+          %{load%} \instruction \operands
         .endm
+      .endm
+      .irp form, 132ps, 213ps, 231ps, 132pd, 213pd, 231pd
+        tarn_watch vfmaddsub\form; tarn_watch vfmsubadd\form
       .endr
+      .irp form, ss2usi, sd2usi, ps2uqq, pd2uqq, ps2udq, pd2udq, pd2udqx, pd2udqy
+        tarn_watch vcvtt\form
       .endr
     .endif
-    .pushsection .rodata.tarn_fused; .byte 0; .Ltarn_fused%=: .popsection
-    {cmpb $0, .Ltarn_fused%=(%%rip)|cmp BYTE PTR .Ltarn_fused%=[rip], 0})"
-               : "=@ccne"(fused)
+    .pushsection .rodata.tarn_watched; .byte 0; .Ltarn_watched%=: .popsection
+    {cmpb $0, .Ltarn_watched%=(%%rip)|cmp BYTE PTR .Ltarn_watched%=[rip], 0})"
+               : "=@ccne"(found)
                :
                : "memory");
 #endif
-  return fused;
+  return found;
 }
 
 // `Function::run<Bytes>(argument)` is inlined whole into each version.
@@ -76,7 +81,7 @@ struct Versions {
   // Only this target has fused multiply-adds.
   [[TARN_INLINES_ALL, gnu::noinline, TARN_WIDE_TARGET]] static void wide(Argument argument) {
     keep_mathematics_strict();
-    if (rest_is_fused()) return middle(argument);
+    if (rest_may_differ()) return middle(argument);
     Function::template run<64>(argument);
   }
   static constexpr List kAll{narrow, middle, wide};

@@ -49,9 +49,10 @@ class LoadedSweep {
     kernel_.sweep[0](box);
     if (!std::ranges::equal(box.reach, radius(), std::less_equal{})) refuse_reach();
     for (std::size_t k = 0; k < sweep_.pass.swept; ++k) {
-      Bits value = 0;
-      const std::size_t size = sweep_.element_sizes[k];
-      std::memcpy(&value, box.outputs[k].values + box_.size() / 2 * size, size);
+      const Bits value = with_element_type(sweep_.types[k], [&]<class T>(T swept) {
+        std::memcpy(&swept, box.outputs[k].values + box_.size() / 2 * sizeof(T), sizeof(T));
+        return to_bits(one_nan(swept));
+      });
       assign(arrays[k], index[0], index[1], index[2], index[3], value);
     }
   }
@@ -69,7 +70,7 @@ class LoadedSweep {
   }
 
   void gather(std::size_t array, const Point4& centre, std::byte* out) const {
-    const std::size_t size = sweep_.element_sizes[array];
+    const std::size_t size = size_of(sweep_.types[array]);
     for (Index position = 0; position < box_.size(); ++position, out += size) {
       Point4 at = box_.at(position);
       for (int a = 0; a < kMaxRank; ++a) {

@@ -11,10 +11,10 @@ namespace tarn::library {
 struct ElementSweep {
   worker::CodeAddress by_tiles;
   stencil_form::Pass pass;
-  std::vector<std::uint64_t> element_sizes;  // Of the pass's arrays.
+  std::vector<ElementType> types;  // Of the pass's arrays.
   detail::Point4 extents{};
   std::vector<std::byte> body;
-  TARN_FIELDS(by_tiles, pass, element_sizes, extents, body)
+  TARN_FIELDS(by_tiles, pass, types, extents, body)
 
   // For detail::load_element_sweep().
   std::vector<std::byte> packed() const;

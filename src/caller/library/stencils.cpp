@@ -68,7 +68,7 @@ struct Sweeps {
     library::ElementSweep sweep{
         worker::address_of(by_tiles), pass(), {}, swept.spec.layout.extents, packed};
     for (const Slot slot : stencil.arrays)
-      sweep.element_sizes.push_back(library::array_in(program, slot)->element_size);
+      sweep.types.push_back(library::array_in(program, slot)->spec.type);
     return {loops::Operation::Loop{swept.spec.layout},
             library::job_for(by_elements, sweep.packed(), settings)};
   }

@@ -153,9 +153,9 @@ void BodyFibers::run_rows() {
       note_math_error();
       state_.kind = Kind::kRows;
     }
-    detail::Row row = cursor.row();
-    row.count = count;
     if (count > 0) {
+      detail::Row row = cursor.row();  // After a dense row, this would wait for all its stores.
+      row.count = count;
       thread_.ambient().begin();
       launch_.kernel().run_row(launch_.state(), row);
       thread_.ambient().end();

@@ -16,9 +16,10 @@ constexpr Index kWidestMargin = 64;
 constexpr Index kWorthwhile = 16;  // Iterations that pay for leaving a row.
 constexpr Index kLongestDensePause = Index{1} << 16;
 
-[[gnu::noipa]] bool call_with_exit(void** exit, const Launch& launch, Index count, void* results) {
+[[gnu::noipa]] bool call_with_exit(void** exit, DenseRows::RunRow run_row, const void* state,
+                                   Index count, void* results) {
   if (__builtin_setjmp(exit) != 0) return false;
-  launch.kernel().run_dense_row(launch.state(), count, results);
+  run_row(state, count, results);
   return true;
 }
 
@@ -39,7 +40,7 @@ DenseRows::DenseRows(const Launch& launch) : launch_(launch) {
 
 Index DenseRows::run(Cursor& cursor) {
   const detail::Row& row = cursor.row();
-  if (!examined_) attempt(0, nullptr);
+  if (!examined_) choose_version();
   if (row.step != 1) give_up();
   if (pause_ > 0) return std::min(pause_, row.count);
   const detail::Lattice& lattice = cursor.piece()->piece.iterations.lattice;
@@ -64,6 +65,14 @@ Index DenseRows::run(Cursor& cursor) {
   return 0;
 }
 
+void DenseRows::choose_version() {
+  run_row_ = launch_.kernel().run_wide_row;
+  if (run_row_ != nullptr && detail::vector_level() > 1) attempt(0, nullptr);
+  if (examined_) return;
+  run_row_ = launch_.kernel().run_dense_row;
+  attempt(0, nullptr);
+}
+
 void DenseRows::pause() {
   pause_ = next_pause_;
   next_pause_ = pause_ < longest_pause_ ? 2 * pause_ : 1;
@@ -74,7 +83,7 @@ bool DenseRows::attempt(Index count, std::byte* results) {
   // Any access that the compiler has left in its general form goes to the runtime, which refuses
   // it.
   context.written = ~std::uint64_t{0};
-  const bool ended = call_with_exit(jump_.data(), launch_, count, results);
+  const bool ended = call_with_exit(jump_.data(), run_row_, launch_.state(), count, results);
   context.written = 0;
   return ended;
 }

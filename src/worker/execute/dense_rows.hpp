@@ -11,6 +11,8 @@ namespace tarn::worker {
 
 class DenseRows {
  public:
+  using RunRow = decltype(detail::Kernel::run_dense_row);
+
   explicit DenseRows(const Launch& launch);
 
   // Whether the next `count` iterations go to the general version without more ado.
@@ -38,12 +40,14 @@ class DenseRows {
     Index distance = 0;
   };
 
+  void choose_version();
   bool attempt(Index count, std::byte* results);
   void pause();
   Index cut_for(const Exit& exit, Index first, Index count);
 
   const Launch& launch_;
   std::array<void*, 5> jump_{};  // For __builtin_setjmp.
+  RunRow run_row_ = nullptr;
   bool examined_ = false;
   Exit exit_;
   Index pause_ = 0;  // Iterations until the next try.

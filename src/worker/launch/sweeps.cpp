@@ -27,7 +27,7 @@ class HeldBlocks {
   }
 
   stencil_form::Blocks blocks() const {
-    return {&array_->layout, array_->element_size,
+    return {&array_->layout, array_->spec.type, array_->element_size,
             [this](BlockNumber block) -> const Held& { return blocks_.at(block).first; }};
   }
 

@@ -4,9 +4,7 @@
 #include <cerrno>
 #include <cstring>
 
-#ifdef __x86_64__
-#include <emmintrin.h>
-#endif
+#include "worker/stencil/copy_out.hpp"
 
 namespace tarn::stencil_form {
 namespace {
@@ -34,28 +32,6 @@ constexpr auto kCopyIn = [](const std::byte* from, std::byte* to, Index bytes, I
   for (Index line = 0; line < bytes && bytes <= kShortRun; line += kAlignment)
     __builtin_prefetch(from + ahead + line, 0, 2);
 };
-
-// Copies past the cache, which saves reading the lines that are overwritten. Returns false, having
-// done nothing, unless they are whole lines. A fence must follow.
-bool stream([[maybe_unused]] std::byte* to, [[maybe_unused]] const std::byte* from,
-            [[maybe_unused]] Index bytes) {
-#ifdef __x86_64__
-  if ((reinterpret_cast<std::uintptr_t>(to) | bytes) % kAlignment != 0) return false;
-#pragma GCC unroll 4
-  for (Index k = 0; k < bytes / 16; ++k)
-    _mm_stream_si128(reinterpret_cast<__m128i*>(to) + k,
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from) + k));
-  return true;
-#else
-  return false;
-#endif
-}
-
-void fence() {
-#ifdef __x86_64__
-  _mm_sfence();
-#endif
-}
 
 bool is_empty(const Region& region) { return std::ranges::min(region.extents) <= 0; }
 
@@ -104,7 +80,7 @@ class Wave {
       }
       store(planes_from(tile_.region, front - pass_.depth * lag));
     }
-    fence();
+    finish_copies();
     return last_error_;
   }
 
@@ -221,15 +197,21 @@ class Wave {
       fill_row_ends(rings_[k], box);
     }
     // What no sweep will write must be in both rings.
+    for_each_fixed_part(box, [&](const Region& part) { copy_to_second_ring(part); });
+  }
+
+  template <class Visit>
+  void for_each_fixed_part(const Region& box, Visit visit) const {
     for (int a = 0; a < kMaxRank; ++a) {
       if (pass_.edges[a] != Edge::fixed) continue;
-      copy_to_second_ring(slice(box, a, 0, pass_.radius[a]));
-      copy_to_second_ring(slice(box, a, extents_[a] - pass_.radius[a], extents_[a]));
+      for (const Index first : {Index{0}, extents_[a] - pass_.radius[a]}) {
+        const Region part = slice(box, a, first, first + pass_.radius[a]);
+        if (!is_empty(part)) visit(part);
+      }
     }
   }
 
   void copy_to_second_ring(const Region& box) const {
-    if (is_empty(box)) return;
     for (std::size_t k = 0; k < outputs_.size(); ++k) {
       const Index size = rings_[k].element_size;
       for_each_row(box, [&](Index place, auto...) {
@@ -241,12 +223,19 @@ class Wave {
 
   void store(const Region& box) const {
     if (is_empty(box)) return;
-    const auto copy_out = [bypasses = tile_.bypasses_cache](std::byte* to, const std::byte* from,
-                                                            Index bytes, Index) {
-      if (!bypasses || !stream(to, from, bytes)) std::memcpy(to, from, bytes);
-    };
-    for (std::size_t k = 0; k < outputs_.size(); ++k)
-      for_each_run(outputs_[k], ring_after(pass_.depth, k), box, copy_out);
+    for (std::size_t k = 0; k < outputs_.size(); ++k) {
+      store_as(outputs_[k].type, k, box);
+      // What no body has computed keeps its bits, even if it is a NaN.
+      for_each_fixed_part(box, [&](const Region& part) { store_as(ElementType::uint8, k, part); });
+    }
+  }
+
+  void store_as(ElementType type, std::size_t array, const Region& box) const {
+    for_each_run(outputs_[array], ring_after(pass_.depth, array), box,
+                 [copy = copy_out_for(type), bypasses = tile_.bypasses_cache](
+                     std::byte* to, const std::byte* from, Index bytes, Index) {
+                   copy(to, from, bytes, bypasses);
+                 });
   }
 
   // Gives the places beyond a clamped or reflected last axis the values that stand in there.
@@ -300,7 +289,6 @@ class Wave {
                          box.extents};
     for (int a = 0; a < kMaxRank; ++a)
       job.indices[a] = &indices_[a][box.first[a] - loaded_.first[a]];
-    job.is_stored = sweep == pass_.depth;
     sweep_box_(job);
     return job.reach;
   }

@@ -20,6 +20,7 @@ struct Held {
 // An array's blocks, as far as the tile needs them.
 struct Blocks {
   const layout::Layout* layout = nullptr;
+  ElementType type{};
   std::size_t element_size = 0;
   std::function<const Held&(BlockNumber)> find;
 };

@@ -4,7 +4,7 @@
 namespace tarn::scenario {
 namespace {
 
-// `quick` runs in a stencil and in a loop, and `plain` gives the values that it should.
+// `quick` runs in a loop, a reduction and a stencil, and `plain` gives the values that it should.
 template <class Quick, class Plain>
 void expect_same(Quick quick, Plain plain) {
   constexpr Index kSize = 4096;
@@ -16,6 +16,12 @@ void expect_same(Quick quick, Plain plain) {
   forall(a.domain(), [=](Index i) { out(i) = quick(a(i), 700); });
   for (Index i = 0; i < kSize; ++i) expected[i] = plain(in.values[i], 700);
   EXPECT_TRUE(same_bits(out.get(), expected));
+
+  std::uint64_t checksum = 0;
+  for (const double value : expected) checksum += std::bit_cast<std::uint64_t>(value);
+  EXPECT_EQ(checksum, reduce(a.domain(), sum, [=](Index i) {
+              return std::bit_cast<std::uint64_t>(quick(a(i), 700));
+            }));
 
   stencil(a, Stencil<1>(1, {Edge::wrap}), [=](auto u) { return quick(u(0), u(1)); });
   for (Index i = 0; i < kSize; ++i) expected[i] = plain(in.values[i], in.values[(i + 1) % kSize]);
