@@ -35,16 +35,25 @@ constexpr Alignment kPlain{1};
 
 }  // namespace
 
-void* operator new(std::size_t size) { return make(size, kPlain); }
-void* operator new[](std::size_t size) { return make(size, kPlain); }
-void* operator new(std::size_t size, Alignment alignment) { return make(size, alignment); }
-void* operator new[](std::size_t size, Alignment alignment) { return make(size, alignment); }
-void* operator new(std::size_t size, Nothrow) noexcept { return try_make(size, kPlain); }
-void* operator new[](std::size_t size, Nothrow) noexcept { return try_make(size, kPlain); }
-void* operator new(std::size_t size, Alignment alignment, Nothrow) noexcept {
+// Each asks who called it, and this file may be compiled in one batch with its callers.
+[[gnu::noinline]] void* operator new(std::size_t size) { return make(size, kPlain); }
+[[gnu::noinline]] void* operator new[](std::size_t size) { return make(size, kPlain); }
+[[gnu::noinline]] void* operator new(std::size_t size, Alignment alignment) {
+  return make(size, alignment);
+}
+[[gnu::noinline]] void* operator new[](std::size_t size, Alignment alignment) {
+  return make(size, alignment);
+}
+[[gnu::noinline]] void* operator new(std::size_t size, Nothrow) noexcept {
+  return try_make(size, kPlain);
+}
+[[gnu::noinline]] void* operator new[](std::size_t size, Nothrow) noexcept {
+  return try_make(size, kPlain);
+}
+[[gnu::noinline]] void* operator new(std::size_t size, Alignment alignment, Nothrow) noexcept {
   return try_make(size, alignment);
 }
-void* operator new[](std::size_t size, Alignment alignment, Nothrow) noexcept {
+[[gnu::noinline]] void* operator new[](std::size_t size, Alignment alignment, Nothrow) noexcept {
   return try_make(size, alignment);
 }
 
