@@ -1,4 +1,6 @@
 // Runs bodies that reach heap blocks by pointers which are offset or disguised.
+#include <sanitizer/lsan_interface.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <map>
@@ -61,6 +63,9 @@ Index calls = 0;
 void leaks() {
   tarn::forall(tarn::Domain{100'000}, [](Index) {
     [[maybe_unused]] void* volatile leaked = std::malloc(500);
+#ifdef __SANITIZE_ADDRESS__
+    __lsan_ignore_object(leaked);  // This leak is meant.
+#endif
     ++calls;  // NOLINT(clang-analyzer-unix.Malloc)
   });
   std::printf("%ld\n", calls);
