@@ -28,7 +28,7 @@ Status take_snapshot(Program& program, const store::Scope& scope, bool lasting, 
   if (scope.empty()) return {};
   return program.connection
       ->ask([&](store::Client& store, const Done<>& done) {
-        store.snapshot(scope, basis.lengths(), basis.lock_id(),
+        store.snapshot(scope, basis.lengths(), basis.locks.id(),
                        [&, done](Result<store::Snapshot> snapshot) {
                          if (!snapshot.ok()) return done(snapshot.status());
                          if (lasting) store.announce_snapshots();
@@ -68,19 +68,50 @@ bool forget_unknown(Program& program, const store::Scope& scope) {
   return true;
 }
 
+Result<store::Locks> lock_scope(Program& program, const store::Scope& scope) {
+  return program.connection->ask<store::Locks>(
+      [&](store::Client& store, auto done) { store.lock(scope, std::move(done)); });
+}
+
+// The brief locks come first. They end by themselves, so waiting for the others can't deadlock.
+Result<HeldLocks> lock_as_allowed(Program& program, const store::Scope& scope) {
+  store::Scope writable;
+  store::Scope readable;
+  for (const auto& [array, groups] : scope) {
+    const Status gate = lock_scope(program, {{array, {}}}).status();
+    if (!gate.ok() && gate.code != Code::kDenied) return gate;
+    (gate.ok() ? writable : readable)[array] = groups;
+  }
+  HeldLocks held;
+  if (!readable.empty()) {
+    const auto locks = program.connection->ask<store::Locks>(
+        [&](store::Client& store, auto done) { store.lock_briefly(readable, std::move(done)); });
+    if (!locks.ok()) return locks.status();
+    held.brief = *locks;
+  }
+  if (!writable.empty()) {
+    const auto locks = lock_scope(program, writable);
+    if (!locks.ok()) return locks.status();
+    held.lasting = *locks;
+  }
+  return held;
+}
+
+Result<HeldLocks> take_locks(Program& program, const store::Scope& scope, bool may_be_brief) {
+  const auto locks = lock_scope(program, scope);
+  if (locks.ok()) return HeldLocks{.lasting = *locks};
+  if (locks.code() != Code::kDenied) return locks.status();
+  if (may_be_brief) return lock_as_allowed(program, scope);
+  return fault(Code::kDenied, "tarn::exclusive needs the right to write each array, and {}",
+               locks.status().message);
+}
+
 Result<Basis> try_basis(Program& program, const store::Scope& scope, const Locked& locked,
                         Basis basis, bool lasting) {
   store::Scope to_lock = scope;
   std::erase_if(to_lock, [&](const auto& entry) { return !locked.arrays.contains(entry.first); });
-  if (!basis.locks && !to_lock.empty()) {
-    auto locks = program.connection->ask<store::Locks>(
-        [&](store::Client& store, auto done) { store.lock(to_lock, std::move(done)); });
-    if (locks.code() == Code::kDenied && !locked.may_be_brief)
-      return fault(Code::kDenied, "tarn::exclusive needs the right to write each array, and {}",
-                   locks.status().message);
-    if (locks.code() == Code::kDenied)
-      locks = program.connection->ask<store::Locks>(
-          [&](store::Client& store, auto done) { store.lock_briefly(to_lock, std::move(done)); });
+  if (!basis.locks.id() && !to_lock.empty()) {
+    Result<HeldLocks> locks = take_locks(program, to_lock, locked.may_be_brief);
     if (!locks.ok()) return locks.status();
     basis.locks = std::move(*locks);
   }
@@ -96,7 +127,7 @@ std::vector<NodeId> present_leaders(Program& program) {
 }
 
 Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
-                         std::optional<store::Locks> locks, bool lasting) {
+                         const HeldLocks& locks, bool lasting) {
   // A right that was taken away may be back before find_lost() sees which it was.
   int unexplained_refusals_left = 20;
   std::map<ArrayId, Status> refused;

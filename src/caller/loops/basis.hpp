@@ -18,11 +18,20 @@ struct Reach {
   std::map<Slot, Arrays::Pointer> fixed;  // If there are any, they stand in for the program's.
 };
 
+struct HeldLocks {
+  std::optional<store::Locks> lasting;
+  std::optional<store::Locks> brief;  // On arrays that the user may only read.
+
+  std::optional<CallId> id() const {
+    return lasting ? lasting->id : brief ? std::optional(brief->id) : std::nullopt;
+  }
+};
+
 struct Basis {
   Arrays::Census arrays;
   store::Snapshot snapshot;
   std::vector<CallId> own;
-  std::optional<store::Locks> locks;
+  HeldLocks locks;
   std::vector<NodeId> leaders;  // As the snapshot found them. Empty once they have been used.
 
   Status refusal;  // Why some arrays are left out: the user may no longer read them, or their
@@ -30,7 +39,6 @@ struct Basis {
 
   // Says so, in the outcome of an operation that used one of those.
   void explain(worker::Outcome& outcome) const;
-  std::optional<CallId> lock_id() const { return locks ? std::optional(locks->id) : std::nullopt; }
   blocks::HandleLengths lengths() const;
   // The claim that these blocks are still as the chain sees them.
   store::Unchanged claim(blocks::BlockSets blocks) const;
@@ -44,13 +52,13 @@ std::vector<NodeId> present_leaders(Program& program);
 // Arrays whose writers are to be kept out.
 struct Locked {
   std::set<ArrayId> arrays;
-  bool may_be_brief = false;  // If the user may only read one of them.
+  bool may_be_brief = false;  // On those that the user may only read.
 };
 
 // Locks `locked`, unless `locks` are given, and then takes a snapshot. Forgets arrays that are
 // gone, and leaves out those that the store refuses. A `lasting` snapshot outlasts the
 // program's being suspended or cut off from the start.
 Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& locked,
-                         std::optional<store::Locks> locks, bool lasting);
+                         const HeldLocks& locks, bool lasting);
 
 }  // namespace tarn::loops

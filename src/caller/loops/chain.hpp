@@ -13,8 +13,8 @@ using Revise = std::function<std::optional<Operation>(recovery::Next, worker::Ou
 // One thread runs the steps, while others may save earlier ones.
 class Chain {
  public:
-  // `exclusive` arrays stay locked for as long as the chain lasts, or for a few seconds if the user
-  // may only read one and they `may_be_brief`.
+  // `exclusive` arrays stay locked for as long as the chain lasts. If they `may_be_brief`, those
+  // that the user may only read do for a few seconds.
   Chain(Program& program, Reach reach, std::set<ArrayId> exclusive = {}, bool may_be_brief = false);
 
   // Takes the snapshot, if there is none yet.

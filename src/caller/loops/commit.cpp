@@ -20,7 +20,7 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
   worker::Outcome outcome =
       worker_group.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
   store::Commit commit{transaction, std::move(saved.staged),
-                       basis.claim(std::move(saved.depends_on)), basis.lock_id()};
+                       basis.claim(std::move(saved.depends_on)), basis.locks.id()};
   commit.naming = step.naming;
   commit.lengths = basis.lengths();
   if (outcome.status.ok() && step.before_commit) outcome.status = step.before_commit(commit);

@@ -51,12 +51,12 @@ void Footing::lock_more(const worker::Outcome& effects) {
 }
 
 void Footing::drop_locks() {
-  basis_.locks.reset();
+  basis_.locks = {};
   locked_.clear();
 }
 
 Result<Basis> Footing::take_next(Program& program, bool lasting) {
-  if (std::exchange(locks_are_stale_, false)) basis_.locks.reset();
+  if (std::exchange(locks_are_stale_, false)) basis_.locks = {};
   return take_basis(program, reach_, {locked_, may_be_brief_ || guarded_.empty()}, basis_.locks,
                     lasting);
 }

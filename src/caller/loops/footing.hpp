@@ -19,7 +19,7 @@ class Footing {
   std::uint64_t number() const { return number_; }
   bool is_stale() const { return is_stale_; }
   bool is_exclusive() const { return !listed_.empty(); }
-  bool has_brief_locks() const { return basis_.locks && basis_.locks->is_brief(); }
+  bool has_brief_locks() const { return basis_.locks.brief.has_value(); }
   bool can_widen() const { return reach_.groups.has_value(); }
   // Whether it should cover all the program's arrays, and one has been opened since.
   bool lacks_arrays(const Arrays& arrays) const;
