@@ -58,6 +58,7 @@ class Crew {
 
    private:
     const bool counts_ = !openmp::is_in_region();
+    const openmp::OwnTasks tasks_;
   };
   // Whether the calling thread is in a team that run() has not seen start, and that may be within
   // a step.

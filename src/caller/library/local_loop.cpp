@@ -79,6 +79,7 @@ void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
   ambient::held.environment = ambient::flag_knowledge.cleared != 0;
   const globals::heap::TrackedLikeMain tracked;  // Later loops may use what it allocates.
   const ambient::LoopInCaller running;
+  const openmp::OwnTasks tasks;
   current = this;
   errno = error_number;
   try {

@@ -111,6 +111,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
 
 void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
   const Crew::Turn turn;
+  const openmp::OwnTasks tasks;
   loops::OpenStep::Mark mark = checked(kStep, outer.mark());
   try {
     closure();
@@ -169,14 +170,14 @@ void finish_saves_unless_in_step() {
 
 void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
-             const std::function<void(recovery::Next)>& before_next_try) {
+             const std::function<void(recovery::Next)>& before_next_try, bool needs_locks) {
   const Crew::Turn turn;
   loops::Program& running = program(what);
   loops::OpenStep* const outer = open_step();
   std::optional<loops::Chain> own;
   if (outer == nullptr) {
     finish_saves();
-    own.emplace(running, reach);
+    if (!needs_locks) own.emplace(running, reach);
   }
   recovery::Lessons lessons;
   recovery::Machine machine = running.recovery.machine_for(lessons);

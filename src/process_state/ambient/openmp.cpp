@@ -40,6 +40,8 @@ constexpr int kNoLimit = std::numeric_limits<int>::max();
 constinit RunRegion region_runner = nullptr;
 // Whether this thread is in a body's team, in a worker.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool is_bodys_member = false;
+// That of this thread's innermost OwnTasks.
+[[gnu::tls_model("initial-exec")]] constinit thread_local int own_tasks_level = 0;
 
 // The caller's. Threads that bodies start have no launch to ask.
 constinit std::mutex defaults_mutex;
@@ -178,6 +180,28 @@ void hook_starters(std::index_sequence<kWhich...> /*all*/) {
   (globals::redirect(kStarters[kWhich], start_region<kWhich>), ...);
 }
 
+bool keeps_tasks() { return own_tasks_level > 0 && own_tasks_level == omp_get_level(); }
+
+void make_task(Region task, void* data, void* copy, long size, long alignment, bool may_defer,
+               unsigned flags, void* depends, int priority, void* event) {
+  static const auto kReal =
+      reinterpret_cast<decltype(&make_task)>(dlsym(RTLD_DEFAULT, "GOMP_task"));
+  kReal(task, data, copy, size, alignment, may_defer && !keeps_tasks(), flags, depends, priority,
+        event);
+}
+
+constexpr std::array kTaskLoops{"GOMP_taskloop", "GOMP_taskloop_ull"};
+
+template <std::size_t kWhich>
+void make_tasks(Region task, void* data, void* copy, long size, long alignment, unsigned flags,
+                long count, int priority, long begin, long end, long step) {
+  constexpr unsigned kMayDefer = 1U << 10;  // GOMP_TASK_FLAG_IF
+  static const auto kReal =
+      reinterpret_cast<decltype(&make_tasks<kWhich>)>(dlsym(RTLD_DEFAULT, kTaskLoops[kWhich]));
+  kReal(task, data, copy, size, alignment, keeps_tasks() ? flags & ~kMayDefer : flags, count,
+        priority, begin, end, step);
+}
+
 void start_critical() {
   GOMP_critical_start();
   ++ambient::held.locks;
@@ -221,6 +245,9 @@ void hook_own_modules(RunRegion run) {
   }
   hook_setting_calls(std::make_index_sequence<kSettingNames>{});
   hook_starters(std::make_index_sequence<kStarters.size()>{});
+  globals::redirect("GOMP_task", make_task);
+  globals::redirect(kTaskLoops[0], make_tasks<0>);
+  globals::redirect(kTaskLoops[1], make_tasks<1>);
   globals::redirect("__cxa_thread_atexit", call_at_thread_exit);
   globals::redirect("GOMP_critical_start", start_critical);
   globals::redirect("GOMP_critical_end", end_critical);
@@ -236,6 +263,11 @@ bool is_other_member() {
 
 // Unlike a plain barrier, it lets go of a region that has been cancelled.
 void finish_tasks() { GOMP_barrier_cancel(); }
+
+OwnTasks::OwnTasks()
+    : outer_level_(std::exchange(own_tasks_level, is_in_region() ? omp_get_level() : 0)) {}
+
+OwnTasks::~OwnTasks() { own_tasks_level = outer_level_; }
 
 bool has_had_team() { return had_team; }
 

@@ -26,6 +26,18 @@ void finish_tasks();
 
 // In the caller.
 
+// While one lives, its thread runs the tasks that it makes, unless they are for a team that it has
+// started since. An older team is no part of the step or loop that the thread has begun.
+class OwnTasks {
+ public:
+  OwnTasks();
+  OwnTasks(const OwnTasks&) = delete;
+  ~OwnTasks();
+
+ private:
+  const int outer_level_;
+};
+
 void describe_teams(ambient::Settings& settings);
 bool has_had_team();
 
