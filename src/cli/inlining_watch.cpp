@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
+#include "cli/compiler_arguments.hpp"
+
 namespace tarn::cli::compiler {
 namespace {
 
@@ -15,6 +17,14 @@ std::pair<absl::string_view, absl::string_view> around(absl::string_view text, c
 // Each inlined copy of a function has a number of its own.
 std::string without_number(absl::string_view function) {
   return std::string(function.substr(0, function.rfind('/')));
+}
+
+// Only FILE:LINE:COLUMN may come before the word, which an error or a line of source can hold too.
+bool is_report(absl::string_view line) {
+  const std::size_t end = line.find(": optimized: ");
+  if (end == absl::string_view::npos) return absl::StartsWith(line, "optimized: ");
+  const std::string place(line.substr(0, end));
+  return fits(place, "*:*[0-9]:*[0-9]") && !fits(place, "*[0-9]:[!0-9]* *|*");
 }
 
 }  // namespace
@@ -36,8 +46,7 @@ bool InliningWatch::read_report(absl::string_view line) {
     calls_ = 0;
     return true;
   }
-  if (!absl::StartsWith(line, "optimized: ") && !absl::StrContains(line, ": optimized: "))
-    return false;
+  if (!is_report(line)) return false;
   const auto [callee, caller] = around(around(line, " Inlining ").second, " into ");
   if (callee.empty()) return true;
   // Only flattening goes on into a function that has itself been inlined.
