@@ -85,6 +85,8 @@ void unify_nans(T& value) {
     std::apply([](auto&... parts) { (unify_nans(parts), ...); }, value);
   } else if constexpr (kIs<T, std::optional>) {
     if (value) unify_nans(*value);
+  } else if constexpr (kIs<T, std::variant>) {
+    std::visit([](auto& held) { unify_nans(held); }, value);
   } else if constexpr (std::is_trivially_copyable_v<T> && (Complex<T> || shows_members<T>())) {
     T markers = marked<T>();
     asm("" : : "r"(&markers) : "memory");  // Its padding is read too.

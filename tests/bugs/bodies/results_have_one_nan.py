@@ -73,6 +73,8 @@ void test() {
     return Report{-5, {"", {0, float(x)}}, x, {0, x}, {0, x}};
   };
   check("collect", tarn::collect(cells, report).back());
+  const auto either = tarn::collect(cells, [=](Index k) { return std::variant<long, double>(+in(k)); });
+  all_nan("a variant", std::vector{std::get<double>(either.back())});
   const auto inner = tarn::on(in(0), [=] { return std::vector{report(0).inner}; });
   all_nan("on", std::vector{inner[0].wind[1]});
 }
