@@ -53,6 +53,36 @@ void put_rows(const RowChange& change) {
   }
 }
 
+// What makes loops serial.
+Index rows_visited = 0;
+Rows rows_seen;
+RowChange scratch_change;
+
+[[gnu::noipa]] void change_from_scratch(Index row, Index column) {
+  if ((scratch_change.rows >> row & 1) != 0) change_element(scratch_change, row, column);
+}
+
+// Gives what it read.
+Accesses change_serially(const RowChange& change, const ReceiptSlot& receipt) {
+  forall(kRowDomain, [=](Index row) {
+    const Grid grid = change.table.grid;
+    rows_seen.rows.at(rows_visited++) =
+        decode_row([&](Index column) -> Value { return grid(row, column); });
+    if ((change.rows >> row & 1) == 0) return;
+    for (Index column = 0; column < kColumns; ++column) change_element(change, row, column);
+    if (row == change.first_row) receipt.save(row);
+  });
+  return reads_of(change.table, rows_seen);
+}
+
+void change_through_scratch(const RowChange& change, const ReceiptSlot& receipt) {
+  forall(kTableDomain, [=](Index row, Index column) {
+    scratch_change = change;
+    change_from_scratch(row, column);
+    if (row == change.first_row && column == 0) receipt.save(row);
+  });
+}
+
 }  // namespace
 
 Accesses read_by_reduce(const Table& table) {
@@ -163,6 +193,34 @@ void run_loop(Actor& actor, const Tables& tables, const Table& table) {
   Attempt attempt = actor.plan("forall", change.accesses());
   const ReceiptSlot slot = actor.receipt_for(attempt, tables);
   actor.perform(attempt, [&] { change.run(slot); });
+}
+
+void run_serial_loops(Actor& actor, const Tables& tables, const Table& table) {
+  const auto perform = [&](const char* label, bool in_step, bool with_scratch) {
+    const RowChange change = RowChange::draw(actor, table);
+    Attempt attempt = actor.plan(label, change.accesses());
+    const ReceiptSlot slot = actor.receipt_for(attempt, tables);
+    Accesses before;
+    Accesses after;
+    const auto loop = [&] {
+      if (with_scratch) return change_through_scratch(change, slot);
+      before = change_serially(change, slot);
+      if (rows_visited != kRows) attempt.wrong = "a serial loop did not run each iteration once";
+    };
+    const auto loop_and_read = [&] {
+      loop();
+      after = read_by_reduce(table);
+    };
+    rows_visited = 0;
+    actor.perform(attempt, [&] {
+      in_step ? void(step(exclusive(table.grid, tables.receipts), loop_and_read)) : loop();
+      note_reads(attempt, before);
+      std::ranges::copy(after, std::back_inserter(attempt.operation.accesses));
+    });
+  };
+  perform("exclusive serial loop", false, false);
+  perform("exclusive serial step", true, false);
+  perform("exclusive scratch step", true, true);
 }
 
 void run_failing_loop(Actor& actor, const Tables& tables, const Table& table) {

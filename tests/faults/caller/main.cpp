@@ -46,6 +46,14 @@ class Caller {
     });
   }
 
+  // Its loops hold up other writers, so it rests between them.
+  void serial() {
+    repeat(1, [this](Actor& actor, int) {
+      run_serial_loops(actor, tables_, tables_.tables.at(actor.below(kQuietTable)));
+      std::this_thread::sleep_for(1ms * actor.below(600));
+    });
+  }
+
   void model() {
     Modeller modeller(main_actor_, options_.number, options_.scale);
     repeat(1, [&](Actor& actor, int) { modeller.advance(actor); });
@@ -212,7 +220,8 @@ int run(int argc, char** argv) {
   const std::map<std::string, void (Caller::*)()> roles{
       {"create", nullptr},           {"mix", &Caller::mix},     {"model", &Caller::model},
       {"inspect", &Caller::inspect}, {"probe", &Caller::probe}, {"load", &Caller::load},
-      {"watch", &Caller::watch},     {"audit", &Caller::audit}, {"outage", &Caller::note_outage}};
+      {"watch", &Caller::watch},     {"audit", &Caller::audit}, {"outage", &Caller::note_outage},
+      {"serial", &Caller::serial}};
   Options options;
   CLI::App app(
       "Use the cluster, and record it. `create` comes first and `audit` last. The others run "

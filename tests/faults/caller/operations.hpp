@@ -50,6 +50,8 @@ void take_snapshot(Actor& actor, const Table& table);
 void call_on(Actor& actor, const Tables& tables, const Table& table);
 void run_loop(Actor& actor, const Tables& tables, const Table& table);
 void run_failing_loop(Actor& actor, const Tables& tables, const Table& table);
+// For one thread of a program. In turn: alone, in a step, and with scratch space in a step.
+void run_serial_loops(Actor& actor, const Tables& tables, const Table& table);
 
 void run_step(Actor& actor, const Tables& tables, const Table& table, const Notebook& notebook);
 void run_named_step(Actor& actor, const Tables& tables, const Table& table,

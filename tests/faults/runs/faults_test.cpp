@@ -53,10 +53,12 @@ class Faults : public ::testing::Test {
 TEST_F(Faults, OfEveryKindBreakNoPromise) {
   start(5);
   Nemesis nemesis(*rig, print);
+  rig->start_caller("serial");
   for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
   expect_no_violation();
   for (const char* label :
-       {"fetch_add", "on", "forall", "reduce", "lookups", "model chain", "model snapshot"}) {
+       {"fetch_add", "on", "forall", "reduce", "lookups", "model chain", "model snapshot",
+        "exclusive serial loop", "exclusive serial step", "exclusive scratch step"}) {
     EXPECT_GT(count(label, Outcome::kDone), 0) << label;
   }
 }
