@@ -27,6 +27,7 @@ int main(int, char** words) {
     const auto a = tarn::open<long, 1>("a");
     await_line("ready");
     a(7) += 1000;
+    std::printf("%ld\n", +a(7));
     return 0;
   }
   tarn::remove("a");
@@ -79,11 +80,12 @@ def start_rival():
 
 saw = {}
 
-loop = reach(cluster.start(job, "lone"), "in the loop")
-rival = start_rival()
-kill_workers()
-saw["beside a rival"] = go_on(loop).stdout.readline().strip()
-rival.wait()
+for name, env in ("beside a rival", {}), ("debugged", {"TARN_DEBUG": "1"}):
+    loop = reach(cluster.start(job, "lone", env=env), "in the loop")
+    rival = start_rival()
+    kill_workers()
+    saw[name] = go_on(loop).stdout.readline().strip()
+    reach(rival, "1001").wait()  # Its write came after the loop's, and is kept.
 
 loop = reach(cluster.start(job, "step"), "in the loop")
 reach(go_on(loop), "after the loop")
@@ -101,7 +103,7 @@ cluster.signal(0, signal.SIGKILL)
 saw["without a node"] = go_on(loop).stdout.readline().strip()
 
 verdict(
-    saw["beside a rival"] in ("1000000 2000000", "1000000 2001000")
+    {saw["beside a rival"], saw["debugged"]} <= {"1000000 2000000", "1000000 2001000"}
     and rival.returncode == 0
     and saw["replayed"] == saw["without a node"] == "1000000 2000000"
     and saw["suspended"] in ("lost 1000000 1000", "lost 500000 1000"),

@@ -12,6 +12,7 @@ from rig import SCRATCH, TARN, Cluster, must, program, verdict
 
 job = program(
     r"""
+#include <csignal>
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
@@ -27,6 +28,7 @@ int main(int count, char** words) {
   for (const std::string path : std::span(words + 1, count - 1)) {
     std::set<std::string> answers;
     for (tarn::Index k = 0; k < 12; ++k) try {
+      if (k == 6 && std::getenv("VICTIM")) kill(std::atoi(std::getenv("VICTIM")), SIGKILL);
       a(k) = 0;
       tarn::on(a(k), [=](const std::string& file) { a(k) = look(file); }, path);
       answers.insert(std::to_string(+a(k)));
@@ -71,7 +73,11 @@ for _ in range(60):  # Until that node leads a group again.
     time.sleep(1)
 beside = cluster.run(job, *paths, env=SHIP).stdout.split()
 apart = cluster.run(*seeing("none"), job, *paths, env=SHIP).stdout.split()
+fault = SHIP | {"VICTIM": str(cluster.pid(0))}
+disturbed = cluster.run(*seeing("none"), job, paths[-1], env=fault).stdout.split()
 verdict(
-    beside == ["2,refused,"] * 3 + ["2,"] * 2 and apart == ["refused,"] * 3 + ["2,"] * 2,
-    f"with main's files, {beside}; without, {apart}",
+    beside == ["2,refused,"] * 3 + ["2,"] * 2
+    and apart == ["refused,"] * 3 + ["2,"] * 2
+    and disturbed == ["2,"],
+    f"with main's files, {beside}; without, {apart}; as a node dies, {disturbed}",
 )

@@ -4,6 +4,7 @@ The disk has an inode for each 16 KiB, as ext4 has by default.
 """
 
 import os
+import time
 
 from _lab import Lab, said, small_disk, until
 from rig import program, undecided, verdict
@@ -38,7 +39,12 @@ loop = lambda name: said(
 )
 if (control := loop("control")) != "600000.0":
     undecided(f"the control gave: {control}")
+free = os.statvfs(disk).f_ffree
 running = ann.start(untidy)
+while running.poll() is None and os.statvfs(disk).f_ffree > free - 100:
+    time.sleep(0.005)
+if running.poll() is not None:
+    undecided(f"the body made no files on a node: {running.stdout.read()}")
 until(lambda: running.poll() is not None or os.statvfs(disk).f_ffree == 0, 40)
 until(lambda: running.poll() is not None, 5)
 facts = os.statvfs(disk)
