@@ -40,6 +40,8 @@ all the blocks cross the program's own link.
 
 - **Reading through the step's cache,** as `TARN_DEBUG` did, took 0.63–0.85 s for the loop with a read, and 0.20–0.24 s for the scattered one, in one
   run. Whole blocks now go into the table that a body reads inline.
+- **Taking the locks at once** if a loop is known to be serial, which spares it a snapshot. The 50 short loops took 0.43–1.09 s, against
+  0.39–0.79 s without, and 0.25–0.52 s in 0.3.0, timed as above on a busier machine. So it was dropped.
 - **Deleting the segments' watchdog,** since the caller's alarms also watch them. After a stalled tile the patience is 16 s, so
   `bodies/stencil_starves_set_up` took 21 s for 6.6. It is back.
 

@@ -13,8 +13,7 @@ namespace tarn::library {
 
 std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program& program,
                                         const loops::Reach& reach,
-                                        absl::FunctionRef<Status(LoopTry&)> work,
-                                        bool runs_in_caller) {
+                                        absl::FunctionRef<Status(LoopTry&)> work) {
   const Time start = program.connection->loop().now();
   program.workers.set_activity(describe_activity(what));
   const std::shared_ptr<void> at_end(
@@ -33,12 +32,11 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
     if (!status.ok()) step.roll_back(std::move(*mark));
     return naming_unfit_build(std::move(status));
   };
-  const auto drop_try = [&](recovery::Next next) {
-    latest.reset();  // The next try waits for locks, whose holder may be waiting for its turn.
-    takes_turn = next == recovery::Next::kRunInTurn;
-  };
   try {
-    in_step(what, reach, try_in, drop_try, runs_in_caller);
+    in_step(what, reach, try_in, [&](recovery::Next next) {
+      latest.reset();  // The next try waits for locks, whose holder may be waiting for its turn.
+      takes_turn = next == recovery::Next::kRunInTurn;
+    });
   } catch (const Error&) {
     if (latest) latest->hand_over();
     throw;
@@ -50,9 +48,7 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
 
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
                                  const loops::Reach& reach, const Task& task) {
-  return run_as_one(
-      what, program, reach, [&](LoopTry& loop) { return loop.run(task); },
-      program.serial_kernels.runs_in_caller(task.operation));
+  return run_as_one(what, program, reach, [&](LoopTry& loop) { return loop.run(task); });
 }
 
 loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kernel& kernel,

@@ -20,11 +20,10 @@ loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kern
                            std::vector<std::byte> packed);
 
 // Saves all that `work` runs, or else none of it. It is called again for each new try. Returns the
-// partial results. Knowing that it `runs_in_caller` spares it a try.
+// partial results.
 std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program& program,
                                         const loops::Reach& reach,
-                                        absl::FunctionRef<Status(LoopTry&)> work,
-                                        bool runs_in_caller = false);
+                                        absl::FunctionRef<Status(LoopTry&)> work);
 
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,
                                  const loops::Reach& reach, const Task& task);

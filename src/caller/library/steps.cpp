@@ -170,14 +170,14 @@ void finish_saves_unless_in_step() {
 
 void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
-             const std::function<void(recovery::Next)>& before_next_try, bool needs_locks) {
+             const std::function<void(recovery::Next)>& before_next_try) {
   const Crew::Turn turn;
   loops::Program& running = program(what);
   loops::OpenStep* const outer = open_step();
   std::optional<loops::Chain> own;
   if (outer == nullptr) {
     finish_saves();
-    if (!needs_locks) own.emplace(running, reach);
+    own.emplace(running, reach);
   }
   recovery::Lessons lessons;
   recovery::Machine machine = running.recovery.machine_for(lessons);

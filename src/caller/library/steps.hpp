@@ -17,12 +17,10 @@ loops::OpenStep* open_step();
 void finish_saves_unless_in_step();
 
 // Runs `work` in the open step, or else in one that is then saved, and run again after a conflict.
-// After kRunsInCaller it runs once more, in an open step that has locked all the arrays. With
-// `needs_locks` it begins there.
+// After kRunsInCaller it runs once more, in an open step that has locked all the arrays.
 // In any step it may run again after kStaticsChanged, when it must have left nothing written.
 void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
-             const std::function<void(recovery::Next)>& before_next_try = {},
-             bool needs_locks = false);
+             const std::function<void(recovery::Next)>& before_next_try = {});
 
 }  // namespace tarn::library

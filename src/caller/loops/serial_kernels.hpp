@@ -24,9 +24,6 @@ class SerialKernels {
   void add_all();
   // Whether to try it in segments, as worker/segments.hpp describes.
   bool may_divide(const Operation& operation) const;
-  bool runs_in_caller(const Operation& operation) const {
-    return has(operation.job.kernel) && !may_divide(operation);
-  }
   void keep_whole(const worker::CodeAddress& kernel);
   // Prints why its kernel was added, once for each loop in the source and way to run it.
   void announce(const Operation& operation, bool is_divided);
