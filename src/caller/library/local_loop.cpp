@@ -182,7 +182,8 @@ Bits LocalLoop::read_absent(Slot slot, BlockNumber block, std::uint64_t shifted)
 void LocalLoop::pin(const loops::KnownArray& array, BlockNumber block) {
   Buffer contents = step_.cached_block(array, block);
   if (contents.empty()) return;
-  for (; pinned_bytes_ > kMostPinnedBytes; pinned_.pop_front()) {
+  const std::size_t most_bytes = std::min(kMostPinnedBytes, loops::machine_memory_bytes() / 8);
+  for (; pinned_bytes_ > most_bytes; pinned_.pop_front()) {
     *pinned_.front().first = 0;
     pinned_bytes_ -= pinned_.front().second.size();
   }

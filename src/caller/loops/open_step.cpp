@@ -55,7 +55,7 @@ std::optional<Bits> OpenStep::read_cached(const KnownArray& array, layout::Place
 // One element of a block comes by itself, and the whole block once a second is wanted.
 Status OpenStep::fetch(const KnownArray& array, layout::Place place) {
   const ArrayId id = array.spec.id;
-  if (cached_bytes_ > kMostCachedBytes) forget_reads();
+  if (cached_bytes_ > std::min(kMostCachedBytes, machine_memory_bytes() / 4)) forget_reads();
   // Only a scan in progress reads ahead.
   const auto is_whole = [&](BlockNumber block) {
     const auto found = cache_.find({id, block});
