@@ -186,11 +186,11 @@ struct Laned {
   }
 };
 
-template <class Value, std::size_t N>
-struct Laned<std::array<Value, N>> {
+template <class Value, std::size_t kCount>
+struct Laned<std::array<Value, kCount>> {
   using Number = typename Laned<Value>::Number;
   template <int Bytes>
-  using Packed = std::array<typename Laned<Value>::template Packed<Bytes>, N>;
+  using Packed = std::array<typename Laned<Value>::template Packed<Bytes>, kCount>;
 
   template <class Packs>
   static void put(Packs& packs, int lane, const std::byte*& in) {

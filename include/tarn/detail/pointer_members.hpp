@@ -29,15 +29,16 @@ concept Taken = kTaking == Taking::kAll ||
 // Converts to any member that it takes.
 template <Taking kTaking, std::size_t kPlace>
 struct AnyMember {
+  // NOLINTBEGIN(google-explicit-constructor): it stands for a member's initialiser.
   template <class T>
-  // It stands for a member's initialiser.
   requires Taken<T, kTaking>
-  operator T() const;  // NOLINT(google-explicit-constructor)
+  operator T() const;
 
  private:
   // Were it deleted, clang would go on to try the member's own first member.
   template <class T>
-  requires(!Taken<T, kTaking>) operator T() const;  // NOLINT(google-explicit-constructor)
+  requires(!Taken<T, kTaking>) operator T() const;
+  // NOLINTEND(google-explicit-constructor)
 };
 
 template <class T, Taking kTaking, std::size_t... kPlaces>
