@@ -45,6 +45,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     net::receive<ShortcutTraffic>(*this, [this](const Caller& caller, ShortcutTraffic message) {
       if (!is_own_worker(caller)) return;
       std::ranges::transform(sent_.bytes, message.sent.bytes, sent_.bytes.begin(), std::plus());
+      for (const std::uint64_t bytes : message.sent.bytes) bytes_carried_ += bytes;
     });
     serve(kDetourPing, [this](const Caller& caller, const Buffer&, const Responder& respond) {
       if (caller.role == Caller::Role::kNode) reachability_.check(caller.address.node);
@@ -87,6 +88,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   bool is_cut_off() const override { return reachability_.is_cut_off(); }
 
   Traffic sent() const override { return sent_; }
+  std::uint64_t bytes_carried() const override { return bytes_carried_; }
 
   std::size_t clients() const override { return client_links_.size(); }
 
@@ -178,6 +180,18 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
 
   void note_sent(const Link& link, Method method, std::size_t bytes) override {
     if (link.peer().caller.role == Caller::Role::kNode) sent_[kind_of(method)] += bytes;
+    note_carried(link.peer(), method, bytes);
+  }
+
+  void note_frame(const Link& link, const Header& header) override {
+    RoutingEndpoint::note_frame(link, header);
+    note_carried(link.peer(), header.method, sizeof header + header.payload_bytes);
+  }
+
+  void note_carried(const Peer& peer, Method method, std::size_t bytes) {
+    if (peer.caller.role != Caller::Role::kWorker && method != kLinkProbe &&
+        (peer.lane == Lane::kBulk || kind_of(method) == TrafficKind::kWorkers))
+      bytes_carried_ += bytes;
   }
 
   void route(CallNumber call, Envelope envelope) override {
@@ -310,6 +324,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   Workers workers_;
   Intake intake_;
   Traffic sent_;
+  std::uint64_t bytes_carried_ = 0;
   Grid grid_{0};
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;
   std::function<void(const Caller&)> on_client_closed_;

@@ -85,6 +85,8 @@ class NodeTransport : public Transport {
 
   // Since it started. Its workers tell it of their shortcuts' share a tenth of a second late.
   virtual Traffic sent() const = 0;
+  // Grows with the work that its link is given: bulk data either way, and what its workers send.
+  virtual std::uint64_t bytes_carried() const = 0;
 
   // How many clients are connected. A client never closes a connection for being idle.
   virtual std::size_t clients() const = 0;

@@ -18,6 +18,8 @@ class Links final : public net::Transport {
   explicit Links(Scheduler& loop) : loop_(loop) {}
 
   double own = kUsual;
+  Duration delay{};
+  std::size_t bytes_sent = 0;
   std::vector<double> peers = std::vector(4, kUsual);
 
   Scheduler& scheduler() override { return loop_; }
@@ -26,13 +28,15 @@ class Links final : public net::Transport {
       const auto bytes = static_cast<double>(2 * flatten(request.payload).size());
       return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(bytes / rate));
     };
+    bytes_sent += flatten(request.payload).size();
     const double peer = peers.at(number(request.to.node));
     if (peer == kDown || peer == kSilent) {
       return loop_.after(peer == kDown ? 1ms : options.patience,
                          [done] { done(fault(Code::kUnreachable, "no answer")); });
     }
     own_is_free_ = std::max(own_is_free_, loop_.now()) + time_at(own);
-    loop_.after(std::max(own_is_free_ - loop_.now(), time_at(peer)), [done] { done(Buffer()); });
+    loop_.after(delay + std::max(own_is_free_ - loop_.now(), time_at(peer)),
+                [done] { done(Buffer()); });
   }
   void call_each(std::vector<net::Request> /*requests*/, net::CallOptions /*options*/,
                  std::function<void(std::size_t, Result<Buffer>)> /*done*/) override {}
@@ -50,13 +54,16 @@ class LinkMeterTest : public ::testing::Test {
   double least_in(Duration time) {
     double least = 1;
     for (; time > 0s; time -= 250ms) {
-      meter.tick({NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}}, false, kUsual);
+      meter.tick({NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}}, false, kUsual,
+                 carried += is_in_use ? 64 << 10 : 0);
       world.run_for(250ms);
       least = std::min(least, meter.rate().value_or(kUsual) / kUsual);
     }
     return least;
   }
 
+  bool is_in_use = true;
+  std::uint64_t carried = 0;
   sim::World world{1};
   Links links{world.start_client()};
   LinkMeter meter{links};
@@ -83,6 +90,37 @@ TEST_F(LinkMeterTest, FindsItsOwnSlownessAndRecoveryThoughAPeerIsDown) {
   links.own = kUsual;
   least_in(2s);
   EXPECT_GT(least_in(5s), 1.0 / 3);
+}
+
+TEST_F(LinkMeterTest, KeepsTheRateOfAnIdleLinkWithoutLoadingItThoughAPeerIsSilent) {
+  is_in_use = false;
+  links.peers[0] = kSilent;
+  least_in(5s);
+  links.bytes_sent = 0;
+  least_in(5min);
+  EXPECT_EQ(links.bytes_sent, 0);
+  EXPECT_GT(meter.rate().value_or(0), kUsual / 3);
+}
+
+TEST_F(LinkMeterTest, FindsALinkThatSlowedWhileIdleAsSoonAsItIsUsed) {
+  is_in_use = false;
+  least_in(5s);
+  links.own = kUsual / 10;
+  least_in(5s);
+  is_in_use = true;
+  EXPECT_LT(least_in(500ms), 0.25);
+}
+
+TEST_F(LinkMeterTest, FindsAnIdleLinkAtOnceIfItIsLateAndInTheEndIfItIsSlow) {
+  is_in_use = false;
+  least_in(5s);
+  links.delay = 50ms;
+  EXPECT_LT(least_in(1250ms), 0.25);
+  links.delay = {};
+  least_in(5s);
+  EXPECT_GT(least_in(5s), 1.0 / 3);
+  links.own = kUsual / 10;
+  EXPECT_LT(least_in(10min), 0.25);
 }
 
 }  // namespace

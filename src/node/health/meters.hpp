@@ -34,11 +34,13 @@ class Rise {
 };
 
 // Times echoes to a few peers at once. Any of them may be the slow end, so the quick ones get more.
+// A sound link that is idle keeps its last rate, and is only pinged.
 class LinkMeter {
  public:
   explicit LinkMeter(net::Transport& transport);
 
-  void tick(std::vector<NodeId> peers, bool is_slow, double usual);
+  // `carried` is as NodeTransport::bytes_carried().
+  void tick(std::vector<NodeId> peers, bool is_slow, double usual, std::uint64_t carried);
   // Forgets what it has measured, and sends nothing until the next tick.
   void stop();
   std::optional<double> rate() const { return gauge_.rate(usual_); }
@@ -51,10 +53,15 @@ class LinkMeter {
     Time began;
     std::vector<std::uint64_t> traffic;
     CoreWaits waits;
+    bool is_scout = false;
     std::size_t echoed = 0;
   };
 
-  void begin();
+  bool is_in_use() const;
+  bool has_cause_to_probe(bool is_slow, Time now) const;
+  void ping(Time now);
+  Duration usual_probe_time() const;
+  void begin(bool has_scouted = false);
   std::size_t piece_bytes() const;
   void send_piece(NodeId peer);
   void end();
@@ -65,12 +72,17 @@ class LinkMeter {
   std::set<NodeId> unanswered_;
   std::optional<Probe> probe_;
   std::uint64_t probes_ = 0;
-  std::vector<std::uint64_t> traffic_at_rest_;  // When the last probe ended.
   double usual_ = 0;
   Time began_;
   Time sound_at_;  // When its gauge was last not low.
   Time due_;
-  int starved_probes_ = 0;  // In a row.
+  std::uint64_t carried_ = 0;
+  std::uint64_t carried_when_probed_ = 0;
+  std::size_t pings_ = 0;
+  Time pinged_;
+  bool is_ping_late_ = false;  // Until one of the latest is answered in time.
+  int sound_probes_ = 0;       // In a row.
+  int starved_probes_ = 0;     // In a row.
   net::Lifetime lifetime_;
 };
 

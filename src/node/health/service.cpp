@@ -96,7 +96,8 @@ void Service::measure() {
     return health_.slow.contains(self_) && health_.slow.at(self_).resource == resource;
   };
   if (times_link_) {
-    link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link);
+    link_.tick(peers_, is_slow(placement::Resource::kLink), usual_.link,
+               transport_.bytes_carried());
   } else {
     link_.stop();
   }
