@@ -29,8 +29,16 @@ Those changes left 7.3 to 11.5 s in five runs. A node short of processors report
 retried every 50 ms, through the relays. Now a node of a grid measures nothing, and reports every 2.5 s, until it has reached the judge.
 Run in turn, that gave 7.1 and 7.1 s against 7.3 and 8.9. On three cores it served after 35 s.
 
+## Attempts to break it
+
+- **One machine of a grid, cut from four of the five others.** Its nodes waited 10 s before any search. Now they seek one peer a second of those that they used to hear,
+  and all once one is found, and had 145 to 167 detours at the first look, after 4 s. A loop still waits for the cut to end, as it does in 0.3.0 (`network/grid_node_cut_from_most`).
+  Nodes on the other side still lacked 10 to 20% of their detours at the end, probably because seven searches in eight try only neighbours of both ends.
+- **A link of 25 Mbit/s on a node that shares its core with six busy programs.** It was judged after 8.2 s in one run, as in 0.3.0, with no call waiting over 1.6 s. In two others it was not
+  judged in 12 s. A rate that is in doubt can't accuse, whether echoes rest or not, so the rests stay.
+
 ## What is left
 
 - A profile of the start is flat: the kernel takes 37%, and OpenSSL 19%.
-- The 300 idle nodes use 4.6 cores, and send 1 GB a second, nearly all of it echoes.
+- The 300 idle nodes used 4.6 cores, and sent 1 GB a second, nearly all of it echoes. [Idle links are no longer probed](idle-links.md).
 - Dials are bounded in time for each peer, and not in number. A queue of dials would make the peers at its end look silent. That was only reasoned about.

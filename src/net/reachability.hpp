@@ -95,6 +95,7 @@ class Reachability {
   Duration patience_ = kLeastPatience;
   // Counts ticks that ran, so that a pause of this process is nobody's silence.
   Time now_ = Time{} + std::chrono::hours(1);
+  Time searched_;  // For any peer.
   bool ticking_ = false;
   bool are_most_silent_ = false;  // At the last tick.
   Lifetime lifetime_;

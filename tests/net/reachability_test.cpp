@@ -100,6 +100,13 @@ class Crowd final : public Reachability::Owner {
       members_.push_back({.id = NodeId{node}, .machine = std::to_string(node / nodes_on_machine)});
   }
 
+  bool third_nodes_get_through = false;
+
+  auto detours() const {
+    return std::ranges::count_if(reachability_.unreachable(),
+                                 [](const Unreachable& peer) { return peer.detour.has_value(); });
+  }
+
   // Node 99 calls the first 20, of which the first `silent` don't answer.
   int searches_within(Duration time, std::uint32_t silent) {
     for (const Duration end = world_.now() + time; world_.now() < end;) {
@@ -114,8 +121,10 @@ class Crowd final : public Reachability::Owner {
 
  private:
   void ping_through(NodeId first, NodeId to, Method /*method*/, Duration /*patience*/,
-                    Done<Buffer> /*done*/) override {
-    searches_ += first != to ? 1 : 0;
+                    Done<Buffer> done) override {
+    if (first == to) return;
+    ++searches_;
+    if (third_nodes_get_through) done(Buffer());
   }
   void abandon_links(NodeId /*node*/) override {}
   const std::vector<config::Node>& members() const override { return members_; }
@@ -134,6 +143,18 @@ TEST(Reachability, SeeksNoDetourWhileMostMachinesAreSilentUnlessThatLasts) {
   EXPECT_GT(storm.searches_within(seconds(3), 15), 0);
   EXPECT_GT(Crowd(1).searches_within(seconds(2), 5), 0);
   EXPECT_GT(Crowd(15).searches_within(seconds(2), 15), 0);
+}
+
+TEST(Reachability, SeeksOnePeerASecondIfMostFallSilentAndAllOnceOneIsFound) {
+  Crowd overloaded(1);
+  overloaded.searches_within(seconds(1), 0);
+  EXPECT_LE(overloaded.searches_within(seconds(9), 15), 2 * 9);
+
+  Crowd cut(1);
+  cut.third_nodes_get_through = true;
+  cut.searches_within(seconds(1), 0);
+  cut.searches_within(seconds(2), 15);
+  EXPECT_EQ(cut.detours(), 15);
 }
 
 }  // namespace
