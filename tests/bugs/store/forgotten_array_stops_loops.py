@@ -24,7 +24,8 @@ program.stdout.readline()
 cluster.down()
 roll_back(cluster, "backup", 0, 1, 2)
 cluster.up()
-said = "".join(program.communicate("\n", timeout=200)).split()
+lines = "".join(program.communicate("\n", timeout=200)).splitlines()
+said = [line for line in lines if not line.startswith("tarn: waiting for the cluster")]
 verdict(
     said == ["16.0", "16.0", "error"], f"the sums of the old array, twice, and of the new: {said}"
 )
