@@ -84,6 +84,30 @@ In the same runs `SCHED_BATCH` for workers' loops, so that a message doesn't int
 replies seem to cost as much. For the nodes' loops too it was worse: they took 4.5, 6.4 and 10.5 core-seconds, and we
 did not find out why.
 
+## Counted again
+
+After 0.3.0 we looked for copies, system calls and wake-ups to remove, and **found none worth removing**. These are core-seconds from one
+profile (busy) of 12 cycles at 512 x 1280 on three nodes, which took 15.7 besides idle polling. Nodes' loops also serve the loops' own messages.
+
+| where | core-seconds | of which |
+|---|---|---|
+| encoding | 0.92 | joining a blob's pieces, 0.03 |
+| nodes' loops | 1.59 | sending, 0.54, and waking the receiver is 0.16 of that. Receiving, 0.39. The kernel's copies for both, 0.18. Their own code, 0.45, with no function over 0.03 |
+| disk threads | 0.48 | writes, 0.16. Syncs, 0.07. Checksums, 0.06 |
+| workers' loops | not told apart | the copy to the node, 0.03. The checksum, 0.03 |
+
+So all of a blob's copies and checksums are about 2% of the run. For each MiB written to a disk, a node's loop was scheduled 7 times, and its disk
+threads 6. Under `strace`, on four nodes, a node made 8 calls of `recvmsg`, 5 of `sendmsg`, 7 of `epoll_wait`, 4 of `epoll_ctl`, 8 of `futex`, 1.5
+of `pwritev` and 1 of `fdatasync` for each such MiB.
+
+| option (busy, in turn) | disk threads scheduled, thousands | their core-seconds | the run's seconds |
+|---|---|---|---|
+| as it is | 11.9, 11.7, 11.9 | 0.55, 0.70, 0.67 | 5.3, 7.3, 7.5 |
+| gathering 4 MiB for a write, for 1.5 | 10.6, 10.9, 11.0 | 0.60, 0.59, 0.60 | 6.2, 6.3, 7.5 |
+| one write at a time, for two | 10.9, 10.6, 11.4 | 0.69, 0.60, 0.64 | 7.3, 6.5, 7.4 |
+
+Neither was kept. One message for all of a task's blobs might shorten the nodes' own code, which is 3% of the run. It was not built.
+
 ## One pool
 
 Blocks had one pool, messages another, and other large buffers came from the heap, so a worker touched fresh pages for
