@@ -100,12 +100,13 @@ Unpublished save(const std::vector<NewArray>& arrays, bool replaces) {
   for (const NewArray& array : arrays) drafts.push_back(draft_of(array, expressions));
   return call(Effect::kWrites, [expressions, replaces, drafts = std::move(drafts)]() mutable {
     Unpublished made;
-    const auto is_input = std::bind_front(dynamic::any_reads, std::cref(expressions));
-    if (replaces)
-      for (const Draft& draft : drafts) made.arrays->replace(draft.name, is_input);
+    if (replaces) {
+      Names names;
+      std::ranges::transform(drafts, std::back_inserter(names), &Draft::name);
+      made.arrays->replace(names, std::bind_front(dynamic::any_reads, std::cref(expressions)));
+    }
     std::optional<dynamic::Results> results;
-    library::preparing(
-        [&] { results.emplace(expressions, made.arrays->notes_of_inputs(), stop_if_abandoned); });
+    library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
     for (Draft& draft : drafts) {
       for (const auto& [label, which] : draft.computed)
         results->read(which, draft.field.labels.at(label).values.bytes);

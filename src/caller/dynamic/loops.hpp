@@ -11,9 +11,6 @@ namespace tarn::dynamic {
 
 Statistics statistics(const Array& any);
 
-// Of every element's bits and place.
-std::uint64_t checksum(const Array& any);
-
 // Each skips NaN, as the reducers nansum, nanmean and so on do.
 enum class Reduction : std::uint8_t { kSum, kMean, kMin, kMax, kCount };
 

@@ -161,8 +161,23 @@ void check_new_name(std::string_view what, const std::string& name) {
                     catalog::kPendingPrefix, catalog::kCoordinatesPrefix));
 }
 
+Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays) {
+  if (arrays.empty()) return nullptr;
+  constexpr std::string_view kWhat = "replacing an array";
+  loops::Program& running = program(kWhat);
+  finish_saves();
+  loops::Reach reach;
+  blocks::BlockSets all;
+  for (const detail::Slot slot : arrays) {
+    const auto& array = reach.fixed[slot] = array_in(running, slot);
+    all[array->spec.id].add(0, array->layout.block_count());
+  }
+  const loops::Basis now = checked(kWhat, loops::take_basis(running, reach, {}, {}, false));
+  return std::make_shared<store::Unchanged>(now.claim(std::move(all)));
+}
+
 void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
-             const std::vector<Record>& replaced) {
+             const std::vector<Record>& replaced, const Unwritten& inputs) {
   constexpr std::string_view kWhat = "naming a new array";
   loops::Program& running = program(kWhat);
   finish_saves();
@@ -173,7 +188,7 @@ void publish(const std::vector<std::pair<std::string, std::string>>& pending_and
   }
   for (const Record& old : replaced) edit.replacing.lengths[old.id] = old.layout.length();
   checked(kWhat, running.connection->ask([&](store::Client& store, auto done) {
-    store.publish(edit, std::move(done));
+    store.publish(edit, inputs ? *inputs : store::Unchanged{}, std::move(done));
   }));
   for (const Record& old : replaced) running.arrays.forget(old.id);
   if (!replaced.empty()) running.note_garbage();

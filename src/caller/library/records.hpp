@@ -3,12 +3,17 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "store/catalog/records.hpp"
 #include "tarn/error.hpp"
 #include "tarn/extend.hpp"
+
+namespace tarn::store {
+struct Unchanged;
+}
 
 namespace tarn::library {
 
@@ -47,11 +52,14 @@ Record create_record(const std::string& name, ElementType type, const detail::An
 // A new name under one of the prefixes in store/catalog/hidden_names.hpp. No other name under those
 // is accepted.
 std::string hidden_name(std::string_view prefix);
+// The claim that nobody has written to these arrays since this call.
+using Unwritten = std::shared_ptr<const store::Unchanged>;
+Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays);
 // Gives each pending array its name, all or none. The arrays in `replaced` have some of those
 // names, and are removed at the same moment. Throws Conflict if one has since lost its name, or
-// grown.
+// grown, or if `inputs` is given and untrue.
 void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
-             const std::vector<Record>& replaced);
+             const std::vector<Record>& replaced, const Unwritten& inputs);
 
 // An array of bytes, whole. These leave no handle behind, and are no part of the caller's step.
 void create_bytes(const std::string& name, std::string_view bytes);

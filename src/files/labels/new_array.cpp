@@ -1,63 +1,25 @@
 #include "files/labels/new_array.hpp"
 
-#include <future>
-
-#include "caller/dynamic/loops.hpp"
-#include "tarn/step.hpp"
-
 namespace tarn::labels {
-namespace {
 
-[[noreturn]] void refuse_to_replace(const std::string& name, std::string_view change) {
-  throw Conflict(fmt::format("\"{}\" was not replaced, as another program has {}. Open it again",
-                             name, change));
-}
-
-}  // namespace
-
-void NewArrays::replace(const std::string& name,
+void NewArrays::replace(const std::vector<std::string>& names,
                         const std::function<bool(const dynamic::Array&)>& is_input) {
-  const std::optional<library::Record> old = library::find_record(name);
-  if (!old) return;
-  replaced_.push_back(*old);
-  const std::optional<library::Opened> seen = library::already_open(*old);
-  if (!seen) return;
-  if (seen->record.layout != old->layout)
-    refuse_to_replace(name, "appended to it since it was opened");
-  if (const dynamic::Array array(seen->handle, old->type); is_input(array))
-    inputs_.push_back({array, *old});
-}
-
-std::vector<std::function<void()>> NewArrays::notes_of_inputs() {
-  std::vector<std::function<void()>> notes;
-  notes.reserve(inputs_.size());
-  for (Input& input : inputs_)
-    notes.emplace_back([&input] { input.checksum = dynamic::checksum(input.array); });
-  return notes;
-}
-
-void NewArrays::if_inputs_are_unchanged(const std::function<void()>& work) const {
-  if (inputs_.empty()) return work();
-  StepOptions locks;
-  for (const Input& input : inputs_) locks = locks | exclusive(input.array);
-  std::future<void> outcome;
-  try {
-    step(locks, [&] {
-      for (const Input& input : inputs_)
-        if (dynamic::checksum(input.array) != input.checksum)
-          refuse_to_replace(input.record.name, "written to it during the save");
-      (outcome = std::async(std::launch::deferred, work)).wait();
-    });
-  } catch (const Error&) {
-    if (outcome.valid()) return outcome.get();  // It stands, however the step ends.
-    for (const Input& input : inputs_) {
-      const auto now = library::find_record(input.record.name);
-      if (!now || now->id != input.record.id || now->layout != input.record.layout)
-        refuse_to_replace(input.record.name, "extended, replaced, renamed or removed it");
-    }
-    throw;
+  std::vector<detail::Slot> inputs;
+  for (const std::string& name : names) {
+    const std::optional<library::Record> old = library::find_record(name);
+    if (!old) continue;
+    replaced_.push_back(*old);
+    const std::optional<library::Opened> seen = library::already_open(*old);
+    if (!seen) continue;
+    if (seen->record.layout != old->layout)
+      throw Conflict(
+          fmt::format("\"{}\" was not replaced, as another program has appended to it since it was "
+                      "opened. Open it again",
+                      name));
+    if (const dynamic::Array array(seen->handle, old->type); is_input(array))
+      inputs.push_back(array.slot());
   }
-  outcome.get();
+  inputs_ = library::unwritten_from_now(inputs);
 }
 
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
@@ -78,7 +40,7 @@ Opened NewArrays::add(const std::string& name, const Field& field, const Make& m
 void NewArrays::publish() {
   std::vector<std::pair<std::string, std::string>> names;
   for (const Draft& draft : drafts_) names.emplace_back(draft.hidden.text(), draft.name);
-  if_inputs_are_unchanged([&] { library::publish(names, replaced_); });
+  library::publish(names, replaced_, inputs_);
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();
     draft.packed.keep();

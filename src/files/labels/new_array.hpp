@@ -11,12 +11,11 @@ namespace tarn::labels {
 // What has not been published is removed with it.
 class NewArrays {
  public:
-  // Lets a new array take the place of the one that has this name now, if any does. Throws
-  // Conflict if that has grown since this program opened it. If the new ones are made from it, it
-  // must still be as they saw it when they are published.
-  void replace(const std::string& name, const std::function<bool(const dynamic::Array&)>& is_input);
-  // These note what such inputs hold. Run them on the snapshot that the new arrays are made from.
-  std::vector<std::function<void()>> notes_of_inputs();
+  // Lets new arrays take the places of any that have these names now. Throws Conflict if one has
+  // grown since this program opened it. Those that the new ones are then made from must not be
+  // written to until they are published.
+  void replace(const std::vector<std::string>& names,
+               const std::function<bool(const dynamic::Array&)>& is_input);
 
   // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
   // `name`. It never throws OutcomeUnknown, since nobody can see what it has done.
@@ -36,17 +35,8 @@ class NewArrays {
     dynamic::PendingName hidden;  // It must go first, as its array names the coordinates.
   };
 
-  struct Input {
-    dynamic::Array array;
-    library::Record record;
-    std::uint64_t checksum = 0;
-  };
-
-  // Runs `work` while other programs can't write the inputs. Throws Conflict if one has.
-  void if_inputs_are_unchanged(const std::function<void()>& work) const;
-
   std::deque<Draft> drafts_;
-  std::deque<Input> inputs_;
+  library::Unwritten inputs_;
   std::vector<library::Record> replaced_;
 };
 

@@ -1,5 +1,8 @@
 #include "store/blocks/finisher.hpp"
 
+#include "store/catalog/gather.hpp"
+#include "store/catalog/protocol.hpp"
+
 namespace tarn::blocks {
 namespace {
 
@@ -78,7 +81,10 @@ void Finisher::end_stalled_prepares() {
   for (const auto& [id, age] : prepared_for_) {
     const bool in_the_way = age > replica_->node().options.hold_limit &&
                             replica_->waiters().any_wait_for(prepared.at(id).footprint);
-    if ((has_lapsed(id) || in_the_way) && under_way_.insert(id).second) end_prepare(id);
+    if ((has_lapsed(id) || in_the_way) && under_way_.insert(id).second) {
+      id.group == kCatalogGroup ? end_replacement(id, prepared.at(id).footprint.reads)
+                                : end_prepare(id);
+    }
   }
 }
 
@@ -106,6 +112,26 @@ void Finisher::abort_prepare(const CallId& id) {
           return self->replica_->review_doubts(latest, try_later);
         self->conclude(id, Resolve{self->replica_->group(), id, false});
       });
+}
+
+// The catalog records this call. If that has replaced an array, no write may reach the old one
+// before it is dropped.
+void Finisher::end_replacement(const CallId& id, const BlockSets& held) {
+  const auto self = shared_from_this();
+  const auto release = [self, id](const Status& status) {
+    if (status.ok()) return self->conclude(id, Resolve{self->replica_->group(), id, false});
+    self->under_way_.erase(id);
+  };
+  replica_->node().router.call(catalog::Settle{id}, [=](const Result<bool>& settled) {
+    if (!settled.ok() && settled.code() != Code::kExpired) return release(settled.status());
+    const auto one_done = catalog::gather(held.size() + 1, release);
+    for (const auto& [array, blocks] : held) {
+      self->replica_->node().router.call(
+          catalog::FinishRemoval{array},
+          [one_done](const Result<Nothing>& finished) { one_done(finished.status()); });
+    }
+    one_done({});
+  });
 }
 
 void Finisher::spread_old_commits() {

@@ -23,6 +23,7 @@ class Finisher : public std::enable_shared_from_this<Finisher> {
   void release_lapsed_locks();
   void release_unless_renewed_elsewhere(const CallId& id);
   void end_stalled_prepares();
+  void end_replacement(const CallId& id, const BlockSets& held);
   void spread_old_commits();
   void end_prepare(const CallId& id);
   void abort_prepare(const CallId& id);

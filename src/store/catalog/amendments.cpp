@@ -138,6 +138,9 @@ std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const std::s
       return found->second.array.id;
   } else if (const auto* accept = std::get_if<Accept>(&edit)) {
     if (claim_on(accept->array) != nullptr) return accept->array;
+  } else if (const auto* publish = std::get_if<Publish>(&edit)) {
+    for (const auto& [array, length] : publish->replacing.lengths)
+      if (claim_on(array) != nullptr) return array;
   } else if (const auto* removal = std::get_if<Remove>(&edit)) {
     // Its outcome says which coordinates are in use.
     for (const auto& [array, claim] : later_.claims) {

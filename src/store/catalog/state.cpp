@@ -107,7 +107,9 @@ Outcome State::on(const entry::ApplyOfFormat3& apply) {
 
 Outcome State::on(const entry::Settle& settle) {
   return outcomes_.once(settle.call, 0, [] {
-    return Outcome{fault(Code::kConflict, "the call was settled as not applied")};
+    return Outcome{
+        fault(Code::kConflict,
+              "the call was given up, as its program was silent for too long. Nothing changed")};
   });
 }
 

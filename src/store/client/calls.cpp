@@ -3,6 +3,7 @@
 #include "store/catalog/gather.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/client/call_text.hpp"
+#include "store/client/claims.hpp"
 #include "store/client/committer.hpp"
 
 namespace tarn::store {
@@ -22,6 +23,16 @@ Status parted() {
                "neither answer would be true. Check its arrays");
 }
 
+Status not_held(const Status& refusal) {
+  const Code code = refusal.code;
+  if (code != Code::kConflict && code != Code::kNotFound && code != Code::kBusy &&
+      code != Code::kGaveWay)
+    return refusal;
+  return fault(Code::kConflict,
+               "the old array was not replaced, as another program has {} meanwhile. Open it again",
+               code == Code::kNotFound ? "replaced or removed it" : "written to it");
+}
+
 std::vector<blocks::HasWrites> questions_about(const std::string& name,
                                                const blocks::NameRecord& record,
                                                const catalog::ClusterMap& map) {
@@ -36,8 +47,10 @@ std::vector<blocks::HasWrites> questions_about(const std::string& name,
 
 }  // namespace
 
-Calls::Calls(Cluster& cluster)
+Calls::Calls(Cluster& cluster, Leases& leases, Background& background)
     : cluster_(cluster),
+      leases_(leases),
+      background_(background),
       sessions_(cluster),
       impatient_(
           cluster.transport(),
@@ -86,27 +99,51 @@ void Calls::element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bit
             });
 }
 
-void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done) {
+void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads) {
   if (const Status status = catalog::check_edit(edit); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
+  const CallId call = sessions_.open(kCatalogGroup);
+  if (reads.since.empty()) {
+    return send_edit(call, std::move(edit), [=, this](Result<catalog::Outcome> outcome) {
+      sessions_.close(call);
+      done(std::move(outcome));
+    });
+  }
+  std::vector<blocks::Prepare> holds;
+  std::vector<blocks::Resolve> releases;
+  for (const auto& [group, index] : reads.since) {
+    holds.push_back({group, {call, sessions_.oldest(call), claim_in(reads, group)}});
+    releases.push_back({group, call, false});
+  }
+  const auto lease = std::make_shared<Hold>(
+      leases_.hold_transaction(call, [this, call] { sessions_.close(call); }));
+  const auto finish = [=, this](Result<catalog::Outcome> outcome) {
+    const Hold kept = std::move(*lease);
+    if (outcome.code() != Code::kOutcomeUnknown) {  // Or else the groups will ask the catalog.
+      cluster_.call_all(releases, [kept, finished = background_.start()](
+                                      const Result<std::vector<Nothing>>&) { finished(); });
+    }
+    done(std::move(outcome));
+  };
+  cluster_.call_all(holds, Duration{}, [=, this](const Result<std::vector<Nothing>>& held) {
+    held.ok() ? send_edit(call, edit, finish) : finish(not_held(held.status()));
+  });
+}
+
+void Calls::send_edit(const CallId& call, catalog::Edit edit, const Done<catalog::Outcome>& done) {
   const bool removes = std::holds_alternative<catalog::Remove>(edit);
   std::vector<ArrayId> replaced;
   if (const auto* publish = std::get_if<catalog::Publish>(&edit))
     for (const auto& [array, length] : publish->replacing.lengths) replaced.push_back(array);
-  const CallId call = sessions_.open(kCatalogGroup);
-  const auto finish = [this, call, done = std::move(done)](Result<catalog::Outcome> outcome) {
-    sessions_.close(call);
-    done(std::move(outcome));
-  };
   send_once(catalog::Change{.call = call, .edit = std::move(edit)},
             [=, this](const Result<catalog::Outcome>& outcome) {
-              if (outcome.ok() && !outcome->status.ok()) return finish(outcome->status);
-              if (!outcome.ok()) return finish(outcome);
+              if (outcome.ok() && !outcome->status.ok()) return done(outcome->status);
+              if (!outcome.ok()) return done(outcome);
               finish_removals(
                   removes ? std::vector{outcome->array} : replaced,
                   [=, this](const Result<Nothing>& dropped) {
-                    finish(dropped.ok() ? outcome : leave_unknown(call, dropped.status()));
+                    done(dropped.ok() ? outcome : leave_unknown(call, dropped.status()));
                   });
             });
 }

@@ -5,14 +5,16 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/protocol.hpp"
+#include "store/client/background.hpp"
 #include "store/client/cluster.hpp"
+#include "store/client/leases.hpp"
 #include "store/client/sessions.hpp"
 
 namespace tarn::store {
 
 class Calls {
  public:
-  explicit Calls(Cluster& cluster);
+  Calls(Cluster& cluster, Leases& leases, Background& background);
 
   // See Client.
   void element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done);
@@ -20,10 +22,12 @@ class Calls {
   void use_of_name(const std::string& name, Done<blocks::NameRecord> done);
 
   // Gives the outcome of an edit that was applied, or else the fault. A removal is done only once
-  // every group has dropped the array.
-  void edit(catalog::Edit edit, Done<catalog::Outcome> done);
+  // every group has dropped the array. Blocks in `reads` are held against writes meanwhile: see
+  // "Replacing an array" in docs/internals/commit-protocol.md.
+  void edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads = {});
 
  private:
+  void send_edit(const CallId& call, catalog::Edit edit, const Done<catalog::Outcome>& done);
   // Waits until no handle on them works.
   void finish_removals(std::vector<ArrayId> arrays, const Done<>& done);
   void find_writes(const std::string& name, blocks::NameRecord record,
@@ -36,6 +40,8 @@ class Calls {
   Status leave_unknown(const CallId& call, const Status& cause);
 
   Cluster& cluster_;
+  Leases& leases_;
+  Background& background_;
   Sessions sessions_;
   blocks::Router impatient_;  // Soon gives up on a group that has no leader.
 };

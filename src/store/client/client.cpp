@@ -58,7 +58,7 @@ struct Client::Parts {
   Cluster cluster;
   Leases leases{cluster};
   Background background{cluster.scheduler()};
-  Calls calls{cluster};
+  Calls calls{cluster, leases, background};
   Replicas replicas{cluster};
   Locker locker{cluster, leases, background};
   Snapshots snapshots{cluster, leases, locker};
@@ -125,8 +125,8 @@ void Client::amend(catalog::Amend amend, Done<> done) {
   parts_->calls.edit(std::move(amend), ignoring_value<Outcome>(std::move(done)));
 }
 
-void Client::publish(catalog::Publish publish, Done<> done) {
-  parts_->calls.edit(std::move(publish), ignoring_value<Outcome>(std::move(done)));
+void Client::publish(catalog::Publish publish, const Unchanged& reads, Done<> done) {
+  parts_->calls.edit(std::move(publish), ignoring_value<Outcome>(std::move(done)), reads);
 }
 
 void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {

@@ -125,7 +125,8 @@ class Client {
   void rename(std::string from, std::string to, Done<> done);
   void set_attributes(catalog::SetAttributes change, Done<> done);
   void amend(catalog::Amend amend, Done<> done);
-  void publish(catalog::Publish publish, Done<> done);
+  // kConflict unless `reads` hold until the arrays that it replaces are gone.
+  void publish(catalog::Publish publish, const Unchanged& reads, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
   void names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done);
   void pause(const catalog::Pause& pause, Done<catalog::Pause::Reply> done);

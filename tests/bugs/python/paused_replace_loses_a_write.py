@@ -1,9 +1,4 @@
-"""A replacement keeps another program's write, even if it is suspended after its last look at the old array.
-
-Cause: its locks lapse, and the catalog doesn't know of them. See journal/bugs/replace-lost-others-writes.md.
-"""
-
-# Open bug: expected to fail.
+"""A replacement keeps another program's write, even if it is suspended after its last look at the old array."""
 
 from _script import check
 

@@ -74,8 +74,6 @@ class Plan {
     }
   }
 
-  void add(const std::function<void()>& stage) { stages_.push_back(stage); }
-
   void run(const Checkpoint& checkpoint) const {
     const auto run_all = [&] {
       for (const auto& stage : stages_) {
@@ -186,10 +184,8 @@ class Plan {
 
 }  // namespace
 
-Results::Results(const std::vector<Expression>& expressions,
-                 const std::vector<std::function<void()>>& others, const Checkpoint& checkpoint) {
+Results::Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint) {
   Plan plan;
-  for (const auto& other : others) plan.add(other);
   for (const Expression& expression : expressions)
     arrays_.push_back(plan.add(expression, names_.emplace_back().text()));
   plan.run(checkpoint);

@@ -15,9 +15,7 @@ using Checkpoint = std::function<void()>;
 // The values of some expressions, each in a hidden array for as long as this lives.
 class Results {
  public:
-  // Each of `others` runs on the same snapshot, and may only read.
-  Results(const std::vector<Expression>& expressions,
-          const std::vector<std::function<void()>>& others, const Checkpoint& checkpoint);
+  Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint);
 
   // In row-major order.
   void read(std::size_t which, std::span<std::byte> values) const;

@@ -1,0 +1,130 @@
+// An array is replaced only if nobody has written to it since it was read, whatever befalls the
+// program that replaces it.
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+class Replacing : public StoreTest {
+ protected:
+  static constexpr GroupId kWritten{1};
+
+  Replacing() : ann(found_and_connect()), writer(connect()), old(create(ann, "a")) {
+    made = create(ann, kPending);
+    reads.since = run(ann, &Client::snapshot, Scope{{old, {GroupId{0}, kWritten}}},
+                      blocks::HandleLengths{}, std::nullopt)
+                      ->index;
+    reads.blocks[old].add(0, 2);
+  }
+
+  Caller found_and_connect() {
+    found({0, 1, 2});
+    return connect();
+  }
+
+  ArrayId create(const Caller& caller, const std::string& name) {
+    const catalog::LayoutSpec line{.deal = {.cell = {0, 0, 0, 1}, .run = 1}};
+    return run(caller, &Client::create, catalog::ArrayInfo{.name = name, .layout = line})->id;
+  }
+
+  void begin() {
+    ann.client.publish({{{kPending, "a"}}, {{{old, 1}}}}, reads,
+                       [this](const Result<Nothing>& result) { outcome = result.code(); });
+  }
+  void hold_and_never_publish() {
+    ann.tap.lose_requests = {catalog::Change::kMethod};
+    begin();
+    world.run_for(200ms);
+  }
+  Code end() {
+    EXPECT_TRUE(world.run_until([this] { return outcome.has_value(); }, 60s));
+    return outcome.value_or(Code::kLimit);
+  }
+  bool writes() { return add(writer, old, kWritten, 1).ok(); }
+  ArrayId named() { return run(writer, &Client::open, "a")->id; }
+
+  static constexpr const char* kPending = ".pending/0123456789abcdef01234567";
+  Caller ann;
+  Caller writer;
+  ArrayId old;
+  ArrayId made{};
+  Unchanged reads;
+  std::optional<Code> outcome;
+};
+
+TEST_F(Replacing, SucceedsIfNobodyWrites) {
+  begin();
+  EXPECT_EQ(end(), Code::kOk);
+  EXPECT_EQ(named(), made);
+  EXPECT_FALSE(writes());
+}
+
+TEST_F(Replacing, GivesWayToAnEarlierWriteAndLetsGoAtOnce) {
+  ASSERT_TRUE(writes());
+  begin();
+  EXPECT_EQ(end(), Code::kConflict);
+  const Duration refused = world.now();
+  EXPECT_THAT(add(writer, old, GroupId{0}, 1), IsOk());
+  EXPECT_LT(world.now() - refused, 500ms);
+  EXPECT_EQ(named(), old);
+}
+
+TEST_F(Replacing, FailsOnceAWriteHasOutwaitedItsPausedProgram) {
+  hold_and_never_publish();
+  ann.process.pause();
+  ASSERT_TRUE(writes());
+  ann.tap.lose_requests = {};
+  ann.process.resume();
+  EXPECT_EQ(end(), Code::kConflict);
+  EXPECT_EQ(named(), old);
+}
+
+TEST_F(Replacing, HoldsNoWriterUpForLongThoughItsLeaseIsRenewed) {
+  hold_and_never_publish();
+  ASSERT_TRUE(writes());
+  ann.tap.lose_requests = {};
+  EXPECT_NE(end(), Code::kOk);
+  EXPECT_EQ(named(), old);
+}
+
+TEST_F(Replacing, SeesAnExtensionThatTheCatalogHasNotHeardTheEndOf) {
+  const Commit day = patching(writer.client.begin({}, "day"), old, {GroupId{2}}, 7);
+  const catalog::Amend claim{old, 1, 2, {}, {}, catalog::Decider{"day", day.transaction.id}};
+  ASSERT_THAT(run(writer, &Client::amend, claim), IsOk());
+  world.run_for(2s);  // The catalog now asks only rarely.
+  ASSERT_THAT(run(writer, &Client::commit, day), IsOk());
+  begin();
+  EXPECT_EQ(end(), Code::kConflict);
+  EXPECT_EQ(named(), old);
+}
+
+enum class Mishap : std::uint8_t { kPause, kDeath, kDeathAndRestart };
+
+// With the milliseconds that pass first.
+class ReplacingUnderFaults : public Replacing,
+                             public testing::WithParamInterface<std::tuple<Mishap, int>> {};
+
+TEST_P(ReplacingUnderFaults, KeepsTheOldArrayJustIfAWriteToItWasConfirmed) {
+  const auto [mishap, delay_ms] = GetParam();
+  begin();
+  world.run_for(delay_ms * 1ms);
+  mishap == Mishap::kPause ? ann.process.pause() : ann.process.crash();
+  if (mishap == Mishap::kDeathAndRestart) {
+    for (const catalog::Member& member : first.members) crash(member.id);
+    for (const catalog::Member& member : first.members) start_node(member.id);
+  }
+  const Code written = add(writer, old, kWritten, 1).code();
+  ASSERT_THAT(written, testing::AnyOf(Code::kOk, Code::kNotFound));
+  if (mishap == Mishap::kPause) ann.process.resume();
+  world.run_for(10s);
+  EXPECT_EQ(named(), written == Code::kOk ? old : made);
+  EXPECT_NE(outcome, written == Code::kOk ? Code::kOk : Code::kConflict);
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReplacingUnderFaults,
+                         testing::Combine(testing::Values(Mishap::kPause, Mishap::kDeath,
+                                                          Mishap::kDeathAndRestart),
+                                          testing::Values(0, 1, 2, 3, 4, 6, 8, 12)));
+
+}  // namespace
+}  // namespace tarn::store
