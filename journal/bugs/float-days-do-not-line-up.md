@@ -3,5 +3,7 @@
 - **Showed:** the difference of two arrays with the same 48 times had 40. One had them in minutes since 1970, as a join of files with different units may, and the other in days.
 - **Found by:** a tester (model) that did not write the code.
 - **Cause:** xarray decodes a coordinate's float days to nanoseconds, a little off, and its arithmetic keeps only equal labels. It does so for files too.
-- **Open:** `python/float_days_drop_out_of_arithmetic`. `a["time"] = a.time.dt.round("ms")` avoids it.
+- **Fix:** when xarray lines up an array on the cluster, two times that lack a match and are within a float64's rounding raise an error that says how to round them (`_near_times.py`).
+- **Tests:** `python/float_days_drop_out_of_arithmetic` and `tests/python/test_near_times.py`.
+- **Limit:** days in float32 can be minutes off, which can't be told from other times.
 - **Tried:** on paper, to round coordinates when an array is opened. It would then no longer line up with the file that it was imported from.

@@ -11,4 +11,5 @@
 - **Tried:** to [read the caller's bytecode](assignment-to-values-was-lost.md), which missed every write through a name. On paper, to refuse all arithmetic in place, which would catch the common and
   harmless `tas -= 273.15`. To write through views would follow NumPy, but xarray over Dask or a file doesn't, so either answer would surprise somebody.
 - **Later:** a second tester (model) found that `-=` reached the result of `unstack` and missed that of `conj`, and that `np.max(a, 0, out)` ignored `out`. Those are fixed.
-- **Open:** `np.add.at` writes even to a read-only copy. And `-=` misses a shallow copy of a single number, and `xr.dot` of one array, which NumPy happens to share (`python/copies_where_numpy_shares`).
+  So are `-=` beside a shallow copy of a single number, and beside `xr.dot` of one array. NumPy's `add.at` writes even to a read-only array, so `.values` now gives a subclass that refuses it (`python/copies_where_numpy_shares`).
+- **Open:** `np.asarray` always gives NumPy's own class, so `np.add.at` still writes to that copy (`python/ufunc_at_writes_to_a_copy`).

@@ -12,6 +12,8 @@ from tarn._attributes import native_attributes, native_numbers
 from tarn._foreign_code import wrap_foreign_calls
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, lazy
+from tarn._near_times import wrap_alignment
+from tarn._sharing import wrap_variables
 from tarn._time_variables import (
     check_exact,
     checked,
@@ -29,6 +31,8 @@ NOTES = ("bounds", "climatology", "grid_mapping", "formula_terms")
 wrap_xarray()
 wrap_indexing()
 wrap_foreign_calls()
+wrap_variables()
+wrap_alignment()
 
 
 def open_dataset(name: str, **options: Any) -> xr.Dataset:

@@ -15,7 +15,7 @@ METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_n
 READING_LESS = (("DataArray", "to_pandas"), ("DataTree", "to_dict"))
 
 
-def _computed_in(data: Any) -> list[xr.Variable]:
+def computed_in(data: Any) -> list[xr.Variable]:
     if isinstance(data, xr.Variable):
         variables = [data]
     elif isinstance(data, xr.DataArray):
@@ -30,7 +30,7 @@ def _computed_in(data: Any) -> list[xr.Variable]:
 def loaded(objects: Sequence[Any]) -> list[Any]:
     """Copies, whose values are NumPy's arrays wherever they were to be computed."""
     copies = [data.copy(deep=False) for data in objects]
-    computed = [variable for copy in copies for variable in _computed_in(copy)]
+    computed = [variable for copy in copies for variable in computed_in(copy)]
     for variable, values in zip(computed, read_together([one.data for one in computed])):
         variable.data = values
     return copies
@@ -41,7 +41,7 @@ def settled(objects: Sequence[Any]) -> list[Any]:
     computed = {}
     for k, data in enumerate(objects):
         named = xr.DataArray(data) if isinstance(data, LazyArray) else data
-        for variable in _computed_in(named):
+        for variable in computed_in(named):
             variable.data.check_size()
             computed[k] = named
     results = list(objects)
@@ -53,11 +53,11 @@ def settled(objects: Sequence[Any]) -> list[Any]:
 @contextlib.contextmanager
 def _held(data: Any) -> Iterator[Any]:
     """Like `settled`, but what is too large for Python stays in hidden arrays."""
-    if all(one.data.nbytes <= MOST_IMPLICIT_BYTES for one in _computed_in(data)):
+    if all(one.data.nbytes <= MOST_IMPLICIT_BYTES for one in computed_in(data)):
         yield settled([data])[0]
         return
     copy = data.copy(deep=False)
-    computed = _computed_in(copy)
+    computed = computed_in(copy)
     for variable in computed:
         if variable.dtype.kind in "mM":  # xarray encodes times in Python, all at once.
             variable.data.check_size()

@@ -46,6 +46,11 @@ def after(statements: str, a: Any) -> list[Any]:
         "a = a[1:]; b = a[1:]; a %= 5",
         "b = a > 3; b &= a < 9",
         "b = a = a.data.max(); b += 1",
+        "a = a.astype(float).max(); b = a.copy(deep=False); a -= 1",
+        "a = a.astype(float).max(); b = a.data; b -= 1",
+        "b = a.data.max(); a = type(a)(b); a -= 1",
+        "a = a.astype(float).max(); b = a.sum(); a -= 1",
+        "b = np.einsum('ab->ba', a.data); a -= 1",
     ],
 )
 def test_arithmetic_in_place_is_numpys(stored: xr.DataArray, statements: str) -> None:
@@ -72,6 +77,8 @@ def test_arithmetic_in_place_is_numpys(stored: xr.DataArray, statements: str) ->
         "b = a.values; b[0] = 1",
         "b = a.values; b -= 1",
         "a.to_numpy()[0] = 1",
+        "np.add.at(a.values, [0], 1)",
+        "np.maximum.at(a.values.ravel(), [0], 1)",
         "np.asarray(a.data).sort()",
     ],
 )

@@ -68,7 +68,7 @@ def _in_place(operation: Callable[[Any, Any], Any]) -> Any:
 
     def method(self: "LazyArray", other: Any) -> Any:
         result = operation(self, other)
-        if not self.ndim and not self._aliases():  # NumPy's single numbers never change.
+        if self._is_number():
             return result
         result = lazy(result.data if hasattr(result, "dims") else result)
         if result.shape != self.shape:
@@ -93,6 +93,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
 
     # The units and calendar of the array from which these times were selected.
     stored_in: dict[str, str] | None = None
+    _is_array = False  # Even if it has no axes.
 
     def __init__(self, expression: Expression, dtype: DTypeLike, of_objects: bool = False) -> None:
         self.expression = expression
@@ -113,6 +114,16 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     @property
     def real(self) -> "LazyArray":
         return self
+
+    def _is_number(self) -> bool:
+        """NumPy's single numbers never change, unlike its arrays without axes."""
+        return not (self.ndim or self._is_array or self._aliases())
+
+    def as_array(self) -> "LazyArray":
+        """As np.asarray is to NumPy's arrays and numbers."""
+        array = self.astype(self.dtype, copy=self._is_number())
+        array._is_array = True
+        return array
 
     def conj(self) -> "LazyArray":
         return self

@@ -32,6 +32,8 @@ def einsum(subscripts: str, *operands: Any, optimize: object = False) -> LazyArr
         ]
         for term, array in zip(terms, arrays, strict=True)
     ]
+    if len(factors) == 1 and len(letters) == len(result):  # As in NumPy, it is a view.
+        return factors[0]
     product = lazy(math.prod(factors[1:], start=factors[0]))
     kept, shape = len(result), product.shape
     if product.dtype.kind != "f" or 0 in shape or math.prod(shape[kept:]) > most_ordered_terms:

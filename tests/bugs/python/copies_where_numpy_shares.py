@@ -1,9 +1,4 @@
-"""A change in place reaches all that it would in NumPy, or raises.
-
-Cause: these are copies here. See journal/bugs/lazy-arrays-passed-for-numpys.md.
-"""
-
-# Open bug: expected to fail.
+"""A change in place reaches all that it would in NumPy, or raises."""
 
 from _script import check
 

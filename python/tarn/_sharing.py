@@ -1,0 +1,57 @@
+"""Has xarray's variables share a LazyArray as they would one of NumPy's, or refuse a write."""
+
+import functools
+import sys
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from tarn._lazy import LazyArray
+
+
+def _plain(value: Any) -> Any:
+    if isinstance(value, tuple):
+        return tuple(map(_plain, value))
+    return np.asarray(value) if isinstance(value, ReadValues) else value
+
+
+class ReadValues(np.ndarray[Any, Any]):
+    """NumPy's `ufunc.at` writes even to an array that is read-only. It can't to this one."""
+
+    def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
+        if method == "at" and inputs[0] is self and not self.flags.writeable:
+            raise ValueError("these values are a read-only copy. To edit one, take .values.copy()")
+        options = {key: _plain(one) for key, one in options.items()}
+        return getattr(ufunc, method)(*_plain(inputs), **options)
+
+    def copy(self, order: Any = "C") -> Any:
+        return _plain(self).copy(order)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return _plain(self).__reduce_ex__(protocol)
+
+    def __repr__(self) -> str:
+        return repr(_plain(self))
+
+
+def wrap_variables() -> None:
+    """Objects that have no values on the cluster behave as before."""
+    module = sys.modules[xr.Variable.__module__]
+    convert, values = module.as_compatible_data, vars(xr.Variable)["values"]
+
+    @functools.wraps(convert)
+    def as_compatible_data(data: Any, *arguments: Any, **options: Any) -> Any:
+        given = data.as_array() if isinstance(data, LazyArray) else data
+        return convert(
+            np.asarray(given) if isinstance(given, ReadValues) else given, *arguments, **options
+        )
+
+    @functools.wraps(values.fget)
+    def read(self: xr.Variable) -> Any:
+        found = values.fget(self)
+        is_copy = isinstance(self._data, LazyArray) and isinstance(found, np.ndarray)
+        return found.view(ReadValues) if is_copy and found.ndim else found
+
+    setattr(module, "as_compatible_data", as_compatible_data)
+    setattr(xr.Variable, "values", values.getter(read))

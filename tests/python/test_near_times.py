@@ -1,0 +1,43 @@
+"""Times that differ only by a float's rounding are not taken for different times."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+import tarn
+import xarray as xr
+from conftest import new_name
+
+MINUTES = 18262 * 1440 + np.arange(48) * 7 + 1
+
+
+def saved(times: Any, units: str, calendar: str = "standard") -> xr.DataArray:
+    axis = "time", times, {"units": units, "calendar": calendar}
+    return tarn.save(xr.DataArray(np.ones(len(times)), [axis]), new_name())
+
+
+@pytest.mark.parametrize(
+    "minutes, origin, calendar", [(MINUTES, 1970, "standard"), (MINUTES + 10**9, 1, "noleap")]
+)
+def test_they_line_up_once_rounded(minutes: Any, origin: int, calendar: str) -> None:
+    a = saved(minutes, f"minutes since {origin:04}-01-01", calendar)
+    b = saved(minutes / 1440, f"days since {origin:04}-01-01", calendar)
+    uses: list[Any] = [
+        lambda: a - b,
+        lambda: tarn.load(a) - b,
+        lambda: a.reindex_like(b),
+        lambda: xr.Dataset({"a": a, "b": b}).a,
+    ]
+    for use in uses:
+        with pytest.raises(ValueError, match="dt.round") as refusal:
+            use()
+    assert a.reindex_like(b, method="nearest").count() == 48
+    exec(str(refusal.value).partition("first: ")[2], {"a": b})
+    for use in uses:
+        assert use().count() == use().size == 48
+
+
+def test_times_that_are_really_others_are_left_to_xarray() -> None:
+    for unit in "days", "microseconds":
+        a, b = (saved(times, f"{unit} since 2000-01-01") for times in ([0, 2, 4], [1, 2, 3]))
+        assert len(a - b) == 1
