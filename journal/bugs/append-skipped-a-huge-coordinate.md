@@ -7,4 +7,4 @@
 - **Tests:** `files/append_skips_huge_coordinate`.
 - **Cost:** the import of a single file now reads that coordinate too.
 - **Later:** a tester (model) found that text of over 2^26 characters had no digest, and that Python compared no text. NetCDF's is now read in parts (`files/append_skips_huge_text`).
-- **Open:** a coordinate that can't be read has no digest, as with over 2^22 names in Zarr. A join refuses it, but an append doesn't (`files/append_skips_unread_coordinate`).
+- **Later still:** a coordinate that can't be read, as with over 2^22 names in Zarr, left no trace, so only a join refused it. It now leaves a digest that matches nothing (`files/append_skips_unread_coordinate`).

@@ -50,11 +50,6 @@ std::map<std::string, std::string> formula_of(const Variable& variable) {
   return terms;
 }
 
-// Such as the time at which each file's forecast began, or ERA5's edition of each month.
-bool describes_one_file(const std::string& name) {
-  return name.starts_with("forecast_") || name == "expver";
-}
-
 // Whether a label only goes with the values, and does not say where they are.
 bool is_ancillary(const Field& field, const std::string& name) {
   const auto is_in = [&](const char* key) {
@@ -85,6 +80,10 @@ std::set<std::string> topics_of(const Described& file) {
 }
 
 }  // namespace
+
+bool describes_one_file(const std::string& name) {
+  return name.starts_with("forecast_") || name == "expver";
+}
 
 bool says_where(const Field& field, const std::string& name) {
   const Variable& label = field.labels.at(name).variable;
@@ -140,8 +139,6 @@ void Agreement::compare(const Described& one, const Described& other) {
   }
   require_same_digests(a, b);
   require_same_digests(b, a);
-  check_unread(one, other);
-  check_unread(other, one);
 }
 
 void Agreement::compare_label(const Field& one, const Field& other, const std::string& name) {
@@ -190,14 +187,6 @@ void Agreement::compare_formulas(const Field& one, const Field& other,
     if (changes ? other.labels.contains(mine) : !have_same_elements(a->second, b->second))
       fail(R"(the term {} of "{}" is "{}" in one, and "{}" in the other)", term, name, mine,
            theirs->second);
-  }
-}
-
-void Agreement::check_unread(const Described& one, const Described& other) const {
-  for (const auto& [name, dimensions] : one.unread) {
-    if ((other.unread.contains(name) || other.field.labels.contains(name)) &&
-        std::ranges::count(dimensions, time_) == 0 && !describes_one_file(name))
-      fail("their coordinate \"{}\" can't be read, so they may be of different places", name);
   }
 }
 

@@ -7,6 +7,8 @@
 
 namespace tarn::files {
 
+// Such as the time at which each file's forecast began, or ERA5's edition of each month.
+bool describes_one_file(const std::string& name);
 // Whether values can't be appended if they have other elements for this label. A single time, for
 // one, is true of a single file.
 bool says_where(const Field& field, const std::string& name);
@@ -27,7 +29,6 @@ class Agreement {
   void compare(const Described& one, const Described& other);
   void compare_label(const Field& one, const Field& other, const std::string& name);
   void compare_formulas(const Field& one, const Field& other, const std::string& name) const;
-  void check_unread(const Described& one, const Described& other) const;
 
   std::string time_;
   // Each file that was the first to speak of some topic. The others only repeat these.

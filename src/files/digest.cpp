@@ -11,6 +11,7 @@ namespace tarn::files {
 namespace {
 
 constexpr const char* kDigestVersion = "1";
+constexpr const char* kUnread = "unread";
 enum DigestLine : std::uint8_t { kOfVersion, kOfExact, kOfRounded, kOfType, kOfUnits, kOfAxes };
 
 // Equal numbers have equal hashes, whatever their types, and so have all NaNs.
@@ -73,6 +74,12 @@ labels::Strings Digest::lines(const Variable& described) const {
   return lines;
 }
 
+labels::Strings digest_of_unread(const std::vector<std::string>& dimensions) {
+  labels::Strings lines = {kDigestVersion, kUnread, kUnread, kUnread, ""};
+  lines.insert(lines.end(), dimensions.begin(), dimensions.end());
+  return lines;
+}
+
 void require_same_digests(const Field& one, const Field& other) {
   for (const auto& [key, value] : one.file_attributes) {
     if (!key.starts_with(kDigestPrefix)) continue;
@@ -80,6 +87,8 @@ void require_same_digests(const Field& one, const Field& other) {
     const labels::Strings a = digest_in(one, key, name);
     const labels::Strings b = digest_in(other, key, name);
     if (b.empty()) continue;
+    if (a[kOfExact] == kUnread || b[kOfExact] == kUnread)
+      fail("their coordinate \"{}\" can't be read, so they may be of different places", name);
     const auto axes_in = [](const labels::Strings& lines) {
       return fmt::format("{}", fmt::join(std::span(lines).subspan(kOfAxes), ", "));
     };

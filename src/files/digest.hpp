@@ -25,6 +25,9 @@ class Digest {
   std::uint64_t rounded_ = 0;
 };
 
+// Stands for a coordinate that can't be read, and so is the same as no other.
+labels::Strings digest_of_unread(const std::vector<std::string>& dimensions);
+
 // Throws if `one` has the digest of a coordinate, and `other` has a different digest or coordinate
 // of that name.
 void require_same_digests(const Field& one, const Field& other);

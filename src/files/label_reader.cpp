@@ -1,5 +1,6 @@
 #include "files/label_reader.hpp"
 
+#include "files/agreement.hpp"
 #include "files/calendar.hpp"
 #include "files/decoder.hpp"
 #include "files/digest.hpp"
@@ -178,6 +179,10 @@ class LabelReader {
     if (const std::optional<TimeAxis> time = time_axis_of(field)) {
       for (const Stored& stored : large_places_)
         if (std::ranges::count(stored.dimensions, time->dimension) == 0) add_digest(stored);
+      for (const auto& [name, dimensions] : result_.unread) {
+        if (std::ranges::count(dimensions, time->dimension) == 0 && !describes_one_file(name))
+          field.file_attributes[std::string(kDigestPrefix) + name] = digest_of_unread(dimensions);
+      }
     }
     return std::move(result_);
   }

@@ -1,9 +1,4 @@
-"""An append refuses values of other stations, even if Tarn can't read their names.
-
-Cause: the array keeps no trace of them. See journal/bugs/append-skipped-a-huge-coordinate.md.
-"""
-
-# Open bug: expected to fail.
+"""An append refuses values of other stations, even if Tarn can't read their names."""
 
 import numpy as np
 import xarray as xr
@@ -18,4 +13,6 @@ for day, town in enumerate(["Oslo", "Rome"]):
     done = cluster.tarn("import", "--append", f"{day}.zarr", "--var", "snow", "--as", "snow")
     if day == 0 and done.returncode:
         undecided(done.stderr)
-verdict(done.returncode != 0, done.stdout + done.stderr)
+verdict(
+    done.returncode != 0 and "may be of different places" in done.stderr, done.stdout + done.stderr
+)
