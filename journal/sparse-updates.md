@@ -23,3 +23,9 @@ three replicas' memory until they are folded into blobs. So changing 1% of a rea
 
 Repeated steps were expected to outrun the folding without limit. The last two rows show that they hardly do on this disk, so the shrinking room gains
 little there. It was not measured on a slow one. It costs one call from a worker to its own node, in saves of over four blocks.
+
+## Memory
+
+It doesn't grow with the steps. Sampled after each of 68, with `--memory 2G`, a node held 287 to 466 MiB from the fourth on.
+But each group's budget was a constant, whatever the `--memory`. The budget is now one element for each 4 KiB, up to that constant.
+With 256M, eight steps and two kills, a node's peak is 125 MiB, where 0.3.0's is 509. What the extra folding costs in time was not measured.

@@ -195,8 +195,14 @@ class Node {
   Status start_store() {
     server::ServerOptions settings{.cluster = cluster_.id, .adopted = adopted_};
     for (const config::Node& listed : cluster_.nodes) settings.nodes.push_back(listed.id);
-    if (cluster_.memory_bytes != 0)  // Each of its peers may lag by this much.
+    if (cluster_.memory_bytes != 0) {
+      // Each of its peers may lag by this much.
       settings.blobs.lag_bytes = std::min(settings.blobs.lag_bytes, cluster_.memory_bytes / 16);
+      // Six replicas, each half over its budget and being checkpointed, then take about a quarter.
+      constexpr std::size_t kMemoryPerPatchedElement = 4096;
+      settings.blocks.patch_budget =
+          std::min(settings.blocks.patch_budget, cluster_.memory_bytes / kMemoryPerPatchedElement);
+    }
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
     settings.catalog.is_faulty = [this](NodeId node) {
