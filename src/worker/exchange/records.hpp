@@ -1,8 +1,8 @@
 // Records: iterations that wait for a block, and elements on their way to one.
 //
 // An iteration's record is in the form that detail::RecordList gives. A write's is the low bits of
-// its shifted place, and then its value or term. An ordered reduction's value follows its place in
-// its group.
+// its shifted place, and then its value or term. An assignment to another iteration's element adds
+// its own iteration's position. An ordered reduction's value follows its place in its group.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -22,15 +22,18 @@ using placement::Access;
 inline constexpr std::uint32_t kMostCarried = 40;
 
 struct RecordType {
-  enum class Kind : std::uint16_t { kRead, kCall, kWrite, kIncrement, kValue };
+  enum class Kind : std::uint16_t { kRead, kCall, kWrite, kIncrement, kAssignment, kValue };
   detail::Slot slot = detail::kNoSlot;
   Kind kind = Kind::kRead;
   std::uint16_t carried = 0;  // The values that the iteration has read so far, or a value's words.
 
   auto operator<=>(const RecordType&) const = default;
   constexpr bool is_iteration() const { return kind < Kind::kWrite; }
-  constexpr bool is_write() const { return kind == Kind::kWrite || kind == Kind::kIncrement; }
+  constexpr bool is_write() const { return kind == Kind::kWrite || is_listed(); }
+  // Whether it joins a list of its block's writes, for which the block need not be in memory.
+  constexpr bool is_listed() const { return kind == Kind::kIncrement || kind == Kind::kAssignment; }
   constexpr std::size_t words() const {
+    if (kind == Kind::kAssignment) return 5;
     return is_iteration() ? 2 + 3 * carried : is_write() ? 3 : 1 + carried;
   }
   constexpr std::size_t bytes() const { return words() * sizeof(Word); }

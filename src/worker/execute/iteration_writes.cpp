@@ -213,8 +213,22 @@ void IterationWrites::import_from(const CallRecord& record) {
 
 void IterationWrites::pass_on(Index iteration) {
   if (fiber_.writes == nullptr) return;
-  for (const auto& entry : fiber_.writes->entries())
-    outbox_.add(*launch_.blocks().view(entry.slot)->array, entry, iteration);
+  const std::size_t room = outbox_bytes();
+  for (const auto& entry : fiber_.writes->entries()) {
+    const workspace::OpenArray& array = *launch_.blocks().view(entry.slot)->array;
+    const BlockNumber block = entry.place.block;
+    // Only a loop has records.
+    if (!entry.assigned || !entry.terms.empty() || launch_.pieces() == nullptr ||
+        outbox_.admits(entry.slot, block, room)) {
+      outbox_.add(array, entry, iteration);
+      continue;
+    }
+    exchange::Word* record = thread_.record_outbox().add(
+        {entry.slot, exchange::RecordType::Kind::kAssignment}, static_cast<std::uint32_t>(block));
+    record[0] = entry.place.offset + workspace::low_shift(array, block);
+    std::memcpy(record + 1, &*entry.assigned, sizeof(Bits));
+    std::memcpy(record + 3, &iteration, sizeof iteration);
+  }
   pass_on(fiber_.writes->set_aside);
   release_own_writes();
   make_room();

@@ -68,8 +68,7 @@ bool Sweeper::advance() {
       launch_.blocks().unpin();
     }
     if (!(slice_ = launch_.exchange().take(slice_size()))) return false;
-    if (block() != last_block_ && slice_->key.type.kind != RecordType::Kind::kIncrement)
-      read_ahead();
+    if (block() != last_block_ && !slice_->key.type.is_listed()) read_ahead();
   }
   if (!slice_->key.writes && slice_->key.access != Access::kFetching && !get_block()) return true;
   const workspace::OpenArray& array = *launch_.blocks().view(block().first)->array;
@@ -77,8 +76,8 @@ bool Sweeper::advance() {
     launch_.give_up(std::move(status));
   } else if (slice_->key.type.kind == RecordType::Kind::kValue) {
     thread_.ordered_values().receive(*slice_);
-  } else if (slice_->key.type.kind == RecordType::Kind::kIncrement) {
-    increment(array);
+  } else if (slice_->key.type.is_listed()) {
+    list_writes(array);
   } else {
     slice_->key.writes ? write(array) : run(array);
   }
@@ -141,18 +140,25 @@ void Sweeper::write(const workspace::OpenArray& array) {
   if (!fits) launch_.give_up(writes_fit_no_block());
 }
 
-void Sweeper::increment(const workspace::OpenArray& array) {
+void Sweeper::list_writes(const workspace::OpenArray& array) {
   if (launch_.has_failed()) return;
   const std::uint32_t shift = workspace::low_shift(array, block().second);
+  workspace::BlockWrites writes{.slot = block().first, .block = block().second};
   workspace::Increments increments(array.shape);
   for (const Buffer& run : slice_->loose) {
     for (const std::byte *at = run.data(), *end = at + run.size(); at != end;) {
       const std::uint32_t offset = detail::unpack<Word>(at) - shift;
-      increments.list(offset, detail::unpack<Bits>(at));
+      const auto bits = detail::unpack<Bits>(at);
+      if (slice_->key.type.kind == RecordType::Kind::kIncrement) {
+        increments.list(offset, bits);
+      } else {
+        writes.assignments.offsets.push_back(offset);
+        writes.assignments.values.push_back(bits);
+        writes.assignments.iterations.push_back(detail::unpack<Index>(at));
+      }
     }
   }
-  workspace::BlockWrites writes{
-      .slot = block().first, .block = block().second, .increments = increments.take()};
+  writes.increments = increments.take();
   if (!writes.fit(array)) return launch_.give_up(writes_fit_no_block());
   thread_.outcome().groups_written.insert(array.layout.group_of(writes.block));
   thread_.outcome().arrays_written.insert(array.spec.id);

@@ -22,7 +22,7 @@ class Sweeper {
   bool get_block();
   void read_ahead();
   void write(const workspace::OpenArray& array);
-  void increment(const workspace::OpenArray& array);
+  void list_writes(const workspace::OpenArray& array);
   void run(const workspace::OpenArray& array);
   // Puts the slice's records in order of `bucket_of(offset)`, which is below `buckets`.
   template <class BucketOf>

@@ -34,7 +34,7 @@ constexpr std::size_t kLargestSample = 4096;
 Exchange::Exchange(Launch& launch)
     : launch_(launch),
       queues_(launch.pager()),
-      increments_(launch.pager()),
+      listed_writes_(launch.pager()),
       credit_bytes_(std::min(launch.pager().launch_share() / kCreditShare,
                              kMostCreditBytes * launch.host().threads)) {}
 
@@ -42,27 +42,27 @@ std::size_t Exchange::most_loose_bytes() const {
   return std::min(launch_.pager().launch_share() / kLooseShare, kMostLooseBytes);
 }
 
-bool Exchange::has_many_increments() const {
-  constexpr exchange::RecordType kType{.kind = exchange::RecordType::Kind::kIncrement};
-  return increments_.size() * kType.bytes() > most_loose_bytes() / 2;
+bool Exchange::has_many_listed_writes() const {
+  constexpr exchange::RecordType kLargest{.kind = exchange::RecordType::Kind::kAssignment};
+  return listed_writes_.size() * kLargest.bytes() > most_loose_bytes() / 2;
 }
 
 bool Exchange::has_long_queues() const {
   return queues_.iterations() * sizeof(std::uint64_t) > most_loose_bytes() / 2 ||
-         has_many_increments();
+         has_many_listed_writes();
 }
 
 std::optional<exchange::Slice> Exchange::take(std::size_t most) {
   std::optional<exchange::Slice> slice;
-  if (has_many_increments()) slice = increments_.take(most);
+  if (has_many_listed_writes()) slice = listed_writes_.take(most);
   if (!slice && !queues_.empty()) slice = queues_.take(most);
-  if (!slice && !increments_.empty()) slice = increments_.take(most);
+  if (!slice && !listed_writes_.empty()) slice = listed_writes_.take(most);
   return slice;
 }
 
 Status Exchange::pack() {
   const Status status = queues_.pack(most_loose_bytes());
-  return status.ok() ? increments_.pack(most_loose_bytes()) : status;
+  return status.ok() ? listed_writes_.pack(most_loose_bytes()) : status;
 }
 
 // If there is none the launch has been given up, and it no longer matters where anything goes.
@@ -184,11 +184,10 @@ void Exchange::wait_while_overdrawn() {
 bool Exchange::file(exchange::Batch batch, bool is_own) {
   using Kind = exchange::RecordType::Kind;
   const exchange::RecordType type = batch.type;
-  if (type.kind != Kind::kIncrement &&
-      ((launch_.is_on_disk(type.slot) && (type.is_iteration() || !is_own)) ||
-       (type.kind == Kind::kValue && !values_fit())))
+  if (!type.is_listed() && ((launch_.is_on_disk(type.slot) && (type.is_iteration() || !is_own)) ||
+                            (type.kind == Kind::kValue && !values_fit())))
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
-  exchange::BlockQueues& queues = type.kind == Kind::kIncrement ? increments_ : queues_;
+  exchange::BlockQueues& queues = type.is_listed() ? listed_writes_ : queues_;
   queues.add(std::move(batch), is_own);
   launch_.add_work();
   return queues.should_pack(most_loose_bytes());

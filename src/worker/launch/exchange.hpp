@@ -31,7 +31,7 @@ class Exchange {
   std::uint64_t block_count(exchange::RecordType type);
   // Whether so many records wait that running some should come before making more.
   bool has_long_queues() const;
-  // As BlockQueues::take(), but it may give a block's increments.
+  // As BlockQueues::take(), but it may give a block's listed writes.
   std::optional<exchange::Slice> take(std::size_t most);
 
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
@@ -79,12 +79,12 @@ class Exchange {
   NodeId home_of(Slot slot, BlockNumber block) const;
   std::shared_ptr<const exchange::Routes> routes() const;
   std::size_t most_loose_bytes() const;
-  bool has_many_increments() const;
+  bool has_many_listed_writes() const;
 
   Launch& launch_;
   exchange::BlockQueues queues_;
-  // Never paced: increments don't need their block, and take less room once they are merged.
-  exchange::BlockQueues increments_;
+  // Never paced: they don't need their blocks, and increments take less room once they are merged.
+  exchange::BlockQueues listed_writes_;
   const std::size_t credit_bytes_;
   std::atomic<std::size_t> unarrived_bytes_ = 0;
   std::atomic<std::uint64_t> delivered_ = 0;

@@ -29,15 +29,21 @@ class Outbox {
     for (const Bits term : entry.terms) add(pending, entry.place.offset, term);
   }
 
-  // Its array must be in the snapshot. It is refused if its block would be one too many for each to
-  // get a long list within `most_bytes`.
+  // Whether to give it a write. Not if that block would be one too many for each to get a long list
+  // within `most_bytes`.
+  bool admits(Slot slot, BlockNumber block, std::size_t most_bytes) {
+    if (find(slot, block) != nullptr ||
+        pending_.size() <= most_listed_bytes(most_bytes) / kBytesPerBlock)
+      return true;
+    ++listed_bytes_;  // So it fills up in the end, and blocks that are busy by then get in.
+    return false;
+  }
+
+  // False unless it admits it. Its array must be in the snapshot.
   bool try_add(const detail::Write& increment, const Snapshot& snapshot, std::size_t most_bytes) {
     Pending* pending = find(increment.slot, increment.block);
     if (pending == nullptr) [[unlikely]] {
-      if (pending_.size() > most_listed_bytes(most_bytes) / kBytesPerBlock) {
-        ++listed_bytes_;  // So it fills up in the end, and blocks that are busy by then get in.
-        return false;
-      }
+      if (!admits(increment.slot, increment.block, most_bytes)) return false;
       pending = &start(*snapshot.array(increment.slot), increment.block);
     }
     add(*pending, increment.place - pending->shift, term_of(pending->type, increment));

@@ -43,6 +43,8 @@ int main() {
   }
   tarn::forall(Domain(kCount), [=](Index k) { found(uneven(k) % kCount) += k; });
   for (Index k = 0; k < kCount; ++k) found_here[uneven(k) % kCount] += k;
+  tarn::forall(Domain(kCount / 4), [=](Index k) { sums(uneven(k % 100'000)) = float(k); });
+  for (Index k = 0; k < kCount / 4; ++k) sums_here[uneven(k % 100'000)] = k;
   const auto digest = [](Index k, Index value, Index sum) { return anywhere(k + anywhere(value) * 7 + anywhere(sum) * 3); };
   Index expected = 0;
   for (Index k = 0; k < kSize; ++k) expected += digest(k, found_here[k], sums_here[k]);
