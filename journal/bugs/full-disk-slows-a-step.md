@@ -1,4 +1,4 @@
-# One full disk slows a step that spills (open)
+# One full disk slows a step that spills
 
 - **Showed:** the promises' kit reported D2 and D69 in its leg `small` (4 nodes of 16M on busy cores, seed 765607, `FAULTS=one_full`). Steps of scattered loops took 28 and 34 s,
   and so outlasted a full disk of 13 s. One took 10 s with no fault. No answer was wrong, and there was no error. With full disks of 45 s no call lasted over 20 s.
@@ -12,8 +12,9 @@
 
   The same run showed a rarer cost. A worker was "killed for filling the node's disk with 11 MiB of temporary files", and the step was tried again. It seems that its spill file had grown between the node's
   last look (`excess_of`) and the moment that something else filled the disk.
-- **Fix:** none.
-- **Tests:** `network/full_disk_slows_a_step`, which is expected to fail. It shows the replay, with loops that are not scattered.
-- **Cost:** none.
+- **Fix:** [the same question](four-full-disks-fail-a-loop.md) is asked after any launch that spilled, so the next step avoids the full disk from its start. A program's first step that spills
+  is still replayed once, and so is one under which the disk fills.
+- **Tests:** `network/full_disk_slows_a_step`. The kit's leg was not run again.
+- **Cost:** that call.
 - **Tried:** only on paper. To keep the other nodes' work needs a replay of one node's part alone, which is a new way to recover. To leave out nodes with full disks from the start would
   slow the steps that never spill, and not help one under which the disk fills. To hold the writes in memory would pass `--memory`. A shorter time than a minute would cause more replays.

@@ -11,6 +11,7 @@ void Outcome::add(Outcome other) {
   if (status.ok() && !other.statics.empty()) statics = std::move(other.statics);
   segments.insert(segments.end(), other.segments.begin(), other.segments.end());
   needs_new_workers |= other.needs_new_workers;
+  has_spilled |= other.has_spilled;
   output.add(other.output);
   files.merge(other.files);
   math_error = std::max(math_error, other.math_error);

@@ -36,6 +36,7 @@ struct Outcome {
   std::optional<NodeId> suspect;  // The node that failed to answer.
   std::optional<GroupId> needed;  // A group that was touched, and is not in the snapshot.
   bool needs_new_workers = false;
+  bool has_spilled = false;
 
   std::optional<Failure> failure;  // The lowest iteration's.
   bool is_cut_short = false;       // Unless so: lower iterations may not have ended.
@@ -56,9 +57,9 @@ struct Outcome {
   ambient::UsedFiles files;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
-  TARN_FIELDS(status, suspect, needed, needs_new_workers, failure, is_cut_short, overrun, partials,
-              read, overwritten, groups_written, arrays_written, sites, traffic, statics, thread,
-              math_error, raised_flags, segments, output, files, census)
+  TARN_FIELDS(status, suspect, needed, needs_new_workers, has_spilled, failure, is_cut_short,
+              overrun, partials, read, overwritten, groups_written, arrays_written, sites, traffic,
+              statics, thread, math_error, raised_flags, segments, output, files, census)
 
   void add(Outcome other);
   // For a launch that comes after those so far, as a stencil's next pass does.

@@ -137,6 +137,14 @@ struct GetProgress {
   TARN_FIELDS()
 };
 
+// Whether the worker's disk is too full for it to spill anything.
+struct IsDiskFull {
+  static constexpr net::Method kMethod = 643;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  TARN_FIELDS()
+};
+
 std::size_t bytes_in(const workspace::BlockWrites& writes);
 
 // Sorts writes into messages of bounded size for their homes, and notes in `outcome` what they

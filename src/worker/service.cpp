@@ -70,6 +70,11 @@ Service::Service(Host& host) : host_(host) {
     host_.loop.offload([files, request = std::move(request)] { *files = request.answer(); },
                        [files, done = std::move(done)] { done(std::move(*files)); });
   });
+  net::serve<IsDiskFull>(transport, [this](const net::Caller&, IsDiskFull, auto done) {
+    const auto is_full = std::make_shared<bool>();
+    host_.loop.offload([this, is_full] { *is_full = host_.cache.pager().has_no_room_to_spill(); },
+                       [is_full, done = std::move(done)] { done(*is_full); });
+  });
   net::serve<GetProgress>(transport, [this](const net::Caller&, GetProgress, auto done) {
     const auto newest = open_.empty() ? nullptr : open_.rbegin()->second.launch;
     done(newest ? newest->progress() : std::nullopt);

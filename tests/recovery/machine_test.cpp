@@ -46,6 +46,17 @@ class Decisions : public ::testing::Test {
   Time now;
 };
 
+TEST_F(Decisions, FullDisksAreLeftOutTogetherUnlessTheyAreHalfOfAll) {
+  start(10);
+  std::set full{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}};
+  nodes.note_full_disks(full, now);
+  EXPECT_FALSE(nodes.is_suspect(NodeId{0}, now));
+  full.erase(NodeId{4});
+  nodes.note_full_disks(full, now);
+  EXPECT_EQ(after(Cause::kCannotSpill, 1s, 9).next, Next::kTry);
+  for (const NodeId node : full) EXPECT_TRUE(nodes.is_suspect(node, now));
+}
+
 TEST_F(Decisions, FaultsOfOneNodeOrOfTriesThatFailAtOnceEndALoopAfterAMinute) {
   EXPECT_EQ(tries_made(5s, 1), 13);
   EXPECT_EQ(tries_made(500ms, 4), 121);

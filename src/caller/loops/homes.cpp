@@ -25,6 +25,7 @@ std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog:
                               Program& program) {
   const exact::OwnArithmetic own_arithmetic;
   program.recovery.recheck_suspects();
+  program.workers.avoid_full_disks();
   std::vector<NodeId> members(map.members.size());
   std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
   return placement::choose_homes(leaders, map.groups, members, speeds_in(program));

@@ -123,6 +123,8 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
   const auto closings = program_.closings.take(incarnations().program, message.nodes);
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome = run_rounds(*this, std::move(message));
+  if (outcome.has_spilled || outcome.status.code == Code::kCannotSpill)
+    program_.workers.note_spill();
   if (outcome.status.ok() && !outcome.failure && !outcome.files.empty())
     outcome.add(compare_files(outcome.files));
   if (!outcome.status.ok() || outcome.failure || !stand_ins_.empty()) {

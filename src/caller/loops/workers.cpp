@@ -20,6 +20,7 @@ constexpr auto kKeepEvery = 500ms;
 constexpr std::size_t kAskedForProgress = 16;
 // Starting a worker loads its machine before any ping has shown it.
 constexpr Duration kGraceToStart = 1s;
+constexpr Duration kTimeToCheckDisk = 500ms;
 
 ProgramId new_program_id(const std::string& user) {
   std::array<std::uint8_t, sizeof(ProgramId)> bytes{};
@@ -165,6 +166,30 @@ worker::Outcome Workers::note_silence(NodeId node) {
   for (const NodeId lost : silent) recovery_.nodes()->note_silence(lost, connection_.loop().now());
   return {.status = fault(Code::kUnreachable, "node {} has fallen silent", number(node)),
           .suspect = node};
+}
+
+// A worker that doesn't answer is left for the next launch to judge.
+void Workers::avoid_full_disks() {
+  if (!has_spilled_.exchange(false)) return;
+  std::unique_lock lock(mutex_);
+  std::vector<NodeId> nodes = nodes_in(running_);
+  const std::vector<NodeId> silent = recovery_.nodes()->to_probe(Time::max());
+  std::erase_if(nodes, [&](NodeId node) { return std::ranges::binary_search(silent, node); });
+  std::vector<net::Request> requests = requests_for(nodes, program_, worker::IsDiskFull{});
+  lock.unlock();
+  if (nodes.empty()) return;
+  std::set<NodeId> full;
+  std::size_t unanswered = nodes.size();
+  std::ignore = connection_.ask([&](store::Client&, Done<> done) {
+    connection_.transport().call_each(
+        std::move(requests), {.timeout = kTimeToCheckDisk},
+        [&, done = std::move(done)](std::size_t position, Result<Buffer> reply) {
+          const auto is_full = net::parse<bool>(std::move(reply));
+          if (is_full.ok() && *is_full) full.insert(nodes[position]);
+          if (--unanswered == 0) done(Nothing{});
+        });
+  });
+  recovery_.nodes()->note_full_disks(full, connection_.loop().now());
 }
 
 void Workers::stop() {

@@ -40,6 +40,11 @@ class Workers {
   // Passes over a node that was given up as silent, and any that fell with it, until they answer
   // again.
   worker::Outcome note_silence(NodeId node);
+  // A launch has spilled, or failed to, so the next may need the disks as well.
+  void note_spill() { has_spilled_ = true; }
+  // If one has since the last call, it passes over the few nodes whose disks are full. Finding them
+  // by launches would cost a replay for each.
+  void avoid_full_disks();
   // Ends all the workers, so that the next launch starts afresh.
   void stop();
 
@@ -60,6 +65,7 @@ class Workers {
   MonitoredCalls& calls_;
   Recovery& recovery_;
   const bool own_executable_;
+  std::atomic<bool> has_spilled_ = false;
 
   std::mutex starting_;  // Held while workers start, and guards `message_`.
   node::StartWorker message_;

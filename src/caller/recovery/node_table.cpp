@@ -28,6 +28,10 @@ bool NodeTable::set_useless(NodeId node, bool useless) {
   return std::exchange(states_[node].is_useless, useless) != useless;
 }
 
+void NodeTable::note_full_disks(const std::set<NodeId>& nodes, Time now) {
+  if (2 * nodes.size() < members_.size()) pass_over(nodes, now);
+}
+
 bool NodeTable::is_suspect(NodeId node, Time now) const {
   const auto found = states_.find(node);
   if (found == states_.end()) return false;

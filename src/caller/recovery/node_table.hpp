@@ -24,6 +24,8 @@ class NodeTable {
   // What it says of the program's worker. The first returns whether that is news.
   bool set_useless(NodeId node, bool useless);
   void note_pause(NodeId node) { states_[node].was_paused = true; }
+  // They are suspect for a while, unless they are half of all: the rest couldn't do their work.
+  void note_full_disks(const std::set<NodeId>& nodes, Time now);
 
   bool is_suspect(NodeId node, Time now) const;
   std::vector<NodeId> useless() const;

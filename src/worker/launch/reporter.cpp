@@ -13,7 +13,9 @@ constexpr double kShortestTimedNs = 1e6;
 }  // namespace
 
 Reporter::Reporter(Launch& launch)
-    : launch_(launch), start_{.cpu_ns = launch.host().idle_poll.working_cpu_ns()} {}
+    : launch_(launch),
+      spills_before_(launch.host().cache.pager().spills()),
+      start_{.cpu_ns = launch.host().idle_poll.working_cpu_ns()} {}
 
 void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   Scheduler& loop = launch_.host().loop;
@@ -47,6 +49,7 @@ void Reporter::answer() {
   } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0) {
     outcome.census = {{load(!is_idle)}, launch_.exchange().take_forecast()};
   }
+  outcome.has_spilled = launch_.pager().spills() > spills_before_;
   // An idle worker may be running others' calls.
   if (!launch_.is_over() && launch_.message().job.watched_after)
     outcome.overrun = launch_.host().find_overrun(launch_);

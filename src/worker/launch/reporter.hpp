@@ -42,6 +42,7 @@ class Reporter {
   Time asked_at_;
   std::uint64_t answers_ = 0;
   std::uint32_t wave_ = 0;
+  const std::uint64_t spills_before_;
   const Mark start_;
   Mark iterations_ = start_;
   Mark records_;

@@ -66,6 +66,8 @@ class Pager {
   void set_allowance(std::size_t bytes);
   // Whether anything has had to leave memory, or soon will.
   bool is_paging() const { return paging_; }
+  std::uint64_t spills() const { return spill_.writes(); }      // So far.
+  bool has_no_room_to_spill() { return spill_.has_no_room(); }  // It may wait for the disk.
 
   // How many of the worker's threads its memory lets work at once on data that is on disk.
   unsigned affordable_threads() const;

@@ -20,6 +20,10 @@ constexpr std::uint64_t kGrowthBytes = std::uint64_t{16} << 20;
 constexpr std::uint64_t kMostReservedBytes = std::uint64_t{4} << 30;
 constexpr double kRememberedBytes = 64 << 20;  // For the disk's speed.
 
+std::uint64_t reserved_bytes(const struct statfs& disk) {
+  return std::min(disk.f_blocks * disk.f_frsize / 20, kMostReservedBytes);
+}
+
 Status no_space(std::string_view reason) {
   return fault(Code::kCannotSpill,
                "its unsaved writes fit neither a node's memory nor its disk, {}. It has written "
@@ -82,6 +86,7 @@ double SpillFile::ns_per_byte() {
 }
 
 Result<SpillFile::Entry> SpillFile::write(Bytes bytes) {
+  ++writes_;
   const Result<Extent> extent = take(in_whole_pages(bytes.size()));
   if (!extent.ok()) return extent.status();
   const Entry entry{*extent, bytes.size(), storage::checksum_of(bytes)};
@@ -129,6 +134,15 @@ void SpillFile::shrink() {
   is_half_full_ = false;
 }
 
+bool SpillFile::has_no_room() {
+  const std::lock_guard growing(growing_);
+  struct statfs disk {};
+  if (::statfs(folder_.c_str(), &disk) < 0) return true;
+  // The file never takes what is reserved, so if that has gone, something else is filling the disk.
+  return disk.f_bavail * disk.f_frsize <
+         reserved_bytes(disk) + (file_bytes_ == 0 ? kGrowthBytes : 0);
+}
+
 Result<Extent> SpillFile::take(std::uint64_t size) {
   const std::lock_guard growing(growing_);
   std::unique_lock lock(mutex_);
@@ -163,7 +177,7 @@ Status SpillFile::grow_to(std::uint64_t size, SpillForecast* forecast) {
   if (most_bytes_ != 0) size = std::min(size, most_bytes_);
   struct statfs disk {};
   if (::fstatfs(file_.get(), &disk) < 0) return disk_fault(errno, "find a node's free space");
-  const std::uint64_t reserved = std::min(disk.f_blocks * disk.f_frsize / 20, kMostReservedBytes);
+  const std::uint64_t reserved = reserved_bytes(disk);
   if (disk.f_bavail * disk.f_frsize < reserved + size - file_bytes_)
     return no_space("which is nearly full");
   std::uint64_t room = disk.f_bavail * disk.f_frsize + file_bytes_ - reserved;

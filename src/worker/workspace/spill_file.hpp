@@ -35,6 +35,9 @@ class SpillFile {
   void heed(std::shared_ptr<SpillForecast> forecast);
   // Gives its space back to the file system, if it holds nothing.
   void shrink();
+  // Whether the disk is so full that the file could not begin, even if it gave back what it has.
+  bool has_no_room();
+  std::uint64_t writes() const { return writes_; }  // So far.
   // For how long the disk has lately been busy for each byte, or 0 if that must not decide:
   // before it has moved any, and once the file has half of its room.
   double ns_per_byte();
@@ -55,6 +58,7 @@ class SpillFile {
   os::Descriptor file_;
   std::uint64_t file_bytes_ = 0;
   std::atomic<bool> is_half_full_ = false;
+  std::atomic<std::uint64_t> writes_ = 0;
   std::mutex mutex_;
   storage::FreeSpace space_;
   std::shared_ptr<SpillForecast> forecast_;

@@ -2,11 +2,7 @@
 
 Promise: docs/guarantees.md, a full disk: "One of three stops nothing"; no error from a fault while every block has a
 caught-up majority; "Data beyond `--memory` changes time only" (D1, D30, D69).
-Cause: few_of in src/caller/recovery/node_table.cpp allows three bad disks at most, however large the cluster is.
-FULL=3 is the control.
 """
-
-# Open bug: expected to fail.
 
 from _network import Machines  # isort: skip
 

@@ -1,11 +1,9 @@
 """The loops of a step that has to spill take under 1.7 times as long when one of four machines has a full disk.
 
 Promise: docs/guarantees.md, a full disk: "One of three stops nothing" (D2, D69). Three machines would need 4/3 of the time.
-Cause: the worker can't spill, so the step is replayed from its first loop, on the other three (Machine::after_full_workspace).
+The disk fills after a step that spilled, so the next must avoid it, and not be replayed from its first loop.
 The first loop sleeps, so that its time does not depend on the machine, and only the second spills. FULL=0 is the control.
 """
-
-# Open bug: expected to fail.
 
 from _network import Machines  # isort: skip
 

@@ -15,7 +15,7 @@ using WorkerMessages =
     WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
                 worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
-                worker::RelayLaunch, worker::ReadBoxes, worker::StampFiles>;
+                worker::RelayLaunch, worker::ReadBoxes, worker::StampFiles, worker::IsDiskFull>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.
