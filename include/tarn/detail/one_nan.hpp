@@ -62,6 +62,7 @@ void unify_members(T& value, const T& markers) {
   const auto* const marks = reinterpret_cast<const unsigned char*>(&markers);
   constexpr std::size_t kStep = std::min(alignof(Real), alignof(T));
   for (std::size_t at = 0; at + sizeof(Real) <= sizeof(T); at += kStep) {
+    // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): it looks for those very bytes.
     if (std::memcmp(marks + at, &kMarker<Real>, std::min(sizeof(Real), sizeof(double))) != 0)
       continue;
     Real number{};
