@@ -48,12 +48,23 @@ class Program {
   // The worker's answer, or the fault's message.
   std::string probe(const std::string& action, const std::string& argument = "") {
     static_cast<void>(keep());
+    const auto waiting = std::make_shared<Nothing>();
+    keep_while(waiting);
     const auto answer = call(Probe{action, argument}, id_);
     return answer.ok() ? *answer : answer.status().message;
   }
   pid_t worker_pid() { return std::stoi(probe("pid")); }
 
  private:
+  // As a real program does, however long its worker takes.
+  void keep_while(const std::weak_ptr<Nothing>& waiting) {
+    connection_->transport().scheduler().after(std::chrono::milliseconds(500), [this, waiting] {
+      if (waiting.expired()) return;
+      net::call(connection_->transport(), {NodeId{0}}, KeepWorker{id_}, {}, [](const auto&) {});
+      keep_while(waiting);
+    });
+  }
+
   std::unique_ptr<cli::Connection> connection_;
   ProgramId id_{};
 };
