@@ -306,18 +306,18 @@ struct Several<std::index_sequence<I...>, Reducers...> : Reducer {
   static constexpr bool kOrdered = (Reducers::kOrdered || ...);
   List<Reducers...> reducers;
 
-  template <std::size_t K, class T>
+  template <std::size_t kPart, class T>
   static auto part(const T& value) {
     if constexpr (Product<T>) {
       static_assert(std::tuple_size_v<T> == sizeof...(I),
                     "the body must return one value for each operator");
-      return std::get<K>(value);
+      return std::get<kPart>(value);
     } else {
       return value;
     }
   }
-  template <std::size_t K, class T>
-  using Part = decltype(part<K>(std::declval<T>()));
+  template <std::size_t kPart, class T>
+  using Part = decltype(part<kPart>(std::declval<T>()));
   template <class T>
   using Partial = List<typename Reducers::template Partial<Part<I, T>>...>;
 
