@@ -121,7 +121,9 @@ TEST(Compiling, RefusesInexactArithmeticInTheHeaderToo) {
 #endif
 }
 
-#if defined(__x86_64__) && !defined(__clang__)
+// A sanitizer's checks rule out a body's dense version.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_ADDRESS__) && \
+    !defined(__SANITIZE_THREAD__)
 TEST(Compiling, VectorisesTheRowsOfAReductionThatUsesItsCaptures) {
   const Outcome outcome = compile(R"(
       const Index width = a(0);
