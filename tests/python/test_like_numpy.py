@@ -147,6 +147,6 @@ def test_arithmetic_in_place_reaches_only_what_numpy_would_share() -> None:
 
 def test_an_array_for_the_result_is_not_ignored() -> None:
     array = tarn.save(xr.DataArray(np.ones((2, 3))), new_name()).data
-    for function in np.max, np.nanmin, np.argmax:
+    for name in "max", "nanmin", "argmax":
         with pytest.raises(TypeError, match="can't go into an array"):
-            function(array, 0, np.zeros(3))
+            getattr(np, name)(array, 0, np.zeros(3))
