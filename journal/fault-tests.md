@@ -406,3 +406,15 @@ now allow them for only 3 s. We could not reproduce the failure, so this is unco
 
 A model that wrote none of the product then ran the unchanged fault test on 19da20f, with its data in memory and at a load of 60 to 116. Seeds 64001 to
 64004 made 450 faults and 87,974 operations with no violation, though calls waited up to 18 s. Three rounds of `lasting SlowLink` passed, with waits under 2.9 s.
+
+## Rolling disks back in place, in the promises' kit
+
+The kit rolls a disk back by copying, which a node now notices. `tests/faults/kit-rolls-back-in-place.patch` adds three faults to its `drive.py`
+that keep the files' identities, as a disk's snapshot does. With it, at 420 s:
+
+| commit | seed | verdict |
+|---|---|---|
+| 9ddc0ffb | 5101 | 56 hold. D2 broke once: a `step_async` took 16.6 s, against 15, across three faults on cores that were 1% idle. No loss or wrong answer |
+| 7d57cdc5 | 5102 | all 57 hold |
+
+Nothing was changed for D2. A step that outlasts the gaps between faults is among the known issues.
