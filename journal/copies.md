@@ -50,5 +50,5 @@ the order whenever it joins, and the simulated ones did not. Now they do.
 ## What stays unseen
 
 A rollback beneath the file system keeps inodes. For a minority of a group's disks that is harmless, as every start is treated as one. If all
-go back and the operator doesn't adopt them, eras still fail the steps and handles of the lost history. But nothing now keeps out nodes that
-were added after the snapshot, which the guards did in most orders of starting.
+go back and the operator doesn't adopt them, eras still fail the steps and handles of the lost history. Nodes that were added after the snapshot
+[don't make a second history of a group](bugs/unseen-rollback-beside-added-nodes.md) that has one of the others as a voter.

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "replication/cluster.hpp"
 #include "store/replication/entries.hpp"
 #include "store/replication/survey.hpp"
@@ -185,6 +187,40 @@ TEST(Recovery, ANodeThatIsAddedAgainRemembersThatItLeft) {
     for (const std::uint32_t node : {0, 1}) cluster.start(node);
     cluster.world().run_for(seconds(5));
     EXPECT_EQ(cluster.leader(), std::nullopt);
+  }
+}
+
+// Either history may resume, as nothing shows the rollback. Both must not.
+TEST(Recovery, OneHistoryResumesWhenTheFoundersAreRolledBackBesideTheirHeirs) {
+  using Kind = MembershipChange::Kind;
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster({.seed = seed, .nodes = 5});
+    ASSERT_TRUE(cluster.settle());
+    const std::array backups{cluster.disk(0).image(), cluster.disk(1).image(),
+                             cluster.disk(2).image()};
+    for (const std::uint32_t heir : {3, 4}) {
+      ASSERT_EQ(cluster.change_at(0, Kind::kAddLearner, heir), Code::kOk);
+      cluster.world().run_for(seconds(1));
+      ASSERT_EQ(cluster.change_at(0, Kind::kPromote, heir), Code::kOk);
+      ASSERT_EQ(cluster.change_at(0, Kind::kRemove, heir - 2), Code::kOk);
+    }
+    cluster.world().run_for(seconds(1));
+    std::array<std::uint32_t, 5> nodes{0, 1, 2, 3, 4};
+    for (const std::uint32_t node : nodes) cluster.kill(node);
+    for (const std::uint32_t node : {0, 1, 2}) cluster.disk(node).restore(backups.at(node));
+
+    std::mt19937_64 random(seed);
+    std::ranges::shuffle(nodes, random);
+    for (const std::uint32_t node : nodes) {
+      cluster.start(node);
+      cluster.world().run_for(std::chrono::microseconds(1 << random() % 19));
+    }
+    cluster.world().run_for(seconds(15));
+    const auto takes_a_write = [&](std::uint32_t node) {
+      return cluster.status(node) && cluster.write_at(node) == Code::kOk;
+    };
+    ASSERT_EQ(std::ranges::count_if(nodes, takes_a_write), 1);
   }
 }
 

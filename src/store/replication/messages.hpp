@@ -167,7 +167,8 @@ struct Report {
   Condition condition = Condition::kDamaged;
   Position last;
   Membership members;
-  Position dropped;  // The end of the log that it had when it left the group, if it did.
+  // The group has got this far: the reporter left it there, or a later member has told it so.
+  Position dropped;
   Excerpt log;
   bool contradicts = false;  // The asker's log, as the query showed it.
   TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts)

@@ -31,6 +31,7 @@ void Raft::send(NodeId to, Message::Body body) {
 
 void Raft::tick() {
   following_.reply_due |= following_.reply_due_at_tick;
+  ++ticks_since_voter_started_;
   if (recovery_) tick_recovery();
   leader_ ? leader_->tick() : tick_election();
   settle();

@@ -101,6 +101,8 @@ class Raft {
     std::optional<std::pair<NodeId, Message>> held;
     std::set<NodeId> against;  // The voters whose whole logs can't be of one history with this one.
     std::map<NodeId, Report> rivals;  // Those among them that contradict it outright.
+    // The last commits of those that have asked it from later memberships.
+    std::map<NodeId, Position> strangers;
     bool is_of_copy = false;
   };
 
@@ -167,6 +169,9 @@ class Raft {
 
   // raft_recovery.cpp
   Report report(Incarnation asker) const;
+  Position latest_of_strangers() const;
+  bool is_stranger_ahead(NodeId node, const Excerpt& log) const;
+  bool may_be_resuming() const;
   void tick_recovery();
   void ask_for_reports();
   void ask_for_report(NodeId node);
@@ -207,6 +212,7 @@ class Raft {
   std::optional<Recovery> recovery_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
   std::optional<Position> lost_after_;  // Set from an accepted loss until there is a leader.
+  std::int64_t ticks_since_voter_started_ = 0;
   Following following_;
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;

@@ -3,6 +3,11 @@
 #include "store/replication/raft.hpp"
 
 namespace tarn::replication {
+namespace {
+
+constexpr int kTicksToResume = 40;
+
+}  // namespace
 
 Report Raft::report(Incarnation asker) const {
   // A learner can't be elected, so a floor at its uncommitted entries might never be reached.
@@ -14,8 +19,30 @@ Report Raft::report(Incarnation asker) const {
           condition_,
           entries.position(last),
           entries.members_at(last),
-          tombstone_ ? tombstone_->last : Position{},
+          std::max(tombstone_ ? tombstone_->last : Position{}, latest_of_strangers()),
           {.commit = entries.position(local_.commit)}};
+}
+
+Position Raft::latest_of_strangers() const {
+  Position latest;
+  if (!recovery_ || recovery_->reached_floor) return latest;
+  for (const auto& [node, last] : recovery_->strangers) latest = std::max(latest, last);
+  return latest;
+}
+
+bool Raft::is_stranger_ahead(NodeId node, const Excerpt& log) const {
+  const Membership& members = recovery_ ? recovery_->survey.members() : local_.entries.members();
+  return log.last > local_.entries.last() && !contains(members.voters, node) &&
+         !contains(members.learners, node);
+}
+
+// Whether its voters may be resuming on its reports, and have yet to show that by a commit.
+bool Raft::may_be_resuming() const {
+  if (ticks_since_voter_started_ >= kTicksToResume) return false;
+  if (!recovery_ || recovery_->verdict)
+    return local_.entries.position(local_.commit).term <= term_at_start_;
+  return most_voters(local_.entries.members(),
+                     [this](NodeId node) { return incarnations_.contains(node); });
 }
 
 Tombstone Raft::tombstone() const {
@@ -47,7 +74,9 @@ void Raft::ask_for_report(NodeId node) {
 
 void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
   const auto [known, added] = incarnations_.try_emplace(node, incarnation);
-  if (added || std::exchange(known->second, incarnation) != incarnation) ++stamp_;
+  if (!added && std::exchange(known->second, incarnation) == incarnation) return;
+  ++stamp_;
+  if (contains(local_.entries.members().voters, node)) ticks_since_voter_started_ = 0;
 }
 
 bool Raft::admit(NodeId from, const Message& message) {
@@ -79,13 +108,23 @@ void Raft::on(NodeId from, const Unheard& unheard) {
 }
 
 void Raft::on(NodeId from, const Query& query) {
+  const bool contradicts =
+      compare(local_.entries, local_.commit, query.log) == Likeness::kContradictory;
+  // Its reports must not let both its own voters and later members resume, each on their own log.
+  if (!contradicts && is_stranger_ahead(from, query.log)) {
+    if (may_be_resuming()) return;
+    if (recovery_ && !recovery_->verdict) {
+      recovery_->strangers[from] = query.log.commit;
+      recovery_->survey.include(from);
+    }
+  }
   const Stamp before = stamp_;
   note_incarnation(from, query.asker);
   Report answer = report(query.asker);
   answer.log = excerpt_of(local_.entries, local_.commit);
-  answer.contradicts =
-      compare(local_.entries, local_.commit, query.log) == Likeness::kContradictory;
-  if (tombstone_) answer.dropped = tombstone_->last_for(query.log);
+  answer.contradicts = contradicts;
+  answer.dropped =
+      std::max(tombstone_ ? tombstone_->last_for(query.log) : Position{}, latest_of_strangers());
   send(from, std::move(answer));
   if (recovery_ && recovery_->survey.members().voters.empty()) recovery_->survey.include(from);
   // The peer has just started, so it missed this replica's last query or heartbeat.
@@ -99,7 +138,10 @@ void Raft::on_report(NodeId from, Term term, Report report) {
   // Its query is on the way, and a change of stamp then could spoil the first election.
   note_incarnation(from, report.reporter);
   Survey& survey = recovery_->survey;
-  if (weigh_against_log(from, report) && !survey.accepts_loss()) return;
+  const bool is_ignored = weigh_against_log(from, report) && !survey.accepts_loss();
+  if (const auto known = recovery_->strangers.find(from); known != recovery_->strangers.end())
+    known->second = is_ignored ? Position{} : report.log.commit;
+  if (is_ignored) return;
   const std::set<NodeId> asked = survey.nodes_to_ask();
   survey.record(from, term, std::move(report));
   for (const NodeId node : survey.nodes_to_ask()) {
