@@ -6,3 +6,16 @@ Each question here is one that namespaces on one machine can't answer, as their 
 
 Do [large packets](large-packets.md) give back the 1.7 times that the cap cost, and what then limits the run: links, cores or waiting? Eight machines are the
 fewest on which a node's replicas are on a minority of its peers.
+
+Eight virtual machines of four cores, each with one node of two threads and 400 MiB of field (`--lat 2048 --lon 6400`). Their traffic goes through tunnels on
+their own cores, and processors differ by up to a factor of two. Four connections to four peers carried 261 to 377 MB/s into each. Lines agreed between all three systems.
+
+| | seconds | sweeps | lookups |
+|---|---|---|---|
+| 69268e0c | 17.4, 17.7 | 3.8, 3.1 | 8.6, 9.1 |
+| 9c2dd48 | 32.5, 31.6 | 5.6, 5.2 | 20.9, 21.1 |
+| expert MPI, one run | 31.7 | 3.0 | 6.0, and 5.9 to deal the tiles |
+
+So they do. The links are then the limit for half of each cycle: a node sends 190 to 260 MB/s during the lookups, which the field's save overlaps, and 20 to 150 in
+the other phases. Its two threads are about 70% busy. The lookups of a run send 2.0 GB of records, 2.2 of results and 0.64 of copied blocks in all. The cost model
+took the links for 12 MB/s, as it measures them behind the save.
