@@ -76,10 +76,14 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
   for (const auto& [peer, detour] : status->unreachable)
     json["unreachable"].push_back({{"node", peer}, {"through", detour ? Json(*detour) : Json()}});
   for (const node::WorkerStatus& worker : status->workers) {
-    json["workers"].push_back({{"program", cli::name_of(worker.program)},
-                               {"pid", worker.pid},
-                               {"memory_bytes", worker.memory_bytes},
-                               {"stalled", worker.stalled}});
+    json["workers"].push_back(
+        {{"program", cli::name_of(worker.program)},
+         {"pid", worker.pid},
+         {"memory_bytes", worker.memory_bytes},
+         {"class", class_name(worker.program_class)},
+         {"idle", worker.is_idle},
+         {"gives_way", worker.hindrance.empty() ? Json() : Json(worker.hindrance)},
+         {"stalled", worker.stalled}});
   }
   return json;
 }

@@ -60,8 +60,8 @@ class Frame {
                             "WRITTEN/S", "DATA"),
                 nodes_, rows);
     fmt::print("\n");
-    print_table(fmt::format(kProgramRow, "PROGRAM", "NAME", "USER", "CPU", "MEMORY", "LOCAL",
-                            "FETCHED", "SHIPPED", "ACTIVITY"),
+    print_table(fmt::format(kProgramRow, "PROGRAM", "NAME", "USER", "CLASS", "CPU", "MEMORY",
+                            "LOCAL", "FETCHED", "SHIPPED", "ACTIVITY"),
                 program_table(), rows);
     fmt::print("\n");
     print_table(fmt::format(kBlockRow, "REQUESTS/S", "NODE", "BLOCK", "ARRAY"), block_table(names),
@@ -76,10 +76,16 @@ class Frame {
  private:
   static constexpr std::string_view kNodeRow = "{:<5} {:>8} {:>8} {:>7} {:>10} {:>10} {:>10}";
   static constexpr std::string_view kProgramRow =
-      "{:<16}  {:<16} {:<10} {:>6} {:>10} {:>5} {:>7} {:>7}  {}";
+      "{:<16}  {:<16} {:<10} {:<10} {:>6} {:>10} {:>5} {:>7} {:>7}  {}";
   static constexpr std::string_view kBlockRow = "{:>10} {:>5} {:>10}  {}";
 
   static std::string percent(double fraction) { return fmt::format("{:.0f}%", 100 * fraction); }
+
+  static std::string activity_of(const node::WorkerStatus& worker) {
+    if (worker.is_idle) return "idle";
+    const std::string& text = worker.activity.text;
+    return worker.hindrance.empty() ? text.substr(0, text.find(';')) : worker.hindrance;
+  }
 
   static void print_table(const std::string& heading, const Table& table, std::size_t rows) {
     fmt::print("{}\n", heading);
@@ -101,7 +107,9 @@ class Frame {
       memory += worker.memory_bytes;
       const auto [program, is_new] = programs_.try_emplace(worker.program, ProgramLoad{worker});
       program->second.cores += cores;
-      if (!is_new) program->second.total.memory_bytes += worker.memory_bytes;
+      node::WorkerStatus& total = program->second.total;
+      if (!is_new) total.memory_bytes += worker.memory_bytes;
+      if (total.hindrance.empty()) total.hindrance = worker.hindrance;
     }
     const double cores = (after.processor_seconds - before.processor_seconds) / seconds_;
     const auto written = after.store.blobs.bytes_written - before.store.blobs.bytes_written;
@@ -127,9 +135,9 @@ class Frame {
       table.emplace(
           program.cores,
           fmt::format(kProgramRow, name_of(id), total.label,
-                      total.user.empty() ? "operator" : total.user, percent(program.cores),
-                      format_bytes(total.memory_bytes), share(calls.local), share(calls.fetched),
-                      share(calls.shipped), calls.text.substr(0, calls.text.find(';'))));
+                      total.user.empty() ? "operator" : total.user, class_name(total.program_class),
+                      percent(program.cores), format_bytes(total.memory_bytes), share(calls.local),
+                      share(calls.fetched), share(calls.shipped), activity_of(total)));
     }
     return table;
   }

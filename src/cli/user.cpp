@@ -1,4 +1,4 @@
-// tarn user key, revoke, quota and list
+// tarn user key, revoke, quota, class and list
 
 #include <unistd.h>
 
@@ -20,6 +20,7 @@ struct UserOptions {
   std::string user;
   os::Path folder;
   std::string quota;
+  std::string program_class;
 };
 
 Status apply(StoreConnection& store, const ChangeUser& change) {
@@ -96,6 +97,15 @@ Status set_quota(StoreConnection& store, const UserOptions& options) {
   return apply(store, change);
 }
 
+Status set_class(StoreConnection& store, const UserOptions& options) {
+  const std::optional<ProgramClass> highest = class_named(options.program_class);
+  if (!highest) {
+    return fault(Code::kInvalid, "there is no class \"{}\". Choose reserved, normal or background",
+                 options.program_class);
+  }
+  return apply(store, {ChangeUser::Kind::kSetClass, options.user, std::nullopt, {*highest}});
+}
+
 Status list_users(StoreConnection& store, const UserOptions& /*options*/) {
   const auto arrays =
       store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
@@ -106,11 +116,12 @@ Status list_users(StoreConnection& store, const UserOptions& /*options*/) {
   for (const auto& [payer, paid] : catalog::by_payer(all))
     for (const catalog::ArrayInfo* array : paid) used[payer].add(*array);
   const std::string& asker = store.connection().user();
-  fmt::print("{:<32} {:<8} {:>12} {:>12}\n", "USER", "KEY", "ARRAYS", "QUOTA");
+  fmt::print("{:<32} {:<8} {:>12} {:>12}  {}\n", "USER", "KEY", "ARRAYS", "QUOTA", "CLASS");
   for (const auto& [name, user] : store.map().users) {
-    fmt::print("{:<32} {:<8} {:>12} {:>12}\n", name, user.revoked ? "revoked" : "valid",
+    fmt::print("{:<32} {:<8} {:>12} {:>12}  {}\n", name, user.revoked ? "revoked" : "valid",
                asker.empty() || asker == name ? format_bytes(used[name].bytes()) : "-",
-               user.quota_bytes ? format_bytes(*user.quota_bytes) : "none");
+               user.quota_bytes ? format_bytes(*user.quota_bytes) : "none",
+               class_name(user.granted.highest));
   }
   return {};
 }
@@ -137,7 +148,10 @@ Action define_user(CLI::App& command) {
   add("quota", "Limit the total size of a user's arrays", set_quota)
       ->add_option("size", options->quota, "Such as 500G, or none")
       ->required();
-  add("list", "Show the users, their quotas and what they use", list_users);
+  add("class", "Set the highest class that a user's programs may take", set_class)
+      ->add_option("class", options->program_class, "reserved, normal or background")
+      ->required();
+  add("list", "Show the users, their classes, their quotas and what they use", list_users);
   command.require_subcommand(1);
   return [options, verbs, &command] {
     const auto store = StoreConnection::open(options->cluster_file);

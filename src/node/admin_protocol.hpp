@@ -21,7 +21,11 @@ struct WorkerStatus {
   std::uint64_t memory_bytes = 0;
   double processor_seconds = 0;
   bool stalled = false;  // It neither answers its node nor tries to run.
-  TARN_FIELDS(program, label, user, activity, pid, memory_bytes, processor_seconds, stalled)
+  ProgramClass program_class = ProgramClass::kNormal;
+  bool is_idle = false;
+  std::string hindrance;  // As in Standing.
+  TARN_FIELDS(program, label, user, activity, pid, memory_bytes, processor_seconds, stalled,
+              program_class, is_idle, hindrance)
 };
 
 struct NodeStatus {

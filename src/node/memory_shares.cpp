@@ -32,25 +32,37 @@ void MemoryUse::look(std::uint64_t resident_now) {
 
 bool MemoryUse::hoards() const { return looks_without_giving >= kLooksToHoard; }
 
+std::uint64_t MemoryUse::wanted() const { return 2 * resident + kRoomToGrowBytes; }
+
+std::uint64_t memory_for_workers(std::uint64_t total, std::uint64_t node_bytes) {
+  return total - std::min(std::max(node_bytes, kLeastNodeBytes), total / 2);
+}
+
 std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node_bytes,
                                          const std::vector<MemoryUse>& workers) {
-  // A worker that is short stays well below its allowance, so it is taken to want twice what it
-  // has.
   const auto wanted = [&](std::size_t k) {
-    return workers[k].resident == 0 ? total : 2 * workers[k].resident + kRoomToGrowBytes;
+    return workers[k].resident == 0 ? total : workers[k].wanted();
   };
   std::vector<std::size_t> order(workers.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, wanted);
+  std::ranges::sort(
+      order, {}, [&](std::size_t k) { return static_cast<double>(wanted(k)) / workers[k].weight; });
+  // Of each worker in that order, and all after it.
+  std::vector<double> weights(order.size() + 1);
+  for (std::size_t k = order.size(); k-- > 0;)
+    weights[k] = weights[k + 1] + workers[order[k]].weight;
 
-  std::uint64_t left = total - std::min(std::max(node_bytes, kLeastNodeBytes), total / 2);
+  std::uint64_t left = memory_for_workers(total, node_bytes);
+  const auto part_of_left = [&](std::size_t k, double among) {
+    return static_cast<std::uint64_t>(static_cast<double>(left) * workers[k].weight / among);
+  };
   std::vector<std::uint64_t> shares(workers.size());
   for (std::size_t k = 0; k < order.size(); ++k) {
-    shares[order[k]] = std::min(wanted(order[k]), left / (order.size() - k));
+    shares[order[k]] = std::min({wanted(order[k]), part_of_left(order[k], weights[k]), left});
     left -= shares[order[k]];
   }
-  for (std::uint64_t& share : shares)
-    share = std::max(share + left / shares.size(), least_share(total));
+  for (std::size_t k = 0; k < shares.size(); ++k)
+    shares[k] = std::max(shares[k] + part_of_left(k, weights.front()), least_share(total));
   return shares;
 }
 

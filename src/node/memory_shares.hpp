@@ -12,15 +12,21 @@ struct MemoryUse {
   // While it is above its allowance: the least that it has had, and for how many looks since.
   std::uint64_t least_above = 0;
   int looks_without_giving = 0;
+  double weight = 1;  // Shares of memory that is short are in proportion to it.
 
   // A few times a second.
   void look(std::uint64_t resident_now);
   // Whether it has stopped giving back what it has too much of, as a body's own heap would.
   bool hoards() const;
+  // A worker that is short stays well below its allowance, so this is twice what it has, and more.
+  std::uint64_t wanted() const;
 };
 
-// One for each worker. They add up to what the node itself leaves of `total`, which is taken to be
-// at least half. Workers that have room to spare give some up, and the others get equal shares.
+// What the node itself leaves of `total`, which is taken to be at least half.
+std::uint64_t memory_for_workers(std::uint64_t total, std::uint64_t node_bytes);
+
+// One for each worker. They add up to memory_for_workers(). Workers that have room to spare give
+// some up, and the others share by weight.
 std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node_bytes,
                                          const std::vector<MemoryUse>& workers);
 

@@ -254,8 +254,10 @@ class Node {
                                 .prefix = os::install_prefix(),
                                 .readable = options_.readable,
                                 .hidden = std::move(hidden)};
-    supervisor_.emplace(loop_, *transport_, options_.id, folder, last_leftover_, options,
-                        [this](const std::string& user) { return key_of(user); });
+    supervisor_.emplace(
+        loop_, *transport_, options_.id, folder, last_leftover_, options,
+        [this](const std::string& user) { return key_of(user); },
+        [this](const std::string& user) { return catalog::highest_class(server_->map(), user); });
     supervisor_->time_writes_with(disk_->stopwatch());
     return {};
   }

@@ -20,10 +20,14 @@ namespace {
 // Silence is counted in ticks, not read from a clock, so that the node's own pauses don't count.
 constexpr Duration kTick = std::chrono::milliseconds(250);
 constexpr int kLapseTicks = 12;
+constexpr int kIdleLapseTicks = 240;
+constexpr int kIdleLookTicks = 8;
+constexpr double kSecondsOfRestingWorker = 0.005;  // Of processor time, between two looks.
 constexpr int kPinnedTicks = 8;
 constexpr auto kTimeToReplace = std::chrono::seconds(30);
 
 constexpr std::size_t kMaxWorkers = 256;
+constexpr std::size_t kReservedPlaces = 16;  // Beyond those.
 constexpr std::size_t kMaxEndings = 1024;
 constexpr std::size_t kMaxLabelBytes = 100;
 constexpr std::size_t kMaxActivityBytes = 4000;
@@ -58,7 +62,7 @@ void reply(const Done<>& done, const Status& status) {
 
 Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
                        const os::Path& folder, std::uint64_t used, WorkerOptions options,
-                       KeyOf key_of)
+                       KeyOf key_of, ClassOf class_of)
     : loop_(loop),
       transport_(transport),
       self_(self),
@@ -66,6 +70,7 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
       options_(std::move(options)),
       launches_(used),
       key_of_(std::move(key_of)),
+      class_of_(std::move(class_of)),
       executables_(loop, folder, kExecutableCacheBytes, used),
       pulse_(loop, folder) {
   using net::Caller;
@@ -90,7 +95,8 @@ std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
     if (worker->pid == 0) continue;
     all.push_back({program, worker->label, worker->owner.user, worker->activity, worker->pid,
                    os::private_memory(worker->pid), os::processor_seconds(worker->pid),
-                   worker->is_stalled()});
+                   worker->is_stalled(), worker->demand.program_class, worker->is_idle(),
+                   worker->standing.hindrance});
     if (!may_control(caller, worker->owner)) all.back().activity.text.clear();
   }
   return all;
@@ -118,10 +124,21 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   if (found.ok()) {
     Worker& running = **found;
     if (running.owner.user != caller.user) return done(anothers(message.program));
-    running.silent_ticks = 0;
+    message.demand.load = std::max(message.demand.load, Load::kLight);
+    note_demand(running, message.demand);
     return running.pid != 0 ? done(Nothing{}) : running.waiting.push_back(std::move(done));
   }
-  if (Status place = check_place_for(caller.user); !place.ok()) return done(std::move(place));
+  message.demand.program_class = std::min(message.demand.program_class, class_of_(caller.user));
+  message.demand.load = std::clamp(message.demand.load, Load::kLight, Load::kHeavy);
+  const auto find_place = [&] {
+    return check_place_for(caller.user, message.demand.program_class);
+  };
+  for (const WorkerHandle& idle :
+       find_place().ok() ? std::vector<WorkerHandle>() : idle_workers()) {
+    end(idle, no_worker(*idle, "was stopped while it was idle, to make room for another"));
+    if (find_place().ok()) break;
+  }
+  if (Status place = find_place(); !place.ok()) return done(std::move(place));
 
   const auto worker =
       std::make_shared<Worker>(Worker{.program = message.program,
@@ -129,6 +146,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
                                       .key = key,
                                       .label = printable(std::move(message.label), kMaxLabelBytes),
                                       .addresses = std::move(message.addresses),
+                                      .demand = message.demand,
                                       .waiting = {std::move(done)}});
   workers_[message.program] = worker;
   schedule_tick();
@@ -142,7 +160,18 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
                    });
 }
 
-Status Supervisor::check_place_for(const std::string& user) const {
+// A worker keeps the class that it started in, as its priority can't be raised.
+void Supervisor::note_demand(Worker& worker, const Demand& demand) {
+  worker.silent_ticks = 0;
+  const Demand before = std::exchange(worker.demand, demand);
+  worker.demand.program_class = before.program_class;
+  worker.demand.load = std::min(demand.load, Load::kHeavy);
+  if (worker.demand.load != before.load && !worker.is_idle()) share_out();
+}
+
+Status Supervisor::check_place_for(const std::string& user, ProgramClass program_class) const {
+  if (program_class == ProgramClass::kReserved && workers_.size() < kMaxWorkers + kReservedPlaces)
+    return {};
   if (workers_.size() >= kMaxWorkers) {
     return fault(Code::kLimit,
                  "node {} is running {} programs, which is its limit. Nothing was run; try again "
@@ -165,12 +194,12 @@ Result<KeepWorker::Reply> Supervisor::keep(const net::Caller& caller, const Keep
     return fault(Code::kDenied, "only a program can keep its workers");
   const auto worker = find(caller, message.program);
   if (!worker.ok()) return worker.status();
-  (*worker)->silent_ticks = 0;
+  note_demand(**worker, message.demand);
   (*worker)->activity = message.activity;
   (*worker)->activity.text = printable(message.activity.text, kMaxActivityBytes);
   const bool is_stalled = (*worker)->is_stalled();
   return KeepWorker::Reply{!is_stalled && !transport_.is_cut_off(),
-                           is_stalled && os::is_paused((*worker)->pid)};
+                           is_stalled && os::is_paused((*worker)->pid), (*worker)->standing};
 }
 
 Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
@@ -197,8 +226,11 @@ Status Supervisor::cancel(const net::Caller& caller, ProgramId program) {
 // A program that reaches this node through others has no connection here that could be closed.
 void Supervisor::keys_changed() {
   for (const WorkerHandle& worker : all()) {
-    if (key_of_(worker->owner.user) != worker->key)
+    if (key_of_(worker->owner.user) != worker->key) {
       end(worker, no_worker(*worker, "was stopped, as its user's key has been revoked"));
+    } else if (class_of_(worker->owner.user) < worker->demand.program_class) {
+      end(worker, no_worker(*worker, "was stopped, as its user no longer has its class"));
+    }
   }
 }
 
@@ -271,14 +303,16 @@ void Supervisor::clean_up(const os::Path& scratch) {
 
 void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
                        const os::Path& scratch) {
-  share_memory();
+  share_out();
+  if (!is_current(worker)) return clean_up(scratch);
   auto started = launch_worker(loop_, options_,
                                {{self_, worker->program},
                                 is_trusted(*worker),
                                 *executable,
                                 scratch,
                                 worker->memory.allowance,
-                                worker->addresses},
+                                worker->addresses,
+                                worker->demand.program_class},
                                [this, worker, scratch, kills = oom_kills()](const Ending& ending) {
                                  process_ended(worker, ending, oom_kills() > kills);
                                  clean_up(scratch);
@@ -292,6 +326,8 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
   worker->scratch_as_told = os::absolute(scratch);
   worker->executable = std::move(executable);
   transport_.attach_worker(worker->program, worker->owner.user, std::move(started->sockets));
+  if (const double pace = std::exchange(worker->pace, 1); pace < 1)
+    tell(worker, worker->memory.allowance, pace);
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
 }
 
@@ -321,6 +357,10 @@ void Supervisor::schedule_tick() {
 void Supervisor::tick() {
   for (const WorkerHandle& worker : all()) {
     if (worker->pid == 0) continue;
+    if (worker->is_idle()) {
+      watch_idle(worker);
+      continue;
+    }
     ping(worker);
     if (options_.memory_bytes != 0) worker->memory.look(os::private_memory(worker->pid));
     if (++worker->silent_ticks > kLapseTicks) {
@@ -332,10 +372,26 @@ void Supervisor::tick() {
       free_deleted_files(worker);
     }
   }
-  share_memory();
-  pulse_.tick(watch_);
+  share_out();
+  if (!std::ranges::all_of(workers_, [](const auto& item) { return item.second->is_idle(); }))
+    pulse_.tick(watch_);
   ticking_ = false;
   schedule_tick();
+}
+
+// One that doesn't run can't take more of anything.
+void Supervisor::watch_idle(const WorkerHandle& worker) {
+  if (++worker->silent_ticks > kIdleLapseTicks)
+    return end(worker, no_worker(*worker, "was stopped, as its program was idle for a minute"));
+  if (os::absolute(worker->scratch) != worker->scratch_as_told)
+    return end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
+  free_deleted_files(worker);
+  if (worker->silent_ticks % kIdleLookTicks != 0) return;
+  worker->memory.look(os::private_memory(worker->pid));
+  const double used = os::processor_seconds(worker->pid);
+  if (used - worker->processor_seconds < kSecondsOfRestingWorker) return;
+  worker->processor_seconds = used;
+  enforce_limits(worker);
 }
 
 void Supervisor::enforce_limits(const WorkerHandle& worker) {
@@ -381,27 +437,6 @@ void Supervisor::ping(const WorkerHandle& worker) {
                     worker->is_pinged = false;
                     worker->idle_ticks = 0;
                   });
-}
-
-void Supervisor::share_memory() {
-  if (options_.memory_bytes == 0) return;
-  const std::vector<WorkerHandle> workers = all();
-  std::vector<MemoryUse> uses;
-  uses.reserve(workers.size());
-  for (const WorkerHandle& worker : workers) uses.push_back(worker->memory);
-  own_memory_ = std::max(os::private_memory(::getpid()), own_memory_ - own_memory_ / 64);
-  const std::vector<std::uint64_t> shares =
-      memory_allowances(options_.memory_bytes, own_memory_, uses);
-  for (std::size_t k = 0; k < workers.size(); ++k) {
-    Worker& worker = *workers[k];
-    if (!is_worth_telling(worker.memory.allowance, shares[k])) continue;
-    worker.memory.allowance = shares[k];
-    if (worker.pid == 0) continue;
-    transport_.call(net::request({self_, worker.program}, SetAllowance{shares[k]}), {},
-                    [worker = workers[k]](const Result<Buffer>& reply) {
-                      if (!reply.ok()) worker->memory.allowance = 0;  // It is told again.
-                    });
-  }
 }
 
 void Supervisor::end(const WorkerHandle& worker, const Status& reason) {

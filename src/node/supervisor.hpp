@@ -9,6 +9,7 @@
 
 #include "net/sockets.hpp"
 #include "node/admin_protocol.hpp"
+#include "node/admission.hpp"
 #include "node/disk_pulse.hpp"
 #include "node/executable_cache.hpp"
 #include "node/memory_shares.hpp"
@@ -24,10 +25,13 @@ class Supervisor {
  public:
   // The generation of a user's key, or nothing if it is revoked.
   using KeyOf = std::function<std::optional<std::uint32_t>(const std::string& user)>;
+  // The highest class that a user has been granted.
+  using ClassOf = std::function<ProgramClass(const std::string& user)>;
 
   // The names that it gives in `folder` have numbers above `used`.
   Supervisor(net::EventLoop& loop, net::NodeTransport& transport, NodeId self,
-             const os::Path& folder, std::uint64_t used, WorkerOptions options, KeyOf key_of);
+             const os::Path& folder, std::uint64_t used, WorkerOptions options, KeyOf key_of,
+             ClassOf class_of);
 
   std::vector<WorkerStatus> status(const net::Caller& caller) const;
 
@@ -35,7 +39,8 @@ class Supervisor {
 
   // Ends the workers that `client` started.
   void client_closed(const net::Caller& client);
-  // Ends the workers whose user's key has been revoked or replaced since they started.
+  // Ends the workers whose user's key has been revoked or replaced since they started, or whose
+  // class has been taken away.
   void keys_changed();
   void time_writes_with(std::shared_ptr<storage::Stopwatch> watch) {
     executables_.time_with(watch);
@@ -50,7 +55,12 @@ class Supervisor {
     std::string label;
     std::string addresses;
     Activity activity;
-    std::vector<Done<>> waiting;  // For it to start.
+    Demand demand;
+    Standing standing;
+    std::uint64_t need = 0;        // As in Claim. It is remembered while it waits.
+    double pace = 1;               // As it was last told.
+    double processor_seconds = 0;  // When it was last looked at, while idle.
+    std::vector<Done<>> waiting;   // For it to start.
     ExecutableCache::Executable executable;
     pid_t pid = 0;  // 0 unless the process exists.
     int silent_ticks = 0;
@@ -64,12 +74,14 @@ class Supervisor {
     bool is_pinged = false;
     int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
 
+    bool is_idle() const { return demand.load == Load::kIdle; }
     bool is_stalled() const { return idle_ticks >= 2; }
   };
   using WorkerHandle = std::shared_ptr<Worker>;
 
   void start(const net::Caller& caller, StartWorker message, Done<> done);
-  Status check_place_for(const std::string& user) const;
+  Status check_place_for(const std::string& user, ProgramClass program_class) const;
+  void note_demand(Worker& worker, const Demand& demand);
   Result<KeepWorker::Reply> keep(const net::Caller& caller, const KeepWorker& message);
   Status stop(const net::Caller& caller, ProgramId program);
   Status cancel(const net::Caller& caller, ProgramId program);
@@ -86,11 +98,18 @@ class Supervisor {
   void clean_up(const os::Path& scratch);
   void process_ended(const WorkerHandle& worker, const Ending& ending, bool memory_ran_out);
   void tick();
+  void watch_idle(const WorkerHandle& worker);
   void ping(const WorkerHandle& worker);
   void enforce_limits(const WorkerHandle& worker);
   void free_deleted_files(const WorkerHandle& worker);
   void schedule_tick();
-  void share_memory();
+
+  // These are in supervisor_shares.cpp.
+  void share_out();
+  std::vector<WorkerHandle> idle_workers() const;  // Longest idle first.
+  void end_idle_beyond(std::uint64_t bytes);
+  Standing standing_of(const Grant& grant, const std::vector<WorkerHandle>& workers) const;
+  void tell(const WorkerHandle& worker, std::uint64_t allowance, double pace);
 
   // Kills the process, and fails all calls to the worker with `reason`.
   void end(const WorkerHandle& worker, const Status& reason);
@@ -104,6 +123,7 @@ class Supervisor {
   WorkerOptions options_;
   std::uint64_t launches_;
   KeyOf key_of_;
+  ClassOf class_of_;
   ExecutableCache executables_;
   DiskPulse pulse_;
   std::shared_ptr<storage::Stopwatch> watch_ = std::make_shared<storage::Stopwatch>();

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/program_class.hpp"
 #include "net/sockets.hpp"
 
 namespace tarn::node {
@@ -33,6 +34,30 @@ inline net::WorkerSockets inherited_sockets() {
           os::Descriptor(kHandoverSocket)};
 }
 
+enum class Load : std::uint8_t {
+  kIdle,   // No step is open. The node may end the worker, and expects no more KeepWorker.
+  kLight,  // It has had its workers work for only a moment, and they are never held back.
+  kHeavy,
+};
+
+// What a program asks of a node. The node lowers a class that its user has not been granted.
+struct Demand {
+  ProgramClass program_class = ProgramClass::kNormal;
+  Load load = Load::kLight;
+  std::uint64_t ticket = 0;       // Its place in the queue for memory: microseconds since 1970.
+  bool may_be_preempted = false;  // A replay would be cheap.
+  TARN_FIELDS(program_class, load, ticket, may_be_preempted)
+};
+
+// What it gets.
+struct Standing {
+  std::string hindrance;  // Why it gives way to others, in words. Empty if it doesn't.
+  bool awaits_memory = false;
+  // Set if others wait for its memory: after how many seconds of work it is to take a new ticket.
+  std::optional<std::uint32_t> turn_s;
+  TARN_FIELDS(hindrance, awaits_memory, turn_s)
+};
+
 // Starts the program's worker, unless it is running. The reply comes once it can be called. This
 // and KeepWorker fail with kDenied once the program has been cancelled: it should then give up.
 //
@@ -47,7 +72,8 @@ struct StartWorker {
       digest;             // Of the executable. Without one, the node runs its own tarn-worker.
   Buffer executable;      // If empty and the node has not cached it, the reply is kNotFound.
   std::string addresses;  // The caller's, which the worker takes too.
-  TARN_FIELDS(program, label, digest, executable, addresses)
+  Demand demand;
+  TARN_FIELDS(program, label, digest, executable, addresses, demand)
   using Reply = Nothing;
 };
 
@@ -61,27 +87,31 @@ struct Activity {
   TARN_FIELDS(text, local, fetched, shipped)
 };
 
-// Sent twice a second. A node ends a worker that goes three seconds without one. Fails with
-// kNoWorker, saying how it ended, if there is no worker.
+// Sent twice a second. A node ends a worker that goes three seconds without one, unless
+// its program is idle. Fails with kNoWorker, saying how it ended, if there is no worker.
 struct KeepWorker {
   static constexpr net::Method kMethod = 501;
   static constexpr net::Lane kLane = net::Lane::kControl;
   ProgramId program{};
   Activity activity;
-  TARN_FIELDS(program, activity)
+  Demand demand;
+  TARN_FIELDS(program, activity, demand)
   struct Reply {
     bool is_of_use = true;   // Not while it is stalled, or its node is cut off from the others.
     bool is_paused = false;  // Somebody else has stalled it.
-    TARN_FIELDS(is_of_use, is_paused)
+    Standing standing;
+    TARN_FIELDS(is_of_use, is_paused, standing)
   };
 };
 
-// From a node to its worker: the share of the node's memory that the process is to keep within.
+// From a node to its worker: the share of the node's memory that the process is to keep within,
+// or 0 for no limit; and the part of the time for which its loops and saves may go on.
 struct SetAllowance {
   static constexpr net::Method kMethod = 509;
   static constexpr net::Lane kLane = net::Lane::kControl;
   std::uint64_t bytes = 0;
-  TARN_FIELDS(bytes)
+  double pace = 1;
+  TARN_FIELDS(bytes, pace)
   using Reply = Nothing;
 };
 

@@ -9,6 +9,7 @@
 #include "store/client/client.hpp"
 #include "worker/idle_poll.hpp"
 #include "worker/launch/prefetch.hpp"
+#include "worker/pace.hpp"
 #include "worker/protocol.hpp"
 #include "worker/workspace/block_cache.hpp"
 
@@ -25,6 +26,7 @@ struct Host {
   workspace::BlockCache& cache;
   IdlePoll idle_poll{threads};
   Task wake_threads;  // Makes those that run bodies look at their launches again.
+  Pace pace{loop, self.program, [this] { wake_threads(); }};
   std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   Prefetches prefetches;

@@ -68,7 +68,15 @@ class Save : public std::enable_shared_from_this<Save> {
   void advance() {
     const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads,
                                          kMostBytesUploading, host_.cache.capacity_bytes() / 16});
-    while (done_ && next_ < keys_.size() && encoding_ < most_tasks() && bytes_uploading_ <= window)
+    const bool is_held = !is_small_ && next_ < keys_.size() && host_.pace.is_held();
+    if (is_held && !std::exchange(awaits_release_, true)) {
+      host_.pace.on_next_release([self = shared_from_this()] {
+        self->awaits_release_ = false;
+        self->advance();
+      });
+    }
+    while (done_ && !is_held && next_ < keys_.size() && encoding_ < most_tasks() &&
+           bytes_uploading_ <= window)
       encode_some(std::min(bytes_per_task_, window / 2 / most_tasks()));
     if (!done_ || encoding_ > 0) return;
     for (const auto& [group, blob] : std::exchange(newest_, {})) upload(group, blob, Sequel::kNone);
@@ -223,6 +231,7 @@ class Save : public std::enable_shared_from_this<Save> {
   const std::size_t bytes_per_task_ = choose_bytes_per_task();
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
+  bool awaits_release_ = false;
   std::vector<std::shared_ptr<codec::Encoder>> idle_encoders_;
   // Each group's newest blob waits until it is known whether another follows at once.
   std::map<GroupId, Unsent> newest_;

@@ -47,13 +47,16 @@ void tune_heap(const node::WorkerSetup& setup) {
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
   workspace::Pager pager(
       {setup.allowance_bytes, std::getenv("TMPDIR"), setup.disk_bytes, setup.threads});
-  net::serve<node::SetAllowance>(
-      *transport, [&](const net::Caller&, node::SetAllowance message, const Done<>& done) {
-        pager.set_allowance(message.bytes);
-        done(Nothing{});
-      });
   workspace::BlockCache cache(loop, store, pager, setup.memory_bytes);
   Host host{setup.address, std::max(setup.threads, 1U), loop, *transport, store, cache};
+  net::serve<node::SetAllowance>(
+      *transport, [&](const net::Caller& caller, node::SetAllowance message, const Done<>& done) {
+        if (caller.role != net::Caller::Role::kNode)
+          return done(fault(Code::kDenied, "only a node can set a worker's allowance"));
+        pager.set_allowance(message.bytes);
+        host.pace.set(message.pace);
+        done(Nothing{});
+      });
   const Service service(host);
   loop.run();
   std::_Exit(EXIT_SUCCESS);

@@ -22,6 +22,12 @@ TEST(MemoryShares, GoFromAWorkerThatUsesLittleToOneThatIsShort) {
               ElementsAre(52 * kMiB, 848 * kMiB));
 }
 
+TEST(MemoryShares, GoByWeightWhenAllAreShort) {
+  EXPECT_THAT(memory_shares(1000 * kMiB, 100 * kMiB,
+                            {{.resident = 400 * kMiB, .weight = 0.125}, {400 * kMiB}}),
+              ElementsAre(100 * kMiB, 800 * kMiB));
+}
+
 TEST(MemoryShares, AreGivenOnlyAsOthersFreeThem) {
   MemoryUse full{.allowance = 450 * kMiB};
   for (std::uint64_t mib = 800; mib >= 450; mib -= 10) {

@@ -36,6 +36,29 @@ TEST_F(SupervisorTest, RunsOneWorkerForAProgram) {
             std::min(::getpriority(PRIO_PROCESS, cluster_.pid(0)) + 10, 19));
 }
 
+TEST_F(SupervisorTest, LowersAClassThatWasNotGranted) {
+  Program alice(cluster_, "alice");
+  const Buffer executable = Program::probe_worker();
+  const Demand reserved{ProgramClass::kReserved, Load::kHeavy};
+  ASSERT_TRUE(alice
+                  .call(StartWorker{alice.id(), "probe", digest_of(executable.bytes()), executable,
+                                    "", reserved})
+                  .ok());
+  ASSERT_TRUE(alice.call(KeepWorker{alice.id(), {}, reserved}).ok());
+  EXPECT_EQ(alice.call(GetStatus{})->workers.at(0).program_class, ProgramClass::kNormal);
+}
+
+TEST_F(SupervisorTest, KeepsAnIdleProgramsWorkerThoughItIsSilent) {
+  ASSERT_EQ(program_.start().message, "");
+  const pid_t worker = program_.worker_pid();
+  Program silent(cluster_);
+  ASSERT_TRUE(program_.call(KeepWorker{program_.id(), {}, {.load = Load::kIdle}}).ok());
+  ASSERT_EQ(silent.start().message, "");
+  EXPECT_TRUE(ends(silent.worker_pid()));
+  ASSERT_EQ(program_.start_cached().message, "");
+  EXPECT_EQ(program_.worker_pid(), worker);
+}
+
 TEST_F(SupervisorTest, SaysThatSomebodyHasPausedAWorker) {
   ASSERT_EQ(program_.start().message, "");
   const pid_t worker = program_.worker_pid();

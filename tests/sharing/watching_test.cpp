@@ -36,7 +36,7 @@ TEST_F(TwoUsers, TopShowsLoadHotBlocksAndSharesButNoPrivateNames) {
   };
   EXPECT_TRUE(eventually_shows(
       top(ann), ::testing::AllOf(ContainsRegex("\n2 +[0-9]+% +[0-9]+% +2 "),
-                                 ContainsRegex("tenant +ann +[0-9]+% .* 0% +[1-9][0-9]*%"),
+                                 ContainsRegex("tenant +ann +normal +[0-9]+% .* 0% +[1-9][0-9]*%"),
                                  ContainsRegex("[0-9]+ +[0-2] +0  a\n"))));
   EXPECT_TRUE(eventually_shows(top(bob), HasSubstr("(private or removed)")));
   EXPECT_THAT(top(bob)(), Not(HasSubstr("tenant.cpp")));

@@ -117,11 +117,12 @@ loops::Program* connect() {
   // far more: 28.7 s against 1.2 s on a mix. Set it to test or measure the model. See
   // journal/decision-rule.md.
   const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
-  const Duration wait = checked(kWhat, loops::parse_wait(variable("TARN_WAIT")));
+  const auto asked = checked(kWhat, loops::parse_class(variable("TARN_CLASS")));
+  const Duration wait = checked(kWhat, loops::parse_wait(variable("TARN_WAIT"), asked));
   std::filesystem::path file = variable("TARN_CLUSTER");
   if (file.empty()) file = checked(kWhat, start_own_cluster());
-  auto* connected = new loops::Program(checked(kWhat, loops::Connection::open(file, wait)), policy,
-                                       has_own_executable);
+  auto* connected = new loops::Program(checked(kWhat, loops::Connection::open(file, wait, asked)),
+                                       policy, has_own_executable);
   if (runs_bodies_itself()) connected->serial_kernels.add_all();
   halt_at_exit.loop = &connected->connection->loop();
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });

@@ -2,16 +2,23 @@
 
 #include <thread>
 
+#include "caller/loops/demand.hpp"
+
 namespace tarn::loops {
 
 Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path& cluster_file,
-                                                     Duration deadline) {
+                                                     Duration deadline,
+                                                     std::optional<ProgramClass> asked) {
   const Result<config::Cluster> cluster = config::read_cluster(cluster_file);
   if (!cluster.ok()) return cluster.status();
   const Result<config::ClientKey> key = config::read_client_key(cluster->client_key);
   if (!key.ok()) return key.status();
   std::unique_ptr<Connection> connection(new Connection(cluster_file, *cluster, *key, deadline));
   if (Status connected = connection->connect(); !connected.ok()) return connected;
+  const Result<ProgramClass> chosen =
+      choose_class(asked, catalog::highest_class(*connection->map(), key->user), key->user);
+  if (!chosen.ok()) return chosen.status();
+  connection->class_ = *chosen;
   return connection;
 }
 

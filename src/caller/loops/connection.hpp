@@ -19,13 +19,15 @@ namespace tarn::loops {
 class Connection {
  public:
   static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file,
-                                                  Duration deadline);
+                                                  Duration deadline,
+                                                  std::optional<ProgramClass> asked);
 
   Scheduler& loop() { return loop_; }
   net::ClientTransport& transport() { return *transport_; }  // For use on the loop.
   Wait& wait() { return wait_; }
   std::shared_ptr<const catalog::ClusterMap> map() const;
   const std::string& user() const { return user_; }  // Empty for the operator.
+  ProgramClass program_class() const { return class_; }
   std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
 
   // Runs `start(store, done)` on the loop.
@@ -51,6 +53,7 @@ class Connection {
   config::Cluster file_;  // As it was last read. Used on the loop.
   const std::size_t worker_memory_bytes_;
   const std::string user_;
+  ProgramClass class_ = ProgramClass::kNormal;
   net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};
   Wait wait_;
   std::unique_ptr<net::ClientTransport> transport_;

@@ -7,9 +7,10 @@
 
 namespace tarn::loops {
 
-Result<Duration> parse_wait(std::string_view text) {
+Result<Duration> parse_wait(std::string_view text, std::optional<ProgramClass> asked) {
   constexpr int kMostSeconds = 1'000'000'000;
-  if (text.empty()) return recovery::kUsualWait;
+  constexpr Duration kReservedWait = std::chrono::hours(1);
+  if (text.empty()) return asked == ProgramClass::kReserved ? kReservedWait : recovery::kUsualWait;
   int seconds = 0;
   if (!absl::SimpleAtoi(std::string(text), &seconds) || seconds < 1 || seconds > kMostSeconds)
     return fault(
@@ -28,7 +29,10 @@ void Wait::explain(const Status& obstacle) {
   const std::string line = fmt::format("tarn: waiting for the cluster (TARN_WAIT={}): {}\n",
                                        deadline_ / std::chrono::seconds(1),
                                        obstacle.message.substr(0, obstacle.message.find(". ")));
-  // Not through stdio, whose lock one of the program's threads may hold.
+  print_unlocked(line);
+}
+
+void print_unlocked(const std::string& line) {
   [[maybe_unused]] const auto written = ::write(STDERR_FILENO, line.data(), line.size());
 }
 

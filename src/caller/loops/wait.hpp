@@ -3,13 +3,17 @@
 
 #include <atomic>
 
+#include "base/program_class.hpp"
 #include "base/scheduler.hpp"
 #include "base/status.hpp"
 
 namespace tarn::loops {
 
-// The value of TARN_WAIT, which may be empty.
-Result<Duration> parse_wait(std::string_view text);
+// The value of TARN_WAIT, which may be empty, for a program that asks for that class.
+Result<Duration> parse_wait(std::string_view text, std::optional<ProgramClass> asked);
+
+// To standard error, but not through stdio, whose lock one of the program's threads may hold.
+void print_unlocked(const std::string& line);
 
 // Any thread may use it.
 class Wait {

@@ -1,5 +1,7 @@
 #include "caller/loops/worker_group.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "caller/loops/homes.hpp"
@@ -40,9 +42,12 @@ WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
       snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
-      least_patience_(least_patience) {}
+      least_patience_(least_patience) {
+  program_.workers.meter().open();
+}
 
 WorkerGroup::~WorkerGroup() {
+  program_.workers.meter().close();
   if (launches_ == 0) return;
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : incarnations_.starts) nodes.push_back(node);
@@ -197,6 +202,8 @@ Outcome WorkerGroup::call_for_bytes(std::vector<net::Request> requests, const Ta
     };
   terms.patience = patience();
   terms.chosen = chosen_;
+  program_.workers.meter().begin_work(stake_);
+  const absl::Cleanup at_end = [&] { program_.workers.meter().end_work(); };
   const std::optional<NodeId> silent = program_.calls.call_each(
       std::move(requests), terms, [&](std::size_t position, Result<Buffer> bytes) {
         if (Status status = take(position, std::move(bytes), outcome); !status.ok())

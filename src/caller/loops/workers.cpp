@@ -79,6 +79,7 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
   if (nodes.empty() || !(outcome.status = read_executable()).ok()) return outcome;
   node::StartWorker message = message_;
   message.program = program;
+  message.demand = meter_.demand();
   for (std::vector<NodeId> asked = nodes; !asked.empty() && outcome.status.ok();
        message.executable = executable_) {
     std::vector<NodeId> lacking;
@@ -149,7 +150,10 @@ void Workers::note_fault(const Status& status, NodeId node) {
   const std::lock_guard lock(mutex_);
   note_if_cancelled(status);
   // Workers often end together, so all are started again. That does nothing to one that lives.
-  if (status.code == Code::kNoWorker) running_.clear();
+  if (status.code == Code::kNoWorker) {
+    running_.clear();
+    meter_.note_lost_worker();
+  }
   if (status.code == Code::kUnreachable)
     recovery_.nodes()->note_failed_call(node, connection_.loop().now());
 }
@@ -195,8 +199,8 @@ void Workers::avoid_full_disks() {
 void Workers::stop() {
   const std::lock_guard starting(starting_);
   const std::lock_guard lock(mutex_);
-  connection_.tell_each(
-      requests_for(nodes_in(std::exchange(running_, {})), {}, node::StopWorker{program_}));
+  for (const auto& [node, start] : std::exchange(running_, {})) idle_.insert(node);
+  connection_.tell_each(requests_for(std::exchange(idle_, {}), {}, node::StopWorker{program_}));
   program_ = new_program_id(connection_.user());
 }
 
@@ -233,19 +237,31 @@ void Workers::keep_alive() {
     if (!running_.contains(node)) set_useless(node, false);
   if (running_.empty()) return;
   const std::vector<NodeId> nodes = nodes_in(running_);
+  const node::Demand demand = meter_.demand();
+  if (demand.load == node::Load::kIdle) {
+    idle_.insert(nodes.begin(), nodes.end());
+    running_.clear();
+  }
   connection_.transport().call_each(
-      requests_for(nodes, {}, node::KeepWorker{program_, activity_}), {},
+      requests_for(nodes, {}, node::KeepWorker{program_, activity_, demand}), {},
       [this, nodes, asked_at = starts_](std::size_t position, const Result<Buffer>& reply) {
         const std::lock_guard relock(mutex_);
         const auto found = running_.find(nodes[position]);
         note_if_cancelled(reply.status());
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
-        if (gone && found != running_.end() && found->second <= asked_at) running_.erase(found);
+        if (gone && found != running_.end() && found->second <= asked_at) {
+          running_.erase(found);
+          meter_.note_lost_worker();
+        }
         const auto kept = net::parse<node::KeepWorker::Reply>(reply);
-        if (!kept.ok()) return;
-        if (kept->is_paused) recovery_.nodes()->note_pause(nodes[position]);
-        set_useless(nodes[position], !kept->is_of_use);
+        if (kept.ok()) hear(nodes[position], *kept);
       });
+}
+
+void Workers::hear(NodeId node, const node::KeepWorker::Reply& reply) {
+  if (reply.is_paused) recovery_.nodes()->note_pause(node);
+  set_useless(node, !reply.is_of_use);
+  if (const std::string line = meter_.hear(reply.standing); !line.empty()) print_unlocked(line);
 }
 
 void Workers::set_useless(NodeId node, bool useless) {

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "caller/loops/demand.hpp"
 #include "caller/loops/recovery.hpp"
 #include "node/worker_protocol.hpp"
 #include "worker/protocol.hpp"
@@ -23,6 +24,9 @@ class Workers {
  public:
   // Unless `own_executable`, the nodes' stock worker serves.
   Workers(Connection& connection, MonitoredCalls& calls, Recovery& recovery, bool own_executable);
+
+  // While it says that the program is idle, the nodes may end its workers.
+  DemandMeter& meter() { return meter_; }
 
   // Starts the workers that aren't running, and adds them all to `incarnations`.
   worker::Outcome enrol(const std::set<NodeId>& nodes, Incarnations& incarnations);
@@ -58,6 +62,7 @@ class Workers {
   Status read_executable();
   void note_if_cancelled(const Status& status);
   void keep_alive();
+  void hear(NodeId node, const node::KeepWorker::Reply& reply);
   void set_useless(NodeId node, bool useless);
   void probe_suspects();
 
@@ -65,6 +70,7 @@ class Workers {
   MonitoredCalls& calls_;
   Recovery& recovery_;
   const bool own_executable_;
+  DemandMeter meter_{connection_.loop(), connection_.program_class()};
   std::atomic<bool> has_spilled_ = false;
 
   std::mutex starting_;  // Held while workers start, and guards `message_`.
@@ -74,6 +80,7 @@ class Workers {
   mutable std::mutex mutex_;
   ProgramId program_{};
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
+  std::set<NodeId> idle_;                    // Were left so, and may have ended.
   std::uint64_t starts_ = 0;
   node::Activity activity_;
   Status cancellation_;  // It is for good.

@@ -17,12 +17,11 @@
 namespace tarn::node {
 namespace {
 
-constexpr int kNiceness = 10;
 constexpr rlim_t kMostTasksKept = 256;
 
 // When cores, memory or tasks run short, the node must be served before its workers.
-void yield_to_node() {
-  [[maybe_unused]] const int niceness = ::nice(kNiceness);
+void yield_to_node(int nicer_by) {
+  [[maybe_unused]] const int niceness = ::nice(nicer_by);
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   const rlimit none{};
   ::setrlimit(RLIMIT_CORE, &none);
@@ -46,11 +45,13 @@ int run(int argc, char** argv) {
   CLI::App app("Starts a worker for a Tarn node. It is not meant to be run by hand.");
   app.set_version_flag("--version", "tarn-confine " TARN_VERSION);
   pid_t parent = 0;
+  int nicer_by = 0;
   FileRules rules;
   std::vector<os::Path> lent;
   bool unconfined = false;
   std::string executable;
   app.add_option("--parent", parent, "The node's process ID")->required();
+  app.add_option("--nice", nicer_by, "By how much to lower its priority");
   app.add_option("--read", rules.readable, "A path to allow reading")->allow_extra_args(false);
   app.add_option("--lent", lent, "A tree whose files the node opens")->allow_extra_args(false);
   app.add_option("--hide", rules.hidden, "An exception to those")->allow_extra_args(false);
@@ -63,7 +64,7 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   if (!os::die_with(parent)) return 1;
-  yield_to_node();
+  yield_to_node(nicer_by);
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
   Status status = unconfined ? Status{} : confine(std::move(rules), lent, executable);
   if (status.ok()) status = os::become({executable});

@@ -117,7 +117,8 @@ Status check(const Share& share) {
 }
 
 Status check(const ChangeUser& change) {
-  if (change.kind > ChangeUser::Kind::kSetQuota || change.user == kEverybody) {
+  if (change.kind > ChangeUser::Kind::kSetClass ||
+      change.granted.highest > ProgramClass::kReserved || change.user == kEverybody) {
     return fault(Code::kInvalid, "a change to a user is malformed");
   }
   return check_user(change.user);

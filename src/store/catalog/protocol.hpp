@@ -145,11 +145,12 @@ struct Share {
 
 // Only the operator may. A new key replaces the user's last, or makes a new user.
 struct ChangeUser {
-  enum class Kind : std::uint8_t { kIssueKey, kRevokeKey, kSetQuota };
+  enum class Kind : std::uint8_t { kIssueKey, kRevokeKey, kSetQuota, kSetClass };
   Kind kind = Kind::kIssueKey;
   std::string user;
   std::optional<std::uint64_t> quota_bytes;  // For kSetQuota.
-  TARN_FIELDS(kind, user, quota_bytes)
+  GrantedClass granted;                      // For kSetClass.
+  TARN_FIELDS(kind, user, quota_bytes, granted)
 };
 
 // Only in logs of format 3. Gives an array a new length and reservation, if it still has the ID,

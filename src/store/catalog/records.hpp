@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/program_class.hpp"
 #include "tarn/types.hpp"
 
 namespace tarn::catalog {
@@ -24,13 +25,22 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// The highest class that a user's programs may take.
+struct GrantedClass {
+  static constexpr std::uint32_t kSinceFormat = 5;
+
+  ProgramClass highest = ProgramClass::kNormal;
+  TARN_FIELDS(highest)
+};
+
 // Somebody to whom the operator has issued a key. Users are never forgotten.
 struct User {
   UserNumber number{};
   std::uint32_t generation = 0;  // Of the one key that is valid, unless `revoked`.
   bool revoked = false;
   std::optional<std::uint64_t> quota_bytes;  // For the sizes of the arrays that they own.
-  TARN_FIELDS(number, generation, revoked, quota_bytes)
+  GrantedClass granted;
+  TARN_FIELDS(number, generation, revoked, quota_bytes, granted)
 };
 
 // Nothing uses these. It is a field because release 0.3.0's maps have it.
@@ -66,6 +76,13 @@ struct ClusterMap {
     return found == users.end() ? UserNumber{} : found->second.number;
   }
 };
+
+// The operator, whose name is empty, has every class.
+inline ProgramClass highest_class(const ClusterMap& map, const std::string& user) {
+  if (user.empty()) return ProgramClass::kReserved;
+  const auto found = map.users.find(user);
+  return (found == map.users.end() ? GrantedClass{} : found->second.granted).highest;
+}
 
 // The rights that an owner has given to others, by user or under kEverybody.
 using Shares = std::map<std::string, Right>;

@@ -29,6 +29,8 @@ Status Roster::change(const ChangeUser& change) {
     map_.users.emplace(change.user, User{unused_number(), leap_from(0)});
   } else if (User& user = found->second; change.kind == ChangeUser::Kind::kSetQuota) {
     user.quota_bytes = change.quota_bytes;
+  } else if (change.kind == ChangeUser::Kind::kSetClass) {
+    user.granted = change.granted;
   } else {
     if (change.kind == ChangeUser::Kind::kIssueKey && user.generation == UINT32_MAX)
       return fault(Code::kLimit, "{} has had all the keys that a user can have", change.user);

@@ -52,7 +52,8 @@ void Executor::work() {
   whereabouts_.emplace();
   bool busy = false;
   while (true) {
-    if (!busy && !launches_.empty()) idle_poll_.begin();
+    if (!busy && !launches_.empty() && !launches_.front()->launch().host().pace.is_held())
+      idle_poll_.begin();
     if (!busy || has_tasks_) run_tasks(!busy);
     std::erase_if(launches_, [](const auto& part) {
       if (!part->launch().is_over()) return false;
@@ -63,7 +64,8 @@ void Executor::work() {
     std::size_t loops = 0;
     for (const auto& part : launches_) {
       const bool must_wait =
-          part->has_loop_to_run() && ++loops > part->launch().pager().affordable_loops();
+          part->has_loop_to_run() && (++loops > part->launch().pager().affordable_loops() ||
+                                      part->launch().host().pace.is_held());
       busy |= part->advance(must_wait);
     }
   }

@@ -1,6 +1,7 @@
 // One thread that runs bodies. It takes turns among launches, so that none waits for another to
 // end, unless there are more loops than memory allows. Then the oldest go first, as on every other
-// worker, and the rest only serve calls and finish the iterations that they have started.
+// worker, and the rest only serve calls and finish the iterations that they have started. So do all
+// while the worker's pace holds it.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

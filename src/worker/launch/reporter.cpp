@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kQueuesReported = 64;
 constexpr int kGrainsInBudget = 4;
+constexpr Duration kBetweenAnswersWhileHeld = std::chrono::milliseconds(500);
 constexpr double kShortestTimedNs = 1e6;
 
 }  // namespace
@@ -26,9 +27,18 @@ void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   // Most launches end sooner. Their timers then go off together, and wake the loop once.
   const Duration grain = *budget / kGrainsInBudget + Duration(1);
   const Duration late = grain - (asked_at_ + *budget).time_since_epoch() % grain;
-  loop.after(*budget + late, [this, launch = launch_.weak_from_this(), answers = answers_] {
-    if (const auto held = launch.lock(); held && answers == answers_) answer();
-  });
+  answer_after(*budget + late, true);
+}
+
+// A worker that is held has no news, and would only be asked again at once.
+void Reporter::answer_after(Duration delay, bool may_put_off) {
+  launch_.host().loop.after(
+      delay, [this, launch = launch_.weak_from_this(), answers = answers_, may_put_off] {
+        const auto alive = launch.lock();
+        if (!alive || answers != answers_) return;
+        may_put_off&& launch_.host().pace.is_held() ? answer_after(kBetweenAnswersWhileHeld, false)
+                                                    : answer();
+      });
 }
 
 void Reporter::review() {

@@ -32,6 +32,7 @@ class Reporter {
     double bytes = 0;
   };
 
+  void answer_after(Duration delay, bool may_put_off);
   void answer();
   placement::WorkerLoad load(bool is_busy);
   void time_iterations();

@@ -21,6 +21,8 @@ constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
 constexpr std::size_t kBytesPerThread = std::size_t{16} << 20;
 constexpr std::size_t kMostAskedAhead = 16;
 constexpr Duration kUpkeepInterval = 20ms;
+constexpr int kUpkeepsBeforeDozing = 50;
+constexpr Duration kUpkeepIntervalWhileDozing = 5s;
 constexpr Duration kShortageInterval = 2ms;
 constexpr Duration kTrimInterval = 250ms;
 
@@ -197,14 +199,25 @@ void Pager::stir() {
   has_work_.notify_one();
 }
 
+void Pager::rouse() {
+  const Lock lock(mutex_);
+  has_work_.notify_all();
+}
+
 void Pager::work(const std::stop_token& stop, bool does_upkeep) {
   pthread_setname_np(pthread_self(), "tarn-pager");
   SpillEncoder encoder(affordable_threads());
   Lock lock(mutex_);
+  int unused_for = 0;
   for (Time next_upkeep; !stop.stop_requested();) {
-    if (does_upkeep && now() >= next_upkeep) {
+    if (does_upkeep && (is_dozing_ || now() >= next_upkeep)) {
       upkeep(lock);
-      next_upkeep = now() + kUpkeepInterval;
+      is_dozing_ = ++unused_for > kUpkeepsBeforeDozing;
+      if (sharers_ > 0) {
+        is_dozing_ = false;
+        unused_for = 0;
+      }
+      next_upkeep = now() + (is_dozing_ ? kUpkeepIntervalWhileDozing : kUpkeepInterval);
     }
     if (is_above_mark() && idle_bytes_ < std::max(room_ / 4, 2 * least_idle_bytes()))
       note_shortage(lock);

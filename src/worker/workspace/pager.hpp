@@ -50,7 +50,10 @@ class Pager {
   // Each workspace has one. What can't leave memory is bounded by parts of an equal share.
   class Sharer {
    public:
-    explicit Sharer(Pager& pager) : count_(pager.sharers_) { ++count_; }
+    explicit Sharer(Pager& pager) : count_(pager.sharers_) {
+      ++count_;
+      if (pager.is_dozing_) pager.rouse();
+    }
     Sharer(const Sharer&) = delete;
     ~Sharer() { --count_; }
 
@@ -124,6 +127,7 @@ class Pager {
   std::size_t least_idle_bytes() const;
   bool has_idle_to_spare() const { return idle_bytes_ > least_idle_bytes(); }
   void stir();
+  void rouse();
   bool evict_one(Lock& lock, SpillEncoder& encoder);
   bool give_up_expendable();  // Returns whether there were any.
   bool read_one_ahead(Lock& lock);
@@ -136,6 +140,8 @@ class Pager {
   std::atomic<std::size_t> allowance_;
   std::atomic<std::size_t> sharers_ = 0;
   std::atomic<bool> paging_ = false;
+  std::atomic<bool> is_dozing_ =
+      false;  // Upkeep is rare, as no workspace has been open for a while.
   std::atomic<std::uint64_t> shortages_ = 0;
 
   std::mutex mutex_;

@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <functional>
@@ -33,6 +34,23 @@ void sum_forever(const Numbers& array) {
     sum(array);
     std::fflush(stdout);
   }
+}
+
+void sum_at_signals(const Numbers& array) {
+  static volatile std::sig_atomic_t signals = 0;
+  std::signal(SIGUSR1, [](int) { signals = signals + 1; });
+  for (int sums = 0;; ++sums) {
+    while (signals < sums) ::usleep(20'000);
+    sum(array);
+    std::fflush(stdout);
+  }
+}
+
+// Long enough to count as a heavy load.
+void sum_slowly(const Numbers& array) {
+  for (int round = 0; round < 10; ++round)
+    tarn::forall(tarn::Domain{1}, [](Index) { ::usleep(200'000); });
+  sum(array);
 }
 
 void hang(const Numbers& array) {
@@ -103,9 +121,17 @@ void act(const std::string& verb, const std::string& name) {
     return;
   }
   const std::map<std::string, std::function<void(const Numbers&)>> verbs{
-      {"fill", fill}, {"sum", sum},       {"sum-forever", sum_forever},
-      {"hang", hang}, {"hoard", hoard},   {"poll", poll},
-      {"lock", lock}, {"litter", litter}, {"rewrite", rewrite}};
+      {"fill", fill},
+      {"sum", sum},
+      {"sum-forever", sum_forever},
+      {"hang", hang},
+      {"hoard", hoard},
+      {"poll", poll},
+      {"lock", lock},
+      {"litter", litter},
+      {"rewrite", rewrite},
+      {"sum-slowly", sum_slowly},
+      {"sum-at-signals", sum_at_signals}};
   const Numbers array = tarn::open<Index, 1>(name);
   verbs.at(verb)(array);
 }

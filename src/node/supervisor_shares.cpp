@@ -1,0 +1,113 @@
+// How the supervisor shares its node out among the workers.
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "node/supervisor.hpp"
+
+namespace tarn::node {
+namespace {
+
+// A program that loses its memory may have to write it all to the disk, and read it back. At 200
+// MB/s that takes a fifth of a turn.
+constexpr std::uint64_t kMemoryPerSecondOfTurn = 20'000'000;
+constexpr std::uint64_t kShortestTurnS = 5;
+constexpr std::uint64_t kLongestTurnS = 300;
+constexpr std::uint64_t kLeastWorthPreempting = std::uint64_t{16} << 20;
+
+}  // namespace
+
+std::vector<Supervisor::WorkerHandle> Supervisor::idle_workers() const {
+  std::vector<WorkerHandle> idle;
+  for (const auto& [program, worker] : workers_)
+    if (worker->is_idle()) idle.push_back(worker);
+  std::ranges::sort(idle, std::greater(), &Worker::silent_ticks);
+  return idle;
+}
+
+void Supervisor::end_idle_beyond(std::uint64_t bytes) {
+  const std::vector<WorkerHandle> idle = idle_workers();
+  std::uint64_t held = 0;
+  for (auto worker = idle.rbegin(); worker != idle.rend(); ++worker) {
+    if (held + (*worker)->memory.resident <= bytes) {
+      held += (*worker)->memory.resident;
+    } else {
+      end(*worker, no_worker(**worker, "was stopped while it was idle, to free its memory"));
+    }
+  }
+}
+
+// Idle workers have no share. They keep what nobody is near to wanting, which is never so much that
+// a worker could take it long before the next tick has ended them.
+void Supervisor::share_out() {
+  std::vector<WorkerHandle> workers = all();
+  std::erase_if(workers, [](const WorkerHandle& worker) { return worker->is_idle(); });
+  own_memory_ = std::max(os::private_memory(::getpid()), own_memory_ - own_memory_ / 64);
+  const std::uint64_t room = memory_for_workers(options_.memory_bytes, own_memory_);
+  std::vector<Claim> claims;
+  std::uint64_t wanted = 0;
+  for (const WorkerHandle& worker : workers) {
+    const MemoryUse& use = worker->memory;
+    const std::uint64_t fading = worker->standing.awaits_memory ? 0 : worker->need / 64;
+    worker->need = worker->demand.load == Load::kHeavy
+                       ? std::max(use.wanted(), worker->need - fading)
+                       : use.resident;
+    claims.push_back({worker->program, worker->owner.user, worker->demand, worker->need});
+    wanted += use.wanted();
+  }
+  if (room != 0)
+    end_idle_beyond(workers.empty() ? room : std::min(room / 4, room - std::min(wanted, room)));
+
+  const std::vector<Grant> grants = admit(claims, room);
+  std::vector<MemoryUse> uses;
+  for (std::size_t k = 0; k < workers.size(); ++k)
+    uses.emplace_back(workers[k]->memory).weight = grants[k].weight;
+  const std::vector<std::uint64_t> allowances =
+      room == 0 ? std::vector<std::uint64_t>(workers.size())
+                : memory_allowances(options_.memory_bytes, own_memory_, uses);
+  for (std::size_t k = 0; k < workers.size(); ++k) {
+    Worker& worker = *workers[k];
+    worker.standing = standing_of(grants[k], workers);
+    // To end it frees its memory at once, and leaves the disk to the higher class.
+    if (worker.standing.awaits_memory && worker.demand.may_be_preempted &&
+        claims[*grants[k].behind].demand.program_class > worker.demand.program_class &&
+        worker.memory.resident > allowances[k] + kLeastWorthPreempting) {
+      end(workers[k], no_worker(worker, "was stopped, to free its memory for a higher class"));
+    } else if (is_worth_telling(worker.memory.allowance, allowances[k]) ||
+               grants[k].pace != worker.pace) {
+      tell(workers[k], allowances[k], grants[k].pace);
+    }
+  }
+}
+
+Standing Supervisor::standing_of(const Grant& grant,
+                                 const std::vector<WorkerHandle>& workers) const {
+  Standing standing{.awaits_memory = grant.pace == 0};
+  if (grant.is_awaited) {
+    standing.turn_s =
+        std::clamp(options_.memory_bytes / kMemoryPerSecondOfTurn, kShortestTurnS, kLongestTurnS);
+  }
+  if (!grant.behind) return standing;
+  const Worker& other = *workers[*grant.behind];
+  const std::string name = fmt::format("{} ({}, {})", other.label,
+                                       other.owner.user.empty() ? "operator" : other.owner.user,
+                                       class_name(other.demand.program_class));
+  standing.hindrance =
+      standing.awaits_memory
+          ? fmt::format("waiting for memory on node {}, behind {}", number(self_), name)
+          : fmt::format("giving way to {}", name);
+  return standing;
+}
+
+void Supervisor::tell(const WorkerHandle& worker, std::uint64_t allowance, double pace) {
+  worker->memory.allowance = allowance;
+  worker->pace = pace;
+  if (worker->pid == 0) return;
+  transport_.call(net::request({self_, worker->program}, SetAllowance{allowance, pace}), {},
+                  [worker](const Result<Buffer>& reply) {
+                    if (!reply.ok()) worker->pace = -1;  // It is told again.
+                  });
+}
+
+}  // namespace tarn::node

@@ -1,0 +1,44 @@
+// Holds a worker's loops and saves back for the part of the time that its node gives to others.
+//
+// Time is cut into slots by the clock on the wall, and a program's ID says which are its own. So
+// all its workers go and stop together without a word, and don't spend their slots waiting for each
+// other. Clocks that differ cost only time, as a worker that is held still serves the others.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/scheduler.hpp"
+
+namespace tarn::worker {
+
+// A slot that is open at some pace is so at all higher ones, and open slots are evenly spread.
+bool is_open_slot(ProgramId program, std::uint64_t slot, double pace);
+
+// It lives on the loop's thread.
+class Pace {
+ public:
+  Pace(Scheduler& loop, ProgramId program, Task on_release)
+      : loop_(loop), program_(program), on_release_(std::move(on_release)) {}
+
+  // From 0 to 1.
+  void set(double pace);
+  // Any thread may ask.
+  bool is_held() const { return is_held_.load(std::memory_order_relaxed); }
+  // Calls `task` once, when it is next let go.
+  void on_next_release(Task task) { waiting_.push_back(std::move(task)); }
+
+ private:
+  void review();
+
+  Scheduler& loop_;
+  const ProgramId program_;
+  const Task on_release_;
+  double pace_ = 1;
+  bool is_timed_ = false;
+  std::atomic<bool> is_held_ = false;
+  std::vector<Task> waiting_;
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,88 @@
+#include "node/admission.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace tarn::node {
+namespace {
+
+using enum ProgramClass;
+using ::testing::DoubleEq;
+using ::testing::ElementsAre;
+
+Claim heavy(std::string_view user, ProgramClass program_class, std::uint64_t ticket = 0,
+            std::uint64_t need = 0) {
+  return {ProgramId{ticket}, user, {program_class, Load::kHeavy, ticket}, need};
+}
+
+std::vector<double> paces(const std::vector<Claim>& claims, std::uint64_t memory = 0) {
+  std::vector<double> all;
+  for (const Grant& grant : admit(claims, memory)) all.push_back(grant.pace);
+  return all;
+}
+
+TEST(Admission, NeverHoldsALoneProgramOrALightLoad) {
+  EXPECT_THAT(paces({heavy("ann", kBackground, 1, 5000)}, 100), ElementsAre(1));
+  EXPECT_THAT(paces({heavy("", kReserved, 1, 5000), {{}, "ann", {kBackground}, 5000}}, 100),
+              ElementsAre(1, 1));
+}
+
+TEST(Admission, GoesByClassAndLeavesEachAPart) {
+  EXPECT_THAT(paces({heavy("ann", kNormal), heavy("bob", kNormal), heavy("", kReserved),
+                     heavy("eve", kBackground)}),
+              ElementsAre(DoubleEq(0.05), DoubleEq(0.05), 1, DoubleEq(0.01)));
+}
+
+TEST(Admission, GivesUsersEqualTimeHoweverManyProgramsTheyRun) {
+  EXPECT_THAT(paces({heavy("ann", kNormal), heavy("ann", kNormal), heavy("bob", kNormal)}),
+              ElementsAre(0.5, 0.5, 1));
+}
+
+TEST(Admission, QueuesForMemoryByTicketButNotForALittle) {
+  EXPECT_THAT(paces({heavy("a", kNormal, 3, 900), heavy("b", kNormal, 1, 900),
+                     heavy("c", kNormal, 2, 900), heavy("d", kNormal, 4, 100)},
+                    1000),
+              ElementsAre(0, 1, 1, 1));
+}
+
+TEST(Admission, PutsEachUsersFirstProgramBeforeAnybodysSecond) {
+  EXPECT_THAT(paces({heavy("ann", kNormal, 1, 900), heavy("ann", kNormal, 2, 900),
+                     heavy("bob", kNormal, 3, 900)},
+                    1000),
+              ElementsAre(1, 0, 1));
+}
+
+// Nodes differ in their memory and in what each program needs of it. A program gets on only if all
+// of them let it, and then ends its turn.
+TEST(Admission, StarvesNobodyOnUnlikeNodes) {
+  constexpr std::array kUsers{"ann", "bob", "carol", "dan"};
+  constexpr std::size_t kPrograms = 12;
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<std::vector<Claim>> nodes(5);
+    std::uint64_t ticket = 0;
+    while (ticket < kPrograms) {
+      const Claim claim = heavy(kUsers[random() % 4], ProgramClass(random() % 3), ++ticket);
+      for (auto& claims : nodes) claims.emplace_back(claim).need = random() % 1000;
+    }
+    std::vector<int> turns(kPrograms);
+    for (int round = 0; round < 60; ++round) {
+      std::vector<bool> goes(kPrograms, true);
+      for (std::size_t node = 0; node < nodes.size(); ++node) {
+        const std::vector<double> granted = paces(nodes[node], 300 * (node + 1));
+        for (std::size_t k = 0; k < kPrograms; ++k) goes[k] = goes[k] && granted[k] > 0;
+      }
+      for (std::size_t k = 0; k < kPrograms; ++k) {
+        if (!goes[k]) continue;
+        ++turns[k];
+        ++ticket;
+        for (auto& claims : nodes) claims[k].demand.ticket = ticket;
+      }
+    }
+    EXPECT_THAT(turns, ::testing::Each(::testing::Gt(0))) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace tarn::node

@@ -1,0 +1,26 @@
+#include "worker/pace.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tarn::worker {
+namespace {
+
+TEST(Pace, OpensItsPartOfTheSlotsWithNoLongGap) {
+  constexpr std::uint64_t kSlots = 100'000;
+  constexpr std::uint64_t kFirst = 17'000'000'000;
+  const ProgramId program{0x1234'5678'9abc'def1};
+  for (const double pace : {0.005, 0.1, 0.5, 1.0}) {
+    double open = 0;
+    for (std::uint64_t slot = kFirst, last = kFirst; slot < kFirst + kSlots; ++slot) {
+      ASSERT_FALSE(is_open_slot(program, slot, 0));
+      if (!is_open_slot(program, slot, pace)) continue;
+      ASSERT_TRUE(is_open_slot(program, slot, pace * 1.5));
+      ASSERT_LE(static_cast<double>(slot - std::exchange(last, slot)), 3 / pace);
+      ++open;
+    }
+    EXPECT_NEAR(open / kSlots, pace, pace / 50);
+  }
+}
+
+}  // namespace
+}  // namespace tarn::worker
