@@ -11,6 +11,8 @@
 
 #include "tarn/array.hpp"
 #include "tarn/detail/kernel.hpp"
+#include "tarn/detail/register_sweeper.hpp"
+#include "tarn/detail/sweep_box.hpp"
 #include "tarn/detail/unchanged.hpp"
 #include "tarn/detail/vectors.hpp"
 #include "tarn/error.hpp"
@@ -71,26 +73,6 @@ struct Stencil {
 
 namespace detail {
 
-// Where one array's rows lie.
-struct SweptRows {
-  std::byte* values = nullptr;
-  // For each axis but the last, what an index along it adds to an element's place. Indexed from the
-  // first row of the box being swept.
-  std::array<const Index*, kMaxRank - 1> places{};
-};
-
-// One sweep over a box.
-struct SweepBox {
-  const void* state = nullptr;
-  const SweptRows* inputs = nullptr;
-  const SweptRows* outputs = nullptr;  // They differ only in their values.
-  Index first = 0;                     // The place along the last axis, in each of those.
-  Point4 count{};
-  // For each axis, the arrays' indices from the box's corner on. They wrap where it overhangs.
-  std::array<const Index*, kMaxRank> indices{};
-  Point4 reach{};  // The kernel sets these to the largest offsets that the body used.
-};
-
 struct AnyStencil {
   std::vector<Slot> arrays;
   std::size_t swept = 1;  // How many of them, from the first. The rest are only read.
@@ -104,8 +86,6 @@ const void* load_element_sweep(const std::byte* packed);
 void unload_element_sweep(const void* state);
 void sweep_elements(const void* state, const Row& row);
 
-[[noreturn, gnu::cold]] void refuse_reach();
-
 void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_elements,
                  const AnyStencil& stencil, const std::vector<std::byte>& packed);
 
@@ -117,11 +97,15 @@ template <class T, int Rank>
 class Neighbourhood {
  public:
   Neighbourhood(const detail::SweepBox& box, const detail::SweptRows& input,
-                const detail::Point4& at, detail::Point4& reach)
-      : box_(box), input_(input), at_(at), reach_(reach) {}
+                const detail::Point4& at, detail::Point4& reach,
+                detail::Gathered<T, Rank> gathered = {})
+      : box_(box), input_(input), at_(at), reach_(reach), gathered_(gathered) {}
 
   template <std::integral... Offsets>
   requires(sizeof...(Offsets) == Rank) T operator()(Offsets... offsets) const {
+    if constexpr (Rank == 2 || Rank == 3) {
+      if (gathered_.is_used) return gathered_.at(static_cast<Index>(offsets)...);
+    }
     return at(std::make_integer_sequence<int, Rank>{}, static_cast<Index>(offsets)...);
   }
 
@@ -169,6 +153,7 @@ class Neighbourhood {
   const detail::SweptRows& input_;
   const detail::Point4& at_;
   detail::Point4& reach_;
+  detail::Gathered<T, Rank> gathered_;
 };
 
 namespace detail {
@@ -187,11 +172,13 @@ class Sweeper {
 
   // Returns how far the body reached.
   template <Index kWidth, class... T>
-  Point4 run(T*... out) {
+  Point4 run(Upcoming& upcoming, T*... out) {
     for (Index i = 0; i < (Rank > 3 ? box_.count[0] : 1); ++i)
       for (Index j = 0; j < (Rank > 2 ? box_.count[1] : 1); ++j)
-        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k)
+        for (Index k = 0; k < (Rank > 1 ? box_.count[2] : 1); ++k) {
+          upcoming.ask_with(1);
           sweep_row<kWidth>(i, j, k, out + places_[0][i] + places_[1][j] + places_[2][k]...);
+        }
     note_constants(std::make_integer_sequence<Index, kLargestRadius + 1>{});
     return reach_;
   }
@@ -202,7 +189,7 @@ class Sweeper {
   template <Index kWidth, class... T>
   void sweep_row(Index i, Index j, Index k, T*... out) {
     const auto update = [&](Index x) {
-      store(result_at({i, j, k, x}, kRead), std::index_sequence_for<T...>{}, out[x]...);
+      store_results(result_at({i, j, k, x}, kRead), std::index_sequence_for<T...>{}, out[x]...);
     };
     const auto sweep = [&](Index first, Index count) {
 #pragma GCC unroll 1
@@ -228,20 +215,6 @@ class Sweeper {
     note<2>(used[2]);
     note<3>(used[3]);
     return result;
-  }
-
-  template <class Result, std::size_t... I, class... T>
-  static void store(const Result& result, std::index_sequence<I...> /*outputs*/, T&... out) {
-    constexpr bool kIsTuple = requires { std::tuple_size<Result>::value; };
-    using Results = std::conditional_t<kIsTuple, Result, std::tuple<Result>>;
-    static_assert(std::tuple_size_v<Results> == sizeof...(T),
-                  "a stencil's body returns a value for each swept array, in a std::tuple if there "
-                  "are several");
-    if constexpr (kIsTuple) {
-      ((out = static_cast<T>(std::get<I>(result))), ...);
-    } else {
-      ((out = static_cast<T>(result)), ...);
-    }
   }
 
   // The compiler would take the maximum even of a constant within the loop. It may also copy this
@@ -287,6 +260,11 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
 
   template <int Bytes>
   static void run(SweepBox& box) {
+    if constexpr (Bytes == kRegisterBytes && (Rank == 2 || Rank == 3) && sizeof...(T) == 1 &&
+                  sizeof...(Inputs) == 0 && ((sizeof(T) >= 4) && ...)) {
+      if (box.in_registers) return sweep_in_registers(box);
+    }
+    box.in_registers = false;
     run<Bytes>(box, std::index_sequence_for<T...>{});
   }
   template <int Bytes, std::size_t... I>
@@ -300,7 +278,16 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
     constexpr auto kWidth = static_cast<Index>(Bytes / std::min({sizeof(T)...}));
     const Body& shared = static_cast<const Sweep*>(box.state)->body;
     Sweeper<Rank, Body, T..., Inputs...> sweeper(shared, box);
-    box.reach = sweeper.template run<kWidth>(out...);
+    Upcoming upcoming = box.upcoming;
+    box.reach = sweeper.template run<kWidth>(upcoming, out...);
+    box.upcoming = upcoming;
+    expect_unchanged(sweeper.body(), &shared);
+  }
+
+  [[TARN_INLINES_ALL]] static void sweep_in_registers(SweepBox& box) {
+    const Body& shared = static_cast<const Sweep*>(box.state)->body;
+    RegisterSweeper<Rank, Body, T...> sweeper(shared, box);
+    box.in_registers = sweeper.run(box.upcoming);
     expect_unchanged(sweeper.body(), &shared);
   }
 

@@ -28,6 +28,7 @@ struct VectorOf {
 #else
 #define TARN_WIDER_TARGETS 0
 #define TARN_MIDDLE_TARGET
+#define TARN_WIDE_TARGET
 #endif
 
 // Whether the rest of the calling function has an instruction with which it could differ from other

@@ -25,12 +25,10 @@ void with_size(Index size, Function function) {
   function(size);
 }
 
-// Short runs lie too far apart for the processor to foresee, so the next step's are asked for.
-constexpr auto kCopyIn = [](const std::byte* from, std::byte* to, Index bytes, Index ahead) {
-  constexpr Index kShortRun = 256;
-  std::memcpy(to, from, bytes);
-  for (Index line = 0; line < bytes && bytes <= kShortRun; line += kAlignment)
-    __builtin_prefetch(from + ahead + line, 0, 2);
+enum class Method : std::uint8_t {
+  kByRows,
+  kInRegisters,
+  kInPlace,  // In registers, and in one ring.
 };
 
 bool is_empty(const Region& region) { return std::ranges::min(region.extents) <= 0; }
@@ -43,20 +41,29 @@ Region slice(Region region, int axis, Index begin, Index end) {
   return region;
 }
 
+bool fills_register(const Region& box, const Blocks& array) {
+  return box.extents[kLastAxis] * static_cast<Index>(array.element_size) >= detail::kRegisterBytes;
+}
+
 // Each step of the wave loads a few planes, and then moves every sweep on by as many, each one
 // radius behind the sweep before. Planes are kept in rings that are all laid out alike: one for
 // each input, and a second for each swept array. Sweeps go back and forth between those two, so a
 // sweep finds nearly all that it reads and overwrites in the cache, where the one before left it.
+// In place there is no second ring, and each sweep moves the values back by one on every axis but
+// the last. It then overwrites what it has only just read.
 class Wave {
  public:
   Wave(const Tile& tile, const Pass& pass, std::span<const Blocks> inputs,
-       std::span<const Blocks> outputs, const Allocate& allocate)
+       std::span<const Blocks> outputs, const Allocate& allocate, Method method)
       : tile_(tile),
+        method_(method),
         pass_(pass),
         inputs_(inputs),
         outputs_(outputs),
         extents_(outputs.front().layout->spec().extents),
         axis_(tile.wave_axis),
+        planes_(method == Method::kByRows ? tile.planes
+                                          : round_up(tile.planes, detail::kRowsInRegisters)),
         loaded_(grown(tile.region, extents_, pass, pass.depth)) {
     make_rings(lay_out_rings(), allocate);
     for (int a = 0; a < kMaxRank; ++a)
@@ -69,11 +76,12 @@ class Wave {
     state_ = state;
     const Index lag = pass_.radius[axis_];
     const auto planes_from = [&](const Region& region, Index first) {
-      return slice(region, axis_, first, first + tile_.planes);
+      return slice(region, axis_, first, first + planes_);
     };
     for (Index front = loaded_.first[axis_];
-         front - pass_.depth * lag < end_of(tile_.region, axis_); front += tile_.planes) {
+         front - pass_.depth * lag < end_of(tile_.region, axis_); front += planes_) {
       load(planes_from(loaded_, front));
+      look_ahead(planes_from(loaded_, front + planes_));
       for (Index sweep = 1; sweep <= pass_.depth; ++sweep) {
         const Region needed = grown(tile_.region, extents_, pass_, pass_.depth - sweep);
         if (!compute(sweep, planes_from(needed, front - sweep * lag))) return std::nullopt;
@@ -84,11 +92,17 @@ class Wave {
     return last_error_;
   }
 
+  // Whether run() gave up because its method doesn't suit the body.
+  bool is_unsuited() const { return is_unsuited_; }
+
  private:
   struct Ring {
     std::byte* values = nullptr;
     Index element_size = 0;
+    Index moves = 0;  // In place: how often its values have moved.
   };
+
+  bool is_in_place() const { return method_ == Method::kInPlace; }
 
   // Tables and rows reach one radius beyond the loaded region, for what stands in at the edges.
   Index origin(int axis) const {
@@ -112,45 +126,56 @@ class Wave {
     row_origin_ = first - round_up(first - origin(kLastAxis), grain);
     Index size =
         round_up(end_of(loaded_, kLastAxis) + pass_.radius[kLastAxis] - row_origin_, grain);
+    Index move = 0;  // Across the wave, in places.
     for (int a = kLastAxis - 1; a >= 0; --a) {
       if (a == axis_) continue;
       make_table(a, size, loaded_.extents[a]);
-      size *= loaded_.extents[a];
+      const bool moves = is_in_place() && pass_.radius[a] > 0;
+      move += moves ? size : 0;
+      size *= loaded_.extents[a] + (moves ? 1 : 0);
     }
     size = round_up(size, kAlignment) + grain;  // Keeps planes out of each other's cache sets.
+    const Index kept = (pass_.depth + 1) * pass_.radius[axis_];
     const Index planes =
-        std::min(tile_.planes + (pass_.depth + 1) * pass_.radius[axis_], loaded_.extents[axis_]);
+        is_in_place() ? planes_ + 2 * kept : std::min(planes_ + kept, loaded_.extents[axis_]);
     make_table(axis_, size, planes);
-    return round_up(size * planes, kAlignment);
+    for (Index moves = 0; moves <= (is_in_place() ? pass_.depth : 0); ++moves) {
+      for (Index& place : moved_tables_.emplace_back(tables_[axis_]))
+        place +=
+            ((place < moves * size ? planes : 0) - moves) * size + (pass_.depth - moves) * move;
+    }
+    return round_up(size * planes + pass_.depth * move, kAlignment);
   }
 
   void make_rings(Index places, const Allocate& allocate) {
     constexpr Index kMargin = kSlack * sizeof(double);
     for (const Blocks& input : inputs_)
       rings_.push_back({nullptr, static_cast<Index>(input.element_size)});
-    for (std::size_t k = 0; k < outputs_.size(); ++k) rings_.push_back(rings_[k]);
+    for (std::size_t k = 0; k < outputs_.size() && !is_in_place(); ++k) rings_.push_back(rings_[k]);
     Index size = 2 * kMargin;
     for (const Ring& ring : rings_) size += places * ring.element_size;
     std::byte* next = allocate(size) + kMargin;
     for (Ring& ring : rings_) ring.values = std::exchange(next, next + places * ring.element_size);
-    rows_.resize(rings_.size());
+    rows_.resize(inputs_.size() + outputs_.size());
   }
 
-  const Ring& ring_after(Index sweep, std::size_t array) const {
+  Ring ring_after(Index sweep, std::size_t array) const {
+    if (is_in_place()) return {rings_[array].values, rings_[array].element_size, sweep};
     return rings_[sweep % 2 == 0 || array >= outputs_.size() ? array : inputs_.size() + array];
   }
 
   detail::SweptRows rows_of(const Ring& ring, const Point4& first) const {
-    return {ring.values,
-            {&tables_[0][first[0] - origin(0)], &tables_[1][first[1] - origin(1)],
-             &tables_[2][first[2] - origin(2)]}};
+    const auto from = [&](int a) {
+      return &(a == axis_ ? moved_tables_[ring.moves] : tables_[a])[first[a] - origin(a)];
+    };
+    return {ring.values, {from(0), from(1), from(2)}};
   }
 
   // Calls `visit(place, i, j, k)` for the first element of each of a box's rows, counted from its
   // corner.
   template <class Visit>
-  void for_each_row(const Region& box, Visit visit) const {
-    const auto places = rows_of({}, box.first).places;
+  void for_each_row(const Ring& ring, const Region& box, Visit visit) const {
+    const auto places = rows_of(ring, box.first).places;
     const Index first = box.first[kLastAxis] - row_origin_;
     const Point4 count = box.extents;
     for (Index i = 0; i < count[0]; ++i)
@@ -159,7 +184,7 @@ class Wave {
           visit(places[0][i] + places[1][j] + places[2][k] + first, i, j, k);
   }
 
-  // Calls `visit(in_block, in_ring, bytes, to_next_step)` for each run of a box that lies in one
+  // Calls `visit(in_block, in_ring, bytes)` for each run of a box that lies in one
   // block. From `axis` on, the box has still to be cut at the blocks' edges.
   template <class Visit>
   void for_each_run(const Blocks& blocks, const Ring& ring, const Region& box, Visit visit,
@@ -183,21 +208,38 @@ class Wave {
       corner += (inside[a] - held.first[a]) * stride;
     }
     const Index bytes = box.extents[kLastAxis] * ring.element_size;
-    const Index ahead = tile_.planes * strides[axis_];
-    for_each_row(box, [=](Index place, Index i, Index j, Index k) {
+    for_each_row(ring, box, [=](Index place, Index i, Index j, Index k) {
       visit(corner + i * strides[0] + j * strides[1] + k * strides[2],
-            ring.values + place * ring.element_size, bytes, ahead);
+            ring.values + place * ring.element_size, bytes);
     });
   }
 
   void load(const Region& box) const {
     if (is_empty(box)) return;
     for (std::size_t k = 0; k < inputs_.size(); ++k) {
-      for_each_run(inputs_[k], rings_[k], box, kCopyIn);
+      for_each_run(
+          inputs_[k], rings_[k], box,
+          [](const std::byte* from, std::byte* to, Index bytes) { std::memcpy(to, from, bytes); });
       fill_row_ends(rings_[k], box);
     }
     // What no sweep will write must be in both rings.
     for_each_fixed_part(box, [&](const Region& part) { copy_to_second_ring(part); });
+  }
+
+  // Runs lie too far apart for the processor to foresee, so the sweeps ask for the next step's.
+  void look_ahead(const Region& box) {
+    pieces_.clear();
+    upcoming_ = {};
+    if (is_empty(box)) return;
+    for (std::size_t k = 0; k < inputs_.size(); ++k) {
+      for_each_run(inputs_[k], rings_[k], box, [&](const std::byte* from, std::byte*, Index bytes) {
+        for (Index at = 0; at < bytes; at += detail::Upcoming::kPieceBytes)
+          pieces_.push_back(from + at);
+      });
+    }
+    const Index rows = pass_.depth * box.extents[0] * box.extents[1] * box.extents[2];
+    upcoming_ = {pieces_.data(), pieces_.data() + pieces_.size(),
+                 layout::divide_up(std::ssize(pieces_), rows)};
   }
 
   template <class Visit>
@@ -214,7 +256,7 @@ class Wave {
   void copy_to_second_ring(const Region& box) const {
     for (std::size_t k = 0; k < outputs_.size(); ++k) {
       const Index size = rings_[k].element_size;
-      for_each_row(box, [&](Index place, auto...) {
+      for_each_row(rings_[k], box, [&](Index place, auto...) {
         std::memcpy(ring_after(1, k).values + place * size, rings_[k].values + place * size,
                     box.extents[kLastAxis] * size);
       });
@@ -233,7 +275,7 @@ class Wave {
   void store_as(ElementType type, std::size_t array, const Region& box) const {
     for_each_run(outputs_[array], ring_after(pass_.depth, array), box,
                  [copy = copy_out_for(type), bypasses = tile_.bypasses_cache](
-                     std::byte* to, const std::byte* from, Index bytes, Index) {
+                     std::byte* to, const std::byte* from, Index bytes) {
                    copy(to, from, bytes, bypasses);
                  });
   }
@@ -249,7 +291,7 @@ class Wave {
         return;  // Then nothing reads it.
       with_size(ring.element_size, [&](auto size) {
         std::byte* const values = ring.values - box.first[kLastAxis] * size;
-        for_each_row(box, [=](Index place, auto...) {
+        for_each_row(ring, box, [=](Index place, auto...) {
           std::memcpy(values + (place + x) * size, values + (place + from) * size, size);
         });
       });
@@ -271,7 +313,11 @@ class Wave {
     if (!is_empty(moving)) {
       if (!std::ranges::equal(sweep_box(sweep, moving), pass_.radius, std::less_equal{}))
         return false;
-      if (worker::MathError::is_one(errno)) [[unlikely]]
+      const bool has_error = worker::MathError::is_one(errno);
+      // To find where errno was set, it must be possible to sweep a part twice.
+      is_unsuited_ |= has_error && is_in_place();
+      if (is_unsuited_) return false;
+      if (has_error) [[unlikely]]
         find_last_error(sweep, moving);
     }
     for (std::size_t k = 0; sweep < pass_.depth && k < outputs_.size(); ++k)
@@ -289,7 +335,12 @@ class Wave {
                          box.extents};
     for (int a = 0; a < kMaxRank; ++a)
       job.indices[a] = &indices_[a][box.first[a] - loaded_.first[a]];
+    job.upcoming = upcoming_;
+    job.in_registers = method_ != Method::kByRows && fills_register(box, outputs_.front());
+    const bool asked = job.in_registers;
     sweep_box_(job);
+    is_unsuited_ |= asked && !job.in_registers;
+    upcoming_ = job.upcoming;
     return job.reach;
   }
 
@@ -323,21 +374,44 @@ class Wave {
   }
 
   const Tile& tile_;
+  const Method method_;
   const Pass& pass_;
   const std::span<const Blocks> inputs_;
   const std::span<const Blocks> outputs_;
   const Point4 extents_;
-  const int axis_;  // The wave's.
+  const int axis_;      // The wave's.
+  const Index planes_;  // By which it moves at each step.
   const Region loaded_;
   Index row_origin_ = 0;  // The index, along the last axis, of a row's first place.
   std::array<std::vector<Index>, kLastAxis> tables_;  // What each index adds to a row's place.
+  std::vector<std::vector<Index>> moved_tables_;      // The wave's axis's, after so many moves.
   std::array<std::vector<Index>, kMaxRank> indices_;  // Of what is loaded, wrapped.
   std::vector<Ring> rings_;                           // The inputs', and then the second ones.
   std::vector<detail::SweptRows> rows_;               // The inputs', and then the outputs'.
+  std::vector<const std::byte*> pieces_;              // Of what the next step loads.
+  detail::Upcoming upcoming_;                         // Those that have not been asked for.
   const void* state_ = nullptr;
   void (*sweep_box_)(detail::SweepBox&) = nullptr;
   worker::MathError last_error_;
+  bool is_unsuited_ = false;
 };
+
+Method best_method(const Tile& tile, const Pass& pass, const Blocks& output,
+                   const detail::Kernel& kernel, const void* state) {
+  const int first_axis = kMaxRank - output.layout->spec().rank;
+  bool is_fixed = false;
+  for (int a = first_axis; a < kMaxRank; ++a) {
+    if (pass.radius[a] != 1) return Method::kByRows;
+    is_fixed |= pass.edges[a] == Edge::fixed;
+  }
+  if (tile.wave_axis < first_axis || !fills_register(tile.region, output)) return Method::kByRows;
+  const std::vector<detail::SweptRows> rows(pass.arrays.size());
+  detail::SweepBox empty{state, rows.data(), rows.data()};
+  empty.in_registers = true;
+  kernel.sweep[detail::vector_level()](empty);
+  if (!empty.in_registers) return Method::kByRows;
+  return is_fixed ? Method::kInRegisters : Method::kInPlace;  // No sweep would move what is fixed.
+}
 
 }  // namespace
 
@@ -346,7 +420,13 @@ std::optional<worker::MathError> sweep_tile(const Tile& tile, const Pass& pass,
                                             std::span<const Blocks> inputs,
                                             std::span<const Blocks> outputs,
                                             const Allocate& allocate) {
-  return Wave(tile, pass, inputs, outputs, allocate).run(kernel, state);
+  const Method method = best_method(tile, pass, outputs.front(), kernel, state);
+  if (method != Method::kByRows) {
+    Wave wave(tile, pass, inputs, outputs, allocate, method);
+    if (const auto error = wave.run(kernel, state); !wave.is_unsuited()) return error;
+    errno = 0;
+  }
+  return Wave(tile, pass, inputs, outputs, allocate, Method::kByRows).run(kernel, state);
 }
 
 }  // namespace tarn::stencil_form

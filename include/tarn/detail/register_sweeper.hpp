@@ -1,0 +1,172 @@
+// Sweeps a stencil of radius 1 several rows at once, with their values in AVX-512's 32 registers.
+#pragma once
+
+#include <cstring>
+#include <utility>
+
+#include "tarn/detail/sweep_box.hpp"
+#include "tarn/detail/unchanged.hpp"
+#include "tarn/detail/vectors.hpp"
+
+namespace tarn {
+template <class T, int Rank>
+class Neighbourhood;
+}  // namespace tarn
+
+namespace tarn::detail {
+
+inline constexpr int kRegisterBytes = 64;
+inline constexpr int kRowsInRegisters = 3;  // More need more pointers than there are registers.
+
+// An element's neighbours, each in the same lane of a vector of its own.
+template <class T, int Rank>
+struct Gathered {
+  static constexpr Index kLanes = kRegisterBytes / sizeof(T);
+  static constexpr Index kLayers = Rank == 3 ? 3 : 1;
+
+  const T* centre = nullptr;
+  bool* varies = nullptr;  // Set if an offset is not a constant, which makes this slow.
+  bool is_used = false;    // Or else the neighbours are read from their rows.
+
+  T at(Index k, Index x) const { return at(0, k, x); }
+  T at(Index j, Index k, Index x) const {
+    if (j < -1 || j > 1 || k < -1 || k > 1 || x < -1 || x > 1) [[unlikely]]
+      refuse_reach();
+    const Index which = (k * kLayers + j) * 3 + x;
+    if (!__builtin_constant_p(which)) *varies = true;
+    return centre[which * kLanes];
+  }
+};
+
+// Each vector is loaded once for all the rows, and shifted to give the neighbours along its own.
+// No place is loaded after a store to it, so a result may overwrite the element that is one before
+// it on every axis but the last. Rows must fill a vector.
+template <int Rank, class Body, class T>
+class RegisterSweeper {
+ public:
+  RegisterSweeper(const Body& body, const SweepBox& box)
+      : body_(body), box_(box), input_(*box.inputs), output_(*box.outputs) {
+    copy_padding(body_, &body);
+  }
+
+  const Body& body() const { return body_; }
+
+  // Returns whether that suited the body. If not, another way would be quicker.
+  bool run(Upcoming& upcoming) {
+    for (Index j = 0; j < (Rank == 3 ? box_.count[1] : 1); ++j) {
+      Index k = 0;
+      for (; k + kRowsInRegisters <= box_.count[2]; k += kRowsInRegisters) {
+        upcoming.ask_with(kRowsInRegisters);
+        sweep_rows<kRowsInRegisters>(j, k);
+      }
+      for (; k < box_.count[2]; ++k) sweep_rows<1>(j, k);
+    }
+    return !varies_;
+  }
+
+ private:
+  using Vector = typename VectorOf<T, kRegisterBytes>::Type;
+  static constexpr int kLanes = Gathered<T, Rank>::kLanes;
+  static constexpr int kLayers = Gathered<T, Rank>::kLayers;
+
+  // A loop that is gone before the compiler decides what stays in registers.
+  template <int kCount, class Function>
+  static void each(Function function) {
+    [&]<int... I>(std::integer_sequence<int, I...>) { (function(I), ...); }
+    (std::make_integer_sequence<int, kCount>{});
+  }
+
+  // For a shuffle, g++ 12 takes an instruction that overwrites an operand, and runs out of
+  // registers.
+  template <int kBytes>
+  [[TARN_WIDE_TARGET]] static void shift(const Vector& low, const Vector& high, Vector& to) {
+    Vector result;  // Straight to memory, it would be computed even if nothing reads it.
+    asm("valignd {%3, %1, %2, %0|%0, %2, %1, %3}"
+        : "=v"(result)
+        : "v"(low), "v"(high), "n"(kBytes / 4));
+    to = result;
+  }
+
+  // Gathers every neighbour with `fetch(row, offset, vector)`. The compiler drops those that the
+  // body doesn't use.
+  template <int kRows, class Fetch>
+  void compute(Index j, Index k, Index x, Fetch fetch, Vector* results) {
+    constexpr int kNeighbours = 3 * kLayers * (kRows + 2);
+    alignas(kRegisterBytes) T gathered[kNeighbours * kLanes];
+    each<kNeighbours>(
+        [&](int n) { fetch(n / 3, n % 3 - 1, *reinterpret_cast<Vector*>(gathered + n * kLanes)); });
+    each<kRows>([&](int row) {
+      const T* const centre = gathered + (3 * (kLayers * (row + 1) + kLayers / 2) + 1) * kLanes;
+      alignas(kRegisterBytes) T result[kLanes];
+#pragma GCC unroll 1
+      for (Index lane = 0; lane < kLanes; ++lane) {
+        Point4 unused{};
+        store_results(body()(Neighbourhood<T, Rank>(box_, input_, {0, j, k + row, x + lane}, unused,
+                                                    {centre + lane, &varies_, true})),
+                      std::index_sequence<0>{}, result[lane]);
+      }
+      results[row] = *reinterpret_cast<const Vector*>(result);
+    });
+  }
+
+  template <int kRows>
+  void sweep_rows(Index j, Index k) {
+    constexpr int kRead = kLayers * (kRows + 2);
+    const T* from[kRead];
+    T* to[kRows];
+    each<kRead>([&](int n) {
+      from[n] = reinterpret_cast<const T*>(input_.values) +
+                input_.places[1][j + n % kLayers - kLayers / 2] +
+                input_.places[2][k + n / kLayers - 1];
+    });
+    each<kRows>([&](int row) {
+      to[row] =
+          reinterpret_cast<T*>(output_.values) + output_.places[1][j] + output_.places[2][k + row];
+    });
+    const auto load = [&](int n, Index x, Vector& vector) {
+      std::memcpy(&vector, from[n] + x, sizeof vector);
+    };
+    const auto put = [&](Index x, const Vector* results) {
+      each<kRows>([&](int row) { std::memcpy(to[row] + x, &results[row], sizeof(Vector)); });
+    };
+
+    // The ends overlap the aligned vectors between them, so they are read first and written last.
+    const Index last = box_.first + box_.count[3] - kLanes;
+    alignas(kRegisterBytes) Vector ends[2][kRows];
+#pragma GCC unroll 1
+    for (int end = 0; end < 2; ++end) {
+      const Index x = end == 0 ? box_.first : last;
+      const auto fetch = [&](int n, int offset, Vector& vector) { load(n, x + offset, vector); };
+      compute<kRows>(j, k, x, fetch, ends[end]);
+    }
+
+    Index x = (box_.first + kLanes) & -kLanes;
+    alignas(kRegisterBytes) Vector before[kRead], here[kRead], after[kRead], results[kRows];
+    each<kRead>([&](int n) { load(n, x - kLanes, before[n]), load(n, x, here[n]); });
+    const auto fetch = [&](int n, int offset, Vector& vector) {
+      if (offset < 0) return shift<kRegisterBytes - sizeof(T)>(before[n], here[n], vector);
+      if (offset > 0) return shift<sizeof(T)>(here[n], after[n], vector);
+      // A row that is not being swept is seldom shifted, and then needs no register.
+      const bool is_swept = n % kLayers == kLayers / 2 && n >= kLayers && n < kRead - kLayers;
+      if (!is_swept) return load(n, x, vector);
+      vector = here[n];
+    };
+#pragma GCC unroll 1
+    for (; x < last; x += kLanes) {
+      each<kRead>([&](int n) { load(n, x + kLanes, after[n]); });
+      compute<kRows>(j, k, x, fetch, results);
+      put(x, results);
+      each<kRead>([&](int n) { before[n] = here[n], here[n] = after[n]; });
+    }
+    put(box_.first, ends[0]);
+    put(last, ends[1]);
+  }
+
+  Body body_;
+  const SweepBox box_;
+  const SweptRows input_;
+  const SweptRows output_;
+  bool varies_ = false;
+};
+
+}  // namespace tarn::detail
