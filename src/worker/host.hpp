@@ -34,6 +34,7 @@ struct Host {
   // What the loop's thread has measured in earlier launches.
   placement::Links links;
   std::map<const detail::Kernel*, float> record_ns;
+  std::map<const detail::Kernel*, workspace::WritingHabit> habits;
 };
 
 }  // namespace tarn::worker

@@ -20,11 +20,19 @@ struct Idle {
   TARN_FIELDS()
 };
 
+// Lets a loop's finished blocks be uploaded when they have to leave memory.
+struct SavePlan {
+  CallId transaction;      // That will save its step.
+  bool ends_step = false;  // If not, only the blocks of a body that has the habit of writing last.
+  TARN_FIELDS(transaction, ends_step)
+};
+
 struct Loop {
   catalog::LayoutSpec layout;
   std::vector<std::pair<GroupId, NodeId>> runners;  // Where each group's iterations start.
   std::optional<stencil_form::Pass> stencil;
-  TARN_FIELDS(layout, runners, stencil)
+  std::optional<SavePlan> save;
+  TARN_FIELDS(layout, runners, stencil, save)
 };
 
 // `on` outside a body.

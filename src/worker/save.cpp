@@ -35,11 +35,16 @@ struct Encoded {
   bool uses_old = false;
   Buffer blob;  // Empty for a patch.
   blocks::Patch patch;
+  std::optional<BlobId> uploaded;  // In place of either.
+  workspace::Page page;            // That `blob` can stand in for, if the workspace goes on.
+  std::uint64_t checksum = 0;      // Of `blob`, if there is such a page.
 };
 
 struct Unsent {
   BlobId id;
   Buffer bytes;
+  workspace::Page page;
+  std::uint64_t checksum = 0;
 };
 
 class Save : public std::enable_shared_from_this<Save> {
@@ -122,8 +127,10 @@ class Save : public std::enable_shared_from_this<Save> {
 
   // A save that the program does not wait for takes the time that bodies leave, and otherwise about
   // a tenth of a core. It needs threads of its own, as a thread can't raise its priority again.
+  // Beyond memory, a replay costs too much for a finished step to be left unsaved.
   void offload(Task work, Task then) {
-    if (!request_.overlapped) return host_.loop.offload(std::move(work), std::move(then));
+    if (!request_.overlapped || host_.cache.pager().is_paging())
+      return host_.loop.offload(std::move(work), std::move(then));
     static auto* const threads = new asio::thread_pool(host_.threads + kTasksOnDisk);
     asio::post(*threads,
                [&loop = host_.loop, work = std::move(work), then = std::move(then)]() mutable {
@@ -147,12 +154,21 @@ class Save : public std::enable_shared_from_this<Save> {
       block.patch.values.push_back(value);
     }
     if (change->whole.empty()) return;
+    if (const auto early = change->whole.claim_upload();
+        early && early->id().call == request_.transaction && early->is_durable()) {
+      block.uploaded = early->id();
+      return;
+    }
     const Result<Buffer> whole =
         is_small_ ? change->whole.hold() : change->whole.encoded(array.shape, encoder);
     block.status = whole.status();
     if (!whole.ok()) return;
     if (!is_small_) {
       block.blob = *whole;
+      if (request_.overlapped && host_.cache.pager().is_paging()) {
+        block.page = change->whole.loose();
+        block.checksum = storage::checksum_of(whole->bytes());
+      }
       return;
     }
     for (std::uint32_t offset = 0; offset < array.shape.elements(); ++offset) {
@@ -179,6 +195,10 @@ class Save : public std::enable_shared_from_this<Save> {
         writes_[group]
             .try_emplace(array.spec.id, blocks::ArrayWrites{array.spec.id, array.shape})
             .first->second;
+    if (block.uploaded) {
+      writes.replaced.emplace_back(number, *block.uploaded);
+      return;
+    }
     if (block.blob.empty()) {
       writes.patched.emplace_back(number, std::move(block.patch));
       return;
@@ -186,14 +206,20 @@ class Save : public std::enable_shared_from_this<Save> {
     const BlobId blob{request_.transaction, std::uint64_t{block.key.first} << 32 | number};
     writes.replaced.emplace_back(number, blob);
     bytes_uploading_ += block.blob.size() + store::kBytesOfUploadState;
-    const Unsent before = std::exchange(newest_[group], {blob, std::move(block.blob)});
+    const Unsent before = std::exchange(
+        newest_[group], {blob, std::move(block.blob), std::move(block.page), block.checksum});
     if (done_ && !before.bytes.empty()) upload(group, before, Sequel::kMoreSoon);
   }
 
   void upload(GroupId group, const Unsent& blob, Sequel sequel) {
     ++calls_;
-    auto done = [self = shared_from_this(),
+    auto done = [self = shared_from_this(), key = storage::BlobKey{group, blob.id},
+                 page = blob.page, checksum = blob.checksum,
                  size = blob.bytes.size()](const Result<Nothing>& result) {
+      if (result.ok() && !page.empty()) {
+        page.note_uploaded(
+            std::make_shared<workspace::Upload>(self->host_.cache.uploader(), key, checksum));
+      }
       self->bytes_uploading_ -= size + store::kBytesOfUploadState;
       self->answered(result.status());
     };

@@ -69,6 +69,7 @@ std::vector<Setting> settings() {
       {"Threads", 4, "random"},
       {"SmallMemory", 3, "adaptive", 2, "64M", "160M"},
       {"SmallDisks", 3, "adaptive", 2, "4G", "128M"},
+      {"EarlyUploads", 3, "adaptive", 2, "16M"},
       {"Callers", 3},
       {"ManyNodes", 16, "adaptive", 1},
       {"Faults", 4, "ship"},

@@ -36,8 +36,8 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   // Whose call it is, and the right to any arrays.
   add(blocks::Stage{.transaction = call}, blocks::Prepare{}, blocks::CommitAlone{},
       blocks::Decide{}, blocks::Resolve{}, blocks::Forget{}, blocks::Lock{}, blocks::Unlock{},
-      blocks::Settle{}, blocks::Renew{.calls = {call}}, blobs::Upload{}, catalog::Change{},
-      catalog::Settle{});
+      blocks::Settle{}, blocks::Renew{.calls = {call}}, blobs::Upload{}, blobs::ReadBack{},
+      catalog::Change{}, catalog::Settle{});
   // Whose program it is.
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.

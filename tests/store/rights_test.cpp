@@ -222,6 +222,16 @@ TEST_F(Rights, AUserCantSpeakForAnothersCall) {
   EXPECT_THAT(get(ann, array, kGuardedGroup), Gives(8));
 }
 
+TEST_F(Rights, AnUploadIsGivenBackOnlyToWhoeverMadeIt) {
+  const Transaction transaction = ann.client.begin(kGuardedGroup);
+  const blobs::BlobKey key{kGuardedGroup, {transaction.id, 0}};
+  const blobs::Blob blob = blobs::Blob::of(Buffer::adopt(std::string("unsaved")));
+  ASSERT_EQ(send(ann, blobs::Upload{key, blob}), Code::kOk);
+  EXPECT_EQ(send(ann, blobs::ReadBack{key, blob.checksum}), Code::kOk);
+  EXPECT_EQ(send(ann, blobs::ReadBack{key, blob.checksum + 1}), Code::kNotFound);
+  EXPECT_EQ(send(bob, blobs::ReadBack{key, blob.checksum}), Code::kDenied);
+}
+
 TEST_F(Rights, AUserCantSendWhatIsForNodes) {
   EXPECT_EQ(send(ann, blobs::Fetch{}), Code::kDenied);
   EXPECT_EQ(send(ann, blobs::Copy{}), Code::kDenied);

@@ -69,8 +69,9 @@ struct Sweeps {
         worker::address_of(by_tiles), pass(), {}, swept.spec.layout.extents, packed};
     for (const Slot slot : stencil.arrays)
       sweep.types.push_back(library::array_in(program, slot)->spec.type);
-    return {loops::Operation::Loop{swept.spec.layout},
-            library::job_for(by_elements, sweep.packed(), settings)};
+    return {.kind = loops::Operation::Loop{swept.spec.layout},
+            .job = library::job_for(by_elements, sweep.packed(), settings),
+            .has_sequel = stencil.sweeps > 1};
   }
 
   loops::Operation by_tiles_for(Index sweeps) const {
@@ -79,6 +80,7 @@ struct Sweeps {
                             program.connection->worker_memory_bytes());
     loops::Operation operation{loops::Operation::Loop{swept.spec.layout, deep, sweeps},
                                library::job_for(by_tiles, packed, settings)};
+    operation.has_sequel = sweeps == 1 && stencil.sweeps > 1;
     operation.serial_substitute = worker::address_of(by_elements);
     return operation;
   }

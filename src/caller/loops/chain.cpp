@@ -45,6 +45,7 @@ Status Chain::check_room(const Step& step, std::size_t bytes) const {
 
 Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise) {
   const auto admit = [&] {
+    operation.ends_step |= step.rerunnable && !operation.has_sequel;
     step.log.share_globals(operation);
     return check_room(step, operation.bytes());
   };
@@ -52,6 +53,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   Duration spent{};
   const auto attempt = [&](WorkerGroup& worker_group) {
     const Time began = program_.connection->loop().now();
+    worker_group.transactions().serve(step);
     Outcome ran = run_operation(worker_group, operation, step.number);
     spent = program_.connection->loop().now() - began;
     if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
@@ -136,8 +138,11 @@ Status Chain::save(Step& step) {
     return commit(program_, worker_group, basis, step, after, committed);
   };
   Status status = step.fate;
-  if (!step.log.empty() || !step.name.empty() || step.follows)
+  if (!step.log.empty() || !step.name.empty() || step.follows) {
     status = runner_.run(lock, step, attempt).status;
+  } else if (runner_.workspace()) {
+    runner_.workspace()->transactions().take(step);  // It has uploaded nothing.
+  }
   if (!status.ok()) runner_.doom_from(step, status);
   if (committed != CallId{}) footing_.basis().own.push_back(committed);
   steps_.all.pop_front();

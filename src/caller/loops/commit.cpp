@@ -7,6 +7,7 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
   const worker::Outcome& effects = step.log.effects();
   Connection& connection = *program.connection;
   const std::set<GroupId>& groups = effects.groups_written;
+  const auto early = worker_group.transactions().take(step);
   if (groups.empty() && step.name.empty()) return {.status = basis.validate(program, effects.read)};
 
   const GroupId home =
@@ -14,8 +15,11 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
                      : *std::next(groups.begin(),
                                   static_cast<std::ptrdiff_t>(step.number + basis.arrays.slots) %
                                       std::ssize(groups));
-  const store::Transaction transaction = *connection.ask<store::Transaction>(
-      [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
+  const store::Transaction transaction =
+      early && early->can_commit
+          ? early->transaction
+          : *connection.ask<store::Transaction>(
+                [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
   worker::SaveStep::Reply saved{.depends_on = effects.read};
   worker::Outcome outcome =
       worker_group.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);

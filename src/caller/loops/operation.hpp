@@ -47,6 +47,9 @@ struct Operation {
   KeptGlobals kept_globals;  // In place of the job's, while a step keeps it.
   ambient::UsedFiles files;  // That its first run used, likewise.
   bool is_replay = false;
+  bool has_sequel = false;  // It is not the last part of its loop.
+  // No later operation of its step writes its blocks again, so they may be uploaded at once.
+  bool ends_step = false;
 
   bool can_be_serial() const {
     const auto* loop = std::get_if<Loop>(&kind);

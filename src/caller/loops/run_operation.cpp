@@ -33,11 +33,18 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
             .emplace_back(group, workers.node_for(serial && !in_segments ? groups[0] : group))
             .second);
   std::ranges::sort(loop.runners);
-  if (!loop.stencil) return workers.launch(std::move(loop), runners, operation.job, step, serial);
+  std::optional<worker::SavePlan> save;
+  if (const std::optional<CallId> transaction = workers.transactions().open(groups))
+    save = {*transaction, operation.ends_step};
+  if (!loop.stencil) {
+    loop.save = save;
+    return workers.launch(std::move(loop), runners, operation.job, step, serial);
+  }
   Outcome outcome;
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;
        left -= loop.stencil->depth) {
     loop.stencil->depth = std::min(loop.stencil->depth, left);
+    if (loop.stencil->depth == left) loop.save = save;
     outcome.append(workers.launch(loop, runners, operation.job, step));
   }
   return outcome;

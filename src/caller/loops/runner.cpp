@@ -212,6 +212,7 @@ Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Turn& turn) {
 // Gives nothing if the workspace now holds the step.
 std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& workspace) {
   step.log.begin_replay();
+  workspace.transactions().serve(step);
   for (std::size_t position = 0, size = step.log.size(); position < size;) {
     Operation operation = step.log.next_replay(position);
     for (int k = 0; k < table_refusals_; ++k)

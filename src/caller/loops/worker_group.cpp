@@ -42,7 +42,8 @@ WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
       snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
-      least_patience_(least_patience) {
+      least_patience_(least_patience),
+      transactions_(program, arrays, map_->members.size()) {
   program_.workers.meter().open();
 }
 
@@ -56,6 +57,9 @@ WorkerGroup::~WorkerGroup() {
   Closings::Closing closing{snapshot_.spec().id, incarnations_.program, std::move(nodes)};
   const Duration age = program_.connection->loop().now() - made_;
   if (has_failed_ || age > kLongestPutOff) {
+    std::set<GroupId> groups;
+    for (const auto& [group, home] : snapshot_.spec().homes) groups.insert(group);
+    transactions_.abandon(groups);
     program_.closings.send(closing);
   } else {
     program_.closings.put_off(std::move(closing), std::max(age, kShortestPutOff));

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "caller/loops/early_transactions.hpp"
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
 
@@ -42,6 +43,7 @@ class WorkerGroup {
   const catalog::ClusterMap& map() const { return *map_; }
   const workspace::Snapshot& snapshot() const { return snapshot_; }
   placement::Holders& holders() { return holders_; }
+  EarlyTransactions& transactions() { return transactions_; }
   Incarnations incarnations() const;
   NodeId node_for(GroupId group) const;
   // Whether it holds something that a stand-in would lack.
@@ -86,6 +88,7 @@ class WorkerGroup {
   const Slot slots_;
   const std::uint64_t most_blocks_;
   const Duration least_patience_;
+  EarlyTransactions transactions_;
   const Time made_ = program_.connection->loop().now();
   bool has_failed_ = false;  // In a launch, whose bodies may still be running.
   std::atomic<Duration> stake_{};

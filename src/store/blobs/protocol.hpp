@@ -38,6 +38,18 @@ struct Upload {
   TARN_FIELDS(key, blob, sequel)
 };
 
+// Gives an upload back, from any replica of the group. Only its own user may ask, and the checksum
+// shows that the sender has had the bytes. kNotFound if it is another, or the blob is deleted.
+struct ReadBack {
+  static constexpr net::Method kMethod = 203;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Buffer;
+
+  BlobKey key;
+  std::uint64_t checksum = 0;
+  TARN_FIELDS(key, checksum)
+};
+
 struct NodeStatus {
   std::uint64_t bytes_written = 0;  // Since the node started.
   std::uint64_t bytes_held = 0;     // On the disk, in whole pages.

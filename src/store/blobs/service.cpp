@@ -39,6 +39,7 @@ struct Service::Parts {
         replica{self, transport, store, std::move(members_of), options} {}
 
   void serve_peers();
+  void read_back(const ReadBack& request, Done<Buffer> done);
   Result<std::vector<BlobId>> list_unreferenced(const ListUnreferenced& request) const;
   // Gives the blobs that too few voters hold.
   void find_too_few(GroupId group, std::vector<BlobId> blobs,
@@ -72,6 +73,15 @@ void Service::Parts::serve_peers() {
                            [this](NodeId, ListLacking list, const Done<std::vector<BlobId>>& done) {
                              done(lacking_of(replica, list.group, std::move(list.blobs)));
                            });
+}
+
+void Service::Parts::read_back(const ReadBack& request, Done<Buffer> done) {
+  if (Status status = replica.check_member(request.key.group); !status.ok()) return done(status);
+  reads.get(request.key, [request, done = std::move(done)](const Result<Blob>& blob) {
+    if (blob.ok() && blob->checksum == request.checksum) return done(blob->bytes);
+    if (!blob.ok() && blob.code() != Code::kNotFound) return done(blob.status());
+    done(fault(Code::kNotFound, "group {} has no such upload", number(request.key.group)));
+  });
 }
 
 Result<std::vector<BlobId>> Service::Parts::list_unreferenced(
@@ -126,6 +136,9 @@ Status Service::start() {
   net::Transport& transport = parts_->replica.transport;
   net::serve<Upload>(transport, [this](const net::Caller&, Upload upload, Done<> done) {
     parts_->uploads.start(std::move(upload), std::move(done));
+  });
+  net::serve<ReadBack>(transport, [this](const net::Caller&, ReadBack request, Done<Buffer> done) {
+    parts_->read_back(request, std::move(done));
   });
   net::serve<GetStatus>(transport, [this](const net::Caller&, GetStatus,
                                           const Done<NodeStatus>& done) { done(status()); });

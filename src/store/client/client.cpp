@@ -237,6 +237,10 @@ void Client::upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel 
   parts_->replicas.upload({group, blob}, std::move(encoded), sequel, std::move(done));
 }
 
+void Client::read_back(const storage::BlobKey& key, std::uint64_t checksum, Done<Buffer> done) {
+  parts_->replicas.read_back({key, checksum}, std::move(done));
+}
+
 void Client::stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,
                    Done<Staged> done) {
   store::stage(parts_->cluster, transaction, group, std::move(writes), std::move(done));

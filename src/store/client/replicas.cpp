@@ -61,6 +61,14 @@ void Replicas::read(const blocks::Read& request, Done<blocks::Read::Reply> done)
   start_pass(std::make_shared<Call>(Call{request.group, net::request({}, request), true, check}));
 }
 
+void Replicas::read_back(const blobs::ReadBack& request, Done<Buffer> done) {
+  auto parse = [done = std::move(done)](Result<Buffer> bytes) {
+    done(net::parse<Buffer>(std::move(bytes)));
+  };
+  start_pass(
+      std::make_shared<Call>(Call{request.key.group, net::request({}, request), true, parse}));
+}
+
 void Replicas::upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done) {
   queued_.push_back({key, std::move(encoded), sequel, std::move(done)});
   start_uploads();

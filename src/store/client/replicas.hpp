@@ -17,6 +17,7 @@ class Replicas {
   explicit Replicas(Cluster& cluster) : cluster_(cluster) {}
 
   void read(const blocks::Read& request, Done<blocks::Read::Reply> done);
+  void read_back(const blobs::ReadBack& request, Done<Buffer> done);
   // Uploads wait their turn here, so that a bounded number of bytes is in flight.
   void upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done);
 

@@ -67,8 +67,9 @@ struct Demand {
   void add(const blocks::Forget& request) { calls.push_back(request.transaction); }
   void add(const blocks::Unlock& request) { calls.push_back(request.id); }
   void add(const blocks::Renew& request) { calls = request.calls; }
-  // A blob can be read only through an array, and only its own transaction can put it in one.
+  // Others can read a blob only through an array, and only its own transaction can put it in one.
   void add(const blobs::Upload& request) { calls.push_back(request.key.id.call); }
+  void add(const blobs::ReadBack& request) { calls.push_back(request.key.id.call); }
   void add(const catalog::Change& request) { calls.push_back(request.call); }
   void add(const catalog::Settle& request) { calls.push_back(request.call); }
 };
@@ -94,6 +95,7 @@ std::pair<net::Method, Rule> open_to_all() {
 
 Rule rule_for(net::Method method) {
   const std::map<net::Method, Rule> rules{examined<blobs::Upload>(),
+                                          examined<blobs::ReadBack>(),
                                           examined<blocks::Element>(),
                                           examined<blocks::Observe>(),
                                           examined<blocks::Poll>(),

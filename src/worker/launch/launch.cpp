@@ -53,6 +53,7 @@ void Launch::begin() {
   blocks_.begin();
   writes_.forecast();
   const auto* loop = std::get_if<Loop>(&message_.kind);
+  if (loop != nullptr && loop->save) writes_.expect(*loop->save);
   if (loop == nullptr || !loop->stencil) return;
   sweeps_ = std::make_unique<Sweeps>(*this, *loop);
   sweeps_->fetch_halos();

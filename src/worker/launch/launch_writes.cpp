@@ -37,13 +37,18 @@ void LaunchWrites::forecast() {
   launch_.pager().heed(forecast_);
 }
 
+void LaunchWrites::expect(const SavePlan& plan) {
+  Host& host = launch_.host();
+  save_ = {plan.transaction, host.self.node, plan.ends_step, &host.habits[&launch_.kernel()]};
+}
+
 Result<std::shared_ptr<workspace::Draft>> LaunchWrites::draft(const BlockKey& key) {
   written_slots_ |= mark_of(key.first);
   {
     const std::lock_guard lock(mutex_);
     assigned_.insert(key);
   }
-  return launch_.workspace().draft(key, launch_.message().turn);
+  return launch_.workspace().draft(key, launch_.message().turn, save_);
 }
 
 Result<workspace::DenseWrites> LaunchWrites::dense_writes(const BlockKey& key) {
@@ -63,7 +68,7 @@ Status LaunchWrites::keep(workspace::BlockWrites writes) {
     const std::lock_guard lock(mutex_);
     assigned_.emplace(writes.slot, writes.block);
   }
-  return launch_.workspace().add_writes(std::move(writes), launch_.message().turn);
+  return launch_.workspace().add_writes(std::move(writes), launch_.message().turn, save_);
 }
 
 void LaunchWrites::report(Outcome& outcome) {

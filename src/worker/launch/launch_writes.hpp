@@ -11,6 +11,7 @@
 namespace tarn::worker {
 
 class Launch;
+struct SavePlan;
 
 // Any thread may call it. A fault gives the launch up, except in keep().
 class LaunchWrites {
@@ -20,6 +21,8 @@ class LaunchWrites {
 
   // On the loop's thread, as the launch begins: lets the pager foresee how much it will write.
   void forecast();
+  // Likewise, if its blocks may be uploaded before the save.
+  void expect(const SavePlan& plan);
 
   // Space for this launch's own elements of a block of this home. It is held as by
   // LaunchBlocks::hold().
@@ -38,6 +41,7 @@ class LaunchWrites {
   Launch& launch_;
   std::atomic<std::uint64_t> written_slots_ = 0;  // On this worker. Some share a bit.
   std::shared_ptr<workspace::SpillForecast> forecast_;
+  std::optional<workspace::ExpectedSave> save_;
   std::mutex mutex_;
   absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
 };

@@ -68,6 +68,8 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
       if (tile.region.first[tile.wave_axis] != band) of_band.clear();
       band = tile.region.first[tile.wave_axis];
       tiles_.push_back(tile);
+      if (loop.save)
+        for (const BlockNumber block : swept.layout.blocks_in(tile.region)) ++tiles_left_[block];
       halos_.push_back(halos_of(tile, of_band));
     }
   }
@@ -206,7 +208,20 @@ Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
                                                     std::span(blocks).last(pass_.swept), allocate);
   if (!error) return Result::kBeyondRadius;
   latest = std::max(latest, *error);
+  if (!tiles_left_.empty()) finish_blocks(tile);
   return Result::kSwept;
+}
+
+void Sweeps::finish_blocks(const Tile& tile) {
+  std::vector<BlockNumber> blocks =
+      launch_.array(pass_.arrays.front()).layout.blocks_in(tile.region);
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(blocks, [this](BlockNumber block) { return --tiles_left_.at(block) > 0; });
+  }
+  for (const Slot slot : std::span(pass_.arrays).first(pass_.swept))
+    for (const BlockNumber block : blocks)
+      launch_.workspace().finish_draft({slot, block}, launch_.message().turn.launch);
 }
 
 }  // namespace tarn::worker

@@ -11,6 +11,7 @@
 #include "worker/workspace/array.hpp"
 #include "worker/workspace/pager.hpp"
 #include "worker/workspace/patch_budget.hpp"
+#include "worker/workspace/uploads.hpp"
 
 namespace tarn::workspace {
 
@@ -22,6 +23,7 @@ class BlockCache {
       : loop_(loop), store_(store), pager_(pager), memory_bytes_(memory_bytes) {}
 
   Pager& pager() const { return pager_; }
+  Uploader& uploader() { return uploader_; }
   PatchRoom& patch_room() { return patch_room_; }
   std::size_t memory_bytes() const { return memory_bytes_; }
   // The most that it keeps just now.
@@ -55,6 +57,7 @@ class BlockCache {
   store::Client& store_;
   Pager& pager_;
   const std::size_t memory_bytes_;
+  Uploader uploader_{loop_, store_};
   PatchRoom patch_room_;
 
   std::mutex mutex_;

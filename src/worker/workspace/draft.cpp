@@ -59,11 +59,13 @@ struct Draft::Opening {
   BlockMemory marks;
 };
 
-Draft::Draft(const OpenArray& array, BlockNumber block, Pager& pager)
+Draft::Draft(const OpenArray& array, BlockNumber block, Pager& pager,
+             std::shared_ptr<Upload> upload)
     : array_(array),
       pager_(pager),
       extents_(array.layout.indices_of(block).count),
-      size_(detail::Lattice{.count = extents_}.size()) {}
+      size_(detail::Lattice{.count = extents_}.size()),
+      upload_(std::move(upload)) {}
 
 Result<DenseWrites> Draft::open() {
   const std::lock_guard lock(mutex_);
@@ -97,6 +99,11 @@ Status Draft::put(const BoxWrite& box) {
   return {};
 }
 
+void Draft::finish() {
+  const std::lock_guard lock(mutex_);
+  if (upload_) values_.plan_upload(std::exchange(upload_, nullptr));
+}
+
 std::size_t Draft::count_written() {
   const std::lock_guard lock(mutex_);
   return openings_ == 0 ? written_ : count_marks(marks_.hold_at_once().bytes());
@@ -111,7 +118,9 @@ void Draft::close(const BlockMemory& marks) {
   const std::lock_guard lock(mutex_);
   if (--openings_ > 0) return;
   written_ = count_marks(marks.bytes());
-  if (written_ == size_) marks_ = {};
+  if (written_ != size_) return;
+  marks_ = {};
+  if (upload_) values_.plan_upload(std::exchange(upload_, nullptr));
 }
 
 }  // namespace tarn::workspace

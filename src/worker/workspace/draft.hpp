@@ -39,12 +39,15 @@ class DenseWrites {
 // Several threads may fill it at once. Members that can fail may wait for the disk.
 class Draft : public std::enable_shared_from_this<Draft> {
  public:
-  Draft(const OpenArray& array, BlockNumber block, Pager& pager);
+  // If there is an `upload`, the finished block goes there when it leaves memory.
+  Draft(const OpenArray& array, BlockNumber block, Pager& pager, std::shared_ptr<Upload> upload);
 
   Result<DenseWrites> open();
   // For a writer that sees to every element, and so needs no marks.
   Result<BlockMemory> open_whole();
   Status put(const BoxWrite& box);
+  // Says that every element has its value. Marks say so by themselves.
+  void finish();
 
   // These are for when the writing has ended.
   std::size_t count_written();
@@ -63,6 +66,7 @@ class Draft : public std::enable_shared_from_this<Draft> {
   const std::size_t size_;
 
   std::mutex mutex_;
+  std::shared_ptr<Upload> upload_;
   Page values_;
   Page marks_;  // Empty if nothing is written, or everything.
   std::size_t openings_ = 0;

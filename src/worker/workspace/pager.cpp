@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/os/process.hpp"
+#include "worker/workspace/uploads.hpp"
 
 namespace tarn::workspace {
 namespace {
@@ -19,6 +20,7 @@ constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max() / 2;
 constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
 // A thread holds a few blocks, while others are being read and decoded, or encoded and written.
 constexpr std::size_t kBytesPerThread = std::size_t{16} << 20;
+constexpr std::size_t kMostBytesUploadedAtOnce = std::size_t{32} << 20;
 constexpr std::size_t kMostAskedAhead = 16;
 constexpr Duration kUpkeepInterval = 20ms;
 constexpr int kUpkeepsBeforeDozing = 50;
@@ -99,16 +101,17 @@ BlockMemory Pager::held(Frame& frame) {
 }
 
 Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
-  if (!frame.memory && frame.spilled && !frame.moving) {
+  if (!frame.memory && frame.has_copy() && !frame.moving) {
     if (Status status = make_room(lock, frame.size); !status.ok()) return status;
   }
   progressed_.wait(lock, [&] { return !frame.moving || (frame.memory && !to_write); });
   if (!frame.memory) {
-    if (!frame.spilled) return fault(Code::kNotFound, "a block has left memory");
+    if (!frame.has_copy()) return fault(Code::kNotFound, "a block has left memory");
     frame.moving = true;
     const BlockMemory memory(frame.size);
+    const std::shared_ptr<Upload> upload = frame.spilled ? nullptr : frame.upload;
     lock.unlock();
-    const Status status = read_in(frame, memory);
+    const Status status = read_in(frame, upload.get(), memory);
     lock.lock();
     frame.moving = false;
     progressed_.notify_all();
@@ -119,7 +122,18 @@ Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
     frame.memory = memory;
   }
   if (to_write && frame.spilled) spill_.erase(*std::exchange(frame.spilled, std::nullopt));
+  if (to_write && std::exchange(frame.is_uploaded, false)) frame.upload = nullptr;
   return held(frame);
+}
+
+// False if the block should be spilled after all.
+Result<bool> Pager::try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder) {
+  const std::size_t window = std::min(allowance_ / 16, kMostBytesUploadedAtOnce);
+  if (!spill_.may_be_bypassed() || !upload.uploader().wait_for_turn(window)) return false;
+  Buffer encoded = encoder.encode_to_save(*frame.shape, frame.memory->bytes());
+  if (Status status = spill_.note_bypass(encoded.size()); !status.ok()) return status;
+  upload.send(std::move(encoded), window);
+  return true;
 }
 
 Result<SpillFile::Entry> Pager::write_out(const Frame& frame, SpillEncoder& encoder) {
@@ -129,9 +143,10 @@ Result<SpillFile::Entry> Pager::write_out(const Frame& frame, SpillEncoder& enco
   return spill_.write(encoded.empty() ? values : encoded.bytes());
 }
 
-Status Pager::read_in(const Frame& frame, const BlockMemory& memory) {
-  if (!frame.is_spilled_encoded()) return spill_.read(*frame.spilled, memory.bytes());
-  const Result<Buffer> encoded = read_spilled(*frame.spilled);
+Status Pager::read_in(const Frame& frame, Upload* upload, const BlockMemory& memory) {
+  if (upload == nullptr && frame.spilled->size == frame.size)
+    return spill_.read(*frame.spilled, memory.bytes());
+  const Result<Buffer> encoded = upload != nullptr ? upload->read() : read_spilled(*frame.spilled);
   if (!encoded.ok()) return encoded.status();
   return codec::decode(*frame.shape, encoded->bytes(), memory.bytes());
 }
@@ -143,8 +158,12 @@ Result<Buffer> Pager::read_spilled(const SpillFile::Entry& entry) {
 }
 
 void Pager::settle(Frame& frame) {
-  if (!frame.is_kept() && frame.spilled && !frame.moving)
+  if ((!frame.is_kept() || frame.is_uploaded) && frame.spilled && !frame.moving)
     spill_.erase(*std::exchange(frame.spilled, std::nullopt));
+  if (!frame.is_kept() && !frame.moving) {
+    frame.upload = nullptr;
+    frame.is_uploaded = false;
+  }
   if (frame.list != &others_) idle_bytes_ -= frame.size;
   if (frame.keepers + frame.lenders + frame.watchers + frame.holders == 0 && !frame.moving) {
     frame.list->erase(frame.position);
@@ -152,7 +171,7 @@ void Pager::settle(Frame& frame) {
   }
   Frames* list = &others_;
   if (frame.memory && frame.holders == 0 && !frame.moving) {
-    list = frame.spilled || !frame.is_kept() ? &droppable_ : &unwritten_;
+    list = frame.has_copy() || !frame.is_kept() ? &droppable_ : &unwritten_;
     idle_bytes_ += frame.size;
   }
   if (list == frame.list) return;
@@ -243,28 +262,37 @@ bool Pager::evict_one(Lock& lock, SpillEncoder& encoder) {
     leaving_bytes_ += frame.size;
     const std::uint64_t given_up = times_given_up_;
     stir();
-    lock.unlock();
-    const Result<SpillFile::Entry> entry = write_out(frame, encoder);
-    lock.lock();
+    const Status status = copy_out(lock, frame, encoder);
     leaving_bytes_ -= frame.size;
-    if (entry.ok()) {
-      frame.spilled = *entry;
-    } else if (!give_up_expendable() && given_up == times_given_up_) {
-      fault_ = entry.status();
-    }
+    if (!status.ok() && !give_up_expendable() && given_up == times_given_up_) fault_ = status;
     frame.moving = false;
   }
-  if (frame.holders == 0 && (frame.spilled || !frame.is_kept())) frame.memory.reset();
+  if (frame.holders == 0 && (frame.has_copy() || !frame.is_kept())) frame.memory.reset();
   settle(frame);
   progressed_.notify_all();
   return true;
+}
+
+Status Pager::copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder) {
+  const std::shared_ptr<Upload> upload = frame.upload;
+  lock.unlock();
+  const Result<bool> is_sent = upload ? try_upload(frame, *upload, encoder) : Result<bool>(false);
+  if (!is_sent.ok() || *is_sent) {
+    lock.lock();
+    frame.is_uploaded |= is_sent.ok();
+    return is_sent.status();
+  }
+  const Result<SpillFile::Entry> entry = write_out(frame, encoder);
+  lock.lock();
+  if (entry.ok()) frame.spilled = *entry;
+  return entry.status();
 }
 
 bool Pager::give_up_expendable() {
   std::vector<Frame*> expendable;
   for (Frames* list : {&droppable_, &unwritten_, &others_})
     for (Frame& frame : *list)
-      if (frame.keepers == 0 && frame.is_kept()) expendable.push_back(&frame);
+      if (frame.keepers == 0 && frame.is_kept() && !frame.is_uploaded) expendable.push_back(&frame);
   for (Frame* frame : expendable) {
     frame->is_given_up = true;
     settle(*frame);
@@ -358,7 +386,12 @@ Result<BlockMemory> Page::hold_to_write() const {
 Result<Buffer> Page::encoded(const codec::BlockShape& shape, codec::Encoder& encoder) const {
   if (frame_) {
     Pager::Lock lock(frame_->pager->mutex_);
-    if (!frame_->memory && frame_->is_spilled_encoded()) {
+    if (!frame_->memory && frame_->is_uploaded) {
+      const std::shared_ptr<Upload> upload = frame_->upload;
+      lock.unlock();
+      return upload->read();
+    }
+    if (!frame_->memory && frame_->spilled && frame_->spilled->size < size_) {
       const SpillFile::Entry entry = *frame_->spilled;
       lock.unlock();
       return frame_->pager->read_spilled(entry);
@@ -381,7 +414,7 @@ Buffer Page::hold_at_once() const {
 std::optional<BlockMemory> Page::hold_alone() const {
   if (!frame_) return std::nullopt;
   const Pager::Lock lock(frame_->pager->mutex_);
-  if (!frame_->memory || frame_->spilled || frame_->moving || frame_->holders > 0)
+  if (!frame_->memory || frame_->has_copy() || frame_->moving || frame_->holders > 0)
     return std::nullopt;
   return frame_->pager->held(*frame_);
 }
@@ -390,10 +423,32 @@ void Page::ask_ahead() const {
   if (!frame_) return;
   Pager& pager = *frame_->pager;
   const Pager::Lock lock(pager.mutex_);
-  if (frame_->memory || !frame_->spilled || pager.asked_ahead_.size() >= kMostAskedAhead) return;
+  if (frame_->memory || !frame_->has_copy() || pager.asked_ahead_.size() >= kMostAskedAhead) return;
   ++frame_->watchers;
   pager.asked_ahead_.push_back(frame_.get());
   pager.has_work_.notify_one();
+}
+
+void Page::plan_upload(std::shared_ptr<Upload> upload) const {
+  if (!frame_) return;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  if (!frame_->upload) frame_->upload = std::move(upload);
+}
+
+std::shared_ptr<Upload> Page::claim_upload() const {
+  if (!frame_) return nullptr;
+  Pager::Lock lock(frame_->pager->mutex_);
+  frame_->pager->progressed_.wait(lock, [&] { return !frame_->upload || !frame_->moving; });
+  if (!frame_->is_uploaded) frame_->upload = nullptr;
+  return frame_->upload;
+}
+
+void Page::note_uploaded(std::shared_ptr<Upload> upload) const {
+  if (!frame_) return;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  frame_->upload = std::move(upload);
+  frame_->is_uploaded = true;
+  frame_->pager->settle(*frame_);
 }
 
 }  // namespace tarn::workspace

@@ -18,6 +18,7 @@
 namespace tarn::workspace {
 
 class Page;
+class Upload;
 
 // Any thread may call it. It must outlive its pages, and what is held of them.
 class Pager {
@@ -93,6 +94,8 @@ class Pager {
     std::optional<codec::BlockShape> shape;
     std::optional<BlockMemory> memory;
     std::optional<SpillFile::Entry> spilled;  // Only while it equals the contents.
+    std::shared_ptr<Upload> upload;           // Where it goes in place of the spill file.
+    bool is_uploaded = false;  // Whether that has been sent, and equals the contents.
     std::uint32_t keepers = 0;
     std::uint32_t lenders = 0;  // Keepers, until the disk is full.
     std::uint32_t watchers = 0;
@@ -104,14 +107,15 @@ class Pager {
     Frames::iterator position;
 
     bool is_kept() const { return keepers > 0 || (lenders > 0 && !is_given_up); }
-    bool is_spilled_encoded() const { return spilled && spilled->size < size; }
+    bool has_copy() const { return spilled || is_uploaded; }
   };
   using Count = std::uint32_t Frame::*;
 
   Fresh allocate(std::size_t size, const std::optional<codec::BlockShape>& shape);
   // These are for a frame that is moving, and don't need the mutex.
+  Result<bool> try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
   Result<SpillFile::Entry> write_out(const Frame& frame, SpillEncoder& encoder);
-  Status read_in(const Frame& frame, const BlockMemory& memory);
+  Status read_in(const Frame& frame, Upload* upload, const BlockMemory& memory);
   Result<Buffer> read_spilled(const SpillFile::Entry& entry);
 
   // All but the first two need the mutex.
@@ -129,6 +133,7 @@ class Pager {
   void stir();
   void rouse();
   bool evict_one(Lock& lock, SpillEncoder& encoder);
+  Status copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder);
   bool give_up_expendable();  // Returns whether there were any.
   bool read_one_ahead(Lock& lock);
   void note_shortage(Lock& lock);
@@ -198,6 +203,13 @@ class Page {
   std::optional<BlockMemory> hold_alone() const;
   // Starts to read them, if they are on disk.
   void ask_ahead() const;
+
+  // For a finished block. If it has to leave memory, it is sent there and not to the spill file.
+  void plan_upload(std::shared_ptr<Upload> upload) const;
+  // Gives the upload if it has been sent, and otherwise calls it off.
+  std::shared_ptr<Upload> claim_upload() const;
+  // For a block that nobody will write again. It then needs no place in the spill file.
+  void note_uploaded(std::shared_ptr<Upload> upload) const;
 
  private:
   friend class Pager;

@@ -13,6 +13,9 @@ class SpillEncoder {
 
   // Empty if the block should go as it is. `disk_ns_per_byte` is 0 to encode whatever it costs.
   Buffer encode(const codec::BlockShape& shape, Bytes values, double disk_ns_per_byte);
+  Buffer encode_to_save(const codec::BlockShape& shape, Bytes values) {
+    return encoder_.encode(shape, values);
+  }
 
  private:
   unsigned cores_;

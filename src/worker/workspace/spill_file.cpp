@@ -18,6 +18,11 @@ namespace {
 constexpr std::uint64_t kGrowthBytes = std::uint64_t{16} << 20;
 // A twentieth of the disk, up to this much, is left for the node's log and saved blocks.
 constexpr std::uint64_t kMostReservedBytes = std::uint64_t{4} << 30;
+// Space is given back once it has lain unused for this long, in steps that hold no write up.
+constexpr Duration kSpareFor = std::chrono::seconds(1);
+constexpr std::uint64_t kMostPunchedBytes = std::uint64_t{1} << 30;
+constexpr std::size_t kMostPunchedExtents = 256;
+constexpr std::uint64_t kDiskPerBypassedByte = 3;
 constexpr double kRememberedBytes = 64 << 20;  // For the disk's speed.
 
 std::uint64_t reserved_bytes(const struct statfs& disk) {
@@ -29,6 +34,10 @@ Status no_space(std::string_view reason) {
                "its unsaved writes fit neither a node's memory nor its disk, {}. It has written "
                "nothing. Write less in one loop or step, or give the nodes more disk or --memory",
                reason);
+}
+
+std::string limit_of(std::uint64_t most_bytes) {
+  return fmt::format("of which --disk allows {} MiB", most_bytes >> 20);
 }
 
 Status disk_fault(int error, std::string_view action) {
@@ -122,16 +131,58 @@ void SpillFile::erase(const Entry& entry) {
 void SpillFile::heed(std::shared_ptr<SpillForecast> forecast) {
   const std::lock_guard lock(mutex_);
   forecast_ = std::move(forecast);
+  bypassed_ = 0;
+}
+
+bool SpillFile::may_be_bypassed() {
+  const std::lock_guard growing(growing_);
+  const Result<std::uint64_t> room = check_free(0);
+  return room.ok() && kDiskPerBypassedByte * (bypassed_ + kGrowthBytes) < *room;
+}
+
+Status SpillFile::note_bypass(std::size_t bytes) {
+  const std::uint64_t bypassed = bypassed_ += in_whole_pages(bytes);
+  if (bypassed % kGrowthBytes >= in_whole_pages(bytes)) return {};
+  const std::lock_guard growing(growing_);
+  const Result<std::uint64_t> room = check_free(0);
+  if (!room.ok()) return room.status();
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<SpillForecast> forecast = forecast_;
+  lock.unlock();
+  return consult(forecast.get(), file_bytes_, *room);
 }
 
 void SpillFile::shrink() {
   const std::lock_guard growing(growing_);
+  bool is_empty = false;
   {
     const std::lock_guard lock(mutex_);
-    if (entries_ > 0) return;
+    is_empty = entries_ == 0;
+    if (is_empty) space_ = storage::FreeSpace();
   }
-  if (file_bytes_ > 0 && ::ftruncate(file_.get(), 0) == 0) file_bytes_ = 0;
+  if (!is_empty) return punch_spare_space();
+  if (file_bytes_ > 0 && ::ftruncate(file_.get(), 0) == 0) {
+    file_bytes_ = 0;
+    holes_ = {};
+  }
   is_half_full_ = false;
+}
+
+void SpillFile::punch_spare_space() {
+  const Time now = std::chrono::steady_clock::now();
+  if (now < last_punched_ + kSpareFor) return;
+  last_punched_ = now;
+  std::unique_lock lock(mutex_);
+  const std::uint64_t bytes = least_spare_ < kGrowthBytes ? 0 : least_spare_;
+  const std::vector<Extent> unused =
+      space_.shed(std::min(bytes, kMostPunchedBytes), kMostPunchedExtents);
+  least_spare_ = space_.spare_bytes();
+  lock.unlock();
+  for (const Extent& extent : unused) {
+    if (::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(extent.offset), static_cast<off_t>(extent.size)) == 0)
+      holes_.add(extent);
+  }
 }
 
 bool SpillFile::has_no_room() {
@@ -148,10 +199,14 @@ Result<Extent> SpillFile::take(std::uint64_t size) {
   std::unique_lock lock(mutex_);
   const Extent extent = space_.take(size);
   ++entries_;
+  least_spare_ = std::min(least_spare_, space_.spare_bytes());
   const std::shared_ptr<SpillForecast> forecast = forecast_;
   lock.unlock();
   Status status = file_ ? Status{} : open();
   if (status.ok() && extent.end() > file_bytes_) status = grow_to(extent.end(), forecast.get());
+  const std::uint64_t holes = holes_.bytes();
+  holes_.remove(extent);
+  if (status.ok() && holes_.bytes() < holes) status = check_free(size).status();
   if (status.ok()) return extent;
   erase({extent});
   return status;
@@ -169,29 +224,37 @@ Status SpillFile::open() {
 }
 
 Status SpillFile::grow_to(std::uint64_t size, SpillForecast* forecast) {
-  const auto limit = [&] {
-    return fmt::format("of which --disk allows {} MiB", most_bytes_ >> 20);
-  };
-  if (most_bytes_ != 0 && size > most_bytes_) return no_space(limit());
+  if (most_bytes_ != 0 && size > most_bytes_) return no_space(limit_of(most_bytes_));
   size = std::max(size, file_bytes_ + kGrowthBytes);
   if (most_bytes_ != 0) size = std::min(size, most_bytes_);
-  struct statfs disk {};
-  if (::fstatfs(file_.get(), &disk) < 0) return disk_fault(errno, "find a node's free space");
-  const std::uint64_t reserved = reserved_bytes(disk);
-  if (disk.f_bavail * disk.f_frsize < reserved + size - file_bytes_)
-    return no_space("which is nearly full");
-  std::uint64_t room = disk.f_bavail * disk.f_frsize + file_bytes_ - reserved;
-  if (most_bytes_ != 0) room = std::min(room, most_bytes_);
-  if (const auto sizes = forecast != nullptr ? forecast->objection(size, room) : std::nullopt)
-    return no_space(fmt::format("{}. {}", room == most_bytes_ ? limit() : "by far", *sizes));
+  const Result<std::uint64_t> room = check_free(size - file_bytes_);
+  if (!room.ok()) return room.status();
+  if (Status status = consult(forecast, size, *room); !status.ok()) return status;
   while (::fallocate(file_.get(), 0, static_cast<off_t>(file_bytes_),
                      static_cast<off_t>(size - file_bytes_)) < 0 &&
          errno != EOPNOTSUPP) {
     if (errno != EINTR) return disk_fault(errno, "extend a node's file of unsaved writes");
   }
   file_bytes_ = size;
-  is_half_full_ = size > room / 2;
+  is_half_full_ = size > *room / 2;
   return {};
+}
+
+Result<std::uint64_t> SpillFile::check_free(std::uint64_t bytes) const {
+  struct statfs disk {};
+  if (::statfs(folder_.c_str(), &disk) < 0) return disk_fault(errno, "find a node's free space");
+  const std::uint64_t free = disk.f_bavail * disk.f_frsize;
+  if (free < reserved_bytes(disk) + bytes) return no_space("which is nearly full");
+  const std::uint64_t room = free - reserved_bytes(disk) + file_bytes_ - holes_.bytes();
+  return most_bytes_ != 0 ? std::min(room, most_bytes_) : room;
+}
+
+Status SpillFile::consult(SpillForecast* forecast, std::uint64_t size, std::uint64_t room) const {
+  const auto sizes =
+      forecast != nullptr ? forecast->objection(size + bypassed_, room) : std::nullopt;
+  if (!sizes) return {};
+  return no_space(
+      fmt::format("{}. {}", room == most_bytes_ ? limit_of(most_bytes_) : "by far", *sizes));
 }
 
 }  // namespace tarn::workspace

@@ -33,7 +33,11 @@ class SpillFile {
   void erase(const Entry& entry);
   // It grows only while the newest loop's forecast allows.
   void heed(std::shared_ptr<SpillForecast> forecast);
-  // Gives its space back to the file system, if it holds nothing.
+  // Blocks that are uploaded instead take three times the disk, so they may have only half of what
+  // is free. The forecast counts them too, and note_bypass() fails if it objects.
+  bool may_be_bypassed();
+  Status note_bypass(std::size_t bytes);
+  // Gives back to the file system what it has not needed lately, or all if it holds nothing.
   void shrink();
   // Whether the disk is so full that the file could not begin, even if it gave back what it has.
   bool has_no_room();
@@ -51,18 +55,26 @@ class SpillFile {
   // These need `growing_`.
   Status open();
   Status grow_to(std::uint64_t size, SpillForecast* forecast);
+  // Fails unless the disk can spare `bytes`. Gives the most that the file may take.
+  Result<std::uint64_t> check_free(std::uint64_t bytes) const;
+  Status consult(SpillForecast* forecast, std::uint64_t size, std::uint64_t room) const;
+  void punch_spare_space();
 
   const os::Path folder_;
   const std::uint64_t most_bytes_;
-  std::mutex growing_;  // Guards the next two, and is held during system calls.
+  std::mutex growing_;  // Guards the next four, and is held during system calls.
   os::Descriptor file_;
   std::uint64_t file_bytes_ = 0;
+  ExtentSet holes_;  // Within those bytes. They take no disk.
+  Time last_punched_;
+  std::atomic<std::uint64_t> bypassed_ = 0;  // In the newest loop.
   std::atomic<bool> is_half_full_ = false;
   std::atomic<std::uint64_t> writes_ = 0;
   std::mutex mutex_;
   storage::FreeSpace space_;
   std::shared_ptr<SpillForecast> forecast_;
   std::uint64_t entries_ = 0;
+  std::uint64_t least_spare_ = 0;  // Since `last_punched_`.
   int transfers_running_ = 0;
   Time last_noted_;
   double busy_ns_ = 0;

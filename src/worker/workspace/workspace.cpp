@@ -93,21 +93,30 @@ Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
   return cache_.read_at_once(*array(key.first), key.second, index_of(key));
 }
 
-Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn) {
+Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn,
+                                                const std::optional<ExpectedSave>& save) {
   const Result<Block*> held = ready_for_writes(key, turn);
   if (!held.ok()) return held.status();
   if (Status status = pager_.make_room(array(key.first)->shape.bytes()); !status.ok())
     return status;
   const std::lock_guard lock((*held)->pending_mutex);
-  return write_set(key, **held, turn).draft();
+  return write_set(key, **held, turn, save).draft();
 }
 
-Status Workspace::add_writes(BlockWrites writes, Turn turn) {
+void Workspace::finish_draft(const BlockKey& key, std::uint32_t launch) {
+  Block& held = block(key);
+  const std::lock_guard lock(held.pending_mutex);
+  if (!held.pending.empty() && held.pending.back().first.launch == launch)
+    held.pending.back().second.draft()->finish();
+}
+
+Status Workspace::add_writes(BlockWrites writes, Turn turn,
+                             const std::optional<ExpectedSave>& save) {
   const BlockKey key{writes.slot, writes.block};
   const Result<Block*> held = ready_for_writes(key, turn);
   if (!held.ok()) return held.status();
   std::unique_lock lock((*held)->pending_mutex);
-  WriteSet& all = write_set(key, **held, turn);
+  WriteSet& all = write_set(key, **held, turn, save);
   const std::size_t before = all.listed_bytes();
   all.add(std::move(writes.assignments), std::move(writes.increments));
   listed_bytes_ += all.listed_bytes() - before;
@@ -149,6 +158,9 @@ Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std
   Block& held = block(key);
   const std::lock_guard lock(held.contents_mutex);
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
+  if (const std::lock_guard pending(held.pending_mutex);
+      held.last_writer != nullptr && held.last_step == step)
+    std::exchange(held.last_writer, nullptr)->note_kept();
   Edit edit = std::move(held.unsaved[step]);
   held.unsaved.erase(step);
   recount(key, held);
@@ -163,6 +175,9 @@ Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std
     if (!whole.ok()) return whole.status();
     const Result<Page> contents = merged(key, *whole, edit.overlay);
     if (!contents.ok()) return contents.status();
+    // If what was beneath has been uploaded, the commit will delete it.
+    if (held.contents == edit.whole)
+      held.contents = held.unsaved.empty() ? contents->expendable() : *contents;
     edit = {.whole = *contents, .uses_old = edit.uses_old};
   }
   // A version that a later step has replaced would only take up memory.
@@ -202,15 +217,33 @@ Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn 
   return status.ok() ? Result<Block*>(&held) : status;
 }
 
-WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn) {
+WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn,
+                               const std::optional<ExpectedSave>& save) {
   if (block.pending.empty() || block.pending.back().first.launch != turn.launch) {
-    block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_));
     record_bytes_ +=
         kRecordPartBytes + (std::exchange(block.is_written, true) ? 0 : kBlockRecordBytes);
     const std::lock_guard lock(mutex_);
+    block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_,
+                                              plan_upload(key, block, turn.step, save)));
     if (written_[turn.step].insert(key).second) patches_.add_block(turn.step, group_of(key));
   }
   return block.pending.back().second;
+}
+
+std::shared_ptr<Upload> Workspace::plan_upload(const BlockKey& key, Block& block,
+                                               std::uint32_t step,
+                                               const std::optional<ExpectedSave>& save) {
+  if (WritingHabit* earlier = std::exchange(block.last_writer, nullptr))
+    block.last_step == step ? earlier->note_rewritten() : earlier->note_kept();
+  if (!save) return nullptr;
+  const auto& [transaction, uploader, ends_step, habit] = *save;
+  block.last_writer = habit;
+  block.last_step = step;
+  if (!ends_step && !habit->writes_last()) return nullptr;
+  // Unlike those of the save, of the step's other launches, and of a home that this stands in for.
+  const BlobId id{transaction, std::uint64_t{1} << 62 | std::uint64_t{number(uploader)} << 40 |
+                                   uploads_planned_++};
+  return std::make_shared<Upload>(cache_.uploader(), storage::BlobKey{group_of(key), id});
 }
 
 Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t launch,

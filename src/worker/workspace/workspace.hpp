@@ -29,6 +29,14 @@ struct Turn {
   TARN_FIELDS(launch, step)
 };
 
+// How a launch's blocks will be saved, if that is known.
+struct ExpectedSave {
+  CallId transaction;
+  NodeId uploader{};
+  bool ends_step = false;
+  WritingHabit* habit = nullptr;  // Of its body.
+};
+
 using BlockKey = std::pair<Slot, BlockNumber>;
 
 // Any thread may call it, but those that can fail may wait for the disk or the store, and are not
@@ -52,8 +60,11 @@ class Workspace : public Snapshot {
   Buffer read_at_once(const BlockKey& key, std::uint32_t launch);
 
   // Space for a launch's own elements.
-  Result<std::shared_ptr<Draft>> draft(const BlockKey& key, Turn turn);
-  Status add_writes(BlockWrites writes, Turn turn);
+  Result<std::shared_ptr<Draft>> draft(const BlockKey& key, Turn turn,
+                                       const std::optional<ExpectedSave>& save);
+  // Draft::finish(), for a draft that the launch has made.
+  void finish_draft(const BlockKey& key, std::uint32_t launch);
+  Status add_writes(BlockWrites writes, Turn turn, const std::optional<ExpectedSave>& save);
   // Whether add_writes() would neither wait nor take long just now, so that the loop may call it.
   bool takes_writes_at_once(const BlockKey& key, std::uint32_t launch);
   // Whether a launch is known to have replaced the whole block.
@@ -85,6 +96,9 @@ class Workspace : public Snapshot {
     std::mutex pending_mutex;
     std::list<std::pair<Turn, WriteSet>> pending;
     bool is_written = false;  // Whether there have ever been any.
+    // That of the body which wrote it last, until it is known whether `last_step` does so again.
+    WritingHabit* last_writer = nullptr;
+    std::uint32_t last_step = 0;
 
     bool has_writes_before(std::uint32_t launch) {
       const std::lock_guard lock(pending_mutex);
@@ -98,7 +112,12 @@ class Workspace : public Snapshot {
   LogIndex index_of(const BlockKey& key) const;
   // Applies earlier launches' writes, which would otherwise pile up in a block that is never read.
   Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
-  WriteSet& write_set(const BlockKey& key, Block& block, Turn turn);  // Needs its pending_mutex.
+  // These two need its pending_mutex.
+  WriteSet& write_set(const BlockKey& key, Block& block, Turn turn,
+                      const std::optional<ExpectedSave>& save);
+  // Null unless what the launch writes is expected to be saved as it is.
+  std::shared_ptr<Upload> plan_upload(const BlockKey& key, Block& block, std::uint32_t step,
+                                      const std::optional<ExpectedSave>& save);
 
   // These need the block's contents_mutex. With `at_once`, it stops at writes that would wait or
   // take long, and then fails with kBusy.
@@ -133,6 +152,7 @@ class Workspace : public Snapshot {
   // Of contents that have been taken to be saved. They are kept, as the snapshot is older.
   std::atomic<std::size_t> saved_bytes_ = 0;
   std::atomic<std::uint32_t> newest_step_ = 0;
+  std::atomic<std::uint64_t> uploads_planned_ = 0;
   std::mutex packing_;
   PatchBudget patches_{cache_.patch_room()};  // For the overlays of unsaved steps.
 

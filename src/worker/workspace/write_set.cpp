@@ -21,7 +21,7 @@ bool BlockWrites::fit(const OpenArray& array) const {
 }
 
 const std::shared_ptr<Draft>& WriteSet::draft() {
-  if (!draft_) draft_ = std::make_shared<Draft>(*array_, block_, *pager_);
+  if (!draft_) draft_ = std::make_shared<Draft>(*array_, block_, *pager_, std::move(upload_));
   return draft_;
 }
 
@@ -184,6 +184,7 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, bool covered,
     play_assignments(dense, latest, store);
   }
   increments_.apply([&](std::uint32_t offset) { return array.load(block, offset); }, store);
+  draft_->finish();
   return Edit{.whole = draft_->values(), .uses_old = !covered};
 }
 

@@ -52,8 +52,13 @@ class WriteSet {
     std::size_t size = 0;
   };
 
-  WriteSet(const OpenArray& array, BlockNumber block, Pager& pager)
-      : array_(&array), block_(block), pager_(&pager), increments_(array.shape) {}
+  WriteSet(const OpenArray& array, BlockNumber block, Pager& pager,
+           std::shared_ptr<Upload> upload = nullptr)
+      : array_(&array),
+        block_(block),
+        pager_(&pager),
+        upload_(std::move(upload)),
+        increments_(array.shape) {}
 
   // For boxes, and elements that were assigned by the iteration of the same index.
   const std::shared_ptr<Draft>& draft();
@@ -100,6 +105,7 @@ class WriteSet {
   const OpenArray* array_;
   BlockNumber block_;
   Pager* pager_;
+  std::shared_ptr<Upload> upload_;  // Until the draft has it.
   std::shared_ptr<Draft> draft_;
   std::vector<Assignments> assignments_;
   std::size_t assignment_count_ = 0;

@@ -63,6 +63,16 @@ TEST_F(Faults, OfEveryKindBreakNoPromise) {
   }
 }
 
+// Blocks are then uploaded before their steps end, and read back from their replicas.
+TEST_F(Faults, OfEveryKindInLittleMemoryBreakNoPromise) {
+  rig.emplace(RigOptions{
+      .folder = scratch.path() / "rig", .nodes = 4, .memory_bytes = 16 << 20, .scale = 3});
+  Nemesis nemesis(*rig, print);
+  for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
+  expect_no_violation();
+  EXPECT_GT(count("model read back", Outcome::kDone), 0);
+}
+
 TEST_F(Faults, AndChangesOfMembersBreakNoPromise) {
   start(4);
   Nemesis nemesis(*rig, print);
