@@ -58,6 +58,7 @@ class LinkMeter {
   };
 
   bool is_in_use() const;
+  bool is_cleared_by_traffic(Time now);
   bool has_cause_to_probe(bool is_slow, Time now) const;
   void ping(Time now);
   Duration usual_probe_time() const;
@@ -78,6 +79,7 @@ class LinkMeter {
   Time due_;
   std::uint64_t carried_ = 0;
   std::uint64_t carried_when_probed_ = 0;
+  std::pair<Time, std::vector<std::uint64_t>> counted_;  // The last network_bytes() of a tick.
   std::size_t pings_ = 0;
   Time pinged_;
   bool is_ping_late_ = false;  // Until one of the latest is answered in time.
