@@ -73,6 +73,9 @@ class Machine:
     def bytes_sent(self) -> int:
         return int(self.rows("dev", "eth0")[0][8])
 
+    def bytes_received(self) -> int:
+        return int(self.rows("dev", "eth0")[0][0])
+
 
 class Hall:
     """A cluster whose nodes are running, with every cable still out."""

@@ -8,6 +8,7 @@ iproute2, and root or user namespaces.
 import argparse
 import os
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -48,6 +49,19 @@ def counted(hall: Hall, label: str) -> Iterator[None]:
         print(line.format(label, *(now - then for now, then in zip(totals(), before))))
 
 
+@contextmanager
+def links_watched(hall: Hall, mbit: int) -> Iterator[None]:
+    def totals() -> list[int]:
+        return [n for one in hall.machines for n in (one.bytes_sent(), one.bytes_received())]
+
+    began, before = time.monotonic(), totals()
+    yield
+    if mbit:
+        most = mbit / 8 * 1e6 * (time.monotonic() - began)
+        busy = [(now - then) / most for now, then in zip(totals(), before)]
+        print(f"links busy: {statistics.mean(busy):.0%} on average, and {max(busy):.0%} at most")
+
+
 def start(hall: Hall, limit: float) -> None:
     end = time.monotonic() + limit
 
@@ -68,7 +82,7 @@ def start(hall: Hall, limit: float) -> None:
 
 def nightly(hall: Hall, options: argparse.Namespace, part: str, lines: bytes) -> None:
     size = ["--lat", options.lat, "--lon", options.lon, "--cycles", options.cycles]
-    with counted(hall, f"nightly, {part}"):
+    with counted(hall, f"nightly, {part}"), links_watched(hall, options.mbit):
         run = subprocess.Popen([options.bin / "nightly", *size], stdout=subprocess.PIPE)
         if part == "cut":
             time.sleep(options.cut_after)

@@ -84,7 +84,7 @@ void Calls::lose_transfers(Address to, const Status& cause) {
   std::vector<CallNumber> lost;
   for (const auto& [number, call] : calls_) {
     if (call.path.to == to && !call.on_lost && call.link != nullptr &&
-        call.link->peer().lane == Lane::kBulk)
+        call.link->peer().lane != Lane::kControl)
       lost.push_back(number);
   }
   std::ranges::sort(lost);

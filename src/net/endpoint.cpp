@@ -105,6 +105,8 @@ void Endpoint::start(Envelope envelope, CallOptions options, Done<Buffer> done) 
   if (request.to.program != ProgramId{} && size_of(request.payload) > kMostControlBytesToWorker) {
     request.lane = Lane::kBulk;
   }
+  if (self_.role != Caller::Role::kNode || request.to.program != ProgramId{})
+    request.lane = std::min(request.lane, Lane::kBulk);
   const CallNumber call =
       done ? calls_.add({request.to, goes_direct(request.method)}, options, std::move(done))
            : kOneWay;

@@ -33,7 +33,8 @@ struct ShortcutTraffic {
   static constexpr Method kMethod = kShortcutTraffic;
   static constexpr Lane kLane = Lane::kControl;
   Traffic sent;
-  TARN_FIELDS(sent)
+  std::uint64_t delivered_bytes = 0;  // To other machines.
+  TARN_FIELDS(sent, delivered_bytes)
 };
 
 // From a node to its own workers: the link to `node` is cut, so go through the nodes.

@@ -245,7 +245,7 @@ class Dialling final : public Exchange {
               .lane = lane,
               .shortcut = std::move(shortcut),
               .home = credentials_.home};
-    connect(lane == Lane::kBulk ? Packets::kLarge : Packets::kOrdinary);
+    connect(lane == Lane::kControl ? Packets::kOrdinary : Packets::kLarge);
   }
 
  private:
@@ -361,7 +361,10 @@ class Admitting final : public Exchange {
                    own.options.version, greeting.version);
     }
     const auto hello = wire::decode<Hello>(greeting.hello);
-    if (!hello || hello->lane > Lane::kBulk) return not_tarn();
+    if (!hello) return not_tarn();
+    const bool is_between_nodes =
+        hello->from.role == Caller::Role::kNode && hello->shortcut.program == ProgramId{};
+    if (hello->lane > (is_between_nodes ? Lane::kSaves : Lane::kBulk)) return not_tarn();
     hello_ = *hello;
     if (hello_.cluster != own.cluster) {
       return Status{Code::kDenied,

@@ -6,6 +6,7 @@
 #include "net/intake.hpp"
 #include "net/listener.hpp"
 #include "net/routing_endpoint.hpp"
+#include "net/save_links.hpp"
 #include "net/sockets.hpp"
 #include "net/tcp.hpp"
 #include "net/workers.hpp"
@@ -28,6 +29,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
         id_(credentials.self.address.node),
         workers_(loop, *this, id_),
         intake_(memory_bytes),
+        save_links_(loop, peers_),
         listener_(loop, std::move(socket), credentials,
                   {[this](const std::string& user, std::uint32_t generation) {
                      return check_key_(user, generation);
@@ -46,6 +48,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       if (!is_own_worker(caller)) return;
       std::ranges::transform(sent_.bytes, message.sent.bytes, sent_.bytes.begin(), std::plus());
       for (const std::uint64_t bytes : message.sent.bytes) bytes_carried_ += bytes;
+      save_links_.note_workers_delivered(message.delivered_bytes);
     });
     serve(kDetourPing, [this](const Caller& caller, const Buffer&, const Responder& respond) {
       if (caller.role == Caller::Role::kNode) reachability_.check(caller.address.node);
@@ -160,11 +163,22 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       client_links_.erase({peer.user, peer.client});
       if (on_client_closed_) on_client_closed_(peer);
     }
+    save_links_.forget(link);
+    if (peer.role == Caller::Role::kNode && link.peer().lane == Lane::kControl &&
+        !peers_.is_connected(peer.address.node))
+      close_save_links(peer.address.node, cause);
     // A firewall may let it call out, and let nobody in.
     if (peer.role == Caller::Role::kNode && link.peer().lane == Lane::kBulk && !link.was_opened() &&
         peers_.is_connected(peer.address.node))
       send({peer.address, kCallBack});
     return Endpoint::link_closed(link, cause);
+  }
+
+  // If its machine has restarted, each would otherwise fail a copy long after it is back.
+  void close_save_links(NodeId node, const Status& cause) {
+    for (const auto& [link, owned] : links())
+      if (link->peer().lane == Lane::kSaves && link->peer().caller.address.node == node)
+        link->close(cause);
   }
 
   void receive(Link& link, CallNumber call, Envelope envelope) override {
@@ -180,6 +194,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
 
   void note_sent(const Link& link, Method method, std::size_t bytes) override {
     if (link.peer().caller.role == Caller::Role::kNode) sent_[kind_of(method)] += bytes;
+    if (link.peer().lane != Lane::kSaves && method != kLinkProbe) save_links_.note_other_use(link);
     note_carried(link.peer(), method, bytes);
   }
 
@@ -190,7 +205,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
 
   void note_carried(const Peer& peer, Method method, std::size_t bytes) {
     if (peer.caller.role != Caller::Role::kWorker && method != kLinkProbe &&
-        (peer.lane == Lane::kBulk || kind_of(method) == TrafficKind::kWorkers))
+        (peer.lane != Lane::kControl || kind_of(method) == TrafficKind::kWorkers))
       bytes_carried_ += bytes;
   }
 
@@ -211,8 +226,13 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     refuse(call, fault(Code::kUnreachable, "the link to {} is cut", name_of({next})));
   }
 
+  Result<Link*> link_to(NodeId node, Lane lane) {
+    if (Link* link = lane == Lane::kSaves ? save_links_.link_to(node) : nullptr) return link;
+    return peers_.link_to(node, std::min(lane, Lane::kBulk));
+  }
+
   void transmit_to(NodeId node, CallNumber call, Envelope envelope, bool is_repeat = false) {
-    const auto link = peers_.link_to(node, envelope.request.lane);
+    const auto link = link_to(node, envelope.request.lane);
     if (!link.ok()) return refuse(call, link.status());
     // Watching a node keeps a connection to it, which a last resort is worth only beside a cut.
     if (is_neighbour(node) || goes_direct(envelope.request.method) || reachability_.has_detours())
@@ -299,14 +319,14 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       send(request({id_, program}, CloseShortcuts{node}));
   }
 
-  // In a large cluster, connections that a burst of direct traffic made must not add up.
+  // Connections that a save made, or in a large cluster a burst of direct traffic, must not add up.
   void tidy() override {
     Endpoint::tidy();
-    if (!grid_.has_relays()) return;
     for (const auto& [link, owned] : links()) {
       const Caller& peer = link->peer().caller;
       if (peer.role == Caller::Role::kNode && link->was_idle() &&
-          !is_neighbour(peer.address.node)) {
+          (link->peer().lane == Lane::kSaves ||
+           (grid_.has_relays() && !is_neighbour(peer.address.node)))) {
         link->retire();
       }
     }
@@ -323,6 +343,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   NodeId id_;
   Workers workers_;
   Intake intake_;
+  SaveLinks save_links_;
   Traffic sent_;
   std::uint64_t bytes_carried_ = 0;
   Grid grid_{0};

@@ -55,25 +55,26 @@ std::shared_ptr<Link> Peers::Slot::best() const {
   return second ? second : first;
 }
 
-Result<Link*> Peers::link_to(NodeId node, Lane lane) {
+Result<Link*> Peers::link_to(NodeId node, Lane lane, std::size_t index) {
   if (const auto slots = slots_.find(node); slots != slots_.end()) {
-    if (const auto link = slots->second[static_cast<std::size_t>(lane)].best()) return link.get();
+    if (const auto link = slots->second.at(static_cast<std::size_t>(lane) + index).best())
+      return link.get();
   }
   const auto rank = rank_of(node);
   if (!rank) return fault(Code::kUnreachable, "the cluster has no node {}", number(node));
-  Slot& slot = slot_for(node, lane);
+  Slot& slot = slot_for(node, lane, index);
   if (Status due = slot.back_off.check(loop_.now()); !due.ok()) return due;
   const auto link = endpoint_.add_link({.caller = {.role = Caller::Role::kNode, .address = {node}},
                                         .lane = lane,
                                         .name = describe(nodes_[*rank])});
   slot = {.link = link, .dialled = true, .back_off = slot.back_off};
-  link->await(
-      dial(nodes_[*rank], lane, {}, [this, link = link.get()](Result<Connection> connection) {
-        note_dial(link->peer(), connection.status());
-        if (connection.ok() && connection->fell_back) retry_large_packets_later(*link);
-        connection.ok() ? open_when_secure(loop_, *link, std::move(*connection))
-                        : link->close(connection.status());
-      }));
+  link->await(dial(nodes_[*rank], lane, {},
+                   [this, index, link = link.get()](Result<Connection> connection) {
+                     note_dial(link->peer(), index, connection.status());
+                     if (connection.ok() && connection->fell_back) retry_large_packets_later(*link);
+                     connection.ok() ? open_when_secure(loop_, *link, std::move(*connection))
+                                     : link->close(connection.status());
+                   }));
   return link.get();
 }
 
@@ -84,9 +85,9 @@ void Peers::retry_large_packets_later(Link& link) {
 }
 
 // A node that returns calls its peers, which ends their pauses. It can't call clients.
-void Peers::note_dial(const Peer& peer, const Status& outcome) {
+void Peers::note_dial(const Peer& peer, std::size_t index, const Status& outcome) {
   if (credentials_.self.role != Caller::Role::kNode) return;
-  BackOff& back_off = slot_for(peer.caller.address.node, peer.lane).back_off;
+  BackOff& back_off = slot_for(peer.caller.address.node, peer.lane, index).back_off;
   if (outcome.ok()) {
     back_off = {};
   } else {
@@ -94,12 +95,17 @@ void Peers::note_dial(const Peer& peer, const Status& outcome) {
   }
 }
 
-bool Peers::is_connected(NodeId node) const {
+const Stream* Peers::control_stream(NodeId node) const {
   const auto slots = slots_.find(node);
   const auto link = slots == slots_.end()
                         ? nullptr
                         : slots->second[static_cast<std::size_t>(Lane::kControl)].best();
-  return link && link->was_opened();
+  return link ? link->stream() : nullptr;
+}
+
+bool Peers::is_on_another_machine(NodeId node) const {
+  const Stream* stream = control_stream(node);
+  return stream != nullptr && stream->is_encrypted();
 }
 
 void Peers::dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done) {
@@ -139,6 +145,7 @@ void Peers::offer(const std::shared_ptr<Link>& link) {
   was_admitted_ = true;
   const NodeId node = link->peer().caller.address.node;
   for (Slot& lane : slots_[node]) lane.back_off = {};
+  if (link->peer().lane == Lane::kSaves) return;
   Slot& slot = slot_for(node, link->peer().lane);
   if (const auto present = slot.link.lock(); present && present->usable()) {
     // When two nodes dial each other at once, both keep the connection of the lower.

@@ -14,6 +14,8 @@
 
 namespace tarn::net {
 
+inline constexpr std::size_t kSaveLinksToPeer = 4;
+
 class Peers {
  public:
   Peers(EventLoop& loop, Endpoint& endpoint, Credentials credentials)
@@ -27,16 +29,20 @@ class Peers {
   std::string name_of(Address address) const;
 
   // Fails if there is no such node. A node also fails for a while after its dials there have.
-  Result<Link*> link_to(NodeId node, Lane lane);
+  // Only the lane for saves has more than one link, which `index` tells apart.
+  Result<Link*> link_to(NodeId node, Lane lane, std::size_t index = 0);
 
   // Whether there is an open control link, which either end may have made.
-  bool is_connected(NodeId node) const;
+  bool is_connected(NodeId node) const { return control_stream(node) != nullptr; }
+  // As far as that link shows.
+  bool is_on_another_machine(NodeId node) const;
 
   // Makes a connection that `node` will hand to a worker. `done` may run at once.
   void dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done);
   std::size_t shortcuts_being_dialled() const { return dialling_.size(); }
 
-  // Takes a link that another node made, so that one connection serves both directions.
+  // Takes a link that another node made, so that one connection serves both directions. Those for
+  // saves serve one, so that their replies wait behind no blobs.
   void offer(const std::shared_ptr<Link>& link);
 
  private:
@@ -51,16 +57,19 @@ class Peers {
 
   std::shared_ptr<void> dial(const config::Node& node, Lane lane, Shortcut shortcut,
                              Done<Connection> done);
-  void note_dial(const Peer& peer, const Status& outcome);
+  void note_dial(const Peer& peer, std::size_t index, const Status& outcome);
   void retry_large_packets_later(Link& link);
   bool is_same_copy(std::uint64_t home);
-  Slot& slot_for(NodeId node, Lane lane) { return slots_[node][static_cast<std::size_t>(lane)]; }
+  const Stream* control_stream(NodeId node) const;
+  Slot& slot_for(NodeId node, Lane lane, std::size_t index = 0) {
+    return slots_[node].at(static_cast<std::size_t>(lane) + index);
+  }
 
   EventLoop& loop_;
   Endpoint& endpoint_;
   Credentials credentials_;
   std::vector<config::Node> nodes_;
-  absl::flat_hash_map<NodeId, std::array<Slot, 2>> slots_;
+  absl::flat_hash_map<NodeId, std::array<Slot, 2 + kSaveLinksToPeer>> slots_;
   std::list<std::shared_ptr<void>> dialling_;
   bool was_admitted_ = false;  // By any node.
   std::uint64_t first_home_ = 0;

@@ -1,5 +1,7 @@
 #include "net/tcp.hpp"
 
+#include <linux/pkt_sched.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -28,8 +30,25 @@ constexpr int kDeadShortcutSeconds = 2;
 constexpr int kOrdinarySegmentOverIpv6 = 1440;
 constexpr unsigned kOrdinarySegmentOverIpv4 = 1460;
 
-tcp_info facts_of(Stream& stream) {
-  tcp_info facts{};
+constexpr int kMostUnsentBytesOfSave = 1 << 20;
+
+// The kernel's tcp_info, of which the C library declares only the start.
+struct LaterFacts {
+  std::array<std::uint32_t, 6> before_unacked;
+  std::uint32_t unacked_packets;
+  std::array<std::uint32_t, 10> before_round_trip;
+  std::uint32_t round_trip_us;
+  std::array<std::uint32_t, 8> before_pacing;
+  std::uint64_t pacing_rate, max_pacing_rate, bytes_acked, bytes_received;
+  std::uint32_t segments_out, segments_in, unsent_bytes, least_round_trip_us;
+};
+static_assert(offsetof(LaterFacts, unacked_packets) == offsetof(tcp_info, tcpi_unacked) &&
+              offsetof(LaterFacts, round_trip_us) == offsetof(tcp_info, tcpi_rtt) &&
+              offsetof(LaterFacts, pacing_rate) == offsetof(tcp_info, tcpi_total_retrans) + 4);
+
+template <class Facts = tcp_info>
+Facts facts_of(Stream& stream) {
+  Facts facts{};
   socklen_t size = sizeof facts;
   getsockopt(stream.socket(), IPPROTO_TCP, TCP_INFO, &facts, &size);
   return facts;
@@ -196,6 +215,24 @@ Result<std::unique_ptr<Stream>> accept_from(EventLoop& loop, Stream& listener) {
 }
 
 void tune_as_shortcut(Stream& stream) { break_after(stream, kDeadShortcutSeconds); }
+
+void tune_for_saves(Stream& stream) {
+  set_option(stream, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytesOfSave);
+  set_option(stream, IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);  // The class for bulk data.
+  set_option(stream, SOL_SOCKET, SO_PRIORITY, TC_PRIO_BULK);
+}
+
+void limit_rate(Stream& stream, std::optional<double> bytes_per_s) {
+  const std::uint64_t rate = bytes_per_s ? static_cast<std::uint64_t>(*bytes_per_s) : UINT64_MAX;
+  setsockopt(stream.socket(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+}
+
+Flow flow_on(Stream& stream) {
+  const auto facts = facts_of<LaterFacts>(stream);
+  const std::uint32_t least_us = std::min(facts.round_trip_us, facts.least_round_trip_us);
+  return {facts.bytes_acked, facts.unsent_bytes > 0 || facts.unacked_packets > 0,
+          std::chrono::microseconds(facts.round_trip_us - least_us)};
+}
 
 std::uint16_t large_packet_bytes(Stream& stream) {
   const unsigned bytes = peer_is_loopback(stream) ? 0 : facts_of(stream).tcpi_snd_mss;

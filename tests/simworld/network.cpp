@@ -19,7 +19,7 @@ absl::InlinedVector<Duration, 2> Network::fate(Random& random, Site from, Site t
   if (!passes(from, to) || random.chance(loss)) return {};
   absl::InlinedVector<Duration, 2> delays(random.chance(duplication) ? 2 : 1);
   for (Duration& delay : delays) {
-    delay = random.delay(lane == net::Lane::kBulk ? 4 * latency : latency);
+    delay = random.delay(lane == net::Lane::kControl ? latency : 4 * latency);
     if (random.chance(straggling)) delay += random.between(Duration{}, straggler_delay);
   }
   return delays;

@@ -35,7 +35,8 @@ struct Upload {
   BlobKey key;
   Blob blob;
   Sequel sequel = Sequel::kNone;  // For this group.
-  TARN_FIELDS(key, blob, sequel)
+  bool yields = false;            // It is part of a large save, and its copies take that lane.
+  TARN_FIELDS(key, blob, sequel, yields)
 };
 
 // Gives an upload back, from any replica of the group. Only its own user may ask, and the checksum
@@ -100,7 +101,8 @@ struct Copy {
   BlobKey key;
   Blob blob;
   Sequel sequel = Sequel::kNone;  // For this group.
-  TARN_FIELDS(key, blob, sequel)
+  std::uint64_t number = 0;       // Counts the sender's copies to this node.
+  TARN_FIELDS(key, blob, sequel, number)
 };
 
 // Reads the receiver's own copy. kBusy if its disk is stuck.

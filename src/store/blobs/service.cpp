@@ -1,5 +1,6 @@
 #include "store/blobs/service.hpp"
 
+#include "store/blobs/overtaking.hpp"
 #include "store/blobs/reads.hpp"
 #include "store/blobs/repair.hpp"
 #include "store/blobs/roll_call.hpp"
@@ -53,14 +54,16 @@ struct Service::Parts {
   Repair repair{replica, references, fetcher};
   Reads reads{replica, references, fetcher};
   Uploads uploads{replica};
+  Overtaking overtaking;
   Scrub scrub{replica};
   std::uint64_t refusals_seen = 0;
   Time full_until = Time::min();
 };
 
 void Service::Parts::serve_peers() {
-  serve_nodes<Copy>(replica.transport, [this](NodeId, Copy copy, Done<Copy::Reply> done) {
-    replica.keep_upload(copy.key, std::move(copy.blob), std::move(done), copy.sequel);
+  serve_nodes<Copy>(replica.transport, [this](NodeId sender, Copy copy, Done<Copy::Reply> done) {
+    const Sequel sequel = overtaking.sequel_of(sender, copy);
+    replica.keep_upload(copy.key, std::move(copy.blob), std::move(done), sequel);
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
     reads.get_own(fetch.key, std::move(done));

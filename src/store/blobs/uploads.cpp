@@ -53,7 +53,7 @@ Status Uploads::Spread::explain_failure() const {
 }
 
 void Uploads::start(Upload upload, Done<> done) {
-  auto& [key, blob, sequel] = upload;
+  auto& [key, blob, sequel, yields] = upload;
   Status status = storage::check_blob_size(blob.bytes.size());
   if (status.ok()) status = replica_.check_member(key.group);
   if (status.ok() && unanswered_bytes_ + weight_of(blob) > kMaxUnansweredBytes)
@@ -63,7 +63,7 @@ void Uploads::start(Upload upload, Done<> done) {
 
   unanswered_bytes_ += weight_of(blob);
   const auto spread =
-      std::make_shared<Spread>(Spread{key, std::move(blob), sequel, std::move(done)});
+      std::make_shared<Spread>(Spread{key, std::move(blob), sequel, yields, std::move(done)});
   take_view(spread, replica_.members_of(key.group));
   decide(spread);
 }
@@ -99,8 +99,12 @@ void Uploads::send(const SharedSpread& spread, NodeId node) {
   };
   if (node == replica_.self)
     return replica_.keep_upload(spread->key, spread->blob, std::move(done), spread->sequel);
-  net::call(replica_.transport, {node}, Copy{spread->key, spread->blob, spread->sequel}, kBlobCall,
-            std::move(done));
+  net::Request copy = net::request(
+      {node}, Copy{spread->key, spread->blob, spread->sequel, ++destination.copies_sent});
+  if (spread->yields) copy.lane = net::Lane::kSaves;
+  replica_.transport.call(std::move(copy), kBlobCall, [done](Result<Buffer> reply) {
+    done(net::parse<Copy::Reply>(std::move(reply)));
+  });
 }
 
 void Uploads::on_copied(const SharedSpread& spread, NodeId node,

@@ -30,6 +30,7 @@ class Uploads {
     BlobKey key;
     Blob blob;
     Sequel sequel = Sequel::kNone;
+    bool yields = false;
     Done<> done;  // Empty once it has been called.
     std::map<NodeId, Target> targets;
     // The group's membership as this node, and each holder of a copy, has seen it.
@@ -43,6 +44,7 @@ class Uploads {
 
   // A node that takes copies, this one included. The copies of answered uploads are its *lag*.
   struct Destination {
+    std::uint64_t copies_sent = 0;
     std::uint64_t pending_copies = 0;
     std::uint64_t pending_bytes = 0;
     std::uint64_t lag_bytes = 0;

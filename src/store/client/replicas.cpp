@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 300ms;  // Grows with each pass over the replicas.
 constexpr int kMostPatience = 4;
 constexpr std::size_t kUploadWindowBytes = std::size_t{32} << 20;
+// With no more than this under way, uploads yield to nobody, and wait behind no large save.
+constexpr std::size_t kBytesOfSmallSave = std::size_t{1} << 20;
 
 Status no_majority(GroupId group, const std::set<std::uint32_t>& silent, const Status& last) {
   if (silent.empty()) {
@@ -87,7 +89,8 @@ void Replicas::start_uploads() {
       start_uploads();
       done(catalog::result_of(reply.status()));
     };
-    const blobs::Upload request{upload.key, blobs::Blob::of(upload.encoded), upload.sequel};
+    const blobs::Upload request{upload.key, blobs::Blob::of(upload.encoded), upload.sequel,
+                                bytes_in_flight_ > kBytesOfSmallSave};
     start_pass(std::make_shared<Call>(Call{group, net::request({}, request), false, finish}));
   }
 }
