@@ -33,8 +33,7 @@ struct ShortcutTraffic {
   static constexpr Method kMethod = kShortcutTraffic;
   static constexpr Lane kLane = Lane::kControl;
   Traffic sent;
-  std::uint64_t delivered_bytes = 0;  // To other machines.
-  TARN_FIELDS(sent, delivered_bytes)
+  TARN_FIELDS(sent)
 };
 
 // From a node to its own workers: the link to `node` is cut, so go through the nodes.

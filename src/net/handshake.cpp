@@ -294,6 +294,7 @@ class Dialling final : public Exchange {
   }
 
   void finish(const SessionKeys& keys, const Welcome& welcome) {
+    if (hello_.lane == Lane::kSaves) tune_for_saves(stream());
     const auto& [program, user] = hello_.shortcut;
     Connection connection = connection_for(peer_at({hello_.to, program}, user, hello_.lane),
                                            Side::kDialler, hello_, keys);

@@ -6,7 +6,6 @@
 #include "net/intake.hpp"
 #include "net/listener.hpp"
 #include "net/routing_endpoint.hpp"
-#include "net/save_links.hpp"
 #include "net/sockets.hpp"
 #include "net/tcp.hpp"
 #include "net/workers.hpp"
@@ -29,7 +28,6 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
         id_(credentials.self.address.node),
         workers_(loop, *this, id_),
         intake_(memory_bytes),
-        save_links_(loop, peers_),
         listener_(loop, std::move(socket), credentials,
                   {[this](const std::string& user, std::uint32_t generation) {
                      return check_key_(user, generation);
@@ -48,7 +46,6 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       if (!is_own_worker(caller)) return;
       std::ranges::transform(sent_.bytes, message.sent.bytes, sent_.bytes.begin(), std::plus());
       for (const std::uint64_t bytes : message.sent.bytes) bytes_carried_ += bytes;
-      save_links_.note_workers_delivered(message.delivered_bytes);
     });
     serve(kDetourPing, [this](const Caller& caller, const Buffer&, const Responder& respond) {
       if (caller.role == Caller::Role::kNode) reachability_.check(caller.address.node);
@@ -163,7 +160,6 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       client_links_.erase({peer.user, peer.client});
       if (on_client_closed_) on_client_closed_(peer);
     }
-    save_links_.forget(link);
     if (peer.role == Caller::Role::kNode && link.peer().lane == Lane::kControl &&
         !peers_.is_connected(peer.address.node))
       close_save_links(peer.address.node, cause);
@@ -194,7 +190,6 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
 
   void note_sent(const Link& link, Method method, std::size_t bytes) override {
     if (link.peer().caller.role == Caller::Role::kNode) sent_[kind_of(method)] += bytes;
-    if (link.peer().lane != Lane::kSaves && method != kLinkProbe) save_links_.note_other_use(link);
     note_carried(link.peer(), method, bytes);
   }
 
@@ -227,7 +222,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   }
 
   Result<Link*> link_to(NodeId node, Lane lane) {
-    if (Link* link = lane == Lane::kSaves ? save_links_.link_to(node) : nullptr) return link;
+    if (Link* link = lane == Lane::kSaves ? peers_.best_save_link(node) : nullptr) return link;
     return peers_.link_to(node, std::min(lane, Lane::kBulk));
   }
 
@@ -343,7 +338,6 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   NodeId id_;
   Workers workers_;
   Intake intake_;
-  SaveLinks save_links_;
   Traffic sent_;
   std::uint64_t bytes_carried_ = 0;
   Grid grid_{0};

@@ -103,9 +103,18 @@ const Stream* Peers::control_stream(NodeId node) const {
   return link ? link->stream() : nullptr;
 }
 
-bool Peers::is_on_another_machine(NodeId node) const {
-  const Stream* stream = control_stream(node);
-  return stream != nullptr && stream->is_encrypted();
+// Only a connection to another machine is encrypted.
+Link* Peers::best_save_link(NodeId node) {
+  const Stream* control = control_stream(node);
+  if (control == nullptr || !control->is_encrypted()) return nullptr;
+  Link* best = nullptr;
+  ++save_turn_;
+  for (std::size_t k = 0; k < kSaveLinksToPeer; ++k) {
+    const auto link = link_to(node, Lane::kSaves, (save_turn_ + k) % kSaveLinksToPeer);
+    if (!link.ok() || !(*link)->was_opened()) continue;
+    if (best == nullptr || (*link)->queued_bytes() < best->queued_bytes()) best = *link;
+  }
+  return best;
 }
 
 void Peers::dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done) {

@@ -32,10 +32,12 @@ class Peers {
   // Only the lane for saves has more than one link, which `index` tells apart.
   Result<Link*> link_to(NodeId node, Lane lane, std::size_t index = 0);
 
+  // One connection seldom fills the link to another machine, so large saves have several. This is
+  // the open one with the least waiting, or null. It dials those that are missing.
+  Link* best_save_link(NodeId node);
+
   // Whether there is an open control link, which either end may have made.
   bool is_connected(NodeId node) const { return control_stream(node) != nullptr; }
-  // As far as that link shows.
-  bool is_on_another_machine(NodeId node) const;
 
   // Makes a connection that `node` will hand to a worker. `done` may run at once.
   void dial_shortcut(NodeId node, Lane lane, Shortcut shortcut, Done<Connection> done);
@@ -71,6 +73,7 @@ class Peers {
   std::vector<config::Node> nodes_;
   absl::flat_hash_map<NodeId, std::array<Slot, 2 + kSaveLinksToPeer>> slots_;
   std::list<std::shared_ptr<void>> dialling_;
+  std::size_t save_turn_ = 0;
   bool was_admitted_ = false;  // By any node.
   std::uint64_t first_home_ = 0;
 };

@@ -32,23 +32,8 @@ constexpr unsigned kOrdinarySegmentOverIpv4 = 1460;
 
 constexpr int kMostUnsentBytesOfSave = 1 << 20;
 
-// The kernel's tcp_info, of which the C library declares only the start.
-struct LaterFacts {
-  std::array<std::uint32_t, 6> before_unacked;
-  std::uint32_t unacked_packets;
-  std::array<std::uint32_t, 10> before_round_trip;
-  std::uint32_t round_trip_us;
-  std::array<std::uint32_t, 8> before_pacing;
-  std::uint64_t pacing_rate, max_pacing_rate, bytes_acked, bytes_received;
-  std::uint32_t segments_out, segments_in, unsent_bytes, least_round_trip_us;
-};
-static_assert(offsetof(LaterFacts, unacked_packets) == offsetof(tcp_info, tcpi_unacked) &&
-              offsetof(LaterFacts, round_trip_us) == offsetof(tcp_info, tcpi_rtt) &&
-              offsetof(LaterFacts, pacing_rate) == offsetof(tcp_info, tcpi_total_retrans) + 4);
-
-template <class Facts = tcp_info>
-Facts facts_of(Stream& stream) {
-  Facts facts{};
+tcp_info facts_of(Stream& stream) {
+  tcp_info facts{};
   socklen_t size = sizeof facts;
   getsockopt(stream.socket(), IPPROTO_TCP, TCP_INFO, &facts, &size);
   return facts;
@@ -218,20 +203,10 @@ void tune_as_shortcut(Stream& stream) { break_after(stream, kDeadShortcutSeconds
 
 void tune_for_saves(Stream& stream) {
   set_option(stream, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytesOfSave);
-  set_option(stream, IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);  // The class for bulk data.
+  // For switches, the class of bulk data. For this machine's own queue, the last band.
+  set_option(stream, IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);
+  set_option(stream, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF11);
   set_option(stream, SOL_SOCKET, SO_PRIORITY, TC_PRIO_BULK);
-}
-
-void limit_rate(Stream& stream, std::optional<double> bytes_per_s) {
-  const std::uint64_t rate = bytes_per_s ? static_cast<std::uint64_t>(*bytes_per_s) : UINT64_MAX;
-  setsockopt(stream.socket(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
-}
-
-Flow flow_on(Stream& stream) {
-  const auto facts = facts_of<LaterFacts>(stream);
-  const std::uint32_t least_us = std::min(facts.round_trip_us, facts.least_round_trip_us);
-  return {facts.bytes_acked, facts.unsent_bytes > 0 || facts.unacked_packets > 0,
-          std::chrono::microseconds(facts.round_trip_us - least_us)};
 }
 
 std::uint16_t large_packet_bytes(Stream& stream) {

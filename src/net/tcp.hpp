@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "net/config/cluster.hpp"
@@ -31,16 +30,6 @@ Result<std::unique_ptr<Stream>> accept_from(EventLoop& loop, Stream& listener);
 void tune_as_shortcut(Stream& stream);
 // Its packets ask to go last, and the kernel holds little that another connection could be sending.
 void tune_for_saves(Stream& stream);
-
-// The kernel spaces its packets to keep within the rate, if there is one.
-void limit_rate(Stream& stream, std::optional<double> bytes_per_s);
-
-struct Flow {
-  std::uint64_t delivered_bytes = 0;  // Since it was opened.
-  bool is_pending = false;
-  Duration queueing{};  // By how much its round trips now exceed their least.
-};
-Flow flow_on(Stream& stream);
 
 // What fills one of the stream's packets, or 0 if they are not large.
 std::uint16_t large_packet_bytes(Stream& stream);

@@ -25,8 +25,8 @@ struct Address {
 // blocks 300, catalog 400, node 500, worker 600.
 using Method = std::uint16_t;
 
-// Control traffic never queues behind bulk traffic. Large saves yield to both between nodes, and
-// are bulk traffic elsewhere. Order is kept within no lane.
+// Control traffic never queues behind bulk traffic. Between nodes, neither queues behind large
+// saves, which are bulk traffic elsewhere. Order is kept within no lane.
 enum class Lane : std::uint8_t { kControl, kBulk, kSaves };
 
 // Who sent a request, as authenticated by the first node that it reached.

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "net/handover.hpp"
-#include "net/outflow.hpp"
 #include "net/peers.hpp"
 #include "net/shortcuts.hpp"
 #include "net/sockets.hpp"
@@ -77,23 +76,16 @@ class WorkerEndpoint final : public EndpointAs<Transport> {
 
   void note_sent(const Link& link, Method method, std::size_t bytes) override {
     if (link.peer().caller.role != Caller::Role::kWorker) return;
-    if (link.peer().lane == Lane::kBulk) outflow_.sent_on(link);
-    unreported_[kind_of(method)] += bytes;
-    if (!std::exchange(is_report_due_, true)) report_traffic_later();
-  }
-
-  // Its node's saves yield to what it is sending to other machines, and need prompt news of that.
-  void report_traffic_later() {
-    loop().after(outflow_.is_idle() ? kTrafficDelay : kOutflowTick, lifetime().guard([this] {
-      send(request({self().address.node},
-                   ShortcutTraffic{std::exchange(unreported_, {}), outflow_.take_sample().bytes}));
-      is_report_due_ = !outflow_.is_idle();
-      if (is_report_due_) report_traffic_later();
-    }));
+    if (!unreported_) {
+      unreported_.emplace();
+      loop().after(kTrafficDelay, lifetime().guard([this] {
+        send(request({self().address.node}, ShortcutTraffic{*std::exchange(unreported_, {})}));
+      }));
+    }
+    (*unreported_)[kind_of(method)] += bytes;
   }
 
   Status link_closed(Link& link, const Status& cause) override {
-    outflow_.forget(link);
     if (!is_to_node(link)) {
       report_closed_shortcut();
     } else if (on_node_lost_) {
@@ -117,9 +109,7 @@ class WorkerEndpoint final : public EndpointAs<Transport> {
   Shortcuts shortcuts_;
   Handovers handovers_;
   Task on_node_lost_;
-  Traffic unreported_;
-  bool is_report_due_ = false;
-  Outflow outflow_;
+  std::optional<Traffic> unreported_;
 };
 
 }  // namespace

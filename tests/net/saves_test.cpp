@@ -1,6 +1,5 @@
-// The lane for large saves: its connections, and the pace that they keep.
+// The lane for large saves.
 #include "net/peers.hpp"
-#include "net/save_pace.hpp"
 #include "test_cluster.hpp"
 
 namespace tarn::net {
@@ -61,48 +60,6 @@ TEST_F(SavesLane, IsTheBulkLaneForClientsAndWorkers) {
   EXPECT_EQ(text_of(cluster_.call(*cluster_.nodes[1],
                                   text_request(worker_address(0), kEcho, "blob", Lane::kSaves))),
             "blob");
-}
-
-// A link of 1 byte a second that saves would fill, and of which they would win four fifths.
-struct SharedLink {
-  // Gives the shares of programs and of saves, in the second half of a second.
-  std::pair<double, double> run(double programs_want, Duration other_delay = {}) {
-    std::pair<double, double> shares;
-    for (int tick = 0; tick < 50; ++tick) {
-      const double saves_want = std::min(pace.limit().value_or(1), 1.0);
-      const double saves = std::min(saves_want, std::max(0.8, 1 - programs_want));
-      const double programs = std::min(programs_want, 1 - saves);
-      const Duration queueing = milliseconds(programs_want + saves_want >= 1 ? 10 : 0);
-      pace.add({milliseconds(20), saves / 50, programs / 50, queueing + other_delay});
-      if (tick >= 25) shares = {shares.first + programs / 25, shares.second + saves / 25};
-    }
-    return shares;
-  }
-
-  SavePace pace;
-};
-
-TEST(SavePace, YieldsToProgramsAndTakesTheLinkBack) {
-  SharedLink link;
-  EXPECT_GT(link.run(0).second, 0.99);
-  const auto [programs, saves] = link.run(1);
-  EXPECT_GT(programs, 0.85);
-  EXPECT_GT(saves, 0.09);
-  EXPECT_GT(link.run(0).second, 0.99);
-}
-
-TEST(SavePace, FillsWhatProgramsLeave) {
-  SharedLink link;
-  link.run(0);
-  const auto [programs, saves] = link.run(0.4);
-  EXPECT_GT(programs, 0.38);
-  EXPECT_GT(programs + saves, 0.85);
-}
-
-TEST(SavePace, IgnoresDelayThatProgramsDoNotCause) {
-  SharedLink link;
-  for (int second = 0; second < 100; ++second)
-    EXPECT_GT(link.run(0.01, milliseconds(50)).second, 0.95);
 }
 
 }  // namespace
