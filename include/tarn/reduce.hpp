@@ -42,6 +42,13 @@ struct Reduction {
     return std::bit_cast<Partial>(bytes);
   }
 
+  // Of what run_loop() has returned.
+  static auto answer_in(const std::vector<std::byte>& bytes) {
+    if (bytes.empty()) return answer<AnyReducer, Value, Rank>(nullptr);
+    const Partial partial = partial_at(bytes.data());
+    return with_one_nan(answer<AnyReducer, Value, Rank>(&partial));
+  }
+
   static void merge(const void* state, std::vector<std::byte>& into,
                     std::span<const std::byte> next) {
     Partial partial = partial_at(into.data());
@@ -82,11 +89,8 @@ requires(!kIsAlong<Operator>) auto reduce(const LoopOver<Rank>& loop, const Oper
   using AnyReducer = std::remove_const_t<decltype(reducer)>;
   using State = Reduction<Rank, AnyReducer, Bound<Rank, Body, Arguments...>>;
   check_result<typename State::Value>();
-  const auto bytes = run_loop("reduce", loop.source, State::kKernel, loop.domain.erased(),
-                              packed(reducer, body, arguments...));
-  if (bytes.empty()) return answer<AnyReducer, typename State::Value, Rank>(nullptr);
-  const auto partial = State::partial_at(bytes.data());
-  return with_one_nan(answer<AnyReducer, typename State::Value, Rank>(&partial));
+  return State::answer_in(run_loop("reduce", loop.source, State::kKernel, loop.domain.erased(),
+                                   packed(reducer, body, arguments...)));
 }
 
 template <int Rank, int Count, class T, int Kept, class Operator, class Body, class... Arguments>

@@ -12,14 +12,16 @@
 
 namespace tarn {
 
-// Made by exclusive() and named(), and combined with `|`.
+// Made by exclusive(), named() and `deferred`, and combined with `|`.
 struct StepOptions {
   std::vector<detail::Slot> locked;
   CallName name;
+  bool is_deferred = false;
 
   friend StepOptions operator|(StepOptions options, const StepOptions& more) {
     options.locked.insert(options.locked.end(), more.locked.begin(), more.locked.end());
     if (!more.name.empty()) options.name = more.name;
+    options.is_deferred |= more.is_deferred;
     return options;
   }
 };
@@ -38,9 +40,21 @@ StepOptions exclusive(const Arrays&... arrays) {
 // have, the step throws.
 inline StepOptions named(CallName name) { return {{}, std::move(name)}; }
 
+struct Deferred {
+  operator StepOptions() const { return {{}, {}, true}; }  // NOLINT(google-explicit-constructor)
+};
+// The step's loops and writes return at once. The program waits for them only when it needs a
+// value, or the closure has returned, and those that don't depend on one another then run together.
+// The results have the same bits.
+//
+// If one fails, the whole step is dropped, and every later wait throws the earliest failure. A body
+// that would make its loop serial, as by writing a global, fails.
+inline constexpr Deferred deferred;  // NOLINT(readability-identifier-naming)
+
 // Runs `closure` once, here, and saves all that it wrote on this thread, or nothing if it throws.
 // Each loop and element operation sees those before it, and nobody else sees any until the step
-// returns. A step inside a step takes no options, and is saved with the outer one unless it throws.
+// returns. A step inside a step may only be deferred, and is saved with the outer one unless it
+// throws.
 //
 // Throws Conflict if another program changed a block that the step read. Returns false if a step of
 // this name had been saved already, in which case this one wrote nothing.

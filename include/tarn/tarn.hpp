@@ -7,6 +7,7 @@
 #include "tarn/error.hpp"
 #include "tarn/extend.hpp"
 #include "tarn/lanes.hpp"
+#include "tarn/later.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/random.hpp"
 #include "tarn/reduce.hpp"

@@ -10,7 +10,8 @@ namespace tarn::worker {
 struct LaunchRef {
   std::uint64_t workspace = 0;
   std::uint32_t number = 0;
-  TARN_FIELDS(workspace, number)
+  std::uint8_t member = 0;
+  TARN_FIELDS(workspace, number, member)
 
   auto operator<=>(const LaunchRef&) const = default;
 };
@@ -32,7 +33,10 @@ struct Loop {
   std::vector<std::pair<GroupId, NodeId>> runners;  // Where each group's iterations start.
   std::optional<stencil_form::Pass> stencil;
   std::optional<SavePlan> save;
-  TARN_FIELDS(layout, runners, stencil, save)
+  // In a convoy: an array with this layout, which it probably reads through. If that is on disk,
+  // the loop waits for the others' first sweep, and goes along with it.
+  Slot scanned = detail::kNoSlot;
+  TARN_FIELDS(layout, runners, stencil, save, scanned)
 };
 
 // `on` outside a body.
@@ -70,9 +74,15 @@ struct StartLaunch {
   // ended. None is suspended, abandoned or tried twice. Never set for a stencil.
   bool serial = false;
   std::vector<std::uint64_t> closes;  // Earlier workspaces, as by CloseWorkspace.
+  // Loops that share a turn are a *convoy*. Each has its own messages, and none sees the others'
+  // writes.
+  std::uint8_t member = 0;
+  std::uint8_t members = 1;
   TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
-              job, stand_ins, serial, closes)
+              job, stand_ins, serial, closes, member, members)
   using Reply = Outcome;
+
+  LaunchRef ref() const { return {workspace, turn.launch, member}; }
 };
 
 // Answers a census of all the launch's workers. They reply as they do to StartLaunch.

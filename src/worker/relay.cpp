@@ -37,12 +37,11 @@ std::vector<net::Request> launch_requests(ProgramId program, const StartLaunch& 
                                           const std::optional<placement::Plan>& plan) {
   // A relay merges on a thread that has none of the caller's settings. Without a job it doesn't.
   const Job& job = launch.job;
-  RelayLaunch branch{
-      .patience_ms = launch.patience_ms,
-      .job = job.ambient.is_as_new() ? Job{job.kernel, job.packed} : Job{},
-      .is_plan = plan.has_value(),
-      .message = plan ? wire::encode_flat(FollowPlan{{launch.workspace, launch.turn.launch}, *plan})
-                      : wire::encode_flat(launch)};
+  RelayLaunch branch{.patience_ms = launch.patience_ms,
+                     .job = job.ambient.is_as_new() ? Job{job.kernel, job.packed} : Job{},
+                     .is_plan = plan.has_value(),
+                     .message = plan ? wire::encode_flat(FollowPlan{launch.ref(), *plan})
+                                     : wire::encode_flat(launch)};
   std::vector<net::Request> requests;
   std::span<const NodeId> nodes = launch.nodes;
   for (std::size_t left = std::min(nodes.size(), kMostBranches); left > 0; --left) {

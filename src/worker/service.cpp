@@ -76,8 +76,9 @@ Service::Service(Host& host) : host_(host) {
                        [is_full, done = std::move(done)] { done(*is_full); });
   });
   net::serve<GetProgress>(transport, [this](const net::Caller&, GetProgress, auto done) {
-    const auto newest = open_.empty() ? nullptr : open_.rbegin()->second.launch;
-    done(newest ? newest->progress() : std::nullopt);
+    if (open_.empty() || open_.rbegin()->second.launches.empty())
+      return done(std::optional<double>());
+    done(open_.rbegin()->second.launches.back()->progress());
   });
   const auto serve_blocks = [](const auto& launch, const auto& request, auto done) {
     serve(launch, request, std::move(done));
@@ -121,14 +122,14 @@ void Service::when_connected(void (Service::*handle)(Message, Done<typename Mess
 }
 
 void Service::start(StartLaunch message, Done<Outcome> done) {
-  const LaunchRef ref{message.workspace, message.turn.launch};
+  const LaunchRef ref = message.ref();
   for (const std::uint64_t id : std::exchange(message.closes, {})) close(id, [](const auto&) {});
   if (closed_.contains(ref.workspace)) return done(over());
   Open& open = open_[ref.workspace];
-  if (open.launch && open.launch->ref() >= ref) {
-    if (open.launch->ref() != ref) return done(over());
-    for (const StandIn& stand_in : message.stand_ins) open.launch->accept(stand_in);
-    return open.launch->reply_to(std::move(done));
+  if (open.has_passed(ref) || message.member >= message.members) return done(over());
+  if (const std::shared_ptr<Launch> launch = open.find(ref)) {
+    for (const StandIn& stand_in : message.stand_ins) launch->accept(stand_in);
+    return launch->reply_to(std::move(done));
   }
 
   const bool runs_bodies = !std::holds_alternative<Idle>(message.kind);
@@ -147,31 +148,47 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (!open.workspace && !message.spec) return done(over());
   if (!open.workspace) open.workspace = make_workspace(std::move(*message.spec));
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
-  if (open.launch) {
-    open.launch->supersede(over());
-    open.launch->blocks().unpin();
+  begin(open, std::move(message), *kernel, std::move(done));
+  release_early(ref);
+}
+
+void Service::begin(Open& open, StartLaunch message, const detail::Kernel* kernel,
+                    Done<Outcome> done) {
+  if (!open.launches.empty() && open.launches.front()->ref().number != message.turn.launch)
+    open.previous = std::exchange(open.launches, {});
+  const bool is_first = open.launches.empty();
+  std::uint32_t earlier_threads = 0;
+  for (std::size_t k = 0; is_first && k < open.previous.size(); ++k) {
+    open.previous[k]->supersede(over());
+    open.previous[k]->blocks().unpin();
+    earlier_threads = std::max(earlier_threads, open.previous[k]->threads());
   }
-  const std::shared_ptr<Launch> previous = std::exchange(
-      open.launch, std::make_shared<Launch>(host_, open.workspace, std::move(message), *kernel));
-  if (previous) open.launch->blocks().keep_copies_of(*previous);
-  open.launch->begin();
+  const auto launch = std::make_shared<Launch>(host_, open.workspace, std::move(message), kernel);
+  open.launches.push_back(launch);
+  for (const auto& previous : open.previous) launch->blocks().keep_copies_of(*previous);
+  if (open.launches.size() >= launch->message().members) open.previous.clear();
+  launch->begin();
   for (std::size_t k = 0; k < executors_.size(); ++k) {
-    if (k < open.launch->threads()) {
-      executors_[k]->start(open.launch, k == 0);
-    } else if (previous && k < previous->threads()) {
+    if (k < launch->threads()) {
+      executors_[k]->start(launch, k == 0);
+    } else if (k < earlier_threads) {
       executors_[k]->wake();
     }
   }
-  for (const StandIn& stand_in : open.launch->message().stand_ins) open.launch->accept(stand_in);
-  open.launch->reply_to(std::move(done));
-  release_early(ref);
+  for (const StandIn& stand_in : launch->message().stand_ins) launch->accept(stand_in);
+  launch->reply_to(std::move(done));
+}
+
+std::shared_ptr<Launch> Service::Open::find(LaunchRef ref) const {
+  const auto found = std::ranges::find(launches, ref, &Launch::ref);
+  return found == launches.end() ? nullptr : *found;
 }
 
 // The launch may not have come yet, if the silent node was to relay it.
 AskAbout::Reply Service::tell_about(const AskAbout& request) const {
   const auto open = open_.find(request.launch.workspace);
-  Launch* launch = open == open_.end() ? nullptr : open->second.launch.get();
-  if (launch == nullptr || launch->ref() != request.launch) return {.can_spare = true};
+  Launch* launch = open == open_.end() ? nullptr : open->second.find(request.launch).get();
+  if (launch == nullptr) return {.can_spare = true};
   return {!launch->is_over() && launch->peers().can_spare(request.node),
           launch->peers().heard_at(request.node) > host_.loop.now() - Duration(request.lately_ns)};
 }
@@ -180,7 +197,8 @@ AskAbout::Reply Service::tell_about(const AskAbout& request) const {
 // Returns whether their bodies have all stopped.
 bool Service::stop_bodies() {
   for (const auto& [workspace, open] : open_) {
-    if (open.launch && open.launch->threads() > 0) open.launch->give_up(over());
+    for (const auto& launch : open.launches)
+      if (launch->threads() > 0) launch->give_up(over());
   }
   return std::ranges::none_of(executors_, [](const auto& thread) { return thread->is_working(); });
 }
@@ -200,8 +218,10 @@ Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
 
 void Service::find(LaunchRef ref, WithLaunch then) {
   const auto open = open_.find(ref.workspace);
-  if (open != open_.end() && open->second.launch && open->second.launch->ref() >= ref)
-    return open->second.launch->ref() == ref ? then(open->second.launch) : then(over());
+  if (open != open_.end()) {
+    if (const std::shared_ptr<Launch> launch = open->second.find(ref)) return then(launch);
+    if (open->second.has_passed(ref)) return then(over());
+  }
   if (closed_.contains(ref.workspace)) return then(over());
   auto& waiting = early_[ref];
   waiting.push_back(std::move(then));
@@ -288,7 +308,8 @@ void Service::close(std::uint64_t workspace, Done<> done) {
   unfreed == unfreed_.end() ? done(Nothing{}) : unfreed->second.push_back(std::move(done));
   closed_.add(workspace);
   const auto open = open_.extract(workspace);
-  if (open && open.mapped().launch) open.mapped().launch->give_up(over());
+  if (!open) return;
+  for (const auto& launch : open.mapped().launches) launch->give_up(over());
 }
 
 }  // namespace tarn::worker

@@ -18,11 +18,19 @@ class Service {
   explicit Service(Host& host);
 
  private:
+  using Convoy = std::vector<std::shared_ptr<Launch>>;
   // One workspace.
   struct Open {
     std::shared_ptr<workspace::Workspace> workspace;
-    std::shared_ptr<Launch> launch;  // The latest.
+    // Those of the latest turn that have come, and of the turn before while others may come.
+    Convoy launches;
+    Convoy previous;
     Once<SaveStep::Reply> saves;
+
+    bool has_passed(LaunchRef ref) const {
+      return !launches.empty() && launches.front()->ref().number > ref.number;
+    }
+    std::shared_ptr<Launch> find(LaunchRef ref) const;
   };
   using WithLaunch = Done<std::shared_ptr<Launch>>;
 
@@ -31,6 +39,7 @@ class Service {
   void when_connected(void (Service::*handle)(Message, Done<typename Message::Reply>),
                       Message message, Done<typename Message::Reply> done);
   void start(StartLaunch message, Done<Outcome> done);
+  void begin(Open& open, StartLaunch message, const detail::Kernel* kernel, Done<Outcome> done);
   AskAbout::Reply tell_about(const AskAbout& request) const;
   bool stop_bodies();
   Result<const detail::Kernel*> prepare(const StartLaunch& message);

@@ -35,6 +35,7 @@ TEST_P(Scenarios, Pass) {
       cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
   command.environment["TARN_POLICY"] = setting.policy;
   if (setting.variable != nullptr) command.environment[setting.variable] = "1";
+  if (std::string_view(setting.suite) == "DeferredSteps") command.environment["TARN_REPORT"] = "2";
   command.environment["FIRST_SEED"] = std::to_string(1000 * setting.nodes + 100 * setting.threads);
   const Outcome outcome = run(command);
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
@@ -57,6 +58,8 @@ std::vector<Setting> settings() {
       {"Reductions", 7, "random", 3},
       {"Reductions", 70, "adaptive", 1},  // Workers merge results on the way up a tree.
       {"Steps", 4},
+      {"DeferredSteps", 4, "adaptive", 1},
+      {"DeferredSteps", 3, "random", 2, "16M"},
       {"SmallOperations", 5, "adaptive", 1},
       {"SmallOperations", 3, "random", 3},
       {"Scattered", 5},

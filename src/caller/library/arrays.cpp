@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "caller/library/crew.hpp"
+#include "caller/library/deferral.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "tarn/array.hpp"
@@ -89,6 +91,11 @@ void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values) {
 void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values) {
   const auto reach = reach_of("Array::put", slot, box, values.size());
   if (values.empty()) return;
+  const library::Crew::Turn turn;
+  if (library::Deferral* deferral = library::Deferral::open())
+    return deferral->add_write(
+        [=, copy = std::vector(values.begin(), values.end())] { put(slot, box, copy); },
+        values.size());
   library::in_step(fmt::format("writing to \"{}\"", reach.first->spec.name), reach.second,
                    [&](loops::OpenStep& step) { return step.put(*reach.first, box, values); });
 }

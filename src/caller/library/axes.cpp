@@ -1,5 +1,6 @@
 // Chooses how a reduction along axes runs, and runs it.
 #include "caller/library/axis_plans.hpp"
+#include "caller/library/deferral.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -188,7 +189,14 @@ void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& d
   Ways ways{what,    program,
             kernels, plan_axes(domain, reduced, into, results),
             packed,  loops::layout_for(program, domain)};
-  run_best_way(ways, results);
+  library::Deferral* const deferral = library::Deferral::open();
+  if (deferral == nullptr) return run_best_way(ways, results);
+  deferral->add_loop({.run =
+                          [=, &kernels, axes = std::vector(reduced.begin(), reduced.end())] {
+                            run_along(source, kernels, domain, axes, into, results, packed);
+                          },
+                      .kernel = worker::address_of(kernels.serial),
+                      .bytes = packed.size()});
 }
 
 void expect_no_writes() {

@@ -1,5 +1,6 @@
 #include "caller/library/crew.hpp"
 
+#include "caller/library/deferral.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/steps.hpp"
 
@@ -12,6 +13,7 @@ constinit std::atomic<int> steps_outside_regions = 0;
 
 void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
   loops::OpenStep* const step = open_step();
+  Deferral* const deferral = Deferral::open();
   LocalLoop* const loop = LocalLoop::current;
   // A region within another has the same turns, unless its first thread keeps the others waiting.
   std::mutex new_turns;
@@ -25,6 +27,7 @@ void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
     Member* const outer = std::exchange(own, &member);
     LocalLoop* const outer_loop = std::exchange(LocalLoop::current, loop);
     const detail::Context outer_context = std::exchange(detail::context, firsts);
+    const Deferral::Scope scope(deferral);
     region();
     openmp::finish_tasks();
     detail::context = outer_context;

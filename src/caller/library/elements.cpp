@@ -1,6 +1,7 @@
 // Element operations that were not finished inline: in a body, in a step, or straight to the store.
 #include "base/exact/modes.hpp"
 #include "caller/library/crew.hpp"
+#include "caller/library/deferral.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -61,6 +62,14 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
         place.offset, op.operand,     op.expected,  {array->stored_length}};
   library::finish_saves_unless_in_step();
   const library::Crew::Turn turn;
+  library::Deferral* const deferral = library::Deferral::open();
+  if (deferral != nullptr && !deferral->is_settled()) [[unlikely]] {
+    if (!needs_value) {
+      deferral->add_write([=] { in_caller(what, slot, index, op, false); });
+      return 0;
+    }
+    deferral->wait();
+  }
   loops::OpenStep* step = library::open_step();
   const Result<Bits> before = step != nullptr ? in_step(*step, array, place, op, needs_value)
                                               : in_store(program, *array, op);
@@ -139,6 +148,7 @@ bool add_wide_in_step(Slot slot, const Point4& index, double increment) {
   const worker::InRuntime in_runtime;
   const loops::Arrays::Pointer array = library::array_in(library::program(kWhat), slot);
   const library::Crew::Turn turn;
+  if (library::Deferral* deferral = library::Deferral::open()) deferral->run_all();
   loops::OpenStep* step = library::open_step();
   return step != nullptr && array->layout.contains(index) &&
          step->put_off(array, array->layout.place_of(index), to_bits(increment));

@@ -1,6 +1,9 @@
 #include "caller/library/job_draft.hpp"
 
 #include "caller/library/runtime.hpp"
+#include "process_state/globals/globals.hpp"
+#include "process_state/globals/more_tables.hpp"
+#include "process_state/globals/stand_for.hpp"
 
 namespace tarn::library {
 namespace {
@@ -9,17 +12,33 @@ constexpr const char* kUsesTeamsMemory =
     "its body uses memory that only the program has, as some is that an OpenMP team allocated. To "
     "keep it parallel, allocate tables outside regions, or pass them as arguments";
 
+constexpr const char* kWasNotKept =
+    "its body needs memory or a library's state that was not kept when the loop was deferred. Run "
+    "the step again, and it will be";
+
 }  // namespace
+
+EarlierState EarlierState::capture() {
+  EarlierState state{capture_settings()};
+  const process_state::Variables variables(is_own_worker());
+  variables.add_to(state.settings.thread);
+  state.statics = variables.statics();
+  state.free_places = globals::free_places_in(state.statics);
+  return state;
+}
 
 JobDraft::JobDraft(loops::Program& program, loops::Operation operation,
                    std::optional<globals::PendingWrites>& statics,
-                   const std::optional<ambient::ThreadState>& thread)
+                   const std::optional<ambient::ThreadState>& thread,
+                   std::optional<EarlierState> earlier)
     : program_(program),
       operation_(std::move(operation)),
       statics_(statics),
       thread_(thread),
-      variables_(is_own_worker()) {
+      earlier_(std::move(earlier)),
+      variables_(is_own_worker() && !earlier_) {
   worker::Job& job = operation_.job;
+  if (earlier_) job.ambient = earlier_->settings;
   // A single call has nothing to wait for, unless it is another thread of the program.
   if (std::holds_alternative<loops::Operation::Loop>(operation_.kind) || job.ambient.has_threads)
     job.watched_after = 0;
@@ -27,6 +46,9 @@ JobDraft::JobDraft(loops::Program& program, loops::Operation operation,
 }
 
 bool JobDraft::revise(recovery::Next next, worker::Outcome& outcome) {
+  using enum recovery::Next;
+  if (earlier_ && (next == kSendTables || next == kSendLibraries || next == kSendMemory))
+    return revise_earlier(next, outcome);
   switch (next) {
     case recovery::Next::kSendTables:
       return variables_.add_tables() && send();
@@ -49,6 +71,23 @@ bool JobDraft::revise(recovery::Next next, worker::Outcome& outcome) {
   }
 }
 
+// Later captures will have what this one lacks. But only tables can't have changed meanwhile.
+bool JobDraft::revise_earlier(recovery::Next next, worker::Outcome& outcome) {
+  Buffer& statics = earlier_->statics;
+  if (next == recovery::Next::kSendTables) {
+    if (!globals::capture_more_than(statics)) return false;
+    const Buffer refused = std::exchange(statics, globals::with_more_tables(statics));
+    return statics != refused && send();
+  }
+  if (next == recovery::Next::kSendLibraries) {
+    const Status added = globals::capture_with(outcome.status.subject, statics, {}).status();
+    outcome.status = added.ok() ? Status{Code::kBodyFailed, kWasNotKept} : added;
+  } else if (globals::capture_more_after(statics, {})) {
+    outcome.status = {Code::kBodyFailed, kWasNotKept};
+  }
+  return false;
+}
+
 void JobDraft::restore_output(worker::Outcome& outcome) const {
   const std::optional<worker::Failure>& known = operation_.job.known_failure;
   if (known && outcome.failure && outcome.failure->iteration == known->iteration)
@@ -58,8 +97,9 @@ void JobDraft::restore_output(worker::Outcome& outcome) const {
 bool JobDraft::send() {
   worker::Job& job = operation_.job;
   job.known_failure.reset();
-  job.globals = statics_ ? statics_->over(variables_.statics()) : variables_.statics();
-  variables_.add_to(job.ambient.thread);
+  const Buffer& captured = earlier_ ? earlier_->statics : variables_.statics();
+  job.globals = statics_ ? statics_->over(captured) : captured;
+  if (!earlier_) variables_.add_to(job.ambient.thread);
   if (thread_) job.ambient.thread.go_on_from(*thread_);
   return true;
 }

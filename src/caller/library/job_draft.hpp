@@ -11,13 +11,23 @@
 
 namespace tarn::library {
 
+// The program's state at a deferred loop's call.
+struct EarlierState {
+  ambient::Settings settings;
+  Buffer statics;
+  std::vector<globals::Range> free_places;  // As in globals/stand_for.hpp.
+  bool is_present = false;                  // The program has not moved on since.
+
+  static EarlierState capture();
+};
+
 class JobDraft {
  public:
-  // Captures the program's state. What the loop's earlier operations have left in `statics` and
-  // `thread` goes on top, and both outlive this.
+  // Captures the program's state, unless it is given an `earlier` one. What the loop's earlier
+  // operations have left in `statics` and `thread` goes on top, and both outlive this.
   JobDraft(loops::Program& program, loops::Operation operation,
            std::optional<globals::PendingWrites>& statics,
-           const std::optional<ambient::ThreadState>& thread);
+           const std::optional<ambient::ThreadState>& thread, std::optional<EarlierState> earlier);
 
   const loops::Operation& operation() const { return operation_; }
   // False if no revision would help, and then it may give the outcome another status.
@@ -29,6 +39,7 @@ class JobDraft {
 
  private:
   bool send();
+  bool revise_earlier(recovery::Next next, worker::Outcome& outcome);
   bool send_more_memory(worker::Outcome& outcome);
   bool allow_overrun(Index iteration);
 
@@ -36,8 +47,9 @@ class JobDraft {
   loops::Operation operation_;
   std::optional<globals::PendingWrites>& statics_;
   const std::optional<ambient::ThreadState>& thread_;
-  process_state::Variables variables_;
-  diagnostics::Output printed_;  // By the try that found the job's known failure.
+  std::optional<EarlierState> earlier_;
+  process_state::Variables variables_;  // Empty if there is that.
+  diagnostics::Output printed_;         // By the try that found the job's known failure.
   bool has_stalled_tile_ = false;
 };
 

@@ -1,6 +1,6 @@
 #include "caller/library/launches.hpp"
 
-#include "caller/library/progress_line.hpp"
+#include "caller/library/deferral.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -11,14 +11,19 @@
 
 namespace tarn::library {
 
+ShownLoop::ShownLoop(loops::Program& program, const std::string& what)
+    : program_(program), progress_(program, what) {
+  program.workers.set_activity(describe_activity(what));
+}
+
+ShownLoop::~ShownLoop() { program_.workers.set_activity(describe_activity("")); }
+
 std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program& program,
                                         const loops::Reach& reach,
                                         absl::FunctionRef<Status(LoopTry&)> work) {
+  await_deferred();
   const Time start = program.connection->loop().now();
-  program.workers.set_activity(describe_activity(what));
-  const std::shared_ptr<void> at_end(
-      nullptr, [&](void*) { program.workers.set_activity(describe_activity("")); });
-  const ProgressLine progress(program, what);
+  const ShownLoop shown(program, what);
   std::optional<LoopTry> latest;
   bool takes_turn = false;
   const auto try_in = [&](loops::OpenStep& step) -> Status {
@@ -42,6 +47,7 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
     throw;
   }
   note_loop(what, program.connection->loop().now() - start, latest->total());
+  if (Deferral::running() != nullptr) Deferral::note(latest->total());
   latest->hand_over();
   return std::move(latest->total().partials);
 }

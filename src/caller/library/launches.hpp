@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "caller/library/loop_try.hpp"
+#include "caller/library/progress_line.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/loops/basis.hpp"
 
@@ -18,6 +19,17 @@ worker::Job job_for(const detail::Kernel& kernel, std::vector<std::byte> packed,
 // A reduction's partial results are merged into one.
 loops::Operation loop_over(const catalog::LayoutSpec& layout, const detail::Kernel& kernel,
                            std::vector<std::byte> packed);
+
+// While it lives, the program's status and its terminal show that it runs this loop.
+class ShownLoop {
+ public:
+  ShownLoop(loops::Program& program, const std::string& what);
+  ~ShownLoop();
+
+ private:
+  loops::Program& program_;
+  const ProgressLine progress_;
+};
 
 // Saves all that `work` runs, or else none of it. It is called again for each new try. Returns the
 // partial results.

@@ -57,6 +57,9 @@ Status LoopTry::draft(Operation operation) {
         "its arguments take {} bytes, and the limit is {} MiB. Keep large data in an array",
         job.packed.size(), worker::kMaxPackedBytes >> 20);
   }
+  form_->is_deferred = deferred_ != nullptr;
+  if (const auto why = deferred_ ? program_.serial_kernels.reason_for(job.kernel) : std::nullopt)
+    return loops::refuse_deferred(*why);
   if (program_.serial_kernels.has(job.kernel)) {
     if (!program_.serial_kernels.may_divide(*form_)) return {Code::kRunsInCaller};
     take_turn();
@@ -66,7 +69,8 @@ Status LoopTry::draft(Operation operation) {
     job.ambient = capture_settings();
   }
   captured_at_ = loops_that_changed_statics;
-  draft_.emplace(program_, *form_, statics_, total_.thread);
+  draft_.emplace(program_, *form_, statics_, total_.thread,
+                 has_earlier_state() ? deferred_->state : std::nullopt);
   return {};
 }
 
@@ -103,11 +107,16 @@ Status LoopTry::add_statics(const Buffer& written) {
 
 // The loop may start again for this, unless a body has run in the program.
 Status LoopTry::outdated(Status status) const {
+  if (has_earlier_state())
+    return loops::refuse_deferred("the program has since changed a static that it initialises");
   if (!has_run_here_) status.reason = Reason::kStaticsChanged;
   return status;
 }
 
 Status LoopTry::run_here(const Task& task, Operation operation, const std::string& why_this_time) {
+  if (deferred_ != nullptr)
+    return loops::refuse_deferred(
+        program_.serial_kernels.reason_for(operation.job.kernel).value_or(why_this_time));
   if (!may_run_here_) return {Code::kRunsInCaller};
   take_turn();
   if (Status status = prepare(); !status.ok()) return status;
@@ -151,7 +160,11 @@ void LoopTry::take_turn() {
 
 bool LoopTry::has_latest_statics() {
   take_turn();
-  return captured_at_ == loops_that_changed_statics;
+  return has_earlier_state() || captured_at_ == loops_that_changed_statics;
+}
+
+bool LoopTry::has_earlier_state() const {
+  return deferred_ != nullptr && deferred_->state && !deferred_->state->is_present;
 }
 
 Status LoopTry::prepare() {
@@ -171,6 +184,7 @@ Status LoopTry::prepare() {
 void LoopTry::hand_over() {
   diagnostics::print(std::exchange(total_.output, {}), what_);
   if (statics_ && prepare().ok()) {
+    if (deferred_ != nullptr) Deferral::pass_on(*statics_);
     statics_->make();
     statics_.reset();
     is_prepared_ = false;

@@ -8,7 +8,7 @@
 #include <mutex>
 #include <string>
 
-#include "caller/library/job_draft.hpp"
+#include "caller/library/deferral.hpp"
 #include "caller/loops/open_step.hpp"
 #include "process_state/globals/pending.hpp"
 
@@ -61,11 +61,13 @@ class LoopTry {
   Status run_here(const Task& task, loops::Operation operation, const std::string& why_this_time);
   Status keep(const loops::Operation& operation, worker::Outcome outcome, const Sequel& sequel);
   bool has_latest_statics();
+  bool has_earlier_state() const;
 
   const std::string& what_;
   loops::Program& program_;
   loops::OpenStep& step_;
   const bool may_run_here_;
+  const Deferral::Entry* const deferred_ = Deferral::running();
   std::unique_lock<std::mutex> turn_;
   std::optional<globals::PendingWrites> statics_;
   std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.

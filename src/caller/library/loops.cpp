@@ -1,8 +1,10 @@
 // The entry points of forall, reduce and on.
+#include "caller/library/deferral.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "tarn/later.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail {
@@ -30,20 +32,58 @@ std::vector<worker::Partial> run_alone(const std::string& what, loops::Program& 
 }
 using worker::ThreadScheduler;
 
-}  // namespace
+std::vector<std::byte> first_of(std::vector<worker::Partial> partials) {
+  return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
+}
 
-std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kernel& kernel,
-                                const AnyDomain& domain, std::vector<std::byte> packed) {
+// In a deferred step, `take` may be called after this has returned, unless it `is_awaited`.
+void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const AnyDomain& domain,
+                std::vector<std::byte> packed, bool is_awaited,
+                std::function<void(std::vector<std::byte>)> take) {
   const std::string what = fmt::format("{} at {}:{}", verb, source.file, source.line);
   loops::Program& program = library::program(what);
   library::finish_saves_unless_in_step();
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
-  if (layout.size() == 0) return {};
-  const loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
-  std::vector<worker::Partial> partials = library::open_step() != nullptr
-                                              ? run(what, program, {}, {operation})
-                                              : run_alone(what, program, operation, layout);
-  return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
+  if (layout.size() == 0) return take({});
+  loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
+  library::Deferral* const deferral = library::Deferral::open();
+  if (deferral == nullptr)
+    return take(first_of(library::open_step() != nullptr
+                             ? run(what, program, {}, {operation})
+                             : run_alone(what, program, operation, layout)));
+  operation.what = what;
+  // A user's operator runs in the program too, and must find the state of this call there.
+  deferral->add_loop(
+      {.kernel = operation.job.kernel,
+       .bytes = operation.job.packed.size(),
+       .loop = std::move(operation),
+       .take = [take = std::move(take)](auto partials) { take(first_of(std::move(partials))); }},
+      is_awaited || kernel.ordered);
+}
+
+}  // namespace
+
+std::vector<std::byte> run_loop(const char* verb, SourceLine source, const Kernel& kernel,
+                                const AnyDomain& domain, std::vector<std::byte> packed) {
+  if (kernel.merge == nullptr) {
+    start_loop(verb, source, kernel, domain, std::move(packed), false, [](const auto&) {});
+    return {};
+  }
+  std::vector<std::byte> partial;
+  start_loop(verb, source, kernel, domain, std::move(packed), true,
+             [&](std::vector<std::byte> bytes) { partial = std::move(bytes); });
+  library::await_deferred();
+  return partial;
+}
+
+void run_loop_later(SourceLine source, const Kernel& kernel, const AnyDomain& domain,
+                    std::vector<std::byte> packed, TakePartial take) {
+  start_loop("reduce", source, kernel, domain, std::move(packed), false, std::move(take));
+}
+
+void await_deferred() {
+  library::program("Later::get");
+  library::await_deferred();
 }
 
 std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,

@@ -74,7 +74,8 @@ void print_traffic(const worker::Traffic& traffic) {
 }
 
 // Its keys are for scripts.
-void print_trace(const std::string& loop, Duration taken, const worker::Outcome& outcome) {
+void print_trace(const std::string& loop, Duration taken, const worker::Outcome& outcome,
+                 std::size_t together) {
   worker::SiteReport calls;
   for (const auto& [source, site] : outcome.sites) calls.add(site);
   std::uint64_t copied = 0;
@@ -82,10 +83,11 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   fmt::print(stderr,
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
-             "to_copy={} copied={} {}\n",
+             "to_copy={} copied={} {}{}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
-             calls.shipped_to_copy, copied, loop);
+             calls.shipped_to_copy, copied,
+             together > 1 ? fmt::format("together={} ", together) : "", loop);
 }
 
 }  // namespace
@@ -102,13 +104,14 @@ int report_level() {
   return kLevel;
 }
 
-void note_loop(const std::string& loop, Duration taken, const worker::Outcome& outcome) {
+void note_loop(const std::string& loop, Duration taken, const worker::Outcome& outcome,
+               std::size_t together) {
   const std::lock_guard lock(totals().mutex);
   LoopTotals& sums = totals().loops[loop];
   ++sums.runs;
-  sums.taken += taken;
+  sums.taken += taken / together;
   sums.traffic.add(outcome.traffic);
-  if (report_level() == 2) print_trace(loop, taken, outcome);
+  if (report_level() == 2) print_trace(loop, taken, outcome, together);
   for (const auto& [source, site] : outcome.sites) {
     sums.sites[source].add(site);
     totals().all_sites.add(site);

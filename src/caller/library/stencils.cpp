@@ -1,5 +1,6 @@
 // The entry points of the stencil form and of tarn::lanes.
 #include "caller/library/crew.hpp"
+#include "caller/library/deferral.hpp"
 #include "caller/library/element_sweep.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
@@ -136,6 +137,12 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
   library::check(what, check(program, stencil));
   const loops::Arrays::Pointer swept = library::array_in(program, stencil.arrays.front());
   if (swept->layout.size() == 0 || stencil.sweeps == 0) return;
+  if (library::Deferral* deferral = library::Deferral::open())
+    return deferral->add_loop(
+        {.run = [=, &by_tiles,
+                 &by_elements] { run_stencil(source, by_tiles, by_elements, stencil, packed); },
+         .kernel = worker::address_of(by_tiles),
+         .bytes = packed.size()});
 
   const Sweeps sweeps{program, by_tiles, by_elements, stencil, packed, *swept};
   library::run_as_one(what, program, {},

@@ -4,6 +4,7 @@
 
 #include "base/os/signals.hpp"
 #include "caller/library/crew.hpp"
+#include "caller/library/deferral.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "tarn/step.hpp"
@@ -68,6 +69,14 @@ Status save(loops::Program& program, const Begun& ran) {
   return status;
 }
 
+void call(const std::function<void()>& closure, loops::Program& program, loops::OpenStep& step,
+          const StepOptions& options) {
+  std::optional<Deferral> deferral;
+  const Deferral::Scope scope(options.is_deferred ? &deferral.emplace(program, step) : nullptr);
+  closure();
+  if (deferral) deferral->wait();
+}
+
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
                   const std::function<void()>& closure) {
   std::optional<NamedTry> named;
@@ -85,7 +94,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   std::optional<store::Naming> naming = store::Naming{};
   const std::uint64_t told_before = failures_told();
   try {
-    closure();
+    call(closure, program, open, options);
     check(kStep, open.flush());
     if (named)
       naming = named->naming_for(begun.chain->savepoint(*begun.step).written.arrays_written);
@@ -109,12 +118,14 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   return begun;
 }
 
-void run_within(loops::OpenStep& outer, const std::function<void()>& closure) {
+void run_within(loops::Program& program, loops::OpenStep& outer, const StepOptions& options,
+                const std::function<void()>& closure) {
   const Crew::Turn turn;
+  await_deferred();
   const openmp::OwnTasks tasks;
   loops::OpenStep::Mark mark = checked(kStep, outer.mark());
   try {
-    closure();
+    call(closure, program, outer, options);
   } catch (...) {
     outer.roll_back(std::move(mark));
     throw;
@@ -173,6 +184,7 @@ void in_step(std::string_view what, const loops::Reach& reach,
              const std::function<void(recovery::Next)>& before_next_try) {
   const Crew::Turn turn;
   loops::Program& running = program(what);
+  await_deferred();
   loops::OpenStep* const outer = open_step();
   std::optional<loops::Chain> own;
   if (outer == nullptr) {
@@ -203,7 +215,7 @@ bool step(const StepOptions& options, const std::function<void()>& closure) {
     if (!options.locked.empty() || !options.name.empty())
       throw Error(
           "a step inside a step can't be exclusive or named. Give the options to the outer one");
-    library::run_within(*outer, closure);
+    library::run_within(program, *outer, options, closure);
     return true;
   }
   const library::Begun ran = library::run_closure(program, options, false, closure);

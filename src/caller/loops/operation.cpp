@@ -9,6 +9,8 @@ std::size_t Operation::bytes() const {
   if (const auto* sums = std::get_if<Sums>(&kind))
     for (const auto& [block, elements] : sums->terms)
       for (const auto& [offset, terms] : elements) total += 80 + sizeof terms[0] * terms.size();
+  if (const auto* convoy = std::get_if<Convoy>(&kind))
+    for (const Operation& loop : convoy->loops) total += loop.bytes();
   return total;
 }
 

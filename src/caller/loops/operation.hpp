@@ -18,6 +18,7 @@ struct Operation {
     catalog::LayoutSpec layout;
     std::optional<stencil_form::Pass> stencil;  // Repeated until the sweeps are made.
     Index sweeps = 0;
+    detail::Slot scanned = detail::kNoSlot;  // As in worker::Loop.
   };
   struct Call {
     GroupId group{};  // Of the element that it names.
@@ -35,7 +36,13 @@ struct Operation {
     std::map<BlockNumber, std::map<std::uint32_t, std::vector<detail::Bits>>> terms;  // By offset.
   };
 
-  std::variant<Loop, Call, Writes, Sums> kind;
+  // Loops that are thought not to depend on one another, and so share a turn. They have this
+  // operation's globals. It fails unless it does what they would one by one.
+  struct Convoy {
+    std::vector<Operation> loops;
+  };
+
+  std::variant<Loop, Call, Writes, Sums, Convoy> kind;
   worker::Job job;
   // The caller's last part in it, which may yet fail it. It is not repeated in a replay.
   std::function<void(worker::Outcome&)> conclude;
@@ -47,13 +54,14 @@ struct Operation {
   KeptGlobals kept_globals;  // In place of the job's, while a step keeps it.
   ambient::UsedFiles files;  // That its first run used, likewise.
   bool is_replay = false;
-  bool has_sequel = false;  // It is not the last part of its loop.
+  bool is_deferred = false;  // Then it fails where it would become serial.
+  bool has_sequel = false;   // It is not the last part of its loop.
   // No later operation of its step writes its blocks again, so they may be uploaded at once.
   bool ends_step = false;
 
   bool can_be_serial() const {
     const auto* loop = std::get_if<Loop>(&kind);
-    return !serial_substitute && (loop == nullptr || !loop->stencil);
+    return !is_deferred && !serial_substitute && (loop == nullptr || !loop->stencil);
   }
   // About how much of the caller's memory it takes.
   std::size_t bytes() const;

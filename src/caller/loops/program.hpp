@@ -6,6 +6,7 @@
 #include "caller/loops/arrays.hpp"
 #include "caller/loops/closings.hpp"
 #include "caller/loops/connection.hpp"
+#include "caller/loops/convoy.hpp"
 #include "caller/loops/footprints.hpp"
 #include "caller/loops/health_watch.hpp"
 #include "caller/loops/serial_kernels.hpp"
@@ -50,6 +51,7 @@ struct Program {
   placement::Queues queues;
   SerialKernels serial_kernels;
   Footprints footprints;
+  PastUses past_uses;
   Closings closings{*connection};
   std::atomic<Time> garbage_gone_at{};
   // How long an iteration may keep its thread unquestioned. It grows with each false alarm.

@@ -1,6 +1,11 @@
 #include "caller/loops/rounds.hpp"
 
+#include <thread>
+
+#include "base/exact/own_arithmetic.hpp"
+#include "base/os/signals.hpp"
 #include "caller/loops/homes.hpp"
+#include "caller/loops/sweep_gate.hpp"
 #include "worker/relay.hpp"
 
 namespace tarn::loops {
@@ -52,10 +57,10 @@ worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration la
   const auto* loop = std::get_if<worker::Loop>(&message.kind);
   const std::vector<NodeId> others = without(message.nodes, node);
   if (others.empty() || others.size() == message.nodes.size()) return {};
-  Reply all{.can_spare =
-                !workers.needs(node) && !message.serial && (loop == nullptr || !loop->stencil)};
+  Reply all{.can_spare = message.members == 1 && !workers.needs(node) && !message.serial &&
+                         (loop == nullptr || !loop->stencil)};
   if (!all.can_spare && lately == Duration{}) return all;
-  const worker::AskAbout question{{message.workspace, message.turn.launch}, node, lately.count()};
+  const worker::AskAbout question{message.ref(), node, lately.count()};
   const Outcome asked =
       workers.call_each<Reply>(requests_for(others, workers.incarnations().program, question),
                                [&](std::size_t, Reply reply, Outcome&) {
@@ -68,12 +73,13 @@ worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration la
 
 class Rounds {
  public:
-  Rounds(WorkerGroup& workers, worker::StartLaunch message)
-      : workers_(workers), message_(std::move(message)) {
+  Rounds(WorkerGroup& workers, worker::StartLaunch message, placement::Holders& holders,
+         SweepGate* gate = nullptr)
+      : workers_(workers), message_(std::move(message)), gate_(gate) {
     if (std::holds_alternative<worker::SingleCall>(message_.kind)) return;
     for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays)
-      if (message_.written.contains(spec.id)) placement::forget(workers.holders(), spec.slot);
-    planner_.emplace(placement::Planner({message_.policy, message_.nodes}, workers.holders(),
+      if (message_.written.contains(spec.id)) placement::forget(holders, spec.slot);
+    planner_.emplace(placement::Planner({message_.policy, message_.nodes}, holders,
                                         began_.time_since_epoch().count()));
   }
 
@@ -90,6 +96,12 @@ class Rounds {
       if (next == recovery::Next::kEndLaunch) return outcome;
       if (next == recovery::Next::kCutShort)
         return cut_short(std::move(outcome), round.has_failure);
+      if (gate_ != nullptr && plan_->sweep > std::exchange(sweeps_, plan_->sweep))
+        gate_->await_others();
+      if (gate_ != nullptr && (outcome.failure || gate_->has_failed())) {
+        outcome.is_cut_short = true;
+        return outcome;
+      }
       if (next == recovery::Next::kUseStandIn) {
         workers_.find_stand_in(*outcome.suspect, message_);
         planner_->lose(*outcome.suspect);
@@ -150,6 +162,8 @@ class Rounds {
   WorkerGroup& workers_;
   Program& program_ = workers_.program();
   worker::StartLaunch message_;
+  SweepGate* const gate_;  // Null unless it is in a convoy.
+  std::uint32_t sweeps_ = 0;
   const Time began_ = program_.connection->loop().now();
   std::optional<placement::Planner> planner_;  // Unless it is a single call.
   std::optional<placement::Plan> plan_;        // For the next round, if it is running.
@@ -158,7 +172,32 @@ class Rounds {
 }  // namespace
 
 Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
-  return Rounds(workers, std::move(message)).run();
+  return Rounds(workers, std::move(message), workers.holders()).run();
+}
+
+std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {
+  SweepGate gate(messages.size());
+  std::vector<Outcome> outcomes(messages.size());
+  std::vector holders(messages.size(), workers.holders());
+  const auto run = [&](std::size_t k) {
+    const exact::OwnArithmetic own_arithmetic;
+    outcomes[k] = Rounds(workers, std::move(messages[k]), holders[k], &gate).run();
+    gate.leave(!outcomes[k].status.ok() || outcomes[k].failure);
+  };
+  std::vector<std::jthread> threads;
+  try {
+    const os::SignalsBlocked blocked;  // The program's signals are for its own threads.
+    for (std::size_t k = 1; k < messages.size(); ++k) threads.emplace_back(run, k);
+  } catch (const std::system_error& error) {
+    outcomes.back().failure = {.cause = error.what()};
+    gate.leave(true);
+  }
+  run(0);
+  threads.clear();
+  workers.holders().clear();
+  for (placement::Holders& own : holders)
+    for (auto& [block, nodes] : own) workers.holders()[block].merge(nodes);
+  return outcomes;
 }
 
 }  // namespace tarn::loops

@@ -1,6 +1,7 @@
 #include "caller/loops/run_operation.hpp"
 
 #include "base/exact/own_arithmetic.hpp"
+#include "caller/loops/convoy.hpp"
 #include "caller/loops/homes.hpp"
 #include "caller/loops/transfers.hpp"
 #include "worker/segments.hpp"
@@ -10,8 +11,44 @@ namespace {
 
 using worker::Outcome;
 
+// Adds its runners to the set. With `on_one_node` it has only one.
+worker::Loop place(WorkerGroup& workers, const Operation::Loop& given, bool on_one_node,
+                   std::set<NodeId>& runners) {
+  worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
+  const auto groups = layout::Layout(loop.layout).groups();
+  for (const GroupId group : groups)
+    runners.insert(
+        loop.runners.emplace_back(group, workers.node_for(on_one_node ? groups[0] : group)).second);
+  std::ranges::sort(loop.runners);
+  return loop;
+}
+
+Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
+  const std::vector<Operation>& members = std::get<Operation::Convoy>(operation.kind).loops;
+  std::set<NodeId> runners;
+  std::vector<worker::Loop> loops;
+  for (const Operation& member : members) {
+    const auto& given = std::get<Operation::Loop>(member.kind);
+    loops.emplace_back(place(workers, given, false, runners)).scanned = given.scanned;
+  }
+  return workers.take_turn(runners, step, [&](const worker::StartLaunch& common) {
+    std::vector messages(members.size(), common);
+    for (std::size_t k = 0; k < members.size(); ++k) {
+      messages[k].kind = std::move(loops[k]);
+      messages[k].job = members[k].job;
+      messages[k].job.globals = operation.job.globals;
+      messages[k].job.watched_after = operation.job.watched_after;
+      messages[k].member = static_cast<std::uint8_t>(k);
+      messages[k].members = static_cast<std::uint8_t>(members.size());
+    }
+    return join_convoy(operation, run_rounds(workers, std::move(messages)));
+  });
+}
+
 Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
                     bool serial, bool in_segments) {
+  if (std::holds_alternative<Operation::Convoy>(operation.kind))
+    return run_convoy(workers, operation, step);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
     const NodeId runner =
         runner_for(workers.program(), workers.map(), workers.node_for(call->group), *call,
@@ -24,17 +61,11 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
     return outcome;
   }
   const auto& given = std::get<Operation::Loop>(operation.kind);
-  worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
   std::set<NodeId> runners;
-  const auto groups = layout::Layout(loop.layout).groups();
-  for (const GroupId group : groups)
-    runners.insert(
-        loop.runners
-            .emplace_back(group, workers.node_for(serial && !in_segments ? groups[0] : group))
-            .second);
-  std::ranges::sort(loop.runners);
+  worker::Loop loop = place(workers, given, serial && !in_segments, runners);
   std::optional<worker::SavePlan> save;
-  if (const std::optional<CallId> transaction = workers.transactions().open(groups))
+  if (const std::optional<CallId> transaction =
+          workers.transactions().open(layout::Layout(loop.layout).groups()))
     save = {*transaction, operation.ends_step};
   if (!loop.stencil) {
     loop.save = save;
@@ -111,10 +142,11 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
   // Bodies have been stopped in mid-course, and other threads may have used that library.
   if (outcome.status.code == Code::kNeedsLibraries) workers.program().workers.stop();
   if (outcome.status.code != Code::kNeedsSerial) return outcome;
-  workers.program().serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
-                                       outcome.status.message);
   // Their state has been changed by iterations that will run again.
   workers.program().workers.stop();
+  if (operation.is_deferred) return {.status = refuse_deferred(outcome.status.message)};
+  workers.program().serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
+                                       outcome.status.message);
   if (!operation.can_be_serial())
     outcome.status =
         fault(Code::kBodyFailed, Reason::kMustBeSerial,

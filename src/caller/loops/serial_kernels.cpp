@@ -15,6 +15,13 @@ bool is_set(const char* variable) {
   return value != nullptr && *value != '\0' && std::string_view(value) != "0";
 }
 
+Status refuse_deferred(std::string_view why) {
+  return fault(Code::kBodyFailed,
+               "its body would have to run serially, which a deferred step doesn't allow: {}. Or "
+               "else put the loop in an inner step that is not deferred",
+               why);
+}
+
 // TARN_SERIAL runs every loop in order in the program. That shows whether a result depends on
 // running in parallel, and spares a serial loop its one failed try: 0.35 to 0.37 s for a first
 // loop, against 0.64 s. It is off because a parallel loop then takes 0.41 s, not 0.07 s. Set it to
@@ -24,6 +31,17 @@ SerialKernels::SerialKernels() : has_all_(is_set("TARN_SERIAL")) {}
 bool SerialKernels::has(const worker::CodeAddress& kernel) const {
   const std::lock_guard lock(mutex_);
   return has_all_ || reasons_.contains(kernel);
+}
+
+bool SerialKernels::has_all() const {
+  const std::lock_guard lock(mutex_);
+  return has_all_;
+}
+
+std::optional<std::string> SerialKernels::reason_for(const worker::CodeAddress& kernel) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = reasons_.find(kernel);
+  return found == reasons_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void SerialKernels::add(const worker::CodeAddress& kernel, std::string why) {

@@ -13,6 +13,9 @@ namespace tarn::loops {
 // Whether an environment variable is set, and not to 0.
 bool is_set(const char* variable);
 
+// For a deferred loop that would have to be serial.
+Status refuse_deferred(std::string_view why);
+
 // Any thread may call it.
 class SerialKernels {
  public:
@@ -20,6 +23,8 @@ class SerialKernels {
   SerialKernels();
 
   bool has(const worker::CodeAddress& kernel) const;
+  bool has_all() const;
+  std::optional<std::string> reason_for(const worker::CodeAddress& kernel) const;
   void add(const worker::CodeAddress& kernel, std::string why);
   void add_all();
   // Whether to try it in segments, as worker/segments.hpp describes.

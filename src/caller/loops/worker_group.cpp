@@ -109,6 +109,17 @@ Outcome WorkerGroup::enrol(const std::set<NodeId>& nodes) {
 Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
                             const std::set<NodeId>& runners, const worker::Job& job,
                             std::uint32_t step, bool serial) {
+  return take_turn(runners, step, [&](worker::StartLaunch message) {
+    message.kind = std::move(kind);
+    message.job = job;
+    message.serial = serial;
+    if (serial && program_.serial_kernels.has(job.kernel)) message.job.is_rehearsal = false;
+    return run_rounds(*this, std::move(message));
+  });
+}
+
+Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t step,
+                               absl::FunctionRef<Outcome(worker::StartLaunch)> run) {
   std::set<NodeId> nodes = runners;
   for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
   const std::size_t briefed = launches_ == 0 ? 0 : incarnations().starts.size();
@@ -124,14 +135,12 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
       written_,
       program_.policy,
       std::chrono::duration_cast<std::chrono::milliseconds>(patience()).count(),
-      std::move(kind),
-      job,
-      stand_ins_,
-      serial};
-  if (serial && program_.serial_kernels.has(job.kernel)) message.job.is_rehearsal = false;
+      {},
+      {},
+      stand_ins_};
   const auto closings = program_.closings.take(incarnations().program, message.nodes);
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
-  Outcome outcome = run_rounds(*this, std::move(message));
+  Outcome outcome = run(std::move(message));
   if (outcome.has_spilled || outcome.status.code == Code::kCannotSpill)
     program_.workers.note_spill();
   if (outcome.status.ok() && !outcome.failure && !outcome.files.empty())

@@ -2,6 +2,8 @@
 // to them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -55,6 +57,9 @@ class WorkerGroup {
   worker::Outcome enrol(const std::set<NodeId>& nodes);
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
                          const worker::Job& job, std::uint32_t step, bool serial = false);
+  // Gives `run` the next launch's message, without its kind or job.
+  worker::Outcome take_turn(const std::set<NodeId>& runners, std::uint32_t step,
+                            absl::FunctionRef<worker::Outcome(worker::StartLaunch)> run);
   // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
   // is filled in.
   template <class Reply>

@@ -30,6 +30,8 @@ constexpr std::size_t kUsualTextBytes = std::size_t{64} << 10;
 std::atomic<bool> has_room_for_text = false;  // Once the large room has not helped.
 std::atomic<bool> sends_unseen = false;       // Nor has that.
 
+constinit thread_local bool left_some_out = false;
+
 std::atomic<Tables> shared_tables = Tables::kLarge;
 
 // Finding mappings is slow, so it is repeated only when the pointers change.
@@ -49,7 +51,9 @@ class Capture {
  public:
   Buffer run(std::span<const Range> roots) {
     std::vector<Snapshot::Part> stretches = changed_stretches(origin_.parts);
+    left_some_out = false;
     for (const SystemLibrary& library : system_libraries()) {
+      left_some_out |= !library.travels;
       if (!library.travels) continue;
       changes_.libraries.emplace_back(library.object.file_name());
       std::ranges::copy(changed_stretches(library.loaded.parts()), std::back_inserter(stretches));
@@ -170,7 +174,10 @@ class Capture {
 
   // Whole pages travel, so that whatever a worker can read of main's blocks is right.
   void copy_mains(const Range& block) {
-    if (block.size() > std::min(room_for_mains_.each, room_for_mains_.all)) return;
+    if (block.size() > std::min(room_for_mains_.each, room_for_mains_.all)) {
+      left_some_out = true;
+      return;
+    }
     room_for_mains_.all -= block.size();
     const Range pages = pages_around(block);
     pages_.add(pages.begin, pages.end);
@@ -208,6 +215,8 @@ class Capture {
 }  // namespace
 
 Buffer capture(std::span<const Range> roots) { return Capture().run(roots); }
+
+bool has_left_some_out() { return left_some_out; }
 
 std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const Range> roots) {
   const std::optional<Changes> changes = wire::decode<Changes>(refused);

@@ -29,6 +29,10 @@ std::string describe_addresses();
 // `roots` may point to heap blocks too, which travel if there is room left.
 Buffer capture(std::span<const Range> roots = {});
 
+// Whether this thread's latest capture has left out a library's state, or a block that a variable
+// points to.
+bool has_left_some_out();
+
 // After a worker has answered `refused` with kOtherTables: makes this capture and all later ones
 // carry more of the tables. Empty if `refused` carried them all.
 std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const Range> roots = {});

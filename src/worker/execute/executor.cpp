@@ -1,10 +1,48 @@
 #include "worker/execute/executor.hpp"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
+
+namespace {
+
+using Convoy = std::span<const std::shared_ptr<ThreadScheduler>>;
+
+// How many of the first share a turn.
+std::size_t convoy_size(Convoy parts) {
+  const LaunchRef first = parts.front()->launch().ref();
+  return std::ranges::find_if(parts,
+                              [&](const auto& part) {
+                                const LaunchRef ref = part->launch().ref();
+                                return ref.workspace != first.workspace ||
+                                       ref.number != first.number;
+                              }) -
+         parts.begin();
+}
+
+// A member gets the thread only if those behind it have nothing to do. So their passes over the
+// disk keep together, and in memory later loops only fill the earlier ones' waits.
+bool advance_convoy(Convoy convoy, bool must_wait) {
+  if (convoy.size() == 1 && convoy.front()->launch().message().members == 1)
+    return convoy.front()->advance(must_wait);
+  absl::InlinedVector<std::pair<BlockNumber, std::size_t>, 8> order;
+  for (std::size_t k = 0; k < convoy.size(); ++k)
+    order.emplace_back(convoy[k]->launch().place(), k);
+  std::ranges::sort(order);
+  return std::ranges::any_of(order, [&](auto next) {
+    Launch& launch = convoy[next.second]->launch();
+    const Time began = launch.host().loop.now();
+    const bool has_worked = convoy[next.second]->advance(must_wait);
+    launch.note_turn(launch.host().loop.now() - began);
+    return has_worked;
+  });
+}
+
+}  // namespace
 
 Executor::Executor(IdlePoll& idle_poll) : idle_poll_(idle_poll) {
   std::thread([this] { work(); }).detach();
@@ -62,11 +100,14 @@ void Executor::work() {
     });
     busy = false;
     std::size_t loops = 0;
-    for (const auto& part : launches_) {
+    for (std::span rest(launches_); !rest.empty();) {
+      const auto convoy = rest.first(convoy_size(rest));
+      rest = rest.subspan(convoy.size());
+      const Launch& launch = convoy.front()->launch();
       const bool must_wait =
-          part->has_loop_to_run() && (++loops > part->launch().pager().affordable_loops() ||
-                                      part->launch().host().pace.is_held());
-      busy |= part->advance(must_wait);
+          std::ranges::any_of(convoy, &ThreadScheduler::has_loop_to_run) &&
+          (++loops > launch.pager().affordable_loops() || launch.host().pace.is_held());
+      busy |= advance_convoy(convoy, must_wait);
     }
   }
 }

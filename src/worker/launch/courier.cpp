@@ -34,7 +34,7 @@ exchange::Router& Courier::router() {
   };
   return router_.emplace(
       launch_.host().self.node, launch_.message().nodes,
-      std::min(launch_.pager().launch_share() / kWindowShare, kLargestWindowBytes),
+      std::min(launch_.share() / kWindowShare, kLargestWindowBytes),
       exchange::Router::Ports{std::bind_front(&Courier::transmit, this), take_in});
 }
 
@@ -119,7 +119,8 @@ void Courier::follow(const placement::Plan& plan) {
   if (is_closed_ || launch_.pieces() == nullptr) return;
   Exchange& exchange = launch_.exchange();
   exchange.follow_routes(plan);
-  if (exchange.queues().allow_sweeps(plan.sweep, plan.has_iterations)) launch_.add_work();
+  const bool is_released = plan.sweep > 0 && launch_.pieces()->begin_sweep();
+  if (exchange.allow_sweeps(plan) || is_released) launch_.add_work();
   const NodeId self = launch_.host().self.node;
   for (const std::vector<placement::Transfer>* transfers : {&plan.routes, &plan.moves}) {
     for (const placement::Transfer& transfer : *transfers) {

@@ -35,11 +35,11 @@ Exchange::Exchange(Launch& launch)
     : launch_(launch),
       queues_(launch.pager()),
       listed_writes_(launch.pager()),
-      credit_bytes_(std::min(launch.pager().launch_share() / kCreditShare,
-                             kMostCreditBytes * launch.host().threads)) {}
+      credit_bytes_(
+          std::min(launch.share() / kCreditShare, kMostCreditBytes * launch.host().threads)) {}
 
 std::size_t Exchange::most_loose_bytes() const {
-  return std::min(launch_.pager().launch_share() / kLooseShare, kMostLooseBytes);
+  return std::min(launch_.share() / kLooseShare, kMostLooseBytes);
 }
 
 bool Exchange::has_many_listed_writes() const {
@@ -57,7 +57,16 @@ std::optional<exchange::Slice> Exchange::take(std::size_t most) {
   if (has_many_listed_writes()) slice = listed_writes_.take(most);
   if (!slice && !queues_.empty()) slice = queues_.take(most);
   if (!slice && !listed_writes_.empty()) slice = listed_writes_.take(most);
+  if (slice && queues_.is_paced() && !slice->key.writes &&
+      slice->key.access == placement::Access::kAtHome)
+    place_ = slice->key.block;
   return slice;
+}
+
+bool Exchange::allow_sweeps(const placement::Plan& plan) {
+  if (!queues_.allow_sweeps(plan.sweep, plan.has_iterations)) return false;
+  place_ = 0;
+  return true;
 }
 
 Status Exchange::pack() {
@@ -80,7 +89,7 @@ ValueGroups& Exchange::value_groups() {
 }
 
 bool Exchange::values_fit() {
-  return value_groups().bytes_per_runner() <= launch_.pager().launch_share() / kOpenChunksShare;
+  return value_groups().bytes_per_runner() <= launch_.share() / kOpenChunksShare;
 }
 
 std::uint64_t Exchange::block_count(exchange::RecordType type) {

@@ -33,6 +33,9 @@ class Exchange {
   bool has_long_queues() const;
   // As BlockQueues::take(), but it may give a block's listed writes.
   std::optional<exchange::Slice> take(std::size_t most);
+  // As BlockQueues::allow_sweeps().
+  bool allow_sweeps(const placement::Plan& plan);
+  BlockNumber place() const { return place_; }  // As Launch::place().
 
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
   void send(exchange::RecordSorter& records, Outcome& outcome);
@@ -89,6 +92,7 @@ class Exchange {
   std::atomic<std::size_t> unarrived_bytes_ = 0;
   std::atomic<std::uint64_t> delivered_ = 0;
   std::atomic<std::uint32_t> deals_ = 0;
+  std::atomic<BlockNumber> place_ = 0;
   std::atomic<Forecast> forecast_state_ = Forecast::kNone;
 
   std::once_flag value_groups_made_;

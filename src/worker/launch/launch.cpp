@@ -24,6 +24,8 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
     lowest_failure_ = message_.job.known_failure->iteration;
   if (std::holds_alternative<Loop>(message_.kind)) {
     pieces_ = pieces_of(host.self.node);
+    const Slot scanned = std::get<Loop>(message_.kind).scanned;
+    if (workspace_->array(scanned) != nullptr && is_on_disk(scanned)) pieces_->await_sweep();
     const auto load = [this] { state_ = kernel_->load(message_.job.packed.data()); };
     kernel_->is_read_only ? state_heap_.fill(load) : load();
   }
@@ -60,7 +62,7 @@ void Launch::begin() {
 }
 
 std::size_t Launch::working_bytes() const {
-  return std::min(pager_.launch_share() / 4 / threads_, kMostWorkingBytes);
+  return std::min(share() / 4 / threads_, kMostWorkingBytes);
 }
 
 bool Launch::is_on_disk(Slot slot) const {

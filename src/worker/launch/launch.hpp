@@ -42,7 +42,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const workspace::OpenArray& array(Slot slot) const { return *workspace_->array(slot); }
   const StartLaunch& message() const { return message_; }
   double age_ns() const { return static_cast<double>((host_.loop.now() - arrived_).count()); }
-  LaunchRef ref() const { return {workspace_->spec().id, message_.turn.launch}; }
+  LaunchRef ref() const { return message_.ref(); }
   const detail::Kernel& kernel() const { return *kernel_; }
   const void* state() const { return state_; }
   const globals::SealedHeap& state_heap() const { return state_heap_; }
@@ -54,6 +54,10 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const LaunchBlocks& blocks() const { return blocks_; }
   LaunchWrites& writes() { return writes_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
+
+  // In a convoy: how long it has had the threads, in all.
+  void note_turn(Duration taken) { turns_ns_.fetch_add(taken.count(), std::memory_order_relaxed); }
+  double turns_ns() const { return static_cast<double>(turns_ns_); }
 
   bool is_serial() const { return message_.serial; }
   // How many of the worker's threads take part, from the first.
@@ -73,12 +77,18 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // An iteration has failed in a way that leaves it to a rehearsal to find the lowest that does.
   void ask_for_rehearsal() { report({.status = {Code::kInitialises}, .needs_new_workers = true}); }
 
+  // Its part of the worker's memory.
+  std::size_t share() const { return pager_.launch_share() / message_.members; }
   // How much its threads may hold at once, in blocks and in buffers of their own; and one of them.
   std::size_t all_working_bytes() const { return working_bytes() * threads_; }
   std::size_t working_bytes() const;
   // Whether a home's share of the array is too large to stay in its memory.
   bool is_on_disk(Slot slot) const;
   bool is_paging() const { return pager_.is_paging(); }
+  // The block that its pass over the disk has reached, or 0. Of a convoy, the hindmost goes first.
+  BlockNumber place() const {
+    return pieces_ && pieces_->follows_sweep() ? pieces_->place() : exchange_.place();
+  }
 
   // Calls another worker. `done` runs on the loop's thread; after a fault it doesn't, and the
   // launch is given up.
@@ -169,6 +179,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   Exchange exchange_{*this};
   std::atomic<Index> lowest_failure_ = std::numeric_limits<Index>::max();
   std::atomic<std::uint64_t> epoch_ = 0;
+  std::atomic<std::int64_t> turns_ns_ = 0;
   std::atomic<bool> over_ = false;
   std::atomic<std::uint32_t> caller_count_ = 0;
 

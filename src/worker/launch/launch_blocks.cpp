@@ -26,7 +26,8 @@ LaunchBlocks::LaunchBlocks(Launch& launch)
 
 void LaunchBlocks::keep_copies_of(Launch& previous) {
   if (previous.ref().number + 1 != launch_.ref().number) return;
-  copies_.inherit(previous.blocks().copies_, launch_.host().cache.capacity_bytes() / kKeptShare,
+  copies_.inherit(previous.blocks().copies_,
+                  launch_.host().cache.capacity_bytes() / kKeptShare / previous.message().members,
                   [this](BlockKey key) {
                     return !launch_.message().written.contains(launch_.array(key.first).spec.id);
                   });

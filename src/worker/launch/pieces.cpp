@@ -43,6 +43,7 @@ Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
 }
 
 std::optional<Piece> Pieces::next(Index scale) {
+  if (awaits_sweep_) return std::nullopt;
   const std::lock_guard lock(mutex_);
   std::optional<Piece> piece = ordered_ ? next_chunk() : next_in_blocks(scale);
   for (std::size_t k = 0; !piece && k < adopted_.size(); ++k) piece = adopted_[k]->next(scale);
@@ -113,6 +114,10 @@ std::optional<Piece> Pieces::next_chunk() {
 
 // A sample takes the middle of each stretch in turn, and then of each half.
 BlockNumber Pieces::next_block() {
+  if (follows_sweep_) {
+    const auto first_of = [this](const auto& blocks) { return layout_.block_at(blocks.at(0)); };
+    std::iter_swap(std::ranges::min_element(blocks_, {}, first_of), blocks_.end() - 1);
+  }
   const detail::Stretch group = blocks_.back();
   blocks_.pop_back();
   const bool samples = is_sampling();
@@ -127,7 +132,7 @@ BlockNumber Pieces::next_block() {
 std::optional<Piece> Pieces::next_in_blocks(Index scale) {
   while (rest_.iterations.count == 0) {
     if (blocks_.empty()) return std::nullopt;
-    rest_.block = next_block();
+    rest_.block = place_ = next_block();
     const detail::Lattice indices = layout_.indices_of(*rest_.block);
     rest_.iterations = {indices, 0, indices.size()};
   }

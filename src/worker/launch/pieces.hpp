@@ -48,7 +48,15 @@ class Pieces {
   // order.
   void begin_sample() { samples_left_ = kSampledBlocks; }
   bool is_sampling() const { return samples_left_ > 0; }
-  bool can_sample() const { return !ordered_; }
+  bool can_sample() const { return !ordered_ && !follows_sweep_; }
+
+  // Before any is handed out: none is until begin_sweep(), and then blocks come in rising order.
+  // Chunks ignore this.
+  void await_sweep() { awaits_sweep_ = follows_sweep_ = !ordered_; }
+  bool begin_sweep() { return awaits_sweep_.exchange(false); }  // Whether it was awaited.
+  bool awaits_sweep() const { return awaits_sweep_; }
+  bool follows_sweep() const { return follows_sweep_; }
+  BlockNumber place() const { return place_; }  // The latest block.
 
   // These count the padding of blocks that are still to come.
   Index started() const { return handed_out_ - lent_; }
@@ -73,6 +81,9 @@ class Pieces {
   std::atomic<Index> handed_out_ = 0;
   std::atomic<Index> lent_ = 0;
   std::atomic<int> samples_left_ = 0;
+  bool follows_sweep_ = false;
+  std::atomic<bool> awaits_sweep_ = false;
+  std::atomic<BlockNumber> place_ = 0;
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<Pieces>> adopted_;

@@ -16,7 +16,7 @@ constexpr double kShortestTimedNs = 1e6;
 Reporter::Reporter(Launch& launch)
     : launch_(launch),
       spills_before_(launch.host().cache.pager().spills()),
-      start_{.cpu_ns = launch.host().idle_poll.working_cpu_ns()} {}
+      start_{.cpu_ns = cpu_ns()} {}
 
 void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   Scheduler& loop = launch_.host().loop;
@@ -56,7 +56,8 @@ void Reporter::answer() {
   Outcome outcome = is_idle ? launch_.outcome() : launch_.failure_so_far();
   if (launch_.is_over()) {
     outcome = launch_.why_over();
-  } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0) {
+  } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0 ||
+             awaits_sweep()) {
     outcome.census = {{load(!is_idle)}, launch_.exchange().take_forecast()};
   }
   outcome.has_spilled = launch_.pager().spills() > spills_before_;
@@ -64,6 +65,11 @@ void Reporter::answer() {
   if (!launch_.is_over() && launch_.message().job.watched_after)
     outcome.overrun = launch_.host().find_overrun(launch_);
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(outcome);
+}
+
+bool Reporter::awaits_sweep() const {
+  return !launch_.exchange().queues().empty() ||
+         (launch_.pieces() != nullptr && launch_.pieces()->awaits_sweep());
 }
 
 placement::WorkerLoad Reporter::load(bool is_busy) {
@@ -79,7 +85,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .is_busy = is_busy,
       .is_scouting = exchange.scouts > 0,
       .is_paced = queues.is_paced(),
-      .awaits_sweep = !queues.empty(),
+      .awaits_sweep = awaits_sweep(),
       .delivered = exchange.delivered(),
       .held_ns = static_cast<float>((host.loop.now() - asked_at_).count()),
       .iterations_left = launch_.pieces() != nullptr ? launch_.pieces()->left() : 0,
@@ -99,12 +105,19 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
   return load;
 }
 
+// The process's time says nothing of one loop among several.
+double Reporter::cpu_ns() const {
+  return launch_.message().members == 1 ? launch_.host().idle_poll.working_cpu_ns()
+                                        : launch_.turns_ns();
+}
+
 // Iterations may differ widely, so only the latest count. But those that wait for calls start in
 // bursts, as replies come, and are timed over the whole loop.
 void Reporter::time_iterations() {
   if (launch_.pieces() == nullptr) return;
-  const Mark now{launch_.pieces()->started(), launch_.age_ns(),
-                 launch_.host().idle_poll.working_cpu_ns(),
+  const bool is_alone = launch_.message().members == 1;
+  const Mark now{launch_.pieces()->started(),
+                 is_alone ? launch_.age_ns() : launch_.turns_ns() / launch_.threads(), cpu_ns(),
                  static_cast<double>(launch_.blocks().bytes_scanned())};
   if (launch_.exchange().awaits_calls) iterations_ = start_;
   const auto count = static_cast<double>(now.count - iterations_.count);

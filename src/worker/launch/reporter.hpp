@@ -34,7 +34,9 @@ class Reporter {
 
   void answer_after(Duration delay, bool may_put_off);
   void answer();
+  bool awaits_sweep() const;
   placement::WorkerLoad load(bool is_busy);
+  double cpu_ns() const;
   void time_iterations();
   void time_records();
 

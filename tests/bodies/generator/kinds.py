@@ -271,6 +271,16 @@ def inner_steps(case: Case) -> None:
 
 
 @kind()
+def deferred_steps(case: Case) -> None:
+    writes = replace(WRITES, length=(0, 1), required=(access.scattered_write,))
+    choices = [READS, having(READS, access.on), replace(DENSE, hashed=True), writes, writes]
+    styles = [case.dice.choice(choices) for _ in range(4)]
+    if case.dice.chance(0.25):
+        styles[2] = having(styles[2], control.late_failure)
+    loops.deferred_step(case, styles, case.dice.choice([MEDIUM, LONG]))
+
+
+@kind()
 def axes_with_writes(case: Case) -> None:
     case.may_run_serially = True
     style = replace(WRITES, reads={**NEAR, access.output_read: 6}, length=(1, 2), opening=None)

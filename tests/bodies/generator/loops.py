@@ -121,6 +121,15 @@ def stencil(case: Case, style: Style, sizes: Sizes, type: Type | None = None) ->
     attempt(case, stencil_text(case, style, sizes, type))
 
 
+def deferred_step(case: Case, styles: list[Style], sizes: Sizes) -> None:
+    """Loops that may read what the ones before wrote. The first to fail drops them all."""
+    layout = domain(case, sizes)
+    statements = [forall_text(case, style, layout) for style in styles]
+    step = "tarn::step(tarn::deferred, [&] {\n" + "\n".join(statements) + "\n});"
+    # The first time, which loops may run together is a guess.
+    case.statements.append(f"attempt_twice([&] {{\n{step}\n}});")
+
+
 def step(case: Case, styles: list[Style], sizes: Sizes, inner_steps: bool = False) -> None:
     """Loops that read what the ones before wrote. The step goes on after one that fails."""
     dice, layout = case.dice, domain(case, sizes)

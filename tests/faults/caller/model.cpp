@@ -34,8 +34,8 @@ Value weigh(T element, Value salt, Index place) {
 }
 
 template <class T, int Rank>
-Value reduce_digest(const Array<T, Rank>& array, Value salt) {
-  return reduce(array.domain(), sum, [=](auto... index) {
+Later<Value> reduce_digest(const Array<T, Rank>& array, Value salt) {
+  return reduce_later(array.domain(), sum, [=](auto... index) {
     Index place = 0;
     int axis = 0;
     ((place = place * array.domain().extents()[axis++] + index), ...);
@@ -102,10 +102,13 @@ Mirror get_mirror(const Model& model) {
 }
 
 Value reduce_digest(const Model& model) {
+  std::vector<Later<Value>> parts;
+  const auto add = [&](const char*, const auto& array) {
+    parts.push_back(reduce_digest(array, parts.size() + 1));
+  };
+  step(deferred, [&] { each_array(add, model); });
   Value digest = 0;
-  Value salt = 0;
-  const auto add = [&](const char*, const auto& array) { digest += reduce_digest(array, ++salt); };
-  step([&] { each_array(add, model); });
+  for (const Later<Value>& part : parts) digest += part.get();
   return digest;
 }
 

@@ -87,6 +87,7 @@ struct Stage {
   Value (*run)(const Model& model, Value salt);
   Value (*expect)(Mirror& mirror, Value salt);
   bool reads_all_over = true;  // It reads the field at each of its salt's places.
+  bool catches_error = false;  // At its loop's call, as a deferred step can't.
 };
 
 struct Place {

@@ -60,9 +60,12 @@ Accesses Modeller::note_change() {
   return accesses;
 }
 
-Accesses Modeller::run(Attempt& attempt, const std::vector<Task>& tasks) const {
+Accesses Modeller::run(Attempt& attempt, const std::vector<Task>& tasks,
+                       bool is_in_deferred_step) const {
   for (const auto& [stage, salt, answer] : tasks) {
-    const Value given = stage->run(model_, salt);
+    Value given = 0;
+    const auto call = [&, run = stage->run, salt = salt] { given = run(model_, salt); };
+    is_in_deferred_step && stage->catches_error ? step(call) : call();
     if (given == answer) continue;
     attempt.wrong =
         fmt::format("the stage \"{}\" ({:x}) gave {} and not {}", stage->name, salt, given, answer);
@@ -73,7 +76,7 @@ Accesses Modeller::run(Attempt& attempt, const std::vector<Task>& tasks) const {
 bool Modeller::run_stage(Actor& actor) {
   std::vector<Task> tasks;
   Attempt attempt = plan(actor, "", 1, tasks);
-  return actor.perform(attempt, [&] { run(attempt, tasks); });
+  return actor.perform(attempt, [&] { run(attempt, tasks, false); });
 }
 
 bool Modeller::run_step(Actor& actor) {
@@ -82,7 +85,7 @@ bool Modeller::run_step(Actor& actor) {
   if (actor.below(2) == 0) attempt.call = name_for(attempt);
   const StepOptions locks = actor.below(3) == 0 ? exclusive(model_.field) : StepOptions{};
   return perform_step(
-      actor, attempt, locks, [&] { return run(attempt, tasks); }, false);
+      actor, attempt, locks, [&] { return run(attempt, tasks, is_deferred(attempt)); }, false);
 }
 
 bool Modeller::run_chain(Actor& actor) {
@@ -91,7 +94,8 @@ bool Modeller::run_chain(Actor& actor) {
   attempts.reserve(steps.size());
   for (auto& tasks : steps) attempts.push_back(plan(actor, "chain", 1 + actor.below(3), tasks));
   return perform_chain(
-      actor, attempts, [&](std::size_t k) { return run(attempts[k], steps[k]); }, false);
+      actor, attempts,
+      [&](std::size_t k) { return run(attempts[k], steps[k], is_deferred(attempts[k])); }, false);
 }
 
 bool Modeller::run_doomed_step(Actor& actor) {

@@ -28,7 +28,7 @@ class Modeller {
   Attempt plan(Actor& actor, const std::string& kind, Index stages, std::vector<Task>& tasks);
   // Of a transaction that has changed the mirror.
   Accesses note_change();
-  Accesses run(Attempt& attempt, const std::vector<Task>& tasks) const;
+  Accesses run(Attempt& attempt, const std::vector<Task>& tasks, bool is_in_deferred_step) const;
 
   bool run_stage(Actor& actor);
   bool run_step(Actor& actor);

@@ -59,6 +59,8 @@ void run_named_step(Actor& actor, const Tables& tables, const Table& table,
 void run_overlapped_steps(Actor& actor, const Table& table, const Notebook& notebook);
 
 std::string name_for(const Attempt& attempt);
+// Every other step is.
+inline bool is_deferred(const Attempt& attempt) { return attempt.number % 2 == 1; }
 // Performs the attempt as a step, named by its `call`. `closure` gives the step's accesses.
 bool perform_step(Actor& actor, Attempt& attempt, const StepOptions& locks,
                   const std::function<Accesses()>& closure, bool may_conflict);

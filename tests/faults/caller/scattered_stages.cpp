@@ -328,7 +328,7 @@ constexpr std::array kScatteredStages{
     Stage{"patches", call_patches, expect_call_patches},
     Stage{"nested on", nest, expect_nest},
     Stage{"serial for", look_up_serially, expect_look_up_serially, false},
-    Stage{"throws", fail_lookups, expect_fail_lookups, false}};
+    Stage{"throws", fail_lookups, expect_fail_lookups, false, true}};
 
 }  // namespace
 

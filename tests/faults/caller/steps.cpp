@@ -76,6 +76,10 @@ class Script {
   Index reads_;
 };
 
+StepOptions options_for(const Attempt& attempt) {
+  return {.name = attempt.call, .is_deferred = is_deferred(attempt)};
+}
+
 void expect_saved(Attempt& attempt, bool saved, Accesses accesses) {
   if (!saved) attempt.wrong = "a step was skipped, though none of its name had been saved";
   attempt.operation.accesses = std::move(accesses);
@@ -104,7 +108,7 @@ bool perform_step(Actor& actor, Attempt& attempt, const StepOptions& locks,
                   const std::function<Accesses()>& closure, bool may_conflict) {
   const auto call = [&] {
     Accesses accesses;
-    const bool saved = step(named(attempt.call) | locks, [&] { accesses = closure(); });
+    const bool saved = step(options_for(attempt) | locks, [&] { accesses = closure(); });
     expect_saved(attempt, saved, std::move(accesses));
   };
   return actor.perform(attempt, call, may_conflict);
@@ -122,7 +126,7 @@ bool perform_chain(Actor& actor, std::span<Attempt> attempts,
     attempt.call = name_for(attempt);
     actor.begin(attempt);
     try {
-      saves[begun] = step_async(named(attempt.call), [&] { accesses[begun] = closure(begun); });
+      saves[begun] = step_async(options_for(attempt), [&] { accesses[begun] = closure(begun); });
     } catch (const OutcomeUnknown& earlier) {
       refusal = std::make_exception_ptr(Error(earlier.what()));  // About an earlier step.
     } catch (const Error&) {

@@ -117,6 +117,25 @@ void expect_ride_through(const std::function<void(int)>& strike,
   mend(victim);
 }
 
+// The first convoy is replayed, and the second is struck as it runs.
+TEST(Faults, CostADeferredStepOnlyTime) {
+  const Line a = fresh<Index>("a", spread(kSize)), b = fresh<Index>("b", spread(kSize));
+  std::future<void> ended = std::async(std::launch::async, [&] {
+    step(deferred, [&] {
+      add_quickly(a);
+      add_quickly(b);
+      add_slowly(a);
+      add_slowly(b);
+    });
+  });
+  ASSERT_TRUE(eventually(is_in_a_loop));
+  usleep(500'000);
+  send(workers().at(0), SIGKILL);
+  ended.get();
+  EXPECT_THAT(a.get(), Each(2));
+  EXPECT_THAT(b.get(), Each(2));
+}
+
 TEST(Faults, AKilledWorkerCostsOnlyTime) {
   const auto kill_its_worker = [](int node) {
     const nlohmann::json status = cluster_status();

@@ -46,6 +46,10 @@ void step(const auto& closure) {
   }
 }
 
+inline constexpr struct Deferred {
+} deferred;
+void step(Deferred /*option*/, const auto& closure) { step(closure); }
+
 enum class Edge { wrap, clamp, reflect, fixed };
 
 template <int Rank>
