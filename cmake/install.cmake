@@ -21,8 +21,11 @@ foreach(target tarn_cli tarn-node tarn-confine tarn-worker nightly tarn tarn_mai
 endforeach()
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tarn DESTINATION include)
 install(DIRECTORY ${package_folder} DESTINATION lib/cmake)
-install(FILES ${PROJECT_SOURCE_DIR}/packaging/tarn-node@.service DESTINATION lib/systemd/system)
-install(PROGRAMS ${PROJECT_SOURCE_DIR}/packaging/tarn.slurm DESTINATION share/tarn)
+install(FILES ${PROJECT_SOURCE_DIR}/packaging/tarn-node@.service
+              ${PROJECT_SOURCE_DIR}/packaging/tarn-job@.service
+              ${PROJECT_SOURCE_DIR}/packaging/tarn-job@.timer DESTINATION lib/systemd/system)
+install(PROGRAMS ${PROJECT_SOURCE_DIR}/packaging/tarn.slurm
+                 ${PROJECT_SOURCE_DIR}/packaging/tarn-job.slurm DESTINATION share/tarn)
 # The README is the manual's index, and the manual links to the others.
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/tarn)
 install(DIRECTORY docs examples journal DESTINATION share/doc/tarn)

@@ -9,16 +9,19 @@
 
 namespace tarn::testing {
 
-// For a program that uses the same cluster as this one.
-Command on_cluster(std::vector<std::string> arguments);
-
-// The whole life of one client: 100 operations a second until SIGTERM. Half are writes, and half
-// are on a few hot counters. It prints each, and throws at an error or a stale answer.
+// The whole life of one client, until SIGTERM. Its calls fall due at random, whether or not earlier
+// ones have ended, and each is timed from then. One client in ten runs a small loop each second.
+// The others use five elements a second: half are writes, and half are on a few hot counters. It
+// prints each call, and throws at an error or a stale answer.
 void run_client(int number);
+// These two are for the Clients below, and run in processes of their own.
+void create_clients_arrays();
+void print_counters();
 
 class Clients {
  public:
-  explicit Clients(int count);
+  Clients(const std::string& cluster_file, int count,
+          std::map<std::string, std::string> environment = {});
 
   // The operations that start from now on are reported under this name.
   void begin_phase(std::string name);
@@ -28,6 +31,9 @@ class Clients {
   void finish();
 
  private:
+  Command command_with(std::vector<std::string> arguments) const;
+
+  std::map<std::string, std::string> environment_;
   std::list<Process> processes_;
   std::map<double, std::string> phases_;  // By the time at which they began.
 };

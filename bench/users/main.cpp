@@ -10,6 +10,7 @@
 #include "clients.hpp"
 #include "support/local_cluster.hpp"
 #include "support/samples.hpp"
+#include "window.hpp"
 
 namespace tarn::testing {
 namespace {
@@ -28,9 +29,9 @@ struct Options {
   std::optional<LocalCluster> own_cluster;
 };
 
-Outcome succeeded(Outcome outcome) {
-  if (outcome.exit_code != 0) throw std::runtime_error(outcome.err);
-  return outcome;
+// For a program that uses the same cluster as this one.
+Command on_cluster(std::vector<std::string> arguments) {
+  return {std::move(arguments), {{"TARN_CLUSTER", std::getenv("TARN_CLUSTER")}}};
 }
 
 // Runs the nightly job over and over while it lives, and checks that the lines never change.
@@ -136,7 +137,7 @@ void change_members(const LocalCluster& cluster, Clients& clients) {
 }
 
 void element_clients(const Options& options) {
-  Clients clients(options.clients);
+  Clients clients(options.cluster_file, options.clients);
   clients.begin_phase("alone");
   std::this_thread::sleep_for(4s);
   clients.begin_phase(fmt::format("beside {} programs", options.programs));
@@ -155,14 +156,24 @@ void element_clients(const Options& options) {
 int measure(int count, char** arguments) {
   const std::map<std::string, void (*)(const Options&)> parts{
       {"programs", equal_programs}, {"tiny", tiny_loops}, {"clients", element_clients}};
+  const std::map<std::string, void (*)(const Window&)> window_parts{
+      {"reserved", beside_runs},      {"short", beside_runs_in_short_memory},
+      {"idle", beside_idle_programs}, {"queue", queued_runs},
+      {"peak", clients_at_peak},      {"night", rehearse_night}};
+  const std::map<std::string, void (*)()> roles{{"create", create_clients_arrays},
+                                                {"count", print_counters},
+                                                {"archive", create_archive},
+                                                {"idle", run_idle_program}};
   Options options;
+  Window window;
+  std::string role;
   std::optional<int> client;
-  std::vector<std::string> chosen{"programs", "tiny", "clients"};
+  std::vector<std::string> chosen{"reserved", "short", "idle", "queue", "peak"};
   CLI::App app("Measures many users on one cluster, by default on this machine");
   app.option_defaults()->always_capture_default();
   app.add_option("--nodes", options.nodes)->check(CLI::Range(5, 1000));
   app.add_option("--threads", options.threads);
-  app.add_option("--programs", options.programs);
+  app.add_option("--programs", options.programs)->check(CLI::Range(1, 200));
   app.add_option("--clients", options.clients)->check(CLI::Range(1, 4096));
   app.add_option("--lat", options.lat, "Of the nightly run beside the others");
   app.add_option("--lon", options.lon, "Of the nightly run beside the others");
@@ -170,13 +181,29 @@ int measure(int count, char** arguments) {
   app.add_option("--cluster", options.cluster_file, "The cluster.toml of running nodes to use")
       ->check(CLI::ExistingFile);
   app.add_option("--client", client)->group("");
-  app.add_option("parts", chosen, "clients must come last")->check(CLI::IsMember(parts));
+  app.add_option("--role", role)->check(CLI::IsMember(roles))->group("");
+  app.add_option("--repeats", window.repeats, "Of each timed run")->check(CLI::Range(1, 100));
+  app.add_option(
+         "parts", chosen,
+         "programs, tiny and clients share a cluster, and clients must be the last of them. "
+         "The others each make their own, and heed only --programs, --clients and --repeats")
+      ->check(CLI::IsMember(parts) | CLI::IsMember(window_parts));
   CLI11_PARSE(app, count, arguments);
   if (client) {
     run_client(*client);
     return 0;
   }
+  if (!role.empty()) {
+    roles.at(role)();
+    return 0;
+  }
   setlinebuf(stdout);
+  window.others = options.programs - 1;
+  window.clients = options.clients;
+  for (const std::string& part : chosen)
+    if (window_parts.contains(part)) window_parts.at(part)(window);
+  std::erase_if(chosen, [&](const std::string& part) { return window_parts.contains(part); });
+  if (chosen.empty()) return 0;
   if (options.cluster_file.empty()) {
     const std::vector<std::string> threads{"--threads", std::to_string(options.threads)};
     options.cluster_file = options.own_cluster.emplace(options.nodes, threads).config();

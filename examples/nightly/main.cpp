@@ -2,6 +2,7 @@
 #include <charconv>
 #include <chrono>
 #include <cstdio>
+#include <ctime>
 #include <deque>
 #include <optional>
 #include <random>
@@ -16,22 +17,56 @@ using Clock = std::chrono::steady_clock;
 
 constexpr const char* kUsage =
     "usage: nightly --lat N --lon N [--cycles N] [--sweeps N] [--seed N] [--name PREFIX] "
-    "[--resume]\n"
+    "[--resume | --daily HH:MM]\n"
     "  --lat is a multiple of 256, and --lon of 320.\n"
     "  The arrays are PREFIX/field and so on; PREFIX is \"nightly\" by default.\n"
-    "  --resume carries on from the last saved step of a run with the same options.\n";
+    "  --resume carries on from the last saved step of a run with the same options.\n"
+    "  --daily resumes the run that began since the clock last showed HH:MM, or else starts one.\n";
 constexpr tarn::Index kLineBytes = 256;
 
 struct Options {
   Size size{.lat = 0, .lon = 0};
   std::string name = "nightly";
   bool resume = false;
+  std::string night;  // Under --daily, the date on which this night began.
 };
 
 template <class Number>
 bool parse(std::string_view text, Number& number) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   return error == std::errc{} && end == text.end();
+}
+
+// The local date on which the clock last showed `time`, which is HH:MM.
+bool find_night(std::string_view time, std::string& night) {
+  unsigned hour = 0;
+  unsigned minute = 0;
+  if (time.size() != 5 || time[2] != ':' || !parse(time.substr(0, 2), hour) ||
+      !parse(time.substr(3), minute) || hour > 23 || minute > 59)
+    return false;
+  const std::time_t now = std::time(nullptr);
+  std::tm date{};
+  localtime_r(&now, &date);
+  if (date.tm_hour * 60 + date.tm_min < static_cast<int>(hour * 60 + minute)) --date.tm_mday;
+  timegm(&date);  // It turns day 0 into the end of the month before.
+  night.resize(16);
+  night.resize(std::strftime(night.data(), night.size(), "%F", &date));
+  return true;
+}
+
+// Whether the arrays are those of tonight's run. A later night's are not to be replaced.
+bool has_begun_tonight(const Options& options) {
+  const std::string lines = options.name + "/lines";
+  for (const tarn::Description& array : tarn::list(lines)) {
+    if (array.name != lines) continue;
+    const std::string night = tarn::describe(lines).attributes["night"];
+    if (night > options.night)
+      throw tarn::Error("the run of " + night +
+                        " has begun, and by this machine's clock it is still the night of " +
+                        options.night);
+    return night == options.night;
+  }
+  return false;
 }
 
 std::optional<Options> parse(const std::vector<std::string_view>& words) {
@@ -49,12 +84,14 @@ std::optional<Options> parse(const std::vector<std::string_view>& words) {
                  (flag == "--lon" && parse(*word, size.lon)) ||
                  (flag == "--cycles" && parse(*word, size.cycles)) ||
                  (flag == "--sweeps" && parse(*word, size.sweeps)) ||
+                 (flag == "--daily" && find_night(*word, options.night)) ||
                  (flag == "--seed" && parse(*word, size.seed)))) {
       return std::nullopt;
     }
   }
   const bool valid = size.lat > 0 && size.lon > 0 && size.lat % 256 == 0 && size.lon % 320 == 0 &&
-                     size.cycles >= 0 && size.sweeps >= 0;
+                     size.cycles >= 0 && size.sweeps >= 0 &&
+                     (!options.resume || options.night.empty());
   return valid ? std::optional(options) : std::nullopt;
 }
 
@@ -68,6 +105,10 @@ class Run {
     tarn::Attributes attributes{{"settings", settings},
                                 {"run", std::to_string(std::random_device{}()) + "-" +
                                             std::to_string(std::random_device{}())}};
+    if (!options_.night.empty()) {
+      attributes["night"] = options_.night;
+      options_.resume = has_begun_tonight(options_);
+    }
     if (options_.resume) attributes = tarn::describe(options_.name + "/lines").attributes;
     if (attributes["settings"] != settings)
       throw tarn::Error("the run to resume had other options: " + attributes["settings"]);
@@ -136,7 +177,7 @@ class Run {
     found->second += std::chrono::duration<double>(Clock::now() - start).count();
   }
 
-  const Options options_;
+  Options options_;
   const Size size_;
   std::string run_;  // Makes the steps' names differ from other runs'.
   Arrays arrays_;

@@ -161,5 +161,35 @@ TEST(Nightly, ResumesAfterItsCallerIsKilled) {
   EXPECT_THAT(refused.err, HasSubstr("had other options"));
 }
 
+// The time zones are a day apart, and their nights began about 12 hours ago.
+TEST(Nightly, WithOneCommandResumesTonightsRunAndNoOther) {
+  const std::string lines = reference_lines(kLong);
+  const LocalCluster cluster(kLong.nodes);
+  const std::int64_t hour = std::time(nullptr) / 3600 % 24;
+  const auto in_zone = [&](const char* zone) {
+    Command command = nightly(cluster, kLong);
+    command.arguments.insert(command.arguments.end(),
+                             {"--daily", (hour < 10 ? "0" : "") + std::to_string(hour) + ":00"});
+    command.environment["TZ"] = zone;
+    return command;
+  };
+  const Command yesterday = in_zone("WEST+12");
+  const Command tonight = in_zone("EAST-12");
+  expect_lines(run(yesterday), lines);
+
+  Process first(tonight);
+  await_first_line(first);
+  first.signal(SIGKILL);
+  ASSERT_EQ(first.wait().exit_code, 128 + SIGKILL) << "it has taken yesterday's lines";
+  const Outcome resumed = run(tonight);
+  expect_lines(resumed, lines);
+  EXPECT_THAT(resumed.err, HasSubstr("reduce="));
+  EXPECT_THAT(resumed.err, ::testing::Not(HasSubstr("fill=")));
+
+  const Outcome late = run(yesterday);
+  EXPECT_EQ(late.exit_code, 1);
+  EXPECT_THAT(late.err, HasSubstr("has begun"));
+}
+
 }  // namespace
 }  // namespace tarn::testing
