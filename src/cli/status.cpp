@@ -116,6 +116,31 @@ std::optional<catalog::ListDoubted::Reply> ask_for_doubted(Connection& connectio
   return doubted.ok() ? std::optional(*doubted) : std::nullopt;
 }
 
+// Over all nodes, the largest first.
+std::vector<blocks::Reader> readers_in(const Survey& survey) {
+  std::map<std::uint64_t, blocks::Reader> by_holder;
+  for (const auto& [id, status] : survey.nodes) {
+    if (!status.ok()) continue;
+    for (const blocks::Reader& reader : status->store.readers) {
+      const auto [all, is_new] = by_holder.emplace(reader.holder, reader);
+      if (!is_new) all->second.bytes += reader.bytes;
+    }
+  }
+  std::vector<blocks::Reader> readers;
+  readers.reserve(by_holder.size());
+  for (const auto& [holder, reader] : by_holder) readers.push_back(reader);
+  std::ranges::sort(readers, std::greater(), &blocks::Reader::bytes);
+  return readers;
+}
+
+void print_readers(const Survey& survey) {
+  for (const blocks::Reader& reader : readers_in(survey)) {
+    fmt::print("A step of {} ({}), open for {} s, keeps {} of old versions.\n",
+               reader.user.empty() ? "the operator" : reader.user, class_name(reader.program_class),
+               reader.age_s, format_bytes(reader.bytes));
+  }
+}
+
 void print_json(const Survey& survey, const std::optional<catalog::ListDoubted::Reply>& doubted) {
   const std::map<GroupId, std::string> crowded = catalog::crowded_groups(survey.map);
   Json json = {{"version", TARN_VERSION},
@@ -128,7 +153,14 @@ void print_json(const Survey& survey, const std::optional<catalog::ListDoubted::
                {"arrays_in_doubt", doubted ? Json(*doubted) : Json()},
                {"nodes", Json::array()},
                {"groups", Json::array()},
-               {"programs", Json::array()}};
+               {"programs", Json::array()},
+               {"readers", Json::array()}};
+  for (const blocks::Reader& reader : readers_in(survey)) {
+    json["readers"].push_back({{"user", reader.user},
+                               {"class", class_name(reader.program_class)},
+                               {"age_s", reader.age_s},
+                               {"old_bytes", reader.bytes}});
+  }
   const placement::Health health = health_in(survey.nodes);
   for (const catalog::Member& member : survey.map.members) {
     Json& node = json["nodes"].emplace_back(json_of(member, survey.nodes.at(member.id)));
@@ -261,6 +293,7 @@ Status show(const StatusOptions& options) {
       fmt::print("{}\n", line);
     if (doubted) print_doubted(*doubted);
     print_programs(*state);
+    print_readers(*state);
   }
   return {};
 }

@@ -1,6 +1,7 @@
 #include <deque>
 #include <future>
 
+#include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
 #include "files/backup_note.hpp"
 #include "files/contents.hpp"
@@ -137,6 +138,7 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   const Draft draft(file, is_zarr, options.overwrite);
   std::vector<dynamic::Array> arrays;
   std::vector<labels::Field> fields;
+  const auto backup = library::program("an export").connection->begin_backup();
   std::optional<library::Instant> instant;
   std::vector<library::Record> records;
   for (labels::Labelled& array : catch_still(names, instant)) {

@@ -204,6 +204,7 @@ class Node {
           std::min(settings.blocks.patch_budget, cluster_.memory_bytes / kMemoryPerPatchedElement);
     }
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
+    settings.blocks.highest_class = [this](const std::string& user) { return class_of(user); };
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
     settings.catalog.is_faulty = [this](NodeId node) {
       return health_ && health_->is_faulty(node);
@@ -257,7 +258,7 @@ class Node {
     supervisor_.emplace(
         loop_, *transport_, options_.id, folder, last_leftover_, options,
         [this](const std::string& user) { return key_of(user); },
-        [this](const std::string& user) { return catalog::highest_class(server_->map(), user); });
+        [this](const std::string& user) { return class_of(user); });
     supervisor_->time_writes_with(disk_->stopwatch());
     return {};
   }
@@ -267,6 +268,10 @@ class Node {
     const auto found = users.find(user);
     if (found == users.end()) return 0;
     return found->second.revoked ? std::nullopt : std::optional(found->second.generation);
+  }
+
+  ProgramClass class_of(const std::string& user) const {
+    return catalog::highest_class(server_->map(), user);
   }
 
   Status watch_health() {

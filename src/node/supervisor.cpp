@@ -23,6 +23,7 @@ constexpr int kLapseTicks = 12;
 constexpr int kIdleLapseTicks = 240;
 constexpr int kIdleLookTicks = 8;
 constexpr double kSecondsOfRestingWorker = 0.005;  // Of processor time, between two looks.
+constexpr double kSlowPace = 0.5;
 constexpr int kPinnedTicks = 8;
 constexpr auto kTimeToReplace = std::chrono::seconds(30);
 
@@ -368,7 +369,7 @@ void Supervisor::tick() {
     } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
       end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
     } else {
-      enforce_limits(worker);
+      if (worker->pace > kSlowPace || has_run(*worker)) enforce_limits(worker);
       free_deleted_files(worker);
     }
   }
@@ -379,7 +380,6 @@ void Supervisor::tick() {
   schedule_tick();
 }
 
-// One that doesn't run can't take more of anything.
 void Supervisor::watch_idle(const WorkerHandle& worker) {
   if (++worker->silent_ticks > kIdleLapseTicks)
     return end(worker, no_worker(*worker, "was stopped, as its program was idle for a minute"));
@@ -388,10 +388,15 @@ void Supervisor::watch_idle(const WorkerHandle& worker) {
   free_deleted_files(worker);
   if (worker->silent_ticks % kIdleLookTicks != 0) return;
   worker->memory.look(os::private_memory(worker->pid));
-  const double used = os::processor_seconds(worker->pid);
-  if (used - worker->processor_seconds < kSecondsOfRestingWorker) return;
-  worker->processor_seconds = used;
-  enforce_limits(worker);
+  if (has_run(*worker)) enforce_limits(worker);
+}
+
+// Since this last said so. One that doesn't run can't take more of anything.
+bool Supervisor::has_run(Worker& worker) {
+  const double used = os::processor_seconds(worker.pid);
+  if (used - worker.processor_seconds < kSecondsOfRestingWorker) return false;
+  worker.processor_seconds = used;
+  return true;
 }
 
 void Supervisor::enforce_limits(const WorkerHandle& worker) {

@@ -59,7 +59,7 @@ class Supervisor {
     Standing standing;
     std::uint64_t need = 0;        // As in Claim. It is remembered while it waits.
     double pace = 1;               // As it was last told.
-    double processor_seconds = 0;  // When it was last looked at, while idle.
+    double processor_seconds = 0;  // See has_run().
     std::vector<Done<>> waiting;   // For it to start.
     ExecutableCache::Executable executable;
     pid_t pid = 0;  // 0 unless the process exists.
@@ -99,6 +99,7 @@ class Supervisor {
   void process_ended(const WorkerHandle& worker, const Ending& ending, bool memory_ran_out);
   void tick();
   void watch_idle(const WorkerHandle& worker);
+  static bool has_run(Worker& worker);
   void ping(const WorkerHandle& worker);
   void enforce_limits(const WorkerHandle& worker);
   void free_deleted_files(const WorkerHandle& worker);

@@ -26,7 +26,10 @@ struct Host {
   workspace::BlockCache& cache;
   IdlePoll idle_poll{threads};
   Task wake_threads;  // Makes those that run bodies look at their launches again.
-  Pace pace{loop, self.program, [this] { wake_threads(); }};
+  Pace pace{loop, self.program, [this](bool is_held) {
+              cache.pager().set_held(is_held);
+              if (!is_held) wake_threads();
+            }};
   std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   Prefetches prefetches;

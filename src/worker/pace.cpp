@@ -8,6 +8,7 @@ namespace {
 
 // Long beside the error of a cluster's clocks, and beside a piece of a loop.
 constexpr Duration kPaceSlot = std::chrono::milliseconds(100);
+constexpr int kMostSlotsAhead = 20;
 
 }  // namespace
 
@@ -23,15 +24,20 @@ void Pace::set(double pace) {
 
 void Pace::review() {
   const Duration now = std::chrono::system_clock::now().time_since_epoch();
-  const bool was_held = is_held_.exchange(!is_open_slot(program_, now / kPaceSlot, pace_));
-  if (pace_ > 0 && pace_ < 1 && !std::exchange(is_timed_, true)) {
-    loop_.after(kPaceSlot - now % kPaceSlot, [this] {
-      is_timed_ = false;
-      review();
+  const std::int64_t slot = now / kPaceSlot;
+  const bool is_open = is_open_slot(program_, slot, pace_);
+  ++timers_;
+  if (pace_ > 0 && pace_ < 1) {
+    int ahead = 1;
+    while (ahead < kMostSlotsAhead && is_open_slot(program_, slot + ahead, pace_) == is_open)
+      ++ahead;
+    loop_.after((slot + ahead) * kPaceSlot - now, [this, timer = timers_] {
+      if (timer == timers_) review();
     });
   }
-  if (!was_held || is_held()) return;
-  on_release_();
+  if (is_held_.exchange(!is_open) != is_open) return;
+  on_change_(!is_open);
+  if (!is_open) return;
   for (const Task& task : std::exchange(waiting_, {})) task();
 }
 

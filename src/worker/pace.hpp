@@ -19,8 +19,8 @@ bool is_open_slot(ProgramId program, std::uint64_t slot, double pace);
 // It lives on the loop's thread.
 class Pace {
  public:
-  Pace(Scheduler& loop, ProgramId program, Task on_release)
-      : loop_(loop), program_(program), on_release_(std::move(on_release)) {}
+  Pace(Scheduler& loop, ProgramId program, std::function<void(bool is_held)> on_change)
+      : loop_(loop), program_(program), on_change_(std::move(on_change)) {}
 
   // From 0 to 1.
   void set(double pace);
@@ -34,9 +34,9 @@ class Pace {
 
   Scheduler& loop_;
   const ProgramId program_;
-  const Task on_release_;
+  const std::function<void(bool)> on_change_;
   double pace_ = 1;
-  bool is_timed_ = false;
+  std::uint64_t timers_ = 0;  // Only the latest counts.
   std::atomic<bool> is_held_ = false;
   std::vector<Task> waiting_;
 };

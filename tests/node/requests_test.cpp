@@ -66,6 +66,7 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {blobs::GetStatus::kMethod, "is public"},
     {blocks::WasApplied::kMethod, "names are private to their user"},
     {blocks::HasWrites::kMethod, "names are private to their user"},
+    {blocks::FreeSpace::kMethod, "names no array, and its class is lowered to the user's"},
     {blocks::GetPatchRoom::kMethod, "names no array"},
     {catalog::GetMap::kMethod, "is public"},
     {catalog::ReadMap::kMethod, "is public"},

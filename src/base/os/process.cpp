@@ -134,12 +134,31 @@ std::uint64_t available_memory() {
   return std::min(bytes, memory_limit().value_or(bytes));
 }
 
-std::uint64_t private_memory(pid_t process) {
-  std::uint64_t mapped = 0;
-  std::uint64_t resident = 0;
-  std::uint64_t shared = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", process)) >> mapped >> resident >> shared;
+namespace {
+
+std::uint64_t private_memory_in(int statm) {
+  std::array<char, 128> text{};
+  if (::pread(statm, text.data(), text.size() - 1, 0) <= 0) return 0;
+  char* next = text.data();
+  std::array<std::uint64_t, 3> pages{};
+  for (std::uint64_t& count : pages) count = std::strtoull(next, &next, 10);
+  const auto [mapped, resident, shared] = pages;
   return (resident - std::min(resident, shared)) * ::sysconf(_SC_PAGESIZE);
+}
+
+int open_statm(pid_t process) {
+  return ::open(fmt::format("/proc/{}/statm", process).c_str(), O_RDONLY | O_CLOEXEC);
+}
+
+}  // namespace
+
+std::uint64_t own_private_memory() {
+  static const int kStatm = open_statm(::getpid());
+  return kStatm < 0 ? private_memory(::getpid()) : private_memory_in(kStatm);
+}
+
+std::uint64_t private_memory(pid_t process) {
+  return private_memory_in(Descriptor(open_statm(process)).get());
 }
 
 double processor_seconds(pid_t process) {

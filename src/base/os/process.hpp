@@ -70,6 +70,8 @@ std::uint64_t available_memory();
 
 // The bytes of memory that a process holds and no file backs, or 0 if it is gone.
 std::uint64_t private_memory(pid_t process);
+// The same for this process, which must not have been forked. It opens a file only once.
+std::uint64_t own_private_memory();
 
 // The processor time that all its threads have used, or 0 if it is gone.
 double processor_seconds(pid_t process);

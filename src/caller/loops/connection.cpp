@@ -19,6 +19,7 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path
       choose_class(asked, catalog::highest_class(*connection->map(), key->user), key->user);
   if (!chosen.ok()) return chosen.status();
   connection->class_ = *chosen;
+  if (*chosen != ProgramClass::kNormal) connection->count_backups(0);
   return connection;
 }
 
@@ -48,11 +49,13 @@ Connection::Connection(const std::filesystem::path& cluster_file, const config::
       transport_(net::make_client_transport(loop_, cluster, key)) {
   store_ = std::make_unique<store::Client>(
       *transport_, config::ids_of(cluster.nodes),
-      store::ClientOptions{.deadline = deadline,
-                           .on_map = [this](const auto& map) { learn(map); },
-                           .user = key.user,
-                           .find_seeds = [this](auto done) { find_seeds(std::move(done)); },
-                           .on_wait = [this](const Status& obstacle) { wait_.explain(obstacle); }});
+      store::ClientOptions{
+          .deadline = deadline,
+          .on_map = [this](const auto& map) { learn(map); },
+          .user = key.user,
+          .find_seeds = [this](auto done) { find_seeds(std::move(done)); },
+          .on_wait = [this](const Status& obstacle) { wait_.explain(obstacle); },
+          .on_snapshot_taken = [this](const Status& why) { wait_.tell(why.message); }});
 }
 
 void Connection::find_seeds(Done<std::vector<NodeId>> done) {
@@ -86,6 +89,19 @@ void Connection::learn(const catalog::ClusterMap& map) {
 std::shared_ptr<const catalog::ClusterMap> Connection::map() const {
   const std::lock_guard lock(mutex_);
   return map_;
+}
+
+// The nodes lower the class to the user's highest.
+void Connection::count_backups(int more) {
+  loop_.post([this, more] {
+    backups_ += more;
+    store_->set_snapshots_class(backups_ > 0 ? ProgramClass::kReserved : class_);
+  });
+}
+
+std::shared_ptr<void> Connection::begin_backup() {
+  count_backups(1);
+  return {nullptr, [this](void*) { count_backups(-1); }};
 }
 
 void Connection::tell_each(std::vector<net::Request> requests) {

@@ -38,6 +38,9 @@ class Connection {
     return result;
   }
 
+  // Until the result is dropped, its snapshots count as of the highest class that its user has.
+  [[nodiscard]] std::shared_ptr<void> begin_backup();
+
   // Makes the calls, and doesn't wait.
   void tell_each(std::vector<net::Request> requests);
 
@@ -45,6 +48,7 @@ class Connection {
   Connection(const std::filesystem::path& cluster_file, const config::Cluster& cluster,
              const config::ClientKey& key, Duration deadline);
   Status connect();
+  void count_backups(int more);
   void list_members(const catalog::ClusterMap& map);
   void learn(const catalog::ClusterMap& map);
   void find_seeds(Done<std::vector<NodeId>> done);
@@ -53,6 +57,7 @@ class Connection {
   config::Cluster file_;  // As it was last read. Used on the loop.
   const std::size_t worker_memory_bytes_;
   const std::string user_;
+  int backups_ = 0;  // Used on the loop.
   ProgramClass class_ = ProgramClass::kNormal;
   net::EventLoop loop_{net::EventLoop::kUsualOffloadThreads, os::available_cores()};
   Wait wait_;

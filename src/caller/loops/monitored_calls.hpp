@@ -33,6 +33,7 @@ class MonitoredCalls {
 
   // Only on the loop. See FailureDetector::set_useless.
   void set_useless(NodeId node, bool useless) { detector_.set_useless(node, useless); }
+  void relax_until(Time time) { detector_.relax_until(time); }
   void set_slow(const std::vector<NodeId>& set_aside) { detector_.set_slow(set_aside); }
   // Those that leave a ping unanswered for longer than load explains.
   std::vector<NodeId> silent_among(const std::vector<NodeId>& nodes);

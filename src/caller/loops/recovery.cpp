@@ -27,6 +27,11 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
       if (!obstacle.ok() && !connection_.wait().has_run_out_since(began))
         connection_.wait().explain(obstacle);
       event = recovery::ClusterChecked{obstacle};
+    } else if (action.next == recovery::Next::kFreeSpace) {
+      const Result<bool> took = connection_.ask<bool>([&](store::Client& store, auto done) {
+        store.free_space(connection_.program_class(), action.readers, std::move(done));
+      });
+      event = recovery::SpaceSought{took.ok() && *took};
     } else {
       return action;
     }

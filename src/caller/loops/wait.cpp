@@ -21,15 +21,17 @@ Result<Duration> parse_wait(std::string_view text, std::optional<ProgramClass> a
 }
 
 void Wait::explain(const Status& obstacle) {
+  // Its later sentences are for a program that has given up.
+  tell(fmt::format("waiting for the cluster (TARN_WAIT={}): {}",
+                   deadline_ / std::chrono::seconds(1),
+                   obstacle.message.substr(0, obstacle.message.find(". "))));
+}
+
+void Wait::tell(const std::string& news) {
   const Time now = clock_.now();
   Time until = quiet_until_;
-  if (now < until || !quiet_until_.compare_exchange_strong(until, now + std::chrono::minutes(1)))
-    return;
-  // Its later sentences are for a program that has given up.
-  const std::string line = fmt::format("tarn: waiting for the cluster (TARN_WAIT={}): {}\n",
-                                       deadline_ / std::chrono::seconds(1),
-                                       obstacle.message.substr(0, obstacle.message.find(". ")));
-  print_unlocked(line);
+  if (now >= until && quiet_until_.compare_exchange_strong(until, now + std::chrono::minutes(1)))
+    print_unlocked(fmt::format("tarn: {}\n", news));
 }
 
 void print_unlocked(const std::string& line) {

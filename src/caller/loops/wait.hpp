@@ -24,6 +24,8 @@ class Wait {
 
   // Prints the obstacle, unless one has been printed lately.
   void explain(const Status& obstacle);
+  // Likewise for other news.
+  void tell(const std::string& news);
 
   void note_run_out() { ran_out_at_ = clock_.now(); }
   bool has_run_out_since(Time time) const { return ran_out_at_.load() >= time; }

@@ -261,6 +261,8 @@ void Workers::keep_alive() {
 void Workers::hear(NodeId node, const node::KeepWorker::Reply& reply) {
   if (reply.is_paused) recovery_.nodes()->note_pause(node);
   set_useless(node, !reply.is_of_use);
+  if (!reply.standing.hindrance.empty())
+    calls_.relax_until(connection_.loop().now() + 2 * kKeepEvery);
   if (const std::string line = meter_.hear(reply.standing); !line.empty()) print_unlocked(line);
 }
 

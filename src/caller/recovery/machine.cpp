@@ -12,6 +12,8 @@ constexpr int kMostFailedWorkers = 6;
 constexpr int kMostBriefLosses = 3;
 constexpr int kMostOutdatedRuns = 3;
 constexpr int kMostWidenings = 4;
+// Each takes the snapshots of four times as many readers as the last.
+constexpr int kMostSearchesForSpace = 8;
 constexpr Duration kLongestPatience = 16s;
 constexpr Duration kLeastWaitAfterFailure = 2s;
 
@@ -260,9 +262,16 @@ Action Machine::after_full_workspace() {
 
 // A try that met a fault has left garbage of its own.
 Action Machine::after_no_space() {
-  if (std::exchange(tries_.waited_for_space, true)) return fail();
+  if (std::exchange(tries_.waited_for_space, true)) {
+    if (tries_.searches_for_space == kMostSearchesForSpace) return fail();
+    return {.next = Next::kFreeSpace, .readers = 1U << (2 * tries_.searches_for_space++)};
+  }
   return {Next::kTry, tries_.faults > 0 ? kGarbageLasts
                                         : std::max(last_.garbage_gone_at - now_, kTimeToMakeRoom)};
+}
+
+Action Machine::handle(const SpaceSought& answer) {
+  return answer.has_found_readers ? Action{Next::kTry, kGarbageLasts} : fail();
 }
 
 Action Machine::revise(Next next) {

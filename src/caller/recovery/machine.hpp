@@ -42,7 +42,7 @@ struct Round {
   Duration longest_iteration{};
 };
 struct ChoosingHomes {};
-// These two answer kPing and kCheckCluster.
+// These three answer kPing, kCheckCluster and kFreeSpace.
 struct Pinged {
   std::vector<NodeId> silent;
   bool could_call = true;  // To a program that can open no socket, every node seems to be down.
@@ -50,7 +50,10 @@ struct Pinged {
 struct ClusterChecked {
   Status obstacle;
 };
-using Event = std::variant<Setback, Round, ChoosingHomes, Pinged, ClusterChecked>;
+struct SpaceSought {
+  bool has_found_readers = false;
+};
+using Event = std::variant<Setback, Round, ChoosingHomes, Pinged, ClusterChecked, SpaceSought>;
 
 enum class Next : std::uint8_t {
   kFail,
@@ -58,6 +61,7 @@ enum class Next : std::uint8_t {
   // Questions.
   kPing,
   kCheckCluster,  // Do all groups serve, and can the suspect reach their majorities?
+  kFreeSpace,     // Do other programs' snapshots keep old versions that they must give up?
 
   // After a round.
   kGoOn,
@@ -92,6 +96,7 @@ struct Action {
   bool needs_new_snapshot = false;
   std::vector<NodeId> nodes;  // To ping.
   Status verdict;             // For kFail.
+  std::uint32_t readers = 0;  // For kFreeSpace: how many, on each node.
 };
 
 // What outlasts an operation, in a chain of steps.
@@ -132,6 +137,7 @@ class Machine {
     int failed_workers = 0;
     bool needs_workers_alone = false;
     bool waited_for_space = false;
+    int searches_for_space = 0;
     Unexplained unexplained;
     std::optional<Time> unchecked_since;  // The first fault since the cluster was last checked.
     std::optional<Time> first_conflict;
@@ -146,6 +152,7 @@ class Machine {
   Action handle(ChoosingHomes);
   Action handle(const Pinged& answer);
   Action handle(const ClusterChecked& answer);
+  Action handle(const SpaceSought& answer);
 
   void note_progress(const Setback& setback);
   void note_fault();

@@ -12,6 +12,7 @@ constexpr std::size_t kMostNamed = 64;
 constexpr std::size_t kMostWatches = 4096;
 constexpr std::size_t kMostNodesInWatch = 1024;
 constexpr Duration kLongestWatch = 500ms;
+constexpr Duration kRelaxedTick = 10 * kTick;
 constexpr int kTicksNamed = 8;
 constexpr Duration kTimeToLearnOfNoUse = 1s;
 constexpr Duration kTimeToLearnOfSlowness = 2s;
@@ -62,7 +63,8 @@ void FailureDetector::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm
 void FailureDetector::tick() {
   ticking_ = !watches_.empty();
   if (!ticking_) return;
-  transport_.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
+  transport_.scheduler().after(transport_.scheduler().now() < relaxed_until_ ? kRelaxedTick : kTick,
+                               lifetime_.guard([this] { tick(); }));
 
   const std::vector<NodeId> nodes =
       all_nodes(watches_, [](const auto& entry) { return entry.second.nodes; });

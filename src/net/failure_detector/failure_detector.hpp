@@ -66,6 +66,10 @@ class FailureDetector {
   // A number for the machine of each node, or nothing if there is only one machine.
   void set_machines(std::map<NodeId, std::size_t> machines) { machines_ = std::move(machines); }
 
+  // Until then it looks, and so finds out, several times more slowly. For a program that is held
+  // back.
+  void relax_until(Time time) { relaxed_until_ = time; }
+
   Duration limit() const { return pings_.limit(); }
 
  private:
@@ -93,6 +97,7 @@ class FailureDetector {
   std::map<NodeId, Time> slow_;         // With when they were set aside.
   std::map<NodeId, std::size_t> machines_;
   bool ticking_ = false;
+  Time relaxed_until_{};
   net::Lifetime lifetime_;
 };
 

@@ -248,6 +248,10 @@ std::uint64_t Service::refused_for_space() const {
   return parts_->store.counters().refused_for_space;
 }
 
+std::uint64_t Service::size_of(GroupId group, BlobId blob) const {
+  return parts_->replica.store.size_of({group, blob});
+}
+
 bool Service::was_full_lately() {
   const Time now = parts_->replica.scheduler().now();
   if (std::exchange(parts_->refusals_seen, refused_for_space()) != refused_for_space())

@@ -79,6 +79,7 @@ class Service {
   // Whether one has in the last few minutes, as far as earlier calls of this can tell.
   bool was_full_lately();
   // As in BlobStore.
+  std::uint64_t size_of(GroupId group, BlobId blob) const;
   void flush();
   void measure_room(std::function<void(storage::Room)> done);
   NodeStatus status();

@@ -1,6 +1,7 @@
 #include "store/blocks/leases.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 
 namespace tarn::blocks {
@@ -35,14 +36,56 @@ bool Leases::was_renewed(const CallId& call, Ticks within) const {
   return lease != calls_.end() && !lease->second.lapsed && now_ - lease->second.renewed <= within;
 }
 
-void Leases::renew(std::uint64_t holder, std::uint64_t sequence, std::vector<Snapshot> snapshots) {
-  if (holders_.size() >= kMaxLeases && !holders_.contains(holder)) return;
-  Holder& known = holders_[holder];
-  if (sequence < known.sequence) return;
+Status Leases::renew(const Reader& holder, std::uint64_t sequence,
+                     std::vector<Snapshot> snapshots) {
+  if (holders_.size() >= kMaxLeases && !holders_.contains(holder.holder)) return {};
+  Holder& known = holders_[holder.holder];
+  if (sequence < known.sequence) return {};
+  std::ranges::sort(snapshots);
+  const auto is_in = [](const std::vector<Snapshot>& all) {
+    return [&all](const Snapshot& one) { return std::ranges::binary_search(all, one); };
+  };
+  std::erase_if(known.taken, std::not_fn(is_in(snapshots)));
+  std::erase_if(snapshots, is_in(known.taken));
+  if (std::ranges::none_of(snapshots, is_in(known.snapshots))) known.since = now_;
   release(known);
   snapshots.resize(std::min(snapshots.size(), kMaxLeases - snapshots_.size()));
   snapshots_.insert(snapshots.begin(), snapshots.end());
-  known = {sequence, now_, std::move(snapshots)};
+  known.sequence = sequence;
+  known.renewed = now_;
+  known.snapshots = std::move(snapshots);
+  known.reader = holder;
+  return std::exchange(known.news, {});
+}
+
+std::vector<Reader> Leases::readers_of(const std::vector<OldVersions>& old) const {
+  std::vector<Reader> readers;
+  for (const auto& [id, holder] : holders_) {
+    if (holder.snapshots.empty()) continue;
+    Reader reader = holder.reader;
+    reader.age_s = (now_ - holder.since) * options_.tick / std::chrono::seconds(1);
+    for (const OldVersions& versions : old) {
+      const auto reads_them = [&, &all = holder.snapshots](GroupId group) {
+        const auto first =
+            std::ranges::lower_bound(all, Snapshot{group, versions.array, versions.since});
+        return first != all.end() && *first < Snapshot{group, versions.array, versions.until};
+      };
+      if (std::ranges::any_of(versions.groups, reads_them)) reader.bytes += versions.bytes;
+    }
+    if (reader.bytes > 0) readers.push_back(std::move(reader));
+  }
+  std::ranges::stable_sort(readers, {}, [this](const Reader& reader) {
+    return std::pair(reader.program_class, holders_.at(reader.holder).since);
+  });
+  return readers;
+}
+
+void Leases::take_snapshots(std::uint64_t holder, Status why) {
+  Holder& known = holders_.at(holder);
+  std::ranges::copy(known.snapshots, std::back_inserter(known.taken));
+  std::ranges::sort(known.taken);
+  release(known);
+  known.news = std::move(why);
 }
 
 // A program may be connecting at this very moment, so what was renewed just now is left alone.

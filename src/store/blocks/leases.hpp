@@ -9,12 +9,21 @@
 
 #include "base/ids.hpp"
 #include "store/blocks/options.hpp"
+#include "store/blocks/readers.hpp"
 
 namespace tarn::blocks {
 
 class Leases {
  public:
   using Snapshot = std::tuple<GroupId, ArrayId, LogIndex>;
+  // The versions of an array that were current for the indices [since, until).
+  struct OldVersions {
+    std::vector<GroupId> groups;  // By which a snapshot may name them.
+    ArrayId array{};
+    LogIndex since = 0;
+    LogIndex until = 0;
+    std::uint64_t bytes = 0;
+  };
 
   explicit Leases(const ServiceOptions& options) : options_(options) {}
 
@@ -26,8 +35,12 @@ class Leases {
   Ticks silence_of(const CallId& call);
   bool was_renewed(const CallId& call, Ticks within) const;
 
-  // As in Renew.
-  void renew(std::uint64_t holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
+  // As in Renew. Gives, once, why the holder's snapshots were taken, though it renews the rest.
+  Status renew(const Reader& holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
+  // Those that keep any of these, in the order in which they are to lose their snapshots.
+  std::vector<Reader> readers_of(const std::vector<OldVersions>& old) const;
+  // Ends the holder's present snapshots, even if it goes on naming them.
+  void take_snapshots(std::uint64_t holder, Status why);
   // Lets the snapshots lapse whose holders have been silent for as long as a lock's may be.
   void drop_silent_holders() { drop_holders(options_.lease); }
   // No program is connected to any node: the calls that are silent lapse now, and no holder is
@@ -48,7 +61,11 @@ class Leases {
   struct Holder {
     std::uint64_t sequence = 0;
     Ticks renewed = 0;
-    std::vector<Snapshot> snapshots;
+    std::vector<Snapshot> snapshots;  // In order, as are those below.
+    std::vector<Snapshot> taken;
+    Status news;
+    Reader reader;
+    Ticks since = 0;  // When it last had none of these snapshots.
   };
 
   void release(Holder& holder);

@@ -4,7 +4,10 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <string>
 
+#include "base/program_class.hpp"
 #include "base/scheduler.hpp"
 
 namespace tarn::blocks {
@@ -38,6 +41,11 @@ struct ServiceOptions {
   std::size_t patch_budget = std::size_t{1} << 19;
   std::size_t cache_bytes = std::size_t{32} << 20;     // Of decoded blocks, on each node.
   std::size_t loading_bytes = std::size_t{512} << 20;  // Of blobs being read, on each node.
+
+  // The highest that a user's clients may claim.
+  std::function<ProgramClass(const std::string& user)> highest_class = [](const std::string&) {
+    return ProgramClass::kNormal;
+  };
 };
 
 }  // namespace tarn::blocks

@@ -28,6 +28,7 @@
 #include <string>
 #include <vector>
 
+#include "base/program_class.hpp"
 #include "net/transport.hpp"
 #include "store/blocks/records.hpp"
 #include "store/replication/host.hpp"
@@ -371,7 +372,8 @@ struct Renew {
   std::vector<CallId> calls;   // Locks and transactions.
   std::uint64_t holder = 0;    // Drawn at random by each client.
   std::uint64_t sequence = 0;  // Snapshots are ignored if it is below one that has been heard.
-  TARN_FIELDS(snapshots, calls, holder, sequence)
+  ProgramClass program_class = ProgramClass::kNormal;  // See FreeSpace.
+  TARN_FIELDS(snapshots, calls, holder, sequence, program_class)
 };
 
 // How many more elements the patches of each of a node's replicas should take. It is only advice: a

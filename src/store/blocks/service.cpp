@@ -155,7 +155,7 @@ struct Service::Parts {
                   });
   }
 
-  void dispatch(const net::Caller& /*caller*/, const Renew& request, const Done<>& done) {
+  void dispatch(const net::Caller& caller, const Renew& request, const Done<>& done) {
     for (const CallId& call : request.calls) node.leases.renew(call);
     std::vector<Leases::Snapshot> snapshots;
     for (const SnapshotLease& snapshot : request.snapshots) {
@@ -166,8 +166,47 @@ struct Service::Parts {
           snapshots.emplace_back(group, array, index->second);
       }
     }
-    node.leases.renew(request.holder, request.sequence, std::move(snapshots));
-    done(Nothing{});
+    const Status news = node.leases.renew({request.holder, caller.user, class_of(caller, request)},
+                                          request.sequence, std::move(snapshots));
+    news.ok() ? done(Nothing{}) : done(news);
+  }
+
+  template <class Message>
+  ProgramClass class_of(const net::Caller& caller, const Message& request) const {
+    return std::min(request.program_class, node.options.highest_class(caller.user));
+  }
+
+  std::vector<Reader> readers() const {
+    std::vector<Leases::OldVersions> old;
+    for (const auto& [group, member] : members) {
+      std::map<std::tuple<ArrayId, LogIndex, LogIndex>, std::uint64_t> bytes;
+      member.replica->state().versions().for_each_old_blob(
+          [&, group = group](ArrayId array, LogIndex since, LogIndex until, const BlobId& blob) {
+            bytes[{array, since, until}] += node.blobs.size_of(group, blob);
+          });
+      for (const auto& [key, size] : bytes)
+        old.push_back({{group}, std::get<0>(key), std::get<1>(key), std::get<2>(key), size});
+    }
+    return node.leases.readers_of(old);
+  }
+
+  void dispatch(const net::Caller& caller, const FreeSpace& request, const Done<bool>& done) {
+    if (caller.role == net::Caller::Role::kWorker)
+      return done(fault(Code::kDenied, "only a program can ask for space"));
+    if (!node.blobs.was_full_lately()) return done(false);
+    std::uint32_t taken = 0;
+    for (const Reader& reader : readers()) {
+      if (taken == request.readers || reader.program_class > class_of(caller, request)) break;
+      if (reader.holder == request.holder) continue;
+      node.leases.take_snapshots(
+          reader.holder,
+          fault(Code::kSnapshotLost,
+                "a step has lost its snapshot. It kept {} MiB of old versions on a full disk, "
+                "which a write of {} needed",
+                reader.bytes >> 20, caller.user.empty() ? "the operator" : caller.user));
+      ++taken;
+    }
+    done(taken > 0);
   }
 
   void dispatch(const net::Caller& caller, const IsRenewed& request, const Done<bool>& done) {
@@ -240,6 +279,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                 GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
       transport);
   parts_->serve<GetPatchRoom>(transport);
+  parts_->serve<FreeSpace>(transport);
   parts_->tick();
 }
 
@@ -285,6 +325,8 @@ std::vector<BlobId> Service::blobs_in_use(GroupId group) const {
   if (member == parts_->members.end()) return {};
   return member->second.replica->state().blobs_in_use();
 }
+
+std::vector<Reader> Service::readers() const { return parts_->readers(); }
 
 RoomGuard& Service::room() { return parts_->node.room; }
 

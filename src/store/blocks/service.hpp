@@ -10,6 +10,7 @@
 #include "store/blocks/handles.hpp"
 #include "store/blocks/hot_blocks.hpp"
 #include "store/blocks/options.hpp"
+#include "store/blocks/readers.hpp"
 #include "store/blocks/router.hpp"
 
 namespace tarn::blobs {
@@ -51,6 +52,7 @@ class Service {
   // them.
   std::vector<BlobId> blobs_in_use(GroupId group) const;
 
+  std::vector<Reader> readers() const;
   RoomGuard& room();
   const std::vector<HotBlock>& hot_blocks() const;
   // The arrays that a lock holds in this node's replicas.

@@ -73,6 +73,15 @@ class Versions {
   using Wanted = std::function<bool(ArrayId, LogIndex since, LogIndex until)>;
   using IsGone = std::function<bool(const BlobId&)>;
 
+  // Calls `visit(array, since, until, blob)` for each superseded version whose blob is not current.
+  template <class Visit>
+  void for_each_old_blob(Visit visit) const {
+    for (const auto& [key, old] : superseded_) {
+      if (old.version.blob && old.version.blob != current(key.first).blob)
+        visit(key.first.array, old.version.since, old.until, *old.version.blob);
+    }
+  }
+
   Versions(BlobReferences& references, std::size_t fold_after)
       : references_(references), fold_after_(fold_after) {}
 

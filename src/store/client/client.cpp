@@ -208,6 +208,14 @@ void Client::snapshot(const Scope& scope, const blocks::HandleLengths& lengths,
   parts_->snapshots.take(scope, lengths, locks, std::move(done));
 }
 
+void Client::set_snapshots_class(ProgramClass program_class) {
+  parts_->leases.set_class(program_class);
+}
+
+void Client::free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done) {
+  parts_->leases.free_space(program_class, readers, std::move(done));
+}
+
 void Client::announce_snapshots() { parts_->leases.announce_snapshots(); }
 
 void Client::lock(Scope scope, Done<Locks> done) {

@@ -94,6 +94,8 @@ struct ClientOptions {
   std::function<void(Done<std::vector<NodeId>>)> find_seeds;
   // Called on the loop, many times, with what an operation has long been waiting for.
   std::function<void(const Status&)> on_wait;
+  // Called on the loop by each node that takes a snapshot away, with its reason.
+  std::function<void(const Status&)> on_snapshot_taken;
 };
 
 // Finds leaders, retries, and keeps call IDs. It touches the world only through its transport, and
@@ -114,6 +116,11 @@ class Client {
   // Calls `done` once commits and unlocks that are finishing in the background have, or soon
   // anyway.
   void drain(Done<> done);
+
+  // The class of its snapshots, from their next renewal.
+  void set_snapshots_class(ProgramClass program_class);
+  // See blocks::FreeSpace. Gives whether any node took a snapshot.
+  void free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done);
 
   // kExists if the name is taken, and kNoSpace if the user's quota would be passed.
   void create(catalog::ArrayInfo array, Done<catalog::ArrayInfo> done);

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "store/blocks/readers.hpp"
 #include "store/catalog/gather.hpp"
 
 namespace tarn::store {
@@ -71,6 +72,22 @@ void Leases::announce_snapshots() {
 
 void Leases::report_dropped(Task done) { renew(kTimeoutAtExit, std::move(done)); }
 
+void Leases::free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done) {
+  std::vector<net::Request> requests;
+  for (const catalog::Member& member : cluster_.map().members)
+    requests.push_back(
+        net::request({member.id}, blocks::FreeSpace{holder_, program_class, readers}));
+  const auto took_any = std::make_shared<bool>();
+  const auto one_done = catalog::gather(
+      requests.size(), [took_any, done = std::move(done)](const Status&) { done(*took_any); });
+  cluster_.transport().call_each(std::move(requests), {.timeout = kTimeout},
+                                 [took_any, one_done](std::size_t, Result<Buffer> reply) {
+                                   const auto took = net::parse<bool>(std::move(reply));
+                                   *took_any |= took.ok() && *took;
+                                   one_done({});
+                                 });
+}
+
 void Leases::schedule_renewal() {
   if ((leases_.empty() && told_.empty()) || std::exchange(renewal_due_, true)) return;
   cluster_.scheduler().after(blocks::kRenewInterval, [this] {
@@ -86,7 +103,7 @@ void Leases::schedule_renewal() {
 void Leases::renew(Duration timeout, Task done) {
   const catalog::ClusterMap& map = cluster_.map();
   const Time now = cluster_.scheduler().now();
-  blocks::Renew message{.sequence = sequence_ + 1};
+  blocks::Renew message{.sequence = sequence_ + 1, .program_class = class_};
   std::set<NodeId> nodes;
   for (const auto& [key, lease] : leases_) {
     if (now < lease.due) continue;
@@ -121,6 +138,9 @@ void Leases::renew(Duration timeout, Task done) {
                         std::size_t position, const Result<Buffer>& reply) {
     const auto told = told_.find(to[position]);
     if (reply.ok() && told != told_.end() && told->second.sequence < sequence) told_.erase(told);
+    if (const auto& tell = cluster_.options().on_snapshot_taken;
+        tell && reply.code() == Code::kSnapshotLost)
+      tell(reply.status());
     one_done({});
   };
   cluster_.transport().call_each(std::move(requests), {.timeout = timeout}, take);

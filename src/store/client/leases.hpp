@@ -30,6 +30,10 @@ class Leases {
   // Tells nodes now of the snapshots that have been dropped. `done` runs soon, answered or not.
   void report_dropped(Task done);
 
+  // As in Client.
+  void set_class(ProgramClass program_class) { class_ = program_class; }
+  void free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done);
+
  private:
   struct Lease {
     std::variant<blocks::SnapshotLease, CallId> subject;
@@ -55,6 +59,7 @@ class Leases {
   std::map<std::uint64_t, Lease> leases_;
   std::uint64_t last_key_ = 0;
   std::uint64_t holder_ = 0;
+  ProgramClass class_ = ProgramClass::kNormal;
   std::uint64_t sequence_ = 0;
   std::map<NodeId, Told> told_;
   bool renewal_due_ = false;

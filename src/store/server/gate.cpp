@@ -4,6 +4,7 @@
 
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/readers.hpp"
 #include "store/catalog/rights.hpp"
 
 namespace tarn::server {
@@ -115,6 +116,7 @@ Rule rule_for(net::Method method) {
                                           examined<catalog::Change>(),
                                           examined<catalog::Settle>(),
                                           open_to_all<blocks::WasApplied>(),
+                                          open_to_all<blocks::FreeSpace>(),
                                           open_to_all<blobs::GetStatus>(),
                                           open_to_all<catalog::GetMap>(),
                                           open_to_all<catalog::ReadMap>(),

@@ -9,6 +9,7 @@
 #include "net/transport.hpp"
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/hot_blocks.hpp"
+#include "store/blocks/readers.hpp"
 #include "store/catalog/records.hpp"
 #include "store/replication/host.hpp"
 
@@ -27,8 +28,9 @@ struct NodeStatus {
   std::set<GroupId> incomplete;
   Status refusal;        // Why its store takes no part in the cluster, if it does not.
   bool is_full = false;  // It has lately refused a block for lack of room.
+  std::vector<blocks::Reader> readers;
   TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal,
-              is_full)
+              is_full, readers)
 };
 
 // kBusy while the node is still reading its disk.

@@ -177,6 +177,7 @@ NodeStatus Server::status() {
                     parts_->blocks.hot_blocks(),
                     parts_->readiness.incomplete()};
   status.is_full = parts_->blobs.was_full_lately();
+  status.readers = parts_->blocks.readers();
   if (status.log_health.ok()) status.log_health = parts_->disk_health();
   // Another founding's replicas and map must not be taken for the cluster's.
   if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {

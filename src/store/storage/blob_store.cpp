@@ -83,6 +83,11 @@ BlobStore::Presence BlobStore::presence(const BlobKey& key) const {
   return entry->second.damaged ? Presence::kDamaged : Presence::kHeld;
 }
 
+std::uint64_t BlobStore::size_of(const BlobKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() ? 0 : entry->second.place.size;
+}
+
 bool BlobStore::is_unread(const BlobKey& key) const {
   const auto entry = entries_.find(key);
   return entry != entries_.end() && entry->second.unread;

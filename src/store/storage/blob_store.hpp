@@ -61,6 +61,7 @@ class BlobStore {
   void measure_room(std::function<void(Room)> done);
 
   Presence presence(const BlobKey& key) const;
+  std::uint64_t size_of(const BlobKey& key) const;  // 0 if it is absent.
   // Whether it was found on the disk, and has not been read since.
   bool is_unread(const BlobKey& key) const;
   bool is_writing(const BlobKey& key) const { return puts_.contains(key); }

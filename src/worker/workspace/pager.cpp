@@ -23,7 +23,7 @@ constexpr std::size_t kBytesPerThread = std::size_t{16} << 20;
 constexpr std::size_t kMostBytesUploadedAtOnce = std::size_t{32} << 20;
 constexpr std::size_t kMostAskedAhead = 16;
 constexpr Duration kUpkeepInterval = 20ms;
-constexpr int kUpkeepsBeforeDozing = 50;
+constexpr int kUpkeepsBeforeDozing = 10;
 constexpr Duration kUpkeepIntervalWhileDozing = 5s;
 constexpr Duration kShortageInterval = 2ms;
 constexpr Duration kTrimInterval = 250ms;
@@ -218,6 +218,11 @@ void Pager::stir() {
   has_work_.notify_one();
 }
 
+void Pager::set_held(bool is_held) {
+  is_held_ = is_held;
+  if (!is_held && is_dozing_) rouse();
+}
+
 void Pager::rouse() {
   const Lock lock(mutex_);
   has_work_.notify_all();
@@ -232,7 +237,7 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
     if (does_upkeep && (is_dozing_ || now() >= next_upkeep)) {
       upkeep(lock);
       is_dozing_ = ++unused_for > kUpkeepsBeforeDozing;
-      if (sharers_ > 0) {
+      if (sharers_ > 0 && !is_held_) {
         is_dozing_ = false;
         unused_for = 0;
       }
@@ -340,7 +345,7 @@ void Pager::upkeep(Lock& lock) {
   lock.unlock();
   if (trims) malloc_trim(0);
   spill_.shrink();
-  const std::size_t resident = os::private_memory(::getpid());
+  const std::size_t resident = os::own_private_memory();
   const std::size_t other =
       resident - std::min(resident, block_bytes_in_use() + spare_buffer_bytes());
   lock.lock();

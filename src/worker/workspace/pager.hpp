@@ -68,6 +68,8 @@ class Pager {
   bool is_shared() const { return sharers_ > 1; }
   std::size_t share() const { return allowance_ / sharers(); }
   void set_allowance(std::size_t bytes);
+  // Whether the worker's pace holds its work back, so that its memory hardly changes.
+  void set_held(bool is_held);
   // Whether anything has had to leave memory, or soon will.
   bool is_paging() const { return paging_; }
   std::uint64_t spills() const { return spill_.writes(); }      // So far.
@@ -145,8 +147,8 @@ class Pager {
   std::atomic<std::size_t> allowance_;
   std::atomic<std::size_t> sharers_ = 0;
   std::atomic<bool> paging_ = false;
-  std::atomic<bool> is_dozing_ =
-      false;  // Upkeep is rare, as no workspace has been open for a while.
+  std::atomic<bool> is_held_ = false;
+  std::atomic<bool> is_dozing_ = false;  // Upkeep is rare, as nothing has been at work lately.
   std::atomic<std::uint64_t> shortages_ = 0;
 
   std::mutex mutex_;

@@ -59,8 +59,8 @@ using Messages = AnyOf<
     blocks::Validate, blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone,
     blocks::Resolve, blocks::Forget, blocks::Lock, blocks::ExpectWriter, blocks::Unlock,
     blocks::Settle, blocks::WasApplied, blocks::HasWrites, blocks::DropArray, blocks::Renew,
-    blocks::Abandon, node::GetStatus, node::GetKnownMap, node::CancelProgram, node::WorkerSetup,
-    node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo, Status>;
+    blocks::FreeSpace, blocks::Abandon, node::GetStatus, node::GetKnownMap, node::CancelProgram,
+    node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo, Status>;
 
 }  // namespace
 
