@@ -57,6 +57,14 @@ TEST_F(Decisions, FullDisksAreLeftOutTogetherUnlessTheyAreHalfOfAll) {
   for (const NodeId node : full) EXPECT_TRUE(nodes.is_suspect(node, now));
 }
 
+TEST_F(Decisions, AFullDiskCostsReadersTheirSnapshotsOnlyIfWaitingDoesNotHelp) {
+  EXPECT_EQ(after(Cause::kNoSpace, 1s).next, Next::kTry);
+  EXPECT_EQ(after(Cause::kNoSpace, 1s).readers, 1U);
+  EXPECT_EQ(machine->on(SpaceSought{true}, now).next, Next::kTry);
+  EXPECT_EQ(after(Cause::kNoSpace, 1s).readers, 4U);
+  EXPECT_EQ(machine->on(SpaceSought{false}, now).next, Next::kFail);
+}
+
 TEST_F(Decisions, FaultsOfOneNodeOrOfTriesThatFailAtOnceEndALoopAfterAMinute) {
   EXPECT_EQ(tries_made(5s, 1), 13);
   EXPECT_EQ(tries_made(500ms, 4), 121);
