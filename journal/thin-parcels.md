@@ -10,7 +10,7 @@ itself, and a search of the queues on the receiver's event loop, under one lock.
 - Keep batches of short runs unopened, and sort them together before a sweep. A trial took 100 million lookups from 49.6 s to 4.0 and 4.4. But it saved no bytes, and
   did nothing in memory, during a sweep or for the `Outbox`.
 - Don't sort at the sender, and send each record with its block's number. On paper that is 1.5 times the bytes, and hides busy blocks from the planner.
-- Sort as before, keep long runs, and send the rest as [singles](../docs/internals/exchange.md#the-stages). This was chosen. A read takes 10 bytes, where it took 16, and 8 at best.
+- Sort as before, keep long runs, and send the rest as [singles](../docs/internals/exchange.md#the-way-of-a-record). This was chosen. A read takes 10 bytes, where it took 16, and 8 at best.
 
 ## What each change gains
 

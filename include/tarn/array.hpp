@@ -75,6 +75,9 @@ class Array {
       operator()(Indices&&... index) const {
     static_assert(!(std::is_floating_point_v<std::remove_cvref_t<Indices>> || ...),
                   "an index must be an integer");
+    // A dense version must know its indices before it can know that it is not a staged one.
+    if (!is_in(detail::Version::kDense) && is_in(detail::Version::kStaged))
+      detail::staged::name(slot_, index...);
     return {slot_, axes_, {static_cast<Index>(std::forward<Indices>(index))...}};
   }
   [[gnu::always_inline]] Element<T, Rank> operator[](const Point<Rank>& index) const {

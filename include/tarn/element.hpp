@@ -11,6 +11,7 @@
 #include "tarn/detail/dense.hpp"
 #include "tarn/detail/mixed_math.hpp"
 #include "tarn/detail/one_nan.hpp"
+#include "tarn/detail/staged.hpp"
 
 namespace tarn {
 
@@ -109,6 +110,7 @@ class Element : detail::mixed_math::Operand {
   // indexed.
   [[gnu::always_inline]] T read() const {
     if (is_in(Version::kDense)) return detail::dense::read<T>(row_, last_axis_, index_[3]);
+    if (is_in(Version::kStaged)) return detail::staged::read<T, Rank>(slot_, index_, place_);
     const detail::Context& context = detail::context;
     if (is_in(Version::kWindowed) || is_in(Version::kTraced) || is_in(Version::kUnchecked))
       return read_in_window();
@@ -154,6 +156,10 @@ class Element : detail::mixed_math::Operand {
       detail::dense::assign(row_, index_, detail::one_nan(value));
       return value;
     }
+    if (is_in(Version::kStaged)) {
+      stage(detail::staged::Kind::kAssign, detail::one_nan(value));
+      return value;
+    }
     detail::Context& context = detail::context;
     bool own = (context.written & bit()) == 0;
 #pragma GCC unroll 4
@@ -181,6 +187,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] void add(T increment) const {
+    if (is_in(Version::kStaged)) return stage(detail::staged::Kind::kAdd, increment);
     if (may_log_increment()) [[likely]] {
       log(detail::Write::Kind::kIncrement, increment);
     } else {
@@ -189,6 +196,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] void add_wide(double increment) const {
+    if (is_in(Version::kStaged)) return stage(detail::staged::Kind::kAddWide, increment);
     if (may_log_increment()) [[likely]] {
       log(detail::Write::Kind::kWideIncrement, increment);
     } else {
@@ -201,6 +209,11 @@ class Element : detail::mixed_math::Operand {
     detail::context.log.add({slot_, kind, static_cast<std::uint32_t>(block_),
                              static_cast<std::uint32_t>(place_), detail::to_bits(value)});
     detail::context.written |= bit();
+  }
+
+  template <class Number>
+  [[gnu::always_inline]] void stage(detail::staged::Kind kind, Number value) const {
+    detail::staged::write<Rank>(kind, slot_, index_, detail::to_bits(value));
   }
 
   // An operand, in the type in which C++ would add it to a T.
@@ -216,7 +229,7 @@ class Element : detail::mixed_math::Operand {
                   "an integer element can't take a floating-point increment, as the sum would "
                   "depend on the order. Convert the increment, or write a(i) = a(i) + x");
     if constexpr (std::is_floating_point_v<T> && !std::is_same_v<Number, T>) {
-      if (detail::context.in_body) {
+      if (is_in(Version::kStaged) || detail::context.in_body) {
         auto part = static_cast<double>(number);
         add_wide(part);
         if constexpr (!std::is_same_v<Number, double>) {
@@ -259,7 +272,7 @@ class Element : detail::mixed_math::Operand {
   template <class Function>
   [[gnu::always_inline]] void update(Function function) const {
     T value = read();
-    if (is_in(Version::kDense) || detail::context.in_body) {
+    if (is_in(Version::kDense) || is_in(Version::kStaged) || detail::context.in_body) {
       assign(function(value));
       return;
     }

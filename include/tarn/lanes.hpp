@@ -15,6 +15,7 @@
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/number_traits.hpp"
 #include "tarn/detail/one_nan.hpp"
+#include "tarn/detail/staged.hpp"
 #include "tarn/detail/vectors.hpp"
 
 namespace tarn::detail {
@@ -278,6 +279,8 @@ auto lanes(Function function, const Arguments&... arguments) {
                 "the function can't capture: pass what it needs as arguments");
   using Result = decltype(function(arguments...));
   using InLanes = detail::InLanes<Function, Result, Arguments...>;
+  if (is_in(detail::Version::kStaged))
+    return detail::staged::lanes<Result>(InLanes::kKernel, arguments...);
   if (!detail::context.in_body) return InLanes::run_alone(arguments...);
   detail::pack_into(detail::lane_space(InLanes::kKernel), arguments...);
   Result result;

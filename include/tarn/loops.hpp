@@ -19,6 +19,7 @@ inline constexpr Kernel kLoopKernel{.load = load<State>,
                                     .run_row = run_row<Rank, State, void>,
                                     .run_records = run_records<Rank, State, void>,
                                     .run_dense_row = dense::run_row<Rank, State, void>,
+                                    .stages = staged::kStagesOf<Rank, State, void>,
                                     .is_read_only = true};
 
 template <int Rank, class Body, class... Arguments>
@@ -126,6 +127,27 @@ template <class Body, class... Arguments>
 }
 
 template <class Result, class Body, class... Arguments>
+[[TARN_FLATTENED]] inline Result call_in_stage(const Anchor& element, const Body& body,
+                                               const Arguments&... arguments) {
+  constexpr std::size_t kSize = (sizeof(Body) + ... + sizeof(Arguments));
+  constexpr std::size_t kLargest = 1024;
+  using Given = std::conditional_t<std::is_void_v<Result>, int, Result>;
+  constexpr bool kIsSmall =
+      (Plain<Given> && ... && Plain<Arguments>)&&kSize <= kLargest && sizeof(Given) <= kLargest;
+  const staged::CallSite site{&kCallKernel<Body, Arguments...>, element.source.file,
+                              element.source.line, kIsSmall ? kSize : 0};
+  const staged::Count outer = staged::begin_call(element.slot, element.index);
+  if constexpr (std::is_void_v<Result>) {
+    value_of(body, arguments...);
+    staged::end_call(outer, site);
+  } else {
+    Result result = value_of(body, arguments...);
+    staged::end_call(outer, site);
+    return result;
+  }
+}
+
+template <class Result, class Body, class... Arguments>
 [[gnu::noinline]] Result call_from_caller(const Kernel& kernel, const Anchor& element,
                                           const Body& body, const Arguments&... arguments) {
   const std::vector<std::byte> result = run_call(kernel, element, packed(body, arguments...));
@@ -166,6 +188,8 @@ auto on(const detail::Anchor& element, Body body, const Arguments&... arguments)
   detail::check_captures<Body>();
   using Result = decltype(detail::value_of(body, arguments...));
   detail::check_result<Result>();
+  if (is_in(detail::Version::kStaged))
+    return detail::call_in_stage<Result>(element, body, arguments...);
   const detail::Kernel& kernel = detail::kCallKernel<Body, Arguments...>;
   if (!detail::context.in_body) [[unlikely]]
     return detail::call_from_caller<Result>(kernel, element, body, arguments...);

@@ -63,6 +63,7 @@ struct Reduction {
                                   .run_records = run_records<Rank, Reduction, Value>,
                                   .run_dense_row = dense::run_row<Rank, Reduction, Value>,
                                   .run_wide_row = dense::run_wide_row<Rank, Reduction, Value>,
+                                  .stages = staged::kStagesOf<Rank, Reduction, Value>,
                                   .is_read_only = true,
                                   .value_size = sizeof(Value),
                                   .ordered = AnyReducer::kOrdered,

@@ -29,6 +29,7 @@ void Traffic::add(const Traffic& other) {
   for (const auto& [name, moved] : other.arrays) arrays[name].add(moved);
   decisions.add(other.decisions);
   iterations_lent += other.iterations_lent;
+  iterations_staged += other.iterations_staged;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;

@@ -45,7 +45,7 @@ has_fast_mathematics();
 // the optimiser knows too much here.
 [[gnu::always_inline]] inline void keep_mathematics_strict() {
   double any = 0;
-  asm("" : "+m"(any));
+  asm("" : "+r"(any));
   if (__builtin_constant_p((any + 1) - any) || __builtin_constant_p(__builtin_isnan(any)))
     has_fast_mathematics();
 }

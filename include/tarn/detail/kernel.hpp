@@ -85,6 +85,7 @@ struct Kernel {
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
   // As dense::run_wide_row. May be null.
   void (*run_wide_row)(const void* state, Index count, void* results) = nullptr;
+  const staged::Stages* stages = nullptr;  // May be null.
   // The state is kept in read-only memory, so a body that writes it through a cast fails.
   bool is_read_only = false;
   // Each iteration reads on and on, so few share the wait for a read.

@@ -61,6 +61,8 @@ void print_traffic(const worker::Traffic& traffic) {
         name, moved.iterations, moved.iteration_bytes, moved.elements_fetched, moved.bytes_copied,
         moved.write_bytes);
   }
+  if (traffic.iterations_staged > 0)
+    fmt::print(stderr, "tarn:   {} iterations ran in stages\n", traffic.iterations_staged);
   const placement::Decisions& decisions = traffic.decisions;
   if (decisions.waves == 0) return;
   fmt::print(stderr, "tarn:   {} plans, {} sweeps of the disks", decisions.waves, decisions.sweeps);

@@ -120,6 +120,12 @@ class RecordSorter {
     return records_ + words_ * size_++;
   }
 
+  // The same for as many as there is room for.
+  Word* add(std::span<const std::uint32_t> blocks) {
+    std::memcpy(blocks_ + size_, blocks.data(), blocks.size_bytes());
+    return records_ + words_ * std::exchange(size_, size_ + blocks.size());
+  }
+
   struct Sorted {
     workspace::BlockMemory memory;
     std::vector<std::pair<std::uint32_t, Bytes>> runs;  // In order of block.

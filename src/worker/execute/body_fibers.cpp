@@ -96,7 +96,8 @@ void BodyFibers::set_context() {
 }
 
 Index BodyFibers::watched_iteration() const {
-  if (state_.kind <= Kind::kIteration) return Whereabouts::kAtOwnIndex;
+  if (state_.kind <= Kind::kIteration || state_.kind == Kind::kStaged)
+    return Whereabouts::kAtOwnIndex;
   if (state_.kind == Kind::kCall || state_.kind == Kind::kLanes) return iteration();
   return state_.kind == Kind::kTile ? Overrun::kOfTile : Whereabouts::kNoIteration;
 }
@@ -113,10 +114,10 @@ void BodyFibers::start(FiberState state) {
   context.attention = false;
   set_context();
   errno = 0;
-  static constexpr std::array<void (*)(void*), 7> kEntries{
-      enter<&BodyFibers::run_rows>, enter<&BodyFibers::run_records>, nullptr,
-      enter<&BodyFibers::run_call>, enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>,
-      enter<&BodyFibers::run_lanes>};
+  static constexpr std::array<void (*)(void*), 8> kEntries{
+      enter<&BodyFibers::run_rows>,  enter<&BodyFibers::run_records>, nullptr,
+      enter<&BodyFibers::run_call>,  enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>,
+      enter<&BodyFibers::run_lanes>, enter<&BodyFibers::run_staged>};
   stopped(fibers_.start(kEntries[static_cast<std::size_t>(state.kind)], this));
 }
 
@@ -193,6 +194,8 @@ void BodyFibers::run_lanes() {
   thread_.lanes().compute_batch();
   note_math_error();
 }
+
+void BodyFibers::run_staged() { thread_.staged().run(); }
 
 void BodyFibers::note_math_error() {
   if (errno == 0 || errno == EFAULT || launch_.is_serial()) [[likely]]
@@ -359,6 +362,7 @@ void BodyFibers::fail(std::string cause, bool crashed, Reason reason) {
   if (is_warming_up_) return launch_.give_up({Code::kNeedsSerial});
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
   if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
+  if (state_.kind == Kind::kStaged) return thread_.staged().give_up();
   if (state_.kind == Kind::kCall)
     return state_.batch->fail(state_.position, {0, std::move(cause), crashed, reason});
   const Index iteration = launch_.pieces()->layout().position_of(context.index);

@@ -63,6 +63,11 @@ void CallMeter::end_call() {
   --fiber_.depth;
 }
 
+void CallMeter::note_batch(placement::Site& site, std::size_t count, double ns) {
+  site.runs += count;
+  site.body_ns.add_time(ns / static_cast<double>(count), kMostBodyGrowth);
+}
+
 void CallMeter::note_wait() {
   if (fiber_.sample != nullptr) ++fiber_.sample->waits;
 }

@@ -28,6 +28,8 @@ class CallMeter {
   void begin_call(placement::Site& site, bool may_count = true);
   void begin_fetching_call(placement::Site& site, const detail::Anchor& anchor, std::size_t size);
   void end_call();
+  // For calls that ran together.
+  static void note_batch(placement::Site& site, std::size_t count, double ns);
   void note_wait();
   // The suspension that the fiber has just come back from was no remote read.
   void note_shared_work(double ns);

@@ -54,20 +54,31 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
     thread_.meter().begin_fetching_call(*site.estimates, anchor, size);
     return nullptr;
   }
-  const bool is_home = thread_.reads().route(view, block).home == thread_.launch().host().self.node;
-  const placement::Choice::Kind at_origin =
-      is_home ? placement::Choice::Kind::kHere : placement::Choice::Kind::kCopy;
-  const placement::Choice::Kind elsewhere =
-      is_home ? placement::Choice::Kind::kShip : placement::Choice::Kind::kShipToCopy;
-  const bool is_own = thread_.records().counts_as_own();
-  count(site, {is_own ? at_origin : elsewhere});
-  if (!is_own) site.report.bytes_shipped += exchange::RecordType{}.bytes();
-  if (std::exchange(block_, {anchor.slot, block}) != block_ && site.estimates->reads.measured())
-    thread_.launch().exchange().part_bytes =
-        static_cast<float>(site.estimates->reads.value() * site.estimates->bytes_per_read.value());
+  count_at_block(site, {anchor.slot, block}, 1, thread_.records().count_as_own(1));
   shipping_ = nullptr;
   arguments_.resize(size);
   return arguments_.data();
+}
+
+void Calls::count_at_block(Site& site, const workspace::BlockKey& block, std::size_t count,
+                           std::size_t own) {
+  Launch& launch = thread_.launch();
+  const bool is_home =
+      thread_.reads().route(*launch.blocks().view(block.first), block.second).home ==
+      launch.host().self.node;
+  (is_home ? site.report.here : site.report.fetched) += own;
+  (is_home ? site.report.shipped : site.report.shipped_to_copy) += count - own;
+  site.report.bytes_shipped += (count - own) * exchange::RecordType{}.bytes();
+  if (std::exchange(block_, block) != block && site.estimates->reads.measured())
+    launch.exchange().part_bytes =
+        static_cast<float>(site.estimates->reads.value() * site.estimates->bytes_per_read.value());
+}
+
+void Calls::note_staged(const detail::staged::CallSite& where, const workspace::BlockKey& block,
+                        std::size_t count, std::size_t own, double ns) {
+  Site& site = site_of(*where.kernel, {where.file, where.line}, where.size);
+  CallMeter::note_batch(*site.estimates, count, ns);
+  count_at_block(site, block, count, own);
 }
 
 std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anchor,

@@ -26,6 +26,10 @@ class Calls {
   // dense.
   bool read_much() const;
 
+  // A stage has made `count` calls at their block in `ns`, of which `own` started on this worker.
+  void note_staged(const detail::staged::CallSite& where, const workspace::BlockKey& block,
+                   std::size_t count, std::size_t own, double ns);
+
   // From the scheduler.
   void begin_slice();
   // Whether new iterations should wait, so that their calls are placed on newer facts.
@@ -60,6 +64,8 @@ class Calls {
 
   std::byte* choose(Site& site, const View& view, const detail::Anchor& anchor, BlockNumber block,
                     std::size_t size);
+  void count_at_block(Site& site, const workspace::BlockKey& block, std::size_t count,
+                      std::size_t own);
   const std::byte* call_at_block();
   // Gives the packed result. Only a call that has a block may run in a window.
   const std::byte* call_here(const Site& site, const std::byte* call,

@@ -12,13 +12,15 @@
 namespace tarn::worker {
 namespace {
 
+constexpr std::size_t kGuardBytes = 4096;
+
 std::atomic<const void*> mapped = nullptr;
 
 }  // namespace
 
 const void* guard_page() {
   static const void* const kPage = mapped =
-      mmap(nullptr, sizeof(detail::Bits), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      mmap(nullptr, kGuardBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   TARN_CHECK(kPage != MAP_FAILED);
   return kPage;
 }
@@ -27,7 +29,8 @@ const void* guard_page() {
 bool absorb_guard_fault([[maybe_unused]] const void* address,
                         [[maybe_unused]] void* signal_context) {
 #ifdef __x86_64__
-  if (address == nullptr || address != mapped) return false;
+  const auto page = reinterpret_cast<std::uintptr_t>(mapped.load());
+  if (page == 0 || reinterpret_cast<std::uintptr_t>(address) - page >= kGuardBytes) return false;
   greg_t* registers = static_cast<ucontext_t*>(signal_context)->uc_mcontext.gregs;
   registers[REG_RSP] = (registers[REG_RSP] & -16) - 8;  // As a call would leave it.
   registers[REG_RIP] = reinterpret_cast<greg_t>(&detail::leave_window);

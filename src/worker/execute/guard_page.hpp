@@ -1,4 +1,5 @@
-// The page from which a traced call loads its values: see detail::GuardPage.
+// The page from which a traced call or a stage loads the values that it lacks: see
+// detail::GuardPage.
 #pragma once
 
 namespace tarn::worker {

@@ -1,5 +1,6 @@
 #include "worker/execute/iteration_writes.hpp"
 
+#include "worker/execute/batch_places.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
@@ -211,24 +212,44 @@ void IterationWrites::import_from(const CallRecord& record) {
   });
 }
 
+void IterationWrites::assign_own(const BatchPlaces& places, const detail::staged::Value* values,
+                                 Index count) {
+  constexpr exchange::RecordType kType{.kind = exchange::RecordType::Kind::kWrite};
+  thread_.record_outbox().add_all<kType.words()>({places.slot, kType.kind}, places.blocks.data(),
+                                                 count, [&](exchange::Word* record, std::size_t k) {
+                                                   record[0] = places.places[k];
+                                                   std::memcpy(record + 1, &values[k],
+                                                               sizeof values[k]);
+                                                 });
+}
+
+void IterationWrites::add_all(const BatchPlaces& places, const detail::staged::Value* increments,
+                              Index count, bool are_wide) {
+  std::array<Write, detail::staged::kBatch> writes;
+  const Write::Kind kind = are_wide ? Write::Kind::kWideIncrement : Write::Kind::kIncrement;
+  for (Index k = 0; k < count; ++k)
+    writes[k] = {places.slot, kind, places.blocks[k], places.places[k],
+                 static_cast<Bits>(increments[k])};
+  pass_on(std::span(writes.data(), count));
+}
+
+void IterationWrites::pass_on(const workspace::OwnWrites::Entry& entry, Index iteration) {
+  const workspace::OpenArray& array = *launch_.blocks().view(entry.slot)->array;
+  const BlockNumber block = entry.place.block;
+  // Only a loop has records.
+  if (!entry.assigned || !entry.terms.empty() || launch_.pieces() == nullptr ||
+      outbox_.admits(entry.slot, block, outbox_bytes()))
+    return outbox_.add(array, entry, iteration);
+  exchange::Word* record = thread_.record_outbox().add(
+      {entry.slot, exchange::RecordType::Kind::kAssignment}, static_cast<std::uint32_t>(block));
+  record[0] = entry.place.offset + workspace::low_shift(array, block);
+  std::memcpy(record + 1, &*entry.assigned, sizeof(Bits));
+  std::memcpy(record + 3, &iteration, sizeof iteration);
+}
+
 void IterationWrites::pass_on(Index iteration) {
   if (fiber_.writes == nullptr) return;
-  const std::size_t room = outbox_bytes();
-  for (const auto& entry : fiber_.writes->entries()) {
-    const workspace::OpenArray& array = *launch_.blocks().view(entry.slot)->array;
-    const BlockNumber block = entry.place.block;
-    // Only a loop has records.
-    if (!entry.assigned || !entry.terms.empty() || launch_.pieces() == nullptr ||
-        outbox_.admits(entry.slot, block, room)) {
-      outbox_.add(array, entry, iteration);
-      continue;
-    }
-    exchange::Word* record = thread_.record_outbox().add(
-        {entry.slot, exchange::RecordType::Kind::kAssignment}, static_cast<std::uint32_t>(block));
-    record[0] = entry.place.offset + workspace::low_shift(array, block);
-    std::memcpy(record + 1, &*entry.assigned, sizeof(Bits));
-    std::memcpy(record + 3, &iteration, sizeof iteration);
-  }
+  for (const auto& entry : fiber_.writes->entries()) pass_on(entry, iteration);
   pass_on(fiber_.writes->set_aside);
   release_own_writes();
   make_room();

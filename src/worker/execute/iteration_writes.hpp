@@ -13,6 +13,8 @@
 
 namespace tarn::worker {
 
+struct BatchPlaces;
+
 inline std::uint64_t bit_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
 
 class IterationWrites {
@@ -55,6 +57,13 @@ class IterationWrites {
     drop_unlogged();
   }
 
+  // The writes of iterations that have ended. Call make_room() after some.
+  void assign_own(const BatchPlaces& places, const detail::staged::Value* values, Index count);
+  void add_all(const BatchPlaces& places, const detail::staged::Value* increments, Index count,
+               bool are_wide);
+  void pass_on(const workspace::OwnWrites::Entry& entry, Index iteration);
+  void make_room();
+
   // Around each run of a fiber.
   void open_log();
   void close_log();
@@ -80,7 +89,6 @@ class IterationWrites {
            Bits bits);
   void drain_log();
   void pass_on(std::span<const detail::Write> logged);
-  void make_room();
   std::size_t outbox_bytes() const;
   void set_aside();
   void take_back();

@@ -21,6 +21,16 @@ class RecordOutbox {
       last_ = &with_room(last_type_ = type);
     return last_->add(block);
   }
+  // Many records of `kWords` words. `put(record, k)` fills in each.
+  template <std::size_t kWords, class Put>
+  void add_all(exchange::RecordType type, const std::uint32_t* blocks, std::size_t count, Put put) {
+    for (std::size_t done = 0; done < count;) {
+      if (!has_room_for(type)) last_ = &with_room(last_type_ = type);
+      const std::size_t end = done + std::min(count - done, last_->room());
+      exchange::Word* record = last_->add({blocks + done, blocks + end});
+      for (; done < end; ++done, record += kWords) put(record, done);
+    }
+  }
   void add_write(const detail::Write& write, exchange::RecordType::Kind kind, Bits bits) {
     if (const exchange::RecordType type{write.slot, kind};
         type != written_type_ || written_->is_full()) [[unlikely]]

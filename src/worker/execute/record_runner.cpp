@@ -21,12 +21,6 @@ constexpr std::size_t kFewestJudged = 64;
 // values, unless their blocks must be read from a disk in order.
 constexpr std::uint32_t kMostCarriedInMemory = 3;
 
-// It tells a carried value from that of another element, which a body that is not a function of its
-// index and the snapshot might ask for the second time.
-Word tag_of(Slot slot, BlockNumber block, std::uint64_t place) {
-  return static_cast<Word>(place + block * 0x9e3779b1 + slot * 0x85ebca6bU);
-}
-
 std::uint64_t wide_at(const Word* words) {
   std::uint64_t wide = 0;
   std::memcpy(&wide, words, sizeof wide);
@@ -57,7 +51,7 @@ void RecordRunner::prepare() {
   empty_tables_.assign(slots, launch_.blocks().empty_table());
   list_.allocations = &globals::heap::allocations;
   if (launch_.kernel().value_size > 0) {
-    values_ = space_for_values(launch_.kernel(), 2 * kMostInTurn);
+    values_ = space_for_values(launch_.kernel(), 2 * kMostInTurn + detail::staged::kGroup);
     iterations_.resize(2 * kMostInTurn);
     list_.values = values_.data();
     list_.iterations = iterations_.data();
@@ -108,13 +102,16 @@ void RecordRunner::start_list(std::size_t count) {
 bool RecordRunner::run_some() {
   if (!has_list_) return false;
   const double began_ns = launch_.age_ns();
-  const std::size_t most = listing_.purpose == Purpose::kScout ? kMostInTurn
-                           : record_ns_.measured()
-                               ? static_cast<std::size_t>(kTurnNs / record_ns_.value()) + 1
-                               : kTurnUntimed;
+  std::size_t most = listing_.purpose == Purpose::kScout ? kMostInTurn
+                     : record_ns_.measured()
+                         ? static_cast<std::size_t>(kTurnNs / record_ns_.value()) + 1
+                         : kTurnUntimed;
+  const bool is_staged = thread_.staged().wants_turn();
+  if (is_staged) most = (most + detail::staged::kBatch - 1) & -detail::staged::kBatch;
   if (launch_.lowest_failure() < filtered_below_) drop_after_failure();
   list_.end = list_.next +
               std::min<std::size_t>(std::min(most, kMostInTurn) * list_.words, end_ - list_.next);
+  if (is_staged) thread_.fibers().start({.kind = FiberState::Kind::kStaged});
   tables_ = launch_.blocks().tables();
   const bool is_blind = logs_ || list_.words > RecordType{}.words();
   list_.tables = is_blind ? empty_tables_.data() : tables_;

@@ -90,16 +90,28 @@ class RecordRunner {
   CallPlace place_call(const View& view, BlockNumber block, std::uint64_t place, const void* from);
   // What a read that had to wait gave.
   void note_read(Slot slot, BlockNumber block, std::uint64_t place, Bits value);
-  // Whether the running iteration started on this worker, as far as the report goes.
-  bool counts_as_own() { return listing_.own > 0 && listing_.own-- > 0; }
+  // How many of the next `count` iterations started on this worker, as far as the report goes.
+  std::size_t count_as_own(std::size_t count) {
+    count = std::min(count, listing_.own);
+    listing_.own -= count;
+    return count;
+  }
   // The running iteration ends on a fiber of its own, and then calls end_detached().
   void detach();
   void end_detached() { --detached_; }
 
  private:
+  friend class StagedRunner;
+
   static constexpr std::size_t kMostInTurn = 2048;
   static constexpr BlockNumber kNoBlock = ~BlockNumber{0};
   static constexpr std::uint32_t kStaying = ~0U;  // As RecordList::reads.
+
+  // It tells a carried value from that of another element, which a body that is not a function of
+  // its index and the snapshot might ask for the second time.
+  static exchange::Word tag_of(Slot slot, BlockNumber block, std::uint64_t place) {
+    return static_cast<exchange::Word>(place + block * 0x9e3779b1 + slot * 0x85ebca6bU);
+  }
 
   const exchange::Word* running() const { return list_.next - list_.words; }
   void put_header(exchange::Word* record, std::uint64_t place) const {

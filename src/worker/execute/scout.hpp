@@ -28,6 +28,7 @@ class Scout {
   // From the RecordRunner.
   void note_probed(std::uint64_t iteration, const placement::BlockRef& block);
   bool may_ship_calls() const { return shipped_share_ > 0; }
+  bool ships_all_calls() const { return shipped_share_ >= 1; }
   bool ships_next_call();
   // Whether a fixed fraction of the calls is being shipped, so that the rest must fetch.
   bool leaves_calls() const { return state_ == State::kScouting && leaves_calls_; }

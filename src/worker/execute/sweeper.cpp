@@ -196,7 +196,12 @@ void Sweeper::run(const workspace::OpenArray& array) {
     launch_.blocks().take(block(), contents_);
     thread_.reads().note(block(), true);
   }
-  if (type.kind == RecordType::Kind::kRead) {
+  if (type.kind == RecordType::Kind::kRead && thread_.staged().is_in_use()) {
+    // A batch has many misses of the cache under way at once, so its order doesn't matter.
+    auto* out =
+        reinterpret_cast<std::byte*>(thread_.records().space_for(slice_->count * type.words()));
+    for (const Buffer& run : slice_->loose) out = std::copy_n(run.data(), run.size(), out);
+  } else if (type.kind == RecordType::Kind::kRead) {
     sort(array, (array.shape.elements() >> kPageBits) + 1,
          [](std::uint32_t offset) { return offset >> kPageBits; });
   } else {

@@ -18,6 +18,7 @@
 #include "worker/execute/replies.hpp"
 #include "worker/execute/scout.hpp"
 #include "worker/execute/served_calls.hpp"
+#include "worker/execute/staged_runner.hpp"
 #include "worker/execute/sweeper.hpp"
 #include "worker/execute/window_calls.hpp"
 #include "worker/partials.hpp"
@@ -73,6 +74,7 @@ class ThreadScheduler {
   RecordOutbox& record_outbox() { return record_outbox_; }
   IterationWrites& writes() { return writes_; }
   RecordRunner& records() { return records_; }
+  StagedRunner& staged() { return staged_; }
   OrderedValues& ordered_values() { return ordered_values_; }
   Scout& scout() { return scout_; }
   Rehearsal& rehearsal() { return rehearsal_; }
@@ -113,6 +115,7 @@ class ThreadScheduler {
   RecordOutbox record_outbox_{*launch_, outcome_};
   IterationWrites writes_{*this};
   RecordRunner records_{*this};
+  StagedRunner staged_{*this};
   OrderedValues ordered_values_{*this};
   Scout scout_{*this};
   Sweeper sweeper_{*this};

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import access, control, loops, numerics, state, surroundings
+from . import access, control, loops, numerics, stages, state, surroundings
 from .body import Body, Read, Statement, Style
 from .case import Case
 from .loops import LONG, MEDIUM, SERIAL, SHORT
@@ -102,6 +102,15 @@ def calls(case: Case) -> None:
     else:
         style = replace(also(WRITES, {access.on: 6}), length=(0, 3))
         loops.loop(case, having(style, access.on), case.dice.choice([MEDIUM, LONG]))
+
+
+@kind(4)
+def staged(case: Case) -> None:
+    """Few reads and no other effects, so that batches of iterations are run in stages."""
+    first = case.dice.choice([stages.lookup, stages.neighbour, stages.call, stages.call])
+    others: dict[Statement, float] = {stages.write: 4, stages.sometimes: 4, stages.lookup: 1}
+    others |= {stages.lanes: 0.5, stages.out_of_bounds: 0.5}
+    loops.loop(case, Style(FAR, others, length=(0, 3), required=(first,)), LONG)
 
 
 @kind(2)

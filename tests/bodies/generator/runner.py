@@ -29,6 +29,7 @@ PATHS = {
     "fetched elements": r" [1-9]\d* elements fetched",
     "copied blocks": r" [1-9]\d* bytes of blocks copied",
     "lent iterations": r" [1-9]\d* lent iterations",
+    "ran in stages": r" iterations ran in stages",
     "ran serially": r"serially",
     "shipped calls": r" [1-9]\d* shipped to the owner",
 }

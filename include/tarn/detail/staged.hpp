@@ -1,0 +1,398 @@
+// The staged versions of a loop's body, which run a batch of scattered iterations without ever
+// calling the runtime.
+//
+// An *event* is something that an iteration must wait for: a read, the element of an `on`, the
+// check of that call's reads, or `lanes`. Stage n is given the outcomes of the first n events, and
+// notes what the next one asks for. Later values are loads from the guard page, which nothing uses,
+// so the compiler drops the rest of the body. The stage that meets no new event gives the writes.
+#pragma once
+
+#include <new>
+#include <type_traits>
+
+#include "tarn/detail/context.hpp"
+#include "tarn/detail/vectors.hpp"
+
+namespace tarn::detail {
+struct Kernel;
+struct LaneKernel;
+}  // namespace tarn::detail
+
+namespace tarn::detail::staged {
+
+inline constexpr Index kBatch = 128;
+inline constexpr Index kGroup =
+    8;  // A stage runs whole groups, so that it needs no loop for a rest.
+inline constexpr int kStages = 4;
+inline constexpr int kMostWrites = 4;
+inline constexpr std::size_t kMostLaneBytes = 512;
+
+enum class Kind : std::uint8_t {
+  kEnd,  // In place of a slot, it has the number of writes.
+  kUnusual,
+  kRead,
+  kCall,
+  kCheck,
+  kLanes,
+  kAssign,
+  kAdd,
+  kAddWide
+};
+
+// Types of their own, so that the compiler sees that storing one changes nothing else.
+enum class Tag : std::uint64_t {};
+enum class Coordinate : Index {};
+enum class Value : Bits {};
+enum class Count : Index {};
+
+constexpr Tag tag_of(Kind kind, std::uint64_t slot = kNoSlot) {
+  return Tag{slot << 8 | static_cast<std::uint64_t>(kind)};
+}
+constexpr Kind kind_of(Tag tag) { return static_cast<Kind>(static_cast<std::uint64_t>(tag) & 255); }
+constexpr Slot slot_of(Tag tag) { return static_cast<Slot>(static_cast<std::uint64_t>(tag) >> 8); }
+
+using Coordinates = Coordinate[kMaxRank][kBatch];
+
+// One access of each iteration.
+struct alignas(64) Accesses {
+  Tag tags[kBatch];
+  Coordinates index;
+  Value values[kBatch];
+};
+
+struct CallSite {
+  const Kernel* kernel;
+  const char* file;
+  int line;
+  std::uint32_t size;  // Of the packed call.
+};
+
+struct alignas(64) Batch {
+  Coordinates index;  // The iterations' own.
+  Coordinates named;  // Of the first element that each names.
+  Value known[kStages][kBatch];
+  Accesses next;
+  Accesses writes[kMostWrites + 1];  // An iteration that uses the last has too many.
+  std::byte lane_arguments[kBatch * kMostLaneBytes];
+  std::byte lane_results[kBatch * kMostLaneBytes];
+  const LaneKernel* lanes;
+  CallSite site;
+  Window window;
+  Index groups;
+};
+
+// In place of a stage. Neither knows anything, not even the iteration's index.
+inline constexpr Index kProof = -2;  // It notes nothing.
+inline constexpr Index kSurvey =
+    -1;  // It notes the first event's tag, if that is the named element.
+
+enum class Phase : std::uint8_t {
+  kKnown,     // Every event so far has an outcome.
+  kChecking,  // The next event is the check of the running call.
+  kPast
+};
+
+// The compiler passes on what is stored here, and then drops the stores.
+struct Iteration {
+  struct Forgotten {};
+  constexpr Iteration()
+      : batch(),
+        stage(),
+        at(),
+        events(),
+        writes(),
+        written(),
+        depth(),
+        phase(),
+        named(),
+        excess() {}
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): it tells the compiler just that.
+  explicit Iteration(Forgotten /*unused*/) {}
+
+  Batch* batch;
+  Count stage, at, events, writes;
+  Count written;  // As Context::written.
+  Count depth;    // Of calls.
+  Phase phase;
+  struct Named {
+    enum class Has : bool {} has;
+    Count slot, index[kMaxRank];  // Only in a survey.
+  } named;
+  Window::Excess excess[kMaxRank + 1];
+};
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local Iteration iteration;
+
+[[gnu::always_inline]] inline Index number(Count count) { return static_cast<Index>(count); }
+[[gnu::always_inline]] inline Index take(Count& count) {
+  count = Count{number(count) + 1};
+  return number(count) - 1;
+}
+[[gnu::always_inline]] inline Index bit_of(Slot slot) { return Index{1} << (slot % 64); }
+[[gnu::always_inline]] inline bool has_written(Slot slot) {
+  return (number(iteration.written) & bit_of(slot)) != 0;
+}
+[[gnu::always_inline]] inline void forget() { new (&iteration) Iteration(Iteration::Forgotten{}); }
+
+// Each has an address of its own, as far as the compiler knows.
+template <class T>
+[[gnu::always_inline]] inline T unknown(Tag tag, std::uint64_t place) {
+  const GuardPage& page = iteration.batch->window.guard_page;
+  return page.at<T>(place * page.stride + static_cast<std::uint64_t>(tag));
+}
+
+// An index is often dear to work out, and is used again after its read. So the first stage notes
+// the first element that is named, and the others store its index back into the body's variables.
+// They hold those very numbers, but the compiler can now drop the work.
+template <class Number>
+[[gnu::always_inline]] inline void recall(int axis, Number& variable) {
+  using Plain = std::remove_const_t<Number>;
+  const Index stage = number(iteration.stage);
+  Coordinate& noted = iteration.batch->named[axis][number(iteration.at)];
+  if (stage == 0) noted = Coordinate{static_cast<Index>(variable)};
+  if (stage == kSurvey) iteration.named.index[axis] = Count{static_cast<Index>(variable)};
+  bool is_local = static_cast<const void*>(&variable) != iteration.batch->window.values;
+  if (stage > 0 && __builtin_constant_p(is_local) && is_local)
+    const_cast<Plain&>(variable) = static_cast<Plain>(noted);
+}
+
+template <class... Numbers>
+[[gnu::always_inline]] inline void name(Slot slot, Numbers&... index) {
+  if (iteration.named.has == Iteration::Named::Has{true}) return;
+  iteration.named.has = Iteration::Named::Has{true};
+  if constexpr (((std::is_integral_v<Numbers> && !std::is_volatile_v<Numbers> &&
+                  sizeof(Numbers) <= sizeof(Index)) &&
+                 ...)) {
+    iteration.named.slot = Count{slot};
+    int axis = kMaxRank - static_cast<int>(sizeof...(index));
+    (recall(axis++, index), ...);
+  }
+}
+
+[[gnu::always_inline]] inline bool is_named(Slot slot, const Point4& index) {
+  const Iteration::Named& named = iteration.named;
+  return named.slot == Count{slot} && named.index[0] == Count{index[0]} &&
+         named.index[1] == Count{index[1]} && named.index[2] == Count{index[2]} &&
+         named.index[3] == Count{index[3]};
+}
+
+template <int Rank>
+[[gnu::always_inline]] inline void note(Accesses& to, Tag tag, const Point4& index) {
+  const Index at = number(iteration.at);
+  to.tags[at] = tag;
+  if (Rank > 3) to.index[0][at] = Coordinate{index[0]};
+  if (Rank > 2) to.index[1][at] = Coordinate{index[1]};
+  if (Rank > 1) to.index[2][at] = Coordinate{index[2]};
+  if (Rank > 0) to.index[3][at] = Coordinate{index[3]};
+}
+
+[[gnu::always_inline]] inline bool is_next() {
+  return iteration.phase == Phase::kKnown && number(iteration.events) >= number(iteration.stage);
+}
+
+// Returns whether the event's outcome is known.
+template <int Rank>
+[[gnu::always_inline]] inline bool meet(Tag tag, const Point4& index) {
+  iteration.named.has = Iteration::Named::Has{true};  // Later names may depend on outcomes.
+  if (iteration.phase != Phase::kKnown) return false;
+  if (!is_next()) return take(iteration.events), true;
+  if (number(iteration.stage) >= 0) note<Rank>(iteration.batch->next, tag, index);
+  if (number(iteration.stage) == kSurvey) {
+    if (is_named(slot_of(tag), index)) iteration.batch->next.tags[0] = tag;
+    forget();
+    leave_window();
+  }
+  iteration.phase = Phase::kPast;
+  return false;
+}
+
+template <int Rank>
+[[gnu::always_inline]] inline void check(Slot slot, const Point4& index) {
+  const Window& window = iteration.batch->window;
+  const auto add = [&](int a, std::uint64_t excess) {
+    iteration.excess[a] = Window::Excess(static_cast<std::uint64_t>(iteration.excess[a]) | excess);
+  };
+  const auto along = [&](int a) {
+    const std::uint64_t within = static_cast<std::uint64_t>(index[a]) - window.first[a];
+    add(a, within | (window.count[a] - 1 - within));
+  };
+  add(kMaxRank, -static_cast<std::uint64_t>((slot != window.slot) | has_written(slot)));
+  if (Rank > 3) along(0);
+  if (Rank > 2) along(1);
+  if (Rank > 1) along(2);
+  along(3);
+}
+
+template <class T, int Rank>
+[[gnu::always_inline]] inline T read(Slot slot, const Point4& index, std::uint64_t place) {
+  const Batch& batch = *iteration.batch;
+  if (iteration.depth != Count{}) {
+    if (iteration.phase == Phase::kKnown)
+      return static_cast<const T*>(batch.window.values)[place - batch.window.shift];
+    if (iteration.phase == Phase::kChecking) check<Rank>(slot, index);
+    return unknown<T>(tag_of(Kind::kRead, slot), place);
+  }
+  // No stage sees an iteration's own writes.
+  if (!meet<Rank>(tag_of(has_written(slot) ? Kind::kUnusual : Kind::kRead, slot), index))
+    return unknown<T>(tag_of(Kind::kRead, slot), place);
+  const auto bits = static_cast<Bits>(
+      batch.known[(number(iteration.events) - 1) & (kStages - 1)][number(iteration.at)]);
+  if constexpr (sizeof(T) == sizeof(std::uint32_t)) {
+    return __builtin_bit_cast(T, static_cast<std::uint32_t>(bits));
+  } else {
+    return from_bits<T>(bits);
+  }
+}
+
+template <int Rank>
+[[gnu::always_inline]] inline void write(Kind kind, Slot slot, const Point4& index, Bits bits) {
+  if (iteration.phase == Phase::kPast || number(iteration.stage) == kProof) return;
+  iteration.written = Count{number(iteration.written) | bit_of(slot)};
+  if (iteration.phase == Phase::kChecking || number(iteration.stage) == kSurvey) return;
+  const Index position = take(iteration.writes);
+  Accesses& to = iteration.batch->writes[position < kMostWrites ? position : kMostWrites];
+  note<Rank>(to, tag_of(kind, slot), index);
+  to.values[number(iteration.at)] = Value{bits};
+}
+
+// Returns what end_call() must be given. A call within another never has an outcome.
+[[gnu::always_inline]] inline Count begin_call(Slot slot, const Point4& index) {
+  const Count outer{take(iteration.depth)};
+  if (!meet<kMaxRank>(tag_of(outer == Count{} ? Kind::kCall : Kind::kUnusual, slot), index))
+    return outer;
+  if (is_next()) {
+    iteration.phase = Phase::kChecking;
+    Window::Excess* const excess = iteration.excess;
+    excess[0] = excess[1] = excess[2] = excess[3] = excess[4] = {};
+  }
+  take(iteration.events);
+  return outer;
+}
+
+// A site of size 0 is left to the general version.
+[[gnu::always_inline]] inline void end_call(Count outer, const CallSite& site) {
+  iteration.depth = outer;
+  if (iteration.phase != Phase::kChecking || outer != Count{}) return;
+  iteration.phase = Phase::kPast;
+  const auto excess = [](int a) { return static_cast<Index>(iteration.excess[a]); };
+  const bool fits =
+      site.size > 0 && (excess(0) | excess(1) | excess(2) | excess(3) | excess(4)) >= 0;
+  Batch& batch = *iteration.batch;
+  const Index at = number(iteration.at);
+  batch.next.tags[at] = tag_of(fits ? Kind::kCheck : Kind::kUnusual);
+  batch.next.values[at] = Value{reinterpret_cast<std::uintptr_t>(site.kernel)};
+  batch.site = site;
+}
+
+template <class Result, class... Arguments>
+[[gnu::always_inline]] inline Result lanes(const LaneKernel& kernel,
+                                           const Arguments&... arguments) {
+  constexpr std::size_t kSize = (sizeof(Arguments) + ...);
+  constexpr bool kFits = kSize <= kMostLaneBytes && sizeof(Result) <= kMostLaneBytes;
+  Batch& batch = *iteration.batch;
+  const Index at = number(iteration.at);
+  if (kFits && is_next() && number(iteration.stage) >= 0) {
+    batch.lanes = &kernel;
+    batch.next.values[at] = Value{reinterpret_cast<std::uintptr_t>(&kernel)};
+    std::byte* space = batch.lane_arguments + at * kSize;
+    ((new (space) Arguments(arguments), space += sizeof arguments), ...);
+  }
+  if (meet<0>(tag_of(kFits ? Kind::kLanes : Kind::kUnusual), {}))
+    return reinterpret_cast<const Result*>(batch.lane_results)[at];
+  // No two calls' results are known to be the same.
+  return unknown<Result>(tag_of(Kind::kLanes), take(iteration.writes));
+}
+
+// A stage that leaves the window can't be used.
+struct Stages {
+  using Run = void (*)(const void* state, Batch& batch, void* results);  // A reduction's.
+  // It leaves unless the compiler has found that the body does nothing but use arrays.
+  Run prove_pure = nullptr;
+  // It gives the tag of every iteration's first event, if that is the first element named.
+  Run survey = nullptr;
+  // For vectors of 32 and of 64 bytes. One of the second that leaves has the first to stand in.
+  std::array<Run, kStages> middle{}, wide{};
+};
+
+template <int Rank, class State, class Result>
+struct StagesOf {
+  // The body is inlined here once, and rid of its other forms, before the stages copy it.
+  [[TARN_INLINES_ALL, TARN_FLATTENED]] static inline void iterate(const void* state, Batch& batch,
+                                                                  void* results, Index stage,
+                                                                  Index at) {
+    begin_version<Version::kStaged>();
+    if (!is_in(Version::kStaged)) leave_window();
+    iteration.batch = &batch;
+    iteration.stage = Count{stage};
+    iteration.at = Count{at};
+    iteration.events = iteration.writes = iteration.written = Count{};
+    iteration.depth = Count{};
+    iteration.phase = Phase::kKnown;
+    iteration.named.has = {};
+    if (stage == kSurvey) iteration.named.slot = Count{-1};
+    Point<Rank> index;
+#pragma GCC unroll 4
+    for (int a = 0; a < Rank; ++a)
+      index[a] = stage < 0 ? unknown<Index>(Tag{}, a)
+                           : static_cast<Index>(batch.index[kMaxRank - Rank + a][at]);
+    Count* const named = iteration.named.index;
+    if (stage == kSurvey) named[0] = named[1] = named[2] = named[3] = Count{};
+
+    const State& bound = *static_cast<const State*>(state);
+    if constexpr (std::is_void_v<Result>) {
+      bound(index);
+    } else {
+      const Result result = bound(index);
+      if (stage >= 0 && iteration.phase == Phase::kKnown)
+        new (static_cast<Result*>(results) + at) Result(result);
+    }
+    if (stage >= 0 && iteration.phase == Phase::kKnown)
+      batch.next.tags[at] = tag_of(Kind::kEnd, number(iteration.writes));
+    forget();
+  }
+
+  [[TARN_INLINES_ALL]] static void prove_pure(const void* state, Batch& batch, void* results) {
+    if (batch.window.guard_page.at<bool>(0)) iterate(state, batch, results, kProof, 0);
+    forget();
+  }
+  [[TARN_INLINES_ALL]] static void survey(const void* state, Batch& batch, void* results) {
+    iterate(state, batch, results, kSurvey, 0);
+  }
+
+  template <int kStage>
+  [[TARN_INLINES_ALL, TARN_MIDDLE_TARGET]] static void middle(const void* __restrict state,
+                                                              Batch& __restrict batch,
+                                                              void* __restrict results) {
+    keep_mathematics_strict();
+    for (Index at = 0, end = batch.groups * kGroup; at < end; ++at)
+      iterate(state, batch, results, kStage, at);
+  }
+
+#if TARN_WIDER_TARGETS
+  template <int kStage>
+  [[TARN_INLINES_ALL, TARN_WIDE_TARGET]] static void wide(const void* __restrict state,
+                                                          Batch& __restrict batch,
+                                                          void* __restrict results) {
+    if (rest_may_differ()) leave_window();
+    keep_mathematics_strict();
+    for (Index at = 0, end = batch.groups * kGroup; at < end; ++at)
+      iterate(state, batch, results, kStage, at);
+  }
+  static constexpr std::array<Stages::Run, kStages> kWide{wide<0>, wide<1>, wide<2>, wide<3>};
+#else
+  static constexpr std::array<Stages::Run, kStages> kWide{};
+#endif
+
+  static constexpr Stages kAll{
+      prove_pure, survey, {middle<0>, middle<1>, middle<2>, middle<3>}, kWide};
+};
+
+// Only x86-64 can leave the window from a load.
+#if defined(__x86_64__) && defined(__OPTIMIZE__) && !TARN_ONE_VERSION
+template <int Rank, class State, class Result>
+inline constexpr const Stages* kStagesOf = &StagesOf<Rank, State, Result>::kAll;
+#else
+template <int Rank, class State, class Result>
+inline constexpr const Stages* kStagesOf = nullptr;
+#endif
+
+}  // namespace tarn::detail::staged
