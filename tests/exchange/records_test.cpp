@@ -46,8 +46,10 @@ TEST(Routes, ShareOutPlannedBlocksAndSendTheRestHome) {
   }
   Contents found;
   std::map<std::tuple<std::uint32_t, std::uint32_t, Access>, std::size_t> counts;
+  const RecordSorter::Sorted sorted = sorter.sort(5);
   for (const auto& [node, bytes] : routes.deal(
-           kReads, sorter.sort(5), [](std::uint32_t block) { return NodeId{block % 2}; }, 0.5)) {
+           kReads, sorted, [](std::uint32_t block) { return NodeId{block % 2}; }, 0.5,
+           Packing(kReads.words(), {}, sorted.records()), NodeId{1})) {
     const std::optional<Batch> batch = Batch::parse(bytes);
     ASSERT_TRUE(batch);
     for (const auto& run : batch->runs) {
@@ -69,14 +71,68 @@ TEST(Routes, ShareOutPlannedBlocksAndSendTheRestHome) {
 TEST(Batch, IsRefusedIfItIsCutShort) {
   const std::vector<std::byte> records(2 * kReads.bytes());
   BatchWriter::Size size;
-  const std::size_t empty = BatchWriter(kReads, size).finish().size();
   size.add(records);
-  BatchWriter writer(kReads, size);
-  writer.add(5, Access::kAtHome, records);
-  const Buffer whole = writer.finish();
-  EXPECT_TRUE(Batch::parse(whole));
-  for (std::size_t bytes = 0; bytes < whole.size(); ++bytes)
-    EXPECT_EQ(Batch::parse(whole.slice(0, bytes)).has_value(), bytes == empty) << bytes;
+  for (const Packing& packing : {Packing(kReads.words()), Packing(kReads.words(), {}, records)}) {
+    BatchWriter writer(kReads, size, packing);
+    writer.add(5, Access::kAtHome, records);
+    const Buffer whole = writer.finish();
+    EXPECT_TRUE(Batch::parse(whole));
+    for (std::size_t bytes = 0; bytes < whole.size(); ++bytes)
+      EXPECT_FALSE(Batch::parse(whole.slice(0, bytes))) << bytes;
+  }
+}
+
+TEST(Packing, KeepsAllButThePlacesHighBitsInRecordsOfAnyWidthAndRange) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    const std::size_t words = 2 + random() % 7, count = 1 + random() % 40;
+    const int split = 16 + static_cast<int>(random() % 17);
+    const Packing::Head head{split, static_cast<int>(random() % (split + 1))};
+    std::vector<Word> given(words * count);
+    for (std::size_t word = 0; word < words; ++word) {
+      const Word least = random(), mask = (std::uint64_t{1} << random() % 33) - 1;
+      for (std::size_t k = 0; k < count; ++k) given[k * words + word] = least + (random() & mask);
+    }
+    const Bytes bytes = std::as_bytes(std::span(given));
+    const Packing packing(words, head, bytes);
+    std::vector<std::byte> description(packing.description_bytes()),
+        stream(packing.bytes_for(count));
+    packing.describe(description.data());
+    Packing::Writer writer{stream.data()};
+    const std::size_t first = random() % count, cut = first * words * sizeof(Word);
+    packing.pack(bytes.first(cut), writer);
+    packing.pack(bytes.subspan(cut), writer);
+
+    Bytes in = description;
+    const std::optional<Packing> parsed = Packing::parse(words, in);
+    ASSERT_TRUE(parsed && in.empty());
+    std::vector<Word> found(given.size());
+    parsed->unpack(stream.data(), 0, std::as_writable_bytes(std::span(found)).first(cut));
+    parsed->unpack(stream.data(), first, std::as_writable_bytes(std::span(found)).subspan(cut));
+    const auto dropped =
+        static_cast<Word>((std::uint64_t{1} << split) - (std::uint64_t{1} << head.place_bits));
+    for (std::size_t k = 0; k < given.size(); k += words) given[k] |= dropped, found[k] |= dropped;
+    ASSERT_EQ(found, given) << round;
+  }
+}
+
+TEST(Packing, HalvesNeighbouringIterationsAndTakesAQuarterOffWrites) {
+  constexpr std::size_t kCount = 1 << 15;
+  constexpr int kPlaceBits = 17;
+  std::mt19937 random(1);
+  std::vector<std::uint64_t> reads;
+  std::vector<Word> writes;
+  for (std::uint64_t k = 0; k < kCount; ++k) {
+    reads.push_back((5'000'000'000 + k) << kMostHintBits | random() >> 8);
+    const auto bits = detail::to_bits(static_cast<double>(random() % 2000) / 7 - 100.1);
+    writes.insert(writes.end(), {static_cast<Word>(random()), static_cast<Word>(bits),
+                                 static_cast<Word>(bits >> 32)});
+  }
+  EXPECT_LT(
+      Packing(2, {kMostHintBits, kPlaceBits}, std::as_bytes(std::span(reads))).bytes_for(kCount),
+      4.01 * kCount);
+  EXPECT_LT(Packing(3, {32, kPlaceBits}, std::as_bytes(std::span(writes))).bytes_for(kCount),
+            9.3 * kCount);
 }
 
 TEST(Batch, CarriesSinglesAcrossGapsOfAnyWidth) {
@@ -115,7 +171,8 @@ TEST(Routes, AddAQuarterToRecordsThatAreScatteredAmongHundredsOfWorkers) {
   std::size_t bytes = 0;
   for (const auto& [node, batch] : Routes().deal(
            kReads, sorter.sort(kBlocks),
-           [](std::uint32_t block) { return NodeId{block / kBlocksEach}; }, 0))
+           [](std::uint32_t block) { return NodeId{block / kBlocksEach}; }, 0,
+           Packing(kReads.words())))
     bytes += batch.size();
   EXPECT_LT(bytes, 1.26 * kRecords * kReads.bytes());
 }

@@ -30,8 +30,10 @@ inline void note(Contents& contents, RecordType type, std::uint32_t block, Bytes
 
 // One batch of all that the sorter holds.
 inline Batch batch_of(RecordSorter& sorter, std::uint64_t blocks) {
+  const RecordSorter::Sorted sorted = sorter.sort(blocks);
   const auto batches = Routes().deal(
-      sorter.type(), sorter.sort(blocks), [](std::uint32_t) { return NodeId{}; }, 0);
+      sorter.type(), sorted, [](std::uint32_t) { return NodeId{}; }, 0,
+      Packing(sorter.type().words(), {.place_bits = 21}, sorted.records()));
   return *Batch::parse(batches.at(0).second);
 }
 

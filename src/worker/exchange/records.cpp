@@ -10,9 +10,11 @@ namespace {
 constexpr int kMostDigitBits = 11;
 constexpr int kAccessBits = 2;
 
-// The singles' records follow it, then the runs, and then the singles' gaps.
+// The packing's description follows it, then the runs' headers, the singles' gaps, and the stream
+// of all records. There the runs' come first.
 struct BatchHeader {
   RecordType type;
+  std::uint32_t runs;
   std::uint32_t singles;
   std::uint32_t gap_bytes;
 };
@@ -23,6 +25,9 @@ constexpr Gap kWideGap = 0xffff;  // The block's own number follows.
 struct RunHeader {
   std::uint32_t block;
   std::uint32_t count_and_access;
+
+  std::size_t count() const { return count_and_access >> kAccessBits; }
+  Access access() const { return static_cast<Access>(count_and_access % (1U << kAccessBits)); }
 };
 
 template <class T>
@@ -48,7 +53,7 @@ bool for_each_block(const Singles& singles, Visit visit) {
 
 Buffer copy_of(Bytes bytes) {
   const workspace::BlockMemory memory(bytes.size());
-  std::ranges::copy(bytes, memory.data());
+  std::copy_n(bytes.data(), bytes.size(), memory.data());
   return memory.freeze();
 }
 
@@ -77,7 +82,7 @@ void distribute(Columns from, Columns to, std::size_t count, std::size_t words, 
 
 }  // namespace
 
-void BatchWriter::Size::add(Bytes records) { run_bytes_ += sizeof(RunHeader) + records.size(); }
+void BatchWriter::Size::add(Bytes records) { ++runs_, run_bytes_ += records.size(); }
 
 void BatchWriter::Size::add_singles(std::uint32_t block, std::size_t count) {
   singles_ += count;
@@ -85,21 +90,23 @@ void BatchWriter::Size::add_singles(std::uint32_t block, std::size_t count) {
   if (block - std::exchange(last_block_, block) >= kWideGap) gap_bytes_ += sizeof block;
 }
 
-BatchWriter::BatchWriter(RecordType type, const Size& size)
+BatchWriter::BatchWriter(RecordType type, const Size& size, const Packing& packing)
     : record_bytes_(type.bytes()),
-      memory_(sizeof(BatchHeader) + size.singles_ * record_bytes_ + size.run_bytes_ +
-              size.gap_bytes_),
-      next_single_(memory_.data() + sizeof(BatchHeader)),
-      next_run_(next_single_ + size.singles_ * record_bytes_),
-      next_gap_(next_run_ + size.run_bytes_) {
+      packing_(&packing),
+      memory_(sizeof(BatchHeader) + packing.description_bytes() + size.runs_ * sizeof(RunHeader) +
+              size.gap_bytes_ + packing.bytes_for(size.run_bytes_ / record_bytes_ + size.singles_)),
+      next_run_(memory_.data() + sizeof(BatchHeader) + packing.description_bytes()),
+      next_gap_(next_run_ + size.runs_ * sizeof(RunHeader)) {
+  records_.next = next_gap_ + size.gap_bytes_;
   std::byte* start = memory_.data();
-  put(start, BatchHeader{type, size.singles_, size.gap_bytes_});
+  put(start, BatchHeader{type, size.runs_, size.singles_, size.gap_bytes_});
+  packing.describe(start);
 }
 
 void BatchWriter::add(std::uint32_t block, Access access, Bytes records) {
   const auto count = static_cast<std::uint32_t>(records.size() / record_bytes_);
   put(next_run_, RunHeader{block, count << kAccessBits | static_cast<std::uint32_t>(access)});
-  next_run_ = std::copy(records.begin(), records.end(), next_run_);
+  packing_->pack(records, records_);
 }
 
 void BatchWriter::add_singles(std::uint32_t block, Bytes records) {
@@ -108,42 +115,56 @@ void BatchWriter::add_singles(std::uint32_t block, Bytes records) {
     put(next_gap_, static_cast<Gap>(std::min<std::uint32_t>(gap, kWideGap)));
     if (gap >= kWideGap) put(next_gap_, block);
   }
-  next_single_ = std::copy(records.begin(), records.end(), next_single_);
+  packing_->pack(records, records_);
 }
 
 std::optional<Batch> Batch::parse(const Buffer& bytes) {
   if (bytes.size() < sizeof(BatchHeader)) return std::nullopt;
   const std::byte* in = bytes.data();
-  const auto [type, count, gap_bytes] = detail::unpack<BatchHeader>(in);
+  const auto [type, runs, singles, gap_bytes] = detail::unpack<BatchHeader>(in);
   if (type.kind > RecordType::Kind::kValue || type.carried > kMostCarried) return std::nullopt;
-  const std::size_t runs_at = sizeof(BatchHeader) + count * type.bytes();
-  if (runs_at + gap_bytes > bytes.size()) return std::nullopt;
-  const std::size_t gaps_at = bytes.size() - gap_bytes;
+  Bytes rest = bytes.bytes().subspan(sizeof(BatchHeader));
+  const std::optional<Packing> packing = Packing::parse(type.words(), rest);
+  const std::size_t header_bytes = runs * sizeof(RunHeader);
+  if (!packing || header_bytes + gap_bytes > rest.size()) return std::nullopt;
+  const Bytes stream = rest.subspan(header_bytes + gap_bytes);
 
-  Batch batch{.type = type,
-              .singles = {.count = count,
-                          .records = bytes.slice(sizeof(BatchHeader), count * type.bytes()),
-                          .gaps = bytes.slice(gaps_at, gap_bytes)}};
+  std::vector<RunHeader> headers(runs);
+  std::size_t in_runs = 0;
+  in = rest.data();
+  for (RunHeader& header : headers) {
+    header = detail::unpack<RunHeader>(in);
+    in_runs += header.count();
+    if (header.count() == 0 || header.access() > Access::kFetching || in_runs > stream.size())
+      return std::nullopt;
+  }
+  if (packing->bytes_for(in_runs + singles) != stream.size()) return std::nullopt;
+
+  // Runs must not keep the singles in memory, once those have been joined.
+  const auto records = [&, size = type.bytes()](std::size_t first, std::size_t count) {
+    if (count == 0) return Buffer{};
+    if (packing->is_plain() && (first > 0 || count * size == stream.size()))
+      return bytes.slice(stream.data() - bytes.data() + first * size, count * size);
+    const workspace::BlockMemory memory(count * size);
+    packing->unpack(stream.data(), first, memory.bytes());
+    return memory.freeze();
+  };
+  Batch batch{.type = type, .singles = {.count = singles, .records = records(in_runs, singles)}};
+  if (gap_bytes > 0) batch.singles.gaps = copy_of(rest.subspan(header_bytes, gap_bytes));
   std::uint32_t highest = 0;
   if (!for_each_block(batch.singles,
                       [&](std::uint32_t block) { highest = std::max(highest, block); }))
     return std::nullopt;
   batch.singles.highest_block = highest;
 
-  Buffer runs = bytes.slice(runs_at, gaps_at - runs_at);
-  // They must not keep the singles in memory, once those have been joined.
-  if (count > 0 && !runs.empty()) runs = copy_of(runs.bytes());
-  in = runs.data();
-  const auto left = [&] { return static_cast<std::size_t>(runs.data() + runs.size() - in); };
-  while (left() >= sizeof(RunHeader)) {
-    const auto [block, count_and_access] = detail::unpack<RunHeader>(in);
-    const std::size_t size = (count_and_access >> kAccessBits) * type.bytes();
-    const auto access = static_cast<Access>(count_and_access % (1U << kAccessBits));
-    if (size == 0 || size > left() || access > Access::kFetching) return std::nullopt;
-    batch.runs.push_back({block, access, runs.slice(in - runs.data(), size)});
-    in += size;
+  const Buffer all = records(0, in_runs);
+  batch.runs.reserve(runs);
+  for (std::size_t at = 0; const RunHeader& header : headers) {
+    const std::size_t size = header.count() * type.bytes();
+    batch.runs.push_back({header.block, header.access(), all.slice(at, size)});
+    at += size;
   }
-  return left() == 0 ? std::optional(std::move(batch)) : std::nullopt;
+  return batch;
 }
 
 bool Batch::fits(std::uint64_t block_count) const {
@@ -173,8 +194,8 @@ std::vector<Run> join(RecordType type, std::vector<Singles> all) {
     return sorter.sort(highest + 1);
   }();
   // The copy leaves the blocks' numbers behind.
-  const std::byte* const first = sorted.runs.front().second.data();
-  const Buffer records = copy_of({first, count * type.bytes()});
+  const std::byte* const first = sorted.records().data();
+  const Buffer records = copy_of(sorted.records());
   std::vector<Run> runs;
   runs.reserve(sorted.runs.size());
   for (const auto& [block, run] : sorted.runs)

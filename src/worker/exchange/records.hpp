@@ -3,6 +3,8 @@
 // An iteration's record is in the form that detail::RecordList gives. A write's is the low bits of
 // its shifted place, and then its value or term. An assignment to another iteration's element adds
 // its own iteration's position. An ordered reduction's value follows its place in its group.
+//
+// Of a place or a hint, only the bits that tell a block's elements apart survive a journey.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,6 +13,7 @@
 #include <span>
 
 #include "placement/census.hpp"
+#include "worker/exchange/packing.hpp"
 #include "worker/workspace/array.hpp"
 #include "worker/workspace/memory.hpp"
 
@@ -20,6 +23,13 @@ using Word = std::uint32_t;
 using placement::Access;
 
 inline constexpr std::uint32_t kMostCarried = 40;
+
+inline constexpr int kMostHintBits = 24;
+
+// Gives an element's offset from the difference between its place and its block's shift.
+inline Word offset_mask(const workspace::OpenArray& array) {
+  return std::bit_ceil(static_cast<Word>(array.shape.elements())) - 1;
+}
 
 struct RecordType {
   enum class Kind : std::uint16_t { kRead, kCall, kWrite, kIncrement, kAssignment, kValue };
@@ -70,21 +80,24 @@ class BatchWriter {
    private:
     friend BatchWriter;
     std::size_t run_bytes_ = 0;
+    std::uint32_t runs_ = 0;
     std::uint32_t singles_ = 0;
     std::uint32_t gap_bytes_ = 0;
     std::uint32_t last_block_ = 0;
   };
 
-  BatchWriter(RecordType type, const Size& size);
+  // The packing must outlive it.
+  BatchWriter(RecordType type, const Size& size, const Packing& packing);
   void add(std::uint32_t block, Access access, Bytes records);
-  // They take least room in order of block.
+  // They come after all runs, and take least room in order of block.
   void add_singles(std::uint32_t block, Bytes records);
   Buffer finish() const { return memory_.freeze(); }
 
  private:
   std::size_t record_bytes_;
+  const Packing* packing_;
   workspace::BlockMemory memory_;
-  std::byte* next_single_;
+  Packing::Writer records_;
   std::byte* next_run_;
   std::byte* next_gap_;
   std::uint32_t last_block_ = 0;
@@ -129,6 +142,12 @@ class RecordSorter {
   struct Sorted {
     workspace::BlockMemory memory;
     std::vector<std::pair<std::uint32_t, Bytes>> runs;  // In order of block.
+
+    // They lie end to end.
+    Bytes records() const {
+      if (runs.empty()) return {};
+      return {runs.front().second.data(), std::to_address(runs.back().second.end())};
+    }
   };
   // Leaves it empty. Every block's number is below `block_count`.
   Sorted sort(std::uint64_t block_count);

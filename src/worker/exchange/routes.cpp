@@ -31,7 +31,8 @@ std::vector<NodeId> Routes::holders_of(const placement::BlockRef& block) const {
 
 std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     RecordType type, const RecordSorter::Sorted& sorted,
-    absl::FunctionRef<NodeId(std::uint32_t)> home_of, double dither) const {
+    absl::FunctionRef<NodeId(std::uint32_t)> home_of, double dither, const Packing& packing,
+    std::optional<NodeId> self) const {
   const std::size_t record_bytes = type.bytes();
   const std::size_t most_single_bytes =
       has_mostly_short_runs(type, sorted) ? kLongestShortRun * record_bytes : 0;
@@ -83,9 +84,10 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
       add({home_of(block), block, Access::kAtHome, records.subspan(dealt)});
   }
 
+  const Packing plain(type.words());
   const auto batch_for = [&](NodeId node) -> BatchWriter& {
     Destination& to = destinations[number(node)];
-    return to.batch ? *to.batch : to.batch.emplace(type, to.size);
+    return to.batch ? *to.batch : to.batch.emplace(type, to.size, node == self ? plain : packing);
   };
   for (const Part& part : parts) batch_for(part.node).add(part.block, part.access, part.records);
   for (const auto& [node, place] : singles)

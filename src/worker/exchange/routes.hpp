@@ -18,9 +18,11 @@ class Routes {
   std::vector<NodeId> holders_of(const placement::BlockRef& block) const;
 
   // Makes one batch for each worker. `dither`, in [0, 1), rounds the shares of short runs fairly.
+  // All are packed but that for `self`.
   std::vector<std::pair<NodeId, Buffer>> deal(RecordType type, const RecordSorter::Sorted& sorted,
                                               absl::FunctionRef<NodeId(std::uint32_t)> home_of,
-                                              double dither) const;
+                                              double dither, const Packing& packing,
+                                              std::optional<NodeId> self = {}) const;
 
  private:
   using Shares = absl::InlinedVector<placement::Transfer, 1>;

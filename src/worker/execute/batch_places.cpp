@@ -92,9 +92,10 @@ template <class Use>
 
 [[gnu::flatten, TARN_MIDDLE_TARGET]] void BatchPlaces::follow_hints(
     const workspace::OpenArray& array, BlockNumber block, const detail::Lattice& indices,
-    const std::uint64_t* words, std::uint32_t mask, Index count, Coordinates& index) {
+    const std::uint64_t* words, Index count, Coordinates& index) {
   slot = array.spec.slot;
   const std::uint32_t shift = workspace::low_shift(array, block);
+  const std::uint32_t mask = exchange::offset_mask(array);
   const auto last = static_cast<std::uint32_t>(array.shape.elements() - 1);
   Column rest;
   for (Index k = 0; k < whole(count); ++k) {

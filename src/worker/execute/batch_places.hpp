@@ -17,8 +17,8 @@ struct alignas(64) BatchPlaces {
               Index count);
   // From the exact hints in the first words of records for one block. It gives their indices too.
   void follow_hints(const workspace::OpenArray& array, BlockNumber block,
-                    const detail::Lattice& indices, const std::uint64_t* words, std::uint32_t mask,
-                    Index count, detail::staged::Coordinates& index);
+                    const detail::Lattice& indices, const std::uint64_t* words, Index count,
+                    detail::staged::Coordinates& index);
 
   void copy(Index from, Index to) {
     blocks[to] = blocks[from], offsets[to] = offsets[from], places[to] = places[from];

@@ -12,7 +12,6 @@ using exchange::RecordType;
 using exchange::Word;
 using Purpose = RecordRunner::Listing::Purpose;
 
-constexpr int kMostHintBits = 24;
 constexpr double kTurnNs = 300e3;
 constexpr std::size_t kTurnUntimed = 64;
 constexpr double kMostRecordGrowth = 2;
@@ -36,8 +35,9 @@ RecordRunner::RecordRunner(ThreadScheduler& thread)
       outbox_(thread.record_outbox()),
       record_ns_(thread.executor().site(launch_.kernel(), 0).body_ns) {
   if (launch_.pieces() == nullptr) return;
-  list_.code = detail::IndexCode::of(launch_.pieces()->layout().spec().extents, kMostHintBits);
-  list_.hint_mask = (1U << list_.code.spare_bits) - 1;
+  list_.code =
+      detail::IndexCode::of(launch_.pieces()->layout().spec().extents, exchange::kMostHintBits);
+  hint_mask_ = (1U << list_.code.spare_bits) - 1;
   hint_drop_ = std::max(0, kOffsetBits - list_.code.spare_bits);
 }
 
@@ -84,6 +84,7 @@ void RecordRunner::begin(Listing listing, std::size_t count) {
     const workspace::OpenArray& array = *launch_.blocks().view(listing_.type.slot)->array;
     list_.block = reinterpret_cast<std::uintptr_t>(listing_.contents.data());
     list_.hint_shift = workspace::low_shift(array, *listing_.block) >> hint_drop_;
+    list_.hint_mask = exchange::offset_mask(array) >> hint_drop_;
     list_.hint_scale = array.element_size << hint_drop_;
     // Dependent reads mostly fall near the first, so the block is brought in ahead of the records.
     list_.stream = list_.block;

@@ -46,8 +46,8 @@ class RecordRunner {
   const detail::IndexCode& code() const { return list_.code; }
   // Gives an element's offset in its block from a record's first word, perhaps without its lowest
   // bits.
-  auto hint_reader(std::uint32_t shift) const {
-    return [shift = shift >> hint_drop_, mask = list_.hint_mask,
+  auto hint_reader(std::uint32_t shift, std::uint32_t offset_mask) const {
+    return [shift = shift >> hint_drop_, mask = offset_mask >> hint_drop_,
             drop = hint_drop_](exchange::Word word) { return ((word - shift) & mask) << drop; };
   }
   // Space for the next list, which begin() then starts.
@@ -115,7 +115,7 @@ class RecordRunner {
 
   const exchange::Word* running() const { return list_.next - list_.words; }
   void put_header(exchange::Word* record, std::uint64_t place) const {
-    record[0] = (running()[0] & ~list_.hint_mask) | ((place >> hint_drop_) & list_.hint_mask);
+    record[0] = (running()[0] & ~hint_mask_) | ((place >> hint_drop_) & hint_mask_);
     record[1] = running()[1];
   }
   void prepare();
@@ -140,6 +140,7 @@ class RecordRunner {
   placement::Average& record_ns_;
   std::vector<detail::Target> targets_;
   std::vector<const std::uintptr_t*> empty_tables_;
+  std::uint32_t hint_mask_ = 0;  // All the spare bits.
   int hint_drop_ = 0;
 
   Listing listing_;

@@ -210,8 +210,7 @@ StagedRunner::Progress StagedRunner::run_batch() {
       first_event_ == staged::tag_of(calls ? Event::kCall : Event::kRead, type.slot) &&
       !launch_.array(type.slot).layout.is_cyclic()) {
     space.events[0].follow_hints(launch_.array(type.slot), *listing().block, space.block,
-                                 space.words.data(), records_.list_.hint_mask, padded_count(),
-                                 space.batch.named);
+                                 space.words.data(), padded_count(), space.batch.named);
     const Progress progress = calls ? reach_call(event++) : read(event++);
     if (progress != Progress::kGoesOn) return progress;
   }
@@ -447,7 +446,7 @@ void StagedRunner::ship_all(int event, RecordType::Kind kind) {
       put_record(records_.outbox_.add(type, found.blocks[k]), k, event);
     return;
   }
-  const std::uint64_t mask = records_.list_.hint_mask;
+  const std::uint64_t mask = records_.hint_mask_;
   const int drop = records_.hint_drop_;
   records_.outbox_.add_all<2>(type, found.blocks.data(), space.count,
                               [&space, &found, mask, drop](Word* record, std::size_t k) {
@@ -459,7 +458,7 @@ void StagedRunner::ship_all(int event, RecordType::Kind kind) {
 
 void StagedRunner::put_record(Word* record, Index position, int event) const {
   const Space& space = *space_;
-  const std::uint64_t mask = records_.list_.hint_mask;
+  const std::uint64_t mask = records_.hint_mask_;
   const std::uint64_t word = (space.words[position] & ~mask) |
                              (space.events[event].places[position] >> records_.hint_drop_ & mask);
   std::memcpy(record, &word, sizeof word);

@@ -32,15 +32,16 @@ Status writes_fit_no_block() {
 
 template <class Value>
 bool store(Bytes records, const workspace::DenseWrites& into, std::uint32_t shift,
-           std::size_t elements) {
+           std::uint32_t mask, std::size_t elements) {
   constexpr std::size_t kSize = RecordType{.kind = RecordType::Kind::kWrite}.bytes();
   constexpr std::size_t kAhead = 16 * kSize;
   std::byte* const values = into.values();
   detail::Mark* const marks = into.marks();
   for (std::size_t at = 0; at < records.size(); at += kSize) {
     if (at + kAhead < records.size())
-      __builtin_prefetch(values + (word_at(&records[at + kAhead]) - shift) * sizeof(Value), 1);
-    const std::uint32_t offset = word_at(&records[at]) - shift;
+      __builtin_prefetch(values + ((word_at(&records[at + kAhead]) - shift) & mask) * sizeof(Value),
+                         1);
+    const std::uint32_t offset = (word_at(&records[at]) - shift) & mask;
     if (offset >= elements) return false;
     std::memcpy(values + offset * sizeof(Value), &records[at + sizeof(Word)], sizeof(Value));
     marks[offset] = detail::Mark::kWritten;
@@ -135,7 +136,8 @@ void Sweeper::write(const workspace::OpenArray& array) {
   bool fits = true;
   with_element_type(array.spec.type, [&](auto value) {
     for (const Buffer& run : slice_->loose)
-      fits &= store<decltype(value)>(run.bytes(), *dense, shift, array.shape.elements());
+      fits &= store<decltype(value)>(run.bytes(), *dense, shift, exchange::offset_mask(array),
+                                     array.shape.elements());
   });
   if (!fits) launch_.give_up(writes_fit_no_block());
 }
@@ -143,11 +145,12 @@ void Sweeper::write(const workspace::OpenArray& array) {
 void Sweeper::list_writes(const workspace::OpenArray& array) {
   if (launch_.has_failed()) return;
   const std::uint32_t shift = workspace::low_shift(array, block().second);
+  const std::uint32_t mask = exchange::offset_mask(array);
   workspace::BlockWrites writes{.slot = block().first, .block = block().second};
   workspace::Increments increments(array.shape);
   for (const Buffer& run : slice_->loose) {
     for (const std::byte *at = run.data(), *end = at + run.size(); at != end;) {
-      const std::uint32_t offset = detail::unpack<Word>(at) - shift;
+      const std::uint32_t offset = (detail::unpack<Word>(at) - shift) & mask;
       const auto bits = detail::unpack<Bits>(at);
       if (slice_->key.type.kind == RecordType::Kind::kIncrement) {
         increments.list(offset, bits);
@@ -171,7 +174,8 @@ void Sweeper::sort(const workspace::OpenArray& array, std::size_t buckets, Bucke
   RecordRunner& runner = thread_.records();
   const RecordType type = slice_->key.type;
   const std::uint32_t shift = workspace::low_shift(array, block().second);
-  const auto bucket = [=, offset_in = runner.hint_reader(shift)](const std::byte* record) {
+  const auto bucket = [=, offset_in = runner.hint_reader(shift, exchange::offset_mask(array))](
+                          const std::byte* record) {
     return std::min<std::size_t>(bucket_of(offset_in(word_at(record))), buckets - 1);
   };
   Word* const out = runner.space_for(slice_->count * type.words());

@@ -150,10 +150,14 @@ void Courier::move(const placement::Transfer& move) {
   for (exchange::Slice& slice :
        exchange.queues().take_loose(move.block, static_cast<std::size_t>(move.amount))) {
     const exchange::RecordType type = slice.key.type;
+    std::vector<std::byte> records;
+    for (const Buffer& run : slice.loose)
+      records.insert(records.end(), run.data(), run.data() + run.size());
     exchange::BatchWriter::Size size;
-    for (const Buffer& run : slice.loose) size.add(run.bytes());
-    exchange::BatchWriter batch(type, size);
-    for (const Buffer& run : slice.loose) batch.add(move.block.block, move.access, run.bytes());
+    size.add(records);
+    const exchange::Packing packing = exchange.packing_for(type, records);
+    exchange::BatchWriter batch(type, size, packing);
+    batch.add(move.block.block, move.access, records);
     parcels.push_back({move.to, Parcel::Kind::kRecords, batch.finish()});
     moved.iterations += slice.count;
     moved.iteration_bytes += parcels.back().bytes.size();

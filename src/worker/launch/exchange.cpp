@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "placement/holding.hpp"
+#include "tarn/detail/records.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -100,6 +101,19 @@ std::uint64_t Exchange::block_count(exchange::RecordType type) {
   return fits ? value_groups().count() : 0;
 }
 
+exchange::Packing Exchange::packing_for(exchange::RecordType type, Bytes records) const {
+  exchange::Packing::Head head;
+  if (type.kind != exchange::RecordType::Kind::kValue)
+    head.place_bits = std::popcount(exchange::offset_mask(launch_.array(type.slot)));
+  if (type.is_iteration()) {
+    head.split =
+        detail::IndexCode::of(launch_.pieces()->layout().spec().extents, exchange::kMostHintBits)
+            .spare_bits;
+    head.place_bits = std::min(head.place_bits, head.split);
+  }
+  return {type.words(), head, records};
+}
+
 void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
   constexpr double kGoldenRatio = 0.6180339887498949;
   const exchange::RecordType type = records.type();
@@ -113,7 +127,10 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
     return type.kind == exchange::RecordType::Kind::kValue ? value_groups().home_of(block)
                                                            : home_of(type.slot, block);
   };
-  for (auto& [node, bytes] : routes()->deal(type, records.sort(block_count(type)), home, dither)) {
+  const exchange::RecordSorter::Sorted sorted = records.sort(block_count(type));
+  for (auto& [node, bytes] :
+       routes()->deal(type, sorted, home, dither, packing_for(type, sorted.records()),
+                      launch_.host().self.node)) {
     if (node == launch_.host().self.node) {
       own = std::move(bytes);
       continue;

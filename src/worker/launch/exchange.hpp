@@ -40,6 +40,7 @@ class Exchange {
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
   void send(exchange::RecordSorter& records, Outcome& outcome);
   void send(std::vector<workspace::BlockWrites> writes, Outcome& outcome);
+  exchange::Packing packing_for(exchange::RecordType type, Bytes records) const;
   // Parcels wait until there are enough for large messages, or until flush().
   void post(std::vector<exchange::Parcel> parcels);
   void flush();

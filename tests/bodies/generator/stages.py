@@ -59,7 +59,7 @@ def call(body: Body) -> None:
         body.hash = body.case.new_name("h")
         body.add(f"u64 {body.hash} = {outer};")
         access.column(body, array, index)
-        for statement in body.dice.choice([[], [], [lanes], [write]]):
-            statement(body)
+        if body.dice.chance(0.5):
+            body.dice.choice([lanes, write])(body)
         body.add(f"return {body.hash};")
     body.keep(number(result, U64))
