@@ -42,6 +42,7 @@ enum class Code : std::uint8_t {
   // state.
   kNeedsLibraries = 24,
   kRuledOut = 25,      // A call of this name has been settled as not applied, so none ever will be.
+  kSplit = 27,         // The group has given its blocks to newer ones. Nothing was written.
   kRunsInCaller = 30,  // A serial loop can't be divided among workers. Run it in the program.
 };
 

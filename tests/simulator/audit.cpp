@@ -6,6 +6,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/placement.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::sim {
 
@@ -84,7 +85,7 @@ Routine<> Audit::create_arrays(Caller& caller) {
     GroupId group{};
     while (chosen.size() < workload_.plan.blocks_per_array) {
       if (chosen.empty() || random.chance(0.5)) {
-        group = static_cast<GroupId>(random.below(cluster_.map().groups.size()));
+        group = static_cast<GroupId>(random.below(catalog::first_tier(cluster_.map()).count));
       }
       chosen.insert(block_of(*array, group, random.below(kBlocksPerGroup)));
     }
@@ -144,23 +145,24 @@ bool Audit::replicas_agree() { return run("compare replicas", &Audit::compare_re
 
 Routine<> Audit::compare_replicas(Caller& caller) {
   const auto snapshot = co_await until<store::Snapshot>([&](auto done) {
-    caller.client().snapshot(scope_of(workload_.blocks), {}, std::nullopt, done);
+    caller.client().snapshot(scope_of(workload_.blocks, cluster_.map(), cluster_.map().last_tier()),
+                             {}, std::nullopt, done);
   });
   if (!snapshot.ok()) co_return snapshot.status();
   for (const Block& block : workload_.blocks) {
-    const blocks::Read read{
-        block.group, snapshot->index.at(block.group), block.array, {{block.number, {}}}};
+    const GroupId group = block.group_in(cluster_.map());
+    const blocks::Read read{group, snapshot->index.at(group), block.array, {{block.number, {}}}};
     std::map<NodeId, std::pair<blocks::Stamp, BlockValues>> copies;
     // The map is looked at afresh, as replicas may still be moving to even out the load.
     const auto unread = [&]() -> std::optional<NodeId> {
-      for (const NodeId node : catalog::replicas_of(cluster_.map(), block.group)) {
+      for (const NodeId node : catalog::replicas_of(cluster_.map(), group)) {
         if (!copies.contains(node)) return node;
       }
       return std::nullopt;
     };
     const auto applied_by = [&](NodeId node) -> LogIndex {
       auto* server = cluster_.server(node);
-      return server != nullptr ? server->host().applied_index(block.group) : 0;
+      return server != nullptr ? server->host().applied_index(group) : 0;
     };
     LogIndex latest = 0;
     for (const NodeId node : cluster_.nodes()) latest = std::max(latest, applied_by(node));
@@ -195,7 +197,8 @@ bool Audit::await_blobs_at_most(const std::vector<Block>& blocks) {
       const auto holds = [&](GroupId group) {
         return std::ranges::count(catalog::replicas_of(cluster_.map(), group), node) > 0;
       };
-      const std::uint64_t needed = std::ranges::count_if(blocks, holds, &Block::group);
+      const std::uint64_t needed = std::ranges::count_if(
+          blocks, [&](const Block& block) { return holds(block.group_in(cluster_.map())); });
       const blobs::NodeStatus status = cluster_.server(node)->status().blobs;
       for (const auto& [group, missing] : status.missing) {
         if (!holds(group))

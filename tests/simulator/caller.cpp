@@ -54,6 +54,10 @@ Ledger::Entry Caller::begin(const std::string& what, std::vector<history::Access
 Status Caller::vet(Status status, std::initializer_list<Code> expected) {
   if (status.ok()) return status;
   spdlog::info("{} got fault {}: {}", activity_, number(status.code), status.message);
+  if (status.code == Code::kSplit && !client_.map().splits.firsts.empty()) {
+    ledger_.reach("refused by a group that has split");
+    return status;
+  }
   if (expects_any_fault_ || (removable_ && status.code == Code::kNotFound)) return status;
   if (std::ranges::count(expected, status.code) == 0 &&
       (strict_ || !excused(status.code, workload_.plan))) {
@@ -61,6 +65,11 @@ Status Caller::vet(Status status, std::initializer_list<Code> expected) {
                     status.message);
   }
   return status;
+}
+
+const layout::Layout& Caller::layout() {
+  if (!layout_) layout_.emplace(array_over(client_.map(), "").layout);
+  return *layout_;
 }
 
 Routine<> Caller::connect() {
@@ -136,9 +145,10 @@ Routine<> Caller::element(Kind kind, Block block) {
   if (kind == Kind::kCompareExchange)
     accesses.push_back(history::exchange(cell, op.expected, operand));
   const auto entry =
-      begin(fmt::format("element operation in group {}", number(block.group)), accesses);
+      begin(fmt::format("element operation in group {}", number(block.group_in(client_.map()))),
+            accesses);
   const auto before =
-      co_await until<blocks::Bits>([&](auto done) { client_.element(block.group, op, done); });
+      co_await until<blocks::Bits>([&](auto done) { client_.element_in(layout(), op, done); });
 
   if (before.ok() && kind != Kind::kWrite) {
     accesses.insert(accesses.begin(), history::read(cell, *before));

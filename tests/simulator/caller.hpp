@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/layout/layout.hpp"
 #include "simulator/dataset.hpp"
 #include "simulator/ledger.hpp"
 #include "simulator/plan.hpp"
@@ -69,6 +70,7 @@ class Caller {
  private:
   // A snapshot, with the writes of the transactions that were committed on top of it.
   struct View {
+    catalog::GroupRange tier;
     store::Snapshot snapshot;
     std::map<Block, BlockValues> values;
     std::vector<CallId> own;
@@ -89,6 +91,11 @@ class Caller {
   Ledger::Entry begin(const std::string& what, std::vector<history::Access> accesses = {});
   std::vector<Block> some_blocks();
   Routine<> dawdle();
+  const layout::Layout& layout();  // Of every array that it uses.
+  GroupId group_of(const Block& block, const View& view) const {
+    return block.group_in(client_.map(), view.tier);
+  }
+  void claim(store::Unchanged& claimed, const Block& block, const View& view) const;
   std::uint64_t recent_name();
   static std::string text_of_name(std::uint64_t name);
 
@@ -96,7 +103,7 @@ class Caller {
   Routine<> read_block(Block block, View& view);
   Routine<> validate(const View& view);
   Draft draft_on(View& view);
-  Routine<> send_writes(const Draft& draft, store::Commit& commit);
+  Routine<> send_writes(const Draft& draft, const View& view, store::Commit& commit);
   Routine<> commit_on(View& view, std::optional<CallId> locks, std::optional<std::uint64_t> name);
 
   Workload& workload_;
@@ -111,6 +118,7 @@ class Caller {
   std::map<Block, Cached> cache_;
   std::map<history::Cell, history::Value> last_seen_;
   store::Client& client_;
+  std::optional<layout::Layout> layout_;
   std::optional<Routine<>> routine_;
 };
 

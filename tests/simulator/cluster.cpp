@@ -6,6 +6,7 @@
 #include <array>
 
 #include "store/catalog/placement.hpp"
+#include "store/catalog/planner.hpp"
 
 namespace tarn::sim {
 
@@ -61,7 +62,8 @@ void Cluster::on_map(const catalog::ClusterMap& map) {
                    machines_[number(node)].retired = true;
                  });
   }
-  if (map.groups != map_.groups) ledger_.reach("replica moved");
+  if (map.groups != map_.groups)
+    ledger_.reach(map.groups.size() == map_.groups.size() ? "replica moved" : "groups split");
   map_ = map;
 }
 
@@ -147,6 +149,11 @@ std::string Cluster::ailment() {
     found = ailment_of(GroupId{group}, statuses);
   }
   if (found.empty() && !(map_.moves.empty() && map_.leaving.empty())) return "replicas are moving";
+  const bool misses_node =
+      std::ranges::any_of(map_.catalog, [this](NodeId node) { return lost(node); });
+  if (found.empty() && (!map_.splits.under_way.empty() ||
+                        (plan_.grows() && !misses_node && catalog::children_wanted(map_) > 1)))
+    return "groups are splitting";
   return found;
 }
 

@@ -7,6 +7,7 @@
 #include "simulator/ledger.hpp"
 #include "simulator/plan.hpp"
 #include "simworld/world.hpp"
+#include "store/catalog/tiers.hpp"
 #include "store/client/client.hpp"
 #include "store/server/server.hpp"
 
@@ -25,9 +26,18 @@ class Cluster {
   // The newest that any node has had.
   const catalog::ClusterMap& map() const { return map_; }
 
-  // Whether the node's disk has ever held the blob, though a fault may have destroyed that copy.
+  // Whether the node's disk has ever held the blob, for the group or one that it came of, though a
+  // fault may have destroyed that copy.
   bool has_stored(NodeId node, GroupId group, const BlobId& blob) const {
-    return machines_[number(node)].stored.contains({group, blob});
+    const std::set<storage::BlobKey>& stored = machines_[number(node)].stored;
+    if (stored.contains({group, blob})) return true;
+    for (std::uint32_t forebear = 0; forebear < map_.last_tier().first; ++forebear) {
+      if (catalog::heirs_of(map_, GroupId{forebear}, catalog::tier_of(map_, group))
+              .contains(group) &&
+          stored.contains({GroupId{forebear}, blob}))
+        return true;
+    }
+    return false;
   }
 
   // Adds a machine, which is down and no member yet.

@@ -1,15 +1,23 @@
 #include "simulator/dataset.hpp"
+#include "store/catalog/tiers.hpp"
 
 #include <algorithm>
 
 namespace tarn::sim {
 
+// It doesn't ask the layout, so that the two check each other.
+GroupId Block::group_in(const catalog::ClusterMap& map, catalog::GroupRange tier) const {
+  const catalog::GroupRange heirs = catalog::heirs_of(map, first_group, tier);
+  return static_cast<GroupId>(heirs.first +
+                              number % kBlocksPerGroup * heirs.count / kBlocksPerGroup);
+}
+
 catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name) {
   catalog::ArrayInfo array{.name = std::move(name), .type = kShape.type};
   catalog::LayoutSpec& layout = array.layout;
   layout.groups_per_share = map.groups_per_share;
-  layout.shares = map.groups.size() / map.groups_per_share;
-  layout.extents[3] = map.groups.size() * kBlocksPerGroup * kBlockElements;
+  layout.shares = catalog::first_tier(map).count / map.groups_per_share;
+  layout.extents[3] = catalog::first_tier(map).count * kBlocksPerGroup * kBlockElements;
   layout.block[3] = kBlockElements;
   layout.grid[3] = layout.shares;
   return array;
@@ -19,9 +27,10 @@ Block block_of(const catalog::ArrayInfo& array, GroupId group, BlockNumber which
   return {array.id, BlockNumber{number(group)} * kBlocksPerGroup + which, group};
 }
 
-store::Scope scope_of(const std::vector<Block>& blocks) {
+store::Scope scope_of(const std::vector<Block>& blocks, const catalog::ClusterMap& map,
+                      catalog::GroupRange tier) {
   store::Scope scope;
-  for (const Block& block : blocks) scope[block.array].push_back(block.group);
+  for (const Block& block : blocks) scope[block.array].push_back(block.group_in(map, tier));
   for (auto& [array, groups] : scope) std::ranges::sort(groups);
   return scope;
 }

@@ -22,9 +22,13 @@ using BlockValues = std::array<history::Value, kBlockElements>;
 struct Block {
   ArrayId array{};
   BlockNumber number = 0;
-  GroupId group{};
+  GroupId first_group{};
 
   auto operator<=>(const Block&) const = default;
+  // The group that has it, in that tier or the last.
+  GroupId group_in(const catalog::ClusterMap& map, catalog::GroupRange tier) const;
+  GroupId group_in(const catalog::ClusterMap& map) const { return group_in(map, map.last_tier()); }
+
   // In decimal, it reads as the array, the block and the offset.
   history::Cell cell(std::uint32_t offset) const {
     return tarn::number(array) % catalog::ArrayRuns::kCounted * 1000 + number * 10 + offset;
@@ -42,11 +46,12 @@ inline history::Cell array_name_cell(std::uint32_t name) { return 1 + name; }
 
 inline constexpr std::uint32_t kBlocksPerGroup = 2;
 
-// An array with blocks in each data group, and one of those.
+// An array with blocks in each of the founders' groups, and one of those.
 catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name);
 Block block_of(const catalog::ArrayInfo& array, GroupId group, BlockNumber which = 0);
 
-store::Scope scope_of(const std::vector<Block>& blocks);
+store::Scope scope_of(const std::vector<Block>& blocks, const catalog::ClusterMap& map,
+                      catalog::GroupRange tier);
 // Any whole number of blocks passes, and makes the nodes ask the catalog.
 blocks::HandleLengths lengths_of(const std::vector<Block>& blocks);
 

@@ -93,7 +93,7 @@ bool Drills::start_on_wrong_folders() {
 
   const std::vector<NodeId> everyone = members();
   const std::vector<NodeId> victims =
-      catalog::replicas_of(cluster_.map(), random_.pick(workload_.blocks).group);
+      catalog::replicas_of(cluster_.map(), random_.pick(workload_.blocks).group_in(cluster_.map()));
   std::vector<NodeId> astray = random_.chance(0.5) ? everyone : victims;
   if (random_.chance(0.7)) cluster_.repeat_order();
   Images own;
@@ -138,7 +138,7 @@ Routine<> Drills::keep_reading(Caller& caller) {
 }
 
 bool Drills::fail_during_swap() {
-  const GroupId group = random_.pick(workload_.blocks).group;
+  const GroupId group = random_.pick(workload_.blocks).group_in(cluster_.map());
   const std::vector<NodeId> voters = catalog::replicas_of(cluster_.map(), group);
   const NodeId going = random_.pick(voters);
   catalog::Member heir = cluster_.add_machine();

@@ -55,7 +55,7 @@ bool LossDrill::make_counters() {
   operators_process_ = &world_.start_client("");
   operators_client_ = &cluster_.make_client(*operators_process_);
   if (!ask(&store::Client::connect).ok()) return false;
-  const auto groups = static_cast<std::uint32_t>(cluster_.map().groups.size());
+  const auto groups = catalog::first_tier(cluster_.map()).count;
   for (std::uint32_t group = 0; group < groups; ++group) {
     catalog::ArrayInfo wanted{.name = fmt::format("counter {}", group), .type = kShape.type};
     wanted.layout.extents[3] = wanted.layout.block[3] = kBlockElements;
@@ -98,25 +98,27 @@ Routine<> LossDrill::raise(Caller& caller, std::set<Counter*> counters) {
   store::Client& client = caller.client();
   store::Scope scope;
   for (const Counter* counter : counters)
-    scope[counter->block.array].push_back(counter->block.group);
+    scope[counter->block.array].push_back(counter->block.group_in(cluster_.map()));
   const auto snapshot = co_await until<store::Snapshot>(
       [&](auto done) { client.snapshot(scope, {}, std::nullopt, done); });
   if (!snapshot.ok()) co_return snapshot.status();
 
   store::Commit commit;
-  commit.transaction = client.begin(random_.pick(counters_).block.group);
+  commit.transaction = client.begin(random_.pick(counters_).block.group_in(cluster_.map()));
   commit.reads.since = snapshot->index;
   BlockValues values;
   values.fill(++last_value_);
   for (const Counter* counter : counters) {
     const Block& block = counter->block;
-    const BlobId blob{commit.transaction.id, number(block.group)};
+    const BlobId blob{commit.transaction.id, number(block.group_in(cluster_.map()))};
     const auto uploaded = co_await until([&](auto done) {
-      client.upload(block.group, blob, encode(values), storage::Sequel::kNone, done);
+      client.upload(block.group_in(cluster_.map()), blob, encode(values), storage::Sequel::kNone,
+                    done);
     });
     if (!uploaded.ok()) co_return uploaded.status();
     commit.reads.blocks[block.array].add(block.number);
-    commit.staged[block.group].writes.push_back({block.array, kShape, {{block.number, blob}}});
+    commit.staged[block.group_in(cluster_.map())].writes.push_back(
+        {block.array, kShape, {{block.number, blob}}});
   }
   const auto committed = co_await until([&](auto done) { client.commit(std::move(commit), done); });
   if (!committed.ok()) co_return committed.status();
@@ -139,7 +141,7 @@ Routine<> LossDrill::keep_reading(Caller& caller) {
     const Counter& counter = counters_[random_.below(counters_.size())];
     const history::Value saved = counter.saved;
     const auto read = co_await until<blocks::Bits>([&](auto done) {
-      caller.client().element(counter.block.group, read_of(counter.block), done);
+      caller.client().element(counter.block.group_in(cluster_.map()), read_of(counter.block), done);
     });
     check_read(counter, saved, read);
     (void)co_await sleep(caller.process(), 10ms);
@@ -210,7 +212,7 @@ bool LossDrill::give_up_lost_blocks() {
       *operators_process_,
       [this](GroupId group) { return catalog::holders_of(cluster_.map(), group); }, kTimeToResume);
   const Duration limit = world_.now() + kTimeToResume;
-  for (std::uint32_t group = 0; group < counters_.size() && !ledger_.violation();) {
+  for (std::uint32_t group = 0; group < cluster_.map().groups.size() && !ledger_.violation();) {
     const auto reply = world_.await<blocks::GiveUpLost::Reply>(
         [&](auto done) { router.call(blocks::GiveUpLost{GroupId{group}}, done); });
     const Status status = reply.ok() ? reply->hindrance : reply.status();
@@ -235,7 +237,8 @@ bool LossDrill::check_doubts() {
     const auto array = ask<catalog::ArrayInfo>(&store::Client::open, counter.name);
     if (!array.ok()) return false;
     const bool is_in_doubt = array->doubt.exists();
-    const bool went_back = catalog_went_back || has_gone_back(counter.block.group);
+    const bool went_back =
+        catalog_went_back || has_gone_back(counter.block.group_in(cluster_.map()));
     ledger_.reach(went_back     ? "array in doubt"
                   : is_in_doubt ? "array in doubt for a lost decision"
                                 : "array beside a loss");
@@ -243,7 +246,8 @@ bool LossDrill::check_doubts() {
     if (catalog_went_back && !array->shares.empty())
       ledger_.violate("a share has outlived the catalog's loss");
     const auto read = world_.await<blocks::Bits>([&](auto done) {
-      operators_client_->element(counter.block.group, read_of(counter.block), done);
+      operators_client_->element(counter.block.group_in(cluster_.map()), read_of(counter.block),
+                                 done);
     });
     check_read(counter, counter.saved, read);
     if (read.code() != (is_in_doubt ? Code::kDenied : Code::kOk))
@@ -263,8 +267,9 @@ bool LossDrill::accept_arrays() {
     return false;
   for (const Counter& counter : counters_) {
     const Block& block = counter.block;
-    check_read(counter, counter.saved,
-               ask<blocks::Bits>(&store::Client::element, block.group, read_of(block)));
+    check_read(
+        counter, counter.saved,
+        ask<blocks::Bits>(&store::Client::element, block.group_in(cluster_.map()), read_of(block)));
     if (!ask<bool>(&store::Client::remove, counter.name).ok()) return false;
   }
   return !ledger_.violation();

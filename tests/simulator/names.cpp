@@ -78,7 +78,7 @@ Routine<> Caller::create_array(std::uint32_t name) {
   // Gives the array a blob to be collected with it. Anybody may remove it meanwhile.
   ledger_.reach("array created");
   std::vector<Block> blocks;
-  blocks.push_back(block_of(*array, random_.pick(workload_.blocks).group));
+  blocks.push_back(block_of(*array, random_.pick(workload_.blocks).first_group));
   removable_ = true;
   const Status status = co_await transact(Work::kTransaction, blocks);
   removable_ = false;

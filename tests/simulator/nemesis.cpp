@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/split.hpp"
 #include "store/catalog/protocol.hpp"
 
 namespace tarn::sim {
@@ -15,6 +16,10 @@ namespace {
 constexpr std::chrono::seconds kLargestClockError = 50h;
 
 constexpr std::size_t kMostNodesAdded = 2;
+
+bool is_part_of_split(net::Method method) {
+  return method == blocks::Divide::kMethod || method == blocks::ReadLayouts::kMethod;
+}
 
 bool is_part_of_commit(net::Method method) {
   return method == blocks::Prepare::kMethod || method == blocks::Decide::kMethod ||
@@ -33,6 +38,8 @@ Nemesis::Nemesis(Workload& workload, Cluster& cluster)
 void Nemesis::start() {
   start_callers();
   if (!plan_.faults.empty()) strike_again();
+  for (auto left = plan_.grows() ? random_.between(1, 2) : 0; left > 0; --left)
+    world_.after(random_.between(0s, plan_.length * 3 / 4), [this] { grow(); });
 }
 
 void Nemesis::heal() {
@@ -55,6 +62,7 @@ void Nemesis::strike_again() {
 }
 
 void Nemesis::strike(Fault fault) {
+  was_calm_at_growth_ = false;
   workload_.ledger.reach("fault: " + name_of(fault));
   const NodeId node = loses_data(fault) ? plan_.fragile : choose_victim();
   spdlog::info("FAULT: {} (node {})", name_of(fault), number(node));
@@ -239,7 +247,34 @@ void Nemesis::change_members() {
   if ((change.add || !plan_.has(Fault::kLostNode)) && random_.chance(0.6)) {
     change.drain = random_.pick(cluster_.map().members).id;
   }
-  if (!change.add && !change.drain) return;
+  if (change.add || change.drain) ask_for(change);
+}
+
+void Nemesis::grow() {
+  const bool is_calm = undos_.empty() && cluster_.ailment().empty();
+  if (healed_ || cluster_.nodes().size() >= plan_.nodes + kMostNodesAdded) return;
+  if (plan_.gentle && !is_calm) return world_.after(200ms, [this] { grow(); });
+  was_calm_at_growth_ = is_calm;
+  const catalog::Member added = cluster_.add_machine();
+  spdlog::info("node {} is added", number(added.id));
+  cluster_.start(added.id);
+  ask_for({.add = added});
+  if (!plan_.faults.empty()) split_messages_before_fault_ = random_.below(16);
+}
+
+// A split takes a few messages and syncs, and the fault comes after any of them.
+void Nemesis::strike_in_mid_split(NodeId node) {
+  if (healed_ || (plan_.gentle && !was_calm_at_growth_)) return;
+  was_calm_at_growth_ = false;
+  workload_.ledger.reach("fault in mid-split");
+  if (!plan_.gentle && random_.chance(0.3)) split_messages_before_fault_ = random_.below(4);
+  if (plan_.has(Fault::kRolledBackDisk)) backups_.push_back(cluster_.disk(plan_.fragile).image());
+  if (random_.chance(0.5)) return strike(random_.pick(plan_.faults));
+  spdlog::info("FAULT: crash in mid-split (node {})", number(node));
+  strike_node(Fault::kCrash, random_.chance(0.6) ? node : choose_victim());
+}
+
+void Nemesis::ask_for(const catalog::ChangeMembers& change) {
   Process& process = world_.start_client("");
   auto& client = cluster_.make_client(process);
   client.connect([&client, change](const Result<Nothing>& connected) {
@@ -250,6 +285,12 @@ void Nemesis::change_members() {
 }
 
 void Nemesis::on_request(Process& sender, const net::Request& request) {
+  if (split_messages_before_fault_ && is_part_of_split(request.method) &&
+      (*split_messages_before_fault_)-- == 0) {
+    split_messages_before_fault_.reset();
+    world_.after(random_.between(0s, 6 * (plan_.latency + plan_.disk_delay)),
+                 [this, node = request.to.node] { strike_in_mid_split(node); });
+  }
   if (!commit_messages_before_kill_ || healed_ || !is_part_of_commit(request.method)) return;
   if ((*commit_messages_before_kill_)-- > 0) return;
   commit_messages_before_kill_.reset();
@@ -261,7 +302,9 @@ NodeId Nemesis::choose_victim() {
   const NodeId node = random_.pick(cluster_.nodes());
   const server::Server* const server = cluster_.server(node);
   if (server == nullptr || random_.chance(0.5)) return node;
-  return server->host().leader_of(random_.pick(workload_.blocks).group).value_or(node);
+  return server->host()
+      .leader_of(random_.pick(workload_.blocks).group_in(cluster_.map()))
+      .value_or(node);
 }
 
 Site Nemesis::choose_site() {

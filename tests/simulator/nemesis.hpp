@@ -35,6 +35,9 @@ class Nemesis {
   void strike_network(Fault fault, NodeId node);
   void strike_caller(Fault fault);
   void change_members();
+  void grow();
+  void strike_in_mid_split(NodeId node);
+  void ask_for(const catalog::ChangeMembers& change);
   void put_to_sleep(NodeId node);
   // Gives the task that mends them.
   Task cut(const Links& links);
@@ -60,6 +63,8 @@ class Nemesis {
   std::uint64_t undos_made_ = 0;
   std::vector<Disk::Image> backups_;  // Of the fragile node.
   std::optional<std::uint64_t> commit_messages_before_kill_;
+  std::optional<std::uint64_t> split_messages_before_fault_;
+  bool was_calm_at_growth_ = false;  // And no fault has struck since.
   bool healed_ = false;
 };
 

@@ -124,6 +124,8 @@ Plan make_plan(Random& random) {
   }
   plan.replaces_disks = !plan.gentle && random.chance(0.12);
   if (plan.replaces_disks) std::erase_if(plan.faults, loses_data);
+  plan.server.catalog.split_after.reset();
+  if (random.chance(0.3)) plan.server.catalog.split_after = random.between(0ms, 500ms);
   return plan;
 }
 
@@ -137,6 +139,7 @@ std::string describe(const Plan& plan) {
       duration_cast<std::chrono::seconds>(plan.server.catalog.repair_after),
       duration_cast<std::chrono::seconds>(plan.length), plan.gentle ? "gentle" : "harsh");
   for (const Fault fault : plan.faults) text += fmt::format(" {};", name_of(fault));
+  if (plan.grows()) text += " growth;";
   if (plan.replaces_disks) text += " disks replaced in turn;";
   return text;
 }

@@ -79,6 +79,8 @@ struct Plan {
   store::ClientOptions client;
 
   bool has(Fault fault) const;
+  // Whether nodes are added beside the faults, and groups split.
+  bool grows() const { return server.catalog.split_after.has_value(); }
   // Whether an hour is one tick, so that sessions expire within the run.
   bool has_short_hours() const { return server.blocks.ticks_per_hour == 1; }
   bool lets_sessions_expire() const { return has_short_hours() || has(Fault::kWallClockJump); }

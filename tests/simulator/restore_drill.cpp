@@ -101,9 +101,11 @@ bool RestoreDrill::leave_a_future() {
                                   .operand = UINT64_MAX / 3,
                                   .handle = {kBlockElements}};
     if (status.ok())
-      status =
-          world_.await<blocks::Bits>([&](auto done) { client.element(block.group, write, done); })
-              .status();
+      status = world_
+                   .await<blocks::Bits>([&](auto done) {
+                     client.element(block.group_in(cluster_.map()), write, done);
+                   })
+                   .status();
   }
   for (std::uint64_t left = random_.below(3); left > 0 && status.ok(); --left) {
     const catalog::Member added = cluster_.add_machine();

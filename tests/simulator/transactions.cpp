@@ -22,18 +22,19 @@ blocks::Patch padded(blocks::Patch patch) {
   return patch;
 }
 
-void claim(store::Unchanged& claimed, const Block& block, const store::Snapshot& snapshot) {
-  claimed.since[block.group] = snapshot.index.at(block.group);
+}  // namespace
+
+void Caller::claim(store::Unchanged& claimed, const Block& block, const View& view) const {
+  claimed.since[group_of(block, view)] = view.snapshot.index.at(group_of(block, view));
   claimed.blocks[block.array].add(block.number);
 }
-
-}  // namespace
 
 Routine<> Caller::observe(const std::vector<Block>& blocks, std::optional<CallId> locks,
                           View& view) {
   const auto entry = begin("snapshot");
-  auto snapshot = co_await until<store::Snapshot>(
-      [&](auto done) { client_.snapshot(scope_of(blocks), lengths_of(blocks), locks, done); });
+  auto snapshot = co_await until<store::Snapshot>([&](auto done) {
+    client_.snapshot(scope_of(blocks, client_.map(), view.tier), lengths_of(blocks), locks, done);
+  });
   if (random_.chance(0.3)) client_.announce_snapshots();
   ledger_.end(entry, snapshot.status());
   if (!snapshot.ok()) co_return vet(snapshot.status());
@@ -52,10 +53,11 @@ Routine<> Caller::read_block(Block block, View& view) {
   std::vector<blocks::BlockWanted> wanted(1);
   wanted[0].block = block.number;
   if (cache_.contains(block) && random_.chance(0.5)) wanted[0].held = cache_[block].stamp;
-  const LogIndex at = view.snapshot.index.at(block.group);
-  activity_ = fmt::format("caller {}'s read of group {} at {}", number_, number(block.group), at);
+  const LogIndex at = view.snapshot.index.at(group_of(block, view));
+  activity_ =
+      fmt::format("caller {}'s read of group {} at {}", number_, number(group_of(block, view)), at);
   const auto reply = co_await until<std::vector<blocks::BlockContents>>(
-      [&](auto done) { client_.read(block.group, at, block.array, wanted, done); });
+      [&](auto done) { client_.read_in(layout(), at, block.array, wanted[0], done); });
   // A loop starts again from a new snapshot, so its user sees no error.
   const Code tolerated = workload_.plan.faults.empty() ? Code::kOk : Code::kSnapshotLost;
   if (!reply.ok()) co_return vet(reply.status(), {tolerated});
@@ -70,6 +72,7 @@ Routine<> Caller::read_block(Block block, View& view) {
     cache_[block] = {contents.stamp, *values};
   }
   view.values[block] = cache_[block].values;
+  if (view.tier != client_.map().last_tier()) ledger_.reach("snapshot read across a split");
   spdlog::info("{} gave stamp {}", activity_, store::text_of(contents.stamp));
   co_return Status{};
 }
@@ -78,7 +81,7 @@ Routine<> Caller::validate(const View& view) {
   store::Unchanged claimed;
   std::vector<history::Access> accesses;
   for (const auto& [block, values] : view.values) {
-    claim(claimed, block, view.snapshot);
+    claim(claimed, block, view);
     append_reads(accesses, block, values);
   }
   const auto entry = begin("validation", accesses);
@@ -88,8 +91,10 @@ Routine<> Caller::validate(const View& view) {
 }
 
 Routine<> Caller::read_all(std::vector<Block> blocks) {
-  View view;
+  View view{client_.map().last_tier()};
   const Status status = co_await observe(blocks, std::nullopt, view);
+  if (status.code == Code::kSplit && view.tier != client_.map().last_tier())
+    co_return co_await read_all(blocks);
   if (!status.ok() || random_.chance(0.8)) co_return status;
   co_return co_await validate(view);
 }
@@ -123,7 +128,7 @@ Caller::Draft Caller::draft_on(View& view) {
   return draft;
 }
 
-Routine<> Caller::send_writes(const Draft& draft, store::Commit& commit) {
+Routine<> Caller::send_writes(const Draft& draft, const View& view, store::Commit& commit) {
   const CallId id = commit.transaction.id;
   std::map<GroupId, std::vector<blocks::ArrayWrites>> writes;
   std::uint64_t blobs = 0;
@@ -131,15 +136,16 @@ Routine<> Caller::send_writes(const Draft& draft, store::Commit& commit) {
     const Block& block = replaced.first;
     const BlobId blob{id, blobs++};
     const auto sequel = blobs % 2 == 0 ? storage::Sequel::kMoreSoon : storage::Sequel::kNone;
-    activity_ = fmt::format("caller {}'s upload to group {}", number_, number(block.group));
+    activity_ =
+        fmt::format("caller {}'s upload to group {}", number_, number(group_of(block, view)));
     const auto uploaded = co_await until([&](auto done) {
-      client_.upload(block.group, blob, encode(replaced.second), sequel, done);
+      client_.upload(group_of(block, view), blob, encode(replaced.second), sequel, done);
     });
     if (!uploaded.ok()) co_return vet(uploaded.status());
-    writes[block.group].push_back({block.array, kShape, {{block.number, blob}}, {}});
+    writes[group_of(block, view)].push_back({block.array, kShape, {{block.number, blob}}, {}});
   }
   for (const auto& [block, patch] : draft.patched) {
-    writes[block.group].push_back(
+    writes[group_of(block, view)].push_back(
         {block.array, kShape, {}, {{block.number, random_.chance(0.02) ? padded(patch) : patch}}});
   }
   for (auto& in_group : writes) {
@@ -156,13 +162,13 @@ Routine<> Caller::commit_on(View& view, std::optional<CallId> locks,
                             std::optional<std::uint64_t> name) {
   Draft draft = draft_on(view);
   store::Commit commit;
-  commit.transaction =
-      client_.begin(random_.pick(view.values).first.group, name ? text_of_name(*name) : "");
+  commit.transaction = client_.begin(group_of(random_.pick(view.values).first, view),
+                                     name ? text_of_name(*name) : "");
   commit.locks = locks;
   commit.lengths = lengths_of(workload_.blocks);
   commit.reads.own = view.own;
-  for (const Block& block : draft.read) claim(commit.reads, block, view.snapshot);
-  const Status sent = co_await send_writes(draft, commit);
+  for (const Block& block : draft.read) claim(commit.reads, block, view);
+  const Status sent = co_await send_writes(draft, view, commit);
   if (!sent.ok()) co_return sent;
   if (random_.chance(0.03)) co_return fault(Code::kBodyFailed, "the loop threw");
 
@@ -199,13 +205,14 @@ Routine<> Caller::commit_on(View& view, std::optional<CallId> locks,
 }
 
 Routine<> Caller::transact(Work kind, std::vector<Block> blocks) {
+  View view{client_.map().last_tier()};
   store::Locks locks;
   std::optional<CallId> lock_id;
   const bool overlapped = kind == Work::kOverlappedTransactions;
   if (kind == Work::kLockedTransaction || (overlapped && random_.chance(0.3))) {
     activity_ = fmt::format("caller {}'s lock", number_);
-    auto locked =
-        co_await until<store::Locks>([&](auto done) { client_.lock(scope_of(blocks), done); });
+    auto locked = co_await until<store::Locks>(
+        [&](auto done) { client_.lock(scope_of(blocks, client_.map(), view.tier), done); });
     if (!locked.ok()) co_return vet(locked.status());
     locks = std::move(*locked);
     lock_id = locks.id;
@@ -217,7 +224,6 @@ Routine<> Caller::transact(Work kind, std::vector<Block> blocks) {
     name = random_.chance(0.6) ? workload_.call_names_used++ : recent_name();
   }
 
-  View view;
   Status status = co_await observe(blocks, lock_id, view);
   auto left = overlapped ? random_.between(2, 3) : 1;
   for (; left > 0 && status.ok(); --left) status = co_await commit_on(view, lock_id, name);

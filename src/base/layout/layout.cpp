@@ -3,8 +3,35 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdint>
 
 namespace tarn::layout {
+
+std::optional<catalog::LayoutSpec> reaching(catalog::LayoutSpec spec, BlockNumber block) {
+  const auto product = [](const Point4& sides) {
+    double all = 1;
+    for (const Index side : sides) all *= static_cast<double>(std::max<Index>(side, 1));
+    return all;
+  };
+  const catalog::Deal& deal = spec.deal;
+  const double in_round = static_cast<double>(deal.run) * spec.shares;
+  const auto groups = static_cast<double>(spec.group_count());
+  if (std::max({product(spec.block), product(spec.grid), product(deal.cell), product(deal.brick),
+                groups, static_cast<double>(block)}) >= 0x1p32 ||
+      std::max({product(spec.extents), product(deal.cells) * groups, in_round}) >= 0x1p61)
+    return std::nullopt;
+  if (deal.exists()) {
+    const Index thickness = spec.block[kMaxRank - spec.rank];
+    const Index length = spec.length();
+    spec.set_length(thickness);
+    const std::uint64_t in_slab = Layout(spec).block_count();
+    if (in_slab == 0 || static_cast<double>(block) * static_cast<double>(thickness) >= 0x1p61)
+      return std::nullopt;
+    spec.set_length(std::max(length, static_cast<Index>(block / in_slab + 1) * thickness));
+  }
+  const std::uint64_t blocks = Layout(spec).block_count();
+  return block < blocks && blocks <= UINT32_MAX ? std::optional(spec) : std::nullopt;
+}
 
 Layout::Layout(const catalog::LayoutSpec& spec) : spec_(spec) {
   Index block_stride = 1;
@@ -104,7 +131,8 @@ Lattice Layout::blocks_of_share(const Point4& share) const {
 
 GroupId Layout::group_of(BlockNumber block) const {
   const Point4 at = coordinates_of(block);
-  return dealer_ ? dealer_->group_of(at) : group_in_grid(at);
+  const GroupId in_tier = dealer_ ? dealer_->group_of(at) : group_in_grid(at);
+  return GroupId{spec_.tier.first + number(in_tier)};
 }
 
 // A share's blocks go to its groups in equal row-major runs.
@@ -142,6 +170,8 @@ std::vector<detail::Stretch> Layout::blocks_of(GroupId group) const {
 
 std::vector<detail::Stretch> Layout::blocks_of(GroupId group, Index first_round,
                                                Index end_round) const {
+  if (number(group) < spec_.tier.first) return {};
+  group = GroupId{number(group) - spec_.tier.first};
   if (!dealer_) {
     const detail::Stretch blocks = blocks_in_grid(group);
     return blocks.count > 0 ? std::vector{blocks} : std::vector<detail::Stretch>{};
@@ -203,10 +233,10 @@ Point4 Layout::box_extents() const {
 }
 
 std::vector<GroupId> Layout::groups() const {
-  if (dealer_) return dealer_->groups();
-  std::vector<GroupId> groups;
-  for (std::uint32_t group = 0; group < spec_.shares * spec_.groups_per_share; ++group)
+  std::vector<GroupId> groups = dealer_ ? dealer_->groups() : std::vector<GroupId>{};
+  for (std::uint32_t group = 0; !dealer_ && group < spec_.group_count(); ++group)
     if (blocks_in_grid(GroupId{group}).count > 0) groups.push_back(GroupId{group});
+  for (GroupId& group : groups) group = GroupId{spec_.tier.first + number(group)};
   return groups;
 }
 

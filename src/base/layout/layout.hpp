@@ -42,6 +42,11 @@ Result<catalog::LayoutSpec> plan_loop(const detail::AnyDomain& domain, std::uint
 // kInvalid if it can't grow, or not so far.
 Result<catalog::LayoutSpec> extended(catalog::LayoutSpec spec, Index count);
 
+// The layout, grown if it must be and can, so that it has this block. Empty if it has no such
+// block, or its numbers are too large to work with, as those of a layout that a caller made up may
+// be.
+std::optional<catalog::LayoutSpec> reaching(catalog::LayoutSpec spec, BlockNumber block);
+
 class Layout {
  public:
   explicit Layout(const catalog::LayoutSpec& spec);

@@ -246,9 +246,11 @@ LayoutSpec with_own_deal(LayoutSpec spec) {
 }
 
 std::optional<LayoutSpec> with_deal_of(LayoutSpec spec, const LayoutSpec& other) {
-  if (!other.deal.exists() || other.shares != spec.shares ||
-      product(other.deal.cells) < other.shares)
+  // One that has fewer shares is from before the groups split, and has been cut finer with them.
+  if (!other.deal.exists() || spec.shares % other.shares != 0 ||
+      product(other.deal.cells) < spec.shares)
     return std::nullopt;
+  spec.shares = other.shares;
   const auto theirs = match_axes(spec, other);
   if (!theirs) return std::nullopt;
   spec.deal = {.run = other.deal.run};

@@ -25,8 +25,9 @@ std::pair<loops::Arrays::Pointer, loops::Reach> reach_of(const char* what, detai
     throw Error(fmt::format("{} on \"{}\" was given {} values for a box of {}", what,
                             array->spec.name, bytes / array->element_size, count));
   std::set<GroupId> groups;
+  const loops::Arrays::Pointer placed = library::program(what).in_last_tier(array);
   for (const BlockNumber block : array->layout.blocks_in(box))
-    groups.insert(array->layout.group_of(block));
+    groups.insert(placed->layout.group_of(block));
   return {array, {slot, std::move(groups)}};
 }
 
@@ -52,9 +53,11 @@ int owner_of(const AnyDomain& domain, const Point4& index) {
   if (!layout.contains(index))
     throw Error(fmt::format("index {} is outside a domain of extents {}", layout.text_of(index),
                             layout.text_of(domain.extents)));
-  const GroupId group = layout.group_of(layout.place_of(index).block);
-  return static_cast<int>(*program.connection->ask<NodeId>(
-      [&](store::Client& store, const auto& done) { done(store.leader_of(group)); }));
+  const BlockNumber block = layout.place_of(index).block;
+  return static_cast<int>(
+      *program.connection->ask<NodeId>([&](store::Client& store, const auto& done) {
+        done(store.leader_of(store.group_of(layout, block)));
+      }));
 }
 
 std::size_t count_in(Slot slot, const Box<kMaxRank>& box) {

@@ -32,7 +32,7 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
                       blocks::ElementOp op) {
   const auto ask = [&] {
     return program.connection->ask<Bits>([&](store::Client& store, auto done) {
-      store.element(array.layout.group_of(op.block), op, std::move(done));
+      store.element_in(array.layout, op, std::move(done));
     });
   };
   if (op.kind != Kind::kFetchAdd || !workspace::is_float(array.spec.type) ||
@@ -72,7 +72,7 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
   }
   loops::OpenStep* step = library::open_step();
   const Result<Bits> before = step != nullptr ? in_step(*step, array, place, op, needs_value)
-                                              : in_store(program, *array, op);
+                                              : in_store(program, *program.in_last_tier(array), op);
   if (!before.ok())
     library::raise(
         fmt::format("{} of \"{}\"{}", what, array->spec.name, array->layout.text_of(index)),

@@ -24,8 +24,10 @@ std::vector<worker::Partial> run_alone(const std::string& what, loops::Program& 
   if (!program.serial_kernels.has(loop.first)) reach.groups = program.footprints.guess(loop);
   const Time began = program.connection->loop().now();
   const auto note_run = [&](loops::OpenStep&, const worker::Outcome& outcome) {
-    program.footprints.note_run(loop, outcome, program.arrays.census(),
-                                program.connection->loop().now() - began);
+    program.footprints.note_run(
+        loop, outcome,
+        program.arrays.in_last_tier(program.arrays.census(), *program.connection->map()),
+        program.connection->loop().now() - began);
     return Status{};
   };
   return run(what, program, reach, {operation, note_run});
@@ -93,7 +95,8 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
   const loops::Arrays::Pointer array = library::array_in(program, anchor.slot);
   if (!array->layout.contains(anchor.index))
     library::raise(what, {Code::kInvalid, array->out_of_bounds(anchor.index)});
-  const GroupId group = array->layout.group_of(array->layout.place_of(anchor.index).block);
+  const GroupId group =
+      program.in_last_tier(array)->layout.group_of(array->layout.place_of(anchor.index).block);
   const loops::Operation operation{loops::Operation::Call{group, array->shape.bytes()},
                                    job_for(kernel, std::move(packed))};
   return std::move(run(what, program, {.groups = std::set{group}}, {operation}).at(0).bytes);

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "store/catalog/tiers.hpp"
 #include "worker/workspace/array.hpp"
 
 namespace tarn::loops {
@@ -77,6 +78,7 @@ class Arrays {
     const auto is_it = [&](const auto& entry) { return entry.second->spec.id == id; };
     std::erase_if(live_, is_it);
     std::erase_if(private_, is_it);
+    std::erase_if(in_last_tier_, is_it);
   }
 
   // Null for the handle of an array that is gone.
@@ -95,15 +97,40 @@ class Arrays {
     return array ? array : with_id(id);
   }
 
+  // The same array, with its blocks in the groups that have them by this map. Those that the other
+  // members give have their layouts as the catalog stores them.
+  Pointer in_last_tier(const Pointer& array, const catalog::ClusterMap& map) {
+    const std::uint32_t first = map.last_tier().first;
+    if (array->spec.layout.tier.first >= first) return array;
+    const std::lock_guard lock(mutex_);
+    Pointer& known = in_last_tier_[array->spec.id];
+    if (known && known->spec.slot == array->spec.slot && known->spec.layout.tier.first == first &&
+        known->stored_length == array->stored_length)
+      return known;
+    workspace::ArraySpec spec = array->spec;
+    spec.layout = catalog::in_last_tier(map, spec.layout);
+    const auto made = std::make_shared<KnownArray>(std::move(spec));
+    made->stored_length = array->stored_length;
+    return known = made;
+  }
+
   struct Census {
     std::map<Slot, Pointer> live;
     Slot slots = 0;                 // More than any handle's.
     std::uint64_t most_blocks = 0;  // In any array, live or not.
+    catalog::GroupRange tier{};     // That the arrays' layouts are in, if it is not the first.
   };
   Census census() const {
     const std::lock_guard lock(mutex_);
     return {visible(), slots_, most_blocks_};
   }
+  Census in_last_tier(Census census, const catalog::ClusterMap& map) {
+    if (map.splits.firsts.empty()) return census;
+    for (auto& [slot, array] : census.live) array = in_last_tier(array, map);
+    census.tier = map.last_tier();
+    return census;
+  }
+
   // Of the live arrays, oldest first.
   std::vector<catalog::LayoutSpec> layouts() const {
     const std::lock_guard lock(mutex_);
@@ -149,6 +176,7 @@ class Arrays {
   mutable std::mutex mutex_;
   std::map<Slot, Pointer> live_;
   std::map<std::pair<std::thread::id, ArrayId>, Pointer> private_;
+  std::map<ArrayId, Pointer> in_last_tier_;
   Slot slots_ = detail::kNoSlot + 1;
   std::uint64_t most_blocks_ = 0;
 };

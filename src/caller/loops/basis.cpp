@@ -5,12 +5,19 @@
 namespace tarn::loops {
 namespace {
 
-store::Scope scope_of(const Arrays::Census& arrays, const Reach& reach) {
+store::Scope scope_of(const Arrays::Census& arrays, const Reach& reach,
+                      const catalog::ClusterMap& map) {
+  std::set<GroupId> heirs;  // Of those that have split since the reach was worked out.
+  for (const GroupId group : reach.groups.value_or(std::set<GroupId>{})) {
+    const catalog::GroupRange range = catalog::heirs_of(map, group);
+    for (std::uint32_t heir = range.first; range.count > 1 && heir < range.end(); ++heir)
+      heirs.insert(GroupId{heir});
+  }
   store::Scope scope;
   for (const auto& [slot, array] : arrays.live) {
     std::vector<GroupId> groups;
     std::ranges::copy_if(array->groups, std::back_inserter(groups), [&](GroupId group) {
-      return !reach.groups || reach.groups->contains(group);
+      return !reach.groups || reach.groups->contains(group) || heirs.contains(group);
     });
     if (!groups.empty()) scope[array->spec.id] = std::move(groups);
   }
@@ -139,8 +146,11 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
              refused.contains(entry.second->spec.id);
     });
     if (!refused.empty()) basis.refusal = refused.begin()->second;
-    const store::Scope scope = scope_of(basis.arrays, reach);
+    const auto map = program.connection->map();
+    basis.arrays = program.arrays.in_last_tier(std::move(basis.arrays), *map);
+    const store::Scope scope = scope_of(basis.arrays, reach, *map);
     Result<Basis> taken = try_basis(program, scope, locked, basis, lasting);
+    if (taken.code() == Code::kSplit) continue;
     if (taken.status().reason == Reason::kUnknownArray && reach.fixed.empty() &&
         forget_unknown(program, scope))
       continue;

@@ -6,8 +6,10 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
                        const Step& step, std::uint32_t after, CallId& committed) {
   const worker::Outcome& effects = step.log.effects();
   Connection& connection = *program.connection;
-  const std::set<GroupId>& groups = effects.groups_written;
   const auto early = worker_group.transactions().take(step);
+  std::set<GroupId> groups = effects.groups_written;
+  // A step that was replayed after a split has written the same blocks in two tiers.
+  groups.erase(groups.begin(), groups.lower_bound(GroupId{basis.arrays.tier.first}));
   if (groups.empty() && step.name.empty()) return {.status = basis.validate(program, effects.read)};
 
   const GroupId home =

@@ -28,7 +28,16 @@ std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog:
   program.workers.avoid_full_disks();
   std::vector<NodeId> members(map.members.size());
   std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
-  return placement::choose_homes(leaders, map.groups, members, speeds_in(program));
+  // A workspace is on one tier of groups.
+  std::vector<NodeId> homes;
+  while (homes.size() < leaders.size()) {
+    const auto [first, count] = catalog::tier_of(map, static_cast<GroupId>(homes.size()));
+    std::ranges::copy(placement::choose_homes(std::span(leaders).subspan(first, count),
+                                              std::span(map.groups).subspan(first, count), members,
+                                              speeds_in(program)),
+                      std::back_inserter(homes));
+  }
+  return homes;
 }
 
 // A workspace of one group, as a single call has, can be at home anywhere.
@@ -69,15 +78,17 @@ std::vector<NodeId> choose_homes(Program& program, const catalog::ClusterMap& ma
 
 bool can_improve_on(const std::vector<NodeId>& present, Program& program,
                     const catalog::ClusterMap& map, const std::vector<NodeId>& leaders) {
-  const auto count = [](const std::vector<NodeId>& nodes) {
+  const auto count = [](std::span<const NodeId> nodes) {
     return std::set(nodes.begin(), nodes.end()).size();
   };
-  if (leaders.size() != present.size()) return false;
+  if (leaders.size() != present.size() || leaders.size() != map.groups.size()) return false;
   const exact::OwnArithmetic own_arithmetic;
   const std::vector<NodeId> homes = homes_for(leaders, map, program);
   const placement::SpeedOf speed_of = speeds_in(program);
-  return count(homes) > count(present) ||
-         placement::time_on(homes, speed_of) < placement::time_on(present, speed_of);
+  const auto now = std::span(present).subspan(map.last_tier().first);
+  const auto next = std::span(homes).subspan(map.last_tier().first);
+  return count(next) > count(now) ||
+         placement::time_on(next, speed_of) < placement::time_on(now, speed_of);
 }
 
 // A call that fetches runs on the caller's machine, where there is a node on it.

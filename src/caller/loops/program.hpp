@@ -35,6 +35,9 @@ struct Program {
   // What one step may keep in the caller: half of this machine's memory, and no more than all the
   // workers have together.
   std::size_t most_kept_bytes() const;
+  Arrays::Pointer in_last_tier(const Arrays::Pointer& array) {
+    return arrays.in_last_tier(array, *connection->map());
+  }
 
   // Blocks that were just replaced or removed stay on disk for a few seconds, so a write that finds
   // the disks full is worth one more try after that.

@@ -14,7 +14,7 @@ using worker::Outcome;
 // Adds its runners to the set. With `on_one_node` it has only one.
 worker::Loop place(WorkerGroup& workers, const Operation::Loop& given, bool on_one_node,
                    std::set<NodeId>& runners) {
-  worker::Loop loop{.layout = given.layout, .stencil = given.stencil};
+  worker::Loop loop{.layout = workers.in_tier(given.layout), .stencil = given.stencil};
   const auto groups = layout::Layout(loop.layout).groups();
   for (const GroupId group : groups)
     runners.insert(
@@ -95,7 +95,8 @@ Outcome run_job(WorkerGroup& workers, const Operation& operation, std::uint32_t 
 
 bool may_divide(WorkerGroup& workers, const Operation& operation) {
   if (!workers.program().serial_kernels.may_divide(operation)) return false;
-  const auto groups = layout::Layout(std::get<Operation::Loop>(operation.kind).layout).groups();
+  const auto groups =
+      layout::Layout(workers.in_tier(std::get<Operation::Loop>(operation.kind).layout)).groups();
   return std::ranges::any_of(groups, [&](GroupId group) {
     return workers.node_for(group) != workers.node_for(groups[0]);
   });

@@ -48,6 +48,10 @@ class WorkerGroup {
   EarlyTransactions& transactions() { return transactions_; }
   Incarnations incarnations() const;
   NodeId node_for(GroupId group) const;
+  // A loop's layout, in the tier of groups that the workspace is on.
+  catalog::LayoutSpec in_tier(const catalog::LayoutSpec& layout) const {
+    return catalog::in_tier(*map_, layout, tier_);
+  }
   // Whether it holds something that a stand-in would lack.
   bool needs(NodeId node) const { return needed_.contains(node); }
   void find_stand_in(NodeId silent, worker::StartLaunch& message);
@@ -90,6 +94,7 @@ class WorkerGroup {
   const std::shared_ptr<const catalog::ClusterMap> map_;
   std::vector<NodeId> nodes_by_group_;  // Changed under the mutex, as stand-ins are named.
   workspace::Snapshot snapshot_;
+  catalog::GroupRange tier_;
   const Slot slots_;
   const std::uint64_t most_blocks_;
   const Duration least_patience_;

@@ -15,6 +15,7 @@ Cause cause_of(const Status& fault) {
       return reason == Reason::kWorkersReplaced ? Cause::kWorkersReplaced : Cause::kBusy;
     case Code::kSnapshotLost:
     case Code::kExpired:
+    case Code::kSplit:
       return Cause::kSnapshotLost;
     case Code::kNoMajority:
       return Cause::kOutage;

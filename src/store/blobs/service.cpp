@@ -204,6 +204,10 @@ void Service::set_references(GroupId group, const std::vector<BlobId>& blobs) {
   parts_->references.replace(group, blobs);
 }
 
+void Service::inherit(GroupId group, GroupId forebear, const std::vector<BlobId>& blobs) {
+  for (const BlobId& blob : blobs) parts_->store.refile({forebear, blob}, group);
+}
+
 std::vector<BlobId> Service::unreferenced(GroupId group) const {
   return parts_->references.unreferenced(group);
 }

@@ -49,6 +49,8 @@ class Service {
   // Replaces all of the group's references, after a restore. List a blob once for each.
   void set_references(GroupId group, const std::vector<BlobId>& blobs);
 
+  // Gives the group those of these blobs that are held here for one that it came of by a split.
+  void inherit(GroupId group, GroupId forebear, const std::vector<BlobId>& blobs);
   // The blobs held here that nothing refers to, in order: those released, and those uploaded and
   // not named in the log so far. Takes time in proportion to its result.
   std::vector<BlobId> unreferenced(GroupId group) const;

@@ -50,6 +50,7 @@ void answer(Replica& replica, Prepare request, Done<> done) {
       !replica.node().router.knows(recorder)) {
     return done(fault(Code::kBusy, "this node has not heard of group {}", number(recorder)));
   }
+  if (Status open = replica.check_may_prepare(request.part); !open.ok()) return done(open);
   if (Status room = check_room(replica, request.part.transaction, request.part.writes); !room.ok())
     return done(room);
   Access access = replica.state().access_of(request.part);

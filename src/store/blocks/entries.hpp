@@ -6,6 +6,7 @@
 
 #include "store/blocks/doubts.hpp"
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/split.hpp"
 
 namespace tarn::blocks {
 
@@ -55,8 +56,9 @@ struct EndHour {
   TARN_FIELDS(hour, born_before_s)
 };
 
-using Entry = std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock,
-                           Unlock, Settle, DropArray, Abandon, Fold, EndHour, Doubts>;
+using Entry =
+    std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock, Unlock,
+                 Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split, EndSplit>;
 
 // What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
 struct Outcome {

@@ -71,6 +71,7 @@ Outcome GroupState::on(const ElementWrite& entry) {
 Outcome GroupState::on(Stage entry) {
   if (transactions_.is_prepared(entry.transaction)) return {};
   if (const auto record = calls_.find(entry.transaction)) return outcome_of(*record);
+  if (family_.is_retired()) return {has_split()};
   return {transactions_.stage(entry.transaction, entry.batch, std::move(entry.writes))};
 }
 
@@ -81,6 +82,8 @@ Outcome GroupState::prepare(Part part) {
   calls_.acknowledge(id, part.oldest);
   if (transactions_.is_prepared(id)) return {};
   if (const auto record = calls_.find(id)) return outcome_of(*record);
+
+  if (family_.is_retired() && names_blocks(part)) return {has_split()};
 
   // Obstacles come first: one may be an own transaction, whose writes the claim expects.
   Access access = access_of(part);
@@ -243,7 +246,7 @@ Outcome GroupState::on(const Lock& entry) {
 Outcome GroupState::on(const Unlock& entry) {
   locks_.release(entry.id);
   calls_.close(entry.id, {Fate::kAborted});
-  return {};
+  return {family_.bequeathed_locks.contains(entry.id) ? has_split() : Status{}};
 }
 
 Outcome GroupState::on(const Settle& entry) {
@@ -312,6 +315,7 @@ Obstacle GroupState::obstacle_to(const Access& access) const {
   if (access.call && (is_closed(*access.call) || transactions_.is_prepared(*access.call))) {
     return Obstacle::kNone;
   }
+  if (family_.is_retired() && access.to_lock.empty()) return Obstacle::kNone;  // It is refused.
   if (locks_.stop(access)) return Obstacle::kLock;
   return transactions_.hold_any_of(access.footprint) ? Obstacle::kPrepared : Obstacle::kNone;
 }
@@ -338,7 +342,8 @@ bool GroupState::any_dropped(const BlockSets& blocks) const {
 }
 
 Status GroupState::check_exists(ArrayId array) const {
-  return is_dropped(array) ? status_of(Fate::kArrayDropped) : Status{};
+  if (is_dropped(array)) return status_of(Fate::kArrayDropped);
+  return family_.is_retired() ? has_split() : Status{};
 }
 
 Status GroupState::check_usable(ArrayId array) const {
@@ -369,21 +374,20 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
                                    dropped_, superseded, written_under_, history_, eras_, receipts_,
-                                   doubts_));
+                                   doubts_, family_));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex place, const Buffer& saved) {
-  auto parts =
-      decode_versioned<std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords,
-                                  decltype(unresolved_), RangeSet, std::vector<Versions::Old>,
-                                  decltype(written_under_), NameHistory, Eras, Receipts, Doubts>>(
-          saved);
+  auto parts = decode_versioned<
+      std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords, decltype(unresolved_),
+                 RangeSet, std::vector<Versions::Old>, decltype(written_under_), NameHistory, Eras,
+                 Receipts, Doubts, Family>>(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_, history_, eras_, receipts_, doubts_) = std::move(*parts);
+           written_under_, history_, eras_, receipts_, doubts_, family_) = std::move(*parts);
   std::vector<BlobId> blobs;
   versions_.restore(versions, superseded, blobs);
   transactions_.restore(std::move(transactions), blobs);

@@ -42,7 +42,7 @@ class GroupState {
   Obstacle obstacle_to(const Access& access) const;
   // Whether what is in a prepare's way might be waiting for it in another group.
   bool must_give_way(const Access& access) const;
-  // kNotFound if the array was dropped.
+  // kNotFound if the array was dropped, and otherwise kSplit if the group has retired.
   Status check_exists(ArrayId array) const;
   // That, or kDenied if it is in doubt.
   Status check_usable(ArrayId array) const;
@@ -60,6 +60,7 @@ class GroupState {
   LogIndex applied() const { return applied_; }
   const Eras& eras() const { return eras_; }
   const Doubts& doubts() const { return doubts_; }
+  const Family& family() const { return family_; }
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }
   const RangeSet& dropped() const { return dropped_; }
@@ -84,6 +85,9 @@ class GroupState {
   Outcome on(const Fold& entry);
   Outcome on(const EndHour& entry);
   Outcome on(Doubts entry);
+  // In splitting.cpp.
+  Outcome on(const Split& entry);
+  Outcome on(EndSplit entry);
 
   Outcome prepare(Part part);
   // Records the first decision, resolves this group's part by it, and gives the one that stands.
@@ -113,6 +117,7 @@ class GroupState {
   Eras eras_;
   Receipts receipts_;
   Doubts doubts_;
+  Family family_;
 };
 
 }  // namespace tarn::blocks

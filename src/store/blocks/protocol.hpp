@@ -10,6 +10,8 @@
 //   kInvalid      It is malformed.
 //   kDenied       Its user may not send it (server/gate.hpp), or its handle is of a lost history.
 //   kNoMajority   The node can't reach the catalog to find that out. Ask another replica.
+//   kSplit        It names blocks, or locks that it held then, and the group has retired. No copy
+//                 of it has written anything, or will. See split.hpp.
 // and any that carries `oldest` with:
 //   kExpired      The call is below its session's `oldest`, or the group does not know the session
 //                 and may have forgotten it. It will never be applied now, but an earlier copy may
@@ -187,6 +189,10 @@ struct Part {
   TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks, extension, handles,
               receipt)
 };
+
+inline bool names_blocks(const Part& part) {
+  return !part.reads.blocks.empty() || !part.writes.empty() || part.logged_batches > 0;
+}
 
 // On success the group holds the blocks until the transaction is resolved.
 // kConflict: the claim fails, a batch is missing, or the transaction was aborted. kNotFound: an

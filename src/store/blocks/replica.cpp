@@ -10,7 +10,7 @@ namespace {
 bool lets_go(const Entry& entry) {
   return std::holds_alternative<Resolve>(entry) || std::holds_alternative<Decide>(entry) ||
          std::holds_alternative<Unlock>(entry) || std::holds_alternative<Settle>(entry) ||
-         std::holds_alternative<DropArray>(entry);
+         std::holds_alternative<DropArray>(entry) || std::holds_alternative<Split>(entry);
 }
 
 Result<Bits> value_of(const Result<Outcome>& outcome) {
@@ -53,7 +53,9 @@ Buffer Replica::apply(LogIndex index, const Buffer& bytes) {
   TARN_CHECK(entry.ok());
   node_.room.count(bytes.size());
   const bool wakes = lets_go(*entry);
+  const bool splits = std::holds_alternative<Split>(*entry);
   const Outcome outcome = state_.apply(index, std::move(*entry));
+  if (splits) births_ = state_.family().births;
   if (wakes) waiters_.wake();
   return wire::encode_flat(outcome);
 }
@@ -61,14 +63,17 @@ Buffer Replica::apply(LogIndex index, const Buffer& bytes) {
 Status Replica::restore(LogIndex index, const Buffer& saved) {
   const auto blobs = state_.restore(index, saved);
   if (!blobs.ok()) return blobs.status();
+  for (const auto& [forebear, last] : state_.family().forebears)
+    node_.blobs.inherit(group_, forebear, *blobs);
   node_.blobs.set_references(group_, *blobs);
+  births_ = state_.family().births;
   restored_at_ = state_.applied();
   return {};
 }
 
 void Replica::on_leadership(bool leading) {
   elected_ = leading;
-  leading_ = false;
+  leading_ = stopped_preparing_ = false;
   if (!elected_) return waiters_.fail_all(not_leader());
   node_.on_elected(group_);
   begin_leading();
@@ -118,6 +123,12 @@ void Replica::retire() {
 
 Status Replica::not_leader() const {
   return blocks::not_leader(group_, node_.host.leader_of(group_));
+}
+
+Status Replica::check_may_prepare(const Part& part) const {
+  const bool is_new =
+      !state_.is_closed(part.transaction) && !state_.transactions().is_prepared(part.transaction);
+  return stopped_preparing_ && !state_.family().is_retired() && is_new ? has_split() : Status{};
 }
 
 // A request that is repeated is told its outcome, and one that is misdirected where to go.
@@ -269,7 +280,12 @@ Versions::Wanted Replica::leased() const {
   return [this](ArrayId array, LogIndex since, LogIndex until) {
     // What was restored was leased when it was saved, and its holder may be about to say so again.
     if (until <= restored_at_ && !node_.leases.knows_holders()) return true;
-    return node_.leases.any_snapshot(group_, array, since, until);
+    // A snapshot from before a split names the group that had the block then.
+    return node_.leases.any_snapshot(group_, array, since, until) ||
+           std::ranges::any_of(state_.family().forebears, [&](const auto& forebear) {
+             return since <= forebear.second &&
+                    node_.leases.any_snapshot(forebear.first, array, since, until);
+           });
   };
 }
 

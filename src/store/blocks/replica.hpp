@@ -44,6 +44,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   void begin_era(LogIndex index, std::uint64_t token) { state_.begin_era(index, token); }
   Status restore(LogIndex index, const Buffer& saved);
   void on_leadership(bool leading);
+  std::vector<replication::Birth> take_births() { return std::exchange(births_, {}); }
   // The host has let go of it. This touches nothing else, as the node may be shutting down.
   void retire();
 
@@ -65,6 +66,10 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   bool leading() const { return leading_; }
   bool retired() const { return retired_; }
   Status not_leader() const;
+  // The group is about to split, which it can only while no transaction is prepared.
+  void stop_preparing() { stopped_preparing_ = true; }
+  // kSplit if that stands in the part's way.
+  Status check_may_prepare(const Part& part) const;
 
   // kNoSpace if the call is to write this many single elements, and the disks have no room for
   // them.
@@ -126,6 +131,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   bool reporting_loss_ = false;
   bool leading_ = false;
   bool retired_ = false;
+  bool stopped_preparing_ = false;
+  std::vector<replication::Birth> births_;  // That the host has yet to take.
 };
 
 }  // namespace tarn::blocks

@@ -25,6 +25,9 @@ void answer(Replica& replica, Lock request, Done<> done);
 void answer(Replica& replica, const ExpectWriter& request, const Done<ExpectWriter::Reply>& done);
 void answer(Replica& replica, Abandon request, Done<> done);
 
+// In split_requests.cpp.
+void answer(Replica& replica, Divide request, Done<> done);
+
 inline void answer(Replica& replica, ReviewDoubts /*request*/, Done<> done) {
   replica.review_doubts({replica.group(), replica.epoch()}, std::move(done));
 }

@@ -19,7 +19,8 @@ constexpr Duration kDeadline = std::chrono::seconds(3);
 template <class Message>
 constexpr bool kOnlyFromNodes =
     std::is_same_v<Message, DropArray> || std::is_same_v<Message, Abandon> ||
-    std::is_same_v<Message, ReviewDoubts> || std::is_same_v<Message, ListHoldings>;
+    std::is_same_v<Message, ReviewDoubts> || std::is_same_v<Message, ListHoldings> ||
+    std::is_same_v<Message, Divide>;
 
 class ReplicaMachine final : public replication::StateMachine {
  public:
@@ -35,6 +36,7 @@ class ReplicaMachine final : public replication::StateMachine {
   Payload save() const override { return {replica_->save()}; }
   Status restore(LogIndex index, Buffer saved) override { return replica_->restore(index, saved); }
   void on_leadership(bool leading) override { replica_->on_leadership(leading); }
+  std::vector<replication::Birth> take_births() override { return replica_->take_births(); }
 
  private:
   std::shared_ptr<Replica> replica_;
@@ -158,8 +160,9 @@ struct Service::Parts {
   void dispatch(const net::Caller& caller, const Renew& request, const Done<>& done) {
     for (const CallId& call : request.calls) node.leases.renew(call);
     std::vector<Leases::Snapshot> snapshots;
+    const std::set<GroupId> groups = groups_with_versions();
     for (const SnapshotLease& snapshot : request.snapshots) {
-      for (const auto& [group, member] : members) {
+      for (const GroupId group : groups) {
         const auto index = snapshot.index.find(group);
         if (index == snapshot.index.end()) continue;
         for (const ArrayId array : snapshot.arrays)
@@ -225,6 +228,17 @@ struct Service::Parts {
     done(std::move(room));
   }
 
+  // Those under whose IDs a snapshot may name the versions that are here.
+  std::set<GroupId> groups_with_versions() const {
+    std::set<GroupId> groups;
+    for (const auto& [group, member] : members) {
+      groups.insert(group);
+      for (const auto& [forebear, last] : member.replica->state().family().forebears)
+        groups.insert(forebear);
+    }
+    return groups;
+  }
+
   void remove_retired() {
     std::erase_if(members, [](const auto& item) {
       Replica& replica = *item.second.replica;
@@ -278,8 +292,8 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
                 GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
       transport);
-  parts_->serve<GetPatchRoom>(transport);
   parts_->serve<FreeSpace>(transport);
+  parts_->serve<GetPatchRoom, Divide>(transport);
   parts_->tick();
 }
 
@@ -327,6 +341,13 @@ std::vector<BlobId> Service::blobs_in_use(GroupId group) const {
 }
 
 std::vector<Reader> Service::readers() const { return parts_->readers(); }
+std::map<GroupId, catalog::GroupRange> Service::children_of_led() const {
+  std::map<GroupId, catalog::GroupRange> children;
+  for (const auto& [group, member] : parts_->members) {
+    if (member.replica->leading()) children[group] = member.replica->state().family().children;
+  }
+  return children;
+}
 
 RoomGuard& Service::room() { return parts_->node.room; }
 

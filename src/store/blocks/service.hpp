@@ -12,6 +12,7 @@
 #include "store/blocks/options.hpp"
 #include "store/blocks/readers.hpp"
 #include "store/blocks/router.hpp"
+#include "store/catalog/records.hpp"
 
 namespace tarn::blobs {
 class Service;
@@ -53,6 +54,8 @@ class Service {
   std::vector<BlobId> blobs_in_use(GroupId group) const;
 
   std::vector<Reader> readers() const;
+  // For each group that this node leads, those that it has split into, if any.
+  std::map<GroupId, catalog::GroupRange> children_of_led() const;
   RoomGuard& room();
   const std::vector<HotBlock>& hot_blocks() const;
   // The arrays that a lock holds in this node's replicas.

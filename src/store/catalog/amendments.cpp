@@ -55,6 +55,14 @@ std::map<ArrayId, ReadLengths::Array> Directory::lengths_of(const std::set<Array
   return lengths;
 }
 
+std::map<ArrayId, LayoutSpec> Directory::layouts_of(const std::set<ArrayId>& arrays) const {
+  std::map<ArrayId, LayoutSpec> layouts;
+  for (const auto& [name, entry] : entries_) {
+    if (arrays.contains(entry.array.id)) layouts[entry.array.id] = entry.array.layout;
+  }
+  return layouts;
+}
+
 Status Directory::check(const Amend& amend, const Origin& origin) const {
   const ArrayInfo* held = find(amend.array);
   if (held == nullptr) return fault(Code::kConflict, "another program removed it meanwhile");

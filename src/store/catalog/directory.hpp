@@ -76,6 +76,7 @@ class Directory {
   const Claim* claim_on(ArrayId array) const;
   const ArrayInfo* find(ArrayId array) const;
   std::map<ArrayId, ReadLengths::Array> lengths_of(const std::set<ArrayId>& arrays) const;
+  std::map<ArrayId, LayoutSpec> layouts_of(const std::set<ArrayId>& arrays) const;
   // The array whose claim must end before the edit can be judged.
   std::optional<ArrayId> claimed_against(const Edit& edit, const std::string& user) const;
 
@@ -111,7 +112,7 @@ class Directory {
   std::uint64_t stock_epoch() const { return later_.stock_epoch; }
 
   // Puts in doubt every array that the group may have had a part in, once for each loss.
-  void note_loss(const blocks::Loss& loss);
+  void note_loss(const blocks::Loss& loss, const ClusterMap& map);
   // The same for these, and for those that have them as coordinates.
   void doubt(std::set<ArrayId> arrays);
   // Those of its undecided arrays that have yet to be put in doubt.

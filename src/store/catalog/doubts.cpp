@@ -2,6 +2,7 @@
 #include "base/layout/layout.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -29,7 +30,7 @@ bool may_have_blocks_in(const LayoutSpec& spec, GroupId group) {
 
 }  // namespace
 
-void Directory::note_loss(const blocks::Loss& loss) {
+void Directory::note_loss(const blocks::Loss& loss, const ClusterMap& map) {
   if (!doubted_.losses.insert(loss).second) return;
   // A group may still hold those that are being dropped.
   std::set<ArrayId> arrays = dropping_;
@@ -39,7 +40,7 @@ void Directory::note_loss(const blocks::Loss& loss) {
     if (claim != nullptr) spec.set_length(claim->amend.new_length);
     if (loss.group == kCatalogGroup ||
         (claim != nullptr && claim->amend.decider->transaction.group == loss.group) ||
-        may_have_blocks_in(spec, loss.group))
+        may_have_blocks_in(in_tier(map, spec, tier_of(map, loss.group)), loss.group))
       arrays.insert(entry.array.id);
   }
   doubt(std::move(arrays));

@@ -26,7 +26,15 @@ void Janitor::tell_groups(Message message, std::function<void(const Status&)> do
     message.group = group;
     if (group != kCatalogGroup) requests.emplace_back(group, net::request({}, message));
   }
-  const auto one_done = gather(requests.size(), std::move(done));
+  // A group may have split before it heard, and its children then lack the news.
+  const auto one_done = gather(requests.size(), [this, message, told = requests.size(),
+                                                 done = std::move(done)](const Status& heard) {
+    if (!heard.ok()) return done(heard);
+    replica_.confirm([=, this](const Result<Nothing>& confirmed) {
+      const bool is_all = told == replica_.state().map().groups.size();
+      !confirmed.ok() || is_all ? done(confirmed.status()) : tell_groups(message, done);
+    });
+  });
   router_.call_each(std::move(requests), [one_done](std::size_t, const Result<Buffer>& reply) {
     one_done(reply.ok() ? Status{} : Status{Code::kBusy, reply.status().message});
   });
@@ -83,13 +91,15 @@ void Janitor::take_stock(Done<> done) {
       requests.emplace_back(group, net::request({}, blocks::ListHoldings{group}));
   }
   const auto stock = std::make_shared<entry::Stock>(entry::Stock{replica_.state().epoch()});
-  const auto one_done = gather(requests.size(), [this, stock, done](const Status& heard) {
-    if (!heard.ok()) return done(Status{Code::kBusy, heard.message});
-    replica_.propose(*stock, [this, done](const Result<Outcome>& logged) {
-      if (logged.ok()) take_up();
-      done(result_of(logged.status()));
-    });
-  });
+  const auto one_done =
+      gather(requests.size(), [this, stock, done, asked = requests.size()](const Status& heard) {
+        if (!heard.ok()) return done(Status{Code::kBusy, heard.message});
+        if (asked != replica_.state().map().groups.size()) return take_stock(done);
+        replica_.propose(*stock, [this, done](const Result<Outcome>& logged) {
+          if (logged.ok()) take_up();
+          done(result_of(logged.status()));
+        });
+      });
   router_.call_each(std::move(requests), [stock, one_done](std::size_t, Result<Buffer> reply) {
     const auto held = net::parse<blocks::Holdings>(std::move(reply));
     if (!held.ok()) return one_done(held.status());

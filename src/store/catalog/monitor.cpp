@@ -23,6 +23,7 @@ void Monitor::probe(Probe probe, Task then) {
     requests.back().to = {.node = member.id};
   }
   astray_.clear();
+  misjudged_.clear();
   const auto one_done = gather(nodes.size(), [then = std::move(then)](const Status&) { then(); });
   transport_.call_each(std::move(requests), kProbeOptions,
                        [this, nodes, one_done](std::size_t position, Result<Buffer> reply) {
@@ -38,6 +39,7 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   newest_version_ = std::max(newest_version_, contact.version);
   if (contact.version == cache_.map().version) {
     astray_.insert(reply->astray.begin(), reply->astray.end());
+    misjudged_.insert(reply->misjudged.begin(), reply->misjudged.end());
   }
   for (std::set<NodeId>* nodes : {&health_.silent, &health_.slow, &health_.away, &health_.full})
     nodes->erase(node);

@@ -27,6 +27,7 @@ class Monitor {
   const Health& health() const { return health_; }
   // The groups whose leaders, in the last probe, found that the map was wrong about them.
   const Moves& astray() const { return astray_; }
+  const std::map<GroupId, GroupRange>& misjudged() const { return misjudged_; }
 
  private:
   struct Contact {
@@ -44,6 +45,7 @@ class Monitor {
   std::uint64_t newest_version_ = 0;
   Health health_;
   Moves astray_;
+  std::map<GroupId, GroupRange> misjudged_;
 };
 
 }  // namespace tarn::catalog

@@ -7,6 +7,7 @@
 
 #include "store/catalog/placement.hpp"
 #include "store/catalog/racks.hpp"
+#include "store/catalog/tiers.hpp"
 #include "store/catalog/topology.hpp"
 
 namespace tarn::catalog {
@@ -37,9 +38,10 @@ class Planner {
     }
   }
 
-  Moves plan() && {
+  Moves plan(bool may_balance) && {
     for (const auto& [group, replicas] : map_.moves) turn_from_full(group);
     for (const GroupId group : groups_) evacuate(group);
+    if (!may_balance) return std::move(planned_);
     spread_over_racks();
     if (!map_.moves.empty() || !planned_.empty() || any_holder_silent()) return std::move(planned_);
     while (active_ < kMovesAtOnce && (balance_replicas() || balance_leaders())) {
@@ -60,8 +62,10 @@ class Planner {
     return replicas_of(map_, group);
   }
 
+  bool holds_blocks(GroupId group) const { return map_.last_tier().contains(group); }
+
   void count(GroupId group, int sign) {
-    if (group == kCatalogGroup) return;
+    if (!holds_blocks(group)) return;
     for (const NodeId node : wanted(group)) {
       loads_[node].replicas += sign;
       for (const NodeId peer : wanted(group)) shared_[{node, peer}] += sign;
@@ -92,7 +96,7 @@ class Planner {
 
   // Whether the node would have to copy the group's blobs, and has no room for them.
   bool lacks_room(GroupId group, NodeId node) const {
-    return group != kCatalogGroup && health_.full.contains(node) &&
+    return holds_blocks(group) && health_.full.contains(node) &&
            !contains(replicas_of(map_, group), node);
   }
 
@@ -132,7 +136,7 @@ class Planner {
   }
 
   void evacuate(GroupId group) {
-    if (active_ >= kMovesAtOnce || !has_majority(group)) return;
+    if (active_ >= kMovesAtOnce || !has_majority(group) || is_splitting(map_, group)) return;
     Replicas replicas = wanted(group);
     for (const NodeId node : wanted(group)) {
       if (!unwanted(node)) continue;
@@ -236,7 +240,7 @@ class Planner {
     return could_outlast ? std::nullopt : std::optional(kept);
   }
 
-  bool movable(GroupId group) const { return group != kCatalogGroup && !planned_.contains(group); }
+  bool movable(GroupId group) const { return holds_blocks(group) && !planned_.contains(group); }
 
   // The usable nodes that hold two fewer replicas than some other, lightest first.
   Replicas light_nodes() {
@@ -286,7 +290,7 @@ class Planner {
     std::map<NodeId, std::vector<GroupId>> led;
     std::size_t most = 0;
     for (const GroupId group : groups_) {
-      if (group == kCatalogGroup) continue;
+      if (!holds_blocks(group)) continue;
       std::vector<GroupId>& groups = led[wanted(group).front()];
       groups.push_back(group);
       most = std::max(most, groups.size());
@@ -333,8 +337,25 @@ class Planner {
 
 }  // namespace
 
-Moves plan_moves(const ClusterMap& map, const Health& health) {
-  return Planner(map, health).plan();
+Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance) {
+  return Planner(map, health).plan(may_balance);
+}
+
+// A loop waits for the node that leads most. More groups even that out, and each costs its
+// messages in every wide snapshot and commit.
+std::uint32_t children_wanted(const ClusterMap& map) {
+  constexpr double kEvenEnough = 1.15;
+  constexpr std::size_t kEnoughForEachNode = 4;
+  const std::size_t nodes = map.members.size() - map.leaving.size();
+  if (nodes <= first_tier(map).count / map.groups_per_share) return 1;
+  for (std::uint32_t children = 1;; children *= 2) {
+    const std::size_t groups = std::size_t{map.last_tier().count} * children;
+    const std::size_t most = (groups + nodes - 1) / nodes;
+    if (groups >= kEnoughForEachNode * nodes ||
+        (most >= map.groups_per_share &&
+         static_cast<double>(most * nodes) <= kEvenEnough * static_cast<double>(groups)))
+      return children;
+  }
 }
 
 }  // namespace tarn::catalog

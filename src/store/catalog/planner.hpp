@@ -27,6 +27,11 @@ struct Health {
 // that have at least two fewer. No plan puts two replicas of a group on one machine, unless there
 // is only one, and balancing never spreads a group over fewer racks. A full node is given a replica
 // only if no other can take it, and a move to one is redirected or given up if it can be.
-Moves plan_moves(const ClusterMap& map, const Health& health);
+// Retired groups weigh nothing, and no group moves while it is splitting.
+Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance = true);
+
+// Into how many each group should split, so that every member can lead about as many. It is 1 if
+// there are enough.
+std::uint32_t children_wanted(const ClusterMap& map);
 
 }  // namespace tarn::catalog

@@ -314,7 +314,10 @@ struct ProbeReply {
   // The groups that it leads whose members are not those of that map, though they aren't moving,
   // and the replicas that each should be moved to.
   std::map<GroupId, std::vector<NodeId>> astray;
-  TARN_FIELDS(version, can_write, is_full, astray)
+  // The groups that it leads which that map has wrong, as one of the two has gone back to before a
+  // split, and the children that each really has.
+  std::map<GroupId, GroupRange> misjudged;
+  TARN_FIELDS(version, can_write, is_full, astray, misjudged)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.

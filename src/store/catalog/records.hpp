@@ -51,6 +51,26 @@ struct Admissions {
   TARN_FIELDS(numbers)
 };
 
+// Groups with consecutive IDs.
+struct GroupRange {
+  std::uint32_t first = 0;
+  std::uint32_t count = 0;
+  TARN_FIELDS(first, count)
+
+  std::uint32_t end() const { return first + count; }
+  bool contains(GroupId group) const { return number(group) - first < count; }
+  bool operator==(const GroupRange&) const = default;
+};
+
+// A split retires all the groups that hold blocks, and gives those to a new *tier* of groups. See
+// tiers.hpp.
+struct Splits {
+  static constexpr std::uint32_t kSinceFormat = 5;
+  std::vector<std::uint32_t> firsts;  // The first ID of each tier but the founders'.
+  std::set<GroupId> under_way;        // The retired groups whose children don't yet stand alone.
+  TARN_FIELDS(firsts, under_way)
+};
+
 struct ClusterMap {
   std::uint64_t version = 0;
   std::vector<Member> members;  // In order of ID.
@@ -65,10 +85,16 @@ struct ClusterMap {
   std::map<std::string, User> users;
   std::uint64_t unshared_at = 0;  // The last version in which a right to some array was taken away.
   Admissions admissions;
+  Splits splits;
   TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving, users,
-              unshared_at, admissions)
+              unshared_at, admissions, splits)
 
-  std::uint32_t share_count() const { return groups.size() / groups_per_share; }
+  // The groups that hold blocks.
+  GroupRange last_tier() const {
+    const std::uint32_t first = splits.firsts.empty() ? 0 : splits.firsts.back();
+    return {first, static_cast<std::uint32_t>(groups.size()) - first};
+  }
+  std::uint32_t share_count() const { return last_tier().count / groups_per_share; }
 
   // 0 for the operator, whose name is empty.
   UserNumber number_of(const std::string& user) const {
@@ -116,7 +142,19 @@ struct LayoutSpec {
   // The cyclic distributions have none. Nor have arrays from format 2, where each share has one box
   // of the grid.
   Deal deal;
-  TARN_FIELDS(rank, distribution, extents, block, grid, first_share, shares, groups_per_share, deal)
+  // The ID of the layout's first group. It is 0 in the catalog, and in_tier() sets it.
+  struct Tier {
+    static constexpr std::uint32_t kSinceFormat = 5;
+    std::uint32_t first = 0;
+    TARN_FIELDS(first)
+    bool operator==(const Tier&) const = default;
+  } tier;
+  TARN_FIELDS(rank, distribution, extents, block, grid, first_share, shares, groups_per_share, deal,
+              tier)
+
+  std::uint64_t group_count() const { return std::uint64_t{shares} * groups_per_share; }
+  // About how many nodes lead its groups. That is more than `shares` once they have split.
+  std::uint64_t owners() const { return std::max<std::uint64_t>(shares, group_count() / 2); }
 
   // The extent of the first axis.
   Index length() const { return extents[kMaxRank - rank]; }

@@ -5,6 +5,7 @@
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/catalog/tiers.hpp"
 #include "store/catalog/topology.hpp"
 
 namespace tarn::catalog {
@@ -198,6 +199,17 @@ std::map<GroupId, std::vector<NodeId>> Reshaper::astray() const {
       groups[group] = within_reach(map, replicas_of(map, group), replica.members, self_);
     }
   }
+  return groups;
+}
+
+std::map<GroupId, GroupRange> Reshaper::misjudged() const {
+  const ClusterMap& map = cache_.map();
+  std::map<GroupId, GroupRange> groups = options_.children_of_led();
+  std::erase_if(groups, [&](const auto& item) {
+    const auto& [group, children] = item;
+    return !has_group(map, group) || map.splits.under_way.contains(group) ||
+           is_retired(map, group) == (children.count > 0);
+  });
   return groups;
 }
 

@@ -32,6 +32,7 @@ class Reshaper {
 
   // See ProbeReply.
   std::map<GroupId, std::vector<NodeId>> astray() const;
+  std::map<GroupId, GroupRange> misjudged() const;
   void drop_departed();
 
  private:

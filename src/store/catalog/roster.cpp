@@ -130,6 +130,22 @@ void Roster::finish(GroupId group, const std::vector<NodeId>& replicas) {
   publish();
 }
 
+void Roster::split(std::uint64_t version, std::uint32_t children) {
+  if (version != map_.version || !map_.splits.under_way.empty()) return;
+  const GroupRange parents = map_.last_tier();
+  for (std::uint32_t group = parents.first; group < parents.end(); ++group) {
+    const std::vector<NodeId> replicas = map_.groups[group];
+    map_.groups.insert(map_.groups.end(), children, replicas);
+    map_.splits.under_way.insert(GroupId{group});
+  }
+  map_.splits.firsts.push_back(parents.end());
+  publish();
+}
+
+void Roster::finish_split(GroupId group) {
+  if (map_.splits.under_way.erase(group) > 0) publish();
+}
+
 void Roster::publish() {
   ++map_.version;
   // A move that was redirected may have left a voter on a node that the map no longer names.

@@ -44,6 +44,10 @@ class Roster {
   // Ends the group's move, if it is still to `replicas`.
   void finish(GroupId group, const std::vector<NodeId>& replicas);
 
+  // Adds a tier, unless the map has changed since `version`. Each child has its parent's replicas.
+  void split(std::uint64_t version, std::uint32_t children);
+  void finish_split(GroupId group);
+
   TARN_FIELDS(map_, highest_id_, tenure_)
 
  private:

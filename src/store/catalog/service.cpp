@@ -1,13 +1,16 @@
 #include "store/catalog/service.hpp"
 
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/split.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/lengths.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/catalog/pauses.hpp"
+#include "store/catalog/placement.hpp"
 #include "store/catalog/reshaper.hpp"
 #include "store/catalog/rights.hpp"
 #include "store/catalog/steward.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -37,6 +40,16 @@ bool is_for_a_result(const Edit& edit) {
 bool adds_attributes(const Edit& edit) {
   return std::holds_alternative<Create>(edit) || std::holds_alternative<SetAttributes>(edit) ||
          std::holds_alternative<Amend>(edit);
+}
+
+Result<blocks::ReadLayouts::Reply> read_layouts(const State& state,
+                                                const blocks::ReadLayouts& request) {
+  const ClusterMap& map = state.map();
+  if (!has_group(map, request.tier))
+    return fault(Code::kBusy, "the catalog knows of no such split");
+  blocks::ReadLayouts::Reply layouts = state.directory().layouts_of(request.arrays);
+  for (auto& [array, layout] : layouts) layout = in_tier(map, layout, tier_of(map, request.tier));
+  return layouts;
 }
 
 ReadGrants::Reply read_grants(const Replica& replica, const ReadGrants& request) {
@@ -230,6 +243,12 @@ struct Service::Parts {
             done(ReadLengths::Reply{replica.era(), state.directory().lengths_of(request.arrays)});
           });
         });
+    serve_to_nodes<blocks::ReadLayouts>([this](const blocks::ReadLayouts& request,
+                                               const Done<blocks::ReadLayouts::Reply>& done) {
+      replica.confirm([=, this](const Result<Nothing>& confirmed) {
+        confirmed.ok() ? done(read_layouts(replica.state(), request)) : done(confirmed.status());
+      });
+    });
     serve_to_nodes<Probe>([this](const Probe& probe, const Done<ProbeReply>& done) {
       if (probe.founding != host.founding())
         return done(fault(Code::kUnreachable, "the node is of another founding of the cluster"));
@@ -242,7 +261,7 @@ struct Service::Parts {
       lengths.note_leader(probe.era, probe.next_ids);
       reshaper.drop_departed();
       done(ProbeReply{cache.map().version, host.log_health().ok() && !options.disk_hangs(),
-                      options.disk_is_full(), reshaper.astray()});
+                      options.disk_is_full(), reshaper.astray(), reshaper.misjudged()});
     });
     serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {

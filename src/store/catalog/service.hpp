@@ -21,6 +21,8 @@ class Rights;
 struct ServiceOptions {
   // A node that stays away for this long has its replicas rebuilt on others.
   Duration repair_after = std::chrono::minutes(10);
+  // Groups split once the members have been the same for this long, if they are then too few.
+  std::optional<Duration> split_after;
   // Whether a node that is set aside counts as away, and is not merely short of cores.
   std::function<bool(NodeId)> is_faulty = [](NodeId) { return true; };
   std::vector<NodeId> listed;  // The members as far as this node was told, which the map may lack.
@@ -30,6 +32,10 @@ struct ServiceOptions {
   std::function<void(GroupId)> on_drop;
   // The groups of which this node has blobs, which a crash can leave behind after on_drop.
   std::function<std::vector<GroupId>()> groups_with_blobs;
+  // As in blocks::Service.
+  std::function<std::map<GroupId, GroupRange>()> children_of_led = [] {
+    return std::map<GroupId, GroupRange>{};
+  };
   // What the node tells the catalog's leader of its disk.
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };

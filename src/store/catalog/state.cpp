@@ -1,4 +1,5 @@
 #include "store/catalog/state.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -57,12 +58,12 @@ Outcome State::on(const entry::Begin& begin) {
   roster_.resume(begin.epoch, *begin.newest);
   if (!loss.casts_doubt()) return {};
   roster_.revoke_all_keys();
-  directory_.note_loss(loss);
+  directory_.note_loss(loss, map());
   return {};
 }
 
 Outcome State::on(const entry::Suspect& suspect) {
-  for (const blocks::Loss& loss : suspect.losses) directory_.note_loss(loss);
+  for (const blocks::Loss& loss : suspect.losses) directory_.note_loss(loss, map());
   if (!suspect.undecided.empty()) directory_.doubt(suspect.undecided);
   return {};
 }
@@ -155,6 +156,16 @@ Outcome State::on(const entry::FinishMove& finish) {
   return {};
 }
 
+Outcome State::on(const entry::StartSplit& start) {
+  roster_.split(start.version, start.children);
+  return {};
+}
+
+Outcome State::on(const entry::FinishSplit& finish) {
+  roster_.finish_split(finish.group);
+  return {};
+}
+
 std::optional<std::uint64_t> State::quota_of(const std::string& user) const {
   const auto found = map().users.find(user);
   return found == map().users.end() ? std::nullopt : found->second.quota_bytes;
@@ -185,7 +196,7 @@ Status State::check_quota_as_format_3(const Edit& edit, const std::string& user)
 
 Outcome State::edit(const Create& create, const Origin& origin) {
   const LayoutSpec& layout = create.array.layout;
-  if (std::uint64_t{layout.shares} * layout.groups_per_share > map().groups.size()) {
+  if (layout.tier.first != 0 || !has_groups_for(map(), layout)) {
     return {fault(Code::kInvalid, "cannot create \"{}\": its layout is for a larger cluster",
                   create.array.name)};
   }

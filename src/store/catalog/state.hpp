@@ -111,12 +111,25 @@ struct Suspect {
   TARN_FIELDS(losses, undecided)
 };
 
+// Retires the last tier, and gives each of its groups this many children.
+struct StartSplit {
+  std::uint64_t version = 0;
+  std::uint32_t children = 0;
+  TARN_FIELDS(version, children)
+};
+
+struct FinishSplit {
+  GroupId group{};
+  TARN_FIELDS(group)
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
                            entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
                            entry::Apply, entry::Conclude, entry::Tick, entry::EndHour, entry::Begin,
-                           entry::Outrun, entry::Stock, entry::Abandon, entry::Suspect>;
+                           entry::Outrun, entry::Stock, entry::Abandon, entry::Suspect,
+                           entry::StartSplit, entry::FinishSplit>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -156,6 +169,8 @@ class State {
   Outcome on(const entry::EndHour& end);
   Outcome on(const entry::StartMoves& start);
   Outcome on(const entry::FinishMove& finish);
+  Outcome on(const entry::StartSplit& start);
+  Outcome on(const entry::FinishSplit& finish);
 
   std::optional<std::uint64_t> quota_of(const std::string& user) const;
   Status make_room_for(const Edit& edit, const std::string& user);

@@ -1,4 +1,6 @@
 #include "store/catalog/steward.hpp"
+#include "store/blocks/split.hpp"
+#include "store/catalog/tiers.hpp"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -30,10 +32,12 @@ Steward::Steward(net::Transport& transport, Replica& replica, const MapCache& ca
       janitor_(janitor),
       router_(router),
       monitor_(transport, cache, options),
-      interval_(std::clamp(options.repair_after / 4, kShortestInterval, kLongestInterval)) {}
+      interval_(std::clamp(options.repair_after / 4, kShortestInterval, kLongestInterval)),
+      split_after_(options.split_after) {}
 
 void Steward::wake() {
   if (retired_) return;
+  divide_all();
   woken_ = in_round_;
   if (std::exchange(in_round_, true)) return;
   ++rounds_;
@@ -83,10 +87,12 @@ void Steward::outrun_nodes() {
 void Steward::plan() {
   const ClusterMap& map = replica_.state().map();
   const std::pair situation{map.version, monitor_.health()};
-  Moves moves = situation == settled_ ? Moves{} : plan_moves(map, monitor_.health());
-  if (moves.empty()) settled_ = situation;
+  const bool may_balance = !plan_split();
+  Moves moves = situation == settled_ ? Moves{} : plan_moves(map, monitor_.health(), may_balance);
+  if (moves.empty() && may_balance) settled_ = situation;
   for (const auto& [group, replicas] : monitor_.astray()) {
-    if (has_group(map, group) && !map.moves.contains(group)) moves.try_emplace(group, replicas);
+    if (has_group(map, group) && !map.moves.contains(group) && !is_splitting(map, group))
+      moves.try_emplace(group, replicas);
   }
   if (moves.empty()) return;
   for (const auto& [group, replicas] : moves) {
@@ -97,6 +103,68 @@ void Steward::plan() {
                    [self = shared_from_this()](const Result<Outcome>& started) {
                      if (started.ok()) self->wake();
                    });
+}
+
+bool Steward::plan_split() {
+  const ClusterMap& map = replica_.state().map();
+  for (const auto& [group, children] : monitor_.misjudged()) {
+    if (is_retired(map, group) && children.count == 0) {
+      router_.call(blocks::Divide{group, children_of(map, group), true},
+                   [](const Result<Nothing>&) {});
+    } else if (!is_retired(map, group) && children.count > 0 && map.splits.under_way.empty()) {
+      start_split(children.count);
+      return true;
+    }
+  }
+  if (!map.splits.under_way.empty()) return true;
+  const std::uint32_t children = children_wanted(map);
+  const Time now = scheduler_.now();
+  if (members_since_.first != map.members.size()) members_since_ = {map.members.size(), now};
+  if (!split_after_ || children == 1 || replica_.state().must_take_stock()) return false;
+  // A voter that misses a split copies all its blocks again.
+  if (std::ranges::any_of(all_groups(map), [&](GroupId group) {
+        return std::ranges::any_of(replicas_of(map, group), [&](NodeId node) {
+          return monitor_.health().silent.contains(node);
+        });
+      }))
+    return false;
+  if (const Time due = members_since_.second + *split_after_; now < due) {
+    scheduler_.after(due - now, [self = shared_from_this(), round = rounds_] {
+      if (self->rounds_ == round) self->wake();
+    });
+  } else if (map.moves.empty() && monitor_.astray().empty()) {
+    start_split(children);
+  }
+  return true;
+}
+
+void Steward::start_split(std::uint32_t children) {
+  const ClusterMap& map = replica_.state().map();
+  spdlog::info("splitting each of {} groups into {}", map.last_tier().count, children);
+  replica_.propose(entry::StartSplit{map.version, children},
+                   [self = shared_from_this()](const Result<Outcome>& started) {
+                     if (started.ok()) self->wake();
+                   });
+}
+
+void Steward::divide_all() {
+  for (const GroupId group : replica_.state().map().splits.under_way) {
+    if (dividing_.insert(group).second) divide(group);
+  }
+}
+
+void Steward::divide(GroupId group) {
+  const ClusterMap& map = replica_.state().map();
+  if (retired_ || !map.splits.under_way.contains(group)) {
+    dividing_.erase(group);
+    return wake();
+  }
+  router_.call(blocks::Divide{group, children_of(map, group)},
+               [self = shared_from_this(), group](const Result<Nothing>& divided) {
+                 const auto again = [self, group] { self->divide(group); };
+                 if (!divided.ok()) return self->scheduler_.after(kStepPause, again);
+                 self->record(entry::FinishSplit{group}, again);
+               });
 }
 
 void Steward::advance(GroupId group) {
@@ -121,8 +189,14 @@ void Steward::on_step(GroupId group, const std::vector<NodeId>& replicas,
     return scheduler_.after(kStepPause, again);
   }
   if (!*arrived) return again();
-  replica_.propose(entry::FinishMove{group, replicas},
-                   [again](const Result<Outcome>&) { again(); });
+  record(entry::FinishMove{group, replicas}, again);
+}
+
+// A full disk refuses at once.
+void Steward::record(const Entry& entry, const Task& then) {
+  replica_.propose(entry, [self = shared_from_this(), then](const Result<Outcome>& logged) {
+    logged.ok() ? then() : self->scheduler_.after(kStepPause, then);
+  });
 }
 
 }  // namespace tarn::catalog

@@ -26,6 +26,12 @@ class Steward : public std::enable_shared_from_this<Steward> {
  private:
   void outrun_nodes();
   void plan();
+  // Gives whether a split is due, or soon will be. Replicas are not balanced before it.
+  bool plan_split();
+  void start_split(std::uint32_t children);
+  void divide_all();
+  void divide(GroupId group);
+  void record(const Entry& entry, const Task& then);
   void rest();
   void advance(GroupId group);
   void on_step(GroupId group, const std::vector<NodeId>& replicas, const Result<bool>& arrived);
@@ -36,6 +42,9 @@ class Steward : public std::enable_shared_from_this<Steward> {
   blocks::Router& router_;
   Monitor monitor_;
   Duration interval_;
+  std::optional<Duration> split_after_;
+  std::pair<std::size_t, Time> members_since_;  // How many there are, and since when.
+  std::set<GroupId> dividing_;
   bool retired_ = false;
   bool in_round_ = false;
   bool woken_ = false;

@@ -3,6 +3,7 @@
 #include "base/layout/layout.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::store {
 namespace {
@@ -11,9 +12,11 @@ namespace {
 // been written and can be read. An Observe that names no array is never refused.
 void check_whole(Cluster& cluster, Replicas& replicas, const catalog::ArrayInfo& coordinates,
                  BlockNumber block, const Done<bool>& done) {
-  const layout::Layout layout(coordinates.layout);
+  const layout::Layout layout(catalog::in_last_tier(cluster.map(), coordinates.layout));
   if (block == layout.block_count()) return done(true);
   const auto judge = [=, &cluster, &replicas](const Result<blocks::Read::Reply>& read) {
+    if (read.code() == Code::kSplit)
+      return check_whole(cluster, replicas, coordinates, block, done);
     if (!read.ok() && read.code() != Code::kCorrupt && read.code() != Code::kNotFound)
       return done(read.status());
     if (!read.ok() || read->front().stamp == blocks::Stamp{}) return done(false);
@@ -41,8 +44,12 @@ void accept(Cluster& cluster, Calls& calls, Replicas& replicas, const catalog::A
   if (!catalog::is_coordinates(reference)) return edit(true);
   cluster.call(catalog::Open{reference},
                [&cluster, &replicas, edit](const Result<catalog::ArrayInfo>& coordinates) {
-                 if (coordinates.ok()) return check_whole(cluster, replicas, *coordinates, 0, edit);
-                 coordinates.code() == Code::kNotFound ? edit(false) : edit(coordinates.status());
+                 if (coordinates.code() == Code::kNotFound) return edit(false);
+                 if (!coordinates.ok()) return edit(coordinates.status());
+                 cluster.refresh_map([=, &cluster, &replicas](const Result<Nothing>& refreshed) {
+                   refreshed.ok() ? check_whole(cluster, replicas, *coordinates, 0, edit)
+                                  : edit(refreshed.status());
+                 });
                });
 }
 

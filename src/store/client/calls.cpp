@@ -2,6 +2,7 @@
 
 #include "store/catalog/gather.hpp"
 #include "store/catalog/limits.hpp"
+#include "store/catalog/tiers.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
 #include "store/client/committer.hpp"
@@ -14,7 +15,7 @@ constexpr Duration kPatienceForReceipts = std::chrono::seconds(2);
 // Whether every copy of the request, past and future, gets this answer too.
 bool is_final(Code code) {
   return code == Code::kOk || code == Code::kNotFound || code == Code::kConflict ||
-         code == Code::kInvalid || code == Code::kLimit;
+         code == Code::kInvalid || code == Code::kLimit || code == Code::kSplit;
 }
 
 Status parted() {
@@ -40,7 +41,10 @@ std::vector<blocks::HasWrites> questions_about(const std::string& name,
   for (const auto& [array, then] : record.wrote) arrays.push_back(array);
   std::vector<blocks::HasWrites> requests;
   for (std::uint32_t group = 0; group < map.groups.size(); ++group) {
-    if (record.receipts_in.contains(group)) requests.push_back({GroupId{group}, name, arrays});
+    if (!record.receipts_in.contains(group)) continue;
+    const catalog::GroupRange heirs = catalog::heirs_of(map, GroupId{group});
+    for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir)
+      requests.push_back({GroupId{heir}, name, arrays});
   }
   return requests;
 }
@@ -165,8 +169,11 @@ void Calls::settle(const CallId& call, Done<bool> done) {
 void Calls::settle(const std::string& call, Done<bool> done) {
   if (const auto id = parse_call(call)) {
     if (catalog::has_group(cluster_.map(), id->group)) return settle(*id, std::move(done));
-    return cluster_.give(std::move(done),
-                         fault(Code::kInvalid, "\"{}\" is not a call of this cluster", call));
+    return cluster_.refresh_map([this, call, id = *id, done](const Result<Nothing>& refreshed) {
+      if (catalog::has_group(cluster_.map(), id.group)) return settle(id, done);
+      done(refreshed.ok() ? fault(Code::kInvalid, "\"{}\" is not a call of this cluster", call)
+                          : refreshed.status());
+    });
   }
   if (const Status status = check_call_name(call); !status.ok()) {
     return cluster_.give(std::move(done), status);

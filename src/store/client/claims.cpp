@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/blocks/coarse.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::store {
 namespace {
@@ -23,6 +24,16 @@ blocks::Claim claim_in(const Unchanged& claim, GroupId group) {
   const auto since = claim.since.find(group);
   if (since == claim.since.end()) return {.own = claim.own};
   return {since->second, claim.blocks, claim.own};
+}
+
+Unchanged inherited(Unchanged claim, const catalog::ClusterMap& map) {
+  while (!claim.since.empty() && catalog::is_retired(map, claim.since.begin()->first)) {
+    const auto retired = claim.since.extract(claim.since.begin());
+    const catalog::GroupRange heirs = catalog::heirs_of(map, retired.key());
+    for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir)
+      claim.since[GroupId{heir}] = retired.mapped();
+  }
+  return claim;
 }
 
 bool is_too_large(const Unchanged& claim) {

@@ -12,6 +12,10 @@ namespace tarn::store {
 // must know whose writes a patch lies on.
 blocks::Claim claim_in(const Unchanged& claim, GroupId group);
 
+// The same claim, of the groups that now have the blocks. A child's indices go on from its
+// parent's.
+Unchanged inherited(Unchanged claim, const catalog::ClusterMap& map);
+
 bool is_too_large(const Unchanged& claim);
 // With its narrowest gaps filled in, if it is too large. It then claims more, and may fail
 // needlessly.

@@ -1,9 +1,13 @@
 #include "store/client/client.hpp"
 
+#include "base/layout/layout.hpp"
 #include "store/catalog/directory.hpp"
+#include "store/catalog/gather.hpp"
 #include "store/catalog/limits.hpp"
+#include "store/catalog/tiers.hpp"
 #include "store/client/accepting.hpp"
 #include "store/client/calls.hpp"
+#include "store/client/claims.hpp"
 #include "store/client/committer.hpp"
 #include "store/client/confirming.hpp"
 #include "store/client/replicas.hpp"
@@ -101,7 +105,15 @@ void Client::open(std::string name, Done<ArrayInfo> done) {
   if (const Status status = catalog::check_name(name); !status.ok()) {
     return parts_->cluster.give(std::move(done), status);
   }
-  parts_->cluster.call(catalog::Open{std::move(name)}, std::move(done));
+  parts_->cluster.call(catalog::Open{std::move(name)}, [this, done = std::move(done)](
+                                                           const Result<ArrayInfo>& array) {
+    if (!array.ok()) return done(array);
+    parts_->cluster.await_map(
+        [layout = array->layout](const auto& map) { return catalog::has_groups_for(map, layout); },
+        [array, done](const Result<Nothing>& known) {
+          known.ok() ? done(array) : done(known.status());
+        });
+  });
 }
 
 void Client::remove(std::string name, Done<bool> done) {
@@ -126,7 +138,13 @@ void Client::amend(catalog::Amend amend, Done<> done) {
 }
 
 void Client::publish(catalog::Publish publish, const Unchanged& reads, Done<> done) {
-  parts_->calls.edit(std::move(publish), ignoring_value<Outcome>(std::move(done)), reads);
+  parts_->calls.edit(
+      publish,
+      [this, publish, reads, done = std::move(done)](const Result<Outcome>& outcome) {
+        if (outcome.code() == Code::kSplit) return this->publish(publish, reads, done);
+        done(catalog::result_of(outcome.status()));
+      },
+      inherited(reads, map()));
 }
 
 void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
@@ -195,6 +213,19 @@ void Client::element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> don
   parts_->calls.element(group, op, std::move(done));
 }
 
+void Client::element_in(const layout::Layout& layout, blocks::ElementOp op,
+                        Done<blocks::Bits> done) {
+  element(group_of(layout, op.block), op,
+          [this, &layout, op, done = std::move(done)](Result<blocks::Bits> before) {
+            before.code() == Code::kSplit ? element_in(layout, op, done) : done(std::move(before));
+          });
+}
+
+GroupId Client::group_of(const layout::Layout& layout, BlockNumber block) const {
+  if (layout.spec().tier.first >= map().last_tier().first) return layout.group_of(block);
+  return layout::Layout(catalog::in_last_tier(map(), layout.spec())).group_of(block);
+}
+
 void Client::settle(std::string call, Done<bool> done) {
   parts_->calls.settle(call, std::move(done));
 }
@@ -232,8 +263,22 @@ void Client::read(GroupId group, LogIndex at, ArrayId array,
   parts_->replicas.read({group, at, array, std::move(wanted)}, std::move(done));
 }
 
+void Client::read_in(const layout::Layout& layout, LogIndex at, ArrayId array,
+                     const blocks::BlockWanted& wanted,
+                     Done<std::vector<blocks::BlockContents>> done) {
+  read(group_of(layout, wanted.block), at, array, {wanted},
+       [this, &layout, at, array, wanted, done = std::move(done)](auto contents) {
+         contents.code() == Code::kSplit ? read_in(layout, at, array, wanted, done)
+                                         : done(std::move(contents));
+       });
+}
+
 void Client::validate(Unchanged claim, Done<> done) {
-  parts_->snapshots.validate(claim, std::move(done));
+  const auto asked = std::make_shared<const Unchanged>(inherited(std::move(claim), map()));
+  parts_->snapshots.validate(*asked,
+                             [this, asked, done = std::move(done)](const Result<Nothing>& holds) {
+                               holds.code() == Code::kSplit ? validate(*asked, done) : done(holds);
+                             });
 }
 
 Transaction Client::begin(GroupId home, std::string name) {

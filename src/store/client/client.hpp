@@ -14,6 +14,10 @@
 #include "store/catalog/protocol.hpp"
 #include "store/storage/blob.hpp"
 
+namespace tarn::layout {
+class Layout;
+}  // namespace tarn::layout
+
 namespace tarn::store {
 
 // Keeps something alive in the cluster until the last copy is dropped, on any thread.
@@ -100,7 +104,9 @@ struct ClientOptions {
 
 // Finds leaders, retries, and keeps call IDs. It touches the world only through its transport, and
 // is called on that transport's loop. Any operation may fail with kNoMajority, which names the
-// silent nodes and means that nothing was written, or with kDenied.
+// silent nodes and means that nothing was written, or with kDenied. One that is told which groups
+// to use for some blocks may also fail with kSplit. Nothing was written then either, and map()
+// shows the split.
 class Client {
  public:
   // `seeds` are the nodes to ask for the cluster map.
@@ -113,6 +119,8 @@ class Client {
   const catalog::ClusterMap& map() const;
   // The group's leader when last heard of.
   NodeId leader_of(GroupId group) const;
+  // The group that has the block, by map().
+  GroupId group_of(const layout::Layout& layout, BlockNumber block) const;
   // Calls `done` once commits and unlocks that are finishing in the background have, or soon
   // anyway.
   void drain(Done<> done);
@@ -163,6 +171,8 @@ class Client {
   // Linearizable, and applied exactly once. Gives the value before the operation (0 for kWrite).
   // kOutcomeUnknown's message is that of outcome_unknown(); kNotFound if the array was removed.
   void element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done);
+  // The same, in whichever group has the block by then. `layout` must last until `done`.
+  void element_in(const layout::Layout& layout, blocks::ElementOp op, Done<blocks::Bits> done);
 
   // Gives whether the call was applied. If it was not, no try that has begun will be. `call` is the
   // text of a runtime call ID, or a caller's own name. kInvalid if a loss has left the transaction
@@ -192,6 +202,9 @@ class Client {
   void read(GroupId group, LogIndex at, ArrayId array, std::vector<blocks::BlockWanted> wanted,
             Done<std::vector<blocks::BlockContents>> done);
 
+  // The same for one block, in whichever group has it by then. `layout` must last until `done`.
+  void read_in(const layout::Layout& layout, LogIndex at, ArrayId array,
+               const blocks::BlockWanted& wanted, Done<std::vector<blocks::BlockContents>> done);
   // kConflict unless the claim holds at some instant in each group after this call began.
   void validate(Unchanged claim, Done<> done);
 

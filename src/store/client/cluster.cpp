@@ -7,6 +7,8 @@
 #include "store/catalog/protocol.hpp"
 
 #include "store/blocks/protocol.hpp"
+#include "store/catalog/placement.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::store {
 namespace {
@@ -132,6 +134,37 @@ void Cluster::suspect_map() {
       });
 }
 
+void Cluster::await_map(std::function<bool(const catalog::ClusterMap&)> is_new_enough,
+                        Done<> then) {
+  struct Wait {
+    Cluster& cluster;
+    std::function<bool(const catalog::ClusterMap&)> is_new_enough;
+    Done<> then;
+    int looks = 0;
+    Duration spent{};
+
+    void operator()() {
+      if (is_new_enough(cluster.map())) return then(Nothing{});
+      if (cluster.link_.is_time_to_give_up(spent, cluster.options_.deadline)) {
+        return then(fault(Code::kNoMajority,
+                          "the cluster's groups have split, and the catalog doesn't say how"));
+      }
+      cluster.fetch_map();
+      const Duration pause = std::max<Duration>(pause_after(looks++), 1ms);
+      spent += pause;
+      cluster.scheduler().after(pause, *this);
+    }
+  };
+  Wait{*this, std::move(is_new_enough), std::move(then)}();
+}
+
+// Any node may have it, but only the catalog surely does.
+void Cluster::fetch_map() {
+  suspect_map();
+  if (!std::exchange(fetching_map_, true))
+    refresh_map([this](const Result<Nothing>&) { fetching_map_ = false; });
+}
+
 void Cluster::find_seeds() {
   if (!options_.find_seeds || std::exchange(finding_seeds_, true)) return;
   options_.find_seeds(lifetime_.guard([this](Result<std::vector<NodeId>> seeds) {
@@ -141,6 +174,7 @@ void Cluster::find_seeds() {
 }
 
 void Cluster::attempt(const Call& call, Done<Buffer> done) {
+  if (!catalog::has_group(map(), call.group)) fetch_map();
   router_.call(call.group, call.request,
                [this, call, done = std::move(done)](Result<Buffer> reply) {
                  on_reply(call, std::move(reply), done);
@@ -162,6 +196,13 @@ void Cluster::attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> don
 }
 
 void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done) {
+  if (reply.code() == Code::kSplit) {
+    return await_map(
+        [group = call.group](const auto& map) { return catalog::is_retired(map, group); },
+        [reply, done](const Result<Nothing>& known) {
+          known.ok() ? done(reply) : done(known.status());
+        });
+  }
   Duration pause = kPauseForSpace;
   const net::Method method = call.request.method;
   if ((method == blocks::Element::kMethod || method == blocks::Lock::kMethod) &&

@@ -12,6 +12,7 @@
 namespace tarn::store {
 
 // Calls are retried as blocks::Router does, and also after kBusy until `busy_for` has passed.
+// By the time that one gives kSplit, the map shows that split.
 class Cluster {
  public:
   Cluster(net::Transport& transport, std::vector<NodeId> seeds, ClientOptions options);
@@ -33,6 +34,8 @@ class Cluster {
   void refresh_map(Done<> done);
   // Asks one node for a newer map, in the background, unless that has just been done.
   void suspect_map();
+  // Calls `then` once the map passes the test, which a newer one is known to, or with kNoMajority.
+  void await_map(std::function<bool(const catalog::ClusterMap&)> is_new_enough, Done<> then);
 
   template <class Message>
   void call(const Message& message, Duration busy_for, Done<typename Message::Reply> done) {
@@ -94,6 +97,7 @@ class Cluster {
   void learn(const catalog::GetMap::Reply& reply);
   void ask_seeds(std::size_t wave, const Status& failure, Done<> done);
   void find_seeds();
+  void fetch_map();
 
   ClientOptions options_;
   std::vector<NodeId> seeds_;
@@ -103,6 +107,7 @@ class Cluster {
   Time next_map_check_{};
   std::pair<std::uint32_t, Time> node_time_;  // A node's wall clock, and when it was heard.
   bool finding_seeds_ = false;
+  bool fetching_map_ = false;
   Lifetime lifetime_;
 };
 

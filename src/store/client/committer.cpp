@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/catalog/gather.hpp"
+#include "store/catalog/tiers.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
 #include "store/client/staging.hpp"
@@ -64,7 +65,7 @@ Status saved_in_part() {
 
 GroupId home_of(const catalog::ClusterMap& map, const std::string& name) {
   return static_cast<GroupId>(storage::checksum_of(std::as_bytes(std::span(name))) %
-                              map.groups.size());
+                              catalog::first_tier(map).count);
 }
 
 struct Committer::Attempt {

@@ -4,6 +4,7 @@
 
 #include "store/blocks/readers.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::store {
 namespace {
@@ -52,6 +53,7 @@ Hold Leases::hold_transaction(const CallId& id, Task released) {
 
 Hold Leases::hold(Lease lease) {
   lease.due = cluster_.scheduler().now() + blocks::kRenewInterval;
+  lease.tier = cluster_.map().last_tier();
   const std::uint64_t key = ++last_key_;
   leases_.emplace(key, std::move(lease));
   schedule_renewal();
@@ -118,6 +120,12 @@ void Leases::renew(Duration timeout, Task done) {
     }
     for (const GroupId group : *lease.groups) {
       for (const NodeId node : catalog::holders_of(map, group)) nodes.insert(node);
+      // A gate that retired long ago has passed nothing of this on.
+      if (lease.tier == map.last_tier() && std::holds_alternative<CallId>(lease.subject)) continue;
+      const catalog::GroupRange heirs = catalog::heirs_of(map, group);
+      for (std::uint32_t heir = heirs.first; heirs.count > 1 && heir < heirs.end(); ++heir) {
+        for (const NodeId node : catalog::holders_of(map, GroupId{heir})) nodes.insert(node);
+      }
     }
   }
   if (!message.snapshots.empty()) {

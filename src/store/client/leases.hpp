@@ -39,7 +39,8 @@ class Leases {
     std::variant<blocks::SnapshotLease, CallId> subject;
     std::optional<std::set<GroupId>> groups;  // All of them, if empty.
     Task released;
-    Time due{};  // When it is first named.
+    Time due{};                  // When it is first named.
+    catalog::GroupRange tier{};  // The last, when it was taken.
   };
   // The last renewal that may have left a node holding a snapshot.
   struct Told {

@@ -1,4 +1,5 @@
 #include "store/client/locker.hpp"
+#include "store/catalog/tiers.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -36,7 +37,7 @@ struct Locker::Attempt {
 // Callers may want different parts of one array, so the group at which they all queue first depends
 // on the array alone.
 GroupId Locker::gate_of(ArrayId array) const {
-  return static_cast<GroupId>(number(array) % cluster_.map().groups.size());
+  return static_cast<GroupId>(number(array) % catalog::first_tier(cluster_.map()).count);
 }
 
 void Locker::lock(Scope scope, bool is_brief, Done<Locks> done) {
@@ -162,11 +163,25 @@ void Locker::unlock(const CallId& id) {
   std::vector<blocks::Unlock> requests;
   for (const auto& [group, arrays] : wanted_.at(id)) requests.push_back({group, id});
   wanted_.erase(id);
-  cluster_.call_all(
-      requests, [this, id, finished = background_.start()](const Result<std::vector<Nothing>>&) {
-        sessions_.close(id);
-        finished();
-      });
+  send_unlocks(requests, [this, id, finished = background_.start()] {
+    sessions_.close(id);
+    finished();
+  });
+}
+
+// A group that split while it was locked has passed the lock on to its children.
+void Locker::send_unlocks(const std::vector<blocks::Unlock>& requests, Task done) {
+  cluster_.call_all(requests, [this, requests, done = std::move(done)](
+                                  const Result<std::vector<Nothing>>& unlocked) {
+    if (unlocked.code() != Code::kSplit) return done();
+    std::vector<blocks::Unlock> to_children;
+    for (const blocks::Unlock& request : requests) {
+      const catalog::GroupRange children = catalog::children_of(cluster_.map(), request.group);
+      for (std::uint32_t child = children.first; child < children.end(); ++child)
+        to_children.push_back({GroupId{child}, request.id});
+    }
+    send_unlocks(to_children, done);
+  });
 }
 
 blocks::Lock Locker::request(GroupId group, const CallId& id, std::vector<ArrayId> arrays) const {

@@ -30,6 +30,7 @@ class Locker {
 
   Locks open(const Scope& scope, bool is_brief);
   void unlock(const CallId& id);
+  void send_unlocks(const std::vector<blocks::Unlock>& requests, Task done);
   void pass_gate(const std::shared_ptr<Attempt>& attempt);
   void clear_the_way(const std::shared_ptr<Attempt>& attempt, Duration delay);
   void announce(std::vector<blocks::ExpectWriter> gates, const std::vector<CallId>& readers);

@@ -7,6 +7,7 @@
 
 #include "store/catalog/gather.hpp"
 #include "store/catalog/protocol.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::store {
 namespace {
@@ -105,9 +106,12 @@ void Replicas::fail_queued(GroupId group, const Status& failure) {
 
 void Replicas::start_pass(const std::shared_ptr<Call>& call) {
   std::vector<NodeId> nodes = catalog::holders_of(cluster_.map(), call->group);
-  if (nodes.empty()) {
-    return cluster_.give(call->done,
-                         fault(Code::kInvalid, "there is no group {}", number(call->group)));
+  if (nodes.empty()) {  // A worker may be told of a new group before its own map has it.
+    return cluster_.refresh_map([this, call](const Result<Nothing>& refreshed) {
+      if (catalog::has_group(cluster_.map(), call->group)) return start_pass(call);
+      call->done(refreshed.ok() ? fault(Code::kInvalid, "there is no group {}", number(call->group))
+                                : refreshed.status());
+    });
   }
   std::erase_if(nodes, [&](NodeId node) { return call->unable.contains(node); });
   if (nodes.empty()) return call->done(call->unable.begin()->second);
@@ -138,6 +142,13 @@ void Replicas::try_next(const std::shared_ptr<Call>& call) {
 
 void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<Buffer> reply) {
   const Code code = reply.code();
+  if (code == Code::kSplit) {
+    return cluster_.await_map(
+        [call](const catalog::ClusterMap& map) { return catalog::is_retired(map, call->group); },
+        [call, reply](const Result<Nothing>& known) {
+          known.ok() ? call->done(reply) : call->done(known.status());
+        });
+  }
   if (call->rules_out_replica(code)) {
     call->unable[node] = reply.status();
   } else if (!Call::may_pass(code)) {

@@ -98,7 +98,7 @@ std::vector<Batch> split_writes(const std::vector<blocks::ArrayWrites>& writes,
 void stage(Cluster& cluster, const CallId& transaction, GroupId group,
            std::vector<blocks::ArrayWrites> writes, Done<Staged> done) {
   const std::size_t bytes = size_of(wire::encode(writes));
-  if (bytes <= kInlineBytes && bytes * cluster.map().groups.size() <= kInlineBytesOfAllGroups) {
+  if (bytes <= kInlineBytes && bytes * cluster.map().last_tier().count <= kInlineBytesOfAllGroups) {
     return cluster.give(std::move(done), Staged{std::move(writes)});
   }
   std::vector<Batch> batches = split_writes(writes, kBatchBytes);

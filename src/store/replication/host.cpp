@@ -396,6 +396,7 @@ class NodeHost final : public Host {
     const auto found = replicas_.find(group);
     if (found == replicas_.end()) return;
     Replica::Effects effects = found->second->advance(scheduler_.now());
+    bear_children_of(*found->second, answers);
     if (effects.record) save(group, found->second, *effects.record);
     for (Outgoing& outgoing : effects.messages) enqueue(group, std::move(outgoing));
     std::ranges::move(effects.answers, std::back_inserter(answers));
@@ -403,6 +404,15 @@ class NodeHost final : public Host {
       lingering_.insert(group);
     } else {
       lingering_.erase(group);
+    }
+  }
+
+  // They are saved before any checkpoint of the parent that has passed their births.
+  void bear_children_of(Replica& parent, std::vector<Task>& answers) {
+    for (const Birth& birth : parent.take_births()) {
+      if (!contains(birth.members.voters, self_) || dropped_.contains(birth.group)) continue;
+      touch_or_add(birth.group).be_born(birth, parent.raft().condition_of_birth_at(birth.index));
+      carry_out(birth.group, answers);
     }
   }
 

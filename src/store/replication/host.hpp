@@ -30,6 +30,39 @@ class Entries;
 // What a store's own note says of it: see server/origin.hpp.
 enum class Provenance : std::uint8_t { kUnknown, kOriginal, kCopy };
 
+// One voter taking another's place. Both vote meanwhile, and a majority must be one with either of
+// them left out. So the group survives the loss of both at once, or of any one other.
+struct Swap {
+  static constexpr std::uint32_t kSinceFormat = 3;
+
+  NodeId coming{};
+  NodeId going{};
+  TARN_FIELDS(coming, going)
+
+  bool exists() const { return coming != going; }
+  bool operator==(const Swap&) const = default;
+};
+
+struct Membership {
+  std::vector<NodeId> voters;    // The first leads whenever it is caught up and not avoided.
+  std::vector<NodeId> learners;  // They get the log, and count toward no majority.
+  Swap swap;                     // Both of its nodes are among the voters.
+  TARN_FIELDS(voters, learners, swap)
+
+  bool operator==(const Membership&) const = default;
+};
+
+// A group that an entry of another's log brings into being.
+struct Birth {
+  GroupId group{};
+  LogIndex index = 0;  // Of that entry. The new group's log goes on from there.
+  Membership members;
+  // For StateMachine::restore. It may be empty once most voters have saved it, and a replica then
+  // starts as one that has lost nothing and is far behind.
+  Buffer state;
+  TARN_FIELDS(group, index, members, state)
+};
+
 // The state that a group's log builds. Its members may call any member of Host but drop().
 class StateMachine {
  public:
@@ -55,33 +88,16 @@ class StateMachine {
   // True once this replica leads and has applied every entry of earlier leaders. False when it
   // stops leading. Calls alternate, starting with true. A leader may be deposed without knowing it.
   virtual void on_leadership(bool leading) = 0;
+
+  // The births that apply() and restore() have met since this was last called. The host makes a
+  // replica for each that names this node, unless it has or had one. Snapshots repeat births for
+  // good.
+  virtual std::vector<Birth> take_births() { return {}; }
 };
 
 // Makes the empty state of a group: for those found on disk, those given to bootstrap(), and those
 // that this node is added to later. The host owns the result until drop().
 using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(GroupId)>;
-
-// One voter taking another's place. Both vote meanwhile, and a majority must be one with either of
-// them left out. So the group survives the loss of both at once, or of any one other.
-struct Swap {
-  static constexpr std::uint32_t kSinceFormat = 3;
-
-  NodeId coming{};
-  NodeId going{};
-  TARN_FIELDS(coming, going)
-
-  bool exists() const { return coming != going; }
-  bool operator==(const Swap&) const = default;
-};
-
-struct Membership {
-  std::vector<NodeId> voters;    // The first leads whenever it is caught up and not avoided.
-  std::vector<NodeId> learners;  // They get the log, and count toward no majority.
-  Swap swap;                     // Both of its nodes are among the voters.
-  TARN_FIELDS(voters, learners, swap)
-
-  bool operator==(const Membership&) const = default;
-};
 
 // A change that has been made already succeeds, so any may be retried.
 struct MembershipChange {

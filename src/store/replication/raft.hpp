@@ -37,6 +37,12 @@ class Raft {
   void set_slow(std::vector<NodeId> voters) { local_.slow = std::move(voters); }
   // Gives voters to a replica that has no entries. If `whole`, it has never had any.
   void assume_voters(std::vector<NodeId> voters, bool whole);
+  // Whether it has no log, and never had one that it knows of.
+  bool is_unborn() const { return recovery_ && local_.entries.last().index == 0 && !tombstone_; }
+  // Starts the log of a replica that is_unborn(), once the state machine has the birth's state.
+  void assume_birth(const Birth& birth, Condition condition);
+  // The condition of a replica that is born of this one's entry at `index`.
+  Condition condition_of_birth_at(LogIndex index) const;
   // See Host::replace_voters.
   void replace_voters(std::vector<NodeId> voters);
   // See Host::expect_voters.
@@ -200,6 +206,7 @@ class Raft {
 
   Leader::Local local_;
   Condition condition_;
+  Condition condition_at_start_ = condition_;  // Before it has caught up with anything.
   storage::Origin origin_;
   std::optional<Tombstone> tombstone_;
   Term saved_term_;
@@ -211,6 +218,7 @@ class Raft {
 
   std::optional<Recovery> recovery_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
+  LogIndex floor_at_start_ = 0;  // No later entry was committed before this incarnation began.
   std::optional<Position> lost_after_;  // Set from an accepted loss until there is a leader.
   std::int64_t ticks_since_voter_started_ = 0;
   Following following_;

@@ -127,6 +127,13 @@ void Raft::on(NodeId from, const Query& query) {
       std::max(tombstone_ ? tombstone_->last_for(query.log) : Position{}, latest_of_strangers());
   send(from, std::move(answer));
   if (recovery_ && recovery_->survey.members().voters.empty()) recovery_->survey.include(from);
+  // The peer's replica has been born since it reported, and a tick is long to wait for that news.
+  if (const Report* known = recovery_ ? recovery_->survey.report_of(from) : nullptr;
+      known != nullptr && stamp_ == before && known->last == Position{} &&
+      known->log.last == Position{} && query.log.commit != Position{} && !recovery_->verdict &&
+      !recovery_->against.contains(from) && local_.entries.last() == query.log.last &&
+      local_.term == 1)
+    ask_for_report(from);
   // The peer has just started, so it missed this replica's last query or heartbeat.
   if (stamp_ == before) return;
   if (recovery_) ask_for_report(from);
@@ -231,6 +238,8 @@ void Raft::check_floor() {
 
 void Raft::end_recovery() {
   const bool best = recovery_->verdict && recovery_->verdict->best == local_.self;
+  floor_at_start_ =
+      recovery_->verdict ? recovery_->verdict->floor.index : local_.entries.last().index;
   recovery_.reset();
   condition_ = Condition::kTrusted;
   if (loyal()) return;
@@ -248,10 +257,28 @@ Position Raft::standard() const {
 void Raft::assume_voters(std::vector<NodeId> voters, bool whole) {
   if (!recovery_ || local_.entries.last().index > 0 || (whole && tombstone_)) return;
   local_.entries.reset({}, {.voters = std::move(voters)});
-  if (whole) condition_ = std::max(condition_, Condition::kIntact);
+  if (whole) condition_at_start_ = condition_ = std::max(condition_, Condition::kIntact);
   needs_checkpoint_ = true;
   review_survey();
   ask_for_reports();
+}
+
+void Raft::assume_birth(const Birth& birth, Condition condition) {
+  const Position base = birth.state.empty() ? Position{} : Position{1, birth.index};
+  if (local_.term < base.term) enter_term(base.term);
+  local_.entries.reset(base, birth.members);
+  local_.commit = base.index;
+  condition_at_start_ = condition_ = std::max(condition_, condition);
+  needs_checkpoint_ = true;
+  review_survey();
+  ask_for_reports();
+}
+
+// A group that came into being during this incarnation has had no promise from an earlier one. So
+// its replica need not hear from all the others, and a split goes on while a voter is down.
+Condition Raft::condition_of_birth_at(LogIndex index) const {
+  if (caught_up() && index > floor_at_start_) return Condition::kTrusted;
+  return std::min(condition_at_start_, Condition::kIntact);
 }
 
 // No leader made this entry, so it needs an epoch of its own to be taken for no other.

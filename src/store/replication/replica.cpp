@@ -32,6 +32,23 @@ void Replica::receive(NodeId from, Message message) {
   raft_.install(*snapshot);
 }
 
+std::vector<Birth> Replica::take_births() {
+  std::vector<Birth> births = machine_->take_births();
+  const LogIndex before = std::exchange(born_through_, applied_);
+  std::erase_if(births, [before](const Birth& birth) { return birth.index <= before; });
+  return births;
+}
+
+void Replica::be_born(const Birth& birth, Condition condition) {
+  if (!raft_.is_unborn()) return;
+  if (!birth.state.empty()) {
+    const Status status = machine_->restore(birth.index, birth.state);
+    if (!status.ok()) return spdlog::error("{} can't begin: {}", name_of(group_), status.message);
+    applied_ = birth.index;
+  }
+  raft_.assume_birth(birth, condition);
+}
+
 template <class T>
 void Replica::answer(Done<T> done, Result<T> result) {
   answers_.emplace_back(

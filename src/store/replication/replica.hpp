@@ -22,6 +22,10 @@ class Replica {
   ReplicaStatus status() const;
 
   void receive(NodeId from, Message message);
+  // Those of the entries that it has passed since the last call, by log or by snapshot.
+  std::vector<Birth> take_births();
+  // Does nothing unless raft().is_unborn().
+  void be_born(const Birth& birth, Condition condition);
   void want_checkpoint() { checkpoint_wanted_ = true; }
 
   // Each takes what Raft returned for a request, and calls `done` through a later advance().
@@ -69,6 +73,7 @@ class Replica {
   GroupId group_;
   NodeId self_;
   LogIndex applied_;
+  LogIndex born_through_ = applied_;
   Raft raft_;
   std::unique_ptr<StateMachine> machine_;
   std::optional<Term> leading_;  // The term in which the state machine was told that it leads.

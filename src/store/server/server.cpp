@@ -50,6 +50,7 @@ struct Server::Parts {
   catalog::ServiceOptions with_hooks(catalog::ServiceOptions options, std::vector<NodeId> listed) {
     options.listed = std::move(listed);
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
+    options.children_of_led = [this] { return blocks.children_of_led(); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
     options.check_room = [this](bool stays_tiny) {

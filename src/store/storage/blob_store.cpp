@@ -126,6 +126,22 @@ void BlobStore::erase(const BlobKey& key) {
   observer_(key);
 }
 
+// No deletion is recorded, as a crash might keep that alone. open() lets the newer record win.
+void BlobStore::refile(const BlobKey& key, GroupId group) {
+  const BlobKey heir{group, key.id};
+  const auto found = entries_.find(key);
+  if (found == entries_.end() || entries_.contains(heir) || puts_.contains(key) ||
+      puts_.contains(heir))
+    return;
+  const Entry entry = found->second;
+  entries_.erase(found);
+  entries_.emplace(heir, entry);
+  deletions_.push_back({heir, entry.place});
+  plan_upkeep();
+  observer_(key);
+  observer_(heir);
+}
+
 Status BlobStore::admit(const BlobKey& key, const Blob& blob) const {
   if (Status status = check_blob_size(blob.bytes.size()); !status.ok()) return status;
   const auto put = puts_.find(key);

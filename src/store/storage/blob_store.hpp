@@ -55,6 +55,9 @@ class BlobStore {
   // Takes effect at once, and is durable within seconds. A put that is under way is not affected.
   void erase(const BlobKey& key);
 
+  // Gives a blob another group's key, at once, unless it has that or is being put under either.
+  // After a crash it may be found under its old key, or under the new one, but never under neither.
+  void refile(const BlobKey& key, GroupId group);
   // Makes deletions durable and gives their space back now, and not within seconds.
   void flush();
   // If there is little, it also flushes. Only one measurement may be under way.
@@ -132,7 +135,7 @@ class BlobStore {
   std::deque<BlobKey> to_write_;
   int writes_running_ = 0;
   std::vector<IndexRecord> to_commit_;
-  std::vector<IndexRecord> deletions_;  // They go with the next commit.
+  std::vector<IndexRecord> deletions_;  // And new keys. They go with the next commit.
   bool commit_due_ = false;
   bool committing_ = false;
 

@@ -68,7 +68,7 @@ std::size_t Launch::working_bytes() const {
 bool Launch::is_on_disk(Slot slot) const {
   const workspace::OpenArray& open = array(slot);
   const std::uint64_t homes =
-      std::min<std::uint64_t>(open.spec.layout.shares, message_.nodes.size());
+      std::min<std::uint64_t>(open.spec.layout.owners(), message_.nodes.size());
   return open.layout.block_count() * open.shape.bytes() / std::max<std::uint64_t>(homes, 1) >
          pager_.allowance() / 2;
 }

@@ -227,7 +227,7 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
   const catalog::LayoutSpec& spec = layout.spec();
   Region region{.extents = layout.box_extents()};
   for (int a = 0; a < kMaxRank; ++a) region.first[a] = (spec.extents[a] - region.extents[a]) / 2;
-  const double bytes = static_cast<double>(layout.size()) / spec.shares *
+  const double bytes = static_cast<double>(layout.size()) / static_cast<double>(spec.owners()) *
                        static_cast<double>(element_size * pass.copies());
   const bool on_disk = memory_bytes != 0 && bytes > static_cast<double>(memory_bytes);
   const double disk_ns =

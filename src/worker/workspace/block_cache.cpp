@@ -48,9 +48,8 @@ Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIn
 
   const blocks::BlockWanted wanted{block,
                                    held.empty() ? std::nullopt : std::optional(known->stamp)};
-  const auto stored = await<std::vector<blocks::BlockContents>>(loop_, [&](auto done) {
-    store_.read(array.layout.group_of(block), at, array.spec.id, {wanted}, done);
-  });
+  const auto stored = await<std::vector<blocks::BlockContents>>(
+      loop_, [&](auto done) { store_.read_in(array.layout, at, array.spec.id, wanted, done); });
   if (!stored.ok()) return stored.status();
   const blocks::BlockContents& contents = stored->front();
   if (wanted.held == contents.stamp) {

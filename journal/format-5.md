@@ -1,0 +1,44 @@
+# Format 5
+
+One change of stored formats serves the whole release: version 5 of the catalog, of group entries and of group states, and version 4 of
+log records. Blob files and their index are as they were.
+
+## The rule
+
+A new field is a sub-record with `kSinceFormat = 5`, at the end of its record. Older records are read with its default, so the default must
+mean what they meant. A new entry goes at the end of its variant. Nothing is migrated when a node starts. A field is added with the code that uses it, and not before.
+
+## What it has
+
+| for | where | field or entry | default means |
+|---|---|---|---|
+| accepted losses | catalog, groups | `Doubt`, `Doubts`, `Suspect` | nothing is in doubt |
+| replacing an array | catalog | `Publish::Replacing` | nothing is replaced |
+| splits | the map | `Splits`: each later tier's first ID, and the parents under way | one tier |
+| | catalog entries | `StartSplit`, `FinishSplit` | |
+| | a layout | `Tier`, which is 0 in the catalog and set in `Split` entries and messages | the first tier |
+| | group entries | `Split`, `EndSplit` | |
+| | a group's state | `Family`: forebears, children, births and bequeathed locks | it has never split |
+| users' classes | a user's record, and `ChangeUser` | `GrantedClass`, and the edit's kind `kSetClass` | none has been granted |
+
+Two things that were expected to need a field don't.
+
+- **Weights.** A node's disk and threads are facts about it, which change with its options. It reports them in its answer to each probe, as it does a
+  full disk. A stored weight would have needed an entry, a command and a way to go stale.
+- **Blobs' keys.** The designs on the table filed blobs under a founding group, or under a partition. But a blob that nothing refers to must belong to the group that can
+  say whether its upload has ended. So a child takes a blob over by one more ordinary record in the index, for the same place on the disk. The reader already lets
+  the newer of two such records win.
+
+## How copies, tags and undelete will fit
+
+They are not built, and nothing here is stored for them.
+
+- **A clone** is one new group entry, `Clone{from, to, index}`, in each group of the last tier, inside a prepared transaction so that it is whole or absent. It copies headers and
+  patches, and counts the blobs again. The clone has its source's layout, so each block of both is in one group in every tier, and a split hands a shared blob
+  to a single child. That is the only thing that splits ask of it.
+- **A tag** is a clone with one more sub-record in `ArrayInfo`, which says that it never changes. Groups need not know, since the gate refuses writes.
+- **Undelete** needs no clone. A removed array keeps its ID and blocks under a hidden name, with a sub-record for its former name and its age. It must stay where `ReadLayouts` finds
+  it, or a split takes it for dropped.
+- **A backup** has a format of its own. It holds stored layouts and no group IDs, so it loads into a cluster of any size.
+
+If these come before the release, they join format 5. Otherwise they are format 6, by the same rule.
