@@ -137,6 +137,27 @@ TEST_P(RandomHistory, AReadGivesTheRightVersionOrNone) {
   EXPECT_TRUE(references.held.empty());
 }
 
+TEST(Versions, AreCollectedInSlices) {
+  struct Counted : BlobReferences {
+    void reference(const BlobId&) override { ++count; }
+    void release(const BlobId&) override { --count; }
+    std::size_t count = 0;
+  } references;
+  constexpr BlockNumber kMany = 5000;
+  Versions versions(references, 1);
+  for (const LogIndex index : {1, 2, 3}) {
+    for (BlockNumber block = 0; block < kMany; ++block)
+      versions.replace({kArray, block}, kShape, {{.sequence = index}, block}, {index});
+  }
+  const auto is_wanted = [](ArrayId, LogIndex since, LogIndex) { return since == 1; };
+  ASSERT_TRUE(versions.collect_slice(3, is_wanted, nullptr));
+  EXPECT_GT(versions.superseded_count(), kMany + kMany / 2);
+  while (versions.collect_slice(3, is_wanted, nullptr)) {
+  }
+  EXPECT_EQ(versions.superseded_count(), kMany);
+  EXPECT_EQ(references.count, 2 * kMany);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistory, testing::Range(0U, 5U));
 
 }  // namespace

@@ -163,6 +163,21 @@ TEST(BlobStore, NeverServesADamagedBlobAndLetsItBeReplaced) {
   EXPECT_TRUE(rig.holds(1, 100));
 }
 
+TEST(BlobStore, ChecksNeighboursTogetherAndBlamesOnlyTheDamagedOne) {
+  Rig rig;
+  for (int i = 0; i < 4; ++i) ASSERT_EQ(rig.put(i, 100), Code::kOk);
+  rig.damage("blobs.data", 2);
+  ASSERT_TRUE(rig.power_cycle().ok());
+  rig.store->erase(sample_key(0));
+  const std::vector keys{sample_key(0), sample_key(1), sample_key(2), sample_key(3)};
+  const auto check = [&](auto done) { rig.store->check_unread(keys, [done] { done(Nothing{}); }); };
+  ASSERT_TRUE(rig.world.await(check).ok());
+  for (const BlobKey& key : keys) EXPECT_FALSE(rig.store->unread_at(key));
+  EXPECT_EQ(rig.store->presence(keys[1]), Presence::kHeld);
+  EXPECT_EQ(rig.store->presence(keys[2]), Presence::kDamaged);
+  EXPECT_EQ(rig.store->presence(keys[3]), Presence::kHeld);
+}
+
 TEST(BlobStore, ADamagedIndexPageLosesOnlyItsOwnRecords) {
   Rig rig;
   for (int i = 0; i < 3; ++i) ASSERT_EQ(rig.put(i, 100), Code::kOk);

@@ -97,6 +97,24 @@ std::vector<BlobId> References::unreferenced(GroupId group) const {
   return {ids.begin(), ids.end()};
 }
 
+std::vector<CallId> References::unreferenced_calls(GroupId group) const {
+  const auto& ids = find(group).unreferenced;
+  std::vector<CallId> calls;
+  for (auto id = ids.begin(); id != ids.end(); id = ids.upper_bound({id->call, UINT64_MAX}))
+    calls.push_back(id->call);
+  return calls;
+}
+
+std::vector<BlobId> References::unreferenced_of(GroupId group, const CallId& call,
+                                                std::size_t most) const {
+  const auto& ids = find(group).unreferenced;
+  std::vector<BlobId> found;
+  for (auto id = ids.lower_bound({call, 0});
+       id != ids.end() && id->call == call && found.size() < most; ++id)
+    found.push_back(*id);
+  return found;
+}
+
 std::vector<GroupId> References::groups() const {
   std::vector<GroupId> ids;
   ids.reserve(groups_.size());

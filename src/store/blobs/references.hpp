@@ -43,6 +43,9 @@ class References {
   bool is_missing(const storage::BlobKey& key) const;
   std::uint64_t count_missing(GroupId group) const;
   std::vector<BlobId> unreferenced(GroupId group) const;
+  // The calls that made those, and the first so many of one call's.
+  std::vector<CallId> unreferenced_calls(GroupId group) const;
+  std::vector<BlobId> unreferenced_of(GroupId group, const CallId& call, std::size_t most) const;
   std::vector<GroupId> groups() const;
 
  private:

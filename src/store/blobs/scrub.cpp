@@ -6,6 +6,9 @@ namespace {
 // A tiny blob is charged as this much, as a read costs the same seek and wake-up.
 constexpr std::uint64_t kLeastScrubCost = std::uint64_t{64} << 10;
 constexpr int kMostRestFactor = 16;
+// Blobs that are hurried are read in the order of the disk, and neighbours together.
+constexpr std::uint64_t kBytesPerCheck = std::uint64_t{4} << 20;
+constexpr std::uint64_t kMostSkippedBytes = std::uint64_t{128} << 10;
 
 }  // namespace
 
@@ -29,32 +32,36 @@ void Scrub::check_next() {
 }
 
 void Scrub::hurry(const BlobKey& key) {
-  if (!replica_.store.is_unread(key)) return;
-  if (hurried_.empty()) replica_.scheduler().post([this] { check_hurried(); });
-  hurried_[key.group].insert(key.id);
+  const std::optional<Extent> extent = replica_.store.unread_at(key);
+  if (!extent || !hurried_.try_emplace(extent->offset, key, extent->end()).second) return;
+  ++counts_[key.group];
+  if (!std::exchange(checking_, true)) replica_.scheduler().post([this] { check_hurried(); });
 }
 
 void Scrub::check_hurried() {
-  const BlobKey key{hurried_.begin()->first, *hurried_.begin()->second.begin()};
-  const auto go_on = [this, key] {
-    std::set<BlobId>& left = hurried_.at(key.group);
-    if (!replica_.store.is_unread(key)) left.erase(key.id);
-    if (left.empty()) hurried_.erase(key.group);
-    if (!hurried_.empty()) check_hurried();
-  };
-  if (!replica_.store.is_unread(key)) return replica_.scheduler().post(go_on);
-  replica_.store.get(key, [go_on](const Result<Blob>&) { go_on(); });
+  checking_ = !hurried_.empty();
+  if (!checking_) return;
+  std::vector<std::uint64_t> offsets;
+  std::vector<BlobKey> keys;
+  std::uint64_t end = 0;
+  for (const auto& [offset, blob] : hurried_) {
+    if (!keys.empty() &&
+        (offset > end + kMostSkippedBytes || blob.second > offsets.front() + kBytesPerCheck))
+      break;
+    offsets.push_back(offset);
+    keys.push_back(blob.first);
+    end = blob.second;
+  }
+  replica_.store.check_unread(std::move(keys), [this, offsets = std::move(offsets)] {
+    for (const std::uint64_t offset : offsets)
+      --counts_[hurried_.extract(offset).mapped().first.group];
+    check_hurried();
+  });
 }
 
 std::uint64_t Scrub::count_hurried(GroupId group) const {
-  const auto found = hurried_.find(group);
-  return found == hurried_.end() ? 0 : found->second.size();
-}
-
-std::uint64_t Scrub::count_hurried() const {
-  std::uint64_t count = 0;
-  for (const auto& [group, blobs] : hurried_) count += blobs.size();
-  return count;
+  const auto found = counts_.find(group);
+  return found == counts_.end() ? 0 : found->second;
 }
 
 }  // namespace tarn::blobs

@@ -1,9 +1,10 @@
 // Reads every blob in turn, slowly, so that the store finds damage before a reader does.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <optional>
-#include <set>
 
 #include "store/blobs/replica.hpp"
 
@@ -19,7 +20,7 @@ class Scrub {
   void hurry(const BlobKey& key);
   // How many of those are left.
   std::uint64_t count_hurried(GroupId group) const;
-  std::uint64_t count_hurried() const;
+  std::uint64_t count_hurried() const { return hurried_.size(); }
 
  private:
   void rest();
@@ -28,7 +29,10 @@ class Scrub {
 
   const Replica& replica_;
   std::optional<BlobKey> last_;
-  std::map<GroupId, std::set<BlobId>> hurried_;  // None is empty. One is being read, if any is.
+  // By where they begin on the disk, with where they end.
+  absl::btree_map<std::uint64_t, std::pair<BlobKey, std::uint64_t>> hurried_;
+  std::map<GroupId, std::uint64_t> counts_;  // Of those.
+  bool checking_ = false;
   int rest_factor_ = 1;
 };
 

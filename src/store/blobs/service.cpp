@@ -216,6 +216,16 @@ void Service::erase(GroupId group, BlobId blob) {
   if (!parts_->references.is_referenced({group, blob})) parts_->store.erase({group, blob});
 }
 
+std::vector<CallId> Service::unreferenced_calls(GroupId group) const {
+  return parts_->references.unreferenced_calls(group);
+}
+
+std::size_t Service::erase_unreferenced(GroupId group, const CallId& call, std::size_t most) {
+  const std::vector<BlobId> blobs = parts_->references.unreferenced_of(group, call, most);
+  for (const BlobId& blob : blobs) erase(group, blob);
+  return blobs.size();
+}
+
 void Service::drop(GroupId group) {
   parts_->references.clear(group);
   parts_->repair.forget(group);

@@ -57,6 +57,9 @@ class Service {
   // Deletes this node's copy, unless it is referenced. After a crash or a late upload it may be
   // unreferenced() again.
   void erase(GroupId group, BlobId blob);
+  // The same by the calls that made them, as one may have very many. It gives how many it erased.
+  std::vector<CallId> unreferenced_calls(GroupId group) const;
+  std::size_t erase_unreferenced(GroupId group, const CallId& call, std::size_t most);
   // Deletes all of a group's blobs and references. Call it with Host::drop().
   void drop(GroupId group);
 

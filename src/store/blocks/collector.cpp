@@ -7,44 +7,69 @@ namespace tarn::blocks {
 namespace {
 
 constexpr std::size_t kMaxAbandonedAtOnce = 1024;
+constexpr std::size_t kBlobsPerSlice = 1024;
 
 }  // namespace
 
 void Collector::tick() {
-  collect_versions();
-  // Until it has caught up, a replica can't tell an abandoned upload from one that is in its log.
-  if (replica_->node().host.caught_up(replica_->group())) collect_uploads();
+  move_horizon();
+  if (!collecting_) collect();
+  if (replica_->node().host.caught_up(replica_->group())) abandon_lapsed();
   count_hours();
 }
 
+// A pass may be under way, so it takes two to see every version.
 void Collector::hurry() {
-  if (applied_at_ticks_.size() >= 2) replica_->collect(applied_at_ticks_.end()[-2]);
-  if (replica_->node().host.caught_up(replica_->group())) collect_uploads();
+  for (int pass = 0; pass < 2 && applied_at_ticks_.size() >= 2; ++pass) {
+    while (replica_->collect_slice(applied_at_ticks_.end()[-2])) {
+    }
+  }
+  while (erase_slice()) {
+  }
+  if (replica_->node().host.caught_up(replica_->group())) abandon_lapsed();
 }
 
-void Collector::collect_versions() {
+void Collector::move_horizon() {
   const ServiceOptions& options = replica_->node().options;
   const LogIndex applied = replica_->state().applied();
-  LogIndex horizon = replica_->state().eras().before(applied, options.grace_entries);
+  horizon_ = replica_->state().eras().before(applied, options.grace_entries);
   applied_at_ticks_.push_back(applied);
   if (applied_at_ticks_.size() > options.grace) {
-    horizon = std::max(horizon, applied_at_ticks_.front());
+    horizon_ = std::max(horizon_, applied_at_ticks_.front());
     applied_at_ticks_.pop_front();
   }
-  replica_->collect(horizon);
 }
 
-void Collector::collect_uploads() {
+void Collector::collect() {
+  const bool has_more_versions = replica_->collect_slice(horizon_);
+  collecting_ = erase_slice() || has_more_versions;
+  if (!collecting_) return;
+  replica_->node().scheduler.post([collector = weak_from_this()] {
+    const auto self = collector.lock();
+    if (self && !self->replica_->retired()) self->collect();
+  });
+}
+
+bool Collector::erase_slice() {
+  Surroundings& node = replica_->node();
+  const GroupId group = replica_->group();
+  // Until it has caught up, a replica can't tell an abandoned upload from one that is in its log.
+  if (!node.host.caught_up(group)) return false;
+  std::size_t left = kBlobsPerSlice;
+  for (const CallId& call : node.blobs.unreferenced_calls(group)) {
+    if (!replica_->state().is_closed(call)) continue;
+    left -= node.blobs.erase_unreferenced(group, call, left);
+    if (left == 0) return true;
+  }
+  return false;
+}
+
+void Collector::abandon_lapsed() {
   Surroundings& node = replica_->node();
   const GroupState& state = replica_->state();
   std::set<CallId> open;
-  for (const BlobId& blob : node.blobs.unreferenced(replica_->group())) {
-    if (state.is_closed(blob.call)) {
-      node.blobs.erase(replica_->group(), blob);
-    } else {
-      open.insert(blob.call);
-    }
-  }
+  for (const CallId& call : node.blobs.unreferenced_calls(replica_->group()))
+    if (!state.is_closed(call)) open.insert(call);
   if (replica_->leading()) {
     for (const auto& [id, writes] : state.transactions().writes()) open.insert(id);
   }

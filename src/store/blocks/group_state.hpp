@@ -36,6 +36,10 @@ class GroupState {
                const Versions::IsGone& is_gone = nullptr) {
     versions_.collect(horizon, wanted, is_gone);
   }
+  bool collect_slice(LogIndex horizon, const Versions::Wanted& wanted,
+                     const Versions::IsGone& is_gone) {
+    return versions_.collect_slice(horizon, wanted, is_gone);
+  }
 
   Access access_of(const Part& part) const;
   // Nothing is in the way of a call that is repeated, as it will only be told its outcome.

@@ -240,10 +240,10 @@ void Replica::read_unconfirmed(BlockSets blocks, Waiters::Resume resume) {
 
 // A blob that is missing here may be gone from the peers too, as their leases differ. Waiting for
 // it would leave this replica incomplete. A reader is sent to another one.
-void Replica::collect(LogIndex horizon) {
-  if (!node_.leases.knows_holders()) return;
-  state_.collect(horizon, leased(),
-                 [this](const BlobId& blob) { return node_.blobs.is_gone(group_, blob); });
+bool Replica::collect_slice(LogIndex horizon) {
+  if (!node_.leases.knows_holders()) return false;
+  return state_.collect_slice(
+      horizon, leased(), [this](const BlobId& blob) { return node_.blobs.is_gone(group_, blob); });
 }
 
 // What is written later is on two other replicas, if it is not here.

@@ -91,8 +91,9 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   void read(BlockSets blocks, Waiters::Resume resume);
   // The same, provided that this replica really leads. The caller must find that out.
   void read_unconfirmed(BlockSets blocks, Waiters::Resume resume);
-  // Forgets the versions superseded at or before `horizon` that no leased snapshot sees.
-  void collect(LogIndex horizon);
+  // Forgets the versions superseded at or before `horizon` that no leased snapshot sees, as far
+  // as Versions::collect_slice() goes.
+  bool collect_slice(LogIndex horizon);
 
   // Notes the blobs and uploads that it lacks, once it has caught up with the log for the first
   // time. Call it from time to time until has_taken_stock().

@@ -9,6 +9,7 @@ namespace {
 // The fullness of a patch that is due for folding.
 constexpr std::size_t kFull = 1024;
 constexpr std::size_t kBlockToPatchRatio = 32;
+constexpr std::size_t kVersionsPerSlice = 1024;
 
 bool is_among(std::span<const CallId> calls, const CallId& call) {
   return std::find(calls.begin(), calls.end(), call) != calls.end();
@@ -85,16 +86,30 @@ void Versions::drop(ArrayId array) {
 }
 
 void Versions::collect(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone) {
-  absl::erase_if(superseded_, [&](const auto& item) {
-    const auto& [version, until] = item.second;
-    if (until > horizon) return false;
-    if (wanted(item.first.first.array, version.since, until) &&
-        !(version.blob && is_gone && is_gone(*version.blob))) {
-      return false;
+  next_to_collect_ = {};
+  while (collect_slice(horizon, wanted, is_gone)) {
+  }
+}
+
+bool Versions::collect_slice(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone) {
+  // Neighbours were mostly written and replaced together, so one answer serves them all.
+  std::optional<std::tuple<ArrayId, LogIndex, LogIndex>> asked;
+  bool is_wanted = false;
+  auto item = superseded_.lower_bound(next_to_collect_);
+  for (std::size_t seen = 0; item != superseded_.end() && seen < kVersionsPerSlice; ++seen) {
+    const auto& [version, until] = item->second;
+    const std::tuple span(item->first.first.array, version.since, until);
+    if (until <= horizon && std::exchange(asked, span) != span)
+      is_wanted = std::apply(wanted, span);
+    if (until > horizon || (is_wanted && !(version.blob && is_gone && is_gone(*version.blob)))) {
+      ++item;
+      continue;
     }
     if (version.blob) references_.release(*version.blob);
-    return true;
-  });
+    item = superseded_.erase(item);
+  }
+  next_to_collect_ = item != superseded_.end() ? item->first : decltype(next_to_collect_){};
+  return item != superseded_.end();
 }
 
 const Versions::Block* Versions::find(BlockKey key) const {

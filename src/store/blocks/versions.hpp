@@ -95,6 +95,8 @@ class Versions {
   // Forgets the versions superseded at or before `horizon` that are not wanted, or whose blob is
   // missing.
   void collect(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone = nullptr);
+  // The next short slice of that. False once it has reached the end, and then it starts again.
+  bool collect_slice(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone);
 
   // An element's current value, or else the blob that holds it.
   std::variant<Bits, BlobId> element(BlockKey key, std::uint32_t offset) const;
@@ -146,6 +148,7 @@ class Versions {
   std::size_t fold_after_;
   std::map<ArrayId, Array> arrays_;
   absl::btree_map<std::pair<BlockKey, LogIndex>, Superseded> superseded_;  // By block and `since`.
+  std::pair<BlockKey, LogIndex> next_to_collect_;
   // The blocks that have patches, the fullest first.
   absl::btree_set<std::pair<std::size_t, BlockKey>, std::greater<>> by_fullness_;
   std::size_t patched_elements_ = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <set>
 
 #include "store/replication/membership.hpp"
@@ -10,6 +11,8 @@
 
 namespace tarn::replication {
 namespace {
+
+constexpr Duration kLongestTurn = std::chrono::milliseconds(20);
 
 // Whether the sender takes the receiver for a member: newly added, or its disk was emptied. Only a
 // leader's word is current, so no other brings back a replica that was dropped.
@@ -373,7 +376,7 @@ class NodeHost final : public Host {
   void advance() {
     std::vector<Task> answers;
     const std::uint64_t records_before = records_;
-    for (const GroupId group : std::exchange(touched_, {})) carry_out(group, answers);
+    carry_out_touched(answers);
     // The log is about to be synced anyway.
     if (records_ != records_before) {
       for (const GroupId group : std::set(lingering_)) {
@@ -390,6 +393,31 @@ class NodeHost final : public Host {
       transport_.send({{node}, Bundle::kMethod, lane, wire::encode(bundle)});
     }
     for (const Task& answer : answers) answer();
+  }
+
+  // A large commit or a checkpoint takes each group long, and all have theirs at once. So the rest
+  // then wait for the loop's next turn, after any that have had new events.
+  void carry_out_touched(std::vector<Task>& answers) {
+    const Time began = scheduler_.now();
+    std::vector<GroupId> groups;
+    for (const GroupId group : std::exchange(touched_, {}))
+      if (std::ranges::count(put_off_, group) == 0) groups.push_back(group);
+    for (const GroupId group : groups) {
+      if (scheduler_.now() - began < kLongestTurn) {
+        carry_out(group, answers);
+      } else {
+        put_off_.push_back(group);
+      }
+    }
+    // At least one, so that none starves.
+    for (bool is_first = true;
+         !put_off_.empty() && (is_first || scheduler_.now() - began < kLongestTurn);
+         is_first = false) {
+      const GroupId group = put_off_.front();
+      put_off_.pop_front();
+      carry_out(group, answers);
+    }
+    if (!put_off_.empty()) advance_soon();
   }
 
   void carry_out(GroupId group, std::vector<Task>& answers) {
@@ -456,6 +484,7 @@ class NodeHost final : public Host {
   std::map<GroupId, std::vector<NodeId>> first_voters_;  // Given before the log was read.
   std::map<GroupId, Tombstone> dropped_;
   std::set<GroupId> touched_;
+  std::deque<GroupId> put_off_;  // They were touched in an earlier turn.
   bool advance_posted_ = false;
   std::set<GroupId> lingering_;
   bool hurry_due_ = false;

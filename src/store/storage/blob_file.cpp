@@ -144,6 +144,19 @@ Result<Blob> BlobFile::read(const BlobPlace& place) const {
                place.offset, disk_.path(), kName);
 }
 
+std::vector<Status> BlobFile::check(const std::vector<BlobPlace>& places) const {
+  const std::uint64_t first = places.front().offset;
+  const auto pages = MutableBuffer::for_transfer(places.back().extent().end() - first);
+  const bool is_read = file_->read(first, pages.bytes()).ok();
+  std::vector<Status> outcomes;
+  for (const BlobPlace& place : places) {
+    const bool is_intact = is_read && checksum_of(pages.bytes().subspan(
+                                          place.offset - first, place.size)) == place.checksum;
+    outcomes.push_back(is_intact ? Status{} : read(place).status());
+  }
+  return outcomes;
+}
+
 Status BlobFile::shrink(const std::vector<Extent>& unused, std::uint64_t size) const {
   const auto now = file_->size();
   if (!now.ok()) return now.status();

@@ -40,6 +40,9 @@ class BlobFile {
 
   // kCorrupt unless the bytes match their checksum.
   Result<Blob> read(const BlobPlace& place) const;
+  // Whether read() would succeed for each, with one read of all that lies between the first and the
+  // last.
+  std::vector<Status> check(const std::vector<BlobPlace>& places) const;
 
   // Gives back `unused`, and all beyond `size`.
   Status shrink(const std::vector<Extent>& unused, std::uint64_t size) const;

@@ -88,9 +88,10 @@ std::uint64_t BlobStore::size_of(const BlobKey& key) const {
   return entry == entries_.end() ? 0 : entry->second.place.size;
 }
 
-bool BlobStore::is_unread(const BlobKey& key) const {
+std::optional<Extent> BlobStore::unread_at(const BlobKey& key) const {
   const auto entry = entries_.find(key);
-  return entry != entries_.end() && entry->second.unread;
+  if (entry == entries_.end() || !entry->second.unread) return std::nullopt;
+  return entry->second.place.extent();
 }
 
 std::vector<BlobId> BlobStore::writing_in(GroupId group) const {
@@ -196,6 +197,7 @@ void BlobStore::enqueue_write(const BlobKey& key) {
   }
   placed_bytes_ += size;
   to_write_.push_back(key);
+  to_write_so_far_.add(puts_.at(key));
   advance();
 }
 
@@ -206,34 +208,27 @@ void BlobStore::finish_put(const BlobKey& key, const Status& status) {
   for (const Done<>& done : put.waiters) status.ok() ? done(Nothing{}) : done(status);
 }
 
-bool BlobStore::is_write_due() const {
-  std::uint64_t bytes = 0;
-  return std::ranges::any_of(to_write_, [&](const BlobKey& key) {
-    const Put& put = puts_.at(key);
-    return put.number < gathering_from_ || (bytes += put.footprint) >= kGatheredForWrite;
-  });
-}
-
-bool BlobStore::is_commit_due() const {
-  std::uint64_t bytes = 0;
-  return commit_due_ || std::ranges::any_of(to_commit_, [&](const IndexRecord& record) {
-           return puts_.at(record.key).number < gathering_from_ ||
-                  (bytes += record.place.extent().size) >= kGatheredForCommit;
-         });
+bool BlobStore::is_due(const Gathered& gathered, std::uint64_t enough_bytes) const {
+  return gathered.bytes >= enough_bytes ||
+         (!gathered.numbers.empty() && *gathered.numbers.begin() < gathering_from_);
 }
 
 void BlobStore::advance() {
-  if (!committing_ && is_commit_due()) start_commit();
+  if (!committing_ && (commit_due_ || is_due(to_commit_so_far_, kGatheredForCommit)))
+    start_commit();
   if (shrink_due_ && !shrinking_ && writes_running_ == 0) start_shrink();
   if (shrink_due_ || shrinking_) return;
-  while (writes_running_ < kConcurrentWrites && is_write_due()) start_write();
+  while (writes_running_ < kConcurrentWrites && is_due(to_write_so_far_, kGatheredForWrite))
+    start_write();
 }
 
 void BlobStore::start_write() {
   const auto batch = std::make_shared<std::vector<PlacedBlob>>();
   std::uint64_t bytes = 0;
   for (; bytes < kBytesPerWrite && !to_write_.empty(); to_write_.pop_front()) {
-    const Blob& blob = puts_.at(to_write_.front()).blob;
+    const Put& put = puts_.at(to_write_.front());
+    const Blob& blob = put.blob;
+    to_write_so_far_.remove(put);
     const BlobPlace place{space_.take(footprint(blob)).offset, blob.checksum,
                           static_cast<std::uint32_t>(blob.bytes.size())};
     batch->push_back({to_write_.front(), place, blob.bytes});
@@ -264,12 +259,14 @@ void BlobStore::start_write() {
 void BlobStore::on_written(const PlacedBlob& blob) {
   if (blob.outcome.ok()) {
     puts_.at(blob.key).blob.bytes = {};
+    to_commit_so_far_.add(puts_.at(blob.key));
     return to_commit_.push_back({blob.key, blob.place});
   }
   space_.give(blob.place.extent());
   if (blob.outcome.code == Code::kNoSpace && std::exchange(puts_.at(blob.key).may_retry, false)) {
     to_shed_ = space_.spare_bytes();
     shrink_due_ = short_of_space_ = true;
+    to_write_so_far_.add(puts_.at(blob.key));
     return to_write_.push_back(blob.key);
   }
   placed_bytes_ -= blob.place.extent().size;
@@ -286,6 +283,7 @@ void BlobStore::start_commit() {
   };
   const auto commit = std::make_shared<Commit>();
   commit->added = std::exchange(to_commit_, {});
+  to_commit_so_far_ = {};
   commit->records = std::exchange(deletions_, {});
   commit->replaces = index_.needs_replacing(entries_.size() + commit->added.size());
   if (commit->replaces) {
@@ -395,7 +393,43 @@ void BlobStore::enqueue_read(Read read) {
   start_reads();
 }
 
+void BlobStore::check_unread(std::vector<BlobKey> keys, Task done) {
+  to_check_.emplace_back(std::move(keys), std::move(done));
+  start_reads();
+}
+
+void BlobStore::start_check(const std::vector<BlobKey>& keys, Task done) {
+  struct Check {
+    std::vector<std::pair<BlobKey, std::uint32_t>> blobs;  // With their serials.
+    std::vector<BlobPlace> places;
+    std::vector<Status> outcomes;
+  };
+  const auto check = std::make_shared<Check>();
+  for (const BlobKey& key : keys) {
+    if (!unread_at(key)) continue;
+    const Entry& entry = entries_.at(key);
+    check->blobs.emplace_back(key, entry.serial);
+    check->places.push_back(entry.place);
+  }
+  if (check->blobs.empty()) return scheduler_.post(std::move(done));
+  ++reads_running_;
+  scheduler_.offload(
+      [this, check] { check->outcomes = file_.check(check->places); },
+      [this, check, done = std::move(done)] {
+        --reads_running_;
+        start_reads();
+        for (std::size_t k = 0; k < check->blobs.size(); ++k) {
+          const auto& [key, serial] = check->blobs[k];
+          const Status& outcome = check->outcomes[k];
+          static_cast<void>(judge_read(key, serial, outcome.ok() ? Result<Blob>(Blob{}) : outcome));
+        }
+        done();
+      });
+}
+
 void BlobStore::start_reads() {
+  for (; reads_running_ < kConcurrentReads && !to_check_.empty(); to_check_.pop_front())
+    start_check(to_check_.front().first, std::move(to_check_.front().second));
   while (reads_running_ < kConcurrentReads && !to_read_.empty()) {
     Read read = std::move(to_read_.front());
     to_read_.pop_front();

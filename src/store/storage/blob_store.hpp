@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <functional>
@@ -52,6 +53,10 @@ class BlobStore {
   // kCorrupt, which marks the blob as damaged. It is kept all the same, as a later read may work.
   void get(const BlobKey& key, Done<Blob> done);
 
+  // Does what get() would to each, but reads them at once. They are neighbours on the disk, in its
+  // order. Any that is no longer unread is left out.
+  void check_unread(std::vector<BlobKey> keys, Task done);
+
   // Takes effect at once, and is durable within seconds. A put that is under way is not affected.
   void erase(const BlobKey& key);
 
@@ -65,8 +70,8 @@ class BlobStore {
 
   Presence presence(const BlobKey& key) const;
   std::uint64_t size_of(const BlobKey& key) const;  // 0 if it is absent.
-  // Whether it was found on the disk, and has not been read since.
-  bool is_unread(const BlobKey& key) const;
+  // Where it lies, if it was found on the disk and has not been read since.
+  std::optional<Extent> unread_at(const BlobKey& key) const;
   bool is_writing(const BlobKey& key) const { return puts_.contains(key); }
   std::vector<BlobId> writing_in(GroupId group) const;
   // The first held or damaged blob that is after `key`, or the first of all.
@@ -88,6 +93,20 @@ class BlobStore {
     std::vector<Done<>> waiters;
     bool may_retry = true;  // Once, after spare space has been given back.
   };
+  // Of the puts in a queue.
+  struct Gathered {
+    std::uint64_t bytes = 0;
+    absl::btree_set<std::uint64_t> numbers;
+
+    void add(const Put& put) {
+      bytes += put.footprint;
+      numbers.insert(put.number);
+    }
+    void remove(const Put& put) {
+      bytes -= put.footprint;
+      numbers.erase(put.number);
+    }
+  };
   struct Read {
     BlobKey key;
     Done<Blob> done;
@@ -100,8 +119,7 @@ class BlobStore {
   void insert(const IndexRecord& record);
 
   void stop_gathering();
-  bool is_write_due() const;
-  bool is_commit_due() const;
+  bool is_due(const Gathered& gathered, std::uint64_t enough_bytes) const;
   void advance();
   void start_write();
   void on_written(const PlacedBlob& blob);
@@ -112,6 +130,7 @@ class BlobStore {
 
   void enqueue_read(Read read);
   void start_reads();
+  void start_check(const std::vector<BlobKey>& keys, Task done);
   Result<Blob> judge_read(const BlobKey& key, std::uint32_t serial, Result<Blob> blob);
 
   Scheduler& scheduler_;
@@ -133,13 +152,16 @@ class BlobStore {
   std::uint64_t puts_made_ = 0;
   std::uint64_t gathering_from_ = 0;  // Puts with lower numbers wait for no others.
   std::deque<BlobKey> to_write_;
+  Gathered to_write_so_far_;
   int writes_running_ = 0;
   std::vector<IndexRecord> to_commit_;
+  Gathered to_commit_so_far_;
   std::vector<IndexRecord> deletions_;  // And new keys. They go with the next commit.
   bool commit_due_ = false;
   bool committing_ = false;
 
   std::deque<Read> to_read_;
+  std::deque<std::pair<std::vector<BlobKey>, Task>> to_check_;
   int reads_running_ = 0;
 
   bool upkeep_planned_ = false;
