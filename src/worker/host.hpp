@@ -4,6 +4,7 @@
 #include <atomic>
 #include <map>
 
+#include "base/codec/encoders.hpp"
 #include "net/transport.hpp"
 #include "placement/links.hpp"
 #include "store/client/client.hpp"
@@ -33,6 +34,7 @@ struct Host {
   std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   Prefetches prefetches;
+  codec::Encoders encoders;  // For the loop's thread to hand out.
 
   // What the loop's thread has measured in earlier launches.
   placement::Links links;

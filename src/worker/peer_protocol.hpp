@@ -80,7 +80,8 @@ struct FetchBlock {
   Slot slot = 0;
   BlockNumber block = 0;
   std::optional<std::pair<Point4, Point4>> box;  // The first and count of a part to send, packed.
-  TARN_FIELDS(launch, slot, block, box)
+  bool encoded = false;                          // Whether the contents are wanted so.
+  TARN_FIELDS(launch, slot, block, box, encoded)
   struct Reply {
     Load load;
     Buffer contents;  // Empty for zeros.

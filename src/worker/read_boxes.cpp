@@ -1,6 +1,6 @@
 #include "worker/read_boxes.hpp"
 
-#include "worker/launch/serve_blocks.hpp"
+#include "worker/launch/block_transfer.hpp"
 
 namespace tarn::worker {
 namespace {

@@ -1,6 +1,7 @@
 #include "worker/service.hpp"
 
 #include "worker/execute/thread_scheduler.hpp"
+#include "worker/launch/block_transfer.hpp"
 #include "worker/launch/serve_blocks.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/reach.hpp"

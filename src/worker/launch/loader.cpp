@@ -1,5 +1,6 @@
 #include "worker/launch/loader.hpp"
 
+#include "worker/launch/block_transfer.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -79,13 +80,13 @@ void Loader::start_copies() {
 void Loader::start_copy(const Key& key, NodeId source) {
   const std::size_t size = launch_.blocks().view(key.first)->array->shape.bytes();
   if (copying_.insert(key).second) bytes_copying_ += size;
-  launch_.call<FetchBlock>(source, {launch_.ref(), key.first, key.second},
-                           [this, key, size](const FetchBlock::Reply& reply, Duration) {
-                             if (copying_.erase(key) == 0) return;
-                             bytes_copying_ -= size;
-                             finish(key, launch_.blocks().keep_copy(key, reply.contents));
-                             start_copies();
-                           });
+  fetch_block(launch_, source, FetchBlock{launch_.ref(), key.first, key.second},
+              [this, key, size](const Buffer& contents) {
+                if (copying_.erase(key) == 0) return;
+                bytes_copying_ -= size;
+                finish(key, launch_.blocks().keep_copy(key, contents));
+                start_copies();
+              });
 }
 
 void Loader::ask_homes_again() {

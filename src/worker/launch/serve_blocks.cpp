@@ -114,15 +114,6 @@ void answer(const std::shared_ptr<Launch>& launch, const Request& request,
 
 }  // namespace
 
-Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const detail::Lattice& box) {
-  if (workspace::is_zero_block(block)) return {};
-  if (box.count == array.spec.layout.block) return block;
-  const MutableBuffer part(box.size() * array.element_size);
-  layout::copy(block.data(), {array.spec.layout.block, box}, part.data(),
-               layout::Selection::packed(box.count), array.element_size);
-  return part.freeze();
-}
-
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done) {
   answer(launch, request, std::move(done));
 }
@@ -130,23 +121,6 @@ void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Ga
 void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
            Done<FetchParts::Reply> done) {
   answer(launch, request, std::move(done));
-}
-
-void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
-           Done<FetchBlock::Reply> done) {
-  const View* view = launch->blocks().view(request.slot);
-  if (view == nullptr || request.block >= view->array->layout.block_count() ||
-      (request.box && !view->array->has_box(request.box->first, request.box->second)))
-    return done(no_such_element());
-  launch->blocks().obtain(
-      {request.slot, request.block}, std::nullopt,
-      [launch, array = view->array, box = request.box, done = std::move(done),
-       arrived = launch->host().loop.now()](const Result<Buffer>& result) {
-        if (!result.ok()) return done(result.status());
-        const auto [first, count] = box.value_or(std::pair(Point4{}, array->spec.layout.block));
-        Buffer contents = part_of(*array, *result, {first, count});
-        done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
-      });
 }
 
 }  // namespace tarn::worker

@@ -7,13 +7,8 @@
 
 namespace tarn::worker {
 
-// A box of a block, packed; or empty for zeros.
-Buffer part_of(const workspace::OpenArray& array, const Buffer& block, const detail::Lattice& box);
-
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done);
 void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
            Done<FetchParts::Reply> done);
-void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
-           Done<FetchBlock::Reply> done);
 
 }  // namespace tarn::worker

@@ -1,5 +1,6 @@
 #include "worker/launch/sweeps.hpp"
 
+#include "worker/launch/block_transfer.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -130,8 +131,8 @@ void Sweeps::fetch_halos() {
 std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<Halo>& halo) {
   const FetchBlock request{launch_.ref(), key.first, key.second,
                            std::pair(halo->box.first, halo->box.extents)};
-  launch_.call<FetchHalo>(halo->home, {request}, [this, halo](FetchBlock::Reply reply, Duration) {
-    halo->values = std::move(reply.contents);
+  fetch_block(launch_, halo->home, FetchHalo{request}, [this, halo](Buffer values) {
+    halo->values = std::move(values);
     halo->came = true;
     release_tiles();
   });
