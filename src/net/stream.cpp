@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <system_error>
@@ -12,6 +13,10 @@ namespace tarn::net {
 namespace {
 
 constexpr int kLocalBufferBytes = 1 << 20;  // The default would split most blobs into three writes.
+
+constexpr std::size_t kLeastAwaitedBytes = std::size_t{64} << 10;
+constexpr std::size_t kMostAwaitedBytes = std::size_t{512} << 10;
+constexpr std::size_t kHeldByTlsBytes = std::size_t{32} << 10;  // Well over a part of a record.
 
 Result<std::size_t> bytes_moved(ssize_t outcome) {
   if (outcome >= 0) return static_cast<std::size_t>(outcome);
@@ -46,6 +51,16 @@ Result<std::size_t> Stream::write(std::span<iovec> pieces) {
     if (!size.ok()) return size.status();
     total += *size;
   }
+}
+
+void Stream::expect(std::size_t bytes) {
+  const auto wanted =
+      static_cast<int>(bytes < kLeastAwaitedBytes
+                           ? 1
+                           : std::min(bytes - (tls_ ? kHeldByTlsBytes : 0), kMostAwaitedBytes));
+  if (low_water_ == 0 || wanted == low_water_) return;
+  const bool is_set = setsockopt(socket(), SOL_SOCKET, SO_RCVLOWAT, &wanted, sizeof wanted) == 0;
+  low_water_ = is_set ? wanted : 0;
 }
 
 void Stream::encrypt(Side side, const config::Secret& key) {

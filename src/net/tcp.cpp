@@ -26,6 +26,8 @@ constexpr int kDeadPeerSeconds = 10;
 // A shortcut's calls have another way, which is watched for cuts, so it is given up much sooner.
 constexpr int kDeadShortcutSeconds = 2;
 
+constexpr std::string_view kUnpaced = "reno";
+
 // What an ordinary Ethernet packet holds.
 constexpr int kOrdinarySegmentOverIpv6 = 1440;
 constexpr unsigned kOrdinarySegmentOverIpv4 = 1460;
@@ -63,6 +65,10 @@ Result<std::unique_ptr<Stream>> open_socket(EventLoop& loop, const Tcp::endpoint
   // Outgoing sockets too, or one that happened on a stopped node's port would keep it from
   // starting.
   set_option(*stream, SOL_SOCKET, SO_REUSEADDR, 1);
+  // Loopback has no queue to keep short, so pacing, as by BBR, would only add timers and waits.
+  // Every kernel has Reno, and a listener's connections inherit it.
+  if (address.address().is_loopback())
+    setsockopt(made, IPPROTO_TCP, TCP_CONGESTION, kUnpaced.data(), kUnpaced.size());
   return stream;
 }
 

@@ -19,6 +19,9 @@ class IdlePoll {
   explicit IdlePoll(unsigned threads);
   ~IdlePoll();
 
+  // None if they are not the worker's own.
+  std::size_t own_cores() const { return pollers_.size(); }
+
   // A thread has run out of work, and more may come soon.
   void begin() {
     if (pollers_.empty()) return;

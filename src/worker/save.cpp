@@ -7,6 +7,7 @@
 #include <asio/thread_pool.hpp>
 
 #include "store/blocks/protocol.hpp"
+#include "worker/core_sharing.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -115,7 +116,12 @@ class Save : public std::enable_shared_from_this<Save> {
     idle_encoders_.pop_back();
     offload(
         [self = shared_from_this(), batch, encoder] {
-          for (Encoded& block : *batch) self->encode(block, *encoder);
+          Courtesy courtesy(self->is_in_background() ? Courtesy::Share::kGivenUp
+                                                     : Courtesy::Share::kKept);
+          for (Encoded& block : *batch) {
+            self->encode(block, *encoder);
+            courtesy.offer_core();
+          }
         },
         [self = shared_from_this(), batch, encoder] {
           --self->encoding_;
@@ -125,12 +131,13 @@ class Save : public std::enable_shared_from_this<Save> {
         });
   }
 
+  // Beyond memory, a replay costs too much for a finished step to be left unsaved.
+  bool is_in_background() const { return request_.overlapped && !host_.cache.pager().is_paging(); }
+
   // A save that the program does not wait for takes the time that bodies leave, and otherwise about
   // a tenth of a core. It needs threads of its own, as a thread can't raise its priority again.
-  // Beyond memory, a replay costs too much for a finished step to be left unsaved.
   void offload(Task work, Task then) {
-    if (!request_.overlapped || host_.cache.pager().is_paging())
-      return host_.loop.offload(std::move(work), std::move(then));
+    if (!is_in_background()) return host_.loop.offload(std::move(work), std::move(then));
     static auto* const threads = new asio::thread_pool(host_.threads + kTasksOnDisk);
     asio::post(*threads,
                [&loop = host_.loop, work = std::move(work), then = std::move(then)]() mutable {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "worker/core_sharing.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
@@ -88,8 +89,10 @@ void Executor::work() {
   Fibers fibers;
   fibers_ = &fibers;
   whereabouts_.emplace();
+  Courtesy courtesy(Courtesy::Share::kKept);
   bool busy = false;
   while (true) {
+    if (busy) courtesy.offer_core();
     if (!busy && !launches_.empty() && !launches_.front()->launch().host().pace.is_held())
       idle_poll_.begin();
     if (!busy || has_tasks_) run_tasks(!busy);
@@ -113,6 +116,8 @@ void Executor::work() {
 }
 
 void Executor::run_tasks(bool wait) {
+  std::optional<WakeOnOwnCore> placed;
+  if (wait && !has_tasks_ && idle_poll_.own_cores() > 1) placed.emplace(PinnedBlocks::seat());
   std::unique_lock lock(mutex_);
   if (wait) {
     is_working_ = false;
@@ -122,6 +127,7 @@ void Executor::run_tasks(bool wait) {
   const std::vector<Task> tasks = std::exchange(tasks_, {});
   has_tasks_ = false;
   lock.unlock();
+  placed.reset();
   for (const Task& task : tasks) task();
 }
 
