@@ -5,7 +5,7 @@ find_package(pybind11 REQUIRED)
 set(site ${PROJECT_BINARY_DIR}/lib/python)
 file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
 Python_add_library(tarn_python MODULE WITH_SOABI ${sources})
-target_link_libraries(tarn_python PRIVATE tarn_conventions pybind11::headers)
+target_link_libraries(tarn_python PRIVATE tarn_conventions pybind11::headers PkgConfig::xxhash)
 target_include_directories(tarn_python PRIVATE .)
 # In a wheel, the installation is inside the package, and not around it.
 set_target_properties(tarn_python PROPERTIES

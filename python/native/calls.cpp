@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "caller/library/transient_arrays.hpp"
 #include "tarn/error.hpp"
 
 namespace tarn::python {
@@ -91,6 +92,7 @@ void run_on_a_thread(Effect effect, std::function<void()> work) {
   call->work = std::move(work);
   std::packaged_task<void()> task([running = call.get()] {
     current = running;
+    library::heed_interruption(running->is_abandoned);
     try {
       running->work();
     } catch (const OutcomeUnknown& error) {

@@ -14,11 +14,6 @@ namespace {
 namespace py = pybind11;
 using dynamic::Shape;
 
-// pybind11 can't hold a pointer to a constant.
-struct Formula {
-  dynamic::Expression expression;
-};
-
 std::vector<dynamic::Expression> expressions_of(const std::vector<Formula>& formulas) {
   std::vector<dynamic::Expression> expressions;
   std::ranges::transform(formulas, std::back_inserter(expressions), &Formula::expression);
@@ -41,26 +36,30 @@ dynamic::AxisMap axis_map_of(const AxisMap& given) {
 
 using Names = std::vector<std::string>;
 using Labels = std::map<std::string, std::tuple<Names, Shape, py::object, py::dict>>;
-// A name, values, dimensions, attributes, labels, and the file's attributes.
-using NewArray = std::tuple<std::string, Formula, Names, py::dict, Labels, py::dict>;
+// A name, values, a shape, dimensions, attributes, labels, and the file's attributes. Values that
+// have over four axes come stacked.
+using NewArray = std::tuple<std::string, Formula, Shape, Names, py::dict, Labels, py::dict>;
 
 struct Draft {
   std::string name;
   labels::Field field;
-  std::size_t result = 0;                       // Which of the expressions has its values,
+  std::optional<std::size_t> result;            // Which of the expressions has its values,
   std::map<std::string, std::size_t> computed;  // and those of each label that is computed.
 };
 
 // Adds to `expressions`.
-Draft draft_of(const NewArray& given, std::vector<dynamic::Expression>& expressions) {
-  const auto& [name, formula, dimensions, attributes, all_labels, file_attributes] = given;
+Draft draft_of(const NewArray& given, bool is_filled,
+               std::vector<dynamic::Expression>& expressions) {
+  const auto& [name, formula, shape, dimensions, attributes, all_labels, file_attributes] = given;
   Draft draft{name,
-              {{name.substr(name.rfind('/') + 1), formula.expression->type, dimensions,
-                formula.expression->extents, attributes_from(attributes)},
+              {{name.substr(name.rfind('/') + 1), formula.expression->type, dimensions, shape,
+                attributes_from(attributes)},
                {},
-               attributes_from(file_attributes)},
-              expressions.size()};
-  expressions.push_back(formula.expression);
+               attributes_from(file_attributes)}};
+  if (!is_filled) {
+    draft.result = expressions.size();
+    expressions.push_back(formula.expression);
+  }
   for (const auto& [label_name, parts] : all_labels) {
     const auto& [axes, extents, values, own] = parts;
     labels::Label& label = draft.field.labels[label_name];
@@ -78,48 +77,81 @@ Draft draft_of(const NewArray& given, std::vector<dynamic::Expression>& expressi
   return draft;
 }
 
-// Arrays that have been computed, and that others can't see yet.
-struct Unpublished {
-  std::shared_ptr<labels::NewArrays> arrays = std::make_shared<labels::NewArrays>();
-  std::vector<Handle> handles;
+// New arrays that others can't see yet.
+class Unpublished {
+ public:
+  void replace(const Names& names, const std::vector<Formula>& inputs) {
+    run(Effect::kWrites, [held = held_, names, expressions = expressions_of(inputs)] {
+      held->arrays.replace(names, std::bind_front(dynamic::any_reads, std::cref(expressions)));
+    });
+  }
+
+  // Zeros, for the caller to fill. They become the values of the array that is added as `name`.
+  Handle reserve(const std::string& name, const std::string& type, const Shape& extents) {
+    return call(Effect::kWrites, [=, held = held_, element = type_named(type)] {
+      const library::Opened made = library::preparing([&] {
+        return library::create(held->reserved[name].text(), element,
+                               dynamic::domain_of(extents, Distribution::block, {}), {});
+      });
+      return Handle{{made.record}, {made.handle, element}};
+    });
+  }
+
+  std::vector<Handle> add(const std::vector<NewArray>& arrays) {
+    std::vector<dynamic::Expression> expressions;
+    std::vector<Draft> drafts;
+    drafts.reserve(arrays.size());
+    for (const NewArray& array : arrays)
+      drafts.push_back(draft_of(array, held_->reserved.contains(std::get<0>(array)), expressions));
+    return call(Effect::kWrites, [held = held_, expressions, drafts = std::move(drafts)]() mutable {
+      std::optional<dynamic::Results> results;
+      library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
+      std::vector<Handle> handles;
+      for (Draft& draft : drafts) {
+        for (const auto& [label, which] : draft.computed)
+          results->read(which, draft.field.labels.at(label).values.bytes);
+        handles.push_back(held->add(draft, *results));
+        stop_if_abandoned();
+      }
+      return handles;
+    });
+  }
 
   // Either way they are let go of on the call's thread, since that may take time.
   void end(bool publishes) {
-    if (!arrays) return;
-    run(Effect::kWrites, [publishes, held = std::move(arrays)]() mutable {
-      const std::shared_ptr<labels::NewArrays> ending = std::move(held);
-      if (publishes) ending->publish();
+    if (!held_) return;
+    run(Effect::kWrites, [publishes, held = std::move(held_)]() mutable {
+      const std::shared_ptr<Held> ending = std::move(held);
+      if (publishes) ending->arrays.publish();
     });
   }
+
+ private:
+  struct Held {
+    labels::NewArrays arrays;
+    std::map<std::string, dynamic::PendingName> reserved;
+
+    Handle add(const Draft& draft, const dynamic::Results& results) {
+      const auto make = [&](const std::string& hidden, const Attributes& stored) {
+        if (draft.result) return results.hand_over(*draft.result, hidden, stored);
+        dynamic::PendingName& filled = reserved.at(draft.name);
+        rename(filled.text(), hidden);
+        filled.give_up();
+        set_attributes(hidden, {stored.begin(), stored.end()});
+      };
+      return arrays.add(draft.name, draft.field, make);
+    }
+  };
+
+  std::shared_ptr<Held> held_ = std::make_shared<Held>();
 };
 
-Unpublished save(const std::vector<NewArray>& arrays, bool replaces) {
-  std::vector<dynamic::Expression> expressions;
-  std::vector<Draft> drafts;
-  drafts.reserve(arrays.size());
-  for (const NewArray& array : arrays) drafts.push_back(draft_of(array, expressions));
-  return call(Effect::kWrites, [expressions, replaces, drafts = std::move(drafts)]() mutable {
-    Unpublished made;
-    if (replaces) {
-      Names names;
-      std::ranges::transform(drafts, std::back_inserter(names), &Draft::name);
-      made.arrays->replace(names, std::bind_front(dynamic::any_reads, std::cref(expressions)));
-    }
-    std::optional<dynamic::Results> results;
-    library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
-    for (Draft& draft : drafts) {
-      for (const auto& [label, which] : draft.computed)
-        results->read(which, draft.field.labels.at(label).values.bytes);
-    }
-    for (const Draft& draft : drafts) {
-      made.handles.push_back(made.arrays->add(
-          draft.name, draft.field, [&](const std::string& hidden, const Attributes& stored) {
-            results->hand_over(draft.result, hidden, stored);
-          }));
-      stop_if_abandoned();
-    }
-    return made;
-  });
+// The array and the box of it that hold the values in their order, if they are just that.
+std::optional<std::tuple<Formula, Shape, Shape>> stored_box(const Formula& self) {
+  const auto box = dynamic::box_of(*self.expression);
+  if (!box) return std::nullopt;
+  return std::tuple(Formula{dynamic::expression_of(box->first)}, box->second.first,
+                    box->second.extents);
 }
 
 void read(const std::vector<std::pair<Formula, py::buffer>>& wanted) {
@@ -169,6 +201,7 @@ void define_expressions(py::module_& module) {
       .def_property_readonly("shape", [](const Formula& self) { return self.expression->extents; })
       .def_property_readonly("strides",
                              [](const Formula& self) { return self.expression->strides; })
+      .def("stored_box", stored_box)
       .def("laid_out",
            [](const Formula& self, const Shape& strides) {
              return Formula{dynamic::laid_out(self.expression, strides)};
@@ -205,10 +238,12 @@ void define_expressions(py::module_& module) {
       });
   module.def("read", read);
   py::class_<Unpublished>(module, "Unpublished")
-      .def_readonly("handles", &Unpublished::handles)
+      .def(py::init())
+      .def("replace", &Unpublished::replace)
+      .def("reserve", &Unpublished::reserve)
+      .def("add", &Unpublished::add)
       .def("publish", [](Unpublished& self) { self.end(true); })
       .def("discard", [](Unpublished& self) { self.end(false); });
-  module.def("save", save);
 }
 
 }  // namespace tarn::python

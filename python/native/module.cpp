@@ -3,7 +3,9 @@
 
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <xxhash.h>
 
+#include "base/os/process.hpp"
 #include "caller/dynamic/loops.hpp"
 #include "files/additions.hpp"
 #include "files/agreement.hpp"
@@ -14,6 +16,7 @@
 #include "native/bulk.hpp"
 #include "native/calls.hpp"
 #include "native/expressions.hpp"
+#include "native/graphs.hpp"
 #include "native/handle.hpp"
 
 namespace tarn::python {
@@ -197,14 +200,16 @@ void define_writes(py::class_<Handle>& type) {
   });
 }
 
-py::tuple field_of(const Handle& self) {
-  const labels::Field field = labels::load(self);
+py::tuple field_of(const Handle& self, bool is_unstacked) {
+  const labels::Field field =
+      labels::load(self, is_unstacked ? labels::Axes::kOfVariable : labels::Axes::kOfArray);
   py::dict labels;
   for (const auto& [name, label] : field.labels) {
     labels[text_of(name)] = py::make_tuple(label.variable.dimensions, label.variable.extents,
                                            tuple_of(label), dict_of(label.variable.attributes));
   }
-  return py::make_tuple(dict_of(field.variable.attributes), labels, dict_of(field.file_attributes));
+  return py::make_tuple(dict_of(field.variable.attributes), labels, dict_of(field.file_attributes),
+                        field.variable.dimensions, field.variable.extents);
 }
 
 std::set<std::string> placing_labels(const Handle& self) {
@@ -248,7 +253,7 @@ void define_handle(py::module_& module) {
       .def_property_readonly(
           "dimensions",
           [](const Handle& self) { return labels::dimensions_of(self.description()); })
-      .def("field", field_of)
+      .def("field", field_of, py::arg("is_unstacked") = false)
       .def("check_digest", check_digest)
       .def("placing_labels", placing_labels);
   define_elements(type);
@@ -342,9 +347,15 @@ PYBIND11_MODULE(_native, module) {
       .value("count", dynamic::Reduction::kCount);
   module.attr("digest_prefix") = files::kDigestPrefix;
   module.def("convert_times", convert_times);
+  module.def("checksum", [](const py::buffer& values) {
+    const Memory memory(values, false);
+    return XXH3_64bits(memory.bytes().data(), memory.bytes().size());
+  });
+  module.def("available_memory", os::available_memory);
   define_handle(module);
   define_names(module);
   define_expressions(module);
+  define_graphs(module);
 }
 
 }  // namespace tarn::python

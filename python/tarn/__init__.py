@@ -16,10 +16,15 @@ from tarn._programs import prefix
 
 if TYPE_CHECKING:
     from tarn._datasets import load, open_dataarray, open_dataset, save
+    from tarn._graphs import scheduler
 else:
 
     def __getattr__(name: str) -> Any:
-        """These need xarray, which is optional and slow to import."""
+        """These need xarray or Dask, which are optional and slow to import."""
+        if name == "scheduler":
+            from tarn._graphs import scheduler
+
+            return scheduler
         if name not in ("load", "open_dataarray", "open_dataset", "save"):
             raise AttributeError(f"module 'tarn' has no attribute {name!r}")
         from tarn import _datasets
@@ -44,6 +49,7 @@ __all__ = [
     "remove",
     "rename",
     "save",
+    "scheduler",
     "settle",
 ]
 

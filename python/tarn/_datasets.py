@@ -9,11 +9,13 @@ import xarray as xr
 import tarn
 from tarn import _native
 from tarn._attributes import native_attributes, native_numbers
+from tarn._chunking import wrap_chunk
 from tarn._foreign_code import wrap_foreign_calls
 from tarn._indexers import wrap_indexing
-from tarn._lazy import LazyArray, lazy
+from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._near_times import wrap_alignment
 from tarn._sharing import wrap_variables
+from tarn._staging import add_computed
 from tarn._time_variables import (
     check_exact,
     checked,
@@ -21,7 +23,7 @@ from tarn._time_variables import (
     holds_times,
     keep_on_cluster,
 )
-from tarn._together import loaded, wrap_xarray
+from tarn._together import wrap_xarray
 from tarn._xarray import ENCODING, UNLISTED, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
@@ -33,14 +35,26 @@ wrap_indexing()
 wrap_foreign_calls()
 wrap_variables()
 wrap_alignment()
+wrap_chunk()
 
 
-def open_dataset(name: str, **options: Any) -> xr.Dataset:
+def open_dataset(name: str, chunks: Any = None, **options: Any) -> xr.Dataset:
     """Opens an array, or all those directly under a prefix, to be computed with on the cluster.
 
-    The options are those of `xarray.decode_cf`, such as `decode_times`.
+    With `chunks`, as for `Dataset.chunk`, its values are Dask's arrays. The options are those of
+    `xarray.decode_cf`, such as `decode_times`.
     """
-    return _dataset_of(members_of(name), **options)
+    return _in_chunks(_dataset_of(members_of(name), **options), chunks)
+
+
+def _in_chunks(dataset: xr.Dataset, chunks: Any) -> xr.Dataset:
+    """Coordinates are in Python already, and stay as they are."""
+    if chunks is None:
+        return dataset
+    for name, variable in dataset.chunk(chunks).variables.items():
+        if isinstance(dataset.variables[name]._data, LazyArray):
+            dataset.variables[name].data = variable.data
+    return dataset
 
 
 def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
@@ -49,7 +63,7 @@ def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
         variable = dataset.variables.get(member.name.rpartition("/")[2])
         if variable is None or isinstance(variable, xr.IndexVariable):  # An index has been read.
             continue
-        values = lazy(member)
+        values = lazy(member).reshape(variable.shape)
         variable.encoding.pop("dtype", None)  # After `a /= 30`, xarray would still write integers.
         if variable.dtype.kind in "mMO":
             keep_on_cluster(variable, values, member.name)
@@ -58,15 +72,14 @@ def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
     return dataset
 
 
-def open_dataarray(name: str, **options: Any) -> xr.DataArray:
+def open_dataarray(name: str, chunks: Any = None, **options: Any) -> xr.DataArray:
     """Like `open_dataset`, for one array."""
-    return _dataset_of([tarn.open(name)], **options)[name.rpartition("/")[2]]
+    return _in_chunks(_dataset_of([tarn.open(name)], **options), chunks)[name.rpartition("/")[2]]
 
 
 def load(data: Labelled) -> Labelled:
     """Computes a DataArray or Dataset, and returns a copy whose values are NumPy's arrays."""
-    copy: Labelled = loaded([data])[0].load()
-    return copy
+    return data.compute()
 
 
 def save(data: Labelled, name: str, mode: Literal["w-", "w"] = "w-") -> Labelled:
@@ -95,7 +108,7 @@ def save(data: Labelled, name: str, mode: Literal["w-", "w"] = "w-") -> Labelled
 
 
 def _save(
-    arrays: "list[_native.NewArray]", mode: str, wanted: Callable[[xr.Dataset], Labelled]
+    arrays: list[tuple[Any, ...]], mode: str, wanted: Callable[[xr.Dataset], Labelled]
 ) -> Labelled:
     """Opens them before they are published, so that nothing can fail afterwards."""
     for name, *_ in arrays:
@@ -103,9 +116,9 @@ def _save(
             raise tarn.Error(
                 f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
             )
-    made = _native.save(arrays, mode == "w")
+    made = _native.Unpublished()
     try:
-        members = [tarn.Array(handle) for handle in made.handles]
+        members = add_computed(made, arrays, mode == "w")
         try:
             opened = wanted(_dataset_of(members))
         except (OverflowError, ValueError):  # xarray can't decode such units as "months since".
@@ -150,10 +163,10 @@ def _notes_on(values: xr.DataArray) -> set[Hashable]:
 
 
 def _check(values: xr.DataArray, name: str) -> None:
-    if not 1 <= values.ndim <= 4:
+    if not values.ndim:
         raise ValueError(
-            f"an array has from 1 to 4 axes, and {name!r} would have {values.ndim}. A single value "
-            f"can be read with float()"
+            f"an array has at least one axis, and {name!r} would have none. A single value can be "
+            f"read with float()"
         )
     for key in ENCODING:
         if key in values.attrs and np.all(values.attrs[key] == values.attrs[key]):  # Not NaN.
@@ -163,12 +176,16 @@ def _check(values: xr.DataArray, name: str) -> None:
             )
 
 
-def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArray":
-    """The dataset's other variables become the labels of `key`."""
+def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> tuple[Any, ...]:
+    """As `add_computed` takes it. The dataset's other variables become the labels of `key`."""
+    dataset = dataset.copy(deep=False)
+    for label, variable in dataset.variables.items():
+        if is_dasks(variable._data) and (label != key or variable.dtype.kind not in "biuf"):
+            variable.load()
     main = dataset[key]
     _check(main, name)
     numbers = _numbers_for(main.variable, name)
-    values = lazy(numbers.data)
+    values = numbers.data if is_dasks(numbers.data) else lazy(numbers.data)
     attributes = _attributes_of(numbers)
     if main.encoding.get("grid_mapping") in main.coords:  # decode_coords="all" moves it there.
         attributes.setdefault("grid_mapping", main.encoding["grid_mapping"])
@@ -183,7 +200,8 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> "_native.NewArr
     dims = [str(dim) for dim in main.dims]
     return (
         name,
-        values.expression,
+        values,
+        values.shape,
         dims,
         native_attributes(attributes),
         labels,
@@ -220,6 +238,11 @@ def _as_numbers(variables: Mapping[Any, xr.Variable]) -> dict[Any, xr.Variable]:
     decoded: Any = xr.decode_cf(xr.Dataset(encoded)).variables if times else {}
     if not all(decoded[name].equals(variables[name]) for name in times):
         encoded = encoded_with("calendar")
+    for name in times:  # Those that float32 has rounded stay known as such.
+        if variables[name].encoding.get("dtype") == np.float32 and encoded[name].dtype == float:
+            narrow = encoded[name].copy(data=encoded[name].values.astype(np.float32))
+            if xr.decode_cf(xr.Dataset({name: narrow})).variables[name].equals(variables[name]):
+                encoded[name] = narrow
     check_exact(variables, encoded)
     return encoded
 
@@ -227,7 +250,7 @@ def _as_numbers(variables: Mapping[Any, xr.Variable]) -> dict[Any, xr.Variable]:
 def _label_of(name: str, variable: xr.Variable) -> "_native.Label":
     stored: Any
     if isinstance(variable.data, LazyArray):
-        stored = variable.data.expression
+        stored = variable.data
     elif variable.dtype.kind in "iuf":
         stored = native_numbers(variable.values)
     else:

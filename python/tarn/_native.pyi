@@ -34,8 +34,10 @@ class Handle:
     shape: list[int]
     block: list[int]
     dimensions: list[str]
-    # The array's attributes, its labels, and its file's attributes.
-    def field(self) -> tuple[Attributes, dict[str, Label], Attributes]: ...
+    # The array's attributes, its labels, its file's attributes, its dimensions and its shape.
+    def field(
+        self, is_unstacked: bool = False
+    ) -> tuple[Attributes, dict[str, Label], Attributes, list[str], list[int]]: ...
     # The labels in which appended values must agree with the array.
     def placing_labels(self) -> set[str]: ...
     # Raises ValueError unless this is the coordinate of which the array keeps a digest.
@@ -107,6 +109,8 @@ AxisMap: TypeAlias = tuple[int, _Shape, _Buffer | tuple[int, int] | None]
 class Expression:
     shape: list[int]
     strides: list[int]  # In elements, as NumPy would hold it. They decide the order of a sum.
+    # A whole array, and the box of it that holds these values in their order, if one does.
+    def stored_box(self) -> tuple[Expression, list[int], list[int]] | None: ...
     def laid_out(self, strides: _Shape, /) -> Expression: ...
     @staticmethod
     def of_array(array: Handle, /) -> Expression: ...
@@ -130,19 +134,44 @@ class Expression:
         /,
     ) -> Expression: ...
 
-# A name, values, dimensions, attributes, labels, and the file's attributes. Here a label's values
-# may be an Expression, and an attribute that is neither numbers nor text is the bytes of its JSON.
-NewArray: TypeAlias = tuple[str, Expression, list[str], Attributes, dict[str, Label], Attributes]
+# A name, values, a shape, dimensions, attributes, labels, and the file's attributes. Here a label's
+# values may be an Expression, and an attribute that is neither numbers nor text is its JSON's bytes.
+NewArray: TypeAlias = tuple[
+    str, Expression, _Shape, list[str], Attributes, dict[str, Label], Attributes
+]
 
-# Arrays that others can't see yet. The first of these calls decides for all of them.
+# Arrays that others can't see yet. The first call of the last two decides for all of them.
 class Unpublished:
-    handles: list[Handle]
+    # Lets them take these names from other arrays, of which `inputs` may read some.
+    def replace(self, names: list[str], inputs: list[Expression], /) -> None: ...
+    # Zeros to be filled, which become the values of the array that is added under this name.
+    def reserve(self, name: str, type: str, shape: _Shape, /) -> Handle: ...
+    # Computes the others' values, from one snapshot.
+    def add(self, arrays: list[NewArray], /) -> list[Handle]: ...
     def publish(self) -> None: ...
     def discard(self) -> None: ...
 
-# Each computes all that it is given from one snapshot.
+# src/caller/dynamic/graphs/graph.hpp describes these.
+GraphTask: TypeAlias = tuple[list[int], int, bool, bool, bool]
+GraphBox: TypeAlias = tuple[int, _Shape, _Shape]
+
+class Bundle:
+    tasks: list[int]
+    kept: list[int]
+
+class GraphJob:
+    def __init__(self, what: str, command: bytes, common: bytes, /) -> None: ...
+    def add(self, bundle: Bundle, code: bytes, parts: _Shape, boxes: list[GraphBox], /) -> None: ...
+    def run(
+        self, arrays: list[Expression], parts: list[bytes], wanted: _Shape, writes: bool, /
+    ) -> list[bytearray]: ...
+
+def cut_into_bundles(tasks: list[GraphTask], wanted: _Shape, /) -> list[Bundle]: ...
+
+# It computes all that it is given from one snapshot.
 def read(wanted: list[tuple[Expression, _Buffer]], /) -> None: ...
-def save(arrays: list[NewArray], replaces: bool, /) -> Unpublished: ...
+def available_memory() -> int: ...
+def checksum(values: _Buffer, /) -> int: ...
 def create(
     name: str,
     type: str,

@@ -10,7 +10,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from tarn._together import computed_in
+from tarn._together import chunked_in, computed_in
 
 # A float64 of days is within this of its time, even if it counts from 4713 BC.
 FLOAT64_ERROR_NS = 100_000
@@ -49,6 +49,43 @@ def _check(name: Hashable, first: Any, second: Any) -> None:
         _check_apart(name, a, b, int(np.timedelta64(1, unit) // np.timedelta64(1, "ns")))
 
 
+def _ticks_of(index: Any) -> NDArray[Any]:
+    """In seconds, as floats."""
+    if isinstance(index, xr.CFTimeIndex):
+        return index.asi8 / 1e6
+    zero = np.zeros((), index.dtype)
+    return (index.values - zero) / np.timedelta64(1, "s")
+
+
+def _rounding_in(variable: xr.Variable, index: Any) -> float:
+    """By how many seconds times may be off that were stored as float32."""
+    encoding = variable.encoding
+    if encoding.get("dtype") != np.float32 or "units" not in encoding or not len(index):
+        return 0
+    origin = 0.0
+    if " since " in encoding["units"]:
+        meaning = {key: encoding[key] for key in ("units", "calendar") if key in encoding}
+        zero = xr.decode_cf(xr.Dataset(coords={"zero": ("zero", [0], meaning)})).indexes["zero"]
+        (origin,) = _ticks_of(zero)
+    return float(np.nanmax(abs(_ticks_of(index) - origin))) * float(np.finfo(np.float32).eps)
+
+
+def _check_rounded(name: Hashable, first: Any, second: Any, rounding: float) -> None:
+    """Raises if two times that lack a match are no further apart than float32 may have put them."""
+    if type(first) is not type(second):
+        return
+    own, other = _ticks_of(first), _ticks_of(second)
+    own, other = np.setdiff1d(own, other), np.setdiff1d(other, own)
+    near = np.searchsorted(other, own + rounding, "right") - np.searchsorted(other, own - rounding)
+    if (near[~np.isnan(own)] > 0).any():
+        raise ValueError(
+            f"some times in {name!r} were stored as float32, which leaves them up to "
+            f"{rounding:.2g} s off, so xarray would not line them up. Round each array's first, as "
+            f'with a[{name!r}] = a[{name!r}].dt.round("10min"), or use '
+            f'b.reindex_like(a, method="nearest")'
+        )
+
+
 def wrap_alignment() -> None:
     """Objects that have no values on the cluster behave as before."""
     aligner = sys.modules[xr.align.__module__].Aligner
@@ -57,11 +94,19 @@ def wrap_alignment() -> None:
     @functools.wraps(align_indexes)
     def wrapper(self: Any) -> Any:
         by_equality = self.join != "override" and not self.reindex_kwargs
-        if by_equality and any(map(computed_in, self.objects)):
+        if by_equality and any(computed_in(one) or chunked_in(one) for one in self.objects):
             for key, indexes in self.all_indexes.items():
                 given = [one for one in (*indexes, self.indexes.get(key)) if hasattr(one, "index")]
                 for a, b in itertools.pairwise(given):
                     _check(a.dim, a.index, b.index)
+                rounding = sum(
+                    _rounding_in(variable, one.index)
+                    for one, variables in zip(indexes, self.all_index_vars[key])
+                    for variable in variables.values()
+                    if hasattr(one, "index") and variable.dtype.kind in "mMO"
+                )
+                for a, b in itertools.combinations(given, 2) if rounding else ():
+                    _check_rounded(a.dim, a.index, b.index, rounding)
         return align_indexes(self)
 
     aligner.align_indexes = wrapper

@@ -1,7 +1,8 @@
-"""Takes results that are too large for Python to a Zarr store, a part at a time."""
+"""Computes results into hidden arrays, and takes those to a Zarr store a part at a time."""
 
 import contextlib
 import functools
+import math
 import uuid
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -10,15 +11,55 @@ from xarray.backends.common import ArrayWriter
 
 from tarn import _native
 from tarn._array import Array
-from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, lazy
+from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, lazy
+from tarn._lazy.array import stored_type
+from tarn._lent_copies import check_lent_copies
+
+
+def stacked(shape: Sequence[int]) -> tuple[int, ...]:
+    """The shape of the array that holds such values. It has from one to four axes."""
+    return tuple(shape) if 1 <= len(shape) <= 4 else (math.prod(shape[:-3]), *shape[-3:])
+
+
+def add_computed(
+    made: _native.Unpublished, arrays: Sequence[tuple[Any, ...]], replaces: bool = False
+) -> list[Array]:
+    """Each is as `_native.NewArray`, but its values are a LazyArray or one of Dask's arrays."""
+    check_lent_copies()
+    chunked = {name: values for name, values, *_ in arrays if is_dasks(values)}
+    inputs = [values for name, values, *_ in arrays if name not in chunked]
+    if chunked:
+        from tarn._graphs import Filling
+
+        filling = Filling(list(chunked.values()))
+        inputs += filling.inputs
+    if replaces:
+        for *_, labels, _ in arrays:
+            inputs += [one for _, _, one, _ in labels.values() if isinstance(one, LazyArray)]
+        made.replace([name for name, *_ in arrays], [one.expression for one in inputs])
+    filled = {
+        name: Array(made.reserve(name, stored_type(values.dtype), stacked(values.shape)))
+        for name, values in chunked.items()
+    }
+    if chunked:
+        filling.fill(list(filled.values()))
+    native = []
+    for name, values, shape, dims, attributes, labels, file_attributes in arrays:
+        stored = lazy(filled[name]) if name in filled else values.reshape(stacked(values.shape))
+        labels = {
+            key: (*axes, one.expression if isinstance(one, LazyArray) else one, own)
+            for key, (*axes, one, own) in labels.items()
+        }
+        native.append((name, stored.expression, shape, dims, attributes, labels, file_attributes))
+    return [Array(handle) for handle in made.add(native)]
 
 
 @contextlib.contextmanager
-def staged(arrays: Sequence[LazyArray]) -> Iterator[list[LazyArray]]:
+def staged(arrays: Sequence[Any]) -> Iterator[list[Any]]:
     """Computes them from one snapshot into hidden arrays, which last until the end of the block."""
-    made = _native.save([_new_array(one) for one in arrays if one.size], False)
+    made = _native.Unpublished()
     try:
-        stored = (lazy(Array(handle)) for handle in made.handles)
+        stored = map(lazy, add_computed(made, [_new_array(one) for one in arrays if one.size]))
         yield [
             next(stored).reshape(one.shape).standing_for(one.dtype) if one.size else one
             for one in arrays
@@ -27,11 +68,10 @@ def staged(arrays: Sequence[LazyArray]) -> Iterator[list[LazyArray]]:
         made.discard()
 
 
-def _new_array(values: LazyArray) -> "_native.NewArray":
-    if not 1 <= values.ndim <= 4:  # No array has so many axes, or so few.
-        values = values.reshape((-1, *values.shape[-3:]))
-    dims = [f"dim_{axis}" for axis in range(values.ndim)]
-    return uuid.uuid4().hex, values.expression, dims, {}, {}, {}
+def _new_array(values: Any) -> tuple[Any, ...]:
+    shape = stacked(values.shape)
+    dims = [f"dim_{axis}" for axis in range(len(shape))]
+    return uuid.uuid4().hex, values, shape, dims, {}, {}, {}
 
 
 def _write(values: LazyArray, target: Any, first: list[int]) -> None:

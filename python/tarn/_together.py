@@ -2,20 +2,23 @@
 
 import contextlib
 import functools
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import xarray as xr
 
-from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
+from tarn import _native
+from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, read_together
 from tarn._staging import staged, wrap_writer
 
 # With these, xarray reads the variables one after another. It has no hook to read them together.
 METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_numpy")
 READING_LESS = (("DataArray", "to_pandas"), ("DataTree", "to_dict"))
+STORABLE = "?bBhHiIlLqQfd"  # NumPy's codes for these types.
 
 
-def computed_in(data: Any) -> list[xr.Variable]:
+def _variables_of(data: Any) -> list[xr.Variable]:
     if isinstance(data, xr.Variable):
         variables = [data]
     elif isinstance(data, xr.DataArray):
@@ -23,16 +26,68 @@ def computed_in(data: Any) -> list[xr.Variable]:
     else:
         parts = [data] if isinstance(data, xr.Dataset) else getattr(data, "subtree", [])
         variables = [one for part in parts for one in part.variables.values()]
+    return variables
+
+
+def computed_in(data: Any) -> list[xr.Variable]:
     # To ask for `data` would read a variable of a file.
-    return [one for one in variables if isinstance(one._data, LazyArray)]
+    return [one for one in _variables_of(data) if isinstance(one._data, LazyArray)]
+
+
+def chunked_in(data: Any) -> list[xr.Variable]:
+    """Those whose values are Dask's, and come from the cluster's."""
+    graphs = sys.modules.get("tarn._graphs")
+    return [
+        one
+        for one in _variables_of(data)
+        if graphs and is_dasks(one._data) and graphs.reads_cluster(one.data.dask)
+    ]
+
+
+def _read_into(computed: Sequence[xr.Variable]) -> None:
+    for variable, values in zip(computed, read_together([one.data for one in computed])):
+        variable.data = values
+
+
+def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def wrapper(self: Any, *arguments: Any, **options: Any) -> Any:
+        computed = computed_in(self)
+        # Dask's chunks are all there before they are put together.
+        needed = sum(one.nbytes for one in computed + 2 * chunked_in(self))
+        if needed > (memory := _native.available_memory()):
+            raise MemoryError(
+                f"these values would take {needed >> 20} MiB in Python, which may use "
+                f"{memory >> 20}. Keep them on the cluster with tarn.save(), or load a part"
+            )
+        if computed:
+            _read_into(computed)
+        return method(self, *arguments, **options)
+
+    return wrapper
+
+
+@contextlib.contextmanager
+def _chunks_held(objects: Sequence[Any], is_now: bool) -> Iterator[list[Any]]:
+    """The nodes can't write files. So they compute into hidden arrays, which Dask then copies."""
+    if not is_now or not any(map(chunked_in, objects)):
+        yield list(objects)
+        return
+    from tarn._graphs import chunked
+
+    copies = [data.copy(deep=False) for data in objects]
+    variables = [one for copy in copies for one in chunked_in(copy)]
+    variables = [one for one in variables if one.ndim and one.size and one.dtype.char in STORABLE]
+    with staged([one.data for one in variables]) as arrays:
+        for variable, array in zip(variables, arrays):
+            variable.data = chunked(array, dict(enumerate(variable.data.chunks)))
+        yield copies
 
 
 def loaded(objects: Sequence[Any]) -> list[Any]:
     """Copies, whose values are NumPy's arrays wherever they were to be computed."""
     copies = [data.copy(deep=False) for data in objects]
-    computed = [variable for copy in copies for variable in computed_in(copy)]
-    for variable, values in zip(computed, read_together([one.data for one in computed])):
-        variable.data = values
+    _read_into([variable for copy in copies for variable in computed_in(copy)])
     return copies
 
 
@@ -70,11 +125,14 @@ def _held(data: Any) -> Iterator[Any]:
 def _method_on_one_snapshot(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def wrapper(self: Any, *arguments: Any, **options: Any) -> Any:
-        if method.__name__ == "to_zarr":
-            with _held(self) as held:
-                return method(held, *arguments, **options)
-        is_outline = method.__name__ == "to_dict" and False in (*arguments[:1], options.get("data"))
-        return method(self if is_outline else settled([self])[0], *arguments, **options)
+        name = method.__name__
+        writes_now = name in ("to_netcdf", "to_zarr") and options.get("compute", True)
+        with _chunks_held([self], writes_now) as (data,):
+            if name == "to_zarr":
+                with _held(data) as held:
+                    return method(held, *arguments, **options)
+            is_outline = name == "to_dict" and False in (*arguments[:1], options.get("data"))
+            return method(data if is_outline else settled([data])[0], *arguments, **options)
 
     return wrapper
 
@@ -85,12 +143,16 @@ def wrap_xarray() -> None:
         for name in METHODS:
             if kind and hasattr(kind, name) and (kind.__name__, name) not in READING_LESS:
                 setattr(kind, name, _method_on_one_snapshot(getattr(kind, name)))
+    for kind in xr.Dataset, xr.Variable, getattr(xr, "DataTree", None):
+        if kind:  # Their `compute` loads a copy, and a DataArray loads as a Dataset.
+            setattr(kind, "load", _loading(getattr(kind, "load")))
     wrap_writer()
     save = xr.save_mfdataset
 
     @functools.wraps(save)
     def save_mfdataset(datasets: Iterable[Any], *arguments: Any, **options: Any) -> Any:
-        return save(settled(list(datasets)), *arguments, **options)
+        with _chunks_held(list(datasets), options.get("compute", True)) as held:
+            return save(settled(held), *arguments, **options)
 
     save_mfdataset.__module__ = xr.__name__  # It is pickled by that name.
     xr.save_mfdataset = save_mfdataset

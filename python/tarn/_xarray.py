@@ -3,7 +3,7 @@
 import re
 import uuid
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, cast
 
 import numpy as np
@@ -35,9 +35,9 @@ def _within(part: Any, length: int) -> Any:
 
 
 class FileLikeArray(BackendArray):
-    def __init__(self, array: tarn.Array) -> None:
+    def __init__(self, array: tarn.Array, shape: Sequence[int]) -> None:
         self.array = array
-        self.shape = array.shape
+        self.shape = tuple(shape)  # The array's first axis may stand for several of these.
         self.dtype = array.dtype
         # Dask names tasks after this object's pickle, which does not change with the values.
         self.opening = uuid.uuid4().hex
@@ -57,6 +57,9 @@ class FileLikeArray(BackendArray):
     def _read(self, key: indexing.ExplicitIndexer) -> Any:
         # Not through xarray's adapter, whose older versions get some reversed slices wrong.
         parts = key.tuple
+        if len(self.shape) > self.array.ndim:
+            support = indexing.IndexingSupport.OUTER
+            return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_stacked)
         if len(self.array) != self.shape[0]:  # It had grown when it was unpickled.
             parts = _within(parts[0], self.shape[0]), *parts[1:]
         if isinstance(key, indexing.VectorizedIndexer):
@@ -66,22 +69,31 @@ class FileLikeArray(BackendArray):
             return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_outer)
         return self._read_outer(parts)
 
+    def _read_stacked(self, parts: tuple[Any, ...]) -> NDArray[Any]:
+        count = len(self.shape) - self.array.ndim + 1
+        axes = [np.arange(extent)[part] for part, extent in zip(parts, self.shape[:count])]
+        rows = np.arange(len(self.array)).reshape(self.shape[:count])
+        rows = rows[np.ix_(*map(np.atleast_1d, axes))]
+        values = self._read_outer((rows.ravel(), *parts[count:]))
+        return values.reshape(*(axis.size for axis in axes if axis.ndim), *values.shape[1:])
+
     def _read_outer(self, parts: tuple[Any, ...]) -> NDArray[Any]:
         """Each part indexes its own axis, where NumPy would broadcast arrays together."""
         if not any(isinstance(part, np.ndarray) for part in parts):
             return np.asarray(self.array[parts])
         axes = [
             np.arange(*part.indices(extent)) if isinstance(part, slice) else np.atleast_1d(part)
-            for part, extent in zip(parts, self.shape, strict=True)
+            for part, extent in zip(parts, (len(self.array), *self.array.shape[1:]), strict=True)
         ]
         dropped = tuple(axis for axis, part in enumerate(parts) if np.isscalar(part))
         return np.asarray(self.array[np.ix_(*axes)]).squeeze(dropped)
 
 
-def _undecoded(stored: FileLikeArray) -> xr.Dataset:
-    array = stored.array
+def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
     variable_name = array.name.rpartition("/")[2]
-    attributes, labels, file_attributes = array._handle.field()
+    attributes, labels, file_attributes, axes, extents = array._handle.field(is_unstacked=True)
+    stored = FileLikeArray(array, extents)
+    block = (1,) * (len(axes) - array.ndim) + array.block
     variables = {
         name: xr.Variable(dims, numbers_of(values).reshape(shape), attributes_of(attrs))
         for name, (dims, shape, values, attrs) in labels.items()
@@ -89,18 +101,17 @@ def _undecoded(stored: FileLikeArray) -> xr.Dataset:
     if variable_name in variables:
         raise tarn.Error(f"{array.name!r} has the same name as one of its coordinates. Rename it")
     variables[variable_name] = xr.Variable(
-        array.dims,
+        axes,
         indexing.LazilyIndexedArray(stored),
         {key: value for key, value in attributes_of(attributes).items() if key not in ENCODING},
-        {"preferred_chunks": dict(zip(array.dims, array.block, strict=True))},
+        {"preferred_chunks": dict(zip(axes, block, strict=True))},
     )
     dataset = xr.Dataset(variables, attrs=attributes_of(file_attributes))
-    return dataset.set_coords([name for name in labels if UNLISTED.search(name)])
+    return dataset.set_coords([name for name in labels if UNLISTED.search(name)]), stored
 
 
 def _decoded(array: tarn.Array, **options: Any) -> xr.Dataset:
-    stored = FileLikeArray(array)
-    numbers = _undecoded(stored)
+    numbers, stored = _undecoded(array)
     dataset: xr.Dataset = xr.decode_cf(numbers, **options)
     for name, variable in dataset.variables.items():
         if variable.dtype != object or numbers[name].dtype.kind != "f":

@@ -20,6 +20,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <memory>
 
 #include "base/os/passing.hpp"
@@ -90,12 +91,16 @@ class Filter {
     return error_ == 0 ? Status{} : os::system_fault(-error_, "filter system calls");
   }
 
+  Status write_to(int file) {
+    if (error_ == 0) error_ = seccomp_export_bpf(context_.get(), file);
+    return error_ == 0 ? Status{} : os::system_fault(-error_, "write a filter");
+  }
+
   // As load(), with a flag that libseccomp lacks: no signal interrupts a call that the listener has
   // taken up. Linux has that from 5.19. Gives the listener, or -1 and errno.
   int load_with_listener() {
     const os::Descriptor file(::memfd_create("filter", MFD_CLOEXEC));
-    if (error_ == 0) error_ = seccomp_export_bpf(context_.get(), file.get());
-    if (error_ != 0) return errno = -error_, -1;
+    if (!write_to(file.get()).ok()) return errno = -error_, -1;
     std::vector<sock_filter> code(BPF_MAXINSNS);
     const ssize_t bytes = ::pread(file.get(), code.data(), code.size() * sizeof code[0], 0);
     if (bytes < 0) return -1;
@@ -154,10 +159,19 @@ void allow_threads(Filter& filter) {
   filter.add(SCMP_ACT_ERRNO(ENOSYS), "clone3");
 }
 
+// Only as the C library's fork() does it: with no new namespace, and no other parent.
+void allow_forks(Filter& filter) {
+  filter.allow("clone", {equals(0, CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID | SIGCHLD)});
+  filter.allow("wait4");
+  filter.allow("prctl", {equals(0, PR_SET_SECCOMP)});
+}
+
 // With MSG_FASTOPEN, a TCP socket that the node has handed over could be connected elsewhere.
 void allow_sending(Filter& filter) {
   filter.allow("sendmsg", {has_bits(2, MSG_FASTOPEN, 0)});
   filter.allow("sendto", {has_bits(3, MSG_FASTOPEN, 0)});
+  // Python's asyncio wakes itself through a pair. Unlike datagrams, a stream can't go elsewhere.
+  filter.allow("socketpair", {equals(0, AF_UNIX), has_bits(1, 0xf, SOCK_STREAM)});
 }
 
 void allow_file_control(Filter& filter) {
@@ -239,7 +253,7 @@ Status drop_privileges() {
   return {};
 }
 
-Status restrict_system_calls() {
+Status restrict_system_calls(Forking forking) {
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
   Filter filter(SCMP_ACT_ERRNO(EPERM));
   for (const auto call : absl::StrSplit(std::string(kAllowedCalls), ' ')) {
@@ -249,7 +263,14 @@ Status restrict_system_calls() {
   allow_threads(filter);
   allow_sending(filter);
   allow_file_control(filter);
+  if (forking == Forking::kAllowed) allow_forks(filter);
   return filter.load();
+}
+
+Status write_filter_against_forks(int file) {
+  Filter filter(SCMP_ACT_ALLOW);
+  filter.add(SCMP_ACT_ERRNO(EPERM), "clone", {has_bits(0, CLONE_THREAD, 0)});
+  return filter.write_to(file);
 }
 
 Status mark_own_signals() {

@@ -33,7 +33,11 @@ Status drop_privileges();
 // They can't be undone.
 
 // Drops all privileges, and allows only the system calls that computing needs.
-Status restrict_system_calls();
+enum class Forking : bool { kDenied, kAllowed };
+Status restrict_system_calls(Forking forking = Forking::kDenied);
+
+// Writes a filter that a process which may fork can load, so that it no longer may.
+Status write_filter_against_forks(int file);
 
 // In place of that: it ends by SIGSYS if it sends itself one of kOutsidersSignals.
 Status mark_own_signals();

@@ -95,7 +95,7 @@ std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
   for (const auto& [program, worker] : workers_) {
     if (worker->pid == 0) continue;
     all.push_back({program, worker->label, worker->owner.user, worker->activity, worker->pid,
-                   os::private_memory(worker->pid), os::processor_seconds(worker->pid),
+                   os::family_memory(worker->pid), os::processor_seconds(worker->pid),
                    worker->is_stalled(), worker->demand.program_class, worker->is_idle(),
                    worker->standing.hindrance});
     if (!may_control(caller, worker->owner)) all.back().activity.text.clear();
@@ -363,7 +363,7 @@ void Supervisor::tick() {
       continue;
     }
     ping(worker);
-    if (options_.memory_bytes != 0) worker->memory.look(os::private_memory(worker->pid));
+    if (options_.memory_bytes != 0) worker->memory.look(os::family_memory(worker->pid));
     if (++worker->silent_ticks > kLapseTicks) {
       end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
     } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
@@ -387,7 +387,7 @@ void Supervisor::watch_idle(const WorkerHandle& worker) {
     return end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
   free_deleted_files(worker);
   if (worker->silent_ticks % kIdleLookTicks != 0) return;
-  worker->memory.look(os::private_memory(worker->pid));
+  worker->memory.look(os::family_memory(worker->pid));
   if (has_run(*worker)) enforce_limits(worker);
 }
 

@@ -95,6 +95,8 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
     return fault(Code::kDenied, "node {} runs only the operator's programs, as {}",
                  number(worker.address.node), confinable.message);
   }
+  if (worker.executable == options.prefix / "bin/tarn-worker")
+    launch.arguments.emplace_back("--keeper");
   launch.arguments.push_back(os::absolute(worker.executable));
 
   auto sockets = net::make_worker_sockets();

@@ -8,6 +8,8 @@
 #include <sstream>
 #include <thread>
 
+#include "base/os/process.hpp"
+
 namespace tarn::node {
 namespace {
 
@@ -67,6 +69,9 @@ void count_files(pid_t worker, const os::Path& scratch, WorkerUse& use) {
 WorkerUse measure_worker(pid_t worker, const os::Path& scratch) {
   WorkerUse use;
   read_status(worker, use);
+  const os::Descendants interpreters = os::descendants_of(worker);
+  use.memory_bytes += interpreters.bytes;
+  use.threads += interpreters.threads;
   std::error_code error;
   const os::Path folder = std::filesystem::canonical(scratch, error);
   if (error) return use;

@@ -37,6 +37,19 @@ def test_they_line_up_once_rounded(minutes: Any, origin: int, calendar: str) -> 
         assert use().count() == use().size == 48
 
 
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_days_in_float32_are_refused_also_once_saved_again(calendar: str) -> None:
+    hours = 18262 * 24 + np.arange(48)
+    a = saved(hours, "hours since 1970-01-01", calendar)
+    b = saved(np.float32(hours / 24), "days since 1970-01-01", calendar)
+    for rounded in b, b.chunk(), tarn.save(b * 2, new_name()):
+        with pytest.raises(ValueError, match="float32"):
+            a - rounded
+    assert len(a - b.reindex_like(a, method="nearest")) == 48
+    whole = saved(np.arange(18262, 18265, dtype="f4"), "days since 1970-01-01", calendar)
+    assert len(a - whole) == 2 and len(b[1:] - b[:-1]) == 46
+
+
 def test_times_that_are_really_others_are_left_to_xarray() -> None:
     for unit in "days", "microseconds":
         a, b = (saved(times, f"{unit} since 2000-01-01") for times in ([0, 2, 4], [1, 2, 3]))

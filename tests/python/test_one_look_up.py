@@ -93,14 +93,14 @@ def test_a_handle_appends_to_its_array_under_a_new_name_until_that_grows() -> No
 
 
 def test_a_dataset_is_saved_whole_or_not_at_all(monkeypatch: pytest.MonkeyPatch) -> None:
-    folder, plain = new_name(), tarn._native.save
+    folder, plain = new_name(), tarn._native.Unpublished.add
 
     def saving(*arguments: Any) -> Any:
         made = plain(*arguments)
         tarn.create(f"{folder}/b", 1)
         return made
 
-    monkeypatch.setattr(tarn._native, "save", saving)
+    monkeypatch.setattr(tarn._native.Unpublished, "add", saving)
     with pytest.raises(tarn.Error, match="exists"):
         tarn.save(xr.Dataset({"a": forecast(1), "b": forecast(1)}), folder)
     assert tarn.names(folder) == [f"{folder}/b"]

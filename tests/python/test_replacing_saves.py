@@ -74,7 +74,7 @@ def test_the_name_is_never_free() -> None:
 
 
 def test_an_append_during_the_save_is_kept(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
-    name, save = new_name(), _native.save
+    name, save = new_name(), _native.Unpublished.add
     xr.DataArray(np.ones((3, 2)), {"time": [0, 1, 2]}, ["time", "x"], "v").to_netcdf(
         tmp_path / "a.nc"
     )
@@ -86,21 +86,21 @@ def test_an_append_during_the_save_is_kept(monkeypatch: pytest.MonkeyPatch, tmp_
         tarn.open(name).append([[3, 3]], {"time": [3]}).append([[4, 4]], {"time": [4]})
         return made
 
-    monkeypatch.setattr(_native, "save", save_and_append)
+    monkeypatch.setattr(_native.Unpublished, "add", save_and_append)
     with pytest.raises(tarn.Conflict):
         tarn.save(doubled * 2, name, mode="w")
     assert tarn.open(name)[:, 0].tolist() == [2, 2, 2, 3, 4]
 
 
 def test_a_write_during_the_save_is_kept(monkeypatch: pytest.MonkeyPatch) -> None:
-    old, save = tarn.save(xr.DataArray([1.0, 2]), name := new_name()), _native.save
+    old, save = tarn.save(xr.DataArray([1.0, 2]), name := new_name()), _native.Unpublished.add
 
     def save_and_swap(*arguments: Any) -> Any:
         made = save(*arguments)
         tarn.open(name)[:] = tarn.open(name)[::-1]
         return made
 
-    monkeypatch.setattr(_native, "save", save_and_swap)
+    monkeypatch.setattr(_native.Unpublished, "add", save_and_swap)
     with pytest.raises(tarn.Conflict, match="written to it"):
         tarn.save(old * 2, name, mode="w")
     assert tarn.open(name)[:].tolist() == [2, 1]

@@ -2,7 +2,14 @@
 
 # Each of these registers some of NumPy's functions.
 from tarn._lazy import calculus, einsum, functions, reductions, shapes
-from tarn._lazy.array import MOST_IMPLICIT_BYTES, LazyArray, is_implemented, lazy, read_together
+from tarn._lazy.array import (
+    MOST_IMPLICIT_BYTES,
+    LazyArray,
+    is_dasks,
+    is_implemented,
+    lazy,
+    read_together,
+)
 
 __all__ = [
     "MOST_IMPLICIT_BYTES",
@@ -10,6 +17,7 @@ __all__ = [
     "calculus",
     "einsum",
     "functions",
+    "is_dasks",
     "is_implemented",
     "lazy",
     "read_together",

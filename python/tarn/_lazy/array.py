@@ -2,6 +2,7 @@
 
 import math
 import operator
+import uuid
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, TypeVar, cast
 
@@ -14,6 +15,7 @@ from tarn._array import Array
 from tarn._description import Shaped
 from tarn._lazy import times, views
 from tarn._lazy.aliases import Aliased, Step
+from tarn._lent_copies import check_lent_copies, lend
 from tarn._native import Expression
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
@@ -21,7 +23,7 @@ from tarn._sources import unmasked
 MOST_IMPLICIT_BYTES = 128 << 20
 INTEGER_LIMIT = 2**53  # Every value is computed as a double.
 NUMPY = np.lib.NumpyVersion(np.__version__)
-HOW_TO_READ = "Read the values into Python with tarn.load(), or a selection of them"
+HOW_TO_READ = "Call .chunk() first, to have Python compute on the cluster, or read the values with tarn.load()"
 # Their results are float32 if their operands are, so they compare with a number as those do.
 NEVER_ROUNDING = (
     "maximum minimum fmax fmin absolute fabs negative positive copysign sign floor ceil trunc rint"
@@ -154,6 +156,10 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
             "a computation can't be pickled. Save it with tarn.save(), and pass the name"
         )
 
+    def __dask_tokenize__(self) -> str:
+        """Its values may change at any time, so Dask must take no two uses of it for one."""
+        return uuid.uuid4().hex
+
     def __copy__(self, memo: object = None) -> "LazyArray":
         strides = self.expression.strides
         return self.copied(sorted(range(self.ndim), key=lambda axis: -abs(strides[axis])))
@@ -171,16 +177,16 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
         if copy is False:
             raise ValueError("an array on a cluster can't be read without copying it")
         self.check_size()
-        values = self.read()
-        values.flags.writeable = bool(copy)  # Otherwise a write is meant for this array.
-        return np.asarray(values, dtype)
+        # Unless a copy was asked for, a write is meant for this array.
+        return np.asarray(self.read() if copy else lend(self.read()), dtype)
 
     def check_size(self) -> None:
         """Raises if it is too large to be read without being asked for."""
         if self.nbytes > MOST_IMPLICIT_BYTES:
             raise ValueError(
                 f"this would bring {self.nbytes >> 20} MiB from the cluster into Python. Keep the "
-                f"values there with tarn.save(), or if you do want them all, call tarn.load() first"
+                f"values there with tarn.save(), compute there after .chunk(), or if you do want "
+                f"them all, call tarn.load() first"
             )
 
     def __pow__(self, exponent: Any) -> Any:
@@ -215,6 +221,8 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
         return self.read().item()
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, options: Any) -> Any:
+        if any(hasattr(kind, "__dask_graph__") for kind in types):
+            return function(*_in_chunks(arguments), **_in_chunks(options))
         if not all(issubclass(kind, (LazyArray, np.ndarray)) for kind in types):
             return NotImplemented
         if function.__name__ not in times.FUNCTIONS and times.are_on_cluster(arguments):
@@ -230,6 +238,8 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
         return self.__copy__() if is_copy else result
 
     def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
+        if any(map(is_dasks, inputs)):
+            return getattr(ufunc, method)(*_in_chunks(inputs), **_in_chunks(options))
         for one in inputs:
             if hasattr(one, "__array_ufunc__") and not isinstance(one, (LazyArray, np.ndarray)):
                 return NotImplemented
@@ -345,8 +355,24 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     ravel, round, squeeze = map(_method, (np.ravel, np.around, np.squeeze))
 
 
+def is_dasks(value: Any) -> bool:
+    return hasattr(value, "__dask_graph__") and not hasattr(value, "dims")
+
+
+def _in_chunks(value: Any) -> Any:
+    """Beside one of Dask's arrays, each LazyArray becomes one too."""
+    from tarn._graphs import chunked
+
+    if type(value) in (tuple, list):
+        return type(value)(map(_in_chunks, value))
+    if type(value) is dict:
+        return {key: _in_chunks(one) for key, one in value.items()}
+    return chunked(value) if isinstance(value, LazyArray) else value
+
+
 def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
     """Computes them all from one snapshot."""
+    check_lent_copies()
     types = [float if times.are_times(one) else one.dtype.newbyteorder("=") for one in arrays]
     results = [np.empty(array.shape, cast(Any, dtype)) for array, dtype in zip(arrays, types)]
     _native.read([(array.expression, out) for array, out in zip(arrays, results)])

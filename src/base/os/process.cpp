@@ -161,6 +161,19 @@ std::uint64_t private_memory(pid_t process) {
   return private_memory_in(Descriptor(open_statm(process)).get());
 }
 
+Descendants descendants_of(pid_t process) {
+  Descendants all;
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process));
+  for (pid_t child = 0; children >> child;) {
+    const Descendants own = descendants_of(child);
+    all.bytes += std::max(private_memory(child), own.bytes);
+    std::error_code gone;
+    const auto links = std::filesystem::hard_link_count(fmt::format("/proc/{}/task", child), gone);
+    all.threads += own.threads + (gone ? 0 : links - 2);
+  }
+  return all;
+}
+
 double processor_seconds(pid_t process) {
   clockid_t clock = 0;
   timespec used{};

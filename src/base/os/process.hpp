@@ -73,6 +73,16 @@ std::uint64_t private_memory(pid_t process);
 // The same for this process, which must not have been forked. It opens a file only once.
 std::uint64_t own_private_memory();
 
+// A descendant that has forked is taken to share its private memory with its children.
+struct Descendants {
+  std::uint64_t bytes = 0;
+  std::uint64_t threads = 0;
+};
+Descendants descendants_of(pid_t process);
+inline std::uint64_t family_memory(pid_t process) {
+  return private_memory(process) + descendants_of(process).bytes;
+}
+
 // The processor time that all its threads have used, or 0 if it is gone.
 double processor_seconds(pid_t process);
 

@@ -19,7 +19,7 @@ store::Scope scope_of(const Arrays::Census& arrays, const Reach& reach,
     std::ranges::copy_if(array->groups, std::back_inserter(groups), [&](GroupId group) {
       return !reach.groups || reach.groups->contains(group) || heirs.contains(group);
     });
-    if (!groups.empty()) scope[array->spec.id] = std::move(groups);
+    if (!groups.empty() && !array->spec.is_transient()) scope[array->spec.id] = std::move(groups);
   }
   return scope;
 }
@@ -143,6 +143,7 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
     if (!reach.fixed.empty()) basis.arrays.live = reach.fixed;
     std::erase_if(basis.arrays.live, [&](const auto& entry) {
       return (reach.array && entry.first != *reach.array) ||
+             (reach.groups && entry.second->spec.is_transient()) ||
              refused.contains(entry.second->spec.id);
     });
     if (!refused.empty()) basis.refusal = refused.begin()->second;
@@ -176,7 +177,8 @@ void Basis::explain(worker::Outcome& outcome) const {
 
 blocks::HandleLengths Basis::lengths() const {
   blocks::HandleLengths lengths;
-  for (const auto& [slot, array] : arrays.live) lengths[array->spec.id] = array->stored_length;
+  for (const auto& [slot, array] : arrays.live)
+    if (!array->spec.is_transient()) lengths[array->spec.id] = array->stored_length;
   return lengths;
 }
 
@@ -189,6 +191,10 @@ store::Unchanged Basis::claim(blocks::BlockSets blocks) const {
   for (const auto& [slot, array] : arrays.live) {
     const auto found = claim.blocks.find(array->spec.id);
     if (found == claim.blocks.end()) continue;
+    if (array->spec.is_transient()) {
+      claim.blocks.erase(found);
+      continue;
+    }
     // Beyond a few blocks for each group, it is quicker to ask them all than to work out which.
     std::size_t left = 4 * array->groups.size();
     for (const auto& [begin, end] : found->second.runs())

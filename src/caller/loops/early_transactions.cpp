@@ -12,7 +12,8 @@ constexpr Duration kOldestTransaction = std::chrono::hours(12);
 bool may_outgrow_memory(const Program& program, const Arrays::Census& arrays, std::size_t homes) {
   double bytes = 0;
   for (const auto& [slot, array] : arrays.live)
-    bytes += static_cast<double>(array->layout.block_count() * array->shape.bytes());
+    if (!array->spec.is_transient())
+      bytes += static_cast<double>(array->layout.block_count() * array->shape.bytes());
   const auto memory = static_cast<double>(program.connection->worker_memory_bytes());
   return bytes * kMemoryPerArrayByte >
          (memory == 0 ? kMemoryIfNotStated : memory) * static_cast<double>(homes);

@@ -5,6 +5,7 @@
 #include "base/exact/own_arithmetic.hpp"
 #include "base/os/signals.hpp"
 #include "caller/loops/homes.hpp"
+#include "caller/loops/interruption.hpp"
 #include "caller/loops/sweep_gate.hpp"
 #include "worker/relay.hpp"
 
@@ -94,6 +95,8 @@ class Rounds {
       note_overrun(program_, message_.job, outcome, round);
       const recovery::Next next = program_.recovery.decide(machine, round).next;
       if (next == recovery::Next::kEndLaunch) return outcome;
+      if (interruption != nullptr && *interruption)
+        return {.status = fault(Code::kDenied, "it was interrupted")};
       if (next == recovery::Next::kCutShort)
         return cut_short(std::move(outcome), round.has_failure);
       if (gate_ != nullptr && plan_->sweep > std::exchange(sweeps_, plan_->sweep))

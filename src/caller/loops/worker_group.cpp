@@ -24,8 +24,14 @@ std::atomic<std::uint64_t> workspaces = 0;
 workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot,
                                   const std::vector<NodeId>& nodes_by_group) {
   workspace::WorkspaceSpec spec{.id = ++workspaces};
-  for (const auto& [slot, array] : arrays.live) spec.arrays.push_back(array->spec);
-  for (const auto& [group, index] : snapshot.index)
+  auto indices = snapshot.index;
+  for (const auto& [slot, array] : arrays.live) {
+    spec.arrays.push_back(array->spec);
+    // The snapshot has every group of the others, so none of those is read at this index.
+    if (array->spec.is_transient())
+      for (const GroupId group : array->groups) indices.try_emplace(group, 0);
+  }
+  for (const auto& [group, index] : indices)
     spec.homes.emplace_back(group, workspace::Home{nodes_by_group.at(number(group)), index});
   return spec;
 }

@@ -11,6 +11,7 @@
 
 #include "base/os/process.hpp"
 #include "node/confinement.hpp"
+#include "node/keeper.hpp"
 #include "node/lender.hpp"
 #include "node/lent_files.hpp"
 
@@ -32,13 +33,14 @@ void yield_to_node(int nicer_by) {
   }
 }
 
-Status confine(FileRules rules, const std::vector<os::Path>& lent, const os::Path& executable) {
+Status confine_files(FileRules rules, const std::vector<os::Path>& lent,
+                     const os::Path& executable) {
   for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable})
     *paths = without_links(std::move(*paths));
   if (!lent.empty()) rules.loader = LentFiles(lent, rules.hidden).open_loader_of(executable);
   Status status = restrict_files(rules);
   if (status.ok() && !lent.empty()) status = refer_opens(os::Descriptor(kLenderSocket));
-  return status.ok() ? restrict_system_calls() : status;
+  return status;
 }
 
 int run(int argc, char** argv) {
@@ -49,6 +51,7 @@ int run(int argc, char** argv) {
   FileRules rules;
   std::vector<os::Path> lent;
   bool unconfined = false;
+  bool has_keeper = false;
   std::string executable;
   app.add_option("--parent", parent, "The node's process ID")->required();
   app.add_option("--nice", nicer_by, "By how much to lower its priority");
@@ -60,13 +63,16 @@ int run(int argc, char** argv) {
   // is off because a body could then read the node's store and key. A node turns it on only on such
   // a kernel, for the operator of a one-user cluster. See journal/worker-confinement.md.
   app.add_flag("--unconfined", unconfined, "Set up no walls");
+  app.add_flag("--keeper", has_keeper, "Let it have interpreters");
   app.add_option("executable", executable, "The worker's program")->required();
   CLI11_PARSE(app, argc, argv);
 
   if (!os::die_with(parent)) return 1;
   yield_to_node(nicer_by);
+  Status status = unconfined ? Status{} : confine_files(std::move(rules), lent, executable);
+  if (status.ok() && has_keeper) status = start_keeper(!unconfined);
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
-  Status status = unconfined ? Status{} : confine(std::move(rules), lent, executable);
+  if (status.ok() && !unconfined) status = restrict_system_calls();
   if (status.ok()) status = os::become({executable});
   fmt::print(stderr, "{}\n", status.message);
   return 126;

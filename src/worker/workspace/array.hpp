@@ -14,6 +14,9 @@ using detail::Point4;
 using detail::Slot;
 using layout::Place;
 
+// An array with such an ID exists only in a workspace. It starts as zeros, and is never saved.
+inline constexpr std::uint64_t kFirstTransientId = std::uint64_t{1} << 63;
+
 struct ArraySpec {
   Slot slot = detail::kNoSlot;
   ArrayId id{};
@@ -21,6 +24,8 @@ struct ArraySpec {
   ElementType type = ElementType::float64;
   catalog::LayoutSpec layout;
   TARN_FIELDS(slot, id, name, type, layout)
+
+  bool is_transient() const { return number(id) >= kFirstTransientId; }
 };
 
 struct OpenArray {

@@ -1,6 +1,7 @@
 // Memory for decoded blocks and for tables of them. Any thread may use it.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/buffer.hpp"
@@ -28,6 +29,9 @@ class BlockMemory {
 
 // All the BlockMemory of the process.
 std::size_t block_bytes_in_use();
+
+// What the worker's interpreters hold, which comes off its allowance too.
+inline std::atomic<std::size_t> interpreters_bytes = 0;
 
 // Zeros that take no memory, for blocks that have never been written.
 Buffer zero_block(std::size_t size);

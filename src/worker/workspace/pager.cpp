@@ -345,7 +345,7 @@ void Pager::upkeep(Lock& lock) {
   lock.unlock();
   if (trims) malloc_trim(0);
   spill_.shrink();
-  const std::size_t resident = os::own_private_memory();
+  const std::size_t resident = os::own_private_memory() + interpreters_bytes;
   const std::size_t other =
       resident - std::min(resident, block_bytes_in_use() + spare_buffer_bytes());
   lock.lock();

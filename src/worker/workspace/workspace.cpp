@@ -144,6 +144,17 @@ bool Workspace::is_covered(const BlockKey& key, std::uint32_t launch) {
          held.pending.back().second.surely_covers_block();
 }
 
+void Workspace::free_blocks(Slot slot, const std::function<bool(BlockNumber)>& is_dead) {
+  std::vector<decltype(blocks_)::node_type> dead;  // They are destroyed after the lock.
+  const std::lock_guard lock(mutex_);
+  for (auto next = blocks_.begin(); next != blocks_.end();) {
+    const auto one = next++;
+    if (one->first.first != slot || !is_dead(one->first.second)) continue;
+    if (one->second.is_written) record_bytes_ -= kBlockRecordBytes + kRecordPartBytes;
+    dead.push_back(blocks_.extract(one));
+  }
+}
+
 std::vector<BlockKey> Workspace::written_in(std::uint32_t step) {
   std::unique_lock lock(mutex_);
   const absl::flat_hash_set<BlockKey> keys = std::move(written_[step]);
@@ -201,7 +212,9 @@ GroupId Workspace::group_of(const BlockKey& key) const {
   return array(key.first)->layout.group_of(key.second);
 }
 
-LogIndex Workspace::index_of(const BlockKey& key) const { return home_of(group_of(key))->index; }
+LogIndex Workspace::index_of(const BlockKey& key) const {
+  return array(key.first)->spec.is_transient() ? 0 : home_of(group_of(key))->index;
+}
 
 Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn turn) {
   const std::uint32_t launch = turn.launch;
@@ -223,9 +236,11 @@ WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn,
     record_bytes_ +=
         kRecordPartBytes + (std::exchange(block.is_written, true) ? 0 : kBlockRecordBytes);
     const std::lock_guard lock(mutex_);
-    block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_,
-                                              plan_upload(key, block, turn.step, save)));
-    if (written_[turn.step].insert(key).second) patches_.add_block(turn.step, group_of(key));
+    const bool is_saved = !array(key.first)->spec.is_transient();
+    const auto upload = is_saved ? plan_upload(key, block, turn.step, save) : nullptr;
+    block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_, upload));
+    if (is_saved && written_[turn.step].insert(key).second)
+      patches_.add_block(turn.step, group_of(key));
   }
   return block.pending.back().second;
 }
@@ -283,6 +298,7 @@ Buffer Workspace::beneath_at_once(const BlockKey& key, const Block& block) {
 // A whole block leaves memory more readily than an overlay does.
 std::size_t Workspace::overlay_room(const BlockKey& key, const Block& block,
                                     std::uint32_t step) const {
+  if (array(key.first)->spec.is_transient()) return 0;
   const bool is_cramped = record_bytes_ + overlay_bytes_ > pager_.share() / 8;
   const auto edit = block.unsaved.find(step);
   const std::size_t size = edit == block.unsaved.end() ? 0 : edit->second.overlay.size();

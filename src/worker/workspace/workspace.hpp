@@ -70,6 +70,9 @@ class Workspace : public Snapshot {
   // Whether a launch is known to have replaced the whole block.
   bool is_covered(const BlockKey& key, std::uint32_t launch);
 
+  // Of a transient array. No launch may use those blocks again.
+  void free_blocks(Slot slot, const std::function<bool(BlockNumber)>& is_dead);
+
   std::vector<BlockKey> written_in(std::uint32_t step);
   // What a step, whose launches all come before `launch`, did to a block: all of it or an overlay,
   // not both. It is given once. The cache notes that the block will have `stamp` if its transaction

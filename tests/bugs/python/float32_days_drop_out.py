@@ -3,8 +3,6 @@
 Cause: those are up to a minute off. See journal/bugs/float-days-do-not-line-up.md.
 """
 
-# Open bug: expected to fail.
-
 from _script import check
 
 check(

@@ -17,14 +17,14 @@ finally:
 tarn.create("counts", (256, 2**20), "int8")
 writer = subprocess.Popen([sys.executable, "-c", WRITER], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 writer.stdout.readline()
-compute = tarn._native.save
+compute = tarn._native.Unpublished.add
 
 def compute_and_tell(*arguments):
     made = compute(*arguments)
     writer.stdin.write(bytes([10]))
     return made
 
-tarn._native.save = compute_and_tell
+tarn._native.Unpublished.add = compute_and_tell
 with contextlib.suppress(tarn.Error):
     tarn.save(tarn.open_dataarray("counts")[:1], "counts", mode="w")
 is_lost = writer.wait() == 0 and tarn.open("counts")[0, 0] != 1

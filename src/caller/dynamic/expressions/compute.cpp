@@ -36,26 +36,6 @@ double repeats_of(const Node& view) {
          static_cast<double>(std::max<Index>(distinct, 1));
 }
 
-// The box that holds the values in their order, if they are just that.
-std::optional<std::pair<Array, Region>> box_of(const Node& node) {
-  if (node.kind == kArray) return std::pair(node.array, whole(node.extents));
-  if (node.kind != kView || node.inputs.front()->kind != kArray) return std::nullopt;
-  Region box;
-  int latest = -1;
-  for (const AxisMap& map : node.maps) {
-    if (!map.is_linear()) return std::nullopt;
-    box.first.push_back(map.offset);
-    box.extents.push_back(1);
-    for (int a = 0; a < node.rank(); ++a) {
-      if (map.strides[a] == 0 || node.extents[a] == 1) continue;
-      if (map.strides[a] != 1 || a <= latest || box.extents.back() != 1) return std::nullopt;
-      box.extents.back() = node.extents[latest = a];
-    }
-  }
-  if (count_of(box.extents) != count_of(node.extents)) return std::nullopt;
-  return std::pair(node.inputs.front()->array, box);
-}
-
 // The loops that compute an expression, and the hidden arrays between them.
 class Plan {
  public:
@@ -183,6 +163,30 @@ class Plan {
 };
 
 }  // namespace
+
+std::optional<std::pair<Array, Region>> box_of(const Node& node) {
+  if (node.kind == kArray) return std::pair(node.array, whole(node.extents));
+  if (node.kind != kView || node.inputs.front()->kind != kArray) return std::nullopt;
+  Region box;
+  int latest = -1;
+  for (const AxisMap& map : node.maps) {
+    if (!map.is_linear()) return std::nullopt;
+    Index extent = 1;
+    Index stride = 0;  // Several axes may be stacked into one of the array's.
+    for (int a = 0; a < node.rank(); ++a) {
+      if (map.strides[a] == 0 || node.extents[a] == 1) continue;
+      if (a <= latest || (stride != 0 && stride != map.strides[a] * node.extents[a]))
+        return std::nullopt;
+      stride = map.strides[a];
+      extent *= node.extents[latest = a];
+    }
+    if (stride != 0 && stride != 1) return std::nullopt;
+    box.first.push_back(map.offset);
+    box.extents.push_back(extent);
+  }
+  if (count_of(box.extents) != count_of(node.extents)) return std::nullopt;
+  return std::pair(node.inputs.front()->array, box);
+}
 
 Results::Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint) {
   Plan plan;

@@ -27,6 +27,9 @@ class Results {
   std::vector<Array> arrays_;
 };
 
+// The box that holds the values in their order, if they are just that.
+std::optional<std::pair<Array, Region>> box_of(const Node& node);
+
 bool any_reads(const std::vector<Expression>& expressions, const Array& array);
 
 struct Reading {

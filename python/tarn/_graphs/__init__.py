@@ -1,0 +1,12 @@
+"""Runs Dask's graphs on the cluster. This package translates them: C++ cuts, places and runs them.
+
+It needs Dask, so it is imported only when an array has chunks.
+"""
+
+from tarn._graphs.boxes import chunked
+from tarn._graphs.filling import Filling
+from tarn._graphs.scheduling import reads_cluster, scheduler, wrap_dask
+
+wrap_dask()
+
+__all__ = ["Filling", "chunked", "reads_cluster", "scheduler"]

@@ -1,0 +1,435 @@
+"""The program of each interpreter beside a worker. It runs one bundle of tasks after another.
+
+Its text travels with the launch, so it imports nothing of Tarn's. A bundle that has code of the
+user's, or of any library but a few, runs in a fork. What it does to modules then ends with it.
+"""
+
+import base64
+import bisect
+import collections
+import contextlib
+import gc
+import hashlib
+import importlib
+import io
+import math
+import mmap
+import os
+import pickle
+import random
+import signal
+import struct
+import sys
+import traceback
+import types
+import warnings
+import weakref
+import zlib
+from collections.abc import Callable, Iterable, Sequence
+from importlib.machinery import ExtensionFileLoader, SourceFileLoader
+from typing import Any, NoReturn
+
+NAME = "tarn._graphs.interpreter"
+SOCKET, MEMORY, FILTER = 3, 4, 5  # As in src/node/keeper.hpp.
+DONE, FAILED, READ, WRITE, MEASURE, TAKE, KEEP = range(7)  # As in graphs/stage.cpp.
+# Their functions keep nothing from one call to the next that could change a result.
+STATELESS = frozenset(
+    """builtins operator _operator functools itertools collections copyreg math types datetime enum
+    re bottleneck cftime cloudpickle cytoolz dask dateutil flox numbagg numpy numpy_groupies pandas
+    scipy tarn tlz toolz xarray""".split()
+)
+MOST_CACHED_BYTES = 64 << 20
+
+Box = tuple[Sequence[int], Sequence[int]]
+
+
+def packages(paths: Iterable[str]) -> set[str]:
+    """What must be the same on every node."""
+    found = {f"Python {sys.version}"}
+    for path in paths:
+        with contextlib.suppress(OSError):
+            names = [os.path.splitext(name) for name in os.listdir(path)]
+            found.update(name for name, kind in names if kind in (".dist-info", ".egg-info"))
+    return found
+
+
+def may_keep_state(value: object) -> bool:
+    if isinstance(value, types.FunctionType):
+        module = value.__globals__.get("__name__")
+    elif isinstance(value, types.ModuleType):
+        module = value.__name__
+    else:
+        module = getattr(value, "__module__", None) or type(value).__module__
+    return str(module).partition(".")[0] not in STATELESS or value is exec
+
+
+def _places(sizes: Sequence[int]) -> list[int]:
+    places = [(8 * len(sizes) + 16 + 63) // 64 * 64]
+    for size in sizes:
+        places.append(places[-1] + (size + 63) // 64 * 64)
+    return places
+
+
+def pack(value: object, allocate: Callable[[int], Any], check: Callable[..., Any] = id) -> Any:
+    """Pickles a value into new memory, where its arrays are aligned."""
+    import cloudpickle
+
+    class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
+        is_stateful = False
+
+        def reducer_override(self, one: object) -> Any:
+            check(one)
+            self.is_stateful |= may_keep_state(one)
+            return super().reducer_override(one)
+
+    text, buffers = io.BytesIO(), list[Any]()
+    pickler = Pickler(text, 5, buffer_callback=lambda one: buffers.append(one.raw()))
+    pickler.dump(value)
+    pieces = text.getbuffer(), *buffers
+    sizes = [len(one) for one in pieces]
+    places = _places(sizes)
+    memory = allocate(places[-1])
+    struct.pack_into(f"{len(sizes) + 2}q", memory, 0, pickler.is_stateful, len(sizes), *sizes)
+    for place, one in zip(places, pieces):
+        memoryview(memory)[place : place + len(one)] = one
+    return memory
+
+
+def unpack(memory: Any) -> Any:
+    """Its arrays lie in that memory."""
+    sizes = struct.unpack_from(f"{struct.unpack_from('q', memory, 8)[0]}q", memory, 16)
+    text, *buffers = (memory[place : place + size] for place, size in zip(_places(sizes), sizes))
+    return Unpickler(io.BytesIO(text), buffers=buffers).load()
+
+
+class Unpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        return globals()[name] if module == NAME else super().find_class(module, name)
+
+
+class Worker:
+    """The socket to the worker, and the memory that both map."""
+
+    def __init__(self) -> None:
+        self.memory = memoryview(mmap.mmap(MEMORY, 0))
+        self.used, self.freed = [(len(self.memory), 0)], list[tuple[int, int]]()
+        self.offset = 0  # Of the latest allocation.
+
+    def allocate(self, size: int) -> Any:
+        import numpy
+
+        while self.freed:
+            self.used.remove(self.freed.pop())
+        room, offset = size // 4096 * 4096 + 4096, 0
+        for start, end in self.used:
+            if start - offset >= room:
+                break
+            offset = end
+        else:
+            raise MemoryError(f"a chunk of {size >> 20} MiB is too large. Use smaller chunks")
+        bisect.insort(self.used, (offset, offset + room))
+        values = numpy.frombuffer(self.memory[offset : offset + size], numpy.uint8)
+        weakref.finalize(values, self.freed.append, (offset, offset + room))
+        self.offset = offset
+        return values
+
+    def receive(self, size: int) -> bytes:
+        pieces = []
+        while size:
+            pieces.append(os.read(SOCKET, size) or os._exit(0))
+            size -= len(pieces[-1])
+        return b"".join(pieces)
+
+    def number(self) -> int:
+        return struct.unpack("q", self.receive(8))[0]
+
+    def ask(self, kind: int, subject: int, offset: int, size: int, box: Box = ((), ())) -> int:
+        wide = (0, 0, 0, 0, *box[0])[-4:] + (1, 1, 1, 1, *box[1])[-4:]
+        os.write(SOCKET, struct.pack("12q", kind, subject, offset, size, *wide))
+        return self.number() if kind > FAILED else 0
+
+    def move(self, kind: int, array: int, boxes: Sequence[Box], item_size: int) -> None:
+        """Between the latest allocation and some boxes, which follow one another in it."""
+        offset = self.offset
+        for box in boxes:
+            self.ask(kind, array, offset, size := math.prod(box[1]) * item_size, box)
+            offset += size
+
+    def take(self, value: int) -> Any:
+        memory = self.allocate(self.ask(MEASURE, value, 0, 0))
+        self.ask(TAKE, value, self.offset, memory.size)
+        return memory
+
+    def keep(self, task: int, value: object) -> None:
+        memory = pack(value, self.allocate)
+        self.ask(KEEP, task, self.offset, memory.size)
+
+    def finish(self, failure: bytes) -> None:
+        offset = len(self.memory) - len(failure)
+        self.memory[offset:] = failure
+        self.ask(FAILED if failure else DONE, 0, offset, len(failure))
+
+
+def read(array: int, dtype: Any, shape: Sequence[int], boxes: Sequence[Box]) -> Any:
+    values = worker.allocate(math.prod(shape) * dtype.itemsize)
+    worker.move(READ, array, boxes, dtype.itemsize)
+    return values.view(dtype).reshape(shape)
+
+
+def storable(chunk: Any, dtype: Any, shape: Sequence[int]) -> Any:
+    """Dask takes a function's word for its results' type and shape."""
+    import numpy
+
+    if numpy.ma.is_masked(chunk):
+        if dtype.kind != "f":
+            raise ValueError(f"a chunk has masked elements, and {dtype} has no NaN")
+        chunk = chunk.astype(dtype).filled(numpy.nan)
+    chunk = numpy.asarray(chunk)
+    is_alike = numpy.can_cast(chunk.dtype, dtype, "same_kind" if dtype.kind == "f" else "safe")
+    if chunk.shape != tuple(shape) or not (is_alike or (chunk.astype(dtype) == chunk).all()):
+        raise ValueError(
+            f"a chunk of {chunk.dtype} {chunk.shape} was declared as {dtype} {tuple(shape)}"
+        )
+    return chunk
+
+
+def write(array: int, dtype: Any, shape: Sequence[int], boxes: Sequence[Box], chunk: Any) -> None:
+    chunk = storable(chunk, dtype, shape)
+    values = worker.allocate(chunk.size * dtype.itemsize)
+    values.view(dtype).reshape(shape)[...] = chunk
+    worker.move(WRITE, array, boxes, dtype.itemsize)
+
+
+def call(task: Any, values: dict[Any, Any]) -> Any:
+    """Runs a task of the form that Dask had until 2024."""
+    import dask.core
+
+    return dask.core._execute_task(task, values)
+
+
+def call_with_inputs(function: Callable[..., Any], values: dict[Any, Any]) -> Any:
+    return function(*values.values())
+
+
+def part(number: int) -> Any:
+    """Something that many bundles use. Each gets its own copy of an array."""
+    if number in graph.functions:
+        return graph.functions[number]
+    memory = graph.arrays.get(number) or worker.take(-1 - number).tobytes()
+    value = unpack(memoryview(bytearray(memory)))
+    if callable(value):
+        graph.functions[number] = value
+    elif sum(map(len, graph.arrays.values())) + len(memory) < MOST_CACHED_BYTES:
+        graph.arrays[number] = memory
+    return value
+
+
+class Graph:
+    """What a graph's bundles have in common."""
+
+    def __init__(self, common: bytes = b"") -> None:
+        self.common = common
+        self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
+        if not common:
+            return
+        sys.path[:], installed, expected, folder, self.seed, filters = pickle.loads(common)
+        if (found := packages(installed)) != expected:
+            raise ImportError(
+                f"a node's Python differs from yours. It lacks {sorted(expected - found)}, and has "
+                f"{sorted(found - expected)}. Use an environment that is on a shared file system, "
+                f"and that the nodes may read (`tarn node --allow-read`)"
+            )
+        os.chdir("/")  # In its own folder, a write to a relative path would silently be lost.
+        with contextlib.suppress(OSError):
+            os.chdir(folder)
+        warnings.resetwarnings()
+        vars(warnings)["filters"] += filters
+
+
+class Chance:
+    """All that a task can draw. It depends on the task alone, and not on what was imported when."""
+
+    def __init__(self) -> None:
+        self.text, self.count = "", 0
+        # NumPy's generators get their seeds here when they are given none.
+        setattr(random.SystemRandom, "getrandbits", lambda _, count: self.bits(count))
+        for loader in SourceFileLoader, ExtensionFileLoader:
+            setattr(loader, "exec_module", self._with_own_seed(loader.exec_module))
+
+    def bits(self, count: int) -> int:
+        self.count += 1
+        digest = hashlib.shake_128(f"{self.text} {self.count}".encode()).digest(count // 8 + 1)
+        return int.from_bytes(digest) % (1 << count)
+
+    def seed(self, text: str) -> None:
+        import numpy.random
+
+        self.text, self.count = text, 0
+        random.seed(self.bits(128))
+        numpy.random.seed([self.bits(32) for _ in range(4)])
+
+    def seed_numba(self) -> None:
+        if helper := sys.modules.get("numba._helperlib"):
+            for k, state in enumerate((helper.rnd_get_np_state_ptr, helper.rnd_get_py_state_ptr)):
+                helper.rnd_seed(state(), zlib.crc32(f"{self.text} {k}".encode()))
+
+    def _with_own_seed(self, run_module: Callable[..., None]) -> Callable[..., None]:
+        def wrapper(loader: Any, module: types.ModuleType) -> None:
+            with contextlib.ExitStack() as stack:
+                stack.callback(vars(self).update, dict(vars(self)))
+                generator = sys.modules.get("numpy.random")
+                if generator and hasattr(generator, "seed") and may_keep_state(module):
+                    stack.callback(random.setstate, random.getstate())
+                    stack.callback(generator.set_state, generator.get_state())
+                    self.seed(module.__name__)
+                self.text, self.count = module.__name__, 0
+                run_module(loader, module)
+
+        return wrapper
+
+
+class ForkHasEnded(BaseException):
+    """It has run the rest of the bundle. The argument is its failure, if any."""
+
+
+class Fork:
+    """Runs the rest of a bundle in a copy of this process. So that the next copy is quicker, this
+    one then imports and compiles what that one did.
+    """
+
+    def __init__(self) -> None:
+        self.pipe: int | None = None  # In the copy.
+        self.modules, self.compiled = list[str](), list[tuple[int, str, bytes]]()
+
+    def enter(self) -> None:
+        if self.pipe is not None:
+            return
+        self._catch_up()
+        reading, writing = os.pipe()
+        with warnings.catch_warnings(action="ignore"):
+            child = os.fork()
+        os.close(writing if child else reading)
+        if child:
+            self._await(child, reading)
+        gc.freeze()
+        self.pipe, self.modules = writing, list(sys.modules)
+        self._forbid_forks()
+        if event := sys.modules.get("numba.core.event"):
+            self.recorder = event.RecordingListener()
+            event.register("numba:compile", self.recorder)
+
+    def leave(self, failure: bytes) -> NoReturn:
+        assert self.pipe is not None
+        compiled = []
+        for _, event in self.recorder.buffer if hasattr(self, "recorder") else []:
+            with contextlib.suppress(Exception):
+                function, arguments = event.data["dispatcher"], event.data["args"]
+                if event.is_start:
+                    compiled.append((id(function), function.__name__, pickle.dumps(arguments)))
+        known = set(self.modules)
+        with open(self.pipe, "wb") as pipe:
+            pickle.dump((failure, [one for one in sys.modules if one not in known], compiled), pipe)
+        os._exit(0)
+
+    def _await(self, child: int, reading: int) -> NoReturn:
+        with open(reading, "rb") as pipe:
+            said = pipe.read()
+        code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+        if code in (-signal.SIGKILL, -signal.SIGTERM):
+            os._exit(128 + signal.SIGKILL)
+        if code or not said:
+            how = signal.strsignal(-code) if code < 0 else f"exit code {code}"
+            raise RuntimeError(f"a task ended its Python on a node: {how}")
+        failure, self.modules, self.compiled = pickle.loads(said)
+        raise ForkHasEnded(failure)
+
+    def _catch_up(self) -> None:
+        for name in self.modules:
+            with contextlib.suppress(Exception):
+                importlib.import_module(name)
+        if self.compiled:
+            kind = sys.modules["numba.core.dispatcher"].Dispatcher
+            functions = {id(one): one for one in gc.get_objects() if issubclass(type(one), kind)}
+            for address, name, arguments in self.compiled:
+                with contextlib.suppress(Exception):
+                    if functions[address].__name__ == name:
+                        functions[address].compile(pickle.loads(arguments))
+        self.modules, self.compiled = [], []
+
+    @staticmethod
+    def _forbid_forks() -> None:
+        import ctypes
+
+        if code := os.pread(FILTER, 4096, 0):
+            set_seccomp, filtering = 22, ctypes.c_ulong(2)
+            text = ctypes.create_string_buffer(code)
+            program = struct.pack("HP", len(code) // 8, ctypes.addressof(text))
+            if ctypes.CDLL(None).prctl(set_seccomp, filtering, program) != 0:
+                raise OSError("an interpreter could not confine its fork")
+
+
+def run(code: bytes, running: list[Any]) -> None:
+    number, tasks = Unpickler(io.BytesIO(memoryview(code)[1:])).load()
+
+    def begin(is_stateful: bool) -> None:
+        if is_stateful:
+            fork.enter()
+        chance.seed(f"{graph.seed} {number} {len(running)}")
+        chance.seed_numba()
+
+    begin(code[0] != 0)
+    values: dict[int, Any] = {}
+    uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
+    for task, is_kept, key, inputs, function in tasks:
+        running.append(key)
+        for one in inputs.values():
+            if one not in values:
+                if (memory := worker.take(one))[0]:
+                    begin(True)
+                values[one] = unpack(memory)
+                del memory
+        values[task] = function({key: values[one] for key, one in inputs.items()})
+        if is_kept:
+            worker.keep(task, values[task])
+        uses.subtract(inputs.values())
+        for one in task, *inputs.values():
+            if uses[one] == 0:
+                values.pop(one, None)
+
+
+def described(error: BaseException, running: list[Any]) -> bytes:
+    """As tarn._graphs.running reads it."""
+    stack = traceback.extract_tb(error.__traceback__)
+    frames = [(one.filename, one.lineno, one.name) for one in stack if one.filename != "<string>"]
+    try:
+        whole = bytes(pack(error, bytearray))
+    except Exception:
+        whole = b""
+    summary = f"{type(error).__name__}: {error}"[:10_000]
+    said = whole if len(whole) < 100_000 else b"", summary, repr(running[-1:])[1:-1], frames[-20:]
+    return b"<python %s>" % base64.b64encode(pickle.dumps(said))
+
+
+def serve() -> NoReturn:
+    global graph
+    os.environ.update(dict.fromkeys(("HOME", "TMPDIR", "NUMBA_CACHE_DIR"), os.getcwd()))
+    while True:
+        common, code = worker.receive(worker.number()), worker.receive(worker.number())
+        running, failure = list[Any](), b""
+        try:
+            if common != graph.common:
+                graph = Graph(common)
+                chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
+            run(code, running)
+        except ForkHasEnded as ending:
+            (failure,) = ending.args
+        except BaseException as error:
+            failure = described(error, running)
+        if fork.pipe is not None:
+            fork.leave(failure)
+        worker.finish(failure)
+
+
+if __name__ == "__main__":
+    worker, graph, fork, chance = Worker(), Graph(), Fork(), Chance()
+    serve()

@@ -1,0 +1,142 @@
+"""Pickles bundles of tasks, and describes the Python that they need."""
+
+import contextlib
+import functools
+import inspect
+import io
+import os
+import pickle
+import random
+import sys
+import types
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from tarn import _native
+from tarn._array import Array
+from tarn._graphs import interpreter
+from tarn._graphs.boxes import Read, Write
+from tarn._lazy import LazyArray, times
+
+LEAST_PART_BYTES = 4096
+SETTINGS = {
+    "PYTHONHASHSEED": 0,
+    "PYTHONFAULTHANDLER": 1,
+    "PYTHONUNBUFFERED": 1,
+    "PYTHONUTF8": 1,
+    "OMP_NUM_THREADS": 1,
+    "OPENBLAS_NUM_THREADS": 1,
+    "MKL_NUM_THREADS": 1,
+    "NUMBA_NUM_THREADS": 1,
+    # Fresh pages cost more than most tasks spend on them.
+    "MALLOC_MMAP_THRESHOLD_": 256 << 20,
+    "MALLOC_TRIM_THRESHOLD_": 256 << 20,
+}
+
+# Gives the number of an array in the job, and the boxes of it that hold these values.
+Locate = Callable[[Read | Write], tuple[int, list[interpreter.Box]]]
+
+
+@functools.cache
+def command() -> bytes:
+    """As src/node/keeper.hpp describes it."""
+    settings = [f"{name}={value}" for name, value in SETTINGS.items()]
+    program = os.path.realpath(sys.executable)
+    settings.append(f"TARN_INTERPRETER={inspect.getsource(interpreter)}")
+    arguments = sys.executable, "-sBPc", "import os; exec(os.environ.pop('TARN_INTERPRETER'))"
+    return b"".join(os.fsencode(word) + b"\0" for word in (*settings, "", program, *arguments))
+
+
+def _installed() -> tuple[str, ...]:
+    roots = (os.path.join(root, "lib", "") for root in (sys.prefix, sys.base_prefix))
+    prefixes = tuple(roots)
+    return tuple(p for p in sys.path if p.startswith(prefixes) or p.endswith("-packages"))
+
+
+def common() -> bytes:
+    """As `interpreter.Graph` reads it."""
+    installed = _installed()
+    paths = [os.path.abspath(path) for path in sys.path]
+    filters = [one for one in warnings.filters if one[2].__module__ == "builtins"]
+    expected = interpreter.packages(installed)
+    return pickle.dumps((paths, installed, expected, os.getcwd(), random.getrandbits(64), filters))
+
+
+@contextlib.contextmanager
+def own_modules_by_value() -> Iterator[None]:
+    """The nodes import what is installed. Other modules travel with the tasks."""
+    installed, registered = _installed(), cloudpickle.list_registry_pickle_by_value()
+    modules = [times]
+    for name, module in list(sys.modules.items()):
+        file = str(vars(module).get("__file__")) if type(module) is types.ModuleType else ""
+        is_own = file.endswith(".py") and not file.startswith(installed)
+        if is_own and name == module.__name__ != "__main__" and interpreter.may_keep_state(module):
+            modules.append(module)
+    modules = [module for module in modules if module.__name__ not in registered]
+    for module in modules:
+        cloudpickle.register_pickle_by_value(module)
+    try:
+        yield
+    finally:
+        for module in modules:
+            with contextlib.suppress(ValueError):  # Another thread may have done so.
+                cloudpickle.unregister_pickle_by_value(module)
+
+
+class Parts:
+    """Large arrays, and the user's functions, are pickled once however many bundles use them."""
+
+    def __init__(self) -> None:
+        self.packed: list[bytes] = []
+        self._known: dict[int, tuple[int, object]] = {}  # Each is kept, so its id stays its own.
+
+    def number_of(self, value: object) -> int:
+        if id(value) not in self._known:
+            self._known[id(value)] = len(self.packed), value
+            self.packed.append(bytes(interpreter.pack(value, bytearray, _refuse_handle)))
+        return self._known[id(value)][0]
+
+
+def _refuse_handle(value: object) -> None:
+    if isinstance(value, Array | LazyArray):
+        raise TypeError(
+            "a task on the cluster can't use an array by itself. Give it the array's chunks, from "
+            "tarn.open_dataset(name, chunks=...) or .chunk(), or values from tarn.load()"
+        )
+
+
+class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
+    def __init__(self, parts: Parts, locate: Locate) -> None:
+        super().__init__(file := io.BytesIO(), 5)
+        self._file, self._all_parts, self._locate = file, parts, locate
+        self._is_stateful = False
+        self.parts: list[int] = []
+        self.boxes: "list[_native.GraphBox]" = []
+
+    def code_of(self, bundle: object) -> bytes:
+        self.dump(bundle)
+        return bytes([self._is_stateful]) + self._file.getvalue()
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) in (Read, Write):
+            array, boxes = self._locate(value)
+            self.boxes += [(array, *box) for box in boxes]
+            verb, values = (
+                (interpreter.read, value.source)
+                if isinstance(value, Read)
+                else (interpreter.write, value.target)
+            )
+            return functools.partial, (verb, array, values.dtype, value.extents, boxes)
+        _refuse_handle(value)
+        is_stateful = interpreter.may_keep_state(value)
+        is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES
+        if is_large or (is_stateful and callable(value) and not isinstance(value, type)):
+            self.parts.append(number := self._all_parts.number_of(value))
+            self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0
+            return interpreter.part, (number,)
+        self._is_stateful |= is_stateful
+        return super().reducer_override(value)

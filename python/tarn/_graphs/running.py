@@ -1,0 +1,114 @@
+"""Runs a list of tasks on the cluster."""
+
+import base64
+import contextlib
+import functools
+import os
+import pickle
+import re
+import sys
+import traceback
+from collections.abc import Sequence
+from typing import Any
+
+from tarn import _native
+from tarn._errors import Error
+from tarn._graphs import interpreter, packing
+from tarn._graphs.boxes import Placement, Read, Shape, Write, slices_of
+from tarn._graphs.tasks import Task, structure
+from tarn._lazy import LazyArray
+from tarn._staging import staged
+
+LIBRARIES = "tarn", "dask", "xarray", "flox", "numpy"
+
+
+class _Arrays(contextlib.ExitStack):
+    """Finds the array that holds each box. Values that are not stored yet get a hidden one."""
+
+    def __init__(self, reads: Sequence[Read]) -> None:
+        super().__init__()
+        self.all: list[_native.Expression] = []
+        self._known: dict[int, tuple[int, Placement, Shape, Shape]] = {}
+        self._reads = reads
+
+    def locate(self, task: Read | Write) -> tuple[int, list[interpreter.Box]]:
+        if 0 in task.extents:
+            return 0, []
+        values = task.source if isinstance(task, Read) else task.target
+        if id(values) not in self._known:
+            self._add(values, *self._needed_of(values))
+        ends = [a + n for a, n in zip(task.first, task.extents)]
+        number, placement, first, end = self._known[id(values)]
+        if any(map(int.__lt__, task.first, first)) or any(map(int.__gt__, ends, end)):
+            number, placement, first, end = self._add(values, (0,) * values.ndim, values.shape)
+        return number, placement.boxes(tuple(map(int.__sub__, task.first, first)), task.extents)
+
+    def _needed_of(self, values: LazyArray) -> tuple[Shape, Shape]:
+        """The box around its reads, but for any that Dask has put within other tasks."""
+        reads = [one for one in self._reads if one.source is values and 0 not in one.extents]
+        if not reads or Placement.of(values):
+            return (0,) * values.ndim, values.shape
+        axes = range(values.ndim)
+        first = tuple(min(one.first[a] for one in reads) for a in axes)
+        return first, tuple(max(one.first[a] + one.extents[a] for one in reads) for a in axes)
+
+    def _add(
+        self, values: LazyArray, first: Shape, end: Shape
+    ) -> tuple[int, Placement, Shape, Shape]:
+        part = values[slices_of(first, tuple(map(int.__sub__, end, first)))]
+        placement = Placement.of(part) or Placement.of(self.enter_context(staged([part]))[0])
+        assert placement is not None
+        self._known[id(values)] = len(self.all), placement, first, end
+        self.all.append(placement.array)
+        return self._known[id(values)]
+
+
+def _users_line() -> str:
+    for frame, line in traceback.walk_stack(sys._getframe()):
+        if str(frame.f_globals.get("__name__")).partition(".")[0] not in LIBRARIES:
+            return f" at {os.path.basename(frame.f_code.co_filename)}:{line}"
+    return ""
+
+
+def _as_raised(error: Error) -> BaseException:
+    """The task's own exception. Its frames' lines are looked up here, where a notebook's are."""
+    if not (found := re.search(r"<python (\S+)>", str(error))):
+        return error
+    whole, summary, key, frames = pickle.loads(base64.b64decode(found[1]))
+    raised: BaseException = RuntimeError(summary)
+    with contextlib.suppress(Exception):
+        if isinstance(own := interpreter.unpack(memoryview(bytearray(whole))), Exception):
+            raised = own
+    if key:
+        shown = [one for one in frames if "/dask/" not in one[0]]
+        lines = traceback.format_list([traceback.FrameSummary(*one) for one in shown])
+        raised.add_note(f"On the cluster, in the task {key}:\n{''.join(lines)}".rstrip())
+    return raised
+
+
+def _runner_of(task: Task) -> Any:
+    if task.runner is not None:
+        return task.runner
+    return functools.partial(interpreter.call_with_inputs, task.function)
+
+
+def run(tasks: Sequence[Task], wanted: Sequence[int], writes: bool = False) -> list[Any]:
+    """Gives the values of the wanted tasks."""
+    bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
+    job = _native.GraphJob(f"the computation{_users_line()}", packing.command(), packing.common())
+    parts, distinct = packing.Parts(), list(dict.fromkeys(wanted))
+    with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
+        with packing.own_modules_by_value():
+            for number, bundle in enumerate(bundles):
+                kept, pickler = set(bundle.kept), packing.BundlePickler(parts, arrays.locate)
+                own = [
+                    (k, k in kept, tasks[k].key, tasks[k].inputs, _runner_of(tasks[k]))
+                    for k in bundle.tasks
+                ]
+                job.add(bundle, pickler.code_of((number, own)), pickler.parts, pickler.boxes)
+        try:
+            packed = job.run(arrays.all, parts.packed, distinct, writes)
+        except Error as error:
+            raise _as_raised(error) from None
+    values = {k: interpreter.unpack(memoryview(one)) for k, one in zip(distinct, packed)}
+    return [values[k] for k in wanted]

@@ -1,0 +1,159 @@
+#include "node/keeper.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+
+#include "base/os/passing.hpp"
+#include "base/os/process.hpp"
+#include "node/confinement.hpp"
+
+namespace tarn::node {
+namespace {
+
+using Ends = std::array<os::Descriptor, kInterpreterEnds>;
+
+constexpr int kFirstUnusedDescriptor = 6;
+
+struct KeptInterpreter {
+  pid_t pid = 0;
+  os::Descriptor end;  // Readable once it has ended.
+  os::Descriptor leash;
+};
+
+// The kernel runs only files that Landlock allows. The loader opens one as it does a library, so
+// the node may lend it.
+void run_through_loader(char** program, char** environment) {
+  Dl_info loader{};
+  if (::dladdr(reinterpret_cast<void*>(::getauxval(AT_BASE)), &loader) == 0) return;
+  std::string path = loader.dli_fname;
+  std::string flag = "--argv0";
+  std::vector<char*> words{path.data(), flag.data(), program[1], program[0]};
+  for (char** word = program + 2; words.back() != nullptr; ++word) words.push_back(*word);
+  ::execve(words.front(), words.data(), environment);
+}
+
+[[noreturn]] void become_interpreter(std::string command, const Ends& own, pid_t keeper,
+                                     bool confines) {
+  ::setpgid(0, 0);
+  std::array<int, kFirstUnusedDescriptor - 1> given{};
+  for (std::size_t k = 0; k < kLeash; ++k) given[k] = own[k].get();
+  given.back() = ::memfd_create("tarn-filter", 0);
+  for (int& one : given) one = ::fcntl(one, F_DUPFD, kFirstUnusedDescriptor);
+  for (int k = 0; k < std::ssize(given); ++k) ::dup2(given[k], k + 1);
+  ::close_range(kFirstUnusedDescriptor, ~0U, 0);
+  if (!os::die_with(keeper)) ::_exit(126);
+  Status status = confines ? write_filter_against_forks(kFirstUnusedDescriptor - 1) : Status{};
+  if (status.ok() && confines) status = restrict_system_calls(Forking::kAllowed);
+  if (status.ok()) {
+    std::vector<char*> words;
+    for (std::size_t at = 0; at < command.size(); at += std::strlen(&command[at]) + 1)
+      words.push_back(command[at] != 0 ? &command[at] : nullptr);
+    words.insert(words.end(), 4, nullptr);
+    char** const program = &*std::ranges::find(words, nullptr) + 1;
+    ::execve(program[0], program + 1, words.data());
+    if (errno == EACCES) run_through_loader(program, words.data());
+    status = os::system_fault(errno, "run it");
+  }
+  fmt::print(stderr, "{}\n", status.message);
+  ::_exit(127);
+}
+
+bool make_ends(Ends& workers, Ends& own) {
+  for (const InterpreterEnd which : {kOutputPipe, kErrorPipe, kRequestSocket, kLeash}) {
+    std::array<int, 2> pair{};
+    const bool is_pipe = which <= kErrorPipe;
+    if ((is_pipe ? ::pipe(pair.data()) : ::socketpair(AF_UNIX, SOCK_STREAM, 0, pair.data())) != 0)
+      return false;
+    workers[which] = os::Descriptor(pair[0]);
+    own[which] = os::Descriptor(pair[1]);
+  }
+  own[kSharedMemory] = os::Descriptor(::memfd_create("tarn-interpreter", 0));
+  workers[kSharedMemory] = os::Descriptor(::dup(own[kSharedMemory].get()));
+  return ::ftruncate(workers[kSharedMemory].get(), kSharedBytes) == 0;
+}
+
+// Its forks can't leave its process group, whose number stays taken until it has been reaped.
+void end_interpreter(const KeptInterpreter& kept) {
+  ::kill(-kept.pid, SIGKILL);
+  int status = 0;
+  ::waitpid(kept.pid, &status, 0);
+  ::send(kept.leash.get(), &status, sizeof status, MSG_NOSIGNAL);
+  while (::waitpid(-kept.pid, nullptr, 0) > 0) continue;
+}
+
+void start_interpreter(const std::string& command, bool confines,
+                       std::vector<KeptInterpreter>& all) {
+  Ends workers;
+  Ends own;
+  const pid_t keeper = ::getpid();
+  const pid_t pid = make_ends(workers, own) ? ::fork() : -1;
+  if (pid == 0) become_interpreter(command, own, keeper, confines);
+  if (pid < 0) {
+    const int error = errno;
+    ::send(kKeeperSocket, &error, sizeof error, MSG_NOSIGNAL);
+    return;
+  }
+  ::setpgid(pid, pid);
+  const auto end = static_cast<int>(::syscall(SYS_pidfd_open, pid, 0));
+  all.push_back({pid, os::Descriptor(end), std::move(own[kLeash])});
+  for (const os::Descriptor& one : workers)
+    os::send_descriptor(kKeeperSocket, one.get(), std::as_bytes(std::span(&pid, 1)));
+}
+
+[[noreturn]] void keep_interpreters(bool confines) {
+  ::close_range(3, kKeeperSocket - 1, 0);
+  ::close_range(kKeeperSocket + 1, ~0U, 0);
+  ::setpgid(0, 0);  // It must outlive a signal to its node's group.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  ::prctl(PR_SET_NAME, "tarn-keeper");
+  std::vector<KeptInterpreter> all;
+  while (true) {
+    std::vector<pollfd> waits{{kKeeperSocket, POLLIN, 0}};
+    for (const KeptInterpreter& kept : all)
+      waits.insert(waits.end(), {{kept.end.get(), POLLIN, 0}, {kept.leash.get(), POLLIN, 0}});
+    if (::poll(waits.data(), waits.size(), -1) < 0) continue;
+    for (std::ptrdiff_t k = std::ssize(all) - 1; k >= 0; --k) {
+      if (waits[2 * k + 1].revents == 0 && waits[2 * k + 2].revents == 0) continue;
+      end_interpreter(all[k]);
+      all.erase(all.begin() + k);
+    }
+    if (waits.front().revents == 0) continue;
+    std::string command(kMostCommandBytes, '\0');
+    const ssize_t size = ::recv(kKeeperSocket, command.data(), command.size(), 0);
+    if (size <= 0) break;
+    command.resize(size);
+    start_interpreter(command, confines, all);
+  }
+  std::ranges::for_each(all, end_interpreter);
+  ::_exit(0);
+}
+
+}  // namespace
+
+Status start_keeper(bool confines) {
+  std::array<int, 2> pair{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair.data()) != 0)
+    return os::system_fault(errno, "make a keeper's socket");
+  const os::Descriptor workers(pair[0]);
+  const os::Descriptor keepers(pair[1]);
+  const pid_t pid = ::fork();
+  if (pid < 0 || ::dup2((pid == 0 ? keepers : workers).get(), kKeeperSocket) < 0)
+    return os::system_fault(errno, "start a keeper of interpreters");
+  if (pid == 0) keep_interpreters(confines);
+  return {};
+}
+
+}  // namespace tarn::node
