@@ -126,6 +126,10 @@ void Deferral::wait() {
   if (failure_) std::rethrow_exception(failure_);
 }
 
+void Deferral::note_end() {
+  if (!entries_.empty()) entries_.back().ends_step = true;
+}
+
 void Deferral::run_alone() {
   Entry& entry = entries_.front();
   {
@@ -176,6 +180,7 @@ loops::Operation Deferral::next_convoy() {
   convoy.job.globals = latest.statics;
   convoy.job.ambient.process = latest.settings.process;
   convoy.job.watched_after = -1;
+  convoy.ends_step = entries_[members.size() - 1].ends_step;
   return convoy;
 }
 

@@ -25,6 +25,7 @@ class Deferral {
     std::function<void(std::vector<worker::Partial>)> take;
 
     std::optional<EarlierState> state;  // Of a loop, unless the program has not moved on since.
+    bool ends_step = false;
     femode_t modes{};
     loops::PastUses::Key key;
   };
@@ -57,6 +58,8 @@ class Deferral {
   void run_all();
   // Runs all, and throws the earliest failure, now and at every later call.
   void wait();
+  // Before the last wait of a step that is saved next.
+  void note_end();
 
  private:
   void add(Entry entry);

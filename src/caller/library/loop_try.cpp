@@ -58,6 +58,7 @@ Status LoopTry::draft(Operation operation) {
         job.packed.size(), worker::kMaxPackedBytes >> 20);
   }
   form_->is_deferred = deferred_ != nullptr;
+  form_->ends_step |= deferred_ != nullptr && deferred_->ends_step && !form_->has_sequel;
   if (const auto why = deferred_ ? program_.serial_kernels.reason_for(job.kernel) : std::nullopt)
     return loops::refuse_deferred(*why);
   if (program_.serial_kernels.has(job.kernel)) {

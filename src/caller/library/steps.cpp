@@ -70,11 +70,13 @@ Status save(loops::Program& program, const Begun& ran) {
 }
 
 void call(const std::function<void()>& closure, loops::Program& program, loops::OpenStep& step,
-          const StepOptions& options) {
+          const StepOptions& options, bool is_outermost) {
   std::optional<Deferral> deferral;
   const Deferral::Scope scope(options.is_deferred ? &deferral.emplace(program, step) : nullptr);
   closure();
-  if (deferral) deferral->wait();
+  if (!deferral) return;
+  if (is_outermost) deferral->note_end();
+  deferral->wait();
 }
 
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
@@ -94,7 +96,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   std::optional<store::Naming> naming = store::Naming{};
   const std::uint64_t told_before = failures_told();
   try {
-    call(closure, program, open, options);
+    call(closure, program, open, options, true);
     check(kStep, open.flush());
     if (named)
       naming = named->naming_for(begun.chain->savepoint(*begun.step).written.arrays_written);
@@ -125,7 +127,7 @@ void run_within(loops::Program& program, loops::OpenStep& outer, const StepOptio
   const openmp::OwnTasks tasks;
   loops::OpenStep::Mark mark = checked(kStep, outer.mark());
   try {
-    call(closure, program, outer, options);
+    call(closure, program, outer, options, false);
   } catch (...) {
     outer.roll_back(std::move(mark));
     throw;

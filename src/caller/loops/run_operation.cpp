@@ -23,13 +23,22 @@ worker::Loop place(WorkerGroup& workers, const Operation::Loop& given, bool on_o
   return loop;
 }
 
+std::optional<worker::SavePlan> plan_save(WorkerGroup& workers, const worker::Loop& loop,
+                                          bool ends_step) {
+  const std::optional<CallId> transaction =
+      workers.transactions().open(layout::Layout(loop.layout).groups());
+  return transaction ? std::optional(worker::SavePlan{*transaction, ends_step}) : std::nullopt;
+}
+
 Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
   const std::vector<Operation>& members = std::get<Operation::Convoy>(operation.kind).loops;
   std::set<NodeId> runners;
   std::vector<worker::Loop> loops;
   for (const Operation& member : members) {
     const auto& given = std::get<Operation::Loop>(member.kind);
-    loops.emplace_back(place(workers, given, false, runners)).scanned = given.scanned;
+    worker::Loop& loop = loops.emplace_back(place(workers, given, false, runners));
+    loop.scanned = given.scanned;
+    loop.save = plan_save(workers, loop, operation.ends_step);
   }
   return workers.take_turn(runners, step, [&](const worker::StartLaunch& common) {
     std::vector messages(members.size(), common);
@@ -63,10 +72,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   const auto& given = std::get<Operation::Loop>(operation.kind);
   std::set<NodeId> runners;
   worker::Loop loop = place(workers, given, serial && !in_segments, runners);
-  std::optional<worker::SavePlan> save;
-  if (const std::optional<CallId> transaction =
-          workers.transactions().open(layout::Layout(loop.layout).groups()))
-    save = {*transaction, operation.ends_step};
+  const std::optional<worker::SavePlan> save = plan_save(workers, loop, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;
     return workers.launch(std::move(loop), runners, operation.job, step, serial);
