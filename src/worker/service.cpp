@@ -165,6 +165,10 @@ void Service::begin(Open& open, StartLaunch message, const detail::Kernel* kerne
     earlier_threads = std::max(earlier_threads, open.previous[k]->threads());
   }
   const auto launch = std::make_shared<Launch>(host_, open.workspace, std::move(message), kernel);
+  for (const auto& sibling : open.launches) {
+    sibling->blocks().loader().add_sibling(launch);
+    launch->blocks().loader().add_sibling(sibling);
+  }
   open.launches.push_back(launch);
   for (const auto& previous : open.previous) launch->blocks().keep_copies_of(*previous);
   if (open.launches.size() >= launch->message().members) open.previous.clear();

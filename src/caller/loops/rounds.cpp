@@ -72,15 +72,23 @@ worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration la
   return all;
 }
 
+void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& message) {
+  for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays)
+    if (message.written.contains(spec.id)) placement::forget(workers.holders(), spec.slot);
+}
+
+// What its members' threads share.
+struct Convoy {
+  SweepGate gate;
+  std::mutex planning;  // Their planners know one another's copies.
+};
+
 class Rounds {
  public:
-  Rounds(WorkerGroup& workers, worker::StartLaunch message, placement::Holders& holders,
-         SweepGate* gate = nullptr)
-      : workers_(workers), message_(std::move(message)), gate_(gate) {
+  Rounds(WorkerGroup& workers, worker::StartLaunch message, Convoy* convoy = nullptr)
+      : workers_(workers), message_(std::move(message)), convoy_(convoy) {
     if (std::holds_alternative<worker::SingleCall>(message_.kind)) return;
-    for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays)
-      if (message_.written.contains(spec.id)) placement::forget(holders, spec.slot);
-    planner_.emplace(placement::Planner({message_.policy, message_.nodes}, holders,
+    planner_.emplace(placement::Planner({message_.policy, message_.nodes}, workers.holders(),
                                         began_.time_since_epoch().count()));
   }
 
@@ -99,9 +107,9 @@ class Rounds {
         return {.status = fault(Code::kDenied, "it was interrupted")};
       if (next == recovery::Next::kCutShort)
         return cut_short(std::move(outcome), round.has_failure);
-      if (gate_ != nullptr && plan_->sweep > std::exchange(sweeps_, plan_->sweep))
-        gate_->await_others();
-      if (gate_ != nullptr && (outcome.failure || gate_->has_failed())) {
+      if (convoy_ != nullptr && plan_->sweep > std::exchange(sweeps_, plan_->sweep))
+        convoy_->gate.await_others();
+      if (convoy_ != nullptr && (outcome.failure || convoy_->gate.has_failed())) {
         outcome.is_cut_short = true;
         return outcome;
       }
@@ -152,8 +160,11 @@ class Rounds {
       plan_ = look_again();
       return outcome;
     }
+    std::unique_lock planning =
+        convoy_ != nullptr ? std::unique_lock(convoy_->planning) : std::unique_lock<std::mutex>();
     plan_ = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
                                 : std::nullopt;
+    planning = {};
     outcome.traffic.decisions = planner.decisions();
     round.has_failure = outcome.failure.has_value();
     round.has_lost_spare_node = outcome.status.code == Code::kUnreachable && outcome.suspect &&
@@ -165,7 +176,7 @@ class Rounds {
   WorkerGroup& workers_;
   Program& program_ = workers_.program();
   worker::StartLaunch message_;
-  SweepGate* const gate_;  // Null unless it is in a convoy.
+  Convoy* const convoy_;  // Null unless it is in a convoy.
   std::uint32_t sweeps_ = 0;
   const Time began_ = program_.connection->loop().now();
   std::optional<placement::Planner> planner_;  // Unless it is a single call.
@@ -175,17 +186,18 @@ class Rounds {
 }  // namespace
 
 Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
-  return Rounds(workers, std::move(message), workers.holders()).run();
+  forget_stale_copies(workers, message);
+  return Rounds(workers, std::move(message)).run();
 }
 
 std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {
-  SweepGate gate(messages.size());
+  forget_stale_copies(workers, messages.front());
+  Convoy convoy{SweepGate(messages.size())};
   std::vector<Outcome> outcomes(messages.size());
-  std::vector holders(messages.size(), workers.holders());
   const auto run = [&](std::size_t k) {
     const exact::OwnArithmetic own_arithmetic;
-    outcomes[k] = Rounds(workers, std::move(messages[k]), holders[k], &gate).run();
-    gate.leave(!outcomes[k].status.ok() || outcomes[k].failure);
+    outcomes[k] = Rounds(workers, std::move(messages[k]), &convoy).run();
+    convoy.gate.leave(!outcomes[k].status.ok() || outcomes[k].failure);
   };
   std::vector<std::jthread> threads;
   try {
@@ -193,13 +205,10 @@ std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartL
     for (std::size_t k = 1; k < messages.size(); ++k) threads.emplace_back(run, k);
   } catch (const std::system_error& error) {
     outcomes.back().failure = {.cause = error.what()};
-    gate.leave(true);
+    convoy.gate.leave(true);
   }
   run(0);
   threads.clear();
-  workers.holders().clear();
-  for (placement::Holders& own : holders)
-    for (auto& [block, nodes] : own) workers.holders()[block].merge(nodes);
   return outcomes;
 }
 

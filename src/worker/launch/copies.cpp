@@ -20,6 +20,12 @@ void Copies::add(const Key& key, workspace::Page page) {
   count_ = added_.size();
 }
 
+workspace::Page Copies::find(const Key& key) const {
+  const std::lock_guard lock(mutex_);
+  const auto used = used_.find(key);
+  return used == used_.end() ? workspace::Page() : used->second;
+}
+
 Buffer Copies::hold_at_once(const Key& key) {
   const std::lock_guard lock(mutex_);
   if (const auto used = used_.find(key); used != used_.end()) return used->second.hold_at_once();

@@ -25,6 +25,8 @@ class Copies {
   bool is_inherited(const Key& key) const { return inherited_.contains(key); }
 
   void add(const Key& key, workspace::Page page);
+  // Empty unless it has been added or used.
+  workspace::Page find(const Key& key) const;
   // Empty unless there is a copy, and it is in memory.
   Buffer hold_at_once(const Key& key);
 

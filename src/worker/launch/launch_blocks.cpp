@@ -157,6 +157,15 @@ void LaunchBlocks::obtain(const BlockKey& key, std::optional<NodeId> source, Don
                source.has_value(), std::move(done));
 }
 
+Buffer LaunchBlocks::share_copy(const BlockKey& key, LaunchBlocks& sibling) {
+  workspace::Page page = sibling.copies_.find(key);
+  Buffer contents = page.empty() ? Buffer() : page.hold_at_once();
+  if (contents.empty()) return {};
+  launch_.note_copy(key, 0);
+  copies_.add(key, std::move(page));
+  return contents;
+}
+
 Buffer LaunchBlocks::keep_copy(const BlockKey& key, const Buffer& received) {
   if (Buffer earlier = hold_at_once(key); !earlier.empty()) return earlier;
   const std::size_t size = launch_.array(key.first).shape.bytes();

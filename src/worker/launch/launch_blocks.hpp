@@ -54,6 +54,8 @@ class LaunchBlocks {
   void obtain(const workspace::BlockKey& key, std::optional<NodeId> source, Done<Buffer> done);
   // `received` is empty for zeros.
   Buffer keep_copy(const workspace::BlockKey& key, const Buffer& received);
+  // Takes on a copy that another member of its convoy has in memory. Empty if it has none.
+  Buffer share_copy(const workspace::BlockKey& key, LaunchBlocks& sibling);
   // Whether an earlier launch left a copy of another home's block, though it may have left memory
   // since. It is brought to hand only when it is wanted, so that the read is noted.
   bool has_kept(const workspace::BlockKey& key) const { return copies_.is_inherited(key); }

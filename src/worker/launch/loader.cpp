@@ -77,7 +77,29 @@ void Loader::start_copies() {
   }
 }
 
+// False unless a sibling has the copy, or has asked for it. All members rank a block's holders
+// alike, so waiting for that can't close a circle.
+bool Loader::share_copy(const Key& key, NodeId source) {
+  for (const std::weak_ptr<Launch>& weak : siblings_) {
+    const std::shared_ptr<Launch> sibling = weak.lock();
+    if (!sibling || sibling->is_over()) continue;
+    if (Buffer contents = launch_.blocks().share_copy(key, sibling->blocks()); !contents.empty()) {
+      finish(key, contents);
+      return true;
+    }
+    Loader& other = sibling->blocks().loader();
+    if (!other.copying_.contains(key)) continue;
+    other.waiting_[key].push_back(
+        [this, key, source, self = launch_.weak_from_this()](const auto&) {
+          if (const auto held = self.lock(); held && !held->is_over()) start_copy(key, source);
+        });
+    return true;
+  }
+  return false;
+}
+
 void Loader::start_copy(const Key& key, NodeId source) {
+  if (share_copy(key, source)) return;
   const std::size_t size = launch_.blocks().view(key.first)->array->shape.bytes();
   if (copying_.insert(key).second) bytes_copying_ += size;
   fetch_block(launch_, source, FetchBlock{launch_.ref(), key.first, key.second},

@@ -29,6 +29,8 @@ class Loader {
   void read_ahead(const Key& key);
   // One that another worker waits for can't queue, as that worker's queue may be waiting for it.
   void copy(const Key& key, NodeId source, bool may_queue, Done<Buffer> done);
+  // Another member of its convoy, whose copies then serve this too.
+  void add_sibling(std::weak_ptr<Launch> sibling) { siblings_.push_back(std::move(sibling)); }
   // Seeks each copy that has not come from its home, which may now be this worker.
   void ask_homes_again();
   void fail_all(const Status& status);
@@ -38,10 +40,12 @@ class Loader {
   void start_read(const Key& key);
   void start_copies();
   void start_copy(const Key& key, NodeId source);
+  bool share_copy(const Key& key, NodeId source);
   void finish(const Key& key, const Result<Buffer>& result);
 
   Launch& launch_;
   ReadAhead& asked_;
+  std::vector<std::weak_ptr<Launch>> siblings_;
   absl::flat_hash_map<Key, std::vector<Done<Buffer>>> waiting_;  // Queued or under way.
   absl::btree_set<Key> to_read_;
   Key last_read_;
