@@ -3,6 +3,7 @@
 #include <span>
 
 #include "process_state/globals/globals.hpp"
+#include "worker/packed_launch.hpp"
 #include "worker/partials.hpp"
 
 namespace tarn::worker {
@@ -12,7 +13,7 @@ constexpr std::size_t kMostBranches = 32;
 
 net::Request passed_on(net::Address worker, const RelayLaunch& request) {
   return {worker,
-          request.is_plan ? FollowPlan::kMethod : StartLaunch::kMethod,
+          request.is_plan ? FollowPlan::kMethod : PackedLaunch::kMethod,
           StartLaunch::kLane,
           {request.message}};
 }
@@ -35,13 +36,18 @@ void merge_and_reply(Host& host, const Job& job, Outcome outcome, Done<Outcome> 
 
 std::vector<net::Request> launch_requests(ProgramId program, const StartLaunch& launch,
                                           const std::optional<placement::Plan>& plan) {
+  if (!plan && launch.nodes.size() <= kMostBranches) {
+    std::vector requests(launch.nodes.size(), net::request({}, launch));
+    for (std::size_t k = 0; k < requests.size(); ++k) requests[k].to = {launch.nodes[k], program};
+    return requests;
+  }
   // A relay merges on a thread that has none of the caller's settings. Without a job it doesn't.
   const Job& job = launch.job;
   RelayLaunch branch{.patience_ms = launch.patience_ms,
                      .job = job.ambient.is_as_new() ? Job{job.kernel, job.packed} : Job{},
                      .is_plan = plan.has_value(),
                      .message = plan ? wire::encode_flat(FollowPlan{launch.ref(), *plan})
-                                     : wire::encode_flat(launch)};
+                                     : wire::encode_flat(PackedLaunch::of(launch))};
   std::vector<net::Request> requests;
   std::span<const NodeId> nodes = launch.nodes;
   for (std::size_t left = std::min(nodes.size(), kMostBranches); left > 0; --left) {

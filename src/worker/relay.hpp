@@ -16,7 +16,7 @@ struct RelayLaunch {
   std::int64_t patience_ms = 0;
   Job job;  // For merging a reduction's partial results.
   bool is_plan = false;
-  Buffer message;  // A StartLaunch or FollowPlan, which a relay need not read.
+  Buffer message;  // A PackedLaunch or FollowPlan, which a relay need not read.
   TARN_FIELDS(nodes, patience_ms, job, is_plan, message)
   using Reply = Outcome;
 };

@@ -4,6 +4,7 @@
 #include "worker/launch/block_transfer.hpp"
 #include "worker/launch/serve_blocks.hpp"
 #include "worker/mathematics.hpp"
+#include "worker/packed_launch.hpp"
 #include "worker/reach.hpp"
 #include "worker/relay.hpp"
 #include "worker/save.hpp"
@@ -47,6 +48,12 @@ Service::Service(Host& host) : host_(host) {
                           [this](const net::Caller&, StartLaunch message, Done<Outcome> done) {
                             when_connected(&Service::start, std::move(message), std::move(done));
                           });
+  net::serve<PackedLaunch>(transport,
+                           [this](const net::Caller&, const PackedLaunch& request, auto done) {
+                             Result<StartLaunch> message = request.unpacked();
+                             if (!message.ok()) return done(message.status());
+                             when_connected(&Service::start, std::move(*message), std::move(done));
+                           });
   net::serve<RelayLaunch>(transport, [this](const net::Caller&, RelayLaunch request, auto done) {
     relay(host_, std::move(request), std::move(done));
   });

@@ -82,6 +82,28 @@ TEST_F(Transactions, AnAnnouncedSnapshotOutlastsTenMinutesOfSilence) {
   EXPECT_EQ(read_at(bob, old, array, kLeft).code(), Code::kSnapshotLost);
 }
 
+TEST_F(Transactions, ASnapshotIsNamedOnceAndThenRenewedByNumber) {
+  ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
+  const Snapshot old = *snapshot(bob);
+  world.run_for(2s);
+  int named = 0;
+  bool is_cut_off = false;
+  bob.tap.loses = [&](const net::Request& request) {
+    if (request.method != blocks::Renew::kMethod) return false;
+    named += net::parse<blocks::Renew>(flatten(request.payload))->snapshots.empty() ? 0 : 1;
+    return is_cut_off;
+  };
+  ASSERT_THAT(fill(ann, array, kLeft, 9), IsOk());
+  world.run_for(700s);
+  EXPECT_EQ(named, 0);
+  is_cut_off = true;
+  world.run_for(60s);
+  is_cut_off = false;
+  world.run_for(700s);
+  EXPECT_GT(named, 0);
+  EXPECT_THAT(read_at(bob, old, array, kLeft), Gives(5));
+}
+
 TEST_F(Transactions, NodesHearOfADroppedSnapshotThoughMessagesAreLost) {
   ASSERT_THAT(fill(ann, array, kLeft, 5), IsOk());
   Snapshot old = *snapshot(bob);

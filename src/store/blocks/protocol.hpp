@@ -379,7 +379,11 @@ struct Renew {
   std::uint64_t holder = 0;    // Drawn at random by each client.
   std::uint64_t sequence = 0;  // Snapshots are ignored if it is below one that has been heard.
   ProgramClass program_class = ProgramClass::kNormal;  // See FreeSpace.
-  TARN_FIELDS(snapshots, calls, holder, sequence, program_class)
+  // Each list of snapshots that a holder names has a new number. A node that has answered one may
+  // be sent only that, as `is_repeat`, and says kNotFound if it has forgotten the list.
+  std::uint64_t list = 0;
+  bool is_repeat = false;
+  TARN_FIELDS(snapshots, calls, holder, sequence, program_class, list, is_repeat)
 };
 
 // How many more elements the patches of each of a node's replicas should take. It is only advice: a

@@ -159,6 +159,8 @@ struct Service::Parts {
 
   void dispatch(const net::Caller& caller, const Renew& request, const Done<>& done) {
     for (const CallId& call : request.calls) node.leases.renew(call);
+    if (request.is_repeat)
+      return done(fault(Code::kNotFound, "the node has forgotten the snapshots"));
     std::vector<Leases::Snapshot> snapshots;
     const std::set<GroupId> groups = groups_with_versions();
     for (const SnapshotLease& snapshot : request.snapshots) {

@@ -137,19 +137,49 @@ void Leases::renew(Duration timeout, Task done) {
   if (sequence_ == 0) holder_ = cluster_.scheduler().random();
   message.holder = holder_;
 
-  // All nodes get the same bytes, which then cross each link of the tree once.
-  std::vector<net::Request> requests(nodes.size(), net::request({}, message));
-  auto request = requests.begin();
-  for (const NodeId node : nodes) (request++)->to = {.node = node};
-  const auto take = [this, sequence = ++sequence_, to = std::vector(nodes.begin(), nodes.end()),
-                     one_done = catalog::gather(nodes.size(), [done](const Status&) { done(); })](
-                        std::size_t position, const Result<Buffer>& reply) {
-    const auto told = told_.find(to[position]);
-    if (reply.ok() && told != told_.end() && told->second.sequence < sequence) told_.erase(told);
+  if (Buffer list = wire::encode_flat(message.snapshots); list != list_) {
+    list_ = std::move(list);
+    list_number_ = message.sequence;
+    have_list_.clear();
+  }
+  message.list = list_number_;
+  ++sequence_;
+  const auto one_done = catalog::gather(nodes.size(), [done](const Status&) { done(); });
+  std::vector<NodeId> fresh;
+  std::vector<NodeId> informed;
+  for (const NodeId node : nodes) (have_list_.contains(node) ? informed : fresh).push_back(node);
+  const auto shared = std::make_shared<const blocks::Renew>(std::move(message));
+  send(shared, fresh, false, timeout, [one_done] { one_done({}); });
+  send(shared, informed, true, timeout, [one_done] { one_done({}); });
+}
+
+// All get the same bytes, which then cross each link of the tree once.
+void Leases::send(const std::shared_ptr<const blocks::Renew>& message,
+                  const std::vector<NodeId>& nodes, bool as_repeat, Duration timeout,
+                  const Task& one_done) {
+  if (nodes.empty()) return;
+  blocks::Renew sent = *message;
+  sent.is_repeat = as_repeat;
+  if (as_repeat) sent.snapshots.clear();
+  std::vector<net::Request> requests(nodes.size(), net::request({}, sent));
+  for (std::size_t k = 0; k < nodes.size(); ++k) requests[k].to = {.node = nodes[k]};
+  const auto take = [=, this](std::size_t position, const Result<Buffer>& reply) {
+    const NodeId node = nodes[position];
+    if (as_repeat && reply.code() == Code::kNotFound)
+      return send(message, {node}, false, timeout, one_done);
+    // A node that doesn't answer may be restarting, and then needs the list at once.
+    if (!reply.ok()) {
+      have_list_.erase(node);
+    } else if (message->list == list_number_ && !message->snapshots.empty()) {
+      have_list_.insert(node);
+    }
+    const auto told = told_.find(node);
+    if (reply.ok() && told != told_.end() && told->second.sequence < message->sequence)
+      told_.erase(told);
     if (const auto& tell = cluster_.options().on_snapshot_taken;
         tell && reply.code() == Code::kSnapshotLost)
       tell(reply.status());
-    one_done({});
+    one_done();
   };
   cluster_.transport().call_each(std::move(requests), {.timeout = timeout}, take);
 }

@@ -54,6 +54,8 @@ class Leases {
   void schedule_renewal();
   void renew(
       Duration timeout, Task done = [] {});
+  void send(const std::shared_ptr<const blocks::Renew>& message, const std::vector<NodeId>& nodes,
+            bool as_repeat, Duration timeout, const Task& one_done);
 
   Cluster& cluster_;
   std::shared_ptr<Inbox> inbox_;
@@ -63,6 +65,9 @@ class Leases {
   ProgramClass class_ = ProgramClass::kNormal;
   std::uint64_t sequence_ = 0;
   std::map<NodeId, Told> told_;
+  Buffer list_;  // The snapshots that it last named.
+  std::uint64_t list_number_ = 0;
+  std::set<NodeId> have_list_;
   bool renewal_due_ = false;
 };
 

@@ -150,6 +150,7 @@ void Gate::serve(net::Method method, net::Handler handler) {
   if (method == blocks::Renew::kMethod) {
     handler = [this, renew = std::move(handler)](const net::Caller& caller, Buffer bytes,
                                                  net::Responder respond) {
+      bytes = named_.fill_in(caller.user, std::move(bytes), scheduler().now());
       if (caller.user.empty()) return renew(caller, std::move(bytes), std::move(respond));
       renew_what_is_allowed(catalog_().rights(), locked_by_, renew, caller, std::move(bytes),
                             std::move(respond));

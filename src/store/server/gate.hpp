@@ -33,6 +33,7 @@ class Gate final : public net::Transport {
   net::Transport& transport_;
   std::function<catalog::Service&()> catalog_;
   LockedBy locked_by_;
+  NamedSnapshots named_;
 };
 
 }  // namespace tarn::server

@@ -7,6 +7,10 @@
 namespace tarn::server {
 namespace {
 
+constexpr Duration kListLasts = 8 * blocks::kRenewInterval;
+constexpr std::size_t kMostListedBytes = std::size_t{16} << 20;
+constexpr std::size_t kBytesBesideList = 256;
+
 struct Renewal {
   blocks::Renew request;
   std::map<CallId, std::vector<ArrayId>> locks;  // Brief ones end by themselves.
@@ -36,6 +40,35 @@ struct Renewal {
 };
 
 }  // namespace
+
+Buffer NamedSnapshots::fill_in(const std::string& user, Buffer bytes, Time now) {
+  auto request = net::parse<blocks::Renew>(bytes);
+  if (!request.ok()) return bytes;
+  const auto forget = [this](auto entry) {
+    bytes_ -= entry->second.snapshots.size() + kBytesBesideList;
+    return lists_.erase(entry);
+  };
+  if (now - swept_ > kListLasts) {
+    for (auto entry = lists_.begin(); entry != lists_.end();)
+      entry = now - entry->second.named > kListLasts ? forget(entry) : std::next(entry);
+    swept_ = now;
+  }
+  const std::pair key(user, request->holder);
+  const auto known = lists_.find(key);
+  if (request->is_repeat) {
+    if (known == lists_.end() || known->second.number != request->list) return bytes;
+    known->second.named = now;
+    request->snapshots = *wire::decode<decltype(request->snapshots)>(known->second.snapshots);
+    request->is_repeat = false;
+    return wire::encode_flat(*request);
+  }
+  if (known != lists_.end() && known->second.number > request->list) return bytes;
+  if (known != lists_.end()) forget(known);
+  if (request->snapshots.empty() || bytes_ + bytes.size() > kMostListedBytes) return bytes;
+  const List& list = lists_[key] = {request->list, wire::encode_flat(request->snapshots), now};
+  bytes_ += list.snapshots.size() + kBytesBesideList;
+  return bytes;
+}
 
 void renew_what_is_allowed(catalog::Rights& rights, const LockedBy& locked_by,
                            const net::Handler& handler, const net::Caller& caller, Buffer bytes,

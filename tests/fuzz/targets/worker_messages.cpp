@@ -1,6 +1,7 @@
 // What a program's caller and its workers say to each other.
 #include "fuzz/targets/samples.hpp"
 #include "process_state/globals/changes.hpp"
+#include "worker/packed_launch.hpp"
 #include "worker/peer_protocol.hpp"
 #include "worker/read_boxes.hpp"
 #include "worker/relay.hpp"
@@ -15,7 +16,8 @@ using WorkerMessages =
     WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
                 worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
-                worker::RelayLaunch, worker::ReadBoxes, worker::StampFiles, worker::IsDiskFull>;
+                worker::RelayLaunch, worker::PackedLaunch, worker::ReadBoxes, worker::StampFiles,
+                worker::IsDiskFull>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.
