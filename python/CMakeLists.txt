@@ -1,16 +1,20 @@
 # The package is laid out in build/lib/python, and installed in lib/python, for PYTHONPATH.
 find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
-find_package(pybind11 REQUIRED)
 
 set(site ${PROJECT_BINARY_DIR}/lib/python)
-file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
-Python_add_library(tarn_python MODULE WITH_SOABI ${sources})
-target_link_libraries(tarn_python PRIVATE tarn_conventions pybind11::headers PkgConfig::xxhash)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS native/*.cpp)
+Python_add_library(tarn_python MODULE ${sources})
+target_link_libraries(tarn_python PRIVATE tarn_conventions PkgConfig::xxhash)
 target_include_directories(tarn_python PRIVATE .)
 # In a wheel, the installation is inside the package, and not around it.
 set_target_properties(tarn_python PROPERTIES
-  OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${site}/tarn CXX_VISIBILITY_PRESET hidden
+  OUTPUT_NAME _native.abi3 LIBRARY_OUTPUT_DIRECTORY ${site}/tarn CXX_VISIBILITY_PRESET hidden
   INSTALL_RPATH "$ORIGIN/prefix/lib;$ORIGIN/../..")
+# An older build's module would be found first.
+file(GLOB older ${site}/tarn/_native.cpython-*)
+if(older)
+  file(REMOVE ${older})
+endif()
 add_dependencies(product tarn_python)
 
 file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} tarn/*.py tarn/*.pyi)

@@ -1,20 +1,37 @@
 """Builds the wheel, for `./run wheel` and for pip. It holds a whole installation of Tarn."""
 
+import os
+import re
 import subprocess
 import sys
 import sysconfig
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+# Through these, an activated conda environment would bring its own compilers and libraries.
+SETTINGS = r"CONDA_.*|CMAKE_(ARGS|PREFIX_PATH)|PKG_CONFIG_PATH|CC|CXX|(C|CXX|CPP|LD)FLAGS"
+
+
+def without_conda() -> dict[str, str]:
+    """Tarn is built on the system's libraries, which don't mix with conda's."""
+
+    def is_condas(folder: str) -> bool:
+        return Path(folder, "../conda-meta").is_dir()
+
+    folders = os.get_exec_path()
+    if not any(map(is_condas, folders)):
+        return dict(os.environ)
+    kept = {k: v for k, v in os.environ.items() if not re.fullmatch(SETTINGS, k)}
+    return {**kept, "PATH": os.pathsep.join(one for one in folders if not is_condas(one))}
+
 
 def run(*command: str | Path) -> None:
-    subprocess.run(command, check=True, stdout=sys.stderr)
+    subprocess.run(command, check=True, stdout=sys.stderr, env=without_conda())
 
 
 def pack(build: Path, destination: Path) -> str:
     """Makes a wheel of a finished build, and returns its name."""
-    python = f"cp{sys.version_info.major}{sys.version_info.minor}"
-    tag = f"{python}-{python}-{sysconfig.get_platform().replace('-', '_')}"
+    tag = f"cp311-abi3-{sysconfig.get_platform().replace('-', '_')}"
     with TemporaryDirectory() as temporary:
         prefix, root = Path(temporary, "prefix"), Path(temporary, "root")
         run("cmake", "--install", build, "--prefix", prefix, "--strip")

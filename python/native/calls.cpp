@@ -12,7 +12,6 @@
 namespace tarn::python {
 namespace {
 
-namespace py = pybind11;
 using namespace std::chrono_literals;
 
 struct Call {
@@ -39,13 +38,13 @@ std::set<CallName>& unsettled() {
 
 void await(const std::shared_future<void>& done) {
   while (true) {
-    // Not gil_scoped_release: at exit, taking the GIL ends a daemon thread by unwinding it, which
+    // Not by a guard: at exit, taking the GIL ends a daemon thread by unwinding it, which
     // a destructor would turn into an abort.
     PyThreadState* state = PyEval_SaveThread();
     const bool is_done = done.wait_for(50ms) == std::future_status::ready;
     PyEval_RestoreThread(state);
     if (is_done) return;
-    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    if (PyErr_CheckSignals() != 0) throw Raised();
   }
 }
 
@@ -104,7 +103,7 @@ void run_on_a_thread(Effect effect, std::function<void()> work) {
   std::thread(std::move(task)).detach();
   try {
     await(call->done);
-  } catch (const py::error_already_set&) {
+  } catch (const Raised&) {
     call->is_abandoned = true;
     abandoned().push_back(std::move(call));
     throw;
@@ -117,11 +116,11 @@ void run_on_a_thread(Effect effect, std::function<void()> work) {
 
 }  // namespace
 
-Memory::Memory(const py::buffer& buffer, bool writable) {
+Memory::Memory(const Object& buffer, bool writable) {
   auto view = std::make_unique<Py_buffer>();
-  if (PyObject_GetBuffer(buffer.ptr(), view.get(),
+  if (PyObject_GetBuffer(buffer.get(), view.get(),
                          PyBUF_C_CONTIGUOUS | (writable ? PyBUF_WRITABLE : 0)) != 0)
-    throw py::error_already_set();
+    throw Raised();
   bytes_ = {static_cast<std::byte*>(view->buf), static_cast<std::size_t>(view->len)};
   view_.reset(view.release(), [](Py_buffer* held) {
     if (Py_IsInitialized() != 0) PyBuffer_Release(held);

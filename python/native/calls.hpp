@@ -1,12 +1,12 @@
 // Lets Python call the library without holding the GIL, and without ignoring Ctrl-C.
 #pragma once
 
-#include <pybind11/pybind11.h>
-
 #include <functional>
 #include <memory>
 #include <optional>
 #include <span>
+
+#include "native/binding/object.hpp"
 
 namespace tarn::python {
 
@@ -14,7 +14,7 @@ namespace tarn::python {
 class Memory {
  public:
   Memory() = default;
-  Memory(const pybind11::buffer& buffer, bool writable);
+  Memory(const Object& buffer, bool writable);
 
   std::span<std::byte> bytes() const { return bytes_; }
 

@@ -1,7 +1,5 @@
 #include "native/expressions.hpp"
 
-#include <pybind11/stl.h>
-
 #include "caller/dynamic/expressions/compute.hpp"
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
@@ -11,7 +9,6 @@
 namespace tarn::python {
 namespace {
 
-namespace py = pybind11;
 using dynamic::Shape;
 
 std::vector<dynamic::Expression> expressions_of(const std::vector<Formula>& formulas) {
@@ -21,13 +18,13 @@ std::vector<dynamic::Expression> expressions_of(const std::vector<Formula>& form
 }
 
 // An offset, strides, and then nothing, a table, or a divisor and a modulus.
-using AxisMap = std::tuple<Index, Shape, py::object>;
+using AxisMap = std::tuple<Index, Shape, Object>;
 
 dynamic::AxisMap axis_map_of(const AxisMap& given) {
   const auto& [offset, strides, rest] = given;
   dynamic::AxisMap map{offset, strides};
-  if (py::isinstance<py::tuple>(rest)) {
-    std::tie(map.divisor, map.modulus) = rest.cast<std::pair<Index, Index>>();
+  if (rest.is_tuple()) {
+    std::tie(map.divisor, map.modulus) = from_python<std::pair<Index, Index>>(rest);
   } else if (!rest.is_none()) {
     map.table = copy_of<Index>(rest);
   }
@@ -35,10 +32,11 @@ dynamic::AxisMap axis_map_of(const AxisMap& given) {
 }
 
 using Names = std::vector<std::string>;
-using Labels = std::map<std::string, std::tuple<Names, Shape, py::object, py::dict>>;
+using Labels = std::map<std::string, std::tuple<Names, Shape, Object, GivenAttributes>>;
 // A name, values, a shape, dimensions, attributes, labels, and the file's attributes. Values that
 // have over four axes come stacked.
-using NewArray = std::tuple<std::string, Formula, Shape, Names, py::dict, Labels, py::dict>;
+using NewArray =
+    std::tuple<std::string, Formula, Shape, Names, GivenAttributes, Labels, GivenAttributes>;
 
 struct Draft {
   std::string name;
@@ -63,11 +61,11 @@ Draft draft_of(const NewArray& given, bool is_filled,
   for (const auto& [label_name, parts] : all_labels) {
     const auto& [axes, extents, values, own] = parts;
     labels::Label& label = draft.field.labels[label_name];
-    if (py::isinstance<py::list>(values)) {
-      label.text = values.cast<labels::Strings>();
-    } else if (py::isinstance<Formula>(values)) {
+    if (values.is_list()) {
+      label.text = from_python<labels::Strings>(values);
+    } else if (is_a<Formula>(values)) {
       draft.computed[label_name] = expressions.size();
-      expressions.push_back(values.cast<Formula>().expression);
+      expressions.push_back(from_python<Formula>(values).expression);
       label.values = labels::Values::zeros(expressions.back()->type, dynamic::count_of(extents));
     } else {
       label.values = values_from(values);
@@ -154,7 +152,7 @@ std::optional<std::tuple<Formula, Shape, Shape>> stored_box(const Formula& self)
                     box->second.extents);
 }
 
-void read(const std::vector<std::pair<Formula, py::buffer>>& wanted) {
+void read(const std::vector<std::pair<Formula, Object>>& wanted) {
   std::vector<Memory> memories;
   std::vector<dynamic::Reading> readings;
   readings.reserve(wanted.size());
@@ -164,65 +162,59 @@ void read(const std::vector<std::pair<Formula, py::buffer>>& wanted) {
       [readings, memories] { dynamic::compute_values(readings, stop_if_abandoned); });
 }
 
-void define_enums(py::module_& module) {
+void define_enums(const Scope& module) {
   using enum dynamic::Fold;
   using enum dynamic::Between;
-  py::enum_<dynamic::Fold>(module, "Fold")
-      .value("sum", kSum)
-      .value("prod", kProduct)
-      .value("mean", kMean)
-      .value("var", kVariance)
-      .value("min", kMin)
-      .value("max", kMax)
-      .value("argmin", kArgMin)
-      .value("argmax", kArgMax)
-      .value("quantile", kQuantile);
-  py::enum_<dynamic::Between>(module, "Between")
-      .value("linear", kLinear)
-      .value("lower", kLower)
-      .value("higher", kHigher)
-      .value("midpoint", kMidpoint)
-      .value("nearest", kNearest)
-      .value("median", kMedian);
-  py::enum_<dynamic::Adding>(module, "Adding")
-      .value("as_sum", dynamic::Adding::kAsSum)
-      .value("in_turn", dynamic::Adding::kInTurn)
-      .value("paired_terms", dynamic::Adding::kPairedTerms)
-      .value("paired_products", dynamic::Adding::kPairedProducts);
+  module.add_enum<dynamic::Fold>("Fold", {{"sum", kSum},
+                                          {"prod", kProduct},
+                                          {"mean", kMean},
+                                          {"var", kVariance},
+                                          {"min", kMin},
+                                          {"max", kMax},
+                                          {"argmin", kArgMin},
+                                          {"argmax", kArgMax},
+                                          {"quantile", kQuantile}});
+  module.add_enum<dynamic::Between>("Between", {{"linear", kLinear},
+                                                {"lower", kLower},
+                                                {"higher", kHigher},
+                                                {"midpoint", kMidpoint},
+                                                {"nearest", kNearest},
+                                                {"median", kMedian}});
+  module.add_enum<dynamic::Adding>("Adding",
+                                   {{"as_sum", dynamic::Adding::kAsSum},
+                                    {"in_turn", dynamic::Adding::kInTurn},
+                                    {"paired_terms", dynamic::Adding::kPairedTerms},
+                                    {"paired_products", dynamic::Adding::kPairedProducts}});
 }
 
 }  // namespace
 
-void define_expressions(py::module_& module) {
+void define_expressions(const Scope& module) {
   define_enums(module);
-  module.attr("operations") = dynamic::operation_names();
-  module.attr("most_ordered_terms") = dynamic::kMostTerms;
-  py::class_<Formula>(module, "Expression")
-      .def_property_readonly("shape", [](const Formula& self) { return self.expression->extents; })
-      .def_property_readonly("strides",
-                             [](const Formula& self) { return self.expression->strides; })
+  module.value("operations", dynamic::operation_names());
+  module.value("most_ordered_terms", dynamic::kMostTerms);
+  module.add_class<Formula>("tarn._native.Expression")
+      .property("shape", [](const Formula& self) { return self.expression->extents; })
+      .property("strides", [](const Formula& self) { return self.expression->strides; })
       .def("stored_box", stored_box)
       .def("laid_out",
            [](const Formula& self, const Shape& strides) {
              return Formula{dynamic::laid_out(self.expression, strides)};
            })
-      .def_static(
-          "of_array",
-          [](const Handle& handle) { return Formula{dynamic::expression_of(handle.array)}; })
-      .def_static("of_values",
-                  [](const std::string& type, const Shape& extents, const py::buffer& values) {
-                    return Formula{
-                        dynamic::expression_of(type_named(type), extents, copy_of<double>(values))};
-                  })
-      .def_static(
+      .def("of_array",
+           [](const Handle& handle) { return Formula{dynamic::expression_of(handle.array)}; })
+      .def("of_values",
+           [](const std::string& type, const Shape& extents, const Object& values) {
+             return Formula{
+                 dynamic::expression_of(type_named(type), extents, copy_of<double>(values))};
+           })
+      .def(
           "apply",
           [](const std::string& name, const std::string& type, const std::vector<Formula>& inputs) {
             return Formula{dynamic::apply(name, type_named(type), expressions_of(inputs))};
           })
-      .def_static("join",
-                  [](const std::vector<Formula>& inputs, int axis) {
-                    return Formula{dynamic::join(expressions_of(inputs), axis)};
-                  })
+      .def("join", [](const std::vector<Formula>& inputs,
+                      int axis) { return Formula{dynamic::join(expressions_of(inputs), axis)}; })
       .def("view",
            [](const Formula& self, const Shape& extents, const std::vector<AxisMap>& given) {
              std::vector<dynamic::AxisMap> maps;
@@ -237,8 +229,8 @@ void define_expressions(py::module_& module) {
                                           type_named(type))};
       });
   module.def("read", read);
-  py::class_<Unpublished>(module, "Unpublished")
-      .def(py::init())
+  module.add_class<Unpublished>("tarn._native.Unpublished")
+      .def("__new__", [](const Object& /*type*/) { return Unpublished(); })
       .def("replace", &Unpublished::replace)
       .def("reserve", &Unpublished::reserve)
       .def("add", &Unpublished::add)

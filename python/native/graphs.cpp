@@ -7,7 +7,6 @@
 namespace tarn::python {
 namespace {
 
-namespace py = pybind11;
 using dynamic::Shape;
 
 using GivenTask = std::tuple<Shape, Index, bool, bool, bool>;
@@ -21,41 +20,54 @@ std::vector<dynamic::Bundle> cut(std::vector<GivenTask> given, const Shape& want
   return dynamic::cut_into_bundles(tasks, wanted);
 }
 
-using SharedJob = std::shared_ptr<dynamic::GraphJob>;
+// An abandoned call may outlive it.
+struct SharedJob {
+  std::shared_ptr<dynamic::GraphJob> job;
 
-void add_work(const SharedJob& job, const dynamic::Bundle& bundle, std::string code, Shape parts,
-              const std::vector<GivenBox>& boxes) {
-  dynamic::Work& work = job->work.emplace_back(bundle, std::move(code), std::move(parts));
-  for (const auto& [array, first, extents] : boxes)
-    work.boxes.emplace_back(array, dynamic::Region{first, extents});
-}
+  void add(const dynamic::Bundle& bundle, std::string code, Shape parts,
+           const std::vector<GivenBox>& boxes) {
+    dynamic::Work& work = job->work.emplace_back(bundle, std::move(code), std::move(parts));
+    for (const auto& [array, first, extents] : boxes)
+      work.boxes.emplace_back(array, dynamic::Region{first, extents});
+  }
 
-py::list run_job(const SharedJob& job, const std::vector<Formula>& arrays,
-                 std::vector<std::string> parts, Shape wanted, bool writes) {
-  for (const Formula& whole : arrays) job->arrays.push_back(whole.expression->array);
-  job->parts = std::move(parts);
-  job->wanted = std::move(wanted);
-  job->writes = writes;
-  // It writes only to hidden arrays, so no later call need wait for it once it is abandoned.
-  std::vector<std::string> values = call(Effect::kReads, [job] {
-    return library::preparing([&] { return dynamic::run_graph(*job, stop_if_abandoned); });
-  });
-  py::list results;
-  for (std::string& value : values) results.append(py::bytearray(std::exchange(value, {})));
-  return results;
+  std::vector<Object> run(const std::vector<Formula>& arrays, std::vector<std::string> parts,
+                          Shape wanted, bool writes) {
+    for (const Formula& whole : arrays) job->arrays.push_back(whole.expression->array);
+    job->parts = std::move(parts);
+    job->wanted = std::move(wanted);
+    job->writes = writes;
+    // It writes only to hidden arrays, so no later call need wait for it once it is abandoned.
+    std::vector<std::string> values = call(Effect::kReads, [job = job] {
+      return library::preparing([&] { return dynamic::run_graph(*job, stop_if_abandoned); });
+    });
+    std::vector<Object> results;
+    for (std::string& value : values) {
+      const std::string last_copy = std::move(value);
+      results.push_back(
+          Object::owning(PyByteArray_FromStringAndSize(last_copy.data(), std::ssize(last_copy))));
+    }
+    return results;
+  }
+};
+
+SharedJob new_job(const Object& /*type*/, std::string what, std::string command,
+                  std::string common) {
+  return {
+      std::make_shared<dynamic::GraphJob>(std::move(what), std::move(command), std::move(common))};
 }
 
 }  // namespace
 
-void define_graphs(py::module_& module) {
-  py::class_<dynamic::Bundle>(module, "Bundle")
-      .def_readonly("tasks", &dynamic::Bundle::tasks)
-      .def_readonly("kept", &dynamic::Bundle::kept);
+void define_graphs(const Scope& module) {
+  module.add_class<dynamic::Bundle>("tarn._native.Bundle")
+      .property("tasks", [](const dynamic::Bundle& self) { return self.tasks; })
+      .property("kept", [](const dynamic::Bundle& self) { return self.kept; });
   module.def("cut_into_bundles", cut);
-  py::class_<dynamic::GraphJob, SharedJob>(module, "GraphJob")
-      .def(py::init<std::string, std::string, std::string>())
-      .def("add", add_work)
-      .def("run", run_job);
+  module.add_class<SharedJob>("tarn._native.GraphJob")
+      .def("__new__", new_job)
+      .def("add", &SharedJob::add)
+      .def("run", &SharedJob::run);
 }
 
 }  // namespace tarn::python

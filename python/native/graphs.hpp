@@ -1,10 +1,10 @@
 // Graphs of Python's own tasks.
 #pragma once
 
-#include <pybind11/pybind11.h>
+#include "native/binding/definitions.hpp"
 
 namespace tarn::python {
 
-void define_graphs(pybind11::module_& module);
+void define_graphs(const Scope& module);
 
 }  // namespace tarn::python

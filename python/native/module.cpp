@@ -1,8 +1,6 @@
 // tarn._native, which _native.pyi describes. Values cross as plain buffers, so the module does not
 // depend on NumPy's version.
 
-#include <pybind11/pybind11.h>
-#include <pybind11/stl.h>
 #include <xxhash.h>
 
 #include "base/os/process.hpp"
@@ -22,54 +20,43 @@
 namespace tarn::python {
 namespace {
 
-namespace py = pybind11;
 using dynamic::Shape;
 using enum Effect;
 
-// Files hold text in any encoding.
-py::str text_of(const std::string& bytes) {
-  return py::bytes(bytes).attr("decode")("utf-8", "replace");
-}
+using TypedBytes = std::pair<std::string, Object>;
 
-py::tuple tuple_of(const labels::Values& values) {
-  return py::make_tuple(
-      name_of(values.type),
-      py::bytes(reinterpret_cast<const char*>(values.bytes.data()), values.bytes.size()));
+TypedBytes bytes_of(const labels::Values& values) {
+  return {std::string(name_of(values.type)),
+          Object::bytes({reinterpret_cast<const char*>(values.bytes.data()), values.bytes.size()})};
 }
 
 // Text comes as NumPy's strings of one length.
-py::tuple tuple_of(const labels::Label& label) {
-  if (!label.text) return tuple_of(label.values);
-  py::list lines;
-  for (const std::string& line : *label.text) lines.append(text_of(line));
-  const py::object array = py::module_::import("numpy").attr("array")(lines, "U");
-  return py::make_tuple(array.attr("dtype").attr("str"), array.attr("tobytes")());
+TypedBytes bytes_of(const labels::Label& label) {
+  if (!label.text) return bytes_of(label.values);
+  const Object array = call_python(Object::imported("numpy").attribute("array"), *label.text, "U");
+  return {string_in(array.attribute("dtype").attribute("str")),
+          call_python(array.attribute("tobytes"))};
 }
 
-py::object object_of(const labels::Attribute& attribute) {
-  if (const auto* values = std::get_if<labels::Values>(&attribute)) return tuple_of(*values);
-  if (const auto* strings = std::get_if<labels::Strings>(&attribute)) {
-    py::list lines;
-    for (const std::string& line : *strings) lines.append(text_of(line));
-    return lines;
-  }
-  py::object text = text_of(labels::text_of(attribute));
+Object object_of(const labels::Attribute& attribute) {
+  if (const auto* values = std::get_if<labels::Values>(&attribute))
+    return to_python(bytes_of(*values));
+  if (const auto* strings = std::get_if<labels::Strings>(&attribute)) return to_python(*strings);
+  Object text = to_python(labels::text_of(attribute));
   if (std::holds_alternative<std::string>(attribute)) return text;
-  return py::module_::import("json").attr("loads")(text);
+  return call_python(Object::imported("json").attribute("loads"), text);
 }
 
-py::dict dict_of(const labels::TypedAttributes& attributes) {
-  py::dict result;
-  for (const auto& [name, value] : attributes) {
-    result[text_of(name)] = object_of(value);
-  }
+Object dict_of(const labels::TypedAttributes& attributes) {
+  Object result = Object::owning(PyDict_New());
+  for (const auto& [name, value] : attributes) result.set_item(to_python(name), object_of(value));
   return result;
 }
 
 // Calls `operation(element, values)`, which may change the values.
 template <class Operation>
 auto element_method(Effect effect, Operation operation) {
-  return [=](const Handle& handle, const Shape& index, const py::buffer& values) {
+  return [=](const Handle& handle, const Shape& index, const Object& values) {
     run(effect, [=, array = handle.array, memory = Memory(values, true)] {
       array.visit([&]<class T>(const Array<T, kMaxRank>& typed) {
         if (memory.bytes().size() != 2 * sizeof(T)) throw Error("an element takes two values");
@@ -79,7 +66,7 @@ auto element_method(Effect effect, Operation operation) {
   };
 }
 
-void define_elements(py::class_<Handle>& type) {
+void define_elements(const Scope& type) {
   // NOLINTBEGIN(bugprone-move-forwarding-reference): an element is always an rvalue.
   type.def("read",
            element_method(kReads, [](auto&& at, auto* values) { *values = std::move(at); }));
@@ -94,20 +81,22 @@ void define_elements(py::class_<Handle>& type) {
   // NOLINTEND(bugprone-move-forwarding-reference)
 }
 
-void define_reads(py::class_<Handle>& type) {
-  type.def("read_box", [](const Handle& self, Shape first, Shape extents, const py::buffer& out) {
+void define_reads(const Scope& type) {
+  type.def("read_box", [](const Handle& self, Shape first, Shape extents, const Object& out) {
     run(kReads, [=, array = self.array, memory = Memory(out, true)] {
       array.get({first, extents}, memory.bytes());
     });
   });
-  type.def("read_outer", [](const Handle& self, const py::list& axes, const py::buffer& out) {
-    std::vector<Shape> indices;
-    for (const py::handle axis : axes) indices.push_back(copy_of<Index>(axis.cast<py::buffer>()));
-    run(kReads, [indices = std::move(indices), array = self.array, memory = Memory(out, true)] {
-      read_outer(array, indices, memory.bytes());
-    });
-  });
-  type.def("gather", [](const Handle& self, const py::buffer& places, const py::buffer& out) {
+  type.def(
+      "read_outer", [](const Handle& self, const std::vector<Object>& axes, const Object& out) {
+        std::vector<Shape> indices;
+        indices.reserve(axes.size());
+        for (const Object& axis : axes) indices.push_back(copy_of<Index>(axis));
+        run(kReads, [indices = std::move(indices), array = self.array, memory = Memory(out, true)] {
+          read_outer(array, indices, memory.bytes());
+        });
+      });
+  type.def("gather", [](const Handle& self, const Object& places, const Object& out) {
     run(kReads, [wanted = copy_of<Index>(places), array = self.array, memory = Memory(out, true)] {
       dynamic::gather(array, wanted, memory.bytes());
     });
@@ -116,7 +105,7 @@ void define_reads(py::class_<Handle>& type) {
     return name_of(dynamic::result_type(reduction, self.array.type()));
   });
   type.def("reduce", [](const Handle& self, dynamic::Reduction reduction,
-                        const std::vector<int>& axes, const py::buffer& out) {
+                        const std::vector<int>& axes, const Object& out) {
     run(kReads, [=, array = self.array, memory = Memory(out, true)] {
       dynamic::reduce_axes(array, reduction, axes, memory.bytes());
     });
@@ -157,15 +146,15 @@ void check_additions(const labels::Labelled& array, const labels::NewElements& m
   files::check_times(field, more);
 }
 
-void define_writes(py::class_<Handle>& type) {
-  type.def("write_box", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {
+void define_writes(const Scope& type) {
+  type.def("write_box", [](const Handle& self, Shape first, Shape extents, const Object& in) {
     run(kWrites, [=, array = self.array, memory = Memory(in, false)] {
       write_box(array, {first, extents}, memory.bytes());
     });
   });
-  type.def("append", [](const Handle& self, const Shape& extents, const py::buffer& in,
+  type.def("append", [](const Handle& self, const Shape& extents, const Object& in,
                         const NewElements& given,
-                        const std::vector<std::pair<std::string, py::dict>>& described) {
+                        const std::vector<std::pair<std::string, GivenAttributes>>& described) {
     const labels::NewElements more = exactly(given);
     Meanings meanings;
     for (const auto& [name, all] : described) meanings.emplace_back(name, attributes_from(all));
@@ -189,27 +178,29 @@ void define_writes(py::class_<Handle>& type) {
       return labels::extend(now, extents.at(0), more, fill);
     });
   });
-  type.def("fill", [](const Handle& self, Shape first, Shape extents, const py::buffer& in) {
+  type.def("fill", [](const Handle& self, Shape first, Shape extents, const Object& in) {
     run(kWrites, [=, array = self.array, value = copy_of<std::byte>(in)] {
       dynamic::fill(array, {first, extents}, value);
     });
   });
-  type.def("scatter", [](const Handle& self, const py::buffer& places, const py::buffer& in) {
+  type.def("scatter", [](const Handle& self, const Object& places, const Object& in) {
     run(kWrites, [wanted = copy_of<Index>(places), array = self.array,
                   values = copy_of<std::byte>(in)] { dynamic::scatter(array, wanted, values); });
   });
 }
 
-py::tuple field_of(const Handle& self, bool is_unstacked) {
-  const labels::Field field =
-      labels::load(self, is_unstacked ? labels::Axes::kOfVariable : labels::Axes::kOfArray);
-  py::dict labels;
+template <labels::Axes kAxes>
+Object field_of(const Handle& self) {
+  const labels::Field field = labels::load(self, kAxes);
+  const Object labels = Object::owning(PyDict_New());
   for (const auto& [name, label] : field.labels) {
-    labels[text_of(name)] = py::make_tuple(label.variable.dimensions, label.variable.extents,
-                                           tuple_of(label), dict_of(label.variable.attributes));
+    labels.set_item(to_python(name),
+                    to_python(std::tuple(label.variable.dimensions, label.variable.extents,
+                                         bytes_of(label), dict_of(label.variable.attributes))));
   }
-  return py::make_tuple(dict_of(field.variable.attributes), labels, dict_of(field.file_attributes),
-                        field.variable.dimensions, field.variable.extents);
+  return to_python(std::tuple(dict_of(field.variable.attributes), labels,
+                              dict_of(field.file_attributes), field.variable.dimensions,
+                              field.variable.extents));
 }
 
 std::set<std::string> placing_labels(const Handle& self) {
@@ -222,11 +213,11 @@ std::set<std::string> placing_labels(const Handle& self) {
 
 void check_digest(const Handle& self, const std::string& name,
                   const std::vector<std::string>& dimensions, const Shape& extents,
-                  const py::object& values, const std::string& units) {
+                  const Object& values, const std::string& units) {
   labels::Field given;
   labels::Label& label = given.labels[name];
-  if (py::isinstance<py::list>(values)) {
-    label.text = values.cast<labels::Strings>();
+  if (values.is_list()) {
+    label.text = from_python<labels::Strings>(values);
   } else {
     label.values = values_from(values);
   }
@@ -243,17 +234,17 @@ void check_digest(const Handle& self, const std::string& name,
   }
 }
 
-void define_handle(py::module_& module) {
-  py::class_<Handle> type(module, "Handle");
-  type.def_property_readonly("name", [](const Handle& self) { return self.record.name; })
-      .def_property_readonly("id", [](const Handle& self) { return number(self.record.id); })
-      .def_property_readonly("type", [](const Handle& self) { return name_of(self.array.type()); })
-      .def_property_readonly("shape", [](const Handle& self) { return self.array.extents(); })
-      .def_property_readonly("block", [](const Handle& self) { return self.array.block(); })
-      .def_property_readonly(
-          "dimensions",
-          [](const Handle& self) { return labels::dimensions_of(self.description()); })
-      .def("field", field_of, py::arg("is_unstacked") = false)
+void define_handle(const Scope& module) {
+  const Scope type = module.add_class<Handle>("tarn._native.Handle");
+  type.property("name", [](const Handle& self) { return self.record.name; })
+      .property("id", [](const Handle& self) { return number(self.record.id); })
+      .property("type", [](const Handle& self) { return name_of(self.array.type()); })
+      .property("shape", [](const Handle& self) { return self.array.extents(); })
+      .property("block", [](const Handle& self) { return self.array.block(); })
+      .property("dimensions",
+                [](const Handle& self) { return labels::dimensions_of(self.description()); })
+      .def("field", field_of<labels::Axes::kOfArray>)
+      .def("unstacked_field", field_of<labels::Axes::kOfVariable>)
       .def("check_digest", check_digest)
       .def("placing_labels", placing_labels);
   define_elements(type);
@@ -261,11 +252,11 @@ void define_handle(py::module_& module) {
   define_writes(type);
 }
 
-void define_names(py::module_& module) {
+void define_names(const Scope& module) {
   module.def("create", [](const std::string& name, const std::string& type, const Shape& extents,
                           Attributes attributes, Distribution distribution, const Shape& block,
-                          const Handle* like) {
-    if (like != nullptr) {
+                          const std::optional<Handle>& like) {
+    if (like) {
       Attributes models = like->record.attributes;
       models.erase("dtype");  // With it, xarray would take the new array's numbers for booleans.
       attributes.merge(models);
@@ -273,7 +264,7 @@ void define_names(py::module_& module) {
     const auto make = [=, element = type_named(type)](const Attributes& all) {
       return library::create(name, element, dynamic::domain_of(extents, distribution, block), all);
     };
-    return call(kWrites, [=, model = like != nullptr ? std::optional(*like) : std::nullopt] {
+    return call(kWrites, [=, model = like] {
       return labels::create(attributes, model ? &*model : nullptr, make);
     });
   });
@@ -314,40 +305,19 @@ std::vector<double> convert_times(std::vector<double> times, const std::string& 
   return times;
 }
 
-void translate(std::exception_ptr thrown) {
-  const auto raise = [](const char* type, const auto&... arguments) {
-    const py::object error = py::module_::import("tarn._errors").attr(type)(text_of(arguments)...);
-    PyErr_SetObject(error.get_type().ptr(), error.ptr());
-  };
-  try {
-    std::rethrow_exception(std::move(thrown));
-  } catch (const OutcomeUnknown& error) {
-    raise("OutcomeUnknown", error.what(), error.id());
-  } catch (const Conflict& error) {
-    raise("Conflict", error.what());
-  } catch (const Error& error) {
-    raise("Error", error.what());
-  }
-}
-
-}  // namespace
-
-PYBIND11_MODULE(_native, module) {
-  module.attr("version") = TARN_VERSION;
-  py::register_local_exception_translator(translate);
-  py::enum_<Distribution>(module, "Distribution")
-      .value("block", Distribution::block)
-      .value("block_cyclic", Distribution::block_cyclic)
-      .value("cyclic", Distribution::cyclic);
-  py::enum_<dynamic::Reduction>(module, "Reduction")
-      .value("sum", dynamic::Reduction::kSum)
-      .value("mean", dynamic::Reduction::kMean)
-      .value("min", dynamic::Reduction::kMin)
-      .value("max", dynamic::Reduction::kMax)
-      .value("count", dynamic::Reduction::kCount);
-  module.attr("digest_prefix") = files::kDigestPrefix;
+void define_module(const Scope& module) {
+  module.value("version", TARN_VERSION);
+  module.add_enum<Distribution>("Distribution", {{"block", Distribution::block},
+                                                 {"block_cyclic", Distribution::block_cyclic},
+                                                 {"cyclic", Distribution::cyclic}});
+  module.add_enum<dynamic::Reduction>("Reduction", {{"sum", dynamic::Reduction::kSum},
+                                                    {"mean", dynamic::Reduction::kMean},
+                                                    {"min", dynamic::Reduction::kMin},
+                                                    {"max", dynamic::Reduction::kMax},
+                                                    {"count", dynamic::Reduction::kCount}});
+  module.value("digest_prefix", files::kDigestPrefix);
   module.def("convert_times", convert_times);
-  module.def("checksum", [](const py::buffer& values) {
+  module.def("checksum", [](const Object& values) {
     const Memory memory(values, false);
     return XXH3_64bits(memory.bytes().data(), memory.bytes().size());
   });
@@ -358,4 +328,16 @@ PYBIND11_MODULE(_native, module) {
   define_graphs(module);
 }
 
+}  // namespace
 }  // namespace tarn::python
+
+// NOLINTNEXTLINE(readability-identifier-naming,bugprone-reserved-identifier): Python chooses it.
+PyMODINIT_FUNC PyInit__native() {
+  using namespace tarn::python;
+  static PyModuleDef definition{PyModuleDef_HEAD_INIT, "tarn._native", nullptr, -1};
+  return guarded([] {
+    Object module = Object::owning(PyModule_Create(&definition));
+    define_module(Scope(module));
+    return module;
+  });
+}

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 Values: TypeAlias = tuple[str, bytes]  # A type's name, and elements of that type.
 Attributes: TypeAlias = dict[str, Any]  # Numbers are Values. The rest are as JSON gives them.
 Label: TypeAlias = tuple[list[str], list[int], Values, Attributes]  # With dimensions and shape.
+# An array's attributes, its labels, its file's attributes, its dimensions and its shape.
+Field: TypeAlias = tuple[Attributes, dict[str, Label], Attributes, list[str], list[int]]
 _Buffer: TypeAlias = NDArray[Any]  # C-contiguous, and of the array's type unless it holds indices.
 _Shape: TypeAlias = Sequence[int]
 
@@ -34,10 +36,9 @@ class Handle:
     shape: list[int]
     block: list[int]
     dimensions: list[str]
-    # The array's attributes, its labels, its file's attributes, its dimensions and its shape.
-    def field(
-        self, is_unstacked: bool = False
-    ) -> tuple[Attributes, dict[str, Label], Attributes, list[str], list[int]]: ...
+    def field(self) -> Field: ...
+    # The same, with all the axes that its first stands for.
+    def unstacked_field(self) -> Field: ...
     # The labels in which appended values must agree with the array.
     def placing_labels(self) -> set[str]: ...
     # Raises ValueError unless this is the coordinate of which the array keeps a digest.

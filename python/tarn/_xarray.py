@@ -91,7 +91,7 @@ class FileLikeArray(BackendArray):
 
 def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
     variable_name = array.name.rpartition("/")[2]
-    attributes, labels, file_attributes, axes, extents = array._handle.field(is_unstacked=True)
+    attributes, labels, file_attributes, axes, extents = array._handle.unstacked_field()
     stored = FileLikeArray(array, extents)
     block = (1,) * (len(axes) - array.ndim) + array.block
     variables = {
