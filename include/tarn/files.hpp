@@ -48,6 +48,12 @@ inline Imported import_file(const std::filesystem::path& file, const std::string
   return import_files({file}, variable, name, progress, readings);
 }
 
+// As import_files(), for each variable that is not a coordinate or the like of another. Its array's
+// name is `prefix` and its own. They appear together. Any that is left out has a warning.
+std::vector<Imported> import_variables(const std::vector<std::filesystem::path>& files,
+                                       const std::string& prefix, const Progress& progress = {},
+                                       const Readings& readings = {});
+
 // As import_files(), but adds the files to the end of the array, along time, which must be its
 // first axis. They must agree with it as files that are joined must, and come later. All are added
 // or none. If there is no such array, this makes one that can grow.

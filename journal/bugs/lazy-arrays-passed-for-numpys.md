@@ -13,5 +13,5 @@
 - **Later:** a second tester (model) found that `-=` reached the result of `unstack` and missed that of `conj`, and that `np.max(a, 0, out)` ignored `out`. Those are fixed.
   So are `-=` beside a shallow copy of a single number, and beside `xr.dot` of one array. NumPy's `add.at` writes even to a read-only array, so `.values` now gives a subclass that refuses it (`python/copies_where_numpy_shares`).
 - **Last:** `np.asarray` always gives NumPy's own class, so `np.add.at` still wrote to that copy (`python/ufunc_at_writes_to_a_copy`). The cause is NumPy's: 1.24.2 and 2.5.4 both
-  change a plain `np.zeros(2)` whose `writeable` flag is off, and no hook sees the call. But there the array does change, and here the write was lost. So each copy now has a checksum, which is compared when the copy
+  change a plain `np.zeros(2)` whose `writeable` flag is off, and no hook sees the call; 2.5.5 raises. But there the array does change, and here the write was lost. So under the older ones each copy now has a checksum, which is compared when the copy
   is dropped and before each computation, and a change raises there (`_lent_copies.py`). That costs a pass over each copy that is in use, of at most 128 MiB. Read-only pages would crash the program instead.

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from tarn import _native
 
+NUMPY_IGNORES_READ_ONLY = np.lib.NumpyVersion(np.__version__) < "2.5.5"
 # By the id of each copy that is in use: its memory, and what that held.
 _lent: dict[int, tuple[NDArray[Any], int]] = {}
 _changed: list[int] = []
@@ -23,7 +24,10 @@ def _take_back(key: int) -> None:
 
 
 def lend(values: NDArray[Any]) -> NDArray[Any]:
-    """The values, which nobody else has, as an array that can't be made writeable."""
+    """The values, which nobody else has, as a read-only array."""
+    if not NUMPY_IGNORES_READ_ONLY:
+        values.flags.writeable = False
+        return values
     memory = np.ascontiguousarray(values).reshape(-1).view(np.uint8)
     # Every view of the result refers to this array, as its memory is not another array's.
     flat = np.frombuffer(memory.data.toreadonly(), values.dtype)

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <cmath>
+
 #include "files/calendar.hpp"
 #include "files/digest.hpp"
 #include "files/labels/references.hpp"
@@ -22,6 +24,44 @@ std::string shape_text(const Variable& variable, const std::string& time) {
 
 bool have_same_elements(const Label& a, const Label& b) {
   return a.text == b.text && have_same_values(a.values, b.values);
+}
+
+// The least distance between two different numbers.
+Number finest_step(std::vector<Number> numbers) {
+  std::erase_if(numbers, [](Number one) { return !std::isfinite(one); });
+  std::ranges::sort(numbers);
+  Number least = INFINITY;
+  for (std::size_t k = 1; k < numbers.size(); ++k)
+    if (numbers[k] > numbers[k - 1]) least = std::min(least, numbers[k] - numbers[k - 1]);
+  return least;
+}
+
+// Two programs that work out one grid may round it differently. Whole numbers are exact.
+bool differ_only_by_rounding(const Label& a, const Label& b) {
+  if (a.text || b.text || !is_float(a.values.type) || !is_float(b.values.type)) return false;
+  const std::vector<Number> ours = a.values.numbers();
+  const std::vector<Number> theirs = b.values.numbers();
+  Number largest = 0;
+  for (const Number one : ours)
+    if (std::isfinite(one)) largest = std::max(largest, std::abs(one));
+  const bool has_singles =
+      a.values.type == ElementType::float32 || b.values.type == ElementType::float32;
+  Number allowed = largest * (has_singles ? 0x1p-22 : 0x1p-40);
+  if (a.variable.extents.size() == 1) allowed = std::min(allowed, finest_step(ours) / 1000);
+  return std::ranges::equal(ours, theirs, [&](Number x, Number y) {
+    const bool are_whole = x == std::trunc(x) && y == std::trunc(y);
+    return x == y || (std::isnan(x) && std::isnan(y)) || (!are_whole && std::abs(x - y) <= allowed);
+  });
+}
+
+// As in ", by up to 0.25".
+std::string difference_text(const Label& a, const Label& b) {
+  const std::vector<Number> ours = a.values.numbers();
+  const std::vector<Number> theirs = b.values.numbers();
+  Number most = 0;
+  for (std::size_t k = 0; !a.text && k < std::min(ours.size(), theirs.size()); ++k)
+    most = std::fmax(most, std::abs(ours[k] - theirs[k]));
+  return most > 0 ? fmt::format(", by up to {:.3g}", most) : "";
 }
 
 void require_same_units(const std::string& what, const std::string& a, const std::string& b) {
@@ -168,8 +208,8 @@ void Agreement::compare_label(const Field& one, const Field& other, const std::s
   if (!is_converted || !calendars_agree(calendar, other_calendar))
     require_same("calendars", calendar, other_calendar);
   if (!is_converted) require_same_units(name + " units", units, other_units);
-  if (!changes && !have_same_elements(a, b))
-    fail("they have different values of the coordinate \"{}\"", name);
+  if (!changes && !have_same_elements(a, b) && (is_time || !differ_only_by_rounding(a, b)))
+    fail("they have different values of the coordinate \"{}\"{}", name, difference_text(a, b));
   compare_formulas(one, other, name);
 }
 

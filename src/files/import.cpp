@@ -11,6 +11,7 @@
 #include "files/sequel.hpp"
 #include "files/series.hpp"
 #include "files/tiles.hpp"
+#include "files/time_axis.hpp"
 #include "files/unstacked_array.hpp"
 #include "tarn/files.hpp"
 
@@ -47,13 +48,13 @@ void copy_in(const files::Series& series, const labels::Field& field, const dyna
   series.check_whole();
 }
 
-Imported make(const files::Series& series, const std::string& name, bool growing,
-              const Progress& progress) {
+Imported add_to(labels::NewArrays& arrays, const files::Series& series, const std::string& name,
+                bool growing, const Progress& progress) {
   labels::Field field = series.field();
   if (growing) files::prepare_to_grow(field);
   const labels::Variable main = labels::stacked(field.variable);
   const labels::Opened made =
-      labels::make_array(name, field, [&](const std::string& hidden, const Attributes& stored) {
+      arrays.add(name, field, [&](const std::string& hidden, const Attributes& stored) {
         copy_in(series, field,
                 growing ? dynamic::Array::create(hidden, main.type, main.extents, stored,
                                                  Distribution::block,
@@ -62,6 +63,54 @@ Imported make(const files::Series& series, const std::string& name, bool growing
                 progress);
       });
   return {made.description(), series.warnings()};
+}
+
+Imported make(const files::Series& series, const std::string& name, bool growing,
+              const Progress& progress) {
+  labels::NewArrays arrays;
+  Imported made = add_to(arrays, series, name, growing, progress);
+  arrays.publish();
+  return made;
+}
+
+// Those of numbers that are no other's coordinates. Of several files, they must also have times.
+std::vector<std::string> data_variables(const std::vector<files::Path>& paths,
+                                        const Readings& readings, files::Warnings& left_out) {
+  if (paths.empty()) labels::fail("no file was given");
+  const files::Path& path = *std::ranges::min_element(paths);
+  std::map<std::string, std::string> obstacles;
+  std::set<std::string> kept_with_others;
+  files::in_context(path.string(), [&] {
+    const std::unique_ptr<files::Reader> reader = files::open_reader(path, readings);
+    for (const std::string& name : reader->names()) {
+      const std::optional<files::Stored> stored = reader->find(name);
+      if (!stored) continue;
+      obstacles[name] = !stored->holds.empty()    ? "holds " + stored->holds
+                        : stored->extents.empty() ? "is a single value"
+                                                  : "";
+      if (stored->dimensions == std::vector{name}) kept_with_others.insert(name);
+    }
+  });
+  for (auto& [name, obstacle] : obstacles) {
+    if (!obstacle.empty() || kept_with_others.contains(name)) continue;
+    files::Warnings told_later;
+    auto [source, described] = files::Source::open(path, name, readings, told_later);
+    for (const auto& [label, values] : described.field.labels) kept_with_others.insert(label);
+    source.find_times(described.field);
+    if (paths.size() > 1 && !files::time_axis_of(described.field))
+      obstacle = "has no times to be joined along. Import it from one file";
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, obstacle] : obstacles) {
+    if (kept_with_others.contains(name)) continue;
+    if (obstacle.empty()) {
+      names.push_back(name);
+    } else {
+      left_out.add("\"{}\" was not imported, as it {}", name, obstacle);
+    }
+  }
+  if (names.empty()) labels::fail("{} has no variable that can be imported", path.string());
+  return names;
 }
 
 // The values are put in the one step that extends the array, so by this thread alone.
@@ -111,7 +160,7 @@ Imported make_to_grow(const files::Series& series, const std::string& name,
 }
 
 template <class Work>
-Imported all_or_nothing(const std::string& name, const Work& work) {
+auto all_or_nothing(const std::string& name, const Work& work) {
   const auto message = [&](const Error& error) {
     return fmt::format("cannot import \"{}\": {}. Nothing was imported", name, error.what());
   };
@@ -136,10 +185,30 @@ Imported import_files(const std::vector<std::filesystem::path>& files, const std
   });
 }
 
+std::vector<Imported> import_variables(const std::vector<std::filesystem::path>& files,
+                                       const std::string& prefix, const Progress& progress,
+                                       const Readings& readings) {
+  return all_or_nothing(prefix, [&] {
+    files::Warnings left_out;
+    const std::vector<std::string> variables = data_variables(files, readings, left_out);
+    labels::NewArrays arrays;
+    std::vector<Imported> all;
+    for (const std::string& variable : variables) {
+      const auto of_all = [&](Index done, Index total) {
+        if (progress) progress(std::ssize(all) * total + done, std::ssize(variables) * total);
+      };
+      all.push_back(add_to(arrays, {files, variable, readings}, prefix + variable, false, of_all));
+    }
+    arrays.publish();
+    std::ranges::copy(left_out.texts(), std::back_inserter(all.back().warnings));
+    return all;
+  });
+}
+
 Imported append_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
                       const std::string& name, const Progress& progress, const Readings& readings) {
   return all_or_nothing(name, [&] {
-    const files::Series series(files, variable, readings);
+    const files::Series series(files, variable, readings, /*is_to_grow=*/true);
     const std::optional<library::Record> record = library::find_record(name);
     return record ? append(series, labels::labelled(*record), progress)
                   : make_to_grow(series, name, progress);

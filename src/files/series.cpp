@@ -150,10 +150,12 @@ class Joiner {
 
 }  // namespace
 
-Series::Series(std::vector<Path> paths, const std::string& variable, const Readings& readings) {
+Series::Series(std::vector<Path> paths, const std::string& variable, const Readings& readings,
+               bool is_to_grow) {
   if (paths.empty()) fail("no file was given");
   std::ranges::sort(paths);  // So that not even a message depends on their order.
   auto [first, described] = Source::open(paths.front(), variable, readings, warnings_);
+  if (paths.size() > 1 || is_to_grow) first.find_times(described.field);
   if (paths.size() == 1) {
     field_ = std::move(described.field);
     sources_.push_back(std::move(first));
@@ -164,6 +166,7 @@ Series::Series(std::vector<Path> paths, const std::string& variable, const Readi
   joiner.add(std::move(first), std::move(described));
   for (const Path& path : std::span(paths).subspan(1)) {
     auto [source, more] = Source::open(path, variable, readings, warnings_);
+    source.find_times(more.field);
     joiner.add(std::move(source), std::move(more));
   }
   time_axis_ = joiner.axis();

@@ -9,8 +9,9 @@ namespace tarn::files {
 class Series {
  public:
   // Puts the files in the order of their times. Throws if two overlap, or differ in anything but
-  // their times, packing and type. A single file needs no time.
-  Series(std::vector<Path> paths, const std::string& variable, const Readings& readings);
+  // their times, packing and type. A single file needs no time, unless it is to grow.
+  Series(std::vector<Path> paths, const std::string& variable, const Readings& readings,
+         bool is_to_grow = false);
 
   const Field& field() const { return field_; }
   const std::vector<std::string>& warnings() const { return warnings_.texts(); }

@@ -6,6 +6,7 @@
 
 #include "files/backup_note.hpp"
 #include "files/drafts.hpp"
+#include "files/given_times.hpp"
 #include "files/layout_note.hpp"
 #include "files/tiles.hpp"
 #include "files/time_scales.hpp"
@@ -109,7 +110,16 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
   });
 }
 
-Values Source::read(const Region& region) const {
+void Source::find_times(Field& field) {
+  if (!in_context(path_.string(), [&] { return find_times_in_other_forms(field); })) return;
+  extents_.insert(extents_.begin(), 1);
+  if (!chunk_.empty()) chunk_.insert(chunk_.begin(), 1);
+  layout_.clear();
+}
+
+Values Source::read(Region region) const {
+  for (Shape* part : {&region.first, &region.extents})
+    part->erase(part->begin(), part->end() - std::ssize(stored_.extents));
   return with_reader(path_, readings_, [&](const Reader& reader) {
     const std::optional<Stored> now = reader.find(stored_.name);
     if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();

@@ -387,3 +387,64 @@ def test_an_append_keeps_the_attributes_of_the_first_file(tmp_path: Path) -> Non
         run(TARN, "import", "--append", file, "--var", "v", "--as", name)
     run(TARN, "export", name, tmp_path / "grown.nc")
     assert xr.load_dataset(tmp_path / "grown.nc").license == "CC BY 4.0"
+
+
+def maps(days: int = 3) -> xr.Dataset:
+    latitudes = np.degrees(np.arcsin(np.polynomial.legendre.leggauss(8)[0]))
+    times = np.datetime64("2020-01-01T06", "ns") + np.arange(days) * np.timedelta64(1, "D")
+    values = np.arange(days * 8.0).reshape(days, 8)
+    return xr.Dataset({"v": (("time", "lat"), values)}, {"time": times, "lat": latitudes})
+
+
+def exported_whole(name: str, folder: Path) -> xr.Dataset:
+    run(TARN, "export", name, folder / "out.nc", "--overwrite")
+    return xr.load_dataset(folder / "out.nc")
+
+
+@pytest.mark.parametrize("dtype, noise", [("f8", 1e-13), ("f4", 8e-6)])
+def test_a_grid_may_be_rounded_differently(tmp_path: Path, dtype: str, noise: float) -> None:
+    whole = maps().assign_coords(lat=lambda all: all.lat.astype(dtype))
+    first, later = whole.isel(time=[0]), whole.isel(time=[1, 2])
+    near, far = (later.assign_coords(lat=later.lat + shift) for shift in (noise, noise * 1e4))
+    assert not near.lat.equals(first.lat)
+    assert exported_whole(imported(*save(tmp_path, first, near)), tmp_path).equals(whole)
+    assert '"lat", by up to' in refused(*save(tmp_path, first, far))
+
+
+@pytest.mark.parametrize("is_single", [True, False])
+@pytest.mark.parametrize("form", [None, "%Y-%m-%dT%H:%M", "%Y-%m-%d_%H:%M:%S"])
+def test_times_may_be_single_or_text(tmp_path: Path, is_single: bool, form: str | None) -> None:
+    whole = given = maps()
+    if form:
+        given = whole.assign_coords(time=whole.time.dt.strftime(form).values)
+    files = save(tmp_path, *(given.isel(time=k if is_single else [k]) for k in (2, 0, 1)))
+    assert exported_whole(imported(*files), tmp_path).equals(whole)
+    name = new_name()
+    for file in *files[1:], files[0]:
+        run(TARN, "import", "--append", file, "--var", "v", "--as", name)
+    assert exported_whole(name, tmp_path).equals(whole)
+    assert "overlap in time" in refused(*save(tmp_path, given.isel(time=0), given.isel(time=0)))
+
+
+def test_a_forecasts_steps_join_along_the_time_that_they_are_for(tmp_path: Path) -> None:
+    whole = maps().rename(time="valid_time")
+    start = whole.valid_time.values[0]
+    whole = whole.assign_coords(time=start, step=whole.valid_time - start)
+    whole.step.attrs["standard_name"] = "forecast_period"
+    files = save(tmp_path, *(whole.isel(valid_time=k) for k in range(3)))
+    found = exported_whole(imported(*files), tmp_path)
+    assert found.v.variable.equals(whole.v.variable) and (found.time == start).all()
+    assert found.valid_time.variable.equals(whole.valid_time.variable) and found.step.size == 3
+
+
+def test_all_variables_come_in_and_go_out_together(tmp_path: Path) -> None:
+    whole = part([0, 1, 2]).assign(w=lambda all: -all.v)
+    files = save(tmp_path, whole.isel(time=[0]), whole.isel(time=[1, 2]))
+    prefix = f"{new_name()}/"
+    assert run(TARN, "import", *files, "--as", prefix).count("Imported") == 2
+    run(TARN, "export", prefix, tmp_path / "out.nc")
+    assert xr.load_dataset(tmp_path / "out.nc", decode_times=False).equals(whole)
+    run(TARN, "rm", f"{prefix}v")
+    assert "already exists" in refusal("import", *files, "--as", prefix)
+    assert f"{prefix}v" not in run(TARN, "ls", prefix)
+    assert "--var is required" in refusal("import", *files, "--as", "plain")

@@ -64,7 +64,8 @@ def test_rows_that_outgrow_numpys_buffer(text: str, skipna: bool) -> None:
 
 
 def test_the_climatology_of_a_point(fields: tuple[Any, Any]) -> None:
-    found, expected = (a[:, 0, 2, 3].groupby("t").mean() for a in fields)
+    with xr.set_options(use_flox=False):  # It adds in another order than NumPy.
+        found, expected = (a[:, 0, 2, 3].groupby("t").mean() for a in fields)
     np.testing.assert_array_equal(found, expected)
 
 

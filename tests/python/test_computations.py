@@ -299,9 +299,8 @@ def test_quantiles_beside_infinities_are_numpys(method: Any) -> None:
     values = np.random.default_rng(4).choice(choices, (300, 4))
     found, plain = on_cluster(values), xr.DataArray(values)
     for skips in True, False:
-        check(
-            *(a.quantile([0, 0.3, 0.5, 1], "dim_1", method, skipna=skips) for a in (found, plain))
-        )
+        options: Any = {"method": method, "skipna": skips}
+        check(*(a.quantile([0, 0.3, 0.5, 1], "dim_1", **options) for a in (found, plain)))
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

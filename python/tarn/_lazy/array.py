@@ -71,7 +71,9 @@ def _in_place(operation: Callable[[Any, Any], Any]) -> Any:
     def method(self: "LazyArray", other: Any) -> Any:
         result = operation(self, other)
         if self._is_number():
-            return result
+            is_plain = isinstance(result, LazyArray) and self.dtype == np.float32
+            stays = is_plain and np.result_type(*samples_of(np.result_type, self, other)) == "f4"
+            return result.astype(self.dtype) if stays else result
         result = lazy(result.data if hasattr(result, "dims") else result)
         if result.shape != self.shape:
             raise ValueError(f"a result of shape {result.shape} can't go into one of {self.shape}")

@@ -117,7 +117,8 @@ class Interpreter::Process {
     }
     last_words_ += output.err.text;
     last_words_.erase(0, last_words_.size() - std::min(last_words_.size(), kLastWordsKept));
-    diagnostics::add_output(output);
+    printed_.add(output);
+    if (has_spoken_) diagnostics::add_output(std::exchange(printed_, {}));
     return !output.empty();
   }
 
@@ -154,6 +155,7 @@ class Interpreter::Process {
   pid_t pid_ = 0;
   std::span<std::byte> shared_;
   bool has_spoken_ = false;
+  diagnostics::Output printed_;  // Until it has spoken, as an error may quote that instead.
   std::string last_words_;
   std::size_t counted_bytes_ = 0;
   std::chrono::steady_clock::time_point counted_at_;

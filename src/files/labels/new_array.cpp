@@ -48,11 +48,4 @@ void NewArrays::publish() {
   for (const library::Record& old : replaced_) release_field(old.attributes);
 }
 
-Opened make_array(const std::string& name, const Field& field, const NewArrays::Make& make) {
-  NewArrays arrays;
-  Opened made = arrays.add(name, field, make);
-  arrays.publish();
-  return made;
-}
-
 }  // namespace tarn::labels

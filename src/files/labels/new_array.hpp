@@ -40,7 +40,4 @@ class NewArrays {
   std::vector<library::Record> replaced_;
 };
 
-// Adds one array, and publishes it.
-Opened make_array(const std::string& name, const Field& field, const NewArrays::Make& make);
-
 }  // namespace tarn::labels

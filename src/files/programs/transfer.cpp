@@ -93,6 +93,30 @@ std::map<std::string, Index> chunk_lengths(const std::vector<std::string>& words
   return lengths;
 }
 
+std::vector<Imported> run_import(const ImportArguments& given) {
+  const Meter meter("Importing " + given.array);
+  if (!given.variable.empty())
+    return {(given.append ? append_files : import_files)(given.files, given.variable, given.array,
+                                                         meter.progress(), given.readings)};
+  if (given.append || !given.array.ends_with('/'))
+    throw Error(
+        "--var is required, unless all variables go into new arrays under a prefix, as with --as "
+        "era5/");
+  return import_variables(given.files, given.array, meter.progress(), given.readings);
+}
+
+// A name that ends in a slash stands for the arrays directly under it.
+std::vector<std::string> with_prefixes_listed(const std::vector<std::string>& names) {
+  std::vector<std::string> all;
+  for (const std::string& name : names) {
+    const std::size_t before = all.size();
+    for (const Description& array : name.ends_with('/') ? list(name) : std::vector<Description>())
+      if (array.name.find('/', name.size()) == std::string::npos) all.push_back(array.name);
+    if (all.size() == before) all.push_back(name);
+  }
+  return all;
+}
+
 }  // namespace
 
 void define_import(CLI::App& command) {
@@ -100,8 +124,10 @@ void define_import(CLI::App& command) {
   command.description("Load a NetCDF or Zarr variable as an array");
   command.add_option("files", given->files, "NetCDF files or Zarr stores, to be joined along time")
       ->required();
-  command.add_option("--var", given->variable, "The variable's name in the files")->required();
-  command.add_option("--as", given->array, "The new array's name")->required();
+  command.add_option("--var", given->variable, "The variable's name in the files [default: all]");
+  command
+      .add_option("--as", given->array, "The new array's name, or for all a prefix such as era5/")
+      ->required();
   command.add_flag("--append", given->append,
                    "Add to the end of the array along time, or make one that can grow");
   // It imports an export in which somebody has blanked whole chunks. It is off because a chunk that
@@ -116,13 +142,12 @@ void define_import(CLI::App& command) {
              {{"stored", Readings::Limits::stored}, {"unpacked", Readings::Limits::unpacked}},
              "The units of a packed variable's valid range, where it could be in either");
   command.callback([given] {
-    const auto [array, warnings] = (given->append ? append_files : import_files)(
-        given->files, given->variable, given->array, Meter("Importing " + given->array).progress(),
-        given->readings);
-    for (const std::string& warning : warnings)
-      fmt::print(stderr, "tarn import: {}\n", printable(warning));
-    fmt::print("Imported {}: {} {}\n", printable(array.name), fmt::join(array.extents, "x"),
-               name_of(array.type));
+    for (const auto& [array, warnings] : run_import(*given)) {
+      for (const std::string& warning : warnings)
+        fmt::print(stderr, "tarn import: {}\n", printable(warning));
+      fmt::print("Imported {}: {} {}\n", printable(array.name), fmt::join(array.extents, "x"),
+                 name_of(array.type));
+    }
   });
 }
 
@@ -130,7 +155,8 @@ void define_export(CLI::App& command) {
   const auto given = std::make_shared<ExportArguments>();
   command.description("Write arrays as NetCDF or Zarr");
   command
-      .add_option("names", given->names, "The arrays, and last a file that ends in .nc or .zarr")
+      .add_option("names", given->names,
+                  "Arrays or prefixes, and last a file that ends in .nc or .zarr")
       ->required()
       ->expected(2, -1);
   command
@@ -154,7 +180,7 @@ void define_export(CLI::App& command) {
     given->options.chunks = chunk_lengths(given->chunks);
     const Meter meter("Writing " + file);
     given->options.progress = meter.progress();
-    export_arrays(given->names, file, given->options);
+    export_arrays(with_prefixes_listed(given->names), file, given->options);
   });
 }
 
