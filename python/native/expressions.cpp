@@ -79,17 +79,19 @@ Draft draft_of(const NewArray& given, bool is_filled,
 class Unpublished {
  public:
   void replace(const Names& names, const std::vector<Formula>& inputs) {
-    run(Effect::kWrites, [held = held_, names, expressions = expressions_of(inputs)] {
+    run(Effect::kWrites, [held = held(), names, expressions = expressions_of(inputs)] {
       held->arrays.replace(names, std::bind_front(dynamic::any_reads, std::cref(expressions)));
     });
   }
 
   // Zeros, for the caller to fill. They become the values of the array that is added as `name`.
-  Handle reserve(const std::string& name, const std::string& type, const Shape& extents) {
-    return call(Effect::kWrites, [=, held = held_, element = type_named(type)] {
+  Handle reserve(const std::string& name, const std::string& type, const Shape& extents,
+                 bool grows) {
+    const Shape block = grows ? dynamic::growing_block(extents) : Shape();
+    return call(Effect::kWrites, [=, held = held(), element = type_named(type)] {
       const library::Opened made = library::preparing([&] {
         return library::create(held->reserved[name].text(), element,
-                               dynamic::domain_of(extents, Distribution::block, {}), {});
+                               dynamic::domain_of(extents, Distribution::block, block), {});
       });
       return Handle{{made.record}, {made.handle, element}};
     });
@@ -100,24 +102,26 @@ class Unpublished {
     std::vector<Draft> drafts;
     drafts.reserve(arrays.size());
     for (const NewArray& array : arrays)
-      drafts.push_back(draft_of(array, held_->reserved.contains(std::get<0>(array)), expressions));
-    return call(Effect::kWrites, [held = held_, expressions, drafts = std::move(drafts)]() mutable {
-      std::optional<dynamic::Results> results;
-      library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
-      std::vector<Handle> handles;
-      for (Draft& draft : drafts) {
-        for (const auto& [label, which] : draft.computed)
-          results->read(which, draft.field.labels.at(label).values.bytes);
-        handles.push_back(held->add(draft, *results));
-        stop_if_abandoned();
-      }
-      return handles;
-    });
+      drafts.push_back(draft_of(array, held()->reserved.contains(std::get<0>(array)), expressions));
+    return call(Effect::kWrites,
+                [held = held(), expressions, drafts = std::move(drafts)]() mutable {
+                  std::optional<dynamic::Results> results;
+                  library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
+                  std::vector<Handle> handles;
+                  for (Draft& draft : drafts) {
+                    for (const auto& [label, which] : draft.computed)
+                      results->read(which, draft.field.labels.at(label).values.bytes);
+                    handles.push_back(held->add(draft, *results));
+                    stop_if_abandoned();
+                  }
+                  return handles;
+                });
   }
 
   // Either way they are let go of on the call's thread, since that may take time.
   void end(bool publishes) {
-    if (!held_) return;
+    if (!held_ && !publishes) return;
+    held();
     run(Effect::kWrites, [publishes, held = std::move(held_)]() mutable {
       const std::shared_ptr<Held> ending = std::move(held);
       if (publishes) ending->arrays.publish();
@@ -140,6 +144,11 @@ class Unpublished {
       return arrays.add(draft.name, draft.field, make);
     }
   };
+
+  const std::shared_ptr<Held>& held() const {
+    if (!held_) throw Error("the step has saved nothing, as one of its saves failed");
+    return held_;
+  }
 
   std::shared_ptr<Held> held_ = std::make_shared<Held>();
 };

@@ -13,6 +13,7 @@ from tarn._array import Array, create, open
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._lazy import LazyArray
 from tarn._programs import prefix
+from tarn._steps import step
 
 if TYPE_CHECKING:
     from tarn._datasets import load, open_dataarray, open_dataset, save
@@ -51,6 +52,7 @@ __all__ = [
     "save",
     "scheduler",
     "settle",
+    "step",
 ]
 
 

@@ -11,11 +11,13 @@ from tarn import _native
 from tarn._attributes import native_attributes, native_numbers
 from tarn._chunking import wrap_chunk
 from tarn._foreign_code import wrap_foreign_calls
+from tarn._growing import append_to
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._near_times import wrap_alignment
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
+from tarn._steps import is_in_step, publishing
 from tarn._time_variables import (
     check_exact,
     checked,
@@ -82,13 +84,15 @@ def load(data: Labelled) -> Labelled:
     return data.compute()
 
 
-def save(data: Labelled, name: str, mode: Literal["w-", "w"] = "w-") -> Labelled:
+def save(
+    data: Labelled, name: str, mode: Literal["w-", "w"] = "w-", append_dim: Hashable | None = None
+) -> Labelled:
     """Computes a DataArray into a new array, with its coordinates and attributes, and opens that.
 
     A Dataset's variables are computed together, and saved under the prefix `name`. Others see all
     that is saved or nothing. Raises Error if a name is taken, unless `mode` is "w". The new array
     then replaces the old one, which `data` may read. Raises Conflict if that grows or loses its
-    name meanwhile.
+    name meanwhile. With `append_dim`, it adds to the end of the array, or makes one that can grow.
     """
     if mode not in ("w-", "w"):
         raise ValueError(
@@ -96,37 +100,57 @@ def save(data: Labelled, name: str, mode: Literal["w-", "w"] = "w-") -> Labelled
         )
     if isinstance(data, xr.DataArray):
         key: Hashable = name.rpartition("/")[2]
-        return _save([_new_array(data.to_dataset(name=key), key, name)], mode, lambda all: all[key])
+        members = {name: (data.to_dataset(name=key), key)}
+        return _save(members, mode, append_dim, lambda all: all[key])
     folder = name.removesuffix("/") + "/"
     if mode == "w" and _native.exists(name):
         raise ValueError(
             f"{name!r} is an array, and a Dataset would go under {folder!r} and leave it as it is. "
             f"Save one of its variables, or give the prefix that the array is under"
         )
-    arrays = [_new_array(part, key, f"{folder}{key}") for key, part in _members_of(data).items()]
-    return _save(arrays, mode, lambda all: all)
+    members = {f"{folder}{key}": (part, key) for key, part in _members_of(data).items()}
+    return _save(members, mode, append_dim, lambda all: all)
 
 
 def _save(
-    arrays: list[tuple[Any, ...]], mode: str, wanted: Callable[[xr.Dataset], Labelled]
+    members: dict[str, tuple[xr.Dataset, Hashable]],
+    mode: str,
+    append_dim: Hashable | None,
+    wanted: Callable[[xr.Dataset], Labelled],
 ) -> Labelled:
     """Opens them before they are published, so that nothing can fail afterwards."""
-    for name, *_ in arrays:
+
+    def opened(arrays: list[tarn.Array]) -> Labelled:
+        try:
+            return wanted(_dataset_of(arrays))
+        except (OverflowError, ValueError):  # xarray can't decode such units as "months since".
+            return wanted(_dataset_of(arrays, decode_times=False))
+
+    if append_dim is not None:
+        if len(members) > 1 or is_in_step():
+            raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")
+        ((name, (dataset, key)),) = members.items()
+        if mode != "w" and _native.exists(name):
+            return opened([append_to(tarn.open(name), dataset, key, append_dim)])
+        members = {name: (_ready_to_grow(dataset, key, append_dim), key)}
+    arrays = [_new_array(dataset, key, name) for name, (dataset, key) in members.items()]
+    for name in members:
         if mode != "w" and _native.exists(name):
             raise tarn.Error(
                 f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
             )
-    made = _native.Unpublished()
-    try:
-        members = add_computed(made, arrays, mode == "w")
-        try:
-            opened = wanted(_dataset_of(members))
-        except (OverflowError, ValueError):  # xarray can't decode such units as "months since".
-            opened = wanted(_dataset_of(members, decode_times=False))
-        made.publish()
-    finally:
-        made.discard()
-    return opened
+    with publishing() as made:
+        return opened(add_computed(made, arrays, mode == "w", append_dim is not None))
+
+
+def _ready_to_grow(dataset: xr.Dataset, key: Hashable, dim: Hashable) -> xr.Dataset:
+    if dataset[key].dims[:1] != (dim,) or dataset[key].ndim > 4:
+        raise ValueError(f"an array that grows has up to four axes, and {dim!r} must be the first")
+    ready = dataset.copy(deep=False) if is_dasks(dataset[key].data) else dataset.compute()
+    for variable in ready.variables.values():
+        if dim in variable.dims and holds_times(variable) and variable.dtype.kind != "m":
+            variable.encoding.setdefault("units", "seconds since 1970-01-01")  # For any to come.
+    return ready
 
 
 def _members_of(whole: xr.Dataset) -> dict[Hashable, xr.Dataset]:

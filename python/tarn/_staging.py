@@ -22,7 +22,10 @@ def stacked(shape: Sequence[int]) -> tuple[int, ...]:
 
 
 def add_computed(
-    made: _native.Unpublished, arrays: Sequence[tuple[Any, ...]], replaces: bool = False
+    made: _native.Unpublished,
+    arrays: Sequence[tuple[Any, ...]],
+    replaces: bool = False,
+    grows: bool = False,
 ) -> list[Array]:
     """Each is as `_native.NewArray`, but its values are a LazyArray or one of Dask's arrays."""
     check_lent_copies()
@@ -38,11 +41,15 @@ def add_computed(
             inputs += [one for _, _, one, _ in labels.values() if isinstance(one, LazyArray)]
         made.replace([name for name, *_ in arrays], [one.expression for one in inputs])
     filled = {
-        name: Array(made.reserve(name, stored_type(values.dtype), stacked(values.shape)))
-        for name, values in chunked.items()
+        name: Array(made.reserve(name, stored_type(values.dtype), stacked(values.shape), grows))
+        for name, values, *_ in arrays
+        if grows or name in chunked
     }
     if chunked:
-        filling.fill(list(filled.values()))
+        filling.fill([filled[name] for name in chunked])
+    for name, values, *_ in arrays:
+        if grows and name not in chunked:
+            filled[name][...] = values.read()
     native = []
     for name, values, shape, dims, attributes, labels, file_attributes in arrays:
         stored = lazy(filled[name]) if name in filled else values.reshape(stacked(values.shape))

@@ -176,6 +176,14 @@ Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays) {
   return std::make_shared<store::Unchanged>(now.claim(std::move(all)));
 }
 
+Unwritten both(const Unwritten& earlier, const Unwritten& later) {
+  if (!earlier || !later) return earlier ? earlier : later;
+  const auto all = std::make_shared<store::Unchanged>(*earlier);
+  all->since.insert(later->since.begin(), later->since.end());
+  all->blocks.insert(later->blocks.begin(), later->blocks.end());
+  return all;
+}
+
 void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
              const std::vector<Record>& replaced, const Unwritten& inputs) {
   constexpr std::string_view kWhat = "naming a new array";

@@ -19,7 +19,7 @@ void NewArrays::replace(const std::vector<std::string>& names,
     if (const dynamic::Array array(seen->handle, old->type); is_input(array))
       inputs.push_back(array.slot());
   }
-  inputs_ = library::unwritten_from_now(inputs);
+  inputs_ = library::both(inputs_, library::unwritten_from_now(inputs));
 }
 
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
