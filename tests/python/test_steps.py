@@ -78,7 +78,7 @@ def test_appends(calendar: str, chunks: Any) -> None:
     for part in given[:2], given[2:3], given[3:]:
         saved = tarn.save(part, name, append_dim="time")
     assert saved.equals(whole) and tarn.open_dataarray(name).equals(whole)
-    with pytest.raises(tarn.Error, match="after|increase|follow"):
+    with pytest.raises(tarn.Error, match="out of order"):
         tarn.save(given[3:], name, append_dim="time")
     with pytest.raises(ValueError, match="first"):
         tarn.save(given, new_name(), append_dim="x")
