@@ -13,9 +13,11 @@ def _in_stored_units(variable: xr.Variable, attributes: Any, name: str) -> Any:
     if variable.dtype.kind in "mM":
         return as_stored(variable.values, attributes, name)
     if variable.dtype == object and " since " in str(attributes.get("units")):
+        import cftime
+
         calendar = attributes.get("calendar", "standard")
         own = variable.values.flat[0].calendar
-        if own != xr.coding.times.cftime.datetime(1, 1, 1, calendar=calendar).calendar:
+        if own != cftime.datetime(1, 1, 1, calendar=calendar).calendar:
             raise ValueError(f"{name!r} has the calendar {calendar}, and its new times have {own}")
         return xr.coding.times.encode_cf_datetime(variable.values, attributes["units"], own)[0]
     return xr.DataArray(variable)
