@@ -113,6 +113,13 @@ const std::vector<Address>& Lock::freed() const { return *tracker.freed; }
 
 std::set<Address>& Lock::held() const { return *tracker.held; }
 
+bool is_for_own_code(const void* caller) {
+  const auto is_own = [](Address code) { return find_range(tracker.own_modules, code) != nullptr; };
+  return tracker.string_code != nullptr &&
+         (is_own(address_of(caller)) ||
+          is_own(tracker.string_code->find_client(address_of(caller))));
+}
+
 bool is_tracked(Address address) {
   return Arena::may_hold(address) && tracker.arena != nullptr && tracker.arena->holds(address);
 }
@@ -126,11 +133,14 @@ std::size_t size_of(const void* block) {
 }
 
 // Tracked blocks are left out, as only a serial loop has them, and it suspends nothing.
-void Tally::add(void* block) {
-  if (is_counting) bytes += malloc_usable_size(block);
+void Tally::add(void* block, const void* caller) {
+  if (!is_counting) return;
+  bytes += malloc_usable_size(block);
+  if (watcher != nullptr) watcher->note_allocated(block, caller);
 }
 
 void Tally::remove(void* block) {
+  forget(block);
   if (is_counting && bytes > 0) bytes -= std::min(bytes, malloc_usable_size(block));
 }
 
@@ -154,7 +164,7 @@ void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
   } else if (posix_memalign(&block, alignment, size) != 0) {
     return nullptr;
   }
-  tally.add(block);
+  tally.add(block, caller);
   return block;
 }
 

@@ -62,4 +62,8 @@ bool is_tracked(Address address);
 // How much of a tracked block may be read.
 std::size_t size_of(const void* block);
 
+// Whether the running allocation, which returns to `caller`, is made by the program's own code or
+// for one of its strings.
+bool is_for_own_code(const void* caller);
+
 }  // namespace tarn::globals::heap

@@ -33,7 +33,8 @@ bool is_tracked(const void* block) { return heap::is_tracked(tarn::globals::addr
 
 void* allocate(std::size_t size, std::size_t alignment, const void* caller) {
   ++heap::allocations;
-  return heap::allocate(size, alignment, is_tracking() ? caller : nullptr);
+  return heap::allocate(size, alignment,
+                        is_tracking() || heap::phase() == heap::Phase::kOff ? caller : nullptr);
 }
 
 void* reallocate(void* block, std::size_t size, const void* caller) {
@@ -65,7 +66,7 @@ void* __wrap_calloc(std::size_t count, std::size_t size) {
   if (!is_tracking() || __builtin_mul_overflow(count, size, &bytes)) {
     ++heap::allocations;
     void* block = std::calloc(count, size);
-    heap::tally.add(block);
+    heap::tally.add(block, __builtin_return_address(0));
     return block;
   }
   void* block = allocate(bytes, 1, __builtin_return_address(0));
@@ -87,7 +88,7 @@ void* __wrap_realloc(void* block, std::size_t size) {
   ++heap::allocations;
   heap::tally.remove(block);
   void* moved = std::realloc(block, size);
-  heap::tally.add(moved);
+  heap::tally.add(moved, __builtin_return_address(0));
   return moved;
 }
 
@@ -99,11 +100,13 @@ void __wrap_free(void* block) { heap::release(block); }
 void free(void* block) noexcept {
   static void (*found)(void*) = nullptr;
   if (block == nullptr) return;
+  heap::tally.forget(block);
   is_tracked(block) ? heap::release(block) : next(found, "free")(block);
 }
 
 void* realloc(void* block, std::size_t size) noexcept {
   static void* (*found)(void*, std::size_t) = nullptr;
+  heap::tally.forget(block);
   return is_tracked(block) ? reallocate(block, size, nullptr) : next(found, "realloc")(block, size);
 }
 #endif

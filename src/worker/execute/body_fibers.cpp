@@ -166,7 +166,10 @@ void BodyFibers::run_rows() {
   }
 }
 
-void BodyFibers::run_records() { RecordRunner::drive(thread_.records()); }
+void BodyFibers::run_records() {
+  thread_.records().begin_fiber();
+  RecordRunner::drive(thread_.records());
+}
 
 void BodyFibers::run_call() { thread_.served_calls().run(*state_.batch, state_.position); }
 
@@ -218,6 +221,11 @@ void BodyFibers::end_iteration() {
     thread_.writes().pass_on(launch_.pieces()->layout().position_of(context.index));
   }
   if (state_.kind == Kind::kIteration) fibers_.finish();
+}
+
+bool BodyFibers::has_exception() const {
+  const auto& exceptions = *static_cast<const ExceptionState*>(exceptions_);
+  return exceptions.caught != nullptr || exceptions.uncaught > 0;
 }
 
 void BodyFibers::detach_iteration() {

@@ -93,6 +93,7 @@ class BodyFibers {
   // `more` is what the runtime will hold for it meanwhile.
   bool may_suspend(std::size_t more = 0);
   const void* suspend(Parked& into, std::size_t more = 0);
+  bool has_exception() const;  // That is being thrown or handled.
   // Leaves the rest of the row or list to another fiber.
   void detach_iteration();
   void end_iteration();

@@ -42,6 +42,11 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
           : CallPlace::kAsUsual;
 
   const InRuntime in_runtime;
+  if (is_carried_ = place == CallPlace::kCarried; is_carried_) {
+    thread_.records().give_carried_result(result_);
+    arguments_.resize(size);
+    return arguments_.data();
+  }
   Site& site = site_of(kernel, anchor.source, size);
   if (!thread_.ambient().may_move() || !fibers.may_suspend(size)) {
     count(site, {placement::Choice::Kind::kHere});
@@ -130,6 +135,7 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
 }
 
 const std::byte* Calls::ship_call() {
+  if (std::exchange(is_carried_, false)) return result_.data();
   if (shipping_ == nullptr) return call_at_block();
   Batch& batch = *shipping_;
   std::optional<InRuntime> in_runtime(std::in_place);
@@ -162,7 +168,12 @@ const std::byte* Calls::call_at_block() {
   const bool is_small = arguments_.size() <= kLargestCallInWindow;
   if (is_small)
     call = static_cast<std::byte*>(std::memcpy(alloca(arguments_.size()), call, arguments_.size()));
-  return call_here(*last_site_, call, is_small ? std::optional(block_) : std::nullopt);
+  const std::optional<RecordRunner::CallMark> mark = thread_.records().take_mark();
+  const std::byte* result =
+      call_here(*last_site_, call, is_small ? std::optional(block_) : std::nullopt);
+  if (mark && thread_.fibers().state().kind == FiberState::Kind::kRecords)
+    thread_.records().note_result(*mark, {result, result_size_});
+  return result;
 }
 
 const std::byte* Calls::call_here(const Site& site, const std::byte* call,
@@ -184,7 +195,11 @@ std::byte* Calls::result_space(std::size_t size) {
   const FiberState& fiber = thread_.fibers().state();
   if (fiber.kind == FiberState::Kind::kCall && fiber.depth == 1)
     return fiber.batch->begin_result(fiber.position, size);
-  result_.resize(std::max(result_.size(), size));
+  if (result_.size() < size) {
+    const InRuntime in_runtime;
+    result_.resize(size);
+  }
+  result_size_ = size;
   return result_.data();
 }
 

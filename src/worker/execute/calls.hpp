@@ -84,6 +84,8 @@ class Calls {
   workspace::BlockKey block_;  // about this block.
   std::vector<std::byte> arguments_;
   std::vector<std::byte> result_;
+  std::size_t result_size_ = 0;
+  bool is_carried_ = false;  // The record has brought the call's result.
   Batch* full_ = nullptr;
 };
 

@@ -262,6 +262,7 @@ void IterationWrites::make_room() {
 }
 
 void IterationWrites::release_own_writes() {
+  const InRuntime in_runtime;
   if (thread_.fibers().suspended() > 0 && fiber_.writes->bytes() > kMostPooledBytes)
     *fiber_.writes = {};
   fiber_.writes->clear();

@@ -14,10 +14,13 @@ constexpr std::size_t kLaneBatchCalls = 64;  // The lanes of the widest pack.
 std::byte* Lanes::space(const detail::LaneKernel& kernel) {
   thread_.fibers().check_may_wait();
   const auto found = std::ranges::find(batches_, &kernel, &Batch::kernel);
-  joining_ = found != batches_.end()
-                 ? &*found
-                 : &batches_.emplace_back(Batch{
-                       &kernel, std::vector<std::byte>(kLaneBatchCalls * kernel.argument_size)});
+  if (found != batches_.end()) {
+    joining_ = &*found;
+  } else {
+    const InRuntime in_runtime;
+    joining_ = &batches_.emplace_back(
+        Batch{&kernel, std::vector<std::byte>(kLaneBatchCalls * kernel.argument_size)});
+  }
   return joining_->arguments.data() + joining_->fibers.count() * kernel.argument_size;
 }
 
@@ -39,7 +42,10 @@ const std::byte* Lanes::join() {
 }
 
 const std::byte* Lanes::call_alone(const detail::LaneKernel& kernel, const std::byte* arguments) {
-  std::memcpy(lone_.space(kernel), arguments, kernel.argument_size);
+  {
+    const InRuntime in_runtime;
+    std::memcpy(lone_.space(kernel), arguments, kernel.argument_size);
+  }
   return lone_.run();
 }
 

@@ -3,6 +3,7 @@
 #include "worker/execute/frames.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/execute/value_space.hpp"
+#include "worker/statics.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -19,6 +20,13 @@ constexpr std::size_t kFewestJudged = 64;
 // Each move carries and repeats all earlier reads. Past this many, it is cheaper to wait for
 // values, unless their blocks must be read from a disk in order.
 constexpr std::uint32_t kMostCarriedInMemory = 3;
+// A call's result is carried as values, of which the first has its size in its tag's low bits.
+constexpr Word kResultSizeMask = 255;
+constexpr Word kCallSalt = 0x2545f491;
+
+std::uint32_t values_for(std::size_t result_bytes) {
+  return std::max<std::uint32_t>(1, (result_bytes + sizeof(Bits) - 1) / sizeof(Bits));
+}
 
 std::uint64_t wide_at(const Word* words) {
   std::uint64_t wide = 0;
@@ -46,8 +54,10 @@ void RecordRunner::prepare() {
   const Slot slots = launch_.message().slots;
   const layout::Layout& loop = launch_.pieces()->layout();
   targets_.resize(slots);
-  for (const workspace::ArraySpec& array : launch_.workspace().spec().arrays)
+  for (const workspace::ArraySpec& array : launch_.workspace().spec().arrays) {
     targets_[array.slot].is_logged = array.layout == loop.spec() && !loop.is_cyclic();
+    is_beyond_memory_ |= launch_.is_on_disk(array.slot);
+  }
   empty_tables_.assign(slots, launch_.blocks().empty_table());
   list_.allocations = &globals::heap::allocations;
   if (launch_.kernel().value_size > 0) {
@@ -256,18 +266,33 @@ bool RecordRunner::lacks(const View& view, BlockNumber block) {
 RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber block,
                                                  std::uint64_t place, const void* from) {
   const Slot slot = view.array->spec.slot;
+  const Word tag = tag_of(slot, block, place) * kCallSalt & ~kResultSizeMask;
+  if (list_.reads < (list_.words - 2) / 3) {
+    if ((running()[2 + 3 * list_.reads] & ~kResultSizeMask) == tag) return CallPlace::kCarried;
+    stay();
+  }
   const bool is_first = list_.reads != kStaying;
   const bool is_awaited =
       listing_.type.kind == RecordType::Kind::kCall && slot == listing_.type.slot;
+  const bool has_come =
+      is_awaited && listing_.purpose == Purpose::kQueued && block == listing_.block;
+  // Beyond memory, every call goes to its block as a record.
+  const bool is_later = is_beyond_memory_ && !has_come && thread_.scout().may_ship_calls() &&
+                        (listing_.purpose == Purpose::kQueued ||
+                         (listing_.purpose == Purpose::kScout && !is_awaited));
   const bool ships =
-      listing_.purpose == Purpose::kProbe
+      is_later ? is_first && view.find(block) == nullptr && lacks(view, block)
+      : listing_.purpose == Purpose::kProbe
           ? thread_.scout().may_ship_calls()
           : listing_.purpose == Purpose::kScout && is_awaited && thread_.scout().ships_next_call();
   if (is_first && ships && !is_own_block(slot, block) && may_leave(from))
     leave_for(RecordType::Kind::kCall, slot, block, place);
+  mark_.reset();
+  if (is_beyond_memory_ && list_.reads != kStaying && context.written == 0)
+    mark_ = {list_.reads, tag};
   stay();
-  if (!is_first || !is_awaited || listing_.purpose != Purpose::kQueued || block != listing_.block)
-    return CallPlace::kAsUsual;
+  if (is_first && is_later && view.find(block) != nullptr) return CallPlace::kAtItsBlock;
+  if (!is_first || !has_come) return CallPlace::kAsUsual;
   if (listing_.contents.empty()) return CallPlace::kFetching;
   if (view.find(block) == nullptr) {
     const InRuntime in_runtime;
@@ -276,9 +301,46 @@ RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber b
   return CallPlace::kAtItsBlock;
 }
 
+void RecordRunner::give_carried_result(std::vector<std::byte>& result) {
+  const Word* entry = running() + 2 + 3 * list_.reads;
+  const std::uint32_t count = values_for(entry[0] & kResultSizeMask);
+  result.resize(std::max(result.size(), count * sizeof(Bits)));
+  for (std::uint32_t k = 0; k < count; ++k)
+    std::memcpy(&result[k * sizeof(Bits)], entry + 3 * k + 1, sizeof(Bits));
+  list_.reads += count;
+  if (list_.reads == (list_.words - 2) / 3 && !logs_) context.tables = tables_;
+}
+
+// The call will not be made again, so it must have done nothing but give its result.
+void RecordRunner::note_result(CallMark mark, Bytes result) {
+  const std::uint32_t count = values_for(result.size());
+  if (context.written != 0 || errno != 0 || result.size() > kResultSizeMask ||
+      mark.reads + count > exchange::kMostCarried)
+    return;
+  list_.reads = mark.reads;
+  if (!logs_) return;
+  context.tables = list_.tables;
+  for (std::size_t at = 0; at < count * sizeof(Bits); at += sizeof(Bits)) {
+    Word* entry = logged_.data() + 3 * list_.reads++;
+    std::fill_n(entry, 3, 0);
+    if (at == 0) entry[0] = mark.tag | static_cast<Word>(result.size());
+    std::copy_n(result.data() + at, std::min(sizeof(Bits), result.size() - at),
+                reinterpret_cast<std::byte*>(entry + 1));
+  }
+}
+
 bool RecordRunner::may_leave(const void* from) {
-  return globals::heap::allocations == list_.allocations_before &&
-         (from == bare_[0] || from == bare_[1] || is_bare(from)) && ambient_.may_move();
+  const bool is_plain = globals::heap::allocations == list_.allocations_before &&
+                        (from == bare_[0] || from == bare_[1] || is_bare(from));
+  return (is_plain || (is_beyond_memory_ && holds_only_own_memory())) && ambient_.may_move();
+}
+
+// A write to a static is looked for first, as that may now point to the memory.
+bool RecordRunner::holds_only_own_memory() {
+  if (thread_.fibers().has_exception() || !owned_.are_all()) return false;
+  const InRuntime in_runtime;
+  statics::check_for_writes(launch_);
+  return !launch_.is_over() && !ambient::Descriptors::of_this_thread().has_any_open();
 }
 
 // The frame must be the kernel's own, with the whole body inlined.
@@ -319,12 +381,14 @@ void RecordRunner::leave_for(RecordType::Kind kind, Slot slot, BlockNumber block
     }
     ++shipped_;
   } else {
+    const InRuntime in_runtime;
     if (listing_.purpose == Purpose::kProbe) {
       thread_.scout().note_probed(wide_at(record), type.block(static_cast<std::uint32_t>(block)));
     } else {
       missed_.insert(missed_.end(), record, list_.next);
     }
   }
+  owned_.free_all();
   thread_.writes().drop_all();
   leave();
 }

@@ -4,6 +4,10 @@
 // is. That is safe only while it has done nothing that must be undone. Its record carries the
 // values that it has read, which are seen by *logging*: running it with empty tables of blocks, so
 // that every read comes here. One that misses without logging is first run again with it.
+//
+// Beyond memory, an iteration that waited instead would cost a block from the disk. So there one
+// is also abandoned if it has destructors or has allocated, and the results of its calls are
+// carried as its values are.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +15,7 @@
 #include "process_state/ambient/ambient.hpp"
 #include "process_state/globals/allocate.hpp"
 #include "tarn/detail/records.hpp"
+#include "worker/execute/owned_blocks.hpp"
 #include "worker/execute/record_outbox.hpp"
 
 namespace tarn::worker {
@@ -36,7 +41,12 @@ class RecordRunner {
     std::size_t own = 0;   // How many started on this worker.
   };
   // How a call is made.
-  enum class CallPlace : std::uint8_t { kAsUsual, kAtItsBlock, kFetching };
+  enum class CallPlace : std::uint8_t { kAsUsual, kAtItsBlock, kFetching, kCarried };
+  // What the running iteration had logged when it began a call at its block.
+  struct CallMark {
+    std::uint32_t reads = 0;
+    exchange::Word tag = 0;
+  };
 
   explicit RecordRunner(ThreadScheduler& thread);
 
@@ -69,6 +79,9 @@ class RecordRunner {
 
   // On a fiber.
 
+  void begin_fiber() {
+    if (is_beyond_memory_) owned_.watch();
+  }
   static void drive(RecordRunner& self);
   // The commonest case of serve(), for any fiber: a scouted iteration's first read, from the same
   // place as the last. Having no call to return from, it is about half as dear.
@@ -88,6 +101,11 @@ class RecordRunner {
   bool serve(const View& view, BlockNumber block, std::uint64_t place, const void* from,
              Bits& value);
   CallPlace place_call(const View& view, BlockNumber block, std::uint64_t place, const void* from);
+  // After kCarried: the call's packed result.
+  void give_carried_result(std::vector<std::byte>& result);
+  // After kAtItsBlock: if there is a mark, the iteration may move on once the call has ended.
+  std::optional<CallMark> take_mark() { return std::exchange(mark_, {}); }
+  void note_result(CallMark mark, Bytes result);
   // What a read that had to wait gave.
   void note_read(Slot slot, BlockNumber block, std::uint64_t place, Bits value);
   // How many of the next `count` iterations started on this worker, as far as the report goes.
@@ -127,6 +145,7 @@ class RecordRunner {
   }
   bool lacks(const View& view, BlockNumber block);
   bool may_leave(const void* from);
+  bool holds_only_own_memory();
   bool is_bare(const void* from);
   void stay();
   void leave_for(exchange::RecordType::Kind kind, Slot slot, BlockNumber block,
@@ -142,6 +161,7 @@ class RecordRunner {
   std::vector<const std::uintptr_t*> empty_tables_;
   std::uint32_t hint_mask_ = 0;  // All the spare bits.
   int hint_drop_ = 0;
+  bool is_beyond_memory_ = false;  // Some array is on disk.
 
   Listing listing_;
   detail::RecordList list_;
@@ -166,8 +186,10 @@ class RecordRunner {
   // The running iteration's values beyond those that it carried.
   std::array<exchange::Word, 3 * exchange::kMostCarried> logged_{};
   const std::uintptr_t* const* tables_ = nullptr;  // The thread's real ones.
-  std::array<void*, 5> exit_{};                    // For __builtin_setjmp.
-  std::array<const void*, 2> bare_{};              // The latest that were found to be.
+  std::optional<CallMark> mark_;
+  OwnedBlocks owned_{list_, kStaying};
+  std::array<void*, 5> exit_{};        // For __builtin_setjmp.
+  std::array<const void*, 2> bare_{};  // The latest that were found to be.
   absl::flat_hash_map<const void*, bool> examined_;
 };
 

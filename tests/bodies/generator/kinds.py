@@ -136,6 +136,15 @@ def beyond_memory(case: Case) -> None:
     loops.loop(case, style, LONG)
 
 
+@kind(2)
+def held_beyond_memory(case: Case) -> None:
+    """Beyond memory, an iteration moves even if it has destructors, memory or calls behind it."""
+    held = case.dice.choice([control.allocation, case.dice.weighted(UNWINDING), stages.call])
+    style = Style(FAR, {**UNWINDING, stages.call: 3, stages.write: 2}, tables={10_000_000: 1})
+    style = replace(having(style, held, access.lookup), length=(0, 1))
+    loops.loop(case, style, MEDIUM)
+
+
 @kind()
 def lanes(case: Case) -> None:
     style = case.dice.choice([DENSE, also(WRITES, {access.on: 2, numerics.lanes: 2})])
