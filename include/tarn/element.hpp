@@ -187,6 +187,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] void add(T increment) const {
+    if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
     if (is_in(Version::kStaged)) return stage(detail::staged::Kind::kAdd, increment);
     if (may_log_increment()) [[likely]] {
       log(detail::Write::Kind::kIncrement, increment);
@@ -196,6 +197,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] void add_wide(double increment) const {
+    if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
     if (is_in(Version::kStaged)) return stage(detail::staged::Kind::kAddWide, increment);
     if (may_log_increment()) [[likely]] {
       log(detail::Write::Kind::kWideIncrement, increment);
@@ -229,7 +231,7 @@ class Element : detail::mixed_math::Operand {
                   "an integer element can't take a floating-point increment, as the sum would "
                   "depend on the order. Convert the increment, or write a(i) = a(i) + x");
     if constexpr (std::is_floating_point_v<T> && !std::is_same_v<Number, T>) {
-      if (is_in(Version::kStaged) || detail::context.in_body) {
+      if (is_in(Version::kDense) || is_in(Version::kStaged) || detail::context.in_body) {
         auto part = static_cast<double>(number);
         add_wide(part);
         if constexpr (!std::is_same_v<Number, double>) {

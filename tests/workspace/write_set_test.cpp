@@ -9,6 +9,7 @@
 
 #include "caller/loops/sums.hpp"
 #include "worker/workspace/outbox.hpp"
+#include "worker/workspace/own_terms.hpp"
 
 namespace tarn::workspace {
 namespace {
@@ -136,6 +137,58 @@ TEST(Increments, CanStandForAnySumThatWasRoundedInTurn) {
         EXPECT_EQ(add_terms(kType, to_bits(before), list.terms), after);
       }
     }
+  }
+}
+
+// A term that nearly ties in a float's rounding, or any other.
+Bits own_term(std::mt19937_64& random, int round) {
+  if (round % 4 != 1) return random() % 50 == 0 ? ~Bits{0} : random_term(random, round);
+  return to_bits((random() % 2 == 0 ? 0x1p-24 : -0x1p-25) *
+                 (1 + 0x1p-50 * (random() % 3) - 0x1p-50));
+}
+
+TEST(WriteSet, AddsOwnTermsAsItDoesListedOnes) {
+  for (int round = 0; round < 600; ++round) {
+    std::mt19937_64 random(round);
+    const ElementType type = std::array{ElementType::float64, ElementType::float32,
+                                        ElementType::int16, ElementType::uint64}
+                                 .at(random() % 4);
+    const OpenArray array = one_block(type);
+    const MutableBuffer values(array.shape.bytes());
+    for (std::uint32_t offset = 0; offset < kElements; ++offset) {
+      const double value = round % 4 == 1 ? 1 + 0x1p-23 * (offset % 3)
+                                          : detail::from_bits<double>(random_term(random, round));
+      array.store(
+          values.data(), offset,
+          type == ElementType::float32 ? to_bits(static_cast<float>(value)) : to_bits(value));
+    }
+    const Buffer old = values.freeze();
+
+    WriteSet listed(array, 0, pager()), dense(array, 0, pager());
+    {
+      const DenseWrites terms = *dense.own_terms()->open();
+      const std::uint64_t rarity = std::array{1, 2, 40}.at(random() % 3);
+      const bool has_others = random() % 2 == 0, has_assignments = random() % 3 == 0;
+      for (std::uint32_t offset = 0; offset < kElements; ++offset) {
+        const Bits term = own_term(random, round);
+        const Bits other = term_of(type_of_terms(type), own_term(random, round));
+        for (WriteSet* writes : {&listed, &dense}) {
+          if (has_others && offset % 37 == 0) writes->add({}, {{offset}, {other}});
+          if (has_assignments && offset % 74 == 0) writes->add({{offset}, {offset}, {5}}, {});
+        }
+        if (random() % rarity != 0) continue;
+        listed.add({}, {{offset}, {term_of(type_of_terms(type), term)}});
+        std::memcpy(terms.values() + offset * sizeof term, &term, sizeof term);
+        terms.marks()[offset] = detail::Mark::kWritten;
+      }
+    }
+    const auto contents = [&](WriteSet& writes) {
+      const Edit edit = resolved(array, writes, old);
+      const Buffer block =
+          edit.whole.empty() ? with_overlay(array, old, edit.overlay) : *edit.whole.hold();
+      return std::vector(block.data(), block.data() + block.size());
+    };
+    ASSERT_EQ(contents(dense), contents(listed)) << round;
   }
 }
 

@@ -60,6 +60,9 @@ struct Target {
   std::uintptr_t values = 0;
   std::uintptr_t marks = 0;
   bool is_logged = false;  // It has no such place, and goes to the WriteLog.
+  // Where a dense row puts an iteration's one increment of it, in eight bytes.
+  std::uintptr_t terms = 0;
+  std::uintptr_t term_marks = 0;
 };
 
 // A page that can't be read. The compiler drops a load that nothing depends on, and any other load

@@ -37,12 +37,13 @@ struct Span {
 // The compiler passes on what is stored here, and then drops the stores.
 struct Iteration {
   struct Forgotten {};
-  constexpr Iteration() : at(), written(), stage(), is_first(), clouded() {}
+  constexpr Iteration() : at(), written(), added(), stage(), is_first(), clouded() {}
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): it tells the compiler just that.
   explicit Iteration(Forgotten /*unused*/) {}
 
   Word at;       // Along the row.
   Word written;  // As Context::written.
+  Word added;    // Likewise, for increments alone.
   Stage stage;
   enum class First : bool {} is_first;  // To get as far as this, in its row.
   Word clouded;  // Known to be 0, until there is a call that the compiler can't see into.
@@ -54,6 +55,8 @@ struct Iteration {
 // Iterations before `at` have ended. If there is a slot, that array's reads at some distance along
 // the row don't lie in one block. Like leave_window(), it must not be noexcept.
 [[noreturn, gnu::cold]] void leave_row(Index at, Slot slot, Index distance);
+// The same, for want of a place for the iteration's increment of its own element.
+[[noreturn, gnu::cold]] void leave_row_for_terms(Index at, Slot slot);
 // Has the worker look at the calling function. It uses none that has destructors or handlers.
 void examine();
 
@@ -111,13 +114,16 @@ template <class T>
   return static_cast<T>(cell->value);
 }
 
+[[gnu::always_inline]] inline bool is_own(const Point4& index) {
+  return index[0] == value(span.i) && index[1] == value(span.j) && index[2] == value(span.k) &&
+         index[3] == value(iteration.at);
+}
+
 template <class T>
 [[gnu::always_inline]] inline void assign(const RowOfArray& array, const Point4& index,
                                           T assigned) {
   const Index at = value(iteration.at);
-  if (index[0] != value(span.i) || index[1] != value(span.j) || index[2] != value(span.k) ||
-      index[3] != at)
-    leave(at);
+  if (!is_own(index) || (value(iteration.added) & bit_of(array.slot)) != 0) leave(at);
   const Target& target = context.targets[array.slot];
   if (target.values == 0) leave(at);
   using Written = Cell<T, Stage::kHasWritten>;
@@ -126,6 +132,28 @@ template <class T>
   cell->value = static_cast<typename Written::Value>(assigned);
   reinterpret_cast<Mark*>(target.marks + array.place)[at] = Mark::kWritten;
   iteration.written = Word{value(iteration.written) | bit_of(array.slot)};
+  iteration.stage = Stage::kHasWritten;
+}
+
+// The term is stored, and not added, so an iteration may run twice. If it leaves the row, the
+// worker takes its mark away again.
+template <class T>
+[[gnu::always_inline]] inline void add(const RowOfArray& array, const Point4& index, T increment) {
+  const Index at = value(iteration.at);
+  if (!is_own(index) || (value(iteration.written) & bit_of(array.slot)) != 0) leave(at);
+  const Target& target = context.targets[array.slot];
+  if (target.terms == 0) {
+    forget();
+    leave_row_for_terms(at, array.slot);
+  }
+  using Term = std::conditional_t<std::is_floating_point_v<T>, double, Bits>;
+  using Written = Cell<Term, Stage::kHasWritten>;
+  Written* const cell = reinterpret_cast<Written*>(target.terms + array.place * sizeof(Term)) + at;
+  if (static_cast<bool>(iteration.is_first)) prefetch_later_row(cell);
+  cell->value = static_cast<typename Written::Value>(static_cast<Term>(increment));
+  reinterpret_cast<Mark*>(target.term_marks + array.place)[at] = Mark::kWritten;
+  iteration.written = Word{value(iteration.written) | bit_of(array.slot)};
+  iteration.added = Word{value(iteration.added) | bit_of(array.slot)};
   iteration.stage = Stage::kHasWritten;
 }
 // NOLINTEND(performance-no-int-to-ptr)
@@ -154,7 +182,7 @@ template <int Rank, bool kIsFirst, class Result, class State>
   iteration.is_first = Iteration::First{kIsFirst};
   const Index at = value(row.first) + done;
   iteration.at = Word{at};
-  iteration.written = Word{};
+  iteration.written = iteration.added = Word{};
   iteration.stage = Stage::kBegun;
   const Point<Rank> index = narrow<Rank>({value(row.i), value(row.j), value(row.k), at});
   if constexpr (std::is_void_v<Result>) {

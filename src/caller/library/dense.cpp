@@ -11,6 +11,10 @@ constinit thread_local Iteration iteration;
 void leave_row(Index at, Slot slot, Index distance) {
   worker::ThreadScheduler::current().dense_rows().leave_row(at, slot, distance);
 }
+void leave_row_for_terms(Index at, Slot slot) {
+  worker::ThreadScheduler::current().dense_rows().leave_row_for_terms(at, slot);
+}
+
 void examine() {
   worker::ThreadScheduler::current().dense_rows().examine(__builtin_return_address(0));
 }

@@ -17,10 +17,30 @@ Status BlockTargets::open(Launch& launch, const workspace::OpenArray& array) {
   total_bytes += taken;
   if (array.layout.is_cyclic()) return {};
   const std::uint64_t shift = array.layout.shift_of(*block);
-  inlined[slot] = {
-      reinterpret_cast<std::uintptr_t>(dense[slot]->values()) - shift * array.element_size,
-      reinterpret_cast<std::uintptr_t>(dense[slot]->marks()) - shift};
+  inlined[slot].values =
+      reinterpret_cast<std::uintptr_t>(dense[slot]->values()) - shift * array.element_size;
+  inlined[slot].marks = reinterpret_cast<std::uintptr_t>(dense[slot]->marks()) - shift;
   return {};
+}
+
+Status BlockTargets::open_terms(Launch& launch, const workspace::OpenArray& array) {
+  const Slot slot = array.spec.slot;
+  Result<workspace::DenseWrites> space = launch.writes().own_terms({slot, *block});
+  if (!space.ok()) return space.status();
+  const std::size_t taken = array.shape.elements() * (sizeof(Bits) + sizeof(detail::Mark));
+  bytes += taken;
+  total_bytes += taken;
+  const std::uint64_t shift = array.layout.shift_of(*block);
+  inlined[slot].terms = reinterpret_cast<std::uintptr_t>(space->values()) - shift * sizeof(Bits);
+  inlined[slot].term_marks = reinterpret_cast<std::uintptr_t>(space->marks()) - shift;
+  terms.emplace_back(&array, std::move(*space));
+  return {};
+}
+
+void BlockTargets::drop_terms(const Point4& first, Index count) const {
+  for (const auto& [array, space] : terms)
+    std::fill_n(space.marks() + array->layout.place_of(first).offset, count,
+                detail::Mark::kUnwritten);
 }
 
 // A small loop is cut finely, in case its iterations are long. If they prove short, each piece

@@ -20,10 +20,15 @@ struct BlockTargets {
 
   // Makes sure of the space for an array that is laid out like the loop. It may wait for the disk.
   Status open(Launch& launch, const workspace::OpenArray& array);
+  // The same for their increments.
+  Status open_terms(Launch& launch, const workspace::OpenArray& array);
+  // Takes back those of `count` iterations along the row from `first`.
+  void drop_terms(const Point4& first, Index count) const;
 
   std::optional<BlockNumber> block;
   std::vector<detail::Target> inlined;
   std::vector<std::optional<workspace::DenseWrites>> dense;
+  std::vector<std::pair<const workspace::OpenArray*, workspace::DenseWrites>> terms;
   std::size_t bytes = 0;
   std::size_t& total_bytes;
 };

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/exact/modes.hpp"
 #include "tarn/detail/vectors.hpp"
+#include "worker/execute/body_fibers.hpp"
 #include "worker/execute/frames.hpp"
 
 namespace tarn::worker {
@@ -34,7 +36,7 @@ bool has_vectors() {
 
 }  // namespace
 
-DenseRows::DenseRows(const Launch& launch) : launch_(launch) {
+DenseRows::DenseRows(Launch& launch) : launch_(launch) {
   if (launch.kernel().run_dense_row == nullptr || launch.is_serial() || !has_vectors()) give_up();
 }
 
@@ -52,10 +54,20 @@ Index DenseRows::run(Cursor& cursor) {
   for (Index count = std::min(end - row.first, row.count);;) {
     const Index first = row.first;
     const Index margins = before_ + after_;
+    BlockTargets& targets = *cursor.piece()->targets;
+    if (!targets.terms.empty()) attempt_ = {&targets, context.index, count};
     const Index done = attempt(count, row.results) ? count : exit_.at - first;
+    if (std::exchange(attempt_.targets, nullptr) != nullptr && done < count) {
+      attempt_.first[kLast] += done;
+      targets.drop_terms(attempt_.first, 1);
+    }
     cursor.skip(done);
     if (done >= kWorthwhile) next_pause_ = 1, longest_pause_ = kFirstLongestPause;
     if (done == count) return row.first == end ? row.count : 0;
+    if (exit_.lacks_terms) {
+      if (open_terms(targets, exit_.slot)) return 0;
+      break;
+    }
     count = cut_for(exit_, first, count) - done;
     if (before_ + after_ > margins) return 0;
     if (count < kShortestRow) break;
@@ -63,6 +75,24 @@ Index DenseRows::run(Cursor& cursor) {
   }
   pause();
   return 0;
+}
+
+bool DenseRows::open_terms(BlockTargets& targets, Slot slot) {
+  const View* view = launch_.blocks().view(slot);
+  const layout::Layout& loop = launch_.pieces()->layout();
+  // A float's term is a double, and widening a tiny one could flush it to zero.
+  if (view == nullptr || view->array->spec.layout != loop.spec() || loop.is_cyclic() ||
+      !targets.block || !launch_.blocks().is_home_of({slot, *targets.block}) ||
+      exact::current_modes() != exact::Modes::kDefault)
+    return false;
+  const InRuntime in_runtime;
+  return targets.open_terms(launch_, *view->array).ok();
+}
+
+void DenseRows::give_up() {
+  pause_ = kForEver;
+  if (const BlockTargets* targets = std::exchange(attempt_.targets, nullptr))
+    targets->drop_terms(attempt_.first, attempt_.count);
 }
 
 void DenseRows::choose_version() {
@@ -106,6 +136,11 @@ Index DenseRows::cut_for(const Exit& exit, Index first, Index count) {
 
 void DenseRows::leave_row(Index at, Slot slot, Index distance) {
   exit_ = {at, slot, distance};
+  __builtin_longjmp(jump_.data(), 1);
+}
+
+void DenseRows::leave_row_for_terms(Index at, Slot slot) {
+  exit_ = {.at = at, .slot = slot, .lacks_terms = true};
   __builtin_longjmp(jump_.data(), 1);
 }
 

@@ -13,7 +13,7 @@ class DenseRows {
  public:
   using RunRow = decltype(detail::Kernel::run_dense_row);
 
-  explicit DenseRows(const Launch& launch);
+  explicit DenseRows(Launch& launch);
 
   // Whether the next `count` iterations go to the general version without more ado.
   bool skips(Index count) const { return count < kShortestRow || count <= pause_; }
@@ -23,10 +23,11 @@ class DenseRows {
   // next iterations the general version must run.
   Index run(Cursor& cursor);
   // For a body that has failed. The general version then meets the failure, at its true index.
-  void give_up() { pause_ = kForEver; }
+  void give_up();
 
   // As their namesakes in detail::dense.
   [[noreturn]] void leave_row(Index at, Slot slot, Index distance);
+  [[noreturn]] void leave_row_for_terms(Index at, Slot slot);
   void examine(const void* return_address);
 
  private:
@@ -38,17 +39,26 @@ class DenseRows {
     Index at = 0;
     Slot slot = detail::kNoSlot;
     Index distance = 0;
+    bool lacks_terms = false;
+  };
+  // The iterations that are running.
+  struct Attempt {
+    const BlockTargets* targets = nullptr;
+    Point4 first{};
+    Index count = 0;
   };
 
   void choose_version();
   bool attempt(Index count, std::byte* results);
+  bool open_terms(BlockTargets& targets, Slot slot);
   void pause();
   Index cut_for(const Exit& exit, Index first, Index count);
 
-  const Launch& launch_;
+  Launch& launch_;
   std::array<void*, 5> jump_{};  // For __builtin_setjmp.
   RunRow run_row_ = nullptr;
   bool examined_ = false;
+  Attempt attempt_;
   Exit exit_;
   Index pause_ = 0;  // Iterations until the next try.
   Index next_pause_ = 1;

@@ -42,12 +42,14 @@ void LaunchWrites::expect(const SavePlan& plan) {
   save_ = {plan.transaction, host.self.node, plan.ends_step, &host.habits[&launch_.kernel()]};
 }
 
-Result<std::shared_ptr<workspace::Draft>> LaunchWrites::draft(const BlockKey& key) {
+void LaunchWrites::note_written(const BlockKey& key) {
   written_slots_ |= mark_of(key.first);
-  {
-    const std::lock_guard lock(mutex_);
-    assigned_.insert(key);
-  }
+  const std::lock_guard lock(mutex_);
+  assigned_.insert(key);
+}
+
+Result<std::shared_ptr<workspace::Draft>> LaunchWrites::draft(const BlockKey& key) {
+  note_written(key);
   return launch_.workspace().draft(key, launch_.message().turn, save_);
 }
 
@@ -60,6 +62,12 @@ Result<workspace::BlockMemory> LaunchWrites::whole_writes(const BlockKey& key) {
   const auto found = draft(key);
   return launch_.or_give_up<workspace::BlockMemory>(found.ok() ? (*found)->open_whole()
                                                                : found.status());
+}
+
+Result<workspace::DenseWrites> LaunchWrites::own_terms(const BlockKey& key) {
+  note_written(key);
+  const auto found = launch_.workspace().own_terms(key, launch_.message().turn, save_);
+  return launch_.or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());
 }
 
 Status LaunchWrites::keep(workspace::BlockWrites writes) {

@@ -29,6 +29,8 @@ class LaunchWrites {
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
   // The same without marks, for a launch that writes every element of the block, or fails.
   Result<workspace::BlockMemory> whole_writes(const workspace::BlockKey& key);
+  // Like dense_writes(), for the terms that iterations add to their own elements.
+  Result<workspace::DenseWrites> own_terms(const workspace::BlockKey& key);
   // Takes other writes to a block of this home. It too may wait.
   Status keep(workspace::BlockWrites writes);
 
@@ -36,6 +38,7 @@ class LaunchWrites {
   void report(Outcome& outcome);
 
  private:
+  void note_written(const workspace::BlockKey& key);
   Result<std::shared_ptr<workspace::Draft>> draft(const workspace::BlockKey& key);
 
   Launch& launch_;

@@ -34,15 +34,17 @@ void DenseWrites::mark(const layout::Selection& box) const {
   });
 }
 
+std::size_t DenseWrites::find(std::size_t from, detail::Mark mark) const {
+  const std::size_t count = marks_.bytes().size();
+  const auto* found = static_cast<const detail::Mark*>(
+      std::memchr(marks() + from, static_cast<int>(mark), count - from));
+  return found == nullptr ? count : static_cast<std::size_t>(found - marks());
+}
+
 // Marks mostly come in long runs, so those are skipped or copied whole.
 void DenseWrites::fill_unmarked(const OpenArray& array, const std::byte* old) const {
   const std::size_t size = array.element_size;
   const std::size_t count = marks_.bytes().size();
-  const auto find = [&](std::size_t from, detail::Mark mark) {
-    const auto* found = static_cast<const detail::Mark*>(
-        std::memchr(marks() + from, static_cast<int>(mark), count - from));
-    return found == nullptr ? count : static_cast<std::size_t>(found - marks());
-  };
   for (std::size_t first = 0, end = 0; (first = find(end, detail::Mark::kUnwritten)) < count;) {
     end = find(first, detail::Mark::kWritten);
     std::memcpy(values() + first * size, old + first * size, (end - first) * size);
@@ -66,6 +68,11 @@ Draft::Draft(const OpenArray& array, BlockNumber block, Pager& pager,
       extents_(array.layout.indices_of(block).count),
       size_(detail::Lattice{.count = extents_}.size()),
       upload_(std::move(upload)) {}
+
+Draft::Draft(const OpenArray& array, BlockNumber block, Pager& pager, ElementType type)
+    : Draft(array, block, pager, nullptr) {
+  shape_.type = type;
+}
 
 Result<DenseWrites> Draft::open() {
   const std::lock_guard lock(mutex_);
@@ -110,7 +117,7 @@ std::size_t Draft::count_written() {
 }
 
 Result<BlockMemory> Draft::hold_values() {
-  return hold_or_make(values_, pager_, array_.shape, size_ != array_.shape.elements());
+  return hold_or_make(values_, pager_, shape_, size_ != array_.shape.elements());
 }
 
 // The marks are counted while they are still in cache, and the next block reuses their memory.

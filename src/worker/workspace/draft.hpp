@@ -26,6 +26,8 @@ class DenseWrites {
   std::byte* values() const { return values_.data(); }
   detail::Mark* marks() const { return reinterpret_cast<detail::Mark*>(marks_.data()); }
   bool is_marked(std::uint32_t offset) const { return marks()[offset] == detail::Mark::kWritten; }
+  // The first offset from there on that has the mark, or else the number of elements.
+  std::size_t find(std::size_t from, detail::Mark mark) const;
   // Marks a box of elements whose values have been filled in.
   void mark(const layout::Selection& box) const;
   // Gives the elements that are not marked their old values.
@@ -41,6 +43,8 @@ class Draft : public std::enable_shared_from_this<Draft> {
  public:
   // If there is an `upload`, the finished block goes there when it leaves memory.
   Draft(const OpenArray& array, BlockNumber block, Pager& pager, std::shared_ptr<Upload> upload);
+  // One whose values are of another type than the array's.
+  Draft(const OpenArray& array, BlockNumber block, Pager& pager, ElementType type);
 
   Result<DenseWrites> open();
   // For a writer that sees to every element, and so needs no marks.
@@ -61,6 +65,7 @@ class Draft : public std::enable_shared_from_this<Draft> {
   void close(const BlockMemory& marks);
 
   const OpenArray& array_;
+  codec::BlockShape shape_ = array_.shape;
   Pager& pager_;
   const Point4 extents_;  // Without padding.
   const std::size_t size_;

@@ -103,6 +103,17 @@ Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn,
   return write_set(key, **held, turn, save).draft();
 }
 
+Result<std::shared_ptr<Draft>> Workspace::own_terms(const BlockKey& key, Turn turn,
+                                                    const std::optional<ExpectedSave>& save) {
+  const Result<Block*> held = ready_for_writes(key, turn);
+  if (!held.ok()) return held.status();
+  if (Status status = pager_.make_room(array(key.first)->shape.elements() * sizeof(Bits));
+      !status.ok())
+    return status;
+  const std::lock_guard lock((*held)->pending_mutex);
+  return write_set(key, **held, turn, save).own_terms();
+}
+
 void Workspace::finish_draft(const BlockKey& key, std::uint32_t launch) {
   Block& held = block(key);
   const std::lock_guard lock(held.pending_mutex);

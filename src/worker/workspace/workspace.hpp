@@ -62,6 +62,9 @@ class Workspace : public Snapshot {
   // Space for a launch's own elements.
   Result<std::shared_ptr<Draft>> draft(const BlockKey& key, Turn turn,
                                        const std::optional<ExpectedSave>& save);
+  // The same for their increments.
+  Result<std::shared_ptr<Draft>> own_terms(const BlockKey& key, Turn turn,
+                                           const std::optional<ExpectedSave>& save);
   // Draft::finish(), for a draft that the launch has made.
   void finish_draft(const BlockKey& key, std::uint32_t launch);
   Status add_writes(BlockWrites writes, Turn turn, const std::optional<ExpectedSave>& save);

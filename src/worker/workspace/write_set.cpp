@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "worker/workspace/own_terms.hpp"
+
 namespace tarn::workspace {
 
 bool BlockWrites::fit(const OpenArray& array) const {
@@ -23,6 +25,13 @@ bool BlockWrites::fit(const OpenArray& array) const {
 const std::shared_ptr<Draft>& WriteSet::draft() {
   if (!draft_) draft_ = std::make_shared<Draft>(*array_, block_, *pager_, std::move(upload_));
   return draft_;
+}
+
+const std::shared_ptr<Draft>& WriteSet::own_terms() {
+  if (!own_terms_)
+    own_terms_ =
+        std::make_shared<Draft>(*array_, block_, *pager_, type_of_terms(array_->spec.type));
+  return own_terms_;
 }
 
 std::size_t WriteSet::listed_bytes() const {
@@ -86,7 +95,7 @@ Status WriteSet::unpack() {
 }
 
 bool WriteSet::is_only_a_complete_draft() const {
-  return packed_.empty() && listed_bytes() == 0 && draft_ && draft_->is_complete();
+  return packed_.empty() && listed_bytes() == 0 && !own_terms_ && draft_ && draft_->is_complete();
 }
 
 bool WriteSet::surely_covers_block() const {
@@ -116,18 +125,27 @@ Result<Edit> WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_elemen
                                absl::FunctionRef<Buffer()> old_block) {
   if (is_only_a_complete_draft()) return Edit{draft_->values()};
   if (Status status = unpack(); !status.ok()) return status;
-  std::optional<DenseWrites> opened;
-  if (draft_) {
-    Result<DenseWrites> dense = draft_->open();
-    if (!dense.ok()) return dense.status();
-    opened = std::move(*dense);
+  std::optional<DenseWrites> opened, terms;
+  for (const auto& [draft, into] : {std::pair(draft_.get(), &opened), {own_terms_.get(), &terms}}) {
+    if (draft == nullptr) continue;
+    Result<DenseWrites> held = draft->open();
+    if (!held.ok()) return held.status();
+    *into = std::move(*held);
   }
   const DenseWrites* dense = opened ? &*opened : nullptr;
   const bool covered = covers_block(dense);
-  const std::size_t count =
-      assignment_count_ + increments_.count() + (draft_ ? draft_->count_written() : 0);
-  if (!covered && count <= overlay_limit(*array_)) return resolve_few(dense, old_element);
-  return resolve_many(dense, covered, old_block);
+  const std::size_t count = assignment_count_ + increments_.count() +
+                            (draft_ ? draft_->count_written() : 0) +
+                            (terms ? own_terms_->count_written() : 0);
+  const bool is_few = !covered && count <= overlay_limit(*array_);
+  if (terms) {
+    // All of an element's terms must be summed before it is rounded.
+    TermList list = increments_.take();
+    is_few ? list_own_terms(*array_, *terms, list) : list_own_terms_beside(*array_, *terms, list);
+    increments_.add(std::move(list));
+  }
+  if (is_few) return resolve_few(dense, old_element);
+  return resolve_many(dense, terms ? &*terms : nullptr, covered, old_block);
 }
 
 template <class Latest, class Store>
@@ -164,15 +182,17 @@ Edit WriteSet::resolve_few(const DenseWrites* dense,
   return edit;
 }
 
-Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, bool covered,
-                                    absl::FunctionRef<Buffer()> old_block) {
+Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, const DenseWrites* terms,
+                                    bool covered, absl::FunctionRef<Buffer()> old_block) {
   const OpenArray& array = *array_;
   const Result<BlockMemory> memory =
       dense != nullptr ? draft_->values().hold_to_write() : draft()->open_whole();
   if (!memory.ok()) return memory.status();
   std::byte* block = memory->data();
   const auto store = [&](std::uint32_t offset, Bits value) { array.store(block, offset, value); };
-  if (!covered) {
+  if (terms != nullptr && dense == nullptr && assignments_.empty()) {
+    add_own_terms(array, *std::exchange(terms, nullptr), old_block().data(), block);
+  } else if (!covered) {
     const Buffer old = old_block();
     dense != nullptr ? dense->fill_unmarked(array, old.data())
                      : void(std::copy_n(old.data(), old.size(), block));
@@ -183,6 +203,7 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, bool covered,
     auto* latest = reinterpret_cast<Index*>(winners.data());
     play_assignments(dense, latest, store);
   }
+  if (terms != nullptr) add_own_terms(array, *terms, block, block);
   increments_.apply([&](std::uint32_t offset) { return array.load(block, offset); }, store);
   draft_->finish();
   return Edit{.whole = draft_->values(), .uses_old = !covered};

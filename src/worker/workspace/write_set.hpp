@@ -62,6 +62,8 @@ class WriteSet {
 
   // For boxes, and elements that were assigned by the iteration of the same index.
   const std::shared_ptr<Draft>& draft();
+  // For increments by the iteration of the same index. See own_terms.hpp.
+  const std::shared_ptr<Draft>& own_terms();
   void add(Assignments assignments, TermList increments);
 
   // The memory that add() has taken, and that pack() frees.
@@ -75,7 +77,8 @@ class WriteSet {
   bool is_only_a_complete_draft() const;
   // Whether it is just a list in memory, of no more than this many writes.
   bool is_only_a_list(std::size_t most) const {
-    return !draft_ && packed_.empty() && assignment_count_ + increments_.count() <= most;
+    return !draft_ && !own_terms_ && packed_.empty() &&
+           assignment_count_ + increments_.count() <= most;
   }
 
   // Uses up the writes, and may wait for the disk. `old_element` and `old_block` give the contents
@@ -96,7 +99,7 @@ class WriteSet {
   // Each takes the opened draft, if there is one.
   bool covers_block(const DenseWrites* dense) const;
   Edit resolve_few(const DenseWrites* dense, absl::FunctionRef<Bits(std::uint32_t)> old_element);
-  Result<Edit> resolve_many(const DenseWrites* dense, bool covered,
+  Result<Edit> resolve_many(const DenseWrites* dense, const DenseWrites* terms, bool covered,
                             absl::FunctionRef<Buffer()> old_block);
   // Calls `store(offset, value)` so that the last call for an offset is the assignment that wins.
   template <class Latest, class Store>
@@ -107,6 +110,7 @@ class WriteSet {
   Pager* pager_;
   std::shared_ptr<Upload> upload_;  // Until the draft has it.
   std::shared_ptr<Draft> draft_;
+  std::shared_ptr<Draft> own_terms_;
   std::vector<Assignments> assignments_;
   std::size_t assignment_count_ = 0;
   Increments increments_;

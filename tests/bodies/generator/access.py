@@ -179,6 +179,10 @@ def own_write(body: Body) -> None:
     change(body, own_output(body), body.index, {**CHANGES, "=": 15})
 
 
+def own_increment(body: Body) -> None:
+    change(body, own_output(body), body.index, INCREMENTS)
+
+
 def scattered_write(body: Body) -> None:
     array = target(body) if body.dice.chance(0.85) else own_output(body)
     change(body, array, anywhere(body, array), CHANGES)

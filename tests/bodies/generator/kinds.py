@@ -78,6 +78,14 @@ def dense(case: Case) -> None:
     loops.loop(case, also(style, {access.own_assignment: 3, access.own_write: 1}), MEDIUM)
 
 
+@kind(2)
+def own_increments(case: Case) -> None:
+    """`+=` on an iteration's own element, among what makes it leave a dense row."""
+    others: dict[Statement, float] = {access.let: 3, access.own_increment: 2, access.own_write: 1}
+    style = Style({**NEAR, access.output_read: 1}, others, length=(0, 2), hashed=False)
+    loops.loop(case, having(style, access.own_increment), MEDIUM)
+
+
 @kind(3)
 def scattered_reads(case: Case) -> None:
     """Long loops that can be abandoned at any read."""

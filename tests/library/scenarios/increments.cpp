@@ -23,6 +23,29 @@ TEST(Loops, AddDoublesOfAnySizeToFloats) {
   EXPECT_THAT(total.get(), ElementsAre(0x1p-139F, kCount - 2, 2 - kCount, 2));
 }
 
+TEST(Loops, CountEachIncrementOfAnOwnElementOnce) {
+  const auto grid = Domain{40, 600}.distributed(Distribution::block, {8, 200});
+  const auto sums = fresh<double>("sums", grid);
+  const auto counts = fresh<std::int32_t>("counts", grid);
+  const auto ones = fresh<float>("ones", grid);
+  forall(grid, [=](Index y, Index x) { ones(y, x) += 1.0; });
+  // After its first increment, an iteration may leave its dense row in each of these ways.
+  forall(grid, [=](Index y, Index x) {
+    sums(y, x) += 1;
+    counts(y, x) += static_cast<int>(ones(y, (x + 1) % 600));
+    if (x % 97 == 0) sums(y, x) += 2;
+    if (x % 101 == 0) counts(y, x) = 7;
+    if (x % 103 == 0) sums(y, 599 - x) += 4;
+  });
+  const std::vector<double> found = sums.get();
+  const std::vector<std::int32_t> counted = counts.get();
+  for (Index k = 0; k < grid.size(); ++k) {
+    const Index x = k % 600;
+    ASSERT_EQ(found[k], 1 + (x % 97 == 0 ? 2 : 0) + ((599 - x) % 103 == 0 ? 4 : 0)) << k;
+    ASSERT_EQ(counted[k], x % 101 == 0 ? 7 : 1) << k;
+  }
+}
+
 TEST(Steps, RoundTheirOwnIncrementsAsTheCallerAsks) {
   const auto sum = fresh<double>("sum", Domain{1});
   std::fesetround(FE_UPWARD);
