@@ -243,5 +243,12 @@ TEST(Deal, MapsBlocksToTheSameGroupsForEver) {
   EXPECT_EQ(groups, "223344550 223344550 114455001 114455001 222233332 001122334 001122334 ");
 }
 
+TEST(Deal, DoesNotCrumbleBlocksToLieBesideOnesOfAPrimeSize) {
+  detail::AnyDomain domain{1, Distribution::block, {1, 1, 1, 10'000'000}, {1, 1, 1, 208'333}};
+  const catalog::LayoutSpec other = *plan(domain, 5, 2);
+  domain.block = {};
+  EXPECT_LT(Layout(*plan(domain, 5, 2, {&other, 1})).block_count(), 1000);
+}
+
 }  // namespace
 }  // namespace tarn::layout

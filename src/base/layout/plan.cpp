@@ -17,6 +17,7 @@ using catalog::LayoutSpec;
 
 constexpr Index kMaxExtent = Index{1} << 43;  // Times the largest block, this fits detail::Divisor.
 constexpr Index kMaxBlocks = Index{1} << 31;
+constexpr Index kMostBlocksPerOthers = 16;
 
 // The grid that gives the busiest share the fewest units, then uses most shares, then cuts least
 // area.
@@ -113,6 +114,8 @@ bool are_together(LayoutSpec a, LayoutSpec b) {
   return a == b;
 }
 
+Index blocks_in(const LayoutSpec& spec) { return product(divided_up(spec.extents, spec.block)); }
+
 Result<LayoutSpec> with_deal(const LayoutSpec& spec, std::span<const LayoutSpec> others) {
   constexpr Point4 kOneLane{1, 1, 1, 1};
   if (spec.block != Point4{})
@@ -126,6 +129,9 @@ Result<LayoutSpec> with_deal(const LayoutSpec& spec, std::span<const LayoutSpec>
     const std::optional<LayoutSpec> beside = with_deal_of(spec, other);
     const std::pair rank{product(other.extents), beside && are_together(*beside, own)};
     if (!beside || rank <= best_rank) continue;
+    // Blocks must divide the other's cells, whose extents may have no large factor.
+    if (blocks_in(*beside) > kMostBlocksPerOthers * std::max(blocks_in(own), blocks_in(other)))
+      continue;
     best = rank.second ? own : *beside;
     best_rank = rank;
   }
