@@ -1,4 +1,5 @@
-// The nightly run. Each cycle is two steps, whose saves overlap the work that follows them.
+// The nightly run. Each cycle is two deferred steps, whose saves overlap the work that follows
+// them.
 #include <charconv>
 #include <chrono>
 #include <cstdio>
@@ -127,17 +128,25 @@ class Run {
   void run() {
     for (int cycle = 0; cycle < size_.cycles; ++cycle) {
       const std::string name = options_.name + " " + run_ + " cycle " + std::to_string(cycle);
-      tarn::step_async(tarn::named(name + " sweeps"), [&] {
-        if (cycle == 0) timed("fill", [&] { fill(size_, arrays_); });
-        timed("sweep", [&] { sweep(size_, arrays_); });
+      timed("sweeps", [&] {
+        tarn::step_async(tarn::named(name + " sweeps") | tarn::deferred, [&] {
+          if (cycle == 0) fill(size_, arrays_);
+          sweep(size_, arrays_);
+          ++steps_run_;
+        });
       });
       std::string line;
-      const tarn::Saving saving = tarn::step_async(tarn::named(name + " calls"), [&] {
-        timed("lookup", [&] { look_up(size_, arrays_, cycle); });
-        timed("column", [&] { call_columns(size_, arrays_, cycle); });
-        timed("patch", [&] { call_patches(size_, arrays_, cycle); });
-        timed("reduce", [&] { line = summarise(size_, arrays_, cycle); });
-        lines_.put({{cycle, 0}, {1, std::ssize(line)}}, line);
+      tarn::Saving saving;
+      timed("calls", [&] {
+        saving = tarn::step_async(tarn::named(name + " calls") | tarn::deferred, [&] {
+          // These three and the first reduction only read the field, so they run together.
+          look_up(size_, arrays_, cycle);
+          call_columns(size_, arrays_, cycle);
+          call_patches(size_, arrays_, cycle);
+          line = summarise(size_, arrays_, cycle);
+          lines_.put({{cycle, 0}, {1, std::ssize(line)}}, line);
+          ++steps_run_;
+        });
       });
       if (line.empty())
         line = lines_.get({{cycle, 0}, {1, kLineBytes}}).data();  // An earlier run saved it.
@@ -145,6 +154,7 @@ class Run {
       print_all_but(1);
     }
     print_all_but(0);
+    std::fprintf(stderr, "steps=%d\n", steps_run_);
     for (const auto& [phase, seconds] : phases_)
       std::fprintf(stderr, "%s=%.3f\n", phase.c_str(), seconds);
   }
@@ -179,7 +189,8 @@ class Run {
 
   Options options_;
   const Size size_;
-  std::string run_;  // Makes the steps' names differ from other runs'.
+  std::string run_;    // Makes the steps' names differ from other runs'.
+  int steps_run_ = 0;  // The others had been saved.
   Arrays arrays_;
   tarn::Array<char, 2> lines_;
   std::deque<std::pair<tarn::Saving, std::string>> unprinted_;

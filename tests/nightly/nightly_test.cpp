@@ -183,8 +183,8 @@ TEST(Nightly, WithOneCommandResumesTonightsRunAndNoOther) {
   ASSERT_EQ(first.wait().exit_code, 128 + SIGKILL) << "it has taken yesterday's lines";
   const Outcome resumed = run(tonight);
   expect_lines(resumed, lines);
-  EXPECT_THAT(resumed.err, HasSubstr("reduce="));
-  EXPECT_THAT(resumed.err, ::testing::Not(HasSubstr("fill=")));
+  EXPECT_THAT(resumed.err, ContainsRegex("steps=[1-9]"));
+  EXPECT_THAT(resumed.err, ::testing::Not(HasSubstr("steps=" + std::to_string(2 * kLong.cycles))));
 
   const Outcome late = run(yesterday);
   EXPECT_EQ(late.exit_code, 1);
