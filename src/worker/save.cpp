@@ -38,7 +38,7 @@ struct Encoded {
   blocks::Patch patch;
   std::optional<BlobId> uploaded;  // In place of either.
   workspace::Page page;            // That `blob` can stand in for, if the workspace goes on.
-  std::uint64_t checksum = 0;      // Of `blob`, if there is such a page.
+  std::uint64_t checksum = 0;      // Of `blob`.
 };
 
 struct Unsent {
@@ -172,10 +172,9 @@ class Save : public std::enable_shared_from_this<Save> {
     if (!whole.ok()) return;
     if (!is_small_) {
       block.blob = *whole;
-      if (request_.overlapped && host_.cache.pager().is_paging()) {
+      block.checksum = storage::checksum_of(whole->bytes());
+      if (request_.overlapped && host_.cache.pager().is_paging())
         block.page = change->whole.loose();
-        block.checksum = storage::checksum_of(whole->bytes());
-      }
       return;
     }
     for (std::uint32_t offset = 0; offset < array.shape.elements(); ++offset) {
@@ -230,7 +229,7 @@ class Save : public std::enable_shared_from_this<Save> {
       self->bytes_uploading_ -= size + store::kBytesOfUploadState;
       self->answered(result.status());
     };
-    host_.store.upload(group, blob.id, blob.bytes, sequel, std::move(done));
+    host_.store.upload(group, blob.id, {blob.checksum, blob.bytes}, sequel, std::move(done));
   }
 
   void stage(GroupId group, std::map<ArrayId, blocks::ArrayWrites> arrays) {

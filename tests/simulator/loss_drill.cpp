@@ -112,8 +112,8 @@ Routine<> LossDrill::raise(Caller& caller, std::set<Counter*> counters) {
     const Block& block = counter->block;
     const BlobId blob{commit.transaction.id, number(block.group_in(cluster_.map()))};
     const auto uploaded = co_await until([&](auto done) {
-      client.upload(block.group_in(cluster_.map()), blob, encode(values), storage::Sequel::kNone,
-                    done);
+      client.upload(block.group_in(cluster_.map()), blob, storage::Blob::of(encode(values)),
+                    storage::Sequel::kNone, done);
     });
     if (!uploaded.ok()) co_return uploaded.status();
     commit.reads.blocks[block.array].add(block.number);

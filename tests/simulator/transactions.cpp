@@ -139,7 +139,8 @@ Routine<> Caller::send_writes(const Draft& draft, const View& view, store::Commi
     activity_ =
         fmt::format("caller {}'s upload to group {}", number_, number(group_of(block, view)));
     const auto uploaded = co_await until([&](auto done) {
-      client_.upload(group_of(block, view), blob, encode(replaced.second), sequel, done);
+      client_.upload(group_of(block, view), blob, storage::Blob::of(encode(replaced.second)),
+                     sequel, done);
     });
     if (!uploaded.ok()) co_return vet(uploaded.status());
     writes[group_of(block, view)].push_back({block.array, kShape, {{block.number, blob}}, {}});

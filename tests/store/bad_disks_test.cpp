@@ -108,7 +108,7 @@ TEST_F(BadDisks, ANodeThatIsAboutToStopFreesReplacedBlocksAndAbandonedUploads) {
   const Caller killed = connect();
   const Transaction transaction = killed.client.begin(kDamagedGroup);
   ASSERT_THAT(run(killed, &Client::upload, kDamagedGroup, BlobId{transaction.id, 0},
-                  Buffer::copy_of("x"), storage::Sequel::kNone),
+                  storage::Blob::of(Buffer::copy_of("x")), storage::Sequel::kNone),
               IsOk());
   for (const blocks::Bits value : {1, 2, 3})
     ASSERT_THAT(fill(*user, array, kDamagedGroup, value), IsOk());

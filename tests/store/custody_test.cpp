@@ -46,7 +46,8 @@ class Custody : public StoreTest {
     const BlobId blob{commit.transaction.id, 0};
     const std::vector<blocks::Bits> values(kShape.elements(), value);
     const Buffer encoded = codec::encode(kShape, std::as_bytes(std::span(values)));
-    EXPECT_THAT(run(*user, &Client::upload, kKeptGroup, blob, encoded, storage::Sequel::kNone),
+    EXPECT_THAT(run(*user, &Client::upload, kKeptGroup, blob, storage::Blob::of(encoded),
+                    storage::Sequel::kNone),
                 IsOk());
     commit.staged[kKeptGroup].writes.push_back({array, kShape, {{number(kKeptGroup), blob}}});
     return commit;

@@ -160,7 +160,7 @@ Status StoreTest::fill(const Caller& caller, ArrayId array, GroupId group, block
   const std::vector<blocks::Bits> values(kShape.elements(), value);
   const Buffer encoded = codec::encode(kShape, std::as_bytes(std::span(values)));
   const Result<Nothing> uploaded =
-      run(caller, &Client::upload, group, blob, encoded, storage::Sequel::kNone);
+      run(caller, &Client::upload, group, blob, storage::Blob::of(encoded), storage::Sequel::kNone);
   if (!uploaded.ok()) return uploaded.status();
   commit.staged[group].writes.push_back({array, kShape, {{number(group), blob}}});
   return run(caller, &Client::commit, std::move(commit)).status();

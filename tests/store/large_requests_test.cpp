@@ -73,8 +73,8 @@ TEST_F(LargeRequests, TinyUploadsWaitTheirTurn) {
   const Transaction transaction = ann.client.begin(kWritten);
   ann.tap.lose_requests = {blobs::Upload::kMethod};
   for (std::uint64_t k = 0; k < 20'000; ++k) {
-    ann.client.upload(kWritten, {transaction.id, k}, wire::encode_flat(k), storage::Sequel::kNone,
-                      [](const Result<Nothing>&) {});
+    ann.client.upload(kWritten, {transaction.id, k}, storage::Blob::of(wire::encode_flat(k)),
+                      storage::Sequel::kNone, [](const Result<Nothing>&) {});
   }
   EXPECT_THAT(ann.tap.sent[blobs::Upload::kMethod],
               testing::AllOf(testing::Gt(0), testing::Le(4096)));

@@ -12,12 +12,16 @@ namespace {
 std::vector<bool> with_needed(const std::vector<Object>& objects, std::vector<bool> flags,
                               const std::vector<bool>& barred) {
   std::vector<std::size_t> pending;
+  std::vector<std::array<std::string_view, 3>> names;
   for (std::size_t i = 0; i < objects.size(); ++i) {
     if (flags[i]) pending.push_back(i);
+    names.push_back(objects[i].names());
   }
   for (std::size_t next = 0; next < pending.size(); ++next) {
+    const std::vector<std::string_view> needed = objects[pending[next]].needs();
     for (std::size_t i = 0; i < objects.size(); ++i) {
-      if (flags[i] || barred[i] || !objects[pending[next]].needs(objects[i])) continue;
+      if (flags[i] || barred[i] || std::ranges::find_first_of(needed, names[i]) == needed.end())
+        continue;
       flags[i] = true;
       pending.push_back(i);
     }
@@ -184,14 +188,16 @@ std::vector<std::string_view> Object::imports() const {
   return names;
 }
 
-bool Object::needs(const Object& library) const {
-  const Word soname = library.value_of(DT_SONAME);
-  return std::ranges::any_of(dynamic_, [&](const Elf64_Dyn& entry) {
-    if (entry.d_tag != DT_NEEDED) return false;
-    const std::string_view name = text_at(entry.d_un.d_val);
-    return name == library.file_name() || name == library.path() ||
-           (soname != 0 && name == library.text_at(soname));
-  });
+std::vector<std::string_view> Object::needs() const {
+  std::vector<std::string_view> needed;
+  for (const Elf64_Dyn& entry : dynamic_)
+    if (entry.d_tag == DT_NEEDED) needed.push_back(text_at(entry.d_un.d_val));
+  return needed;
+}
+
+std::array<std::string_view, 3> Object::names() const {
+  const Word soname = value_of(DT_SONAME);
+  return {file_name(), path(), soname != 0 ? text_at(soname) : file_name()};
 }
 
 std::vector<Object> loaded_objects() {

@@ -54,7 +54,9 @@ class Object {
   std::span<const Elf64_Sym> symbols() const;
   std::string_view name_of(const Elf64_Sym& symbol) const { return text_at(symbol.st_name); }
   std::vector<std::string_view> imports() const;
-  bool needs(const Object& library) const;
+  // The names by which it asks for libraries, and by which others may ask for it.
+  std::vector<std::string_view> needs() const;
+  std::array<std::string_view, 3> names() const;
 
  private:
   std::string_view text_at(std::size_t offset) const;

@@ -285,9 +285,9 @@ Transaction Client::begin(GroupId home, std::string name) {
   return parts_->committer.begin(home, std::move(name));
 }
 
-void Client::upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel,
+void Client::upload(GroupId group, BlobId id, storage::Blob blob, storage::Sequel sequel,
                     Done<> done) {
-  parts_->replicas.upload({group, blob}, std::move(encoded), sequel, std::move(done));
+  parts_->replicas.upload({group, id}, std::move(blob), sequel, std::move(done));
 }
 
 void Client::read_back(const storage::BlobKey& key, std::uint64_t checksum, Done<Buffer> done) {

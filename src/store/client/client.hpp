@@ -212,7 +212,7 @@ class Client {
   Transaction begin(GroupId home, std::string name = {});
   // Makes a blob durable on two of the group's replicas. Workers call this and stage(), each for
   // its own groups. kNoSpace if two replicas can't hold it.
-  void upload(GroupId group, BlobId blob, Buffer encoded, storage::Sequel sequel, Done<> done);
+  void upload(GroupId group, BlobId id, storage::Blob blob, storage::Sequel sequel, Done<> done);
   // Gives back what upload() was given, which has this checksum. kNotFound once it is deleted.
   void read_back(const storage::BlobKey& key, std::uint64_t checksum, Done<Buffer> done);
   void stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,

@@ -72,8 +72,8 @@ void Replicas::read_back(const blobs::ReadBack& request, Done<Buffer> done) {
       std::make_shared<Call>(Call{request.key.group, net::request({}, request), true, parse}));
 }
 
-void Replicas::upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done) {
-  queued_.push_back({key, std::move(encoded), sequel, std::move(done)});
+void Replicas::upload(blobs::BlobKey key, blobs::Blob blob, blobs::Sequel sequel, Done<> done) {
+  queued_.push_back({key, std::move(blob), sequel, std::move(done)});
   start_uploads();
 }
 
@@ -82,7 +82,7 @@ void Replicas::start_uploads() {
     Upload upload = std::move(queued_.front());
     queued_.pop_front();
     const GroupId group = upload.key.group;
-    const std::size_t bytes = upload.encoded.size() + kBytesOfUploadState;
+    const std::size_t bytes = upload.blob.bytes.size() + kBytesOfUploadState;
     bytes_in_flight_ += bytes;
     auto finish = [this, group, bytes, done = std::move(upload.done)](const Result<Buffer>& reply) {
       bytes_in_flight_ -= bytes;
@@ -90,7 +90,7 @@ void Replicas::start_uploads() {
       start_uploads();
       done(catalog::result_of(reply.status()));
     };
-    const blobs::Upload request{upload.key, blobs::Blob::of(upload.encoded), upload.sequel,
+    const blobs::Upload request{upload.key, upload.blob, upload.sequel,
                                 bytes_in_flight_ > kBytesOfSmallSave};
     start_pass(std::make_shared<Call>(Call{group, net::request({}, request), false, finish}));
   }

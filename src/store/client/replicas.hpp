@@ -19,13 +19,13 @@ class Replicas {
   void read(const blocks::Read& request, Done<blocks::Read::Reply> done);
   void read_back(const blobs::ReadBack& request, Done<Buffer> done);
   // Uploads wait their turn here, so that a bounded number of bytes is in flight.
-  void upload(blobs::BlobKey key, Buffer encoded, blobs::Sequel sequel, Done<> done);
+  void upload(blobs::BlobKey key, blobs::Blob blob, blobs::Sequel sequel, Done<> done);
 
  private:
   struct Call;
   struct Upload {
     blobs::BlobKey key;
-    Buffer encoded;
+    blobs::Blob blob;
     blobs::Sequel sequel{};
     Done<> done;
   };

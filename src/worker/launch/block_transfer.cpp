@@ -7,8 +7,10 @@
 namespace tarn::worker {
 namespace {
 
-// Less would not repay fitting its predictors, and two changes of thread.
-constexpr std::size_t kLeastBytesToEncode = std::size_t{64} << 10;
+// Less would not repay fitting its predictors, or two changes of thread.
+constexpr std::size_t kLeastBytesToOffload = std::size_t{64} << 10;
+// The loop can't pack halos as fast as so many threads want them.
+constexpr std::uint32_t kLeastThreadsToOffload = 4;
 
 detail::Lattice box_wanted(const workspace::OpenArray& array, const FetchBlock& request) {
   const auto [first, count] = request.box.value_or(std::pair(Point4{}, array.spec.layout.block));
@@ -42,18 +44,26 @@ void decode_part(const std::shared_ptr<Launch>& launch, const codec::BlockShape&
       });
 }
 
-void encode_part(const std::shared_ptr<Launch>& launch, const FetchBlock& request, Buffer block,
-                 std::function<void(Buffer)> done) {
+void prepare_part(const std::shared_ptr<Launch>& launch, const FetchBlock& request, Buffer block,
+                  std::function<void(Buffer)> done) {
+  Host& host = launch->host();
   const workspace::OpenArray& array = *launch->blocks().view(request.slot)->array;
   const codec::BlockShape shape = shape_wanted(array, request);
-  const std::shared_ptr<codec::Encoder> encoder = launch->host().encoders.take(shape);
-  const auto encoded = std::make_shared<Buffer>();
-  launch->host().loop.offload(
-      [&array, box = box_wanted(array, request), block = std::move(block), shape, encoder,
-       encoded] { *encoded = encoder->encode(shape, part_of(array, block, box).bytes()); },
-      [launch, shape, encoder, encoded, done = std::move(done)] {
-        launch->host().encoders.give_back(shape, encoder);
-        done(std::move(*encoded));
+  const detail::Lattice box = box_wanted(array, request);
+  const bool packs_much = shape.bytes() >= kLeastBytesToOffload && shape.bytes() < block.size() &&
+                          host.threads >= kLeastThreadsToOffload;
+  if (workspace::is_zero_block(block) || !(request.encoded || packs_much))
+    return done(part_of(array, block, box));
+  const auto encoder = request.encoded ? host.encoders.take(shape) : nullptr;
+  const auto part = std::make_shared<Buffer>();
+  host.loop.offload(
+      [&array, box, block = std::move(block), shape, encoder, part] {
+        *part = part_of(array, block, box);
+        if (encoder) *part = encoder->encode(shape, part->bytes());
+      },
+      [launch, shape, encoder, part, done = std::move(done)] {
+        if (encoder) launch->host().encoders.give_back(shape, encoder);
+        done(std::move(*part));
       });
 }
 
@@ -72,7 +82,7 @@ template <class Message>
 void fetch_block(Launch& launch, NodeId source, Message request, std::function<void(Buffer)> done) {
   const codec::BlockShape shape = shape_wanted(*launch.blocks().view(request.slot)->array, request);
   request.encoded =
-      shape.bytes() >= kLeastBytesToEncode && is_on_another_machine(launch.host(), source);
+      shape.bytes() >= kLeastBytesToOffload && is_on_another_machine(launch.host(), source);
   launch.call<Message>(source, request,
                        [&launch, shape, encoded = request.encoded, done = std::move(done)](
                            FetchBlock::Reply reply, Duration) {
@@ -96,14 +106,11 @@ void serve(const std::shared_ptr<Launch>& launch, const FetchBlock& request,
   const auto reply = [launch, done, arrived = launch->host().loop.now()](Buffer contents) {
     done(FetchBlock::Reply{launch->load_since(arrived), std::move(contents)});
   };
-  launch->blocks().obtain(
-      {request.slot, request.block}, std::nullopt,
-      [launch, request, array = view->array, reply, done](const Result<Buffer>& block) {
-        if (!block.ok()) return done(block.status());
-        if (request.encoded && !workspace::is_zero_block(*block))
-          return encode_part(launch, request, *block, reply);
-        reply(part_of(*array, *block, box_wanted(*array, request)));
-      });
+  launch->blocks().obtain({request.slot, request.block}, std::nullopt,
+                          [launch, request, reply, done](const Result<Buffer>& block) {
+                            block.ok() ? prepare_part(launch, request, *block, reply)
+                                       : done(block.status());
+                          });
 }
 
 }  // namespace tarn::worker

@@ -172,8 +172,7 @@ Buffer LaunchBlocks::keep_copy(const BlockKey& key, const Buffer& received) {
   workspace::Page page = workspace::Page::zeros(size);
   Buffer contents = workspace::zero_block(size);
   if (received.size() == size) {
-    const workspace::Pager::Fresh fresh = pager_.allocate(size);
-    std::memcpy(fresh.memory.data(), received.data(), size);
+    const workspace::Pager::Fresh fresh = pager_.adopt(received);
     page = fresh.page.loose();
     contents = fresh.memory.freeze();
   }

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <cstring>
 #include <new>
 
 #include "base/codec/codec.hpp"
@@ -39,6 +40,20 @@ std::shared_ptr<std::byte> take_counted(std::size_t size) {
 }  // namespace
 
 BlockMemory::BlockMemory(std::size_t size) : memory_(take_counted(size)), size_(size) {}
+
+BlockMemory BlockMemory::holding(const Buffer& contents) {
+  const std::size_t size = contents.size();
+  if ((reinterpret_cast<std::uintptr_t>(contents.data()) | size) % kPageBytes != 0) {
+    BlockMemory copy(size);
+    std::memcpy(copy.data(), contents.data(), size);
+    return copy;
+  }
+  bytes_in_use += size;
+  return {
+      {const_cast<std::byte*>(contents.data()),
+       [owner = contents](std::byte*) mutable { bytes_in_use -= std::exchange(owner, {}).size(); }},
+      size};
+}
 
 std::size_t block_bytes_in_use() { return bytes_in_use; }
 

@@ -17,6 +17,10 @@ class BlockMemory {
   BlockMemory(std::shared_ptr<std::byte> memory, std::size_t size)
       : memory_(std::move(memory)), size_(size) {}
 
+  // Memory with these contents, which must not be changed. If they are whole pages, it is their
+  // own, and nothing is copied.
+  static BlockMemory holding(const Buffer& contents);
+
   std::byte* data() const { return memory_.get(); }
   std::span<std::byte> bytes() const { return {data(), size_}; }
   // The contents must not change afterwards.

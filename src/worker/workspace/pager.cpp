@@ -40,14 +40,18 @@ Pager::Pager(const Options& options)
 
 Pager::~Pager() { threads_.clear(); }
 
-Pager::Fresh Pager::allocate(std::size_t size) { return allocate(size, std::nullopt); }
+Pager::Fresh Pager::allocate(std::size_t size) { return take(BlockMemory(size), std::nullopt); }
 
 Pager::Fresh Pager::allocate(const codec::BlockShape& shape) {
-  return allocate(shape.bytes(), shape);
+  return take(BlockMemory(shape.bytes()), shape);
 }
 
-Pager::Fresh Pager::allocate(std::size_t size, const std::optional<codec::BlockShape>& shape) {
-  BlockMemory memory(size);
+Pager::Fresh Pager::adopt(const Buffer& contents) {
+  return take(BlockMemory::holding(contents), std::nullopt);
+}
+
+Pager::Fresh Pager::take(BlockMemory memory, const std::optional<codec::BlockShape>& shape) {
+  const std::size_t size = memory.bytes().size();
   const Lock lock(mutex_);
   Frame& frame = others_.emplace_back(Frame{this, size, shape, std::move(memory)});
   frame.list = &others_;

@@ -40,6 +40,8 @@ class Pager {
   Fresh allocate(std::size_t size);
   // The same for a block, which may be encoded when it goes to the disk.
   Fresh allocate(const codec::BlockShape& shape);
+  // For contents that will never change, such as those of a message.
+  Fresh adopt(const Buffer& contents);
 
   // Waits until this much more fits, or until all that is left in memory is held. It fails if the
   // disk does. Not for the loop's thread.
@@ -113,7 +115,7 @@ class Pager {
   };
   using Count = std::uint32_t Frame::*;
 
-  Fresh allocate(std::size_t size, const std::optional<codec::BlockShape>& shape);
+  Fresh take(BlockMemory memory, const std::optional<codec::BlockShape>& shape);
   // These are for a frame that is moving, and don't need the mutex.
   Result<bool> try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
   Result<SpillFile::Entry> write_out(const Frame& frame, SpillEncoder& encoder);

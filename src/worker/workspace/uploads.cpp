@@ -42,7 +42,7 @@ void Upload::send(Buffer encoded, std::size_t window) {
   lock.unlock();
   uploader_.loop_.post([self = shared_from_this(), encoded = std::move(encoded), sequel] {
     self->uploader_.store_.upload(
-        self->key_.group, self->key_.id, encoded, sequel,
+        self->key_.group, self->key_.id, {self->checksum_, encoded}, sequel,
         [self](const Result<Nothing>& stored) { self->on_answered(stored.ok()); });
   });
 }
