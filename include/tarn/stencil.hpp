@@ -104,7 +104,7 @@ class Neighbourhood {
   template <std::integral... Offsets>
   requires(sizeof...(Offsets) == Rank) T operator()(Offsets... offsets) const {
     if constexpr (Rank == 2 || Rank == 3) {
-      if (gathered_.is_used) return gathered_.at(static_cast<Index>(offsets)...);
+      if (gathered_.lanes != 0) return gathered_.at(static_cast<Index>(offsets)...);
     }
     return at(std::make_integer_sequence<int, Rank>{}, static_cast<Index>(offsets)...);
   }
@@ -260,9 +260,9 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
 
   template <int Bytes>
   static void run(SweepBox& box) {
-    if constexpr (Bytes == kRegisterBytes && (Rank == 2 || Rank == 3) && sizeof...(T) == 1 &&
+    if constexpr (Bytes >= 32 && (Rank == 2 || Rank == 3) && sizeof...(T) == 1 &&
                   sizeof...(Inputs) == 0 && ((sizeof(T) >= 4) && ...)) {
-      if (box.in_registers) return sweep_in_registers(box);
+      if (box.in_registers) return sweep_in_registers<Bytes>(box);
     }
     box.in_registers = false;
     run<Bytes>(box, std::index_sequence_for<T...>{});
@@ -284,9 +284,10 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
     expect_unchanged(sweeper.body(), &shared);
   }
 
+  template <int Bytes>
   [[TARN_INLINES_ALL]] static void sweep_in_registers(SweepBox& box) {
     const Body& shared = static_cast<const Sweep*>(box.state)->body;
-    RegisterSweeper<Rank, Body, T...> sweeper(shared, box);
+    RegisterSweeper<Bytes, Rank, Body, T...> sweeper(shared, box);
     box.in_registers = sweeper.run(box.upcoming);
     expect_unchanged(sweeper.body(), &shared);
   }

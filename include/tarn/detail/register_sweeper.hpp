@@ -1,7 +1,6 @@
-// Sweeps a stencil of radius 1 several rows at once, with their values in AVX-512's 32 registers.
+// Sweeps a stencil of radius 1 several rows at once, with the values that they share in registers.
 #pragma once
 
-#include <cstring>
 #include <utility>
 
 #include "tarn/detail/sweep_box.hpp"
@@ -15,18 +14,17 @@ class Neighbourhood;
 
 namespace tarn::detail {
 
-inline constexpr int kRegisterBytes = 64;
+inline constexpr int kWidestRegisterBytes = 64;
 inline constexpr int kRowsInRegisters = 3;  // More need more pointers than there are registers.
 
 // An element's neighbours, each in the same lane of a vector of its own.
 template <class T, int Rank>
 struct Gathered {
-  static constexpr Index kLanes = kRegisterBytes / sizeof(T);
   static constexpr Index kLayers = Rank == 3 ? 3 : 1;
 
   const T* centre = nullptr;
+  Index lanes = 0;         // None if the neighbours are read from their rows.
   bool* varies = nullptr;  // Set if an offset is not a constant, which makes this slow.
-  bool is_used = false;    // Or else the neighbours are read from their rows.
 
   T at(Index k, Index x) const { return at(0, k, x); }
   T at(Index j, Index k, Index x) const {
@@ -34,14 +32,14 @@ struct Gathered {
       refuse_reach();
     const Index which = (k * kLayers + j) * 3 + x;
     if (!__builtin_constant_p(which)) *varies = true;
-    return centre[which * kLanes];
+    return centre[which * lanes];
   }
 };
 
-// Each vector is loaded once for all the rows, and shifted to give the neighbours along its own.
+// Each vector is loaded once for all the rows.
 // No place is loaded after a store to it, so a result may overwrite the element that is one before
 // it on every axis but the last. Rows must fill a vector.
-template <int Rank, class Body, class T>
+template <int Bytes, int Rank, class Body, class T>
 class RegisterSweeper {
  public:
   RegisterSweeper(const Body& body, const SweepBox& box)
@@ -65,8 +63,11 @@ class RegisterSweeper {
   }
 
  private:
-  using Vector = typename VectorOf<T, kRegisterBytes>::Type;
-  static constexpr int kLanes = Gathered<T, Rank>::kLanes;
+  using Vector = typename VectorOf<T, Bytes>::Type;
+  // NOLINTNEXTLINE(modernize-use-using): an alias would drop the attributes.
+  typedef T Unaligned __attribute__((vector_size(Bytes), aligned(sizeof(T)), may_alias));
+  static constexpr bool kShifts = Bytes == kWidestRegisterBytes;
+  static constexpr int kLanes = Bytes / sizeof(T);
   static constexpr int kLayers = Gathered<T, Rank>::kLayers;
 
   // A loop that is gone before the compiler decides what stays in registers.
@@ -92,17 +93,17 @@ class RegisterSweeper {
   template <int kRows, class Fetch>
   void compute(Index j, Index k, Index x, Fetch fetch, Vector* results) {
     constexpr int kNeighbours = 3 * kLayers * (kRows + 2);
-    alignas(kRegisterBytes) T gathered[kNeighbours * kLanes];
+    alignas(Bytes) T gathered[kNeighbours * kLanes];
     each<kNeighbours>(
         [&](int n) { fetch(n / 3, n % 3 - 1, *reinterpret_cast<Vector*>(gathered + n * kLanes)); });
     each<kRows>([&](int row) {
       const T* const centre = gathered + (3 * (kLayers * (row + 1) + kLayers / 2) + 1) * kLanes;
-      alignas(kRegisterBytes) T result[kLanes];
+      alignas(Bytes) T result[kLanes];
 #pragma GCC unroll 1
       for (Index lane = 0; lane < kLanes; ++lane) {
         Point4 unused{};
         store_results(body()(Neighbourhood<T, Rank>(box_, input_, {0, j, k + row, x + lane}, unused,
-                                                    {centre + lane, &varies_, true})),
+                                                    {centre + lane, kLanes, &varies_})),
                       std::index_sequence<0>{}, result[lane]);
       }
       results[row] = *reinterpret_cast<const Vector*>(result);
@@ -124,15 +125,15 @@ class RegisterSweeper {
           reinterpret_cast<T*>(output_.values) + output_.places[1][j] + output_.places[2][k + row];
     });
     const auto load = [&](int n, Index x, Vector& vector) {
-      std::memcpy(&vector, from[n] + x, sizeof vector);
+      vector = *reinterpret_cast<const Unaligned*>(from[n] + x);
     };
     const auto put = [&](Index x, const Vector* results) {
-      each<kRows>([&](int row) { std::memcpy(to[row] + x, &results[row], sizeof(Vector)); });
+      each<kRows>([&](int row) { *reinterpret_cast<Unaligned*>(to[row] + x) = results[row]; });
     };
 
     // The ends overlap the aligned vectors between them, so they are read first and written last.
     const Index last = box_.first + box_.count[3] - kLanes;
-    alignas(kRegisterBytes) Vector ends[2][kRows];
+    alignas(Bytes) Vector ends[2][kRows];
 #pragma GCC unroll 1
     for (int end = 0; end < 2; ++end) {
       const Index x = end == 0 ? box_.first : last;
@@ -140,23 +141,31 @@ class RegisterSweeper {
       compute<kRows>(j, k, x, fetch, ends[end]);
     }
 
+    // With AVX-512 neighbours along a row come from shifting. Otherwise they are loaded, and those
+    // to the left of an element one turn early, if a result may overwrite them.
     Index x = (box_.first + kLanes) & -kLanes;
-    alignas(kRegisterBytes) Vector before[kRead], here[kRead], after[kRead], results[kRows];
-    each<kRead>([&](int n) { load(n, x - kLanes, before[n]), load(n, x, here[n]); });
+    alignas(Bytes) Vector before[kRead], here[kRead], after[kRead], results[kRows];
+    each<kRead>(
+        [&](int n) { load(n, x - (kShifts ? kLanes : 1), before[n]), load(n, x, here[n]); });
     const auto fetch = [&](int n, int offset, Vector& vector) {
-      if (offset < 0) return shift<kRegisterBytes - sizeof(T)>(before[n], here[n], vector);
-      if (offset > 0) return shift<sizeof(T)>(here[n], after[n], vector);
-      // A row that is not being swept is seldom shifted, and then needs no register.
-      const bool is_swept = n % kLayers == kLayers / 2 && n >= kLayers && n < kRead - kLayers;
-      if (!is_swept) return load(n, x, vector);
-      vector = here[n];
+      const bool is_in_own_layer = n % kLayers == kLayers / 2;
+      if constexpr (kShifts) {
+        if (offset < 0) return shift<Bytes - sizeof(T)>(before[n], here[n], vector);
+        if (offset > 0) return shift<sizeof(T)>(here[n], after[n], vector);
+        // A row that is not being swept is seldom shifted, and then needs no register.
+        if (!is_in_own_layer || n < kLayers || n >= kRead - kLayers) return load(n, x, vector);
+        vector = here[n];
+      } else {
+        if (offset >= 0 || (Rank == 3 && is_in_own_layer)) return load(n, x + offset, vector);
+        vector = before[n];
+      }
     };
 #pragma GCC unroll 1
     for (; x < last; x += kLanes) {
-      each<kRead>([&](int n) { load(n, x + kLanes, after[n]); });
+      each<kRead>([&](int n) { load(n, x + kLanes - (kShifts ? 0 : 1), after[n]); });
       compute<kRows>(j, k, x, fetch, results);
       put(x, results);
-      each<kRead>([&](int n) { before[n] = here[n], here[n] = after[n]; });
+      each<kRead>([&](int n) { before[n] = kShifts ? here[n] : after[n], here[n] = after[n]; });
     }
     put(box_.first, ends[0]);
     put(last, ends[1]);

@@ -42,7 +42,8 @@ Region slice(Region region, int axis, Index begin, Index end) {
 }
 
 bool fills_register(const Region& box, const Blocks& array) {
-  return box.extents[kLastAxis] * static_cast<Index>(array.element_size) >= detail::kRegisterBytes;
+  return box.extents[kLastAxis] * static_cast<Index>(array.element_size) >=
+         detail::kWidestRegisterBytes;
 }
 
 // Each step of the wave loads a few planes, and then moves every sweep on by as many, each one

@@ -31,7 +31,7 @@ TEST(VectorStencils, OfDoubles) { sweep_rows_of_many_lengths<double, std::int8_t
 TEST(VectorStencils, OfFloats) { sweep_rows_of_many_lengths<float, double>(); }
 TEST(VectorStencils, OfBytes) { sweep_rows_of_many_lengths<std::uint8_t, std::uint16_t>(); }
 
-// A radius of 1 is swept in registers and in place, where the processor has AVX-512. Each
+// A radius of 1 is swept in registers and in place, where the processor has AVX2. Each
 // neighbour has its own weight.
 constexpr auto kAllNeighbours = []<class Around>(Around u) {
   const auto row = [&](auto... outer) {
