@@ -54,6 +54,7 @@ std::vector<Setting> settings() {
                            {"scenarios", "LargeStencils", 6, 4},
                            {"scenarios", "FailingStencils", 4, 2},
                            {"scenarios", "CoupledStencils", 4, 2},
+                           {"middle", "VectorStencils", 4, 2},
                            {"numbers", "Numbers", 3, 2, "ship"},
                            {"native", "Numbers", 3, 2, "fetch"},
                            {"scenarios", "Axes", 3, 1},
