@@ -1,66 +1,18 @@
 // Measures work on data that is larger than the nodes' memory. docs/scaling.md gives the results.
-#include <fmt/format.h>
-
 #include <CLI/CLI.hpp>
 #include <list>
-#include <tarn/tarn.hpp>
 #include <thread>
 
-#include "meter.hpp"
-#include "support/local_cluster.hpp"
+#include "bench.hpp"
+#include "support/samples.hpp"
 
 namespace tarn::testing {
 namespace {
 
-constexpr double kMiB = 1 << 20;
-constexpr Index kLevels = 32;
 constexpr Index kSweeps = 20;
-
-struct Bench {
-  int nodes = 4;
-  int threads = 1;
-  Index lat = 1280;
-  Index lon = 2560;
-  int cycles = 4;
-  double ratio = 4;
-  std::string expected;
-  std::optional<LocalCluster> cluster;
-
-  Index elements() const { return kLevels * lat * lon; }
-  double bytes() const { return static_cast<double>(elements() * sizeof(double)); }
-
-  std::vector<pid_t> pids() const {
-    std::vector<pid_t> all(nodes);
-    for (int node = 0; node < nodes; ++node) all[node] = cluster->pid(node);
-    return all;
-  }
-
-  void time(const std::string& what, const std::function<void()>& work) const {
-    const Cost cost = measure(pids(), work);
-    fmt::print("{}: {:.2f} s, peak {:.0f} MiB (the node {:.0f}), read {:.2f}x, wrote {:.2f}x\n",
-               what, cost.seconds, cost.peak_bytes / kMiB, cost.node_peak_bytes / kMiB,
-               cost.read_bytes / bytes(), cost.written_bytes / bytes());
-  }
-};
-
-void require(bool right, const std::string& what) {
-  if (!right) throw std::runtime_error(what + " gave a wrong answer");
-}
-
-std::uint64_t scramble(std::uint64_t number) {
-  number = (number + 1) * 0x9e3779b97f4a7c15;
-  number = (number ^ number >> 32) * 0xd6e8feb86659fd93;
-  return number ^ number >> 32;
-}
 
 // Whole numbers, so that sums of them are exact.
 double value_at(Index position) { return static_cast<double>(scramble(position) >> 32); }
-
-template <int Rank>
-Array<double, Rank> fresh(const std::string& name, const Domain<Rank>& domain) {
-  tarn::remove(name);
-  return create<double>(name, domain);
-}
 
 void fill(const Bench& bench, const Array<double, 3>& field) {
   forall(field.domain(), [field, lat = bench.lat, lon = bench.lon](Index level, Index y, Index x) {
@@ -88,6 +40,16 @@ void sweeps(const Bench& bench) {
   });
   bench.time("20 sweeps of saved data, and their save",
              [&] { step([&] { bench.time("20 sweeps of saved data", sweep); }); });
+  // Until a step is saved, a fault replays it as well as the next.
+  for (int round = 0; round < 2; ++round) {
+    const Saving first = step_async(sweep);
+    double unsaved_ms = 0;
+    std::jthread waiter([&] { unsaved_ms = milliseconds_of([&] { first.wait(); }); });
+    const double next_ms = milliseconds_of([&] { step_async(sweep); });
+    waiter = {};
+    fmt::print("a step is saved {:.2f} s into the next, which takes {:.2f} s\n", unsaved_ms / 1000,
+               next_ms / 1000);
+  }
   tarn::remove("field");
 }
 
@@ -173,7 +135,20 @@ void run_nightlies(const Bench& bench, int count) {
 }
 
 void nightly(const Bench& bench) {
-  bench.time("the nightly run", [&] { run_nightlies(bench, 1); });
+  bench.time(
+      "the nightly run", [&] { run_nightlies(bench, 1); }, bench.cycles);
+}
+
+// Its first run only touches the memory, as fresh pages would flatter the comparison.
+void in_memory(const Bench& bench) {
+  Bench roomy = bench;
+  roomy.start(static_cast<Index>(4 * bench.bytes() / bench.nodes / kMiB));
+  roomy.cycles = 1;
+  roomy.expected.clear();
+  run_nightlies(roomy, 1);
+  roomy.cycles = bench.cycles;
+  roomy.expected = bench.expected;
+  nightly(roomy);
 }
 
 void sharing(const Bench& bench) {
@@ -191,10 +166,13 @@ void restart(const Bench& bench) {
 
 int run_bench(int count, char** arguments) {
   const std::map<std::string, void (*)(const Bench&)> parts{
-      {"sweeps", sweeps},   {"reads", reads},     {"reshaping", reshaping},
-      {"nightly", nightly}, {"sharing", sharing}, {"restart", restart}};
+      {"sweeps", sweeps},   {"reads", reads},     {"reshaping", reshaping}, {"nightly", nightly},
+      {"sharing", sharing}, {"restart", restart}, {"in-memory", in_memory}, {"smooth", smooth},
+      {"rough", rough},     {"float32", float32}, {"blocks", many_blocks}};
   Bench bench;
-  std::vector<std::string> chosen{"nightly", "sweeps", "reads", "reshaping"};
+  std::vector<std::string> chosen{"nightly",   "in-memory", "sweeps", "reads",
+                                  "reshaping", "smooth",    "rough",  "float32"};
+  Index memory_mib = 0;
   CLI::App app(
       "Measures work on data that is larger than the nodes' memory. It is kept in $TMPDIR");
   app.add_option("--nodes", bench.nodes)->capture_default_str();
@@ -204,18 +182,19 @@ int run_bench(int count, char** arguments) {
   app.add_option("--cycles", bench.cycles, "Of the nightly run")->capture_default_str();
   app.add_option("--ratio", bench.ratio, "Of a node's share of the field to its --memory")
       ->capture_default_str();
+  app.add_option("--memory", memory_mib, "Each node's, in MiB, in place of --ratio");
+  app.add_option("--blocks", bench.blocks,
+                 "That each node holds in the part `blocks`, which needs --memory 2048")
+      ->capture_default_str();
   app.add_option("--expected", bench.expected,
                  "A file of the lines that the nightly run should print");
   app.add_option("parts", chosen)->check(CLI::IsMember(parts))->capture_default_str();
   CLI11_PARSE(app, count, arguments);
   setlinebuf(stdout);
 
-  const auto memory = static_cast<Index>(bench.bytes() / bench.nodes / bench.ratio / kMiB);
-  fmt::print("a field of {:.0f} MiB on {} nodes of {} MiB. Reads and writes are in fields\n",
-             bench.bytes() / kMiB, bench.nodes, memory);
-  bench.cluster.emplace(
-      bench.nodes, std::vector<std::string>{"--threads", std::to_string(bench.threads), "--memory",
-                                            fmt::format("{}M", memory)});
+  bench.start(memory_mib != 0
+                  ? memory_mib
+                  : static_cast<Index>(bench.bytes() / bench.nodes / bench.ratio / kMiB));
   setenv("TARN_CLUSTER", bench.cluster->config().c_str(), 1);
   for (const std::string& part : chosen) parts.at(part)(bench);
   return 0;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -54,15 +55,56 @@ double device_bytes(const std::vector<pid_t>& nodes, const std::string& name) {
   return total;
 }
 
+double core_seconds(const std::vector<pid_t>& nodes) {
+  constexpr int kFieldsBeforeTimes = 11;  // After the name. Those of ended children follow.
+  double total = 0;
+  for (const auto& [node, family] : families_of(nodes)) {
+    for (const pid_t process : family) {
+      std::ifstream text(fmt::format("/proc/{}/stat", process));
+      std::string word;
+      std::getline(text, word, ')');
+      for (int k = 0; k < kFieldsBeforeTimes + 4 && text >> word; ++k)
+        total += k < kFieldsBeforeTimes ? 0 : std::stod(word);
+    }
+  }
+  return total / static_cast<double>(::sysconf(_SC_CLK_TCK));
+}
+
+// A spill file has no name, so files are found among those that are open.
+double disk_bytes(const Families& families) {
+  std::map<ino_t, double> sizes;
+  for (const auto& [node, family] : families) {
+    for (const pid_t process : family) {
+      std::error_code gone;
+      for (std::filesystem::directory_iterator file(fmt::format("/proc/{}/fd", process), gone), end;
+           !gone && file != end; file.increment(gone)) {
+        std::error_code closed;
+        const std::string name = read_symlink(*file, closed).filename();
+        struct stat facts {};
+        if ((name == "blobs.data" || name.starts_with("tarn-spill")) &&
+            ::stat(file->path().c_str(), &facts) == 0)
+          sizes[facts.st_ino] = 512 * static_cast<double>(facts.st_blocks);
+      }
+    }
+  }
+  double total = 0;
+  for (const auto& [file, bytes] : sizes) total += bytes;
+  return total;
+}
+
 }  // namespace
 
 Cost measure(const std::vector<pid_t>& nodes, const std::function<void()>& work) {
-  Cost cost{.read_bytes = -device_bytes(nodes, "read_bytes:"),
+  Cost cost{.core_seconds = -core_seconds(nodes),
+            .read_bytes = -device_bytes(nodes, "read_bytes:"),
             .written_bytes = -device_bytes(nodes, "write_bytes:")};
   std::jthread watcher([&](const std::stop_token& stop) {
     Families families;
     for (int turn = 0; !stop.stop_requested(); std::this_thread::sleep_for(20ms), ++turn) {
-      if (turn % 16 == 0) families = families_of(nodes);
+      if (turn % 16 == 0) {
+        families = families_of(nodes);
+        cost.peak_disk_bytes = std::max(cost.peak_disk_bytes, disk_bytes(families));
+      }
       for (const auto& [node, family] : families) {
         double bytes = 0;
         for (const pid_t process : family) bytes += own_bytes(process);
@@ -74,6 +116,7 @@ Cost measure(const std::vector<pid_t>& nodes, const std::function<void()>& work)
   const double seconds = milliseconds_of(work) / 1000;
   watcher = {};
   cost.seconds = seconds;
+  cost.core_seconds += core_seconds(nodes);
   cost.read_bytes += device_bytes(nodes, "read_bytes:");
   cost.written_bytes += device_bytes(nodes, "write_bytes:");
   return cost;

@@ -11,6 +11,7 @@ namespace tarn::testing {
 
 struct Cost {
   double seconds = 0;
+  double core_seconds = 0;
   // The most that any one node had at once, and its own part of that. Each counts what is resident
   // and not a file's, as program code is shared.
   double peak_bytes = 0;
@@ -18,6 +19,7 @@ struct Cost {
   // By all nodes, to and from the device. What the page cache answers doesn't count.
   double read_bytes = 0;
   double written_bytes = 0;
+  double peak_disk_bytes = 0;  // Of all their blobs and spill files.
 };
 
 Cost measure(const std::vector<pid_t>& nodes, const std::function<void()>& work);
