@@ -198,6 +198,8 @@ class Node {
     if (cluster_.memory_bytes != 0) {
       // Each of its peers may lag by this much.
       settings.blobs.lag_bytes = std::min(settings.blobs.lag_bytes, cluster_.memory_bytes / 16);
+      settings.blocks.cache_bytes =
+          std::min(settings.blocks.cache_bytes, cluster_.memory_bytes / 16);
       // Six replicas, each half over its budget and being checkpointed, then take about a quarter.
       constexpr std::size_t kMemoryPerPatchedElement = 4096;
       settings.blocks.patch_budget =
