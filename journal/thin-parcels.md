@@ -28,5 +28,7 @@ The aim was 1.3 times, which results miss. Their thin run also opens 225 times a
 ## What failed
 
 - Increments first shared the iterations' queues. They would then have waited, unmerged, for the loop's end. They now have their own, which threads empty as it fills.
-- Still slow: a loop of scattered `+=` that follows other scattered writes to the same array in one step, with tiny blocks and `--memory 24M`. A worker read 23 GB
-  for 148 MB that it had spilled, probably since the earlier lists are applied in the order in which the later writes arrive.
+- A loop of scattered `+=` that followed scattered assignments in one step, with tiny blocks and `--memory 24M`, read 31 GB in 27 s without ending, for 0.2 GB of spill.
+  The guess was that the earlier lists were applied in the order in which the later writes arrived. Applying them all in order of block still didn't end in 60 s, because
+  merging needs a page of every packing in memory, and there were more of those than fitted. With smaller pages for later packings as well, it reads 0.16 GB in 1.9 s.
+  Smaller pages were not measured alone.

@@ -1,6 +1,7 @@
 #include "worker/workspace/workspace.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace tarn::workspace {
 namespace {
@@ -12,6 +13,7 @@ constexpr std::size_t kOverlayEntryBytes = 32;
 constexpr std::size_t kMostOwnWrites = std::size_t{1} << 24;  // They fit a shipped call's message.
 constexpr std::size_t kMemoryPerOwnWrite = 512;
 constexpr std::size_t kMostWritesAtOnce = 256;
+constexpr std::size_t kLeastPackBytes = std::size_t{8} << 10;
 constexpr std::size_t kPackBytes = std::size_t{128} << 10;
 constexpr std::size_t kMostSavedPerMemory = 8;
 
@@ -34,12 +36,12 @@ Result<Buffer> hold_contents(const Page& contents) {
 // once, as in merging the runs of a sort.
 class Packer {
  public:
-  explicit Packer(Pager& pager) : pager_(pager) {}
+  Packer(Pager& pager, std::size_t page_bytes) : pager_(pager), page_bytes_(page_bytes) {}
 
   WriteSet::Packed put(const Payload& pieces) {
     const std::size_t size = size_of(pieces);
     if (!pack_ || used_ + size > pack_->page.size()) {
-      pack_ = pager_.allocate(size > kPackBytes / 4 ? size : kPackBytes);
+      pack_ = pager_.allocate(size > page_bytes_ / 4 ? size : page_bytes_);
       used_ = 0;
     }
     WriteSet::Packed packed{pack_->page, used_, size};
@@ -52,6 +54,7 @@ class Packer {
 
  private:
   Pager& pager_;
+  const std::size_t page_bytes_;
   std::optional<Pager::Fresh> pack_;
   std::size_t used_ = 0;
 };
@@ -230,15 +233,45 @@ LogIndex Workspace::index_of(const BlockKey& key) const {
 Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn turn) {
   const std::uint32_t launch = turn.launch;
   Status status = check_limits(turn.step);
-  if (status.ok() && has_many_lists()) status = pack_lists();
+  if (status.ok() && has_many_lists()) status = pack_lists(launch);
   if (status.ok()) status = pack_overlays();
   if (status.ok() && pager_.is_paging()) status = pager_.make_room(0);
   if (!status.ok()) return status;
   Block& held = block(key);
   if (!held.has_writes_before(launch)) return &held;
+  if (held.has_packed_before(launch)) status = apply_packed_before(launch);
+  if (!status.ok()) return status;
   const std::lock_guard lock(held.contents_mutex);
   status = apply_before(key, held, launch);
   return status.ok() ? Result<Block*>(&held) : status;
+}
+
+bool Workspace::Block::has_packed_before(std::uint32_t launch) {
+  const std::lock_guard lock(pending_mutex);
+  return std::ranges::any_of(pending, [&](const auto& item) {
+    return item.first.launch < launch && item.second.is_packed();
+  });
+}
+
+// Blocks share the pages of packed lists. In the order in which scattered writes arrive, each page
+// would be read again for each of its blocks.
+Status Workspace::apply_packed_before(std::uint32_t launch) {
+  const std::lock_guard unpacking(unpacking_);
+  std::unique_lock lock(mutex_);
+  const absl::flat_hash_set<BlockKey> keys = std::exchange(packed_, {});
+  lock.unlock();
+  for (const BlockKey& key : sorted(keys)) {
+    if (Status status = pack_overlays(); !status.ok()) return status;
+    Block& held = block(key);
+    if (held.has_packed_before(launch)) {
+      const std::lock_guard contents(held.contents_mutex);
+      if (Status status = apply_before(key, held, launch); !status.ok()) return status;
+    }
+    if (!held.has_packed_before(launch + 1)) continue;
+    const std::lock_guard listing(mutex_);
+    packed_.insert(key);
+  }
+  return {};
 }
 
 WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn,
@@ -426,14 +459,17 @@ Status Workspace::check_records(std::size_t bytes) const {
 
 bool Workspace::has_many_lists() const { return listed_bytes_ > pager_.share() / 16; }
 
-Status Workspace::pack_lists() {
+Status Workspace::pack_lists(std::uint32_t launch) {
   const std::lock_guard packing(packing_);
   if (!has_many_lists()) return {};
   std::unique_lock lock(mutex_);
   const absl::flat_hash_set<BlockKey> keys = std::exchange(listed_, {});
   lock.unlock();
 
-  Packer packer(pager_);
+  // Applying them needs a page of every packing in memory, so later ones have smaller pages.
+  packings_ = {launch, packings_.first == launch ? packings_.second + 1 : 1};
+  Packer packer(pager_, std::clamp(std::bit_floor(pager_.share() / 64 / packings_.second),
+                                   kLeastPackBytes, kPackBytes));
   for (const BlockKey& key : sorted(keys)) {
     if (Status status = pager_.make_room(kPackBytes); !status.ok()) return status;
     Block& held = block(key);
@@ -443,6 +479,8 @@ Status Workspace::pack_lists() {
       listed_bytes_ -= writes.listed_bytes();
       writes.add(packer.put(writes.pack()));
     }
+    const std::lock_guard listing(mutex_);
+    packed_.insert(key);
   }
   return {};
 }
@@ -462,7 +500,7 @@ Status Workspace::pack_overlays() {
   const absl::flat_hash_set<BlockKey> keys = overlaid_;
   lock.unlock();
 
-  Packer packer(pager_);
+  Packer packer(pager_, kPackBytes);
   for (const BlockKey& key : sorted(keys)) {
     if (Status status = pager_.make_room(kPackBytes); !status.ok()) return status;
     Block& held = block(key);

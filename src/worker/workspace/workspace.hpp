@@ -110,6 +110,7 @@ class Workspace : public Snapshot {
       const std::lock_guard lock(pending_mutex);
       return !pending.empty() && pending.front().first.launch < launch;
     }
+    bool has_packed_before(std::uint32_t launch);
   };
 
   Block* find(const BlockKey& key);
@@ -145,7 +146,8 @@ class Workspace : public Snapshot {
   Status check_records(std::size_t bytes) const;
   Status check_limits(std::uint32_t step);
   bool has_many_lists() const;
-  Status pack_lists();
+  Status pack_lists(std::uint32_t launch);
+  Status apply_packed_before(std::uint32_t launch);
   bool has_many_overlays() const;
   Status pack_overlays();
 
@@ -160,12 +162,16 @@ class Workspace : public Snapshot {
   std::atomic<std::uint32_t> newest_step_ = 0;
   std::atomic<std::uint64_t> uploads_planned_ = 0;
   std::mutex packing_;
+  std::pair<std::uint32_t, std::size_t>
+      packings_;  // A launch, and how many it has made. Under that.
+  std::mutex unpacking_;
   PatchBudget patches_{cache_.patch_room()};  // For the overlays of unsaved steps.
 
   std::mutex mutex_;
   absl::node_hash_map<BlockKey, Block> blocks_;
   std::map<std::uint32_t, absl::flat_hash_set<BlockKey>> written_;  // By step.
   absl::flat_hash_set<BlockKey> listed_;    // Blocks that may have lists to pack.
+  absl::flat_hash_set<BlockKey> packed_;    // Blocks that may have packed lists.
   absl::flat_hash_set<BlockKey> overlaid_;  // Likewise for overlays.
 };
 

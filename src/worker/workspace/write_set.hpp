@@ -71,6 +71,8 @@ class WriteSet {
   Payload pack();
   void add(Packed packed) { packed_.push_back(std::move(packed)); }
 
+  bool is_packed() const { return !packed_.empty(); }
+
   // Whether every element is assigned. It doesn't read the disk, and so may miss that they are.
   bool surely_covers_block() const;
   // Whether resolve() has nothing to do or wait for.
