@@ -32,11 +32,11 @@ struct SharedJob {
   }
 
   std::vector<Object> run(const std::vector<Formula>& arrays, std::vector<std::string> parts,
-                          Shape wanted, bool writes) {
+                          Shape wanted, Shape targets) {
     for (const Formula& whole : arrays) job->arrays.push_back(whole.expression->array);
     job->parts = std::move(parts);
     job->wanted = std::move(wanted);
-    job->writes = writes;
+    job->targets = std::move(targets);
     // It writes only to hidden arrays, so no later call need wait for it once it is abandoned.
     std::vector<std::string> values = call(Effect::kReads, [job = job] {
       return library::preparing([&] { return dynamic::run_graph(*job, stop_if_abandoned); });

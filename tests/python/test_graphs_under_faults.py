@@ -1,5 +1,7 @@
 """A graph gives the same bits whatever ends meanwhile, and stops when it is interrupted."""
 
+import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -17,6 +19,7 @@ import tarn
 import xarray as xr
 from conftest import TARN, new_name, run
 
+PR_SET_NAME = 15
 LIBRARY = """
 import itertools, random
 calls = itertools.count(random.randrange(100))
@@ -106,6 +109,48 @@ def test_the_same_bits_after_a_kill(
         subprocess.run([TARN, "up", "--dir", cluster], check=True)
     random.seed(2)
     assert not np.array_equal(tarn.load(result), disturbed.result())
+
+
+@pytest.mark.parametrize("event", ["kill", "write"])
+def test_a_long_graph_keeps_its_legs_unless_its_input_changes(
+    event: str, cluster: Path, tmp_path: Path
+) -> None:
+    """A leg has 768 bundles here. Only the last has a function that waits."""
+    source, gate = tarn.create(new_name(), 800), tmp_path / "gate"
+
+    def wait(block: Any) -> Any:
+        ctypes.CDLL(None).prctl(PR_SET_NAME, b"waiting")
+        while not gate.exists():
+            time.sleep(0.01)
+        return block
+
+    def stamped(block: Any) -> Any:
+        return block + time.time()
+
+    chunks = tarn.open_dataarray(source.name, chunks=1).data
+    parts = [(chunks[:1], stamped), (chunks[1:-1], np.positive), (chunks[-1:], wait)]
+    result = np.concatenate([one.map_blocks(f, meta=np.ones(0)) for one, f in parts])
+
+    def waiting_forks() -> list[int]:
+        with contextlib.suppress(OSError):
+            forks = family_of(cluster)[4]
+            return [one for one in forks if Path(f"/proc/{one}/comm").read_text() == "waiting\n"]
+        return []
+
+    with ThreadPoolExecutor() as threads:
+        saving = threads.submit(lambda: tarn.save(xr.DataArray(result, dims="x"), new_name()))
+        try:
+            await_that(lambda: waiting_forks() or saving.done())
+            moment = time.time()
+            if event == "kill":
+                os.kill(waiting_forks()[0], signal.SIGKILL)
+            else:
+                source[...] = 1
+        finally:
+            gate.touch()
+        values = saving.result().values
+    assert (values[0] < moment) == (event == "kill")
+    assert (values[1:] == (event == "write")).all()
 
 
 def test_an_interrupt_ends_the_tasks_and_the_next_call_runs(cluster: Path) -> None:

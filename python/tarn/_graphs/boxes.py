@@ -140,6 +140,8 @@ def _usual_sizes(shape: Shape, item_size: int, given: Mapping[int, Any]) -> list
     fixed = [1 if axis in free else size for axis, size in enumerate(sizes)]
     taken = math.prod(map(max, dask.array.core.normalize_chunks(fixed, shape)))
     room = CHUNK_BYTES // item_size // max(taken, 1)
+    if len(shape) > 4:  # An ensemble's members are used together, so they come next after maps.
+        free.sort(key=lambda axis: axis or len(shape) - 2.5)
     for axis in reversed(free):
         parts = -(-shape[axis] // max(room, 1))
         sizes[axis] = -(-shape[axis] // parts) if parts else -1

@@ -70,4 +70,4 @@ class Filling:
                 write = Task((f"save-{number}", *at), None, [0], Write(stored, first, extents))
                 write.inputs = {0: next(chunks)}
                 self._tasks.append(write)
-        run(self._tasks, [], writes=True)
+        run(self._tasks, [])

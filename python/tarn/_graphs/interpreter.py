@@ -412,6 +412,7 @@ def described(error: BaseException, running: list[Any]) -> bytes:
 
 def serve() -> NoReturn:
     global graph
+    gc.set_threshold(50_000)  # Imports make many objects, and no garbage.
     os.environ.update(dict.fromkeys(("HOME", "TMPDIR", "NUMBA_CACHE_DIR"), os.getcwd()))
     while True:
         common, code = worker.receive(worker.number()), worker.receive(worker.number())

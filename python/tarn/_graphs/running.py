@@ -28,6 +28,7 @@ class _Arrays(contextlib.ExitStack):
     def __init__(self, reads: Sequence[Read]) -> None:
         super().__init__()
         self.all: list[_native.Expression] = []
+        self.written: set[int] = set()
         self._known: dict[int, tuple[int, Placement, Shape, Shape]] = {}
         self._reads = reads
 
@@ -41,6 +42,8 @@ class _Arrays(contextlib.ExitStack):
         number, placement, first, end = self._known[id(values)]
         if any(map(int.__lt__, task.first, first)) or any(map(int.__gt__, ends, end)):
             number, placement, first, end = self._add(values, (0,) * values.ndim, values.shape)
+        if isinstance(task, Write):
+            self.written.add(number)
         return number, placement.boxes(tuple(map(int.__sub__, task.first, first)), task.extents)
 
     def _needed_of(self, values: LazyArray) -> tuple[Shape, Shape]:
@@ -92,7 +95,7 @@ def _runner_of(task: Task) -> Any:
     return functools.partial(interpreter.call_with_inputs, task.function)
 
 
-def run(tasks: Sequence[Task], wanted: Sequence[int], writes: bool = False) -> list[Any]:
+def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     """Gives the values of the wanted tasks."""
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
     job = _native.GraphJob(f"the computation{_users_line()}", packing.command(), packing.common())
@@ -107,7 +110,7 @@ def run(tasks: Sequence[Task], wanted: Sequence[int], writes: bool = False) -> l
                 ]
                 job.add(bundle, pickler.code_of((number, own)), pickler.parts, pickler.boxes)
         try:
-            packed = job.run(arrays.all, parts.packed, distinct, writes)
+            packed = job.run(arrays.all, parts.packed, distinct, list(arrays.written))
         except Error as error:
             raise _as_raised(error) from None
     values = {k: interpreter.unpack(memoryview(one)) for k, one in zip(distinct, packed)}

@@ -176,6 +176,16 @@ Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays) {
   return std::make_shared<store::Unchanged>(now.claim(std::move(all)));
 }
 
+bool is_still_true(const Unwritten& claim) {
+  if (!claim) return true;
+  const Status status =
+      program("a computation")
+          .connection
+          ->ask([&](store::Client& store, auto done) { store.validate(*claim, std::move(done)); })
+          .status();
+  return status.ok();
+}
+
 Unwritten both(const Unwritten& earlier, const Unwritten& later) {
   if (!earlier || !later) return earlier ? earlier : later;
   const auto all = std::make_shared<store::Unchanged>(*earlier);

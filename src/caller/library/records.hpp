@@ -55,6 +55,8 @@ std::string hidden_name(std::string_view prefix);
 // The claim that nobody has written to these arrays since this call.
 using Unwritten = std::shared_ptr<const store::Unchanged>;
 Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays);
+// False also if the cluster can't tell.
+bool is_still_true(const Unwritten& claim);
 // Both claims, the later as if it had been made with the earlier.
 Unwritten both(const Unwritten& earlier, const Unwritten& later);
 // Gives each pending array its name, all or none. The arrays in `replaced` have some of those

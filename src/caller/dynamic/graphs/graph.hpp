@@ -44,10 +44,15 @@ struct GraphJob {
   std::vector<std::string> parts;  // What many bundles share. Part k is the value -1 - k.
   std::vector<Work> work;
   std::vector<Index> wanted;
-  bool writes = false;  // Only ever to hidden arrays of its own.
+  std::vector<Index> targets;  // The arrays that it writes, which are hidden and its own.
 };
 
-// Gives the wanted values. An iteration's error is what its interpreter said.
+// Bundles that share no values with the others. Each leg is a step, so a fault costs only that.
+using Leg = std::vector<const Work*>;
+// Each but the last has at least `least_bundles`.
+std::vector<Leg> cut_into_legs(const std::vector<Work>& work, std::size_t least_bundles);
+
+// Gives the wanted values, as of one snapshot. An iteration's error is what its interpreter said.
 std::vector<std::string> run_graph(const GraphJob& job, const std::function<void()>& checkpoint);
 
 }  // namespace tarn::dynamic

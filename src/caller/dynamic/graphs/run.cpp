@@ -11,14 +11,16 @@ namespace tarn::dynamic {
 namespace {
 
 constexpr Index kSamplesOfBox = 4;
+// With the usual chunks, a node then has 8 GiB to do again after a fault.
+constexpr Index kRoundsInLeg = 256;
 
 // Which iteration runs each bundle, and so where its values are. Iterations that have not started
 // may still be lent to other workers, as in any loop.
 class Schedule {
  public:
-  explicit Schedule(const GraphJob& job) : job_(job), orders_(shares_) {
+  Schedule(const GraphJob& job, const Leg& leg) : job_(job), orders_(shares_) {
     std::map<Index, std::vector<const Work*>> stages;
-    for (const Work& work : job.work) stages[work.bundle.stage].push_back(&work);
+    for (const Work* work : leg) stages[work->bundle.stage].push_back(work);
     for (const auto& [stage, all] : stages)
       rounds_.push_back((std::ssize(all) + shares_ - 1) / shares_);
     shelves_in_share_ = 1 + std::reduce(rounds_.begin(), rounds_.end());
@@ -34,12 +36,14 @@ class Schedule {
       deal(all, first);
       first += rounds_[stage];
     }
-    for (const Index task : job.wanted) last_use_[places_.at(task).shelf] = kForever;
+    for (const Index task : job.wanted)
+      if (makes(task)) last_use_[places_.at(task).shelf] = kForever;
   }
 
   Index shares() const { return shares_; }
   Index shelves_in_share() const { return shelves_in_share_; }
   Shelves shelves() const { return Shelves::sized_for(shares_ * shelves_in_share_, most_values_); }
+  bool makes(Index task) const { return places_.contains(task); }
   Shelved place_of(Index value) const { return places_.at(value); }
 
   // In the open step.
@@ -133,32 +137,56 @@ class Schedule {
 
 struct NothingToSave {};
 
-}  // namespace
-
-std::vector<std::string> run_graph(const GraphJob& job, const std::function<void()>& checkpoint) {
-  if (job.work.empty()) return {};
-  const Schedule schedule(job);
+// Sets those of the wanted values that the leg makes.
+void run_leg(const GraphJob& job, const Leg& leg, const std::function<void()>& checkpoint,
+             std::vector<std::string>& values) {
+  const Schedule schedule(job, leg);
   Shelves shelves = schedule.shelves();
-  const Index count = schedule.shelves_in_share();
-  const library::TransientArray small(schedule.shares(), count * shelves.small.blocks,
-                                      shelves.small.block_words);
-  const library::TransientArray large(schedule.shares(), count * shelves.large.blocks,
-                                      shelves.large.block_words);
+  const auto array_for = [&](const Shelves::Store& store) {
+    return library::TransientArray(schedule.shares(), schedule.shelves_in_share() * store.blocks,
+                                   store.block_words);
+  };
+  const library::TransientArray small = array_for(shelves.small);
+  const library::TransientArray large = array_for(shelves.large);
   shelves.small.slot = small.slot();
   shelves.large.slot = large.slot();
-  std::vector<std::string> values;
   try {
     in_one_snapshot([&] {
       schedule.run(shelves, checkpoint);
-      values.clear();
-      for (const Index task : job.wanted) {
+      for (std::size_t k = 0; k < values.size(); ++k) {
         checkpoint();
-        values.push_back(shelves.value_of(schedule.place_of(task), detail::get));
+        if (schedule.makes(job.wanted[k]))
+          values[k] = shelves.value_of(schedule.place_of(job.wanted[k]), detail::get);
       }
-      if (!job.writes) throw NothingToSave();
+      if (job.targets.empty()) throw NothingToSave();
     });
   } catch (const NothingToSave&) {  // To give the step up spares it a commit.
   }
+}
+
+std::vector<detail::Slot> inputs_of(const GraphJob& job) {
+  std::vector<detail::Slot> slots;
+  for (Index k = 0; k < std::ssize(job.arrays); ++k)
+    if (std::ranges::count(job.targets, k) == 0) slots.push_back(job.arrays[k].slot());
+  return slots;
+}
+
+}  // namespace
+
+// Each leg has its own snapshot. If those may differ, the graph runs again as one leg.
+std::vector<std::string> run_graph(const GraphJob& job, const std::function<void()>& checkpoint) {
+  std::vector<std::string> values(job.wanted.size());
+  const std::vector<Leg> legs = cut_into_legs(job.work, kRoundsInLeg * library::share_count());
+  if (legs.size() > 1) {
+    const library::Unwritten inputs = library::unwritten_from_now(inputs_of(job));
+    const auto keeps_to_inputs = [&](const Leg& leg) {
+      run_leg(job, leg, checkpoint, values);
+      return library::is_still_true(inputs);
+    };
+    if (std::ranges::all_of(legs, keeps_to_inputs)) return values;
+  }
+  for (const Leg& whole : cut_into_legs(job.work, job.work.size()))
+    run_leg(job, whole, checkpoint, values);
   return values;
 }
 
