@@ -19,6 +19,7 @@ mean what they meant. A new entry goes at the end of its variant. Nothing is mig
 | | a layout | `Tier`, which is 0 in the catalog and set in `Split` entries and messages | the first tier |
 | | group entries | `Split`, `EndSplit` | |
 | | a group's state | `Family`: forebears, children, births and bequeathed locks | it has never split |
+| adding several nodes at once | `ChangeMembers` | `More` | one node at most |
 | users' classes | a user's record, and `ChangeUser` | `GrantedClass`, and the edit's kind `kSetClass` | none has been granted |
 
 Two things that were expected to need a field don't.

@@ -10,27 +10,37 @@ namespace {
 
 struct AddOptions {
   os::Path cluster_file;
+  std::vector<std::string> hosts;
   catalog::Member member{.port = kDefaultPort};
   std::optional<NodeId> replaced;
 };
 
-Status add_remote(Membership& membership, AddOptions options) {
-  if (Status host = check_host(options.member.host); !host.ok()) return host;
-  catalog::Member& member = options.member;
-  // A machine keeps its name when its address changes.
-  const std::vector<config::Node>& listed = membership.listed();
-  const auto neighbour = std::ranges::find(listed, member.host, &config::Node::host);
-  if (member.machine.empty() && neighbour != listed.end()) {
-    member.machine = neighbour->machine;
-    if (member.rack.empty()) member.rack = neighbour->rack;
+Status add_remote(Membership& membership, const AddOptions& options) {
+  if (options.hosts.size() > 1 && !options.member.machine.empty())
+    return fault(Code::kInvalid, "--machine is for one host. Nothing changed");
+  std::vector<catalog::Member> members;
+  for (const std::string& host : options.hosts) {
+    if (Status valid = check_host(host); !valid.ok()) return valid;
+    catalog::Member& member = members.emplace_back(options.member);
+    member.host = host;
+    // A machine keeps its name when its address changes.
+    const std::vector<config::Node>& listed = membership.listed();
+    const auto neighbour = std::ranges::find(listed, host, &config::Node::host);
+    if (member.machine.empty() && neighbour != listed.end()) {
+      member.machine = neighbour->machine;
+      if (member.rack.empty()) member.rack = neighbour->rack;
+    }
+    if (member.machine.empty()) member.machine = host;
   }
-  if (member.machine.empty()) member.machine = member.host;
-  const auto id = membership.add(options.member, options.replaced);
-  if (!id.ok()) return id.status();
-  fmt::print(
-      "Added node {0}. Copy the new {1} and the node key to {2}, and there run:\n"
-      "  tarn node --cluster cluster.toml --id {0} --dir DIR\n",
-      number(*id), options.cluster_file.string(), options.member.host);
+  const auto first = membership.add(members, options.replaced);
+  if (!first.ok()) return first.status();
+  std::uint32_t id = number(*first);
+  for (const std::string& host : options.hosts) {
+    fmt::print(
+        "Added node {0}. Copy the new {1} and the node key to {2}, and there run:\n"
+        "  tarn node --cluster cluster.toml --id {0} --dir DIR\n",
+        id++, options.cluster_file.string(), host);
+  }
   return {};
 }
 
@@ -47,7 +57,7 @@ Result<NodeId> start_local_node(Membership& membership, const AddOptions& option
   member.port = ports->front().port;
   // A catalog that was restored from a backup may have forgotten a node whose folder is still here.
   member.id = std::ranges::max(local.nodes_present());
-  auto id = membership.add(member, options.replaced);
+  auto id = membership.add({member}, options.replaced);
   if (!id.ok()) return id;
   const auto started = start_until_answering(local, membership.connection(), {*id});
   if (!started.ok()) return started.status();
@@ -57,7 +67,7 @@ Result<NodeId> start_local_node(Membership& membership, const AddOptions& option
 Status add(const AddOptions& options) {
   const auto membership = Membership::open(options.cluster_file);
   if (!membership.ok()) return membership.status();
-  if (!options.member.host.empty()) return add_remote(**membership, options);
+  if (!options.hosts.empty()) return add_remote(**membership, options);
   const auto id = start_local_node(**membership, options);
   if (!id.ok()) return id.status();
   Status moved = options.replaced ? (*membership)->await_departures() : Status{};
@@ -71,7 +81,8 @@ Action define_add(CLI::App& command) {
   const auto options = std::make_shared<AddOptions>();
   add_cluster_options(command, options->cluster_file);
   catalog::Member& member = options->member;
-  auto* host = command.add_option("--host", member.host, "Leave it out for a local cluster");
+  auto* host =
+      command.add_option("--host", options->hosts, "One or more. Leave it out for a local cluster");
   node::add_number_option(command, "--port", member.port)->capture_default_str()->needs(host);
   command.add_option("--machine", member.machine, "If not the host, or that of a node on it")
       ->needs(host);

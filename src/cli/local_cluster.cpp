@@ -145,7 +145,7 @@ Result<std::size_t> LocalCluster::stop(const std::vector<NodeId>& nodes) const {
   };
   all_gone();
   const std::size_t count = running.size();
-  for (const auto& [signal, patience] : {std::pair{SIGTERM, 5s}, {SIGKILL, 60s}}) {
+  for (const auto& [signal, patience] : {std::pair{SIGINT, 5s}, {SIGKILL, 60s}}) {
     std::set<pid_t> told;
     const auto tell = [&, number = signal] {  // One that is starting gets its name later.
       for (const NodeId node : running) {

@@ -67,30 +67,35 @@ Result<std::unique_ptr<Membership>> Membership::open(const os::Path& cluster_fil
   return membership;
 }
 
-Result<NodeId> Membership::add(catalog::Member member, std::optional<NodeId> replaced) {
-  for (const config::Node& other : config::with_listed_addresses(file_, node::nodes_of(map()))) {
-    if (other.host != member.host || other.port != member.port) continue;
-    return fault(Code::kExists, "node {} has the address {}:{} already. Nothing changed",
-                 number(other.id), other.host, other.port);
-  }
+Result<NodeId> Membership::add(std::vector<catalog::Member> members,
+                               std::optional<NodeId> replaced) {
   // The map doesn't show the IDs of nodes that have left, and those are never reused.
-  member.id = std::max(member.id, map().members.back().id);
+  NodeId id = std::max(members.front().id, map().members.back().id);
   config::Cluster grown = file_;
-  grown.nodes.push_back(
-      {NodeId{number(member.id) + 1}, member.host, member.port, member.machine, member.rack});
+  std::vector<config::Node> others = config::with_listed_addresses(file_, node::nodes_of(map()));
+  for (catalog::Member& member : members) {
+    for (const config::Node& other : others) {
+      if (other.host != member.host || other.port != member.port) continue;
+      return fault(Code::kExists, "node {} has the address {}:{} already. Nothing changed",
+                   number(other.id), other.host, other.port);
+    }
+    member.id = id = NodeId{number(id) + 1};
+    grown.nodes.push_back({member.id, member.host, member.port, member.machine, member.rack});
+    others.push_back(grown.nodes.back());
+  }
   if (Status valid = config::check_cluster(store_->connection().cluster_file(), grown); !valid.ok())
     return fault(valid.code, "the node was not added, as it could not be listed in {}",
                  valid.message);
-  Status status;
-  do {
-    member.id = NodeId{number(member.id) + 1};
-    status = change(member, replaced);
-  } while (status.code == Code::kExists);
+  Status status = change(members, replaced);
+  while (status.code == Code::kExists) {
+    for (catalog::Member& member : members) member.id = NodeId{number(member.id) + 1};
+    status = change(members, replaced);
+  }
   if (!status.ok()) return status;
-  return member.id;
+  return members.front().id;
 }
 
-Status Membership::drain(NodeId node) { return change(std::nullopt, node); }
+Status Membership::drain(NodeId node) { return change({}, node); }
 
 Status Membership::await_departures() {
   std::size_t reported = 0;
@@ -106,9 +111,9 @@ Status Membership::await_departures() {
   return stop_former_members();
 }
 
-Status Membership::change(const std::optional<catalog::Member>& added,
+Status Membership::change(const std::vector<catalog::Member>& added,
                           std::optional<NodeId> drained) {
-  const auto changed = store_->ask(&store::Client::change_members, added, drained);
+  const auto changed = store_->ask(&store::Client::add_members, added, drained);
   return changed.ok() ? refresh() : changed.status();
 }
 

@@ -20,8 +20,9 @@ class Membership {
   const catalog::ClusterMap& map() const { return store_->map(); }
   const std::vector<config::Node>& listed() const { return file_.nodes; }
 
-  // Each returns once the catalog has recorded the change. add() chooses an ID above the member's.
-  Result<NodeId> add(catalog::Member member, std::optional<NodeId> replaced);
+  // Each returns once the catalog has recorded the change. add() chooses consecutive IDs above the
+  // first member's, and gives the first.
+  Result<NodeId> add(std::vector<catalog::Member> members, std::optional<NodeId> replaced);
   Status drain(NodeId node);
 
   // Returns once no node is leaving, however long that takes, unless the nodes that stay have no
@@ -29,7 +30,7 @@ class Membership {
   Status await_departures();
 
  private:
-  Status change(const std::optional<catalog::Member>& added, std::optional<NodeId> drained);
+  Status change(const std::vector<catalog::Member>& added, std::optional<NodeId> drained);
   // Reads the map anew, and rewrites the file if it lists other nodes.
   Status refresh();
   void leave_out_misfit(std::vector<config::Node>& members) const;

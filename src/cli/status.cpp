@@ -147,6 +147,8 @@ void print_json(const Survey& survey, const std::optional<catalog::ListDoubted::
                {"serving", describe_outage(survey).empty()},
                {"one_machine", catalog::on_one_machine(survey.map)},
                {"groups_moving", survey.map.moves.size()},
+               {"groups_splitting", survey.map.splits.under_way.size()},
+               {"groups_retired", survey.map.last_tier().first},
                {"groups_crowded", crowded.size()},
                {"nodes_leaving", survey.map.leaving},
                {"nodes_outside", survey.outsiders},

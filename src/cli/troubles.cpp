@@ -10,6 +10,8 @@ namespace tarn::cli {
 namespace {
 
 std::string describe(const catalog::Member& member, const placement::Slowness& slowness) {
+  if (slowness.is_stopping)
+    return fmt::format("Node {} on {} is stopping.", number(member.id), member.machine);
   const bool plural = slowness.resource == placement::Resource::kProcessors;
   return fmt::format(
       "Node {} on {} is slow: its {} {} at {:.2g}% of the usual speed. {}", number(member.id),

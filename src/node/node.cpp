@@ -82,12 +82,37 @@ class Node {
                             &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
-    stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to"); });
+    stop_signals_.async_wait([this](std::error_code, int signal) {
+      if (signal == SIGINT || !serving_) leave("it was asked to");
+      stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to again"); });
+      health_->begin_stopping();
+      stop_in_order(loop_.now());
+    });
     loop_.run();
     return failure_;
   }
 
  private:
+  // Nobody sets it aside if the others are stopping too, and its work then has nowhere to go.
+  void stop_in_order(Time began) {
+    using namespace std::chrono_literals;
+    static constexpr Duration kTimeToHandOver = 2s;
+    static constexpr Duration kTimeToSave = 60s;
+    supervisor_->ask_for_work([this, began](bool has_work) {
+      const Duration waited = loop_.now() - began;
+      const bool is_aside = health_->health().is_set_aside(options_.id);
+      was_set_aside_ = was_set_aside_ || is_aside;
+      const bool leads = std::ranges::any_of(server_->host().status(), [](const auto& replica) {
+        return replica.role == replication::Role::kLeader;
+      });
+      const bool is_done =
+          waited < kTimeToHandOver ? is_aside && !leads && !has_work : !was_set_aside_ || !has_work;
+      if (is_done) leave("it was asked to");
+      if (waited >= kTimeToSave) leave("it was asked to, and a step is too long to wait for");
+      loop_.after(50ms, [this, began] { stop_in_order(began); });
+    });
+  }
+
   Status check_host() {
     if (std::ranges::count(cluster_.nodes, options_.id, &config::Node::id) == 0) {
       return fault(Code::kInvalid, "{} lists no node with the id {}",
@@ -208,6 +233,7 @@ class Node {
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
     settings.blocks.highest_class = [this](const std::string& user) { return class_of(user); };
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
+    settings.catalog.threads = cluster_.threads;
     settings.catalog.is_faulty = [this](NodeId node) {
       return health_ && health_->is_faulty(node);
     };
@@ -333,6 +359,7 @@ class Node {
   std::optional<Supervisor> supervisor_;
   std::optional<health::Service> health_;
   bool serving_ = false;
+  bool was_set_aside_ = false;  // Since it began to stop.
   Status failure_;
 };
 

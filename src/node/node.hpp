@@ -27,7 +27,8 @@ struct NodeOptions {
 };
 
 // Serves until SIGTERM or SIGINT, and then ends the process: to a node's data, stopping is the same
-// as crashing. Returns only if the node can't start, or has lost its store.
+// as crashing. After SIGTERM it first hands over its leads, and lets open steps save. Returns only
+// if the node can't start, or has lost its store.
 Status run_node(const NodeOptions& options);
 
 }  // namespace tarn::node

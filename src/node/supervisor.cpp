@@ -13,6 +13,7 @@
 #include "node/program_ids.hpp"
 #include "node/worker_ends.hpp"
 #include "node/workers_folder.hpp"
+#include "store/catalog/gather.hpp"
 
 namespace tarn::node {
 namespace {
@@ -429,6 +430,20 @@ void Supervisor::free_deleted_files(const WorkerHandle& worker) {
                   spares_until_ = std::chrono::steady_clock::now() + kTimeToReplace;
                   end(worker, no_worker(*worker, "was stopped, to free a deleted file's space"));
                 });
+}
+
+void Supervisor::ask_for_work(std::function<void(bool)> done) {
+  const auto any = std::make_shared<bool>(false);
+  const auto one_done = catalog::gather(
+      workers_.size() + 1, [any, done = std::move(done)](const Status&) { done(*any); });
+  for (const auto& [program, worker] : workers_) {
+    net::call(transport_, {self_, program}, HasWork{}, {.timeout = std::chrono::seconds(2)},
+              [any, one_done](const Result<bool>& has_work) {
+                *any = *any || (has_work.ok() && *has_work);
+                one_done({});
+              });
+  }
+  one_done({});
 }
 
 // Load can delay an answer for any time, but leaves the worker waiting for a core.

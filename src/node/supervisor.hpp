@@ -36,6 +36,8 @@ class Supervisor {
   std::vector<WorkerStatus> status(const net::Caller& caller) const;
 
   std::vector<pid_t> processes() const;
+  // Gives whether any worker says that it has work.
+  void ask_for_work(std::function<void(bool)> done);
 
   // Ends the workers that `client` started.
   void client_closed(const net::Caller& client);

@@ -115,6 +115,14 @@ struct SetAllowance {
   using Reply = Nothing;
 };
 
+// From a node to its worker: whether a loop or a step is open there, which its end would undo.
+struct HasWork {
+  static constexpr net::Method kMethod = 519;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  TARN_FIELDS()
+  using Reply = bool;
+};
+
 struct StopWorker {
   static constexpr net::Method kMethod = 502;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -76,8 +76,9 @@ std::vector<NodeId> Health::set_aside() const {
 
 Judge::Judge(Health health, std::uint64_t term, UsualRates usual)
     : health_(std::move(health)), term_(term), usual_(usual) {
-  for (const auto& [node, slowness] : health_.slow)
-    cases_[{node, slowness.resource}] = {.speed = slowness.speed};
+  for (const auto& [node, slowness] : health_.slow) {
+    if (!slowness.is_stopping) cases_[{node, slowness.resource}] = {.speed = slowness.speed};
+  }
 }
 
 void Judge::hear(NodeId node, const Measurements& measurements, Time now) {
@@ -175,6 +176,10 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
     if (verdict.speed == 1) continue;
     Slowness& slowness = slow[subject.first];
     if (verdict.speed < slowness.speed) slowness = {subject.second, verdict.speed};
+  }
+  for (const auto& [node, report] : reports_) {
+    if (report.measurements.is_stopping && now - report.heard <= kFreshFor)
+      slow[node] = {Resource::kProcessors, kLeastSpeed, true};
   }
   // Verdicts outlast their causes, and could add up to most of the cluster.
   while (2 * slow.size() >= std::max<std::size_t>(members.size(), 1))

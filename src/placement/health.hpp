@@ -45,14 +45,16 @@ struct Measurements {
   // As Gauge::is_in_doubt().
   bool link_in_doubt = false;
   bool disk_in_doubt = false;
+  bool is_stopping = false;
   TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs,
-              link_in_doubt, disk_in_doubt)
+              link_in_doubt, disk_in_doubt, is_stopping)
 };
 
 struct Slowness {
-  Resource resource{};  // Its slowest.
-  double speed = 1;     // Of that, where the median node's is 1.
-  TARN_FIELDS(resource, speed)
+  Resource resource{};       // Its slowest.
+  double speed = 1;          // Of that, where the median node's is 1.
+  bool is_stopping = false;  // It is not slow, but has asked to be set aside.
+  TARN_FIELDS(resource, speed, is_stopping)
 
   // A node's groups can move to two neighbours, which then take half as long again. Below a third
   // of their speed, it would take longer than that over even one of its two.

@@ -1,5 +1,6 @@
 #include "worker/service.hpp"
 
+#include "node/worker_protocol.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/launch/block_transfer.hpp"
 #include "worker/launch/serve_blocks.hpp"
@@ -67,6 +68,8 @@ Service::Service(Host& host) : host_(host) {
       transport, [this](const net::Caller&, const CloseWorkspace& request, Done<> done) {
         close(request.workspace, std::move(done));
       });
+  net::serve<node::HasWork>(
+      transport, [this](const net::Caller&, node::HasWork, auto done) { done(!open_.empty()); });
   net::serve<AskAbout>(transport, [this](const net::Caller&, const AskAbout& request, auto done) {
     done(tell_about(request));
   });

@@ -6,6 +6,9 @@
 #include "store/catalog/reshaper.hpp"
 #include "store/replication/membership.hpp"
 
+#include <cmath>
+#include <span>
+
 namespace tarn::catalog {
 namespace {
 
@@ -26,12 +29,28 @@ Roster roster_of(const std::vector<int>& nodes, int racks = 1) {
 
 Health away(std::uint32_t node) { return {{NodeId{node}}, {NodeId{node}}}; }
 
+void expect_within_limits(const ClusterMap& map, const Moves& moves) {
+  std::map<NodeId, int> to;
+  std::map<NodeId, int> from;
+  for (const auto& [group, replicas] : moves) {
+    if (!map.last_tier().contains(group)) continue;
+    for (const NodeId node : replicas) {
+      if (std::ranges::count(replicas_of(map, group), node) > 0) continue;
+      ++to[node];
+      for (const NodeId holder : replicas_of(map, group)) ++from[holder];
+    }
+  }
+  EXPECT_THAT(to, Each(Pair(testing::_, Le(kCopiesToANode))));
+  // The last repair that starts may be of two replicas.
+  EXPECT_THAT(from, Each(Pair(testing::_, Le(kCopiesFromANode + 1))));
+}
+
 // Carries out plans until there are none, and gives how many moves that took.
 std::size_t settle(Roster& roster, const Health& health = {}) {
   for (std::size_t total = 0;;) {
     const Moves moves = plan_moves(roster.map(), health);
     if (moves.empty()) return total;
-    EXPECT_LE(moves.size(), kMovesAtOnce);
+    expect_within_limits(roster.map(), moves);
     roster.start(roster.map().version, moves);
     for (const auto& [group, replicas] : moves) roster.finish(group, replicas);
     expect_machines_apart(roster.map());
@@ -93,7 +112,7 @@ TEST(Planner, StartsARepairWhileBalancingIsUnderWay) {
   Roster roster = roster_of(std::vector(16, 1));
   ASSERT_TRUE(roster.change({member_on(16, 16)}).ok());
   roster.start(roster.map().version, plan_moves(roster.map(), {}));
-  ASSERT_EQ(roster.map().moves.size(), kMovesAtOnce);
+  ASSERT_EQ(roster.map().moves.size(), kCopiesToANode);
   EXPECT_THAT(plan_moves(roster.map(), away(3)), testing::Not(IsEmpty()));
 }
 
@@ -121,6 +140,88 @@ TEST(Planner, GivesNewNodesTheirPartOfReplicasAndLeaders) {
       }
     }
   }
+}
+
+void split_if_due(Roster& roster) {
+  if (const std::uint32_t children = children_wanted(roster.map()); children > 1)
+    roster.split(roster.map().version, children);
+  for (const GroupId group : std::set(roster.map().splits.under_way)) roster.finish_split(group);
+}
+
+std::span<const std::vector<NodeId>> last_tier_of(const ClusterMap& map) {
+  return std::span(map.groups).subspan(map.last_tier().first);
+}
+
+// The part of all pairs of nodes whose loss would stop some group.
+double fatal_pairs(const ClusterMap& map) {
+  std::set<std::pair<NodeId, NodeId>> pairs;
+  for (const std::vector<NodeId>& replicas : map.groups) {
+    for (const NodeId one : replicas) {
+      for (const NodeId other : replicas)
+        if (one != other) pairs.emplace(one, other);
+    }
+  }
+  const std::size_t nodes = map.members.size();
+  return static_cast<double>(pairs.size()) / static_cast<double>(nodes * (nodes - 1));
+}
+
+TEST(Planner, SpreadsAClusterThatHasGrownOverAllItsNodes) {
+  for (const std::vector<int>& sizes :
+       {std::vector{48}, {4, 5, 6, 7, 8, 9, 10, 11, 12}, {12, 48, 100, 400}, {400}}) {
+    Roster roster = roster_of(std::vector(3, 1));
+    int nodes = 3;
+    for (const int size : sizes) {
+      SCOPED_TRACE(size);
+      for (; nodes < size; ++nodes) ASSERT_TRUE(roster.change({member_on(nodes, nodes)}).ok());
+      split_if_due(roster);
+      settle(roster);
+      std::map<NodeId, int> leads;
+      std::map<NodeId, int> replicas;
+      for (const auto& holders : last_tier_of(roster.map())) {
+        ++leads[holders.front()];
+        for (const NodeId node : holders) ++replicas[node];
+      }
+      const double mean = static_cast<double>(roster.map().last_tier().count) / nodes;
+      EXPECT_EQ(leads.size(), nodes);
+      EXPECT_THAT(leads, Each(Pair(testing::_, AllOf(Ge(std::floor(mean)), Le(1.25 * mean)))));
+      EXPECT_THAT(replicas, Each(Pair(testing::_, Le(std::ceil(3 * mean)))));
+    }
+    if (nodes == 400) {
+      EXPECT_LT(fatal_pairs(roster.map()), 0.03);
+    }
+  }
+}
+
+TEST(Planner, MovesNoGroupWhileItSplits) {
+  Roster roster = roster_of(std::vector(4, 1));
+  roster.split(roster.map().version, 2);
+  roster.finish_split(GroupId{0});
+  for (const auto& [group, replicas] : plan_moves(roster.map(), away(0), false))
+    EXPECT_THAT(group, testing::AnyOf(kCatalogGroup, GroupId{0}, GroupId{8}, GroupId{9}));
+}
+
+TEST(Planner, RebuildsARackOnAllTheOthersAtOnce) {
+  const Roster roster = roster_of(std::vector(400, 1), 10);
+  Health health;
+  for (const Member& member : roster.map().members) {
+    if (member.rack == roster.map().members.front().rack) health.away.insert(member.id);
+  }
+  health.silent = health.away;
+  EXPECT_GE(plan_moves(roster.map(), health).size(), 40 * 6);
+}
+
+TEST(Planner, PlacesReplicasByDiskAndLeadsByThreads) {
+  Roster roster = roster_of(std::vector(12, 1));
+  Health health;
+  for (std::uint32_t node = 0; node < 12; ++node)
+    health.capacities[NodeId{node}] = {node < 2 ? 100U : node < 4 ? 2000U : 1000U + node, 8};
+  health.capacities[NodeId{11}].threads = 24;
+  settle(roster, health);
+  double fullest = 0;
+  for (const auto& [node, count] : replica_counts(roster.map()))
+    fullest = std::max(fullest, count / static_cast<double>(health.capacities[node].disk_bytes));
+  EXPECT_GT(72 / fullest / (2 * 100 + 2 * 2000 + 8 * 1000), 0.85);
+  EXPECT_GE(std::ranges::count(roster.map().groups, NodeId{11}, [](auto& g) { return g[0]; }), 5);
 }
 
 TEST(Planner, DrainsNodesUntilTheCatalogMustShrink) {

@@ -44,6 +44,27 @@ void Nemesis::add_node() {
                     [&](const nlohmann::json& status) { return holds_replicas(status, node); });
 }
 
+void Nemesis::grow_by(int nodes) {
+  const int retired = rig_.status().at("groups_retired");
+  count("add nodes", std::to_string(nodes));
+  for (; nodes > 0; --nodes) rig_.add_node();
+  rig_.await_status("split its groups", [&](const nlohmann::json& status) {
+    return status.at("groups_retired") > retired;
+  });
+  kill_node();
+  status_ = rig_.await_health();
+  disturb_move();
+  status_ = rig_.await_status("give every node groups to lead", [](const nlohmann::json& status) {
+    std::set<int> leaders;
+    for (const nlohmann::json& group : status.at("groups")) {
+      if (group.at("id").is_number() && group.at("id") >= status.at("groups_retired") &&
+          !group.at("leader").is_null())
+        leaders.insert(group.at("leader").get<int>());
+    }
+    return leaders.size() == status.at("nodes").size();
+  });
+}
+
 void Nemesis::drain_node() {
   if (rig_.size() == 3) add_node();
   status_ = rig_.await_health();

@@ -29,6 +29,9 @@ class Nemesis {
   // One change of the cluster's members or of where replicas are, with other faults meanwhile.
   void run_change();
 
+  // Adds nodes at once, and fails one while the groups split and another while they move.
+  void grow_by(int nodes);
+
   // One fault of a node's links, with a few lesser ones during it. They are dealt from a deck of
   // all bad_links().
   void run_bad_link();

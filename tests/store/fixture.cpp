@@ -68,11 +68,12 @@ Status StoreTest::try_to_start(NodeId node) {
     if (!ordered) ordered = founding;
     return ordered == founding;
   };
-  const server::ServerOptions options{.catalog = {.repair_after = kRepairAfter},
-                                      .cluster = cluster_id,
-                                      .nodes = listed,
-                                      .adopted = adopted,
-                                      .use_order = use_order};
+  const server::ServerOptions options{
+      .catalog = {.repair_after = kRepairAfter, .split_after = split_after},
+      .cluster = cluster_id,
+      .nodes = listed,
+      .adopted = adopted,
+      .use_order = use_order};
   auto& server = process.make<server::Server>(node, process, *disks_[number(node)], first, options);
   Status status = world.await([&](Done<> done) { server.start(std::move(done)); }).status();
   servers[node] = &server;

@@ -327,6 +327,7 @@ TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
 TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfItDoesNot) {
   restart_heirs();
   start_on_bad_disk();
+  world.run_for(300ms);  // Connecting fails at once while no node has greeted another.
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
 }
 

@@ -46,11 +46,26 @@ class Release : public StoreTest {
       for (read.offset = 0; read.offset < layout.block_elements(); ++read.offset) {
         const auto index = layout.index_of({read.block, read.offset});
         if (!layout.contains(index)) continue;
-        ASSERT_THAT(run(caller, &Client::element, layout.group_of(read.block), read),
-                    Gives(expected(layout.position_of(index))))
+        ASSERT_THAT(
+            world.await<Bits>([&](auto done) { caller.client.element_in(layout, read, done); }),
+            Gives(expected(layout.position_of(index))))
             << name << layout.text_of(index);
       }
     }
+  }
+
+  void grow_and_expect_everything() {
+    const Caller caller = connect("");
+    std::vector<catalog::Member> added(9);
+    for (catalog::Member& member : added) {
+      member = start_new_node(0);
+      member.machine = "127.0.0.1";  // As in its catalog.
+    }
+    ASSERT_THAT(run(caller, &Client::add_members, added, std::nullopt), IsOk());
+    world.run_for(60s);
+    ASSERT_THAT(run(caller, &Client::refresh_map), IsOk());
+    EXPECT_EQ(caller.client.map().last_tier().count, 24);
+    expect_everything();
   }
 
   void expect_everything() {
@@ -104,6 +119,19 @@ TEST_F(Release, DataWithMarksAndNoOriginsOpensWholeAndAgainOnceItsCopyIsAdopted)
   adopt(nodes);
   for (const NodeId node : nodes) start_node(node);
   expect_everything();
+}
+
+TEST_F(Release, ItsGroupsSplit) {
+  split_after = 1s;
+  start();
+  grow_and_expect_everything();
+}
+
+TEST_F(Release, GroupsWithMarksAndNoOriginsSplit) {
+  split_after = 1s;
+  cluster_id = 1;
+  found({0, 0, 0}, [](NodeId node, sim::Disk& disk) { load("9c2dd48/nodes", node, disk); });
+  grow_and_expect_everything();
 }
 
 TEST_F(Release, AStoreThatItsRestoreLeftOutStaysOut) {

@@ -72,8 +72,8 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
 }
 
 placement::Measurements Service::measurements() const {
-  return {link_.rate(), disk_.rate(),  processors_.use(),   machine_,
-          device_,      disk_.hangs(), link_.is_in_doubt(), disk_.is_in_doubt()};
+  return {link_.rate(),  disk_.rate(),        processors_.use(),   machine_,    device_,
+          disk_.hangs(), link_.is_in_doubt(), disk_.is_in_doubt(), is_stopping_};
 }
 
 void Service::tick() {
@@ -107,7 +107,8 @@ void Service::measure() {
 
 bool Service::has_bad_news() const {
   const auto processors = processors_.use();
-  return disk_.hangs() || placement::is_behind(link_.rate().value_or(usual_.link), usual_.link) ||
+  return is_stopping_ || disk_.hangs() ||
+         placement::is_behind(link_.rate().value_or(usual_.link), usual_.link) ||
          placement::is_behind(disk_.rate().value_or(usual_.disk), usual_.disk) ||
          (processors && processors->part_left() < kFewProcessors);
 }
@@ -116,6 +117,7 @@ void Service::follow_map() {
   const catalog::ClusterMap& map = server_.map();
   const catalog::Member* self = catalog::find_member(map, self_);
   if (std::exchange(map_version_, map.version) == map.version) return;
+  is_on_one_machine_ = catalog::on_one_machine(map);
   members_.clear();
   for (const catalog::Member& member : map.members) members_.push_back(member.id);
   if (self == nullptr) return peers_.clear();
@@ -143,12 +145,12 @@ void Service::judge() {
     judge_.emplace(health_, tenure->term, usual_);
   judge_->review(members_, transport_.scheduler().now());
   for (const auto& [node, slowness] : judge_->health().slow) {
-    if (health_.speed_of(node) == slowness.speed) continue;
+    if (health_.speed_of(node) == slowness.speed || slowness.is_stopping) continue;
     spdlog::warn("node {} is slow: its {} at {:.1f}% of the usual speed", number(node),
                  name_of(slowness.resource), 100 * slowness.speed);
   }
   for (const auto& [node, slowness] : health_.slow)
-    if (!judge_->health().slow.contains(node))
+    if (!judge_->health().slow.contains(node) && !slowness.is_stopping)
       spdlog::info("node {} is no longer slow", number(node));
   if (judge_->health().version == health_.version) return;
   learn(judge_->health());

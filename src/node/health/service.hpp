@@ -26,6 +26,12 @@ class Service {
   // See placement::Judge. Only the catalog's leader knows.
   bool is_faulty(NodeId node) const { return judge_ && judge_->is_faulty(node); }
 
+  // Asks to be set aside, so that this node's leads and new work go to others.
+  void begin_stopping() {
+    is_stopping_ = true;
+    report();
+  }
+
  private:
   void tick();
   void measure();
@@ -41,7 +47,7 @@ class Service {
   net::NodeTransport& transport_;
   const server::Server& server_;
   blocks::Router router_;
-  const bool is_on_one_machine_;
+  bool is_on_one_machine_;
   LinkMeter link_;
   DiskMeter disk_;
   ProcessorMeter processors_;
@@ -60,6 +66,7 @@ class Service {
   std::list<std::pair<Time, Done<placement::Health>>> waiting_;  // For a newer view, oldest first.
   std::uint64_t ticks_ = 0;
   bool reporting_ = false;
+  bool is_stopping_ = false;
   bool has_met_judge_ = false;
   net::Lifetime lifetime_;
 };

@@ -21,9 +21,11 @@ struct ServiceOptions {
   Duration stall_after = std::chrono::seconds(1);
   // How long a missing blob is given to arrive by itself, and the time between attempts to copy it.
   Duration repair_delay = std::chrono::seconds(2);
-  std::uint64_t repair_bytes_per_second = std::uint64_t{128} << 20;
+  // Copying takes half of a node's time, or a quarter while programs write to it. This caps it too.
+  std::uint64_t repair_bytes_per_second = UINT64_MAX;
   // The scrub reads every blob, rests, and starts again. Each rest is about twice the last, up to
   // 16 times `scrub_rest`.
+  // It goes faster than this if it must, to read them all in five days.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{1} << 20;
   Duration scrub_rest = std::chrono::minutes(1);
   // Host::caught_up. Until then a replica may have an old idea of its group's members.

@@ -9,6 +9,10 @@ constexpr int kConcurrentCopies = 8;
 // What the throttle charges for a tiny blob, and for a failure.
 constexpr std::uint64_t kLeastCost = std::uint64_t{16} << 10;
 constexpr std::uint64_t kFailureCost = std::uint64_t{512} << 10;
+constexpr std::uint64_t kFailuresPerSecond = 256;
+constexpr Duration kSpell = std::chrono::milliseconds(200);
+constexpr Duration kLongestSpellRestedFor = std::chrono::seconds(1);
+constexpr Duration kInUseFor = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -53,7 +57,8 @@ void Repair::advance() {
 }
 
 void Repair::copy(const BlobKey& key) {
-  ++copying_;
+  if (copying_++ == 0) working_since_ = replica_.scheduler().now();
+  if (!written_before_spell_) written_before_spell_ = replica_.store.counters().bytes_written;
   fetcher_.fetch(key, [this, key](Result<Blob> blob, int unheard) {
     // An upload that may still be named in the log is on two voters, so one of them has answered.
     if (!blob.ok() && unheard <= 1) {
@@ -73,10 +78,35 @@ void Repair::copy(const BlobKey& key) {
 void Repair::finish_copy(const BlobKey& key, std::uint64_t bytes, bool succeeded) {
   --copying_;
   if (succeeded) ++blobs_copied_in_;
+  const std::uint64_t rate = replica_.options.repair_bytes_per_second;
   rested_ = std::max(rested_, replica_.scheduler().now()) +
-            time_for(bytes, replica_.options.repair_bytes_per_second);
+            time_for(bytes, succeeded ? rate : std::min(rate, kFailuresPerSecond * kFailureCost));
+  rest_after_a_spell(succeeded ? bytes : 0);
   if (references_.is_missing(key)) want(key);
   advance();
+  if (copying_ == 0 && wanted_.empty()) {
+    written_before_spell_.reset();
+    worked_ = {};
+    bytes_in_spell_ = 0;
+  }
+}
+
+// It copies as fast as it can, and then rests. So it takes the same part of whichever is slowest, a
+// disk or a link, at either end, with no need to know their rates.
+void Repair::rest_after_a_spell(std::uint64_t bytes_copied) {
+  const Time now = replica_.scheduler().now();
+  bytes_in_spell_ += bytes_copied;
+  if (now > working_since_) worked_ += now - std::exchange(working_since_, now);
+  if (worked_ < kSpell) return;
+  const std::uint64_t written = replica_.store.counters().bytes_written;
+  // Copies that are being committed are in one count and not yet in the other.
+  if (written - *std::exchange(written_before_spell_, written) > bytes_in_spell_ / 4 * 5)
+    in_use_until_ = now + kInUseFor;
+  const Duration rest = std::min(worked_, kLongestSpellRestedFor) * (now < in_use_until_ ? 3 : 1);
+  rested_ = std::max(rested_, now + rest);
+  working_since_ = rested_;
+  worked_ = {};
+  bytes_in_spell_ = 0;
 }
 
 bool Repair::has_searched(GroupId group) {
@@ -118,7 +148,7 @@ void Repair::start_search(GroupId group, const std::shared_ptr<Search>& search) 
                   search->listed.push_back(peer);
                   for (const BlobId& id : *ids) {
                     references_.adopt({group, id});
-                    if (search->on_owed) owe({group, id});
+                    search->on_owed ? owe({group, id}) : hurry({group, id});
                   }
                 }
                 search->done = --search->unanswered == 0 &&

@@ -50,6 +50,7 @@ class Repair {
   void advance();
   void copy(const BlobKey& key);
   void finish_copy(const BlobKey& key, std::uint64_t bytes, bool succeeded);
+  void rest_after_a_spell(std::uint64_t bytes_copied);
   void start_search(GroupId group, const std::shared_ptr<Search>& search);
 
   const Replica& replica_;
@@ -59,6 +60,11 @@ class Repair {
   int copying_ = 0;
   Time rested_;               // The throttle lets no copy start before this.
   Time timer_ = Time::max();  // When the earliest timer is due.
+  Time working_since_;
+  Duration worked_{};  // In this spell.
+  std::uint64_t bytes_in_spell_ = 0;
+  std::optional<std::uint64_t> written_before_spell_;  // By the store, for anybody.
+  Time in_use_until_ = Time::min();
   bool advance_posted_ = false;
   std::uint64_t blobs_copied_in_ = 0;
   std::map<GroupId, std::shared_ptr<Search>> searches_;

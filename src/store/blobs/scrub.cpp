@@ -5,6 +5,7 @@ namespace {
 
 // A tiny blob is charged as this much, as a read costs the same seek and wake-up.
 constexpr std::uint64_t kLeastScrubCost = std::uint64_t{64} << 10;
+constexpr std::uint64_t kMostSecondsForAPass = std::uint64_t{5} * 24 * 3600;
 constexpr int kMostRestFactor = 16;
 // Blobs that are hurried are read in the order of the disk, and neighbours together.
 constexpr std::uint64_t kBytesPerCheck = std::uint64_t{4} << 20;
@@ -26,8 +27,11 @@ void Scrub::check_next() {
   replica_.store.get(*last_, [this](const Result<Blob>& blob) {
     const std::uint64_t cost =
         std::max<std::uint64_t>(blob.ok() ? blob->bytes.size() : 0, kLeastScrubCost);
-    replica_.scheduler().after(time_for(cost, replica_.options.scrub_bytes_per_second),
-                               [this] { check_next(); });
+    const storage::BlobCounters& held = replica_.store.counters();
+    const std::uint64_t rate =
+        std::max(replica_.options.scrub_bytes_per_second,
+                 (held.bytes_held + held.blobs_held * kLeastScrubCost) / kMostSecondsForAPass);
+    replica_.scheduler().after(time_for(cost, rate), [this] { check_next(); });
   });
 }
 

@@ -56,6 +56,7 @@ struct Service::Parts {
   Uploads uploads{replica};
   Overtaking overtaking;
   Scrub scrub{replica};
+  std::uint64_t capacity = 0;
   std::uint64_t refusals_seen = 0;
   Time full_until = Time::min();
 };
@@ -136,6 +137,7 @@ Service::~Service() = default;
 
 Status Service::start() {
   if (Status status = parts_->store.open(); !status.ok()) return status;
+  parts_->capacity = parts_->store.capacity();
   net::Transport& transport = parts_->replica.transport;
   net::serve<Upload>(transport, [this](const net::Caller&, Upload upload, Done<> done) {
     parts_->uploads.start(std::move(upload), std::move(done));
@@ -257,6 +259,8 @@ void Service::owe_uploads(GroupId group, std::function<void(bool)> done) {
 std::uint64_t Service::owed(GroupId group) const {
   return parts_->references.count_owed(group) + parts_->scrub.count_hurried(group);
 }
+
+std::uint64_t Service::capacity() const { return parts_->capacity; }
 
 std::uint64_t Service::refused_for_space() const {
   return parts_->store.counters().refused_for_space;

@@ -189,8 +189,11 @@ struct Service::Parts {
           [&, group = group](ArrayId array, LogIndex since, LogIndex until, const BlobId& blob) {
             bytes[{array, since, until}] += node.blobs.size_of(group, blob);
           });
+      std::vector groups{group};
+      for (const auto& [forebear, last] : member.replica->state().family().forebears)
+        groups.push_back(forebear);
       for (const auto& [key, size] : bytes)
-        old.push_back({{group}, std::get<0>(key), std::get<1>(key), std::get<2>(key), size});
+        old.push_back({groups, std::get<0>(key), std::get<1>(key), std::get<2>(key), size});
     }
     return node.leases.readers_of(old);
   }

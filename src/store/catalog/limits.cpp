@@ -95,11 +95,12 @@ Status check(const Amend& amend) {
 }
 
 Status check(const ChangeMembers& change) {
-  if (!change.add) return {};
-  const Member& member = *change.add;
-  if (std::max({member.host.size(), member.machine.size(), member.rack.size()}) > kMaxLabelBytes) {
-    return fault(Code::kLimit, "cannot add node {}: a host, machine or rack may have {} bytes",
-                 number(member.id), kMaxLabelBytes);
+  for (const Member& member : change.added()) {
+    if (std::max({member.host.size(), member.machine.size(), member.rack.size()}) >
+        kMaxLabelBytes) {
+      return fault(Code::kLimit, "cannot add node {}: a host, machine or rack may have {} bytes",
+                   number(member.id), kMaxLabelBytes);
+    }
   }
   return {};
 }

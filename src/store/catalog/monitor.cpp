@@ -43,6 +43,7 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   }
   for (std::set<NodeId>* nodes : {&health_.silent, &health_.slow, &health_.away, &health_.full})
     nodes->erase(node);
+  if (reply.ok()) health_.capacities[node] = reply->capacity;
   if (reply.ok() && reply->is_full) health_.full.insert(node);
   const bool is_silent = !reply.ok() || !reply->can_write;
   if (!is_silent && !transport_.avoids(node)) return contact.unfit_since.reset();

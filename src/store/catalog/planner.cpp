@@ -9,6 +9,7 @@
 #include "store/catalog/racks.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/catalog/topology.hpp"
+#include "store/catalog/weights.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -28,31 +29,54 @@ Replicas replaced(Replicas replicas, NodeId from, NodeId to) {
 class Planner {
  public:
   Planner(const ClusterMap& map, const Health& health)
-      : map_(map), health_(health), topology_(map.members), groups_(all_groups(map)) {
+      : map_(map),
+        health_(health),
+        topology_(map.members),
+        weights_(map, health.capacities),
+        groups_(all_groups(map)) {
     for (const GroupId group : groups_) count(group, 1);
-    for (const auto& [group, replicas] : map.moves) {
-      // Balancing, however slow, must not hold up a repair.
-      const bool repairs =
-          std::ranges::any_of(replicas_of(map, group), [&](NodeId node) { return unwanted(node); });
-      if (repairs && can_progress(group, replicas)) ++active_;
+    for (const Member& member : map.members) {
+      if (usable(member.id)) usable_.push_back(member.id);
     }
   }
 
   Moves plan(bool may_balance) && {
     for (const auto& [group, replicas] : map_.moves) turn_from_full(group);
-    for (const GroupId group : groups_) evacuate(group);
+    // Each search is through all nodes, and this runs whenever a move ends.
+    int waiting = 0;
+    for (const GroupId group : groups_) {
+      if (waiting < kMostFruitlessSearches && !evacuate(group)) ++waiting;
+    }
     if (!may_balance) return std::move(planned_);
     spread_over_racks();
-    if (!map_.moves.empty() || !planned_.empty() || any_holder_silent()) return std::move(planned_);
-    while (active_ < kMovesAtOnce && (balance_replicas() || balance_leaders())) {
+    if (!planned_.empty() || any_holder_silent() ||
+        std::ranges::any_of(map_.moves, [&](const auto& move) { return repairs(move.first); }))
+      return std::move(planned_);
+    while (balance_replicas()) {
     }
+    if (!map_.moves.empty() || !planned_.empty()) return std::move(planned_);
+    while (planned_.size() < kMostLeadsAtOnce && balance_leaders()) {
+    }
+    std::erase_if(planned_, [&](const auto& move) {
+      return move.second.front() == replicas_of(map_, move.first).front();
+    });
     return std::move(planned_);
   }
 
  private:
+  static constexpr std::size_t kMostLeadsAtOnce = 128;
+  static constexpr int kMostFruitlessSearches = 8;
+
+  // The replicas that are being copied to a node, and from groups that it holds.
+  struct Copies {
+    int to = 0;
+    int from = 0;
+  };
   struct Load {
     int replicas = 0;
     int leaders = 0;
+    Copies all;
+    Copies repairs;  // Balancing, however slow, must not hold one up.
   };
 
   // The replicas that the group will have once every move is done.
@@ -66,18 +90,54 @@ class Planner {
 
   void count(GroupId group, int sign) {
     if (!holds_blocks(group)) return;
-    for (const NodeId node : wanted(group)) {
+    const Replicas& replicas = wanted(group);
+    for (const NodeId node : replicas) {
       loads_[node].replicas += sign;
-      for (const NodeId peer : wanted(group)) shared_[{node, peer}] += sign;
+      for (const NodeId peer : replicas) shared_[{node, peer}] += sign;
     }
-    loads_[wanted(group).front()].leaders += sign;
+    loads_[replicas.front()].leaders += sign;
+    const Replicas& present = replicas_of(map_, group);
+    if (replicas == present || !can_progress(group, replicas)) return;
+    const int repair = repairs(group) ? sign : 0;
+    for (const NodeId node : replicas) {
+      if (contains(present, node)) continue;
+      loads_[node].all.to += sign;
+      loads_[node].repairs.to += repair;
+      for (const NodeId holder : present) {
+        if (silent(holder)) continue;
+        loads_[holder].all.from += sign;
+        loads_[holder].repairs.from += repair;
+      }
+    }
   }
 
   void move(GroupId group, Replicas replicas) {
-    if (can_progress(group, replicas)) ++active_;
     count(group, -1);
     planned_[group] = std::move(replicas);
     count(group, 1);
+  }
+
+  bool repairs(GroupId group) const {
+    return std::ranges::any_of(replicas_of(map_, group),
+                               [&](NodeId node) { return unwanted(node); });
+  }
+
+  // A group with no blocks has little to copy.
+  bool may_copy_to(NodeId node, GroupId group, Copies Load::*kind = &Load::all) {
+    return !holds_blocks(group) || (loads_[node].*kind).to < kCopiesToANode;
+  }
+  bool may_copy_from(GroupId group, Copies Load::*kind = &Load::all) {
+    return !holds_blocks(group) || std::ranges::all_of(replicas_of(map_, group), [&](NodeId node) {
+      return (loads_[node].*kind).from < kCopiesFromANode;
+    });
+  }
+
+  // How full the node is, and how busy, with this many more replicas or leads.
+  double fullness(NodeId node, int more = 0) {
+    return (loads_[node].replicas + more) / weights_.of_disk(node);
+  }
+  double busyness(NodeId node, int more = 0) {
+    return (loads_[node].leaders + more) / weights_.of_threads(node);
   }
 
   bool silent(NodeId node) const { return health_.silent.contains(node); }
@@ -135,54 +195,63 @@ class Planner {
                                [&](NodeId node) { return loads_[node].replicas > 0; });
   }
 
-  void evacuate(GroupId group) {
-    if (active_ >= kMovesAtOnce || !has_majority(group) || is_splitting(map_, group)) return;
+  // Gives false if the best heir of some replica is busy.
+  bool evacuate(GroupId group) {
+    if (!has_majority(group) || is_splitting(map_, group)) return true;
+    const bool is_new = !map_.moves.contains(group);
+    if (is_new && !may_copy_from(group, &Load::repairs)) return true;
+    bool has_heirs = true;
     Replicas replicas = wanted(group);
     for (const NodeId node : wanted(group)) {
-      if (!unwanted(node)) continue;
-      if (const auto heir = best_heir(group, without(replicas, node))) {
-        replicas = replaced(replicas, node, *heir);
+      const Replicas others = without(replicas, node);
+      // Two share a machine only in a cluster that has just grown beyond its first.
+      if (!unwanted(node) && topology_.may_join(node, others)) continue;
+      if (const auto heir = best_heir(group, others)) {
+        has_heirs = may_copy_to(*heir, group, &Load::repairs);
+        if (has_heirs) replicas = replaced(replicas, node, *heir);
       } else if (replicas.size() > kReplicas && map_.leaving.contains(node)) {
-        replicas = without(replicas, node);  // The cluster has become too small for five.
+        replicas = others;  // The cluster has become too small for five.
       }
     }
     if (replicas != wanted(group)) move(group, std::move(replicas));
+    return has_heirs;
   }
 
   std::optional<NodeId> best_heir(GroupId group, const Replicas& others) {
-    std::optional<std::tuple<bool, std::size_t, int, NodeId>> best;
-    for (const Member& member : map_.members) {
-      if (!usable(member.id) || !topology_.may_join(member.id, others)) continue;
-      if (!may_take(group, member.id)) continue;
-      const std::tuple cost{lacks_room(group, member.id), topology_.rack_mates(member.id, others),
-                            loads_[member.id].replicas, member.id};
-      if (!best || cost < *best) best = cost;
+    std::optional<std::tuple<bool, std::size_t, double>> least;
+    std::optional<NodeId> best;
+    for (const NodeId node : usable_) {
+      const double full = fullness(node, 1);
+      if (least && *least < std::tuple(false, std::size_t{0}, full)) continue;
+      if (!topology_.may_join(node, others) || !may_take(group, node)) continue;
+      const std::tuple cost{lacks_room(group, node), topology_.rack_mates(node, others), full};
+      if (least && cost > *least) continue;
+      if (cost == least && peers_among(node, others) <= peers_among(*best, others)) continue;
+      least = cost;
+      best = node;
     }
-    if (!best) return std::nullopt;
-    return std::get<NodeId>(*best);
+    return best;
   }
 
   // Each of these moves leaves fewer pairs of a group's replicas in one rack, and balancing never
   // leaves more. So they come to an end.
   void spread_over_racks() {
     std::map<std::size_t, Replicas> takers;
-    for (const Member& member : map_.members) {
-      if (usable(member.id)) takers[topology_.rack_of(member.id)].push_back(member.id);
-    }
-    const auto is_moving = [&](GroupId group) {
-      return planned_.contains(group) || map_.moves.contains(group);
-    };
-    std::size_t running = std::ranges::count_if(groups_, [&](GroupId group) {
-      return is_moving(group) && can_progress(group, wanted(group));
-    });
+    for (const NodeId node : usable_) takers[topology_.rack_of(node)].push_back(node);
+    int waiting = 0;
     for (const GroupId group : groups_) {
-      if (running >= kMovesAtOnce) return;
-      if (is_moving(group)) continue;
+      if (planned_.contains(group) || map_.moves.contains(group) || !may_copy_from(group)) continue;
       std::optional<Replicas> better = best_spread(group, takers);
       if (!better && group == kCatalogGroup) better = smaller_catalog();
+      const auto can_start = [&](NodeId node) {
+        return contains(wanted(group), node) || may_copy_to(node, group);
+      };
       if (!better) continue;
-      move(group, std::move(*better));
-      ++running;
+      if (std::ranges::all_of(*better, can_start)) {
+        move(group, std::move(*better));
+      } else if (++waiting == kMostFruitlessSearches) {
+        return;
+      }
     }
   }
 
@@ -191,7 +260,7 @@ class Planner {
   std::optional<Replicas> best_spread(GroupId group,
                                       const std::map<std::size_t, Replicas>& takers) {
     const Replicas& replicas = wanted(group);
-    std::optional<std::tuple<std::size_t, int, bool, std::ptrdiff_t>> most;
+    std::optional<std::tuple<std::size_t, double, bool, std::ptrdiff_t>> most;
     std::optional<Replicas> best;
     for (const NodeId giver : replicas) {
       const Replicas others = without(replicas, giver);
@@ -202,10 +271,8 @@ class Planner {
         if (new_mates >= mates) continue;
         for (const NodeId taker : nodes) {
           if (lacks_room(group, taker) || !topology_.may_join(taker, others)) continue;
-          const int given = loads_[giver].replicas;
-          const std::tuple merit{
-              mates - new_mates, given - loads_[taker].replicas, giver != replicas.front(),
-              std::ranges::count_if(others, [&](NodeId peer) { return are_peers(taker, peer); })};
+          const std::tuple merit{mates - new_mates, fullness(giver) - fullness(taker, 1),
+                                 giver != replicas.front(), peers_among(taker, others)};
           if (most && merit <= *most) continue;
           most = merit;
           best = replaced(replicas, giver, taker);
@@ -215,9 +282,12 @@ class Planner {
     return best;
   }
 
-  bool are_peers(NodeId one, NodeId other) const {
-    const auto found = shared_.find({one, other});
-    return found != shared_.end() && found->second > 0;
+  // With how many of them the node shares a group.
+  std::ptrdiff_t peers_among(NodeId node, const Replicas& others) const {
+    return std::ranges::count_if(others, [&](NodeId other) {
+      const auto found = shared_.find({node, other});
+      return found != shared_.end() && found->second > 0;
+    });
   }
 
   // Five replicas outlast a rack only if three machines are outside it. With just two, three do.
@@ -240,39 +310,61 @@ class Planner {
     return could_outlast ? std::nullopt : std::optional(kept);
   }
 
-  bool movable(GroupId group) const { return holds_blocks(group) && !planned_.contains(group); }
-
-  // The usable nodes that hold two fewer replicas than some other, lightest first.
-  Replicas light_nodes() {
-    int most = 0;
-    for (const auto& [node, load] : loads_) most = std::max(most, load.replicas);
-    Replicas nodes;
-    for (const Member& member : map_.members) {
-      if (health_.full.contains(member.id)) continue;
-      if (usable(member.id) && loads_[member.id].replicas + 2 <= most) nodes.push_back(member.id);
-    }
-    std::ranges::stable_sort(nodes, {}, [&](NodeId node) { return loads_[node].replicas; });
-    return nodes;
-  }
-
+  // While copies are under way, the limits may rule out the best givers and takers. So only a node
+  // that has more than its part gives then, and only to one that has less.
   bool balance_replicas() {
-    return std::ranges::any_of(light_nodes(), [&](NodeId node) { return give_replica_to(node); });
+    double most = 0;
+    double disks = 0;
+    Replicas takers;
+    for (const Member& member : map_.members) {
+      most = std::max(most, fullness(member.id));
+      if (!usable(member.id)) continue;
+      disks += weights_.of_disk(member.id);
+      if (!health_.full.contains(member.id) && loads_[member.id].all.to < kCopiesToANode)
+        takers.push_back(member.id);
+    }
+    const bool is_first = map_.moves.empty() && planned_.empty();
+    const double even = static_cast<double>(kReplicas * map_.last_tier().count) / disks;
+    std::erase_if(takers, [&](NodeId node) {
+      return fullness(node, 1) >= most || (!is_first && fullness(node) >= even);
+    });
+    std::ranges::stable_sort(takers, {}, [&](NodeId node) { return fullness(node, 1); });
+    std::vector<Offer> offers = offers_above(is_first ? 0 : even);
+    return std::ranges::any_of(takers, [&](NodeId node) { return give_replica_to(node, offers); });
   }
 
-  // Takes from the heaviest node that can give, and for choice a group whose leader should move.
-  bool give_replica_to(NodeId taker) {
-    const Load light = loads_[taker];
-    std::optional<std::tuple<int, int, GroupId, NodeId>> best;
+  struct Offer {
+    GroupId group{};
+    NodeId giver{};
+  };
+
+  std::vector<Offer> offers_above(double least_fullness) {
+    std::vector<Offer> offers;
     for (const GroupId group : groups_) {
-      if (!movable(group)) continue;
-      const Replicas& replicas = wanted(group);
-      for (const NodeId giver : replicas) {
-        const Load heavy = loads_[giver];
-        if (heavy.replicas < light.replicas + 2 || !may_swap(replicas, giver, taker)) continue;
-        const int gain = giver == replicas.front() ? heavy.leaders - light.leaders - 1 : 0;
-        const std::tuple merit{heavy.replicas, gain, group, giver};
-        if (!best || merit > *best) best = merit;
+      if (!holds_blocks(group) || map_.moves.contains(group) || !may_copy_from(group)) continue;
+      for (const NodeId giver : wanted(group)) {
+        if (fullness(giver) > least_fullness && contains(replicas_of(map_, group), giver))
+          offers.push_back({group, giver});
       }
+    }
+    return offers;
+  }
+
+  // Takes from the fullest node that can give. For choice the taker shares groups with the others
+  // already, so that no more pairs of losses can stop a group; or they are on the move too.
+  bool give_replica_to(NodeId taker, const std::vector<Offer>& offers) {
+    std::optional<std::tuple<std::ptrdiff_t, double, bool, double, GroupId, NodeId>> best;
+    for (const auto [group, giver] : offers) {
+      const Replicas& replicas = wanted(group);
+      if (fullness(taker, 1) >= fullness(giver) || !may_swap(replicas, giver, taker)) continue;
+      const double gain = giver == replicas.front() ? busyness(giver) - busyness(taker, 1) : 0;
+      const std::tuple merit{peers_among(taker, without(replicas, giver)),
+                             fullness(giver),
+                             planned_.contains(group),
+                             gain,
+                             group,
+                             giver};
+      if (!best || merit > *best) best = merit;
     }
     if (!best) return false;
     const GroupId group = std::get<GroupId>(*best);
@@ -288,25 +380,20 @@ class Planner {
 
   bool balance_leaders() {
     std::map<NodeId, std::vector<GroupId>> led;
-    std::size_t most = 0;
     for (const GroupId group : groups_) {
-      if (!holds_blocks(group)) continue;
-      std::vector<GroupId>& groups = led[wanted(group).front()];
-      groups.push_back(group);
-      most = std::max(most, groups.size());
+      if (holds_blocks(group)) led[wanted(group).front()].push_back(group);
     }
-    for (auto heavy = static_cast<int>(most); heavy >= 2; --heavy) {
-      if (pass_on_a_lead(led, heavy)) return true;
-    }
-    return false;
+    std::set<double, std::greater<>> levels;
+    for (const auto& [node, groups] : led) levels.insert(busyness(node));
+    return std::ranges::any_of(levels, [&](double heavy) { return pass_on_a_lead(led, heavy); });
   }
 
-  // A node that leads `heavy` groups may share none with one that leads two fewer, and leads must
-  // then pass along a chain. This makes the last move of the shortest chain.
-  bool pass_on_a_lead(std::map<NodeId, std::vector<GroupId>>& led, int heavy) {
+  // A node that is as busy as `heavy` may share no group with one that could take a lead from it,
+  // and leads must then pass along a chain. This makes the last move of the shortest chain.
+  bool pass_on_a_lead(std::map<NodeId, std::vector<GroupId>>& led, double heavy) {
     Replicas reached;
     for (const auto& [node, groups] : led) {
-      if (std::ssize(groups) >= heavy) reached.push_back(node);
+      if (busyness(node) >= heavy) reached.push_back(node);
     }
     std::set<NodeId> seen(reached.begin(), reached.end());
     for (std::size_t next = 0; next < reached.size(); ++next) {
@@ -315,7 +402,7 @@ class Planner {
         for (auto node = replicas.begin(); node != replicas.end(); ++node) {
           if (!usable(*node) || !seen.insert(*node).second) continue;
           reached.push_back(*node);
-          if (loads_[*node].leaders + 2 > heavy) continue;
+          if (busyness(*node, 1) >= heavy) continue;
           std::rotate(replicas.begin(), node, node + 1);
           move(group, std::move(replicas));
           return true;
@@ -328,11 +415,12 @@ class Planner {
   const ClusterMap& map_;
   const Health& health_;
   Topology topology_;
+  Weights weights_;
   std::vector<GroupId> groups_;
+  Replicas usable_;
   absl::flat_hash_map<NodeId, Load> loads_;
   absl::flat_hash_map<std::pair<NodeId, NodeId>, int> shared_;  // The groups that both hold.
   Moves planned_;
-  std::size_t active_ = 0;
 };
 
 }  // namespace

@@ -128,11 +128,23 @@ struct Rename {
   TARN_FIELDS(from, to)
 };
 
-// Adds one node, starts to drain one, or both at once. Only the operator may.
+// Adds nodes, starts to drain one, or both at once. Only the operator may.
 struct ChangeMembers {
   std::optional<Member> add;
   std::optional<NodeId> drain;
-  TARN_FIELDS(add, drain)
+  // Further nodes to add with `add`, in order of ID.
+  struct More {
+    static constexpr std::uint32_t kSinceFormat = 5;
+    std::vector<Member> members;
+    TARN_FIELDS(members)
+  } more;
+  TARN_FIELDS(add, drain, more)
+
+  std::vector<Member> added() const {
+    std::vector<Member> all = more.members;
+    if (add) all.insert(all.begin(), *add);
+    return all;
+  }
 };
 
 // Sets the right of one user, or of kEverybody.
@@ -306,6 +318,14 @@ struct ListDoubted {
 
 // The rest are between nodes only.
 
+// What a node has to offer. Either part is 0 if it is not known.
+struct Capacity {
+  std::uint64_t disk_bytes = 0;
+  std::uint32_t threads = 0;
+  TARN_FIELDS(disk_bytes, threads)
+  bool operator==(const Capacity&) const = default;
+};
+
 struct ProbeReply {
   std::uint64_t version = 0;  // Of the node's cached map.
   // A node whose log can't be written, or whose disk hangs, counts as silent.
@@ -317,7 +337,8 @@ struct ProbeReply {
   // The groups that it leads which that map has wrong, as one of the two has gone back to before a
   // split, and the children that each really has.
   std::map<GroupId, GroupRange> misjudged;
-  TARN_FIELDS(version, can_write, is_full, astray, misjudged)
+  Capacity capacity;
+  TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.

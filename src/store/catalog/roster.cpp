@@ -84,9 +84,9 @@ void Roster::found(const ClusterMap& first) {
 
 Status Roster::change(const ChangeMembers& change) {
   if (Status status = check(change); !status.ok()) return status;
-  if (change.add) {
-    map_.members.push_back(*change.add);
-    highest_id_ = change.add->id;
+  for (const Member& member : change.added()) {
+    map_.members.push_back(member);
+    highest_id_ = member.id;
   }
   if (change.drain) map_.leaving.insert(*change.drain);
   publish();
@@ -94,23 +94,30 @@ Status Roster::change(const ChangeMembers& change) {
 }
 
 Status Roster::check(const ChangeMembers& change) const {
-  if (change.add && change.add->id <= highest_id_) {
-    return fault(Code::kExists, "cannot add node {}: IDs are never reused. The next is {}",
-                 number(change.add->id), number(highest_id_) + 1);
+  const std::vector<Member> added = change.added();
+  NodeId highest = highest_id_;
+  for (const Member& member : added) {
+    if (member.id <= highest) {
+      return fault(Code::kExists, "cannot add node {}: IDs are never reused. The next is {}",
+                   number(member.id), number(highest) + 1);
+    }
+    highest = member.id;
   }
   if (change.drain && find_member(map_, *change.drain) == nullptr) {
     return fault(Code::kNotFound, "node {} is not a member. `tarn status` lists those that are",
                  number(*change.drain));
   }
   std::vector<Member> staying = map_.members;
-  if (change.add) staying.push_back(*change.add);
+  staying.insert(staying.end(), added.begin(), added.end());
   const std::size_t machines_meanwhile = Topology(staying).machines();
   std::erase_if(staying, [&](const Member& member) {
     return member.id == change.drain || map_.leaving.contains(member.id);
   });
   Status status = check_viable(staying);
-  if (status.ok() && on_one_machine(map_) && machines_meanwhile > 1) {
-    status = fault(Code::kInvalid, "a cluster that began on one machine can't leave it");
+  if (status.ok() && on_one_machine(map_) && machines_meanwhile == 2) {
+    status =
+        fault(Code::kInvalid,
+              "a cluster can leave its one machine only for two or more others, added at once");
   }
   if (!status.ok()) status.message = "the members were not changed: " + status.message;
   return status;

@@ -260,8 +260,12 @@ struct Service::Parts {
       rights.note_own(probe.next_ids);
       lengths.note_leader(probe.era, probe.next_ids);
       reshaper.drop_departed();
-      done(ProbeReply{cache.map().version, host.log_health().ok() && !options.disk_hangs(),
-                      options.disk_is_full(), reshaper.astray(), reshaper.misjudged()});
+      done(ProbeReply{cache.map().version,
+                      host.log_health().ok() && !options.disk_hangs(),
+                      options.disk_is_full(),
+                      reshaper.astray(),
+                      reshaper.misjudged(),
+                      {options.disk_bytes(), options.threads}});
     });
     serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {

@@ -22,9 +22,10 @@ struct ServiceOptions {
   // A node that stays away for this long has its replicas rebuilt on others.
   Duration repair_after = std::chrono::minutes(10);
   // Groups split once the members have been the same for this long, if they are then too few.
-  std::optional<Duration> split_after;
+  std::optional<Duration> split_after = std::chrono::seconds(2);
   // Whether a node that is set aside counts as away, and is not merely short of cores.
   std::function<bool(NodeId)> is_faulty = [](NodeId) { return true; };
+  std::uint32_t threads = 0;   // Of each of the node's workers. It leads groups in proportion.
   std::vector<NodeId> listed;  // The members as far as this node was told, which the map may lack.
   // Called on the loop each time that this node learns a newer map, which may list new members.
   std::function<void(const ClusterMap&)> on_map;
@@ -37,6 +38,7 @@ struct ServiceOptions {
     return std::map<GroupId, GroupRange>{};
   };
   // What the node tells the catalog's leader of its disk.
+  std::function<std::uint64_t()> disk_bytes = [] { return 0; };
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
   // As blocks::RoomGuard's admit_entry() and count().

@@ -207,6 +207,12 @@ void Client::change_members(std::optional<catalog::Member> add, std::optional<No
                      ignoring_value<Outcome>(std::move(done)));
 }
 
+void Client::add_members(std::vector<catalog::Member> added, std::optional<NodeId> drain,
+                         Done<> done) {
+  parts_->calls.edit(catalog::ChangeMembers{.drain = drain, .more = {std::move(added)}},
+                     ignoring_value<Outcome>(std::move(done)));
+}
+
 void Client::refresh_map(Done<> done) { parts_->cluster.refresh_map(std::move(done)); }
 
 void Client::element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done) {

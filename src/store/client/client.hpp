@@ -164,6 +164,7 @@ class Client {
   // returns once the change is recorded, and replicas then move in the background. A drained node
   // may be stopped once it is no longer in the map.
   void change_members(std::optional<catalog::Member> add, std::optional<NodeId> drain, Done<> done);
+  void add_members(std::vector<catalog::Member> added, std::optional<NodeId> drain, Done<> done);
   // Brings map() up to date, linearizably. Otherwise it is refreshed only after a failed request,
   // and while something is held.
   void refresh_map(Done<> done);

@@ -51,6 +51,7 @@ struct Server::Parts {
     options.listed = std::move(listed);
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.children_of_led = [this] { return blocks.children_of_led(); };
+    options.disk_bytes = [this] { return blobs.capacity(); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
     options.check_room = [this](bool stays_tiny) {

@@ -77,6 +77,13 @@ Status BlobStore::open() {
   return {};
 }
 
+std::uint64_t BlobStore::capacity() {
+  const Result<std::uint64_t> free = disk_.free_bytes();
+  const std::uint64_t in_file = counters_.bytes_held + space_.spare_bytes();
+  if (!free.ok()) return max_bytes_.value_or(0);
+  return std::min(max_bytes_.value_or(UINT64_MAX), in_file + std::min(*free, UINT64_MAX - in_file));
+}
+
 BlobStore::Presence BlobStore::presence(const BlobKey& key) const {
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) return Presence::kAbsent;

@@ -68,6 +68,9 @@ class BlobStore {
   // If there is little, it also flushes. Only one measurement may be under way.
   void measure_room(std::function<void(Room)> done);
 
+  // The most bytes that it could hold now, or 0 if that is not known. Blocks.
+  std::uint64_t capacity();
+
   Presence presence(const BlobKey& key) const;
   std::uint64_t size_of(const BlobKey& key) const;  // 0 if it is absent.
   // Where it lies, if it was found on the disk and has not been read since.

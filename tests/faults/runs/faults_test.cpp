@@ -81,6 +81,17 @@ TEST_F(Faults, AndChangesOfMembersBreakNoPromise) {
   EXPECT_GT(count("model read back", Outcome::kDone), 2);
 }
 
+TEST_F(Faults, WhileTheClusterGrowsBreakNoPromise) {
+  start(3);
+  Nemesis nemesis(*rig, print);
+  for (const int added : {3, 6}) {
+    ASSERT_TRUE(succeeds_again("model read back", 1));
+    nemesis.grow_by(added);
+  }
+  EXPECT_TRUE(succeeds_again("model read back", 1));
+  expect_no_violation();
+}
+
 TEST_F(Faults, OfLinksBreakNoPromise) {
   rig.emplace(RigOptions{.folder = scratch.path() / "rig", .machines = 5});
   Nemesis nemesis(*rig, print);

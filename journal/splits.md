@@ -1,0 +1,44 @@
+# Splitting groups
+
+## The problem
+
+A cluster had two groups for each founding node, for ever. Grown from 4 nodes to 48, 8 nodes computed and 24 stored nothing. Doubling a layout's
+`groups_per_share` cuts each of its groups exactly in two, so stored arrays need not change. What was open was how a group becomes several while five promises hold.
+
+## Options
+
+These were weighed on paper, and only the last was built.
+
+| design | why not |
+|---|---|
+| add empty groups, for new arrays only | old arrays, which are the large ones, stay on the founders' groups, and new arrays can't lie beside them |
+| split one group at a time, and let the parent keep its ID and half its blocks | an ID then means different blocks at different times, so every request must carry a depth. One caller that gave the wrong one would read zeros from a group that no longer has the block. And a wide step is refused by each split in turn: 90 times on the way from 3 nodes to 48 |
+| the same, in the order of linear hashing | one number describes it, but a group with no majority holds up all later ones |
+| **retire all groups at once, into a tier of new IDs** | it leaves idle groups behind: 6 beside 96 after one step from 3 nodes to 48, and nearly as many as are in use after growth by doublings |
+
+With new IDs no message changed, and a stale caller can't be given a wrong answer by any mistake in the caller. Call records, names and gates stay where they are,
+so none is copied. The catalog decides first, and each group follows when it can, so there is no moment at which all must be up.
+
+A step that is cut off is replayed, by the path that a lost snapshot takes. Saving it again without a replay would need workers to sort their blocks by the new tier, and
+to upload again those that they have let go. It would save one step a few times in a cluster's life.
+
+## What the simulator found
+
+| mistake | how it showed | cure |
+|---|---|---|
+| the parent forgot its children once most voters had them | the third voter then got its replica as a *damaged* one. One rolled-back disk made two, and the child waited for an operator | births stay in the parent's state for good, without their states |
+| a birth took the parent's present condition | a replica becomes intact as the snapshot that repairs it is installed, so two emptied disks passed for intact ones, and a saved counter read as 0 after an accepted loss | it takes the condition with which the parent's replica started |
+| the end of a split was proposed again at once when the catalog's disk was full | a loop with no pause. The end of a move had the same | both pause |
+
+## Moves
+
+Four moves at once in the whole cluster became four to each node. A plan for 400 machines that have lost a rack of 40 starts all its 240 copies at once.
+
+Each change of members made a replica search its peers for uploads, and then wait two seconds before it copied them. Under steady writes a move took 3 to 8 s
+whatever its size. It now copies them at once.
+
+A taker prefers groups whose other replicas are its peers already. With two groups for each node, 1.0% of the pairs of 400 machines then stop a group, whether the
+cluster grew from 3 at once or through 12, 48 and 100. A founded cluster has 1.0% too.
+
+Copying was capped at 128 MiB/s, which is too much for a busy hard disk and too little for an idle fast one. It now works and rests in turn, which takes a fixed
+part of whatever is slowest.

@@ -1,0 +1,160 @@
+// What is under way when groups split. The simulator adds faults to all of this.
+#include "base/layout/layout.hpp"
+#include "store/catalog/tiers.hpp"
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+using blocks::Bits;
+
+class Splitting : public StoreTest {
+ protected:
+  static constexpr BlockNumber kBlocks = 24;
+
+  Splitting() {
+    split_after = 1s;
+    found({0, 1, 2});
+    user.emplace(connect(""));
+    catalog::ArrayInfo wanted{.name = "a", .type = kShape.type, .layout = spec()};
+    array = run(*user, &Client::create, wanted)->id;
+  }
+
+  static catalog::LayoutSpec spec() {
+    return {.extents = {1, 1, 1, kBlocks * 4096},
+            .block = {1, 1, 1, 4096},
+            .grid = {1, 1, 1, 3},
+            .shares = 3,
+            .groups_per_share = 2};
+  }
+
+  void add_nodes() {
+    std::vector<catalog::Member> added;
+    for (int machine = 3; machine < 12; ++machine) added.push_back(start_new_node(machine));
+    ASSERT_THAT(run(connect(""), &Client::add_members, added, std::nullopt), IsOk());
+  }
+
+  const catalog::ClusterMap& map() { return servers.at(NodeId{0})->map(); }
+
+  void grow() {
+    add_nodes();
+    world.run_for(60s);
+    ASSERT_EQ(map().last_tier().count, kBlocks);
+    ASSERT_THAT(map().moves, testing::IsEmpty());
+  }
+
+  blocks::ElementOp raising(BlockNumber block, Bits amount) const {
+    return {blocks::ElementOp::Kind::kFetchAdd, array, kShape, block, 0, amount};
+  }
+
+  Result<Bits> raise(const Caller& caller, BlockNumber block, Bits amount) {
+    return world.await<Bits>(
+        [&](auto done) { caller.client.element_in(layout, raising(block, amount), done); });
+  }
+
+  const layout::Layout layout{spec()};
+  std::optional<Caller> user;
+  ArrayId array{};
+};
+
+TEST_F(Splitting, MakesNoWriteWaitForATimer) {
+  world.network().latency = 1ms;
+  Duration longest{};
+  std::array<Bits, kBlocks> counts{};
+  const std::function<void(BlockNumber)> keep_writing = [&](BlockNumber block) {
+    user->client.element_in(layout, raising(block, 1),
+                            [&, block, began = world.now()](const Result<Bits>& before) {
+                              EXPECT_THAT(before, Gives(counts.at(block)++));
+                              longest = std::max(longest, world.now() - began);
+                              user->process.after(20ms, [&, block] { keep_writing(block); });
+                            });
+  };
+  for (BlockNumber block = 0; block < kBlocks; ++block) keep_writing(block);
+  add_nodes();
+  ASSERT_TRUE(world.run_until([&] { return !map().moves.empty(); }, 10s));
+  ASSERT_EQ(map().last_tier().count, kBlocks);
+  EXPECT_LT(longest, 100ms);
+  user->process.crash();
+}
+
+TEST_F(Splitting, KeepsASnapshotWhereverItsBlocksGo) {
+  ASSERT_THAT(raise(*user, 7, 5), Gives(0));
+  const auto snapshot = run(*user, &Client::snapshot, Scope{{array, layout.groups()}},
+                            blocks::HandleLengths{}, std::nullopt);
+  const Caller other = connect("");
+  ASSERT_THAT(raise(other, 7, 1), Gives(5));
+  ASSERT_THAT(raise(other, 8, 1), Gives(0));
+  grow();
+  ASSERT_THAT(raise(other, 7, 1), Gives(6));
+  world.run_for(10s);
+
+  const LogIndex at = snapshot->index.at(layout.group_of(7));
+  const auto contents = world.await<std::vector<blocks::BlockContents>>(
+      [&](auto done) { user->client.read_in(layout, at, array, {7}, done); });
+  ASSERT_THAT(contents, IsOk());
+  EXPECT_THAT(contents->front().patch.values, testing::ElementsAre(5));
+  for (const BlockNumber block : {6, 7, 8}) {
+    Unchanged claim{snapshot->index};
+    claim.blocks[array].add(block);
+    EXPECT_EQ(run(*user, &Client::validate, claim).code(),
+              block == 6 ? Code::kOk : Code::kConflict);
+  }
+}
+
+TEST_F(Splitting, KeepsALockUntilItIsDropped) {
+  Result<Locks> locks = run(*user, &Client::lock, Scope{{array, layout.groups()}});
+  grow();
+  bool is_written = false;
+  connect("").client.element_in(layout, raising(7, 1),
+                                [&](const Result<Bits>& before) { is_written = before.ok(); });
+  world.run_for(10s);
+  EXPECT_FALSE(is_written);
+  locks->hold.reset();
+  world.run_for(500ms);
+  EXPECT_TRUE(is_written);
+}
+
+TEST_F(Splitting, AppliesAWriteOnceWhoseRepliesWereLostAcrossIt) {
+  add_nodes();
+  user->tap.lose_replies = {blocks::Element::kMethod};
+  std::optional<Result<Bits>> before;
+  user->client.element_in(layout, raising(7, 1), [&](Result<Bits> given) { before = given; });
+  ASSERT_TRUE(world.run_until([&] { return !map().moves.empty(); }, 4s));
+  user->tap.lose_replies.clear();
+  ASSERT_TRUE(world.run_until([&] { return before.has_value(); }, 4s));
+  EXPECT_THAT(*before, Gives(0));
+  EXPECT_THAT(raise(*user, 7, 0), Gives(1));
+}
+
+TEST_F(Splitting, RemembersNamesAndRefusesACommitFromBefore) {
+  const auto named = [&](const std::string& name) {
+    Commit commit = patching(user->client.begin({}, name), array, {GroupId{0}}, 3);
+    commit.naming.wrote[array] = "a";
+    return commit;
+  };
+  ASSERT_THAT(run(*user, &Client::commit, named("first")), IsOk());
+  grow();
+  EXPECT_EQ(run(*user, &Client::commit, named("second")).code(), Code::kSplit);
+  EXPECT_THAT(run(*user, &Client::settle, "first"), Gives(true));
+  EXPECT_THAT(run(*user, &Client::settle, "second"), Gives(false));
+  EXPECT_FALSE(run(*user, &Client::use_of_name, "first")->has_lost_writes);
+  EXPECT_THAT(raise(*user, 0, 0), Gives(3));
+}
+
+TEST_F(Splitting, GoesOnWithAVoterDownAndOutlastsTheLossOfAnotherDisk) {
+  ASSERT_THAT(raise(*user, 7, 5), Gives(0));
+  add_nodes();
+  ASSERT_TRUE(world.run_until([&] { return !map().splits.firsts.empty(); }, 10s));
+  crash(NodeId{2});
+  EXPECT_THAT(raise(*user, 7, 1), Gives(5));
+  ASSERT_TRUE(world.run_until([&] { return map().splits.under_way.empty(); }, 10s));
+  start_node(NodeId{2});
+  world.run_for(5s);
+  crash(NodeId{1});
+  disk(NodeId{1}).wipe();
+  start_node(NodeId{1});
+  EXPECT_THAT(raise(*user, 7, 1), Gives(6));
+}
+
+}  // namespace
+}  // namespace tarn::store
