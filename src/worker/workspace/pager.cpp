@@ -131,11 +131,11 @@ Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
 }
 
 // False if the block should be spilled after all.
-Result<bool> Pager::try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder) {
+bool Pager::try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder) {
   const std::size_t window = std::min(allowance_ / 16, kMostBytesUploadedAtOnce);
   if (!spill_.may_be_bypassed() || !upload.uploader().wait_for_turn(window)) return false;
   Buffer encoded = encoder.encode_to_save(*frame.shape, frame.memory->bytes());
-  if (Status status = spill_.note_bypass(encoded.size()); !status.ok()) return status;
+  spill_.note_bypass(encoded.size());
   upload.send(std::move(encoded), window);
   return true;
 }
@@ -285,11 +285,10 @@ bool Pager::evict_one(Lock& lock, SpillEncoder& encoder) {
 Status Pager::copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder) {
   const std::shared_ptr<Upload> upload = frame.upload;
   lock.unlock();
-  const Result<bool> is_sent = upload ? try_upload(frame, *upload, encoder) : Result<bool>(false);
-  if (!is_sent.ok() || *is_sent) {
+  if (upload && try_upload(frame, *upload, encoder)) {
     lock.lock();
-    frame.is_uploaded |= is_sent.ok();
-    return is_sent.status();
+    frame.is_uploaded = true;
+    return {};
   }
   const Result<SpillFile::Entry> entry = write_out(frame, encoder);
   lock.lock();

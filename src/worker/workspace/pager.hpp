@@ -117,7 +117,7 @@ class Pager {
 
   Fresh take(BlockMemory memory, const std::optional<codec::BlockShape>& shape);
   // These are for a frame that is moving, and don't need the mutex.
-  Result<bool> try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
+  bool try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
   Result<SpillFile::Entry> write_out(const Frame& frame, SpillEncoder& encoder);
   Status read_in(const Frame& frame, Upload* upload, const BlockMemory& memory);
   Result<Buffer> read_spilled(const SpillFile::Entry& entry);
