@@ -67,3 +67,14 @@ The first loop of a row could also fall into the second when it ran out, so the 
 
 Marking the second loop's own test as likely too stopped all vectorising. A branch along the row still does, since AVX2 has no masked
 store for the bytes that mark written elements.
+
+## An element's own `+=`
+
+`u(y, x) += dt * f(y, x)` took the path of scattered exact sums: 32 ms on 1,024², against 1.2 to 1.6 for `u = u + ...`.
+
+| option | verdict |
+|---|---|
+| read the element, and assign the sum | reasoned only. Another iteration's term would be rounded twice, and the loop would conflict as a reader does |
+| **store the term in a second draft, and add that to the block when the writes are applied** | chosen. It took 2.3 to 2.5 ms, against 1.4 to 3.2 in the same runs on a busy machine |
+
+A float's sum is rounded to odd as a double first, so it is rounded just once. A dense iteration may run twice, so it stores its term and doesn't add it.

@@ -21,9 +21,11 @@ struct LaneKernel;
 namespace tarn::detail::staged {
 
 inline constexpr Index kBatch = 128;
-inline constexpr Index kGroup =
-    8;  // A stage runs whole groups, so that it needs no loop for a rest.
+// A stage runs whole groups, so that it needs no loop for a rest.
+inline constexpr Index kGroup = 8;
 inline constexpr int kStages = 4;
+// A call does its work in this one. Each further copy of a body would slow the compiler.
+inline constexpr int kWideStage = 2;
 inline constexpr int kMostWrites = 4;
 inline constexpr std::size_t kMostLaneBytes = 512;
 
@@ -83,8 +85,8 @@ struct alignas(64) Batch {
 
 // In place of a stage. Neither knows anything, not even the iteration's index.
 inline constexpr Index kProof = -2;  // It notes nothing.
-inline constexpr Index kSurvey =
-    -1;  // It notes the first event's tag, if that is the named element.
+// It notes the first event's tag, if that is the named element.
+inline constexpr Index kSurvey = -1;
 
 enum class Phase : std::uint8_t {
   kKnown,     // Every event so far has an outcome.
@@ -145,14 +147,18 @@ template <class T>
 // They hold those very numbers, but the compiler can now drop the work.
 template <class Number>
 [[gnu::always_inline]] inline void recall(int axis, Number& variable) {
-  using Plain = std::remove_const_t<Number>;
   const Index stage = number(iteration.stage);
   Coordinate& noted = iteration.batch->named[axis][number(iteration.at)];
   if (stage == 0) noted = Coordinate{static_cast<Index>(variable)};
   if (stage == kSurvey) iteration.named.index[axis] = Count{static_cast<Index>(variable)};
-  bool is_local = static_cast<const void*>(&variable) != iteration.batch->window.values;
-  if (stage > 0 && __builtin_constant_p(is_local) && is_local)
-    const_cast<Plain&>(variable) = static_cast<Plain>(noted);
+  // A debugger loses sight of such a variable. So the loop's own indices, which gain nothing and
+  // are seldom const, are left alone.
+  if constexpr (std::is_const_v<Number>) {
+    using Plain = std::remove_const_t<Number>;
+    bool is_local = static_cast<const void*>(&variable) != iteration.batch->window.values;
+    if (stage > 0 && __builtin_constant_p(is_local) && is_local)
+      const_cast<Plain&>(variable) = static_cast<Plain>(noted);
+  }
 }
 
 template <class... Numbers>
@@ -309,16 +315,18 @@ struct Stages {
   Run prove_pure = nullptr;
   // It gives the tag of every iteration's first event, if that is the first element named.
   Run survey = nullptr;
-  // For vectors of 32 and of 64 bytes. One of the second that leaves has the first to stand in.
-  std::array<Run, kStages> middle{}, wide{};
+  std::array<Run, kStages> middle{};  // For vectors of 32 bytes.
+  // Stage kWideStage again, for 64. It may be null, and if it leaves the other stands in.
+  Run wide = nullptr;
 };
 
 template <int Rank, class State, class Result>
 struct StagesOf {
   // The body is inlined here once, and rid of its other forms, before the stages copy it.
-  [[TARN_INLINES_ALL, TARN_FLATTENED]] static inline void iterate(const void* state, Batch& batch,
-                                                                  void* results, Index stage,
-                                                                  Index at) {
+  [[TARN_INLINES_ALL, TARN_FLATTENED, gnu::noclone]] static void iterate(const void* state,
+                                                                         Batch& batch,
+                                                                         void* results, Index stage,
+                                                                         Index at) {
     begin_version<Version::kStaged>();
     if (!is_in(Version::kStaged)) leave_window();
     iteration.batch = &batch;
@@ -350,12 +358,15 @@ struct StagesOf {
     forget();
   }
 
+  // Called through this, it is inlined only after g++'s early passes, which need not see each copy.
+  static auto chosen() { return &iterate; }
+
   [[TARN_INLINES_ALL]] static void prove_pure(const void* state, Batch& batch, void* results) {
-    if (batch.window.guard_page.at<bool>(0)) iterate(state, batch, results, kProof, 0);
+    if (batch.window.guard_page.at<bool>(0)) chosen()(state, batch, results, kProof, 0);
     forget();
   }
   [[TARN_INLINES_ALL]] static void survey(const void* state, Batch& batch, void* results) {
-    iterate(state, batch, results, kSurvey, 0);
+    chosen()(state, batch, results, kSurvey, 0);
   }
 
   template <int kStage>
@@ -364,30 +375,30 @@ struct StagesOf {
                                                               void* __restrict results) {
     keep_mathematics_strict();
     for (Index at = 0, end = batch.groups * kGroup; at < end; ++at)
-      iterate(state, batch, results, kStage, at);
+      chosen()(state, batch, results, kStage, at);
   }
 
 #if TARN_WIDER_TARGETS
-  template <int kStage>
   [[TARN_INLINES_ALL, TARN_WIDE_TARGET]] static void wide(const void* __restrict state,
                                                           Batch& __restrict batch,
                                                           void* __restrict results) {
     if (rest_may_differ()) leave_window();
     keep_mathematics_strict();
     for (Index at = 0, end = batch.groups * kGroup; at < end; ++at)
-      iterate(state, batch, results, kStage, at);
+      chosen()(state, batch, results, kWideStage, at);
   }
-  static constexpr std::array<Stages::Run, kStages> kWide{wide<0>, wide<1>, wide<2>, wide<3>};
+  static constexpr Stages::Run kWide = wide;
 #else
-  static constexpr std::array<Stages::Run, kStages> kWide{};
+  static constexpr Stages::Run kWide = nullptr;
 #endif
 
   static constexpr Stages kAll{
       prove_pure, survey, {middle<0>, middle<1>, middle<2>, middle<3>}, kWide};
 };
 
-// Only x86-64 can leave the window from a load.
-#if defined(__x86_64__) && defined(__OPTIMIZE__) && !TARN_ONE_VERSION
+// Only x86-64 can leave the window from a load, and a sanitizer's checks keep every load alive.
+#if defined(__x86_64__) && defined(__OPTIMIZE__) && !TARN_ONE_VERSION && \
+    !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 template <int Rank, class State, class Result>
 inline constexpr const Stages* kStagesOf = &StagesOf<Rank, State, Result>::kAll;
 #else

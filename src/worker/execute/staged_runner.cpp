@@ -146,8 +146,9 @@ bool StagedRunner::examine() {
   batch.next.tags[0] = staged::tag_of(Event::kUnusual);
   call(stages_->survey);
   first_event_ = batch.next.tags[0];
-  const bool is_wide = stages_->wide[0] != nullptr && detail::vector_level() > 1;
-  versions_ = is_wide ? stages_->wide : stages_->middle;
+  versions_ = stages_->middle;
+  if (stages_->wide != nullptr && detail::vector_level() > 1)
+    versions_[staged::kWideStage] = stages_->wide;
   return true;
 }
 

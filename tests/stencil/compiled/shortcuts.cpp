@@ -233,11 +233,22 @@ TEST_F(Shortcuts, SearchOnTrueValuesInTheCallersRoundingMode) {
 TEST_F(Shortcuts, RunAPlainCallUnchecked) {
   if (std::string_view(std::getenv("TARN_POLICY")) != "ship") return;
   const Index unchecked = reduce(out.domain(), sum, [table = table](Index k) {
+    asm volatile("");  // An effect, so that the loop has no stages.
     const Index i = start_of(k);
     return on(table(i),
               [=] { return (table(i) != 0) * Index{is_in(detail::Version::kUnchecked)}; });
   });
   EXPECT_GT(unchecked, kIterations / 2);
+}
+
+TEST_F(Shortcuts, RunAPlainLoopOfCallsInStages) {
+  if (std::string_view(std::getenv("TARN_POLICY")) != "ship") return;
+  constexpr Index kMany = 50 * kIterations;
+  const Index staged = reduce(Domain{kMany}, sum, [table = table](Index k) {
+    const Index i = start_of(k % kIterations);
+    return on(table(i), [=] { return (table(i) != 0) * Index{is_in(detail::Version::kStaged)}; });
+  });
+  EXPECT_GT(staged, kMany / 2);
 }
 #endif
 
