@@ -26,7 +26,8 @@ struct SharedJob {
 
   void add(const dynamic::Bundle& bundle, std::string code, Shape parts,
            const std::vector<GivenBox>& boxes) {
-    dynamic::Work& work = job->work.emplace_back(bundle, std::move(code), std::move(parts));
+    dynamic::Work& work =
+        job->work.emplace_back(dynamic::Work{bundle, std::move(code), std::move(parts)});
     for (const auto& [array, first, extents] : boxes)
       work.boxes.emplace_back(array, dynamic::Region{first, extents});
   }
@@ -53,8 +54,8 @@ struct SharedJob {
 
 SharedJob new_job(const Object& /*type*/, std::string what, std::string command,
                   std::string common) {
-  return {
-      std::make_shared<dynamic::GraphJob>(std::move(what), std::move(command), std::move(common))};
+  return {std::make_shared<dynamic::GraphJob>(
+      dynamic::GraphJob{std::move(what), std::move(command), std::move(common)})};
 }
 
 }  // namespace

@@ -39,7 +39,8 @@ std::optional<std::string> single_time_of(const Field& field) {
   std::optional<std::string> best;
   int best_merit = 0;
   for (const auto& [name, label] : field.labels) {
-    const auto says = [&](const char* key) { return text_of(label.variable.attributes, key); };
+    const TypedAttributes& attributes = label.variable.attributes;
+    const auto says = [&](const char* key) { return text_of(attributes, key); };
     if (!label.variable.extents.empty() || label.text || !has_origin(says("units"))) continue;
     const int merit = says("standard_name") == "time" || says("axis") == "T" ? 4
                       : name == "valid_time"                                 ? 3
@@ -68,7 +69,8 @@ bool find_times_in_other_forms(Field& field) {
     return false;
   std::set<std::string> changing;
   for (const auto& [name, label] : field.labels) {
-    const auto says = [&](const char* key) { return text_of(label.variable.attributes, key); };
+    const TypedAttributes& attributes = label.variable.attributes;
+    const auto says = [&](const char* key) { return text_of(attributes, key); };
     if (label.variable.extents.empty() && (has_origin(says("units")) || describes_one_file(name) ||
                                            describes_one_file(says("standard_name"))))
       changing.insert({name, says("bounds"), says("climatology")});
