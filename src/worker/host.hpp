@@ -9,6 +9,7 @@
 #include "placement/links.hpp"
 #include "store/client/client.hpp"
 #include "worker/idle_poll.hpp"
+#include "worker/launch/loaded_state.hpp"
 #include "worker/launch/prefetch.hpp"
 #include "worker/pace.hpp"
 #include "worker/protocol.hpp"
@@ -34,6 +35,7 @@ struct Host {
   std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   Prefetches prefetches;
+  LoadedStates states;
   codec::Encoders encoders;  // For the loop's thread to hand out.
 
   // What the loop's thread has measured in earlier launches.

@@ -7,6 +7,7 @@
 #include "caller/loops/homes.hpp"
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/same_files.hpp"
+#include "process_state/globals/heap.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -117,6 +118,7 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
                             const std::set<NodeId>& runners, const worker::Job& job,
                             std::uint32_t step, bool serial) {
   return take_turn(runners, step, [&](worker::StartLaunch message) {
+    const globals::heap::Untracked untracked;
     message.kind = std::move(kind);
     message.job = job;
     message.serial = serial;

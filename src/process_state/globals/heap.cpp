@@ -35,6 +35,7 @@ constinit Tracker tracker;
 struct Thread {
   bool is_main = false;
   int locks = 0;
+  int untracked = 0;
   bool is_member = false;
   int frees_left = 4096;  // As a member.
 };
@@ -50,7 +51,8 @@ std::optional<Zone> zone_for(Address caller) {
   // A worker's main thread runs no bodies.
   const bool is_mains =
       this_thread.is_main || (this_thread.is_member && this_thread.frees_left > 0);
-  if (now == Phase::kOff || this_thread.locks > 0 || is_mains == (now == Phase::kInBodies))
+  if (now == Phase::kOff || this_thread.locks > 0 || this_thread.untracked > 0 ||
+      is_mains == (now == Phase::kInBodies))
     return std::nullopt;
   if (find_range(tracker.own_modules, caller) != nullptr) {
     return now == Phase::kBeforeMain ? Zone::kInitialisers
@@ -98,6 +100,9 @@ TrackedLikeMain::TrackedLikeMain() : was_main_(this_thread.is_main) { track_like
 TrackedLikeMain::~TrackedLikeMain() { this_thread.is_main = was_main_; }
 
 void track_as_member() { this_thread.is_member = true; }
+
+Untracked::Untracked() { ++this_thread.untracked; }
+Untracked::~Untracked() { --this_thread.untracked; }
 
 Lock::Lock() {
   if (this_thread.locks++ == 0) tracker.mutex.lock();

@@ -57,6 +57,13 @@ class Lock {
   std::set<Address>& held() const;
 };
 
+// While one lives, its thread runs none of the program's code, so nobody asks who allocates.
+struct Untracked {
+  Untracked();
+  Untracked(const Untracked&) = delete;
+  ~Untracked();
+};
+
 // This needs no lock, and is async-signal-safe.
 bool is_tracked(Address address);
 // How much of a tracked block may be read.

@@ -39,7 +39,8 @@ Failure failure_in(const Fibers::Crash& crash, const Launch& launch) {
                 "the body overflowed its stack of {} MiB. Keep large data in a std::vector",
                 kBodyStackBytes >> 20)};
   if (crash.signal == SIGSEGV) {
-    if (launch.state_heap().holds(crash.address)) return {.cause = detail::kWroteThroughCast};
+    if (launch.state_heap() != nullptr && launch.state_heap()->holds(crash.address))
+      return {.cause = detail::kWroteThroughCast};
     if (ambient::is_hidden_environment(crash.address)) return {.cause = ambient::kReadEnvironment};
     if (const std::optional<Status> known = globals::explain_fault(crash.address))
       return {.cause = known->message, .reason = known->reason};
@@ -90,7 +91,7 @@ void BodyFibers::enter(void* self) {
 void BodyFibers::set_context() {
   context.targets = state_.targets != nullptr ? state_.targets : no_targets_.data();
   context.error_number = launch_.is_serial() ? &detail::kNoError : &errno;
-  globals::SealedHeap::in_use = &launch_.state_heap();
+  globals::SealedHeap::in_use = launch_.state_heap();
   thread_.writes().open_log();
   thread_.executor().whereabouts().enter(launch_, watched_iteration());
 }

@@ -26,13 +26,8 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
     pieces_ = pieces_of(host.self.node);
     const Slot scanned = std::get<Loop>(message_.kind).scanned;
     if (workspace_->array(scanned) != nullptr && is_on_disk(scanned)) pieces_->await_sweep();
-    const auto load = [this] { state_ = kernel_->load(message_.job.packed.data()); };
-    kernel_->is_read_only ? state_heap_.fill(load) : load();
+    state_ = host.states.load(*kernel_, message_.job.packed);
   }
-}
-
-Launch::~Launch() {
-  if (state_ != nullptr) state_heap_.empty([this] { kernel_->unload(state_); });
 }
 
 std::uint32_t Launch::choose_threads() const {

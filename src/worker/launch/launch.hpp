@@ -8,7 +8,6 @@
 #include <memory>
 #include <mutex>
 
-#include "process_state/globals/sealed_heap.hpp"
 #include "worker/host.hpp"
 #include "worker/launch/courier.hpp"
 #include "worker/launch/exchange.hpp"
@@ -35,7 +34,6 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // `kernel` is null for an idle launch.
   Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
          const detail::Kernel* kernel);
-  ~Launch();
 
   Host& host() const { return host_; }
   workspace::Workspace& workspace() const { return *workspace_; }
@@ -44,8 +42,9 @@ class Launch : public std::enable_shared_from_this<Launch> {
   double age_ns() const { return static_cast<double>((host_.loop.now() - arrived_).count()); }
   LaunchRef ref() const { return message_.ref(); }
   const detail::Kernel& kernel() const { return *kernel_; }
-  const void* state() const { return state_; }
-  const globals::SealedHeap& state_heap() const { return state_heap_; }
+  const void* state() const { return state_ ? state_->get() : nullptr; }
+  // Null unless it is a loop.
+  const globals::SealedHeap* state_heap() const { return state_ ? &state_->heap() : nullptr; }
   Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
   Exchange& exchange() { return exchange_; }
   workspace::Pager& pager() const { return pager_; }
@@ -167,8 +166,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const std::shared_ptr<workspace::Workspace> workspace_;
   const StartLaunch message_;
   const detail::Kernel* kernel_;
-  globals::SealedHeap state_heap_;
-  const void* state_ = nullptr;
+  std::shared_ptr<const LoadedState> state_;
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
   workspace::Pager& pager_ = host_.cache.pager();

@@ -1,0 +1,37 @@
+# Lean launches
+
+## Bytes among many nodes
+
+**Problem.** At 400 nodes a workspace's first launch sent 11 MB, and an open step's renewals 10 MB a second. Both told every node of every group.
+
+| option | verdict |
+|---|---|
+| a map's version, and exceptions | homes follow leaders, which the map doesn't name, and a worker may lack that version. The snapshot's indices would remain |
+| tell each node only its own groups | a stand-in needs another's indices, and a tree can't share unlike messages. A lease would miss a replica that has just moved |
+| **differences, and zstd** | no state on either side |
+| **renew a list of snapshots by its number** | a node that has forgotten it says so, and is sent it at once. The gate fills it in, so rights are checked as before |
+
+| a node's launch among 400, without its job, in bytes | before | after |
+|---|---|---|
+| a workspace's first, with indices that differ by up to 60,000 | 21,449 | 2,704; 3,184 before like bytes of the indices were put together |
+| a later one | 8,625 | 625 |
+
+A renewal's payload is 42 bytes at any size, from 12 bytes a group. The first after each new snapshot is as large as before.
+
+On 100 live nodes, all bytes on loopback, with TCP's headers, replies and Raft's heartbeats. The builds differ in other changes too.
+
+| kB | 0.3.0 | now |
+|---|---|---|
+| a snapshot and a first launch | 819 | 446 |
+| a later launch | 361 | 161 |
+| a second of an open step, beyond one of an idle program | 377 | 240 |
+
+400 live nodes were not run.
+
+## A tiny launch
+
+The aim is 200 µs on four nodes, from 600, and it is **missed**. Sealing a body's captures took four changes to a worker's address space, and a quarter of its loop's time.
+A worker now keeps the latest 32 small states for launches that repeat them. The caller no longer walks its stack at each allocation while it waits.
+
+On a machine whose load average was about 100, three runs of each in turn: the best batch took 331, 419 and 390 µs, against 510, 435 and 416 for 0.3.0. The medians were 645 to 852,
+against 735 to 878. The two changes were not timed apart. Most of what remains is sockets and the waking of threads, so the next step is to run a small launch on the thread that receives it.
