@@ -16,7 +16,7 @@ already hidden from it. Each member keeps its own queues, censuses and planner, 
 
 ## What it gains
 
-All on four cores of a machine whose load average was 50 to 130, so trust the bytes. Every run gave the reference's lines, except the two beyond memory, whose lines were not compared.
+All on four cores of a machine whose load average was 50 to 130, so trust the bytes. The nightly runs in memory gave the reference's lines. Those beyond it were not compared, though the tests' are.
 
 | | ordinary | deferred |
 |---|---|---|
@@ -36,9 +36,10 @@ With 60 MiB a node, three cycles read 13 fields and not 16. Each member then has
   Comparing only the blocks that globals lead to would miss a disguised pointer. So the last member's capture is used, if it differs from each earlier one only where nothing was allocated then.
   `reduce_later` broke that again, as its result's count of owners fell after the call.
 - **The statistics were lent out,** 9 million iterations and 73 MB of copies a cycle. The process's processor time was charged to whichever loop asked. Members now time their own turns.
-- **Each member copied the hot blocks for itself,** which one after another they had inherited: 226 MB in a run, against 117 to 134 once they shared copies and their planners shared holders.
-  Until then, slow links showed no gain.
+- **Each member copied the hot blocks for itself,** which one after another they had inherited: 109 MB in a run for the columns and patches, at 1.5 Gbit/s, where the convoy gained nothing.
+  Members now share copies, and their planners share holders. That gave 63 to 77 MB, but at 1 Gbit/s, so its own gain is not known.
 - **A body may need more of the program's state than was captured,** and `main` may have changed that since. So a new body runs at its call if anything was left out.
+- **A wrong guess can make a body spin** on values that it should never have seen. Any iteration of a convoy that overruns ends it. If a fault ends it first, the worker exits once it finds its thread still there.
 - The fault test's stage that catches a loop's error can't do so in a deferred step, and there runs in an ordinary inner one.
 
 ## Not done

@@ -16,6 +16,7 @@ namespace tarn::worker {
 namespace {
 
 constexpr auto kLongestWaitForLaunch = std::chrono::seconds(10);
+constexpr auto kLongestSpin = std::chrono::seconds(4);
 constexpr auto kPauseForBodies = std::chrono::microseconds(20);
 
 Status over() {
@@ -324,7 +325,22 @@ void Service::close(std::uint64_t workspace, Done<> done) {
   closed_.add(workspace);
   const auto open = open_.extract(workspace);
   if (!open) return;
-  for (const auto& launch : open.mapped().launches) launch->give_up(over());
+  for (const auto& launch : open.mapped().launches) {
+    launch->give_up(over());
+    if (launch->message().members > 1 && !launch->is_idle()) watch_for_spinning(launch);
+  }
+}
+
+// A convoy's body may have read what is out of date, and never end. The next try would wait for its
+// thread, and only a new worker gives that back.
+void Service::watch_for_spinning(std::weak_ptr<Launch> given_up) {
+  host_.loop.after(Overrun::kBetweenLooks, [this, given_up = std::move(given_up)] {
+    const std::shared_ptr<Launch> launch = given_up.lock();
+    if (!launch) return;
+    const std::optional<Overrun> overrun = host_.find_overrun(*launch);
+    if (overrun && Duration(overrun->ns) > kLongestSpin) std::_Exit(EXIT_FAILURE);
+    watch_for_spinning(given_up);
+  });
 }
 
 }  // namespace tarn::worker

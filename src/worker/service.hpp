@@ -53,6 +53,7 @@ class Service {
   void save(const SaveStep& request, Done<SaveStep::Reply> done);
   std::shared_ptr<workspace::Workspace> make_workspace(workspace::WorkspaceSpec spec);
   void close(std::uint64_t workspace, Done<> done);
+  void watch_for_spinning(std::weak_ptr<Launch> given_up);
 
   Host& host_;
   std::vector<std::unique_ptr<Executor>> executors_;

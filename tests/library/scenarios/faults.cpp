@@ -136,6 +136,32 @@ TEST(Faults, CostADeferredStepOnlyTime) {
   EXPECT_THAT(b.get(), Each(2));
 }
 
+// The second loop is wrongly guessed to be independent, and spins while another worker dies.
+TEST(Faults, LeaveNoBodyOfAConvoySpinning) {
+  const Line wide = fresh<Index>("wide", spread(kSize)), a = fresh<Index>("a", spread(16));
+  add_quickly(wide);
+  forall(wide.domain(), [=](Index i) { wide(i) = 0; });
+  const int victim = (a.domain().owner(0) + 1) % 3;
+  const pid_t worker = cluster_status()["nodes"][victim]["workers"].at(0)["pid"];
+  std::future<void> ended = std::async(std::launch::async, [&] {
+    step(deferred, [&] {
+      forall(a.domain(), [=](Index i) { a(i) = 1; });
+      step([] {});
+      forall(spread(16), [=](Index i) { wide(i) = 1; });
+      forall(a.domain(), [=](Index i) {
+        const Index stride = wide(i);
+        volatile Index reached = 0;
+        while (reached < 5) reached = reached + stride;
+        a(i) = reached;
+      });
+    });
+  });
+  usleep(1'000'000);
+  kill(worker, SIGKILL);
+  ended.get();
+  EXPECT_THAT(a.get(), Each(5));
+}
+
 TEST(Faults, AKilledWorkerCostsOnlyTime) {
   const auto kill_its_worker = [](int node) {
     const nlohmann::json status = cluster_status();
