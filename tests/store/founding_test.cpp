@@ -327,7 +327,8 @@ TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
 TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfItDoesNot) {
   restart_heirs();
   start_on_bad_disk();
-  world.run_for(300ms);  // Connecting fails at once while no node has greeted another.
+  // They serve once they have given up on the founders that are gone. To connect fails till then.
+  world.run_for(net::CallOptions{}.patience + 50ms);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
 }
 
