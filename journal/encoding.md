@@ -126,8 +126,8 @@ array that is mostly read at scattered points can be created with smaller blocks
 ## Encoding what workers send each other
 
 Encoding and decoding take 8 ns a value together and save about 5 bytes, so by arithmetic they pay only on a link
-slower than 0.65 GB/s for each core. Halos are thin, and would shrink less. Halos and hot copies therefore travel
-raw. A machine with many cores and one slow link would gain; that was not built.
+slower than 0.65 GB/s for each core. Halos are thin, and would shrink less. On one machine halos and hot copies therefore travel
+raw. Between machines, where links and TLS cost more, [they are encoded](nightly-budget.md#halos-and-copies-between-machines).
 
 ## Left on the table
 

@@ -121,6 +121,36 @@ or so. We think that the host wakes an idle virtual processor beside a busy one.
 | lend tiles to quicker nodes | reasoned only. A tile must travel both ways, and it could save at most the 60 ms between the median and the slowest |
 | write each result over a row that is done with, as the MPI version does | reasoned only. It saves a quarter of the cache's traffic, but is wrong for diagonal neighbours and for overlapping end vectors |
 
+## In registers and in place
+
+Two options above failed because g++ would not share loads between rows, and because a result can't simply overwrite a row. Both work if the sweeper loads the vectors itself, and runs the
+body over their lanes: it gathers all 27 neighbours of three rows, and the compiler drops the unused ones. No place is then loaded after a store to it.
+
+These are ns an update for one node's share, on one core of a busy AMD EPYC of family 26, each pair from neighbouring runs. AVX2 was forced.
+
+| stencil | AVX-512, before | after | AVX2, before | after |
+|---|---|---|---|---|
+| the nightly's 7 points, 20 sweeps | 0.44 | 0.31 | 0.51 | 0.46 |
+| the same with fixed edges, so in two rings | 0.42 | 0.35 | 0.48 | 0.45 |
+| 27 points | 1.24 | 1.19 | 1.83 | 1.21 |
+| 5 points, rank 2 | 0.24 | 0.17 | 0.33 | 0.31 |
+| 9 points, rank 2, floats | 0.22 | 0.12 | 0.30 | 0.21 |
+| 7 points, one sweep | 1.14 | 1.08 | 1.10 | 1.18 |
+
+AVX2's "before" already asks for the next step's planes, a little with each row, which gains about 3% by itself, and 15% for a single sweep.
+
+| option | outcome |
+|---|---|
+| one ring, without registers | no gain: 0.37 against 0.35, in a model of the wave |
+| registers, in two rings | 0.30 in that model, and 0.25 in one |
+| six or nine planes a step, for three | no gain |
+| prefetching the next level's rows inside the row loop | no gain at four distances |
+| a shift whose result goes straight to memory, or `memcpy` for a vector of AVX2 | four times slower, as nothing was dropped |
+| offsets that are not constants | twice as slow, so such a body goes back to rows |
+
+With AVX2 the left neighbours are loaded one turn early, and nothing is shifted. At first only the layer that is overwritten was treated so. That was wrong at a reflected edge, where the layer
+beyond is that same one. Looking for a test showed that drawn bodies had swept with the widest vectors whatever they asked for: the unity build had inlined the width.
+
 ## Beyond memory
 
 The planner already made 20 sweeps in one pass. But a tile can't be shorter than a block, so with four threads and 100 MiB

@@ -16,7 +16,7 @@ Exchanged run_nightly_on(int machines) {
   const testing::Scratch scratch;
   const Rig rig({.folder = scratch.path() / "rig", .nodes = 3, .machines = machines});
   testing::Command command =
-      rig.command({testing::built("nightly"), "--lat", "256", "--lon", "320", "--cycles", "3"});
+      rig.command({testing::built("nightly"), "--lat", "256", "--lon", "320", "--cycles", "8"});
   command.environment["TARN_POLICY"] = "fetch";  // So that blocks are copied too.
   const testing::Outcome outcome = testing::run(command);
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
@@ -32,6 +32,7 @@ TEST(Machines, SendEachOtherHalosAndBlocksEncoded) {
   const Exchanged three = run_nightly_on(3);
   EXPECT_EQ(three.lines, one.lines);
   EXPECT_GT(three.halo_bytes, 0);
+  // They shrink to under half, but the last tenth of a second may go uncounted.
   EXPECT_LT(three.halo_bytes, 0.8 * one.halo_bytes);
 }
 
