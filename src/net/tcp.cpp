@@ -3,12 +3,12 @@
 #include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
 #include <cerrno>
+#include <cstring>
 
 #include "net/lookup.hpp"
 #include "net/weakly.hpp"
@@ -34,8 +34,12 @@ constexpr unsigned kOrdinarySegmentOverIpv4 = 1460;
 
 constexpr int kMostUnsentBytesOfSave = 1 << 20;
 
-tcp_info facts_of(Stream& stream) {
-  tcp_info facts{};
+// The C library may declare only the start of the kernel's tcp_info.
+constexpr std::size_t kUnsentBytesAt = 144;
+
+template <class Facts = tcp_info>
+Facts facts_of(Stream& stream) {
+  Facts facts{};
   socklen_t size = sizeof facts;
   getsockopt(stream.socket(), IPPROTO_TCP, TCP_INFO, &facts, &size);
   return facts;
@@ -221,10 +225,12 @@ std::uint16_t large_packet_bytes(Stream& stream) {
 }
 
 Delivery delivery_on(Stream& stream) {
-  const tcp_info facts = facts_of(stream);
-  int pending_bytes = 0;
-  ioctl(stream.socket(), TIOCOUTQ, &pending_bytes);
-  return {pending_bytes > 0, facts.tcpi_retransmits,
+  const auto bytes = facts_of<std::array<std::byte, sizeof(tcp_info) + kUnsentBytesAt>>(stream);
+  tcp_info facts{};
+  std::uint32_t unsent_bytes = 0;
+  std::memcpy(&facts, bytes.data(), sizeof facts);
+  std::memcpy(&unsent_bytes, &bytes[kUnsentBytesAt], sizeof unsent_bytes);
+  return {unsent_bytes, unsent_bytes > 0 || facts.tcpi_unacked > 0, facts.tcpi_retransmits,
           std::chrono::milliseconds(facts.tcpi_last_data_recv)};
 }
 

@@ -36,7 +36,8 @@ std::uint16_t large_packet_bytes(Stream& stream);
 
 // What the kernel knows, so it is true even of a peer that is paused or starved.
 struct Delivery {
-  bool is_pending = false;  // Something that was sent is not yet acknowledged.
+  std::size_t unsent_bytes = 0;
+  bool is_pending = false;  // Something that was written is not yet acknowledged.
   int timeouts = 0;         // In a row, over the oldest such packet. They take 0.2 s, and double.
   Duration since_received = Duration::max();
 };
