@@ -180,6 +180,8 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   void receive(Link& link, CallNumber call, Envelope envelope) override {
     const Request& request = envelope.request;
     if (request.to != self().address) return forward(link, call, std::move(envelope));
+    if (request.method == kDetourPing && envelope.caller.role == Caller::Role::kNode)
+      reachability_.note_detour_from(envelope.caller.address.node, link.peer().caller.address.node);
     Responder respond = responder_for(link, call, request.method);
     if (link.peer().caller.role != Caller::Role::kNode && request.lane == Lane::kBulk &&
         goes_direct(request.method)) {

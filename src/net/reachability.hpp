@@ -42,6 +42,7 @@ class Reachability {
   // Pings it, unless that has just been done.
   void check(NodeId node);
   void note_silence(NodeId node);
+  void note_detour_from(NodeId node, NodeId through);
 
   // Asking keeps a silent peer under watch.
   bool is_silent(NodeId node);
@@ -69,6 +70,7 @@ class Reachability {
     bool is_pinged = false;
     std::uint64_t answers = 0;
     std::optional<NodeId> detour;
+    std::optional<NodeId> came_through;  // Its own detour, if seen since the last search.
     // Since it last answered or got a detour: the searches for one, and through whom they went.
     int searches = 0;
     absl::flat_hash_map<NodeId, int> tries;
@@ -82,6 +84,7 @@ class Reachability {
   void ping(NodeId node);
   void note_answer(NodeId node);
   void search(NodeId node);
+  std::optional<NodeId> likely_detour(NodeId node);
   void take_detour(NodeId node, NodeId through, std::uint64_t answers);
   void check_detour(NodeId node, NodeId through);
   bool share_machine(NodeId one, NodeId other) const;

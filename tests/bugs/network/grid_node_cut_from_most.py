@@ -1,7 +1,5 @@
 """In a cluster of over 64 nodes, calls soon go round the cuts between one machine and most others."""
 
-# Open bug: expected to fail.
-
 from _network import Machines, told  # isort: skip
 
 import rig
