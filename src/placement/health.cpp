@@ -20,15 +20,24 @@ constexpr double kLeastUsualProcessors = 0.8;
 constexpr double kLeastSpeed = 0.001;
 // A published speed moves only by more than this factor, since each move costs a new workspace.
 constexpr double kLeastChange = 1.5;
+// Its node reads blobs from other machines.
+constexpr double kSpeedWithoutDisk = 0.9;
+// A slower disk would hold up even a worker's start.
+constexpr double kLeastSpeedOfSparedDisk = 0.02;
+constexpr Duration kTimeToConfirmMildSlowness = 3s;
 
 // Links and disks are seldom busy all the time, and sound ones differ severalfold from one second
 // to the next. So one is slow only when it is far behind.
+// Below two thirds, one of a node's two groups would finish sooner as a neighbour's third.
 double slow_below(Resource resource) {
-  return resource == Resource::kLink ? 0.25 : resource == Resource::kDisk ? 0.15 : 0.55;
+  return resource == Resource::kLink ? 0.25 : resource == Resource::kDisk ? 0.3 : 0.65;
 }
 
-// A sound disk may stall for about a second.
-Duration time_to_confirm(Resource resource) {
+// A sound disk may stall for about a second. What is only a little too slow is watched for longer.
+Duration time_to_confirm(Resource resource, double speed) {
+  if ((resource == Resource::kDisk && speed >= 0.15) ||
+      (resource == Resource::kProcessors && speed >= 0.55))
+    return kTimeToConfirmMildSlowness;
   return resource == Resource::kLink ? 700ms : resource == Resource::kDisk ? 1200ms : 900ms;
 }
 
@@ -60,11 +69,22 @@ double ProcessorUse::part_left() const {
 
 double Health::speed_of(NodeId node) const {
   const auto found = slow.find(node);
-  return found == slow.end() ? 1 : found->second.speed;
+  return found == slow.end() ? 1 : found->second.speed_without_disk.value_or(found->second.speed);
+}
+
+bool Health::is_unfit(NodeId node) const {
+  return Slowness{.speed = speed_of(node)}.is_set_aside();
+}
+
+std::vector<NodeId> Health::unfit() const {
+  std::vector<NodeId> nodes = set_aside();
+  std::erase_if(nodes, [this](NodeId node) { return !is_unfit(node); });
+  return nodes;
 }
 
 bool Health::is_set_aside(NodeId node) const {
-  return Slowness{.speed = speed_of(node)}.is_set_aside();
+  const auto found = slow.find(node);
+  return found != slow.end() && found->second.is_set_aside();
 }
 
 std::vector<NodeId> Health::set_aside() const {
@@ -77,7 +97,9 @@ std::vector<NodeId> Health::set_aside() const {
 Judge::Judge(Health health, std::uint64_t term, UsualRates usual)
     : health_(std::move(health)), term_(term), usual_(usual) {
   for (const auto& [node, slowness] : health_.slow) {
-    if (!slowness.is_stopping) cases_[{node, slowness.resource}] = {.speed = slowness.speed};
+    if (slowness.is_stopping) continue;
+    cases_[{node, slowness.resource}] = {.speed = slowness.speed,
+                                         .is_needed = !slowness.speed_without_disk};
   }
 }
 
@@ -148,6 +170,35 @@ std::vector<NodeId> Judge::weigh_hung_disks(std::size_t members, Time now) {
   return hung;
 }
 
+// Workers that are moved away stop using the disk, which must not bring them back.
+void Judge::note_needed_disks() {
+  for (auto& [subject, verdict] : cases_) {
+    const auto report = reports_.find(subject.first);
+    if (subject.second != Resource::kDisk || report == reports_.end()) continue;
+    const Measurements& measured = report->second.measurements;
+    verdict.is_needed =
+        verdict.speed < 1 && (verdict.is_needed || measured.workers_use_disk ||
+                              measured.disk_hangs || verdict.speed < kLeastSpeedOfSparedDisk);
+  }
+}
+
+std::map<NodeId, Slowness> Judge::verdicts() const {
+  std::map<NodeId, Slowness> slow;
+  std::map<NodeId, double> for_loops;
+  for (const auto& [subject, verdict] : cases_) {
+    if (verdict.speed == 1) continue;
+    const auto [node, resource] = subject;
+    Slowness& slowness = slow[node];
+    if (verdict.speed < slowness.speed) slowness = {resource, verdict.speed};
+    const bool is_spared = resource == Resource::kDisk && !verdict.is_needed;
+    double& speed = for_loops.try_emplace(node, 1).first->second;
+    speed = std::min(speed, is_spared ? kSpeedWithoutDisk : verdict.speed);
+  }
+  for (auto& [node, slowness] : slow)
+    if (for_loops.at(node) > slowness.speed) slowness.speed_without_disk = for_loops.at(node);
+  return slow;
+}
+
 void Judge::review(const std::vector<NodeId>& members, Time now) {
   const auto has_left = [&](NodeId node) { return !std::ranges::binary_search(members, node); };
   std::erase_if(reports_, [&](const auto& entry) { return has_left(entry.first); });
@@ -171,12 +222,8 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
     }
   }
 
-  std::map<NodeId, Slowness> slow;
-  for (const auto& [subject, verdict] : cases_) {
-    if (verdict.speed == 1) continue;
-    Slowness& slowness = slow[subject.first];
-    if (verdict.speed < slowness.speed) slowness = {subject.second, verdict.speed};
-  }
+  note_needed_disks();
+  std::map<NodeId, Slowness> slow = verdicts();
   for (const auto& [node, report] : reports_) {
     if (report.measurements.is_stopping && now - report.heard <= kFreshFor)
       slow[node] = {Resource::kProcessors, kLeastSpeed, true};
@@ -223,7 +270,7 @@ void Judge::Case::weigh(Resource resource, double measured, Time now, bool in_do
   least_since_better = std::min(least_since_better, measured);
 
   const bool flaps = brief_spells >= 2;
-  if (worse && now - *worse_since >= time_to_confirm(resource)) {
+  if (worse && now - *worse_since >= time_to_confirm(resource, measured)) {
     publish(measured);
   } else if (better && now - *better_since >= (flaps ? kHoldWhileFlappingFor : kHoldFor)) {
     publish(least_since_better >= threshold ? 1 : least_since_better);

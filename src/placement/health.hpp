@@ -46,15 +46,18 @@ struct Measurements {
   bool link_in_doubt = false;
   bool disk_in_doubt = false;
   bool is_stopping = false;
+  bool workers_use_disk = false;
   TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs,
-              link_in_doubt, disk_in_doubt, is_stopping)
+              link_in_doubt, disk_in_doubt, is_stopping, workers_use_disk)
 };
 
 struct Slowness {
   Resource resource{};       // Its slowest.
   double speed = 1;          // Of that, where the median node's is 1.
   bool is_stopping = false;  // It is not slow, but has asked to be set aside.
-  TARN_FIELDS(resource, speed, is_stopping)
+  // Set if it is the disk, and loops can do without that. Then this is their speed on the node.
+  std::optional<double> speed_without_disk;
+  TARN_FIELDS(resource, speed, is_stopping, speed_without_disk)
 
   // A node's groups can move to two neighbours, which then take half as long again. Below a third
   // of their speed, it would take longer than that over even one of its two.
@@ -68,9 +71,14 @@ struct Health {
   std::map<NodeId, Slowness> slow;
   TARN_FIELDS(version, slow)
 
-  double speed_of(NodeId node) const;
+  // Such a node gets no copies of blobs, and leads no group.
   bool is_set_aside(NodeId node) const;
   std::vector<NodeId> set_aside() const;
+
+  // For loops, which a slow disk need not hold up. A node that is unfit for them is set aside too.
+  double speed_of(NodeId node) const;
+  bool is_unfit(NodeId node) const;
+  std::vector<NodeId> unfit() const;
 };
 
 // The medians, in bytes a second, or 0 until most nodes have measured.
@@ -110,9 +118,10 @@ class Judge {
     std::optional<Time> worse_since;  // Than that.
     std::optional<Time> better_since;
     double least_since_better = 0;
-    Time shown;             // When it was last found bad, beyond doubt.
-    bool is_proven = true;  // Whether that was shortly before the last word of it.
-    bool is_bad = false;    // In this spell.
+    Time shown;              // When it was last found bad, beyond doubt.
+    bool is_proven = true;   // Whether that was shortly before the last word of it.
+    bool is_needed = false;  // A disk, by loops, at some time since it was found slow.
+    bool is_bad = false;     // In this spell.
     Time spell_began;
     int brief_spells = 0;  // In a row, before this one.
 
@@ -129,6 +138,8 @@ class Judge {
   // Needs no usual rate, of which an idle cluster has none. Gives the nodes whose disks hang.
   std::vector<NodeId> weigh_hung_disks(std::size_t members, Time now);
   Rates fresh_processors(Time now) const;
+  void note_needed_disks();
+  std::map<NodeId, Slowness> verdicts() const;
 
   Health health_;
   std::uint64_t term_;

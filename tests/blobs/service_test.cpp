@@ -287,6 +287,16 @@ TEST(Get, ReadsAPeersCopyInPlaceOfADamagedOneAndRepairsIt) {
   EXPECT_TRUE(cluster.serves(kA, 1));
 }
 
+TEST(Get, SparesItsOwnDiskWhileItIsSetAsideUnlessNoPeerAnswers) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.upload(kA, 1).ok());
+  cluster.world.run_for(1s);
+  cluster.world.avoided = {kA};
+  for (const NodeId id : {kB, kC}) ASSERT_TRUE(cluster.nodes[id].disk->corrupt("blobs.data"));
+  EXPECT_TRUE(cluster.serves(kA, 1));
+  for (const NodeId id : {kB, kC}) EXPECT_EQ(cluster[id].status().corrupt_found, 1);
+}
+
 TEST(Get, SaysWhyThereIsNoCopy) {
   Cluster cluster;
   ASSERT_TRUE(cluster.upload(kA, 1).ok());

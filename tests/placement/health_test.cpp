@@ -137,6 +137,41 @@ TEST_F(Judged, ProcessorsThatOthersShareCountInProportion) {
   EXPECT_THAT(aside(), ElementsAre(kVictim));
 }
 
+TEST_F(Judged, MildSlownessCountsOnceItLasts) {
+  nodes[kVictim].processors = {3, 4, 0, 2.4, 4};
+  nodes[NodeId{0}].disk_bytes_per_s = kRate / 5;
+  run_for(2s);
+  EXPECT_EQ(changes(), 0);
+  run_for(2s);
+  EXPECT_EQ(judge.health().speed_of(kVictim), 0.6);
+  EXPECT_THAT(aside(), ElementsAre(NodeId{0}));
+}
+
+TEST_F(Judged, ASlowDiskTakesLoopsFromItsNodeOnlyIfTheyNeedIt) {
+  const Health& health = judge.health();
+  nodes[kVictim].disk_bytes_per_s = kRate / 10;
+  run_for(2s);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+  EXPECT_THAT(health.unfit(), IsEmpty());
+  EXPECT_GT(health.speed_of(kVictim), 2.0 / 3);
+  nodes[kVictim].processors = {3, 4, 0, 2, 4};
+  run_for(2s);
+  EXPECT_EQ(health.speed_of(kVictim), 0.5);
+
+  for (const auto need : {&Measurements::workers_use_disk, &Measurements::disk_hangs}) {
+    for (const bool is_needed : {true, false}) {
+      nodes[kVictim].*need = is_needed;
+      run_for(1s);
+      EXPECT_THAT(health.unfit(), ElementsAre(kVictim));
+    }
+    nodes[kVictim].disk_bytes_per_s = kRate;
+    run_for(10s);
+    nodes[kVictim].disk_bytes_per_s = kRate / 10;
+    run_for(2s);
+    EXPECT_THAT(health.unfit(), IsEmpty());
+  }
+}
+
 TEST_F(Judged, RatesThatAreInDoubtSetNoNodeAside) {
   nodes[kVictim].link_bytes_per_s = nodes[kVictim].disk_bytes_per_s = kRate / 100;
   nodes[kVictim].link_in_doubt = nodes[kVictim].disk_in_doubt = true;
@@ -293,6 +328,13 @@ TEST_F(Homes, ShiftInProportionToSpeed) {
     speeds[2] = speed;
     EXPECT_THAT(loads(), ElementsAre(2, 3, 0, 3, 2));
   }
+}
+
+TEST_F(Homes, StayWithANodeThatHasLostItsLeadsForItsDisk) {
+  leaders[4] = NodeId{3};
+  leaders[5] = NodeId{1};
+  speeds[2] = 0.9;
+  EXPECT_THAT(loads(), ElementsAre(2, 2, 2, 2, 2));
 }
 
 TEST_F(Homes, IncludeASlowNodeAgainWhenANeighbourFails) {

@@ -148,7 +148,7 @@ class Rounds {
     // A node whose link is full answers pings late, but the others go on hearing from it.
     const auto grace_for = [&](NodeId node, Duration silence) {
       const auto [can_spare, heard] = ask_about(workers_, node, silence / 2, message_);
-      if (heard && !program_.health.view()->is_set_aside(node)) return silence + silence / 2;
+      if (heard && !program_.health.view()->is_unfit(node)) return silence + silence / 2;
       if (can_spare) spared = node;
       return can_spare ? Duration{} : workers_.grace(node, began_);
     };

@@ -97,7 +97,7 @@ Duration WorkerGroup::patience() const {
 // A node that is set aside stays so for seconds, and slows all that follows, so only long work is
 // worth the hope that it recovers.
 Duration WorkerGroup::grace(NodeId node, Time began) const {
-  if (program_.health.view()->is_set_aside(node) && stake_.load() < kLongWork) return {};
+  if (program_.health.view()->is_unfit(node) && stake_.load() < kLongWork) return {};
   return std::min((stake_.load() + (program_.connection->loop().now() - began)) / 2, kLongestGrace);
 }
 

@@ -91,14 +91,15 @@ class LinkMeter {
 // Times a write and a sync each second, but only while the disk is in use or is slow.
 class DiskMeter {
  public:
-  DiskMeter(Scheduler& loop, storage::Disk& disk, Rise::Processes processes)
-      : loop_(loop), disk_(disk), traffic_(std::move(processes), disk_bytes) {}
+  DiskMeter(Scheduler& loop, storage::Disk& disk, const Rise::Processes& processes);
 
   // `sharers` is how many nodes may have the same disk.
   void tick(std::size_t sharers, bool is_slow, double usual);
   std::optional<double> rate() const;
   bool is_in_doubt() const { return gauge_.is_in_doubt(); }
   bool hangs() const { return disk_.longest_wait() >= storage::kHungAfter; }
+  // Lately, as when they spill.
+  bool is_used_by_workers() const;
 
  private:
   struct Probe {
@@ -110,10 +111,14 @@ class DiskMeter {
 
   void begin();
   bool note_progress();
+  void watch_workers(Time now);
 
   Scheduler& loop_;
   storage::Disk& disk_;
   Rise traffic_;
+  Rise workers_traffic_;
+  double workers_traffic_seen_ = 0;
+  std::optional<Time> used_by_workers_;
   placement::Gauge gauge_;
   std::optional<Probe> probe_;
   std::size_t sharers_ = 1;

@@ -20,7 +20,7 @@ constexpr Duration kReportDeadline = 1s;
 constexpr Duration kLongestWait = 5s;
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kPeers = 4;
-constexpr double kFewProcessors = 0.6;
+constexpr double kFewProcessors = 0.65;
 
 // Replication's peers are connected already, and in other racks if there are any.
 std::vector<NodeId> peers_of(const catalog::Member& self, const catalog::ClusterMap& map) {
@@ -72,8 +72,16 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
 }
 
 placement::Measurements Service::measurements() const {
-  return {link_.rate(),  disk_.rate(),        processors_.use(),   machine_,    device_,
-          disk_.hangs(), link_.is_in_doubt(), disk_.is_in_doubt(), is_stopping_};
+  return {link_.rate(),
+          disk_.rate(),
+          processors_.use(),
+          machine_,
+          device_,
+          disk_.hangs(),
+          link_.is_in_doubt(),
+          disk_.is_in_doubt(),
+          is_stopping_,
+          disk_.is_used_by_workers()};
 }
 
 void Service::tick() {
@@ -145,7 +153,10 @@ void Service::judge() {
     judge_.emplace(health_, tenure->term, usual_);
   judge_->review(members_, transport_.scheduler().now());
   for (const auto& [node, slowness] : judge_->health().slow) {
-    if (health_.speed_of(node) == slowness.speed || slowness.is_stopping) continue;
+    const auto known = health_.slow.find(node);
+    if (slowness.is_stopping ||
+        (known != health_.slow.end() && known->second.speed == slowness.speed))
+      continue;
     spdlog::warn("node {} is slow: its {} at {:.1f}% of the usual speed", number(node),
                  name_of(slowness.resource), 100 * slowness.speed);
   }

@@ -22,6 +22,13 @@ struct Reads::Read {
 };
 
 void Reads::get(const BlobKey& key, Done<Blob> done) {
+  if (!replica_.transport.avoids(replica_.self)) return get_own_first(key, std::move(done));
+  fetcher_.fetch(key, [this, key, done = std::move(done)](const Result<Blob>& other, int) {
+    other.ok() ? done(other) : get_own_first(key, done);
+  });
+}
+
+void Reads::get_own_first(const BlobKey& key, Done<Blob> done) {
   const auto read = std::make_shared<Read>(Read{key, std::move(done)});
   replica_.store.get(key, [this, read](const Result<Blob>& own) {
     if (own.ok()) return read->answer(own);

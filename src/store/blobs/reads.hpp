@@ -11,7 +11,7 @@ class Reads {
   Reads(const Replica& replica, const References& references, Fetcher& fetcher)
       : replica_(replica), references_(references), fetcher_(fetcher) {}
 
-  // The contract is that of Service::get.
+  // The contract is that of Service::get. A node that is set aside asks its peers first.
   void get(const BlobKey& key, Done<Blob> done);
   // The contract is that of the Fetch message.
   void get_own(const BlobKey& key, Done<Blob> done);
@@ -20,6 +20,7 @@ class Reads {
   struct Read;
   using SharedRead = std::shared_ptr<Read>;
 
+  void get_own_first(const BlobKey& key, Done<Blob> done);
   // Calls `then` if the disk is found stuck while the read of it is unanswered.
   void when_stuck(const SharedRead& read, Task then);
   void ask_peers(const SharedRead& read);
