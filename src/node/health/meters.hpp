@@ -43,6 +43,8 @@ class LinkMeter {
   void tick(std::vector<NodeId> peers, bool is_slow, double usual, std::uint64_t carried);
   // Forgets what it has measured, and sends nothing until the next tick.
   void stop();
+  // Whether a tick would only ping.
+  bool is_at_rest(std::uint64_t carried) const;
   std::optional<double> rate() const { return gauge_.rate(usual_); }
   bool is_in_doubt() const { return gauge_.is_in_doubt(); }
 
@@ -135,7 +137,7 @@ class ProcessorMeter {
   ProcessorMeter(std::uint32_t threads, Rise::Processes processes);
 
   void tick(Time now);
-  // Over the last half second.
+  // Over the last half second, or since the tick before if that was longer ago.
   std::optional<placement::ProcessorUse> use() const;
 
  private:

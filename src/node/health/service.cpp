@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTick = 250ms;
 constexpr std::uint64_t kTicksPerReport = 2;
+constexpr std::uint64_t kTicksPerRestingReport = 8;  // The judge goes by a report for 3 s.
 // A machine may have a thousand nodes, which have only to say that their disks answer.
 constexpr std::uint64_t kTicksPerQuietReport = 10;
 constexpr Duration kReportDeadline = 1s;
@@ -52,6 +53,7 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
           transport, [&server](GroupId group) { return catalog::holders_of(server.map(), group); },
           kReportDeadline),
       is_on_one_machine_(catalog::on_one_machine(server.map())),
+      processes_(processes),
       link_(transport),
       disk_(transport.scheduler(), disk, processes),
       processors_(threads, processes) {
@@ -91,12 +93,23 @@ void Service::tick() {
   // While a grid starts, its reports would only search through the relays for a judge.
   const bool is_quiet =
       is_on_one_machine_ || (!has_met_judge_ && members_.size() > net::kMaxNodesWithoutGrid);
-  if (!is_quiet) measure();
-  if (++ticks_ % (is_quiet ? kTicksPerQuietReport : kTicksPerReport) == 0 || has_bad_news())
-    report();
+  const bool rests = !is_quiet && may_rest();
+  const bool is_due = ++ticks_ % (is_quiet ? kTicksPerQuietReport
+                                  : rests  ? kTicksPerRestingReport
+                                           : kTicksPerReport) ==
+                      0;
+  if (!is_quiet && (!rests || is_due)) measure();
+  if (is_due || is_falling_behind() || (!rests && has_few_processors())) report();
   judge();
   for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
     waiting_.front().second(health_);
+}
+
+// A fault that no program meets can be found a little later.
+bool Service::may_rest() const {
+  return has_met_judge_ && transport_.clients() == 0 && processes_().size() == 1 &&
+         !health_.slow.contains(self_) && !is_falling_behind() && !disk_.rate() &&
+         (!times_link_ || link_.is_at_rest(transport_.bytes_carried()));
 }
 
 void Service::measure() {
@@ -113,12 +126,15 @@ void Service::measure() {
   processors_.tick(transport_.scheduler().now());
 }
 
-bool Service::has_bad_news() const {
-  const auto processors = processors_.use();
+bool Service::is_falling_behind() const {
   return is_stopping_ || disk_.hangs() ||
          placement::is_behind(link_.rate().value_or(usual_.link), usual_.link) ||
-         placement::is_behind(disk_.rate().value_or(usual_.disk), usual_.disk) ||
-         (processors && processors->part_left() < kFewProcessors);
+         placement::is_behind(disk_.rate().value_or(usual_.disk), usual_.disk);
+}
+
+bool Service::has_few_processors() const {
+  const auto processors = processors_.use();
+  return processors && processors->part_left() < kFewProcessors;
 }
 
 void Service::follow_map() {

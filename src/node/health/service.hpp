@@ -34,8 +34,11 @@ class Service {
 
  private:
   void tick();
+  bool may_rest() const;
   void measure();
-  bool has_bad_news() const;  // Which is reported at once.
+  // Either is reported at once.
+  bool is_falling_behind() const;
+  bool has_few_processors() const;
   void follow_map();
   void report();
   void judge();
@@ -48,6 +51,7 @@ class Service {
   const server::Server& server_;
   blocks::Router router_;
   bool is_on_one_machine_;
+  const Rise::Processes processes_;
   LinkMeter link_;
   DiskMeter disk_;
   ProcessorMeter processors_;
