@@ -111,13 +111,22 @@ class DiskMeter {
     CoreWaits waits;
   };
 
+  struct Sample {
+    Time taken;
+    double traffic = 0;
+    bool was_waiting = false;
+  };
+
   void begin();
   bool note_progress();
   void watch_workers(Time now);
+  void watch_backlog(Time now);
+  double most_credible_rate(double probes_own_rate) const;
 
   Scheduler& loop_;
   storage::Disk& disk_;
   Rise traffic_;
+  std::deque<Sample> samples_;  // Of the last second's ticks, while it is in use.
   Rise workers_traffic_;
   double workers_traffic_seen_ = 0;
   std::optional<Time> used_by_workers_;
