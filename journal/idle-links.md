@@ -32,6 +32,7 @@ Verdicts, in seconds after one of five machines' links was capped under a light 
 
 ## What is left
 
-- The aim of 0.3% of a core is missed. A profile of the rest is flat: waking, sending and reading `/proc`.
+- The aim of 0.3% of a core is just missed. A node that nobody uses now measures and reports every 2 s, which took eight idle nodes from 0.69-0.77% to 0.29-0.39%, on a very busy machine.
+  The catalog's leader went from 1.2% to 0.43%. The rest is Raft's heartbeats, and the check of the node's folder.
 - `network/full_link_is_judged_late` passed in one run of four. In two that failed, the longest waits were 5.1 and 4.3 s, against its 4.
 - A link in light use is probed more often than before, and one in heavy use as often.

@@ -23,6 +23,10 @@ machine, with BBR. Its links have one queue of 50 ms and no delay, so **one conn
 messages, so it suffers from any queue, and a sender can't empty the queue in front of another machine. Its first version counted what workers had given to their connections,
 which came in bursts of 16 MB. The second asked the kernel what had been delivered.
 
+**Holding the save in the worker** was not shown to gain either, and was removed in the same way. It let an overlapped save only trickle while the worker's connections to other machines had 2 MB waiting.
+With `--machines 4 --mbit 500 --lat 1024`, runs took 9.4 s without it, 9.3 s with it, and 9.7 s with a threshold of 0.6 MB. Lookups took 5.4 to 5.6 s in all. Holding on for 100 or 400 ms
+longer gave 13 and 17 s, but the machine was overloaded. At that size a save is only five of its windows, so it may yet pay on real machines.
+
 So where every queue is first in, first out, a save still delays a program's traffic.
 
 Several connections can bring a blob that says "more follow" after the last one, and the receiver would wait 100 ms for them. So copies are numbered (`blobs/overtaking.hpp`).

@@ -198,3 +198,24 @@ the quota are tested, but not timed on separate machines. Nor are 8 machines, a 
 Two runs that began after a fault missed 1.3 times calm, at 1.35 and 1.39. A node's two groups go to two neighbours, who then have half as much again to
 sweep and save, and a lost node costs the same. Only smaller groups would spread that further, and they were not tried. In one of the two, and in the run with three machines cut
 off, the first loop also took 3.4 and 7.3 s and not 0.7. We did not find out why, and cutting a node off on the test bed did not repeat it.
+
+## A disk at a fifth of its speed
+
+Four nodes in namespaces, each on a core of a busy machine, had their writes held to 100 MiB/s, and one to 20. These are seconds for three cycles of 768 by 1,280, one run after another on the same cluster. Every line was right.
+
+| | seconds | verdict |
+|---|---|---|
+| no slow disk | 3.2, 3.1 | |
+| a disk is slow under 0.3 for 3 s, as well as under 0.15 | 12.8, 13.7 | none |
+| and a disk with a backlog is rated by what it moves | 10.0, 3.2, 3.5 | 0.18, late in the first run |
+| and no probe is credited with more than the last second's traffic (chosen) | 8.3, 3.0 | 0.14 |
+
+We guessed that the threshold was the trouble, and it was the meter. It read the disk of 21 MB/s as 64 to 93, because the kernel counts a transfer when it begins, and a probe of 40 ms was credited
+with a slice of 2 MiB. Mending that for backlogs alone was dangerous: with all four disks at 40 MiB/s, one read 40 while the median was 115 to 130. Now they read 33 to 74.
+
+Setting a node aside used to move its groups, so two neighbours had half as much again to compute, whatever the cause. A node whose disk alone is slow now keeps them, unless its workers need the disk.
+That change was not timed by itself.
+
+Letting the third copy lag by a cycle was not built. A disk that can't keep up falls behind by another cycle in each, so it would help only short runs, and the copies would have to be read back.
+
+A slow processor or link still costs half as much again in loops that are bound by processors. Two groups for each node can't be shared among fifteen more finely than that.

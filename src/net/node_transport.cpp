@@ -214,6 +214,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       return link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
     }
     const NodeId next = next_node(envelope);
+    reachability_.presume(next);
     const std::optional<NodeId> detour = reachability_.detour_to(next);
     const std::uint8_t detours = envelope.detours;
     if (next != to.node) return relay(next, detours + 1, call, std::move(envelope));

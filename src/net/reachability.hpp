@@ -44,6 +44,9 @@ class Reachability {
   void note_silence(NodeId node);
   void note_detour_from(NodeId node, NodeId through);
 
+  // If nothing is known of `node`, it takes the detour of another node of its machine.
+  void presume(NodeId node);
+
   // Asking keeps a silent peer under watch.
   bool is_silent(NodeId node);
   std::optional<NodeId> detour_to(NodeId node) const;
