@@ -25,7 +25,17 @@ which came in bursts of 16 MB. The second asked the kernel what had been deliver
 
 **Holding the save in the worker** was not shown to gain either, and was removed in the same way. It let an overlapped save only trickle while the worker's connections to other machines had 2 MB waiting.
 With `--machines 4 --mbit 500 --lat 1024`, runs took 9.4 s without it, 9.3 s with it, and 9.7 s with a threshold of 0.6 MB. Lookups took 5.4 to 5.6 s in all. Holding on for 100 or 400 ms
-longer gave 13 and 17 s, but the machine was overloaded. At that size a save is only five of its windows, so it may yet pay on real machines.
+longer gave 13 and 17 s, but the machine was overloaded. At that size a save is only five of its windows, so it was also tried on eight virtual machines, with three seeds in turn.
+The differences are within the noise. Their queue is in the tunnel, where the marks do nothing either.
+
+| | seconds | their lookups |
+|---|---|---|
+| 69268e0c, before the saves' lane and other work | 16.4, 13.8 | |
+| 3fbf0695, with the lane | 14.3, 12.7, 10.7 | 6.3, 6.6, 5.4 |
+| held at 2 MB | 12.6, 10.3, 10.9 | 6.2, 5.3, 5.9 |
+| held at 0.6 MB, and for 100 ms longer | 11.3, 12.2, 10.7 | 4.1, 6.9, 4.3; later phases lost a second |
+
+The lane was not timed there by itself. Letting the quicker replica pass a blob on was not tried: each machine's link was the limit, and that sends as many bytes.
 
 So where every queue is first in, first out, a save still delays a program's traffic.
 

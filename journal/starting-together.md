@@ -35,7 +35,7 @@ Run in turn, that gave 7.1 and 7.1 s against 7.3 and 8.9. On three cores it serv
   and all once one is found, and had 145 to 167 detours at the first look, after 4 s. A loop still waited for the cut to end, as it does in 0.3.0 (`network/grid_node_cut_from_most`).
   Nodes on the other side still lacked 10 to 20% of their detours at the end, probably because seven searches in eight try only neighbours of both ends.
   So a search now also tries the peer's own detour, or another peer's. The longest wait was then 8.8 s in one run, but 33 s in another, on busy cores.
-  Peers are forgotten after 5 s, so each new pair probably had to find the cut afresh. Now a new peer takes the detour of its machine's other nodes, which gave 5.3 s on the same cores.
+  Peers are forgotten after 5 s, so each new pair probably had to find the cut afresh. Now a new peer takes the detour of its machine's other nodes, which gave 5.3 and 3.1 s on the same cores.
 - **A link of 25 Mbit/s on a node that shares its core with six busy programs.** It was judged after 8.2 s in one run, as in 0.3.0, with no call waiting over 1.6 s. In two others it was not
   judged in 12 s. A rate that is in doubt can't accuse, whether echoes rest or not, so the rests stay.
 
