@@ -100,7 +100,7 @@ class Node {
     static constexpr Duration kTimeToSave = 60s;
     supervisor_->ask_for_work([this, began](bool has_work) {
       const Duration waited = loop_.now() - began;
-      const bool is_aside = health_->health().is_set_aside(options_.id);
+      const bool is_aside = health_->health().is_unfit(options_.id);
       was_set_aside_ = was_set_aside_ || is_aside;
       const bool leads = std::ranges::any_of(server_->host().status(), [](const auto& replica) {
         return replica.role == replication::Role::kLeader;
