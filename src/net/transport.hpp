@@ -84,10 +84,6 @@ class Transport {
   // a hint, which may differ between processes, and it stops no message.
   virtual bool avoids(NodeId /*node*/) const { return false; }
 
-  // Whether much that it has sent to other machines is still waiting for the network, so that
-  // whatever can wait should.
-  virtual bool is_backed_up() { return false; }
-
   // Whether to stop repeating a call that has failed for so long. Any thread may ask.
   virtual bool is_time_to_give_up(Duration spent, Duration deadline) const {
     return spent >= deadline;

@@ -6,26 +6,12 @@
 #include "net/peers.hpp"
 #include "net/shortcuts.hpp"
 #include "net/sockets.hpp"
-#include "net/tcp.hpp"
 
 namespace tarn::net {
 namespace {
 
 // A worker is killed when its program ends, so it can't wait until then.
 constexpr Duration kTrafficDelay = std::chrono::milliseconds(100);
-
-// One peer that is behind says nothing of this machine's link.
-const std::size_t kBytesOfBacklog = atof(getenv("XB") ?: "2e6");
-const std::size_t kMostBacklogForPeer = kBytesOfBacklog / 2;
-constexpr Duration kBacklogLasts = std::chrono::milliseconds(2);
-
-// Unless the kernel has bytes that it can't yet send, the link's own are only waiting for a core.
-std::size_t backlog_on(const Link& link) {
-  Stream* stream = link.stream();
-  if (link.peer().lane != Lane::kBulk || stream == nullptr || !stream->is_encrypted()) return 0;
-  const std::size_t unsent_bytes = delivery_on(*stream).unsent_bytes;
-  return unsent_bytes == 0 ? 0 : unsent_bytes + link.queued_bytes();
-}
 
 class WorkerEndpoint final : public EndpointAs<Transport> {
  public:
@@ -40,19 +26,6 @@ class WorkerEndpoint final : public EndpointAs<Transport> {
     net::receive<CloseShortcuts>(*this, [this](const Caller& caller, CloseShortcuts message) {
       if (caller.role == Caller::Role::kNode) close_links_to(message.node, Caller::Role::kWorker);
     });
-  }
-
-  bool is_backed_up() override {
-    if (loop().now() - backlog_counted_ >= kBacklogLasts) {
-      backlog_counted_ = loop().now();
-      backlog_bytes_ = 0;
-      for (const auto& [link, owned] : links())
-        backlog_bytes_ += std::min(backlog_on(*link), kMostBacklogForPeer);
-    }
-    static const auto kStick = std::chrono::milliseconds(atoi(getenv("XK")?:"0"));
-    static Time last;
-    if (backlog_bytes_ >= kBytesOfBacklog) last = loop().now();
-    return backlog_bytes_ >= kBytesOfBacklog || loop().now() - last < kStick;
   }
 
  private:
@@ -136,8 +109,6 @@ class WorkerEndpoint final : public EndpointAs<Transport> {
   Shortcuts shortcuts_;
   Handovers handovers_;
   Task on_node_lost_;
-  std::size_t backlog_bytes_ = 0;
-  Time backlog_counted_;
   std::optional<Traffic> unreported_;
 };
 

@@ -61,7 +61,6 @@ std::vector<std::string> environment_of(const WorkerOptions& options, const Work
       "LD_LIBRARY_PATH=" + (options.prefix / "lib").string(),
       "TMPDIR=" + os::absolute(worker.scratch).string(),
       "OMP_WAIT_POLICY=passive"};  // Each of its threads may have a team.
-  for (const char* k : {"XB", "XK", "XNO"}) if (getenv(k)) environment.push_back(std::string(k) + "=" + getenv(k));
   if (worker.addresses.empty()) return environment;
   environment.push_back("TARN_CALLER_ADDRESSES=" + worker.addresses);
   // Or the first call of each function would write to a page of the globals.

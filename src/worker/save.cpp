@@ -28,8 +28,6 @@ constexpr std::uint32_t kTasksOnDisk = 2;
 constexpr std::size_t kMostElementsLogged = 512;
 // A group folds so many patches at once, and so keeps up with saves that have no more.
 constexpr std::size_t kBlocksWithoutAsking = 4;
-constexpr Duration kShortestGivingWay = std::chrono::milliseconds(4);
-constexpr Duration kLongestGivingWay = std::chrono::milliseconds(500);
 
 // What is stored for one block.
 struct Encoded {
@@ -84,31 +82,13 @@ class Save : public std::enable_shared_from_this<Save> {
       });
     }
     while (done_ && !is_held && next_ < keys_.size() && encoding_ < most_tasks() &&
-           bytes_uploading_ <= window && !gives_way())
+           bytes_uploading_ <= window)
       encode_some(std::min(bytes_per_task_, window / 2 / most_tasks()));
     if (!done_ || encoding_ > 0) return;
     for (const auto& [group, blob] : std::exchange(newest_, {})) upload(group, blob, Sequel::kNone);
     if (next_ < keys_.size() || calls_ > 0) return;
     if (writes_.empty()) return std::exchange(done_, nullptr)(std::move(reply_));
     for (auto& [group, arrays] : std::exchange(writes_, {})) stage(group, std::move(arrays));
-  }
-
-  // While the program's own traffic waits for the network, a save that it is not waiting for only
-  // trickles. It catches up when the link is free.
-  bool gives_way() {
-    const Time now = host_.loop.now();
-    if (getenv("XNO") || !request_.overlapped || !host_.transport.is_backed_up() ||
-        now - went_ >= kLongestGivingWay) {
-      went_ = now;
-      return false;
-    }
-    if (!std::exchange(looks_again_, true)) {
-      host_.loop.after(kShortestGivingWay, [self = shared_from_this()] {
-        self->looks_again_ = false;
-        self->advance();
-      });
-    }
-    return true;
   }
 
   std::uint32_t most_tasks() const {
@@ -284,8 +264,6 @@ class Save : public std::enable_shared_from_this<Save> {
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
   bool awaits_release_ = false;
-  bool looks_again_ = false;
-  Time went_ = host_.loop.now();  // When it last began a task.
   std::vector<std::shared_ptr<codec::Encoder>> idle_encoders_;
   // Each group's newest blob waits until it is known whether another follows at once.
   std::map<GroupId, Unsent> newest_;
