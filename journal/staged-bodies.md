@@ -38,6 +38,7 @@ vectorise a reduction into a thread-local, and doesn't see that the check's inne
 | the iteration's state in a local, behind a thread-local pointer | the pointer's store survives any branch, so the whole local is built for each iteration |
 | two flags in place of a phase, so that g++ would peel a loop of reads | it didn't, and conditional reads kept their loads from the guard page. A loop of reads whose length is not a constant has no first stage |
 | all four stages at both widths, inlined early | compiling took 1.7 to 2.2 times as long. With one wide stage, and inlining after the early passes, it takes 1.4 to 1.6 times (`cg` and `shallow_water`, on a busy machine) |
+| stages under clang 14 | 80 drawn runs were right, but none used a stage, so clang no longer compiles them |
 | leaving out the stages of bodies that have too many reads | g++ 12 doesn't know the count early enough, and it saved nothing |
 
 No other way of running an iteration became needless. A body that calls `exp`, throws or has five reads still needs abandoning and the

@@ -396,9 +396,9 @@ struct StagesOf {
       prove_pure, survey, {middle<0>, middle<1>, middle<2>, middle<3>}, kWide};
 };
 
-// Only x86-64 can leave the window from a load, and a sanitizer's checks keep every load alive.
-#if defined(__x86_64__) && defined(__OPTIMIZE__) && !TARN_ONE_VERSION && \
-    !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+// Only x86-64 can leave the window from a load. Clang and the sanitizers would keep the loads.
+#if TARN_WIDER_TARGETS && defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && \
+    !defined(__SANITIZE_THREAD__)
 template <int Rank, class State, class Result>
 inline constexpr const Stages* kStagesOf = &StagesOf<Rank, State, Result>::kAll;
 #else

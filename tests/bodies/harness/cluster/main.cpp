@@ -21,7 +21,7 @@ void check_vector_width() {
   const double bytes = tarn::reduce(tarn::Domain(1), tarn::max, [](Index) {
     return tarn::lanes([](auto one) { return one * kVectorBytes<decltype(one)>; }, 1.0);
   });
-  if (bytes != VECTOR_BYTES)
+  if (bytes != (TARN_WIDER_TARGETS ? VECTOR_BYTES : 16))  // With clang there is one width.
     throw std::runtime_error("the workers don't use the vectors that this test asks for");
 }
 
