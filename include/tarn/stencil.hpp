@@ -260,8 +260,8 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
 
   template <int Bytes>
   static void run(SweepBox& box) {
-    if constexpr (Bytes >= 32 && (Rank == 2 || Rank == 3) && sizeof...(T) == 1 &&
-                  sizeof...(Inputs) == 0 && ((sizeof(T) >= 4) && ...)) {
+    if constexpr (kSweepsInRegisters && Bytes >= 32 && (Rank == 2 || Rank == 3) &&
+                  sizeof...(T) == 1 && sizeof...(Inputs) == 0 && ((sizeof(T) >= 4) && ...)) {
       if (box.in_registers) return sweep_in_registers<Bytes>(box);
     }
     box.in_registers = false;

@@ -1,6 +1,7 @@
 // Sweeps a stencil of radius 1 several rows at once, with the values that they share in registers.
 #pragma once
 
+#include <type_traits>
 #include <utility>
 
 #include "tarn/detail/sweep_box.hpp"
@@ -13,6 +14,20 @@ class Neighbourhood;
 }  // namespace tarn
 
 namespace tarn::detail {
+
+// It depends on the optimiser dropping most of its code. A sanitizer's checks would keep all that,
+// and take many minutes to compile.
+#if TARN_WIDER_TARGETS && defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && \
+    !defined(__SANITIZE_THREAD__)
+// No macro shows -fsanitize=undefined, but with it g++ won't assume that an address is not null.
+template <auto kAddress>
+inline constexpr bool kIsKnownNotNull = requires {
+  typename std::enable_if_t<kAddress != nullptr>;
+};
+inline constexpr bool kSweepsInRegisters = kIsKnownNotNull<&refuse_reach>;
+#else
+inline constexpr bool kSweepsInRegisters = false;
+#endif
 
 inline constexpr int kWidestRegisterBytes = 64;
 inline constexpr int kRowsInRegisters = 3;  // More need more pointers than there are registers.
