@@ -145,12 +145,12 @@ def test_a_long_graph_keeps_its_legs_unless_its_input_changes(
             if event == "kill":
                 os.kill(waiting_forks()[0], signal.SIGKILL)
             else:
-                source[...] = 1
+                source[1] = 1  # A loop of this program's would wait for the task's thread.
         finally:
             gate.touch()
         values = saving.result().values
     assert (values[0] < moment) == (event == "kill")
-    assert (values[1:] == (event == "write")).all()
+    assert values[1] == (event == "write") and not values[2:].any()
 
 
 def test_an_interrupt_ends_the_tasks_and_the_next_call_runs(cluster: Path) -> None:
