@@ -19,3 +19,8 @@ their own cores, and processors differ by up to a factor of two. Four connection
 So they do. The links are then the limit for half of each cycle: a node sends 190 to 260 MB/s during the lookups, which the field's save overlaps, and 20 to 150 in
 the other phases. Its two threads are about 70% busy. The lookups of a run send 2.0 GB of records, 2.2 of results and 0.64 of copied blocks in all. The cost model
 took the links for 12 MB/s, as it measures them behind the save.
+
+## Question 2
+
+Packed records, encoded halos and [several connections for saves](saves-lane.md) have since been built. What do they gain on those eight machines? And does it help to hold a
+save back while a worker's own traffic is queued? In namespaces it did not, but their links have no round trip.
