@@ -24,3 +24,15 @@ took the links for 12 MB/s, as it measures them behind the save.
 
 Packed records, encoded halos and [several connections for saves](saves-lane.md) have since been built. What do they gain on those eight machines? And does it help to hold a
 save back while a worker's own traffic is queued? In namespaces it did not, but their links have no round trip.
+
+Another set of eight, so compare only within this table. Each cluster's first run is on fresh pages. Lines agreed.
+
+| | seconds | lookups |
+|---|---|---|
+| 3fbf0695 | 14.3, 12.7, 10.7 | 6.3, 6.6, 5.4 |
+| holding saves at 2 MB of backlog | 12.6, 10.3, 10.9 | 6.2, 5.3, 5.9 |
+| holding them at 0.6 MB, for 100 ms more | 11.3, 12.2, 10.7 | 4.1, 6.9, 4.3 |
+| 69268e0c | 16.4, 13.8 | 6.7, 6.8 |
+| expert MPI, one run | 32.2 | 4.8 |
+
+Holding gains less than runs differ. Where it shortens the lookups, the next two loops take a second longer.
