@@ -30,6 +30,22 @@ to upload again those that they have let go. It would save one step a few times 
 | a birth took the parent's present condition | a replica becomes intact as the snapshot that repairs it is installed, so two emptied disks passed for intact ones, and a saved counter read as 0 after an accepted loss | it takes the condition with which the parent's replica started |
 | the end of a split was proposed again at once when the catalog's disk was full | a loop with no pause. The end of a move had the same | both pause |
 
+## Old arrays
+
+The first real growth from 3 nodes to 48 left an old array on 35 of them. A deal cuts each round by itself, so a run of 8 cells that is cut 32 ways gave the same 8 heirs
+a cell in every round. Each round now permutes the heirs. The table gives the fullest group over the mean, after a split into 16.
+
+| array | planned for | cells | before | after |
+|---|---|---|---|---|
+| 100 x 36,000 x 72,000 | 3 nodes | 19,881 | 1.15 | 1.01 |
+| | 12 | 19,881 | 4.02 | 1.02 |
+| 40 x 5,120 x 10,240 | 3 | 400 | 4.08 | 1.20 |
+| 4,096 x 8,192 | 3 | 256 | 4.12 | 1.50 |
+| 40 x 1,280 x 2,560 | 3 | 50 | 1.92 | 1.92 |
+| 365 x 721 x 1,440 | 3 | 6 | 16.7 | 16.7 |
+
+The last is an equal cut, whose cells are whole parts of groups. To spread it, splits would have to cut cells into their tiles.
+
 ## Moves
 
 Four moves at once in the whole cluster became four to each node. A plan for 400 machines that have lost a rack of 40 starts all its 240 copies at once.

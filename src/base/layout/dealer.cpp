@@ -1,12 +1,37 @@
 #include "base/layout/dealer.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace tarn::layout {
 
 using detail::Divisor;
 using detail::Lattice;
 using detail::Point4;
+
+namespace {
+
+// Row K of Pascal's triangle modulo 2, as bits.
+constexpr std::array<std::uint32_t, 32> kPascalRows = [] {
+  std::array<std::uint32_t, 32> rows{1};
+  for (std::size_t k = 1; k < rows.size(); ++k) rows[k] = rows[k - 1] ^ rows[k - 1] << 1;
+  return rows;
+}();
+
+// Once a share's two groups have split, a run may have fewer cells than they have heirs, and the
+// same heirs would get them in every round. So each round permutes a group's heirs, by flipping
+// these bits. The higher ones don't depend on later splits, so each heir's blocks are its parent's.
+// Any N neighbouring bits take every value in 2^N rounds.
+Index flips_in(Index round, Index groups_per_share) {
+  if (groups_per_share <= 2 || !std::has_single_bit(static_cast<std::uint64_t>(groups_per_share)))
+    return 0;
+  Index flips = 0;
+  for (std::size_t split = 0; Index{2} << split < groups_per_share; ++split)
+    flips = 2 * flips + std::popcount(static_cast<std::uint32_t>(round) & kPascalRows[split]) % 2;
+  return flips;
+}
+
+}  // namespace
 
 Dealer::Dealer(const catalog::LayoutSpec& spec, const Point4& blocks)
     : deal_(spec.deal),
@@ -74,7 +99,8 @@ Index Dealer::first_group_in(Index round) const {
 
 GroupId Dealer::group_of(const Point4& block) const {
   const Spot spot = locate(block);
-  const Index group = first_group_in(spot.round) + spot.part;
+  const Index group =
+      first_group_in(spot.round) + (spot.part ^ flips_in(spot.round, groups_per_share_));
   return static_cast<GroupId>(group < groups_ ? group : group - groups_);
 }
 
@@ -96,7 +122,8 @@ std::vector<GroupId> Dealer::groups() const {
 
 void Dealer::add_boxes(GroupId group, Index round, std::vector<Lattice>& boxes) const {
   if (number(group) >= groups_) return;
-  const Index part = (number(group) + groups_ - first_group_in(round)) % groups_;
+  const Index part = ((number(group) + groups_ - first_group_in(round)) % groups_) ^
+                     flips_in(round, groups_per_share_);
   const Index in_period = round % period_rounds_;
   const auto start_of = [&](Index k) {
     return in_period * round_cells_ + divide_up(k * cells_in(in_period), groups_);

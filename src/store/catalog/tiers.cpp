@@ -32,7 +32,7 @@ bool is_splitting(const ClusterMap& map, GroupId group) {
   });
 }
 
-// Cutting each share into more groups cuts each of its groups into equal runs, in order.
+// Cutting each share into more groups cuts each of its groups into equal parts.
 LayoutSpec in_tier(const ClusterMap& map, LayoutSpec layout, GroupRange tier) {
   if (layout.tier.first >= tier.first) return layout;
   GroupRange own = tier_of(map, GroupId{layout.tier.first});
