@@ -58,7 +58,7 @@ PackedLaunch PackedLaunch::of(StartLaunch launch) {
   if (launch.job.packed.size() > kMostCompressedPart) std::swap(result.packed, launch.job.packed);
   if (launch.job.globals.size() > kMostCompressedPart)
     std::swap(result.globals, launch.job.globals);
-  Contents contents{std::move(launch), {}};
+  Contents contents(std::move(launch), std::vector<std::uint8_t>());
   differ_lists(contents, false);
   const Buffer plain = wire::encode_flat(contents);
   std::vector<std::byte> bytes(ZSTD_compressBound(plain.size()));

@@ -3,6 +3,7 @@
 #include "base/exact/own_arithmetic.hpp"
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/homes.hpp"
+#include "caller/loops/rounds.hpp"
 #include "caller/loops/transfers.hpp"
 #include "worker/segments.hpp"
 
