@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <map>
-#include <tuple>
+#include <utility>
 
 namespace tarn::node {
 namespace {
@@ -12,6 +12,9 @@ constexpr double kLowerClassPart = 1.0 / 10;
 // More at once only take the cores from the node and from quick loops.
 constexpr double kMostAtOnce = 4;
 constexpr double kWeightOfWaiter = 1e-6;
+
+constexpr double kCoresOfSmallAppetite = 0.03;
+constexpr double kExcessOfLargeAppetiteS = 0.06;
 
 using Positions = std::vector<std::size_t>;
 
@@ -82,6 +85,16 @@ std::uint64_t weigh_light_loads(const std::vector<Claim>& claims, std::vector<Gr
 }
 
 }  // namespace
+
+double Appetite::look(double used_s) { return new_s_ = used_s - std::exchange(used_s_, used_s); }
+
+// On a crowded node even the largest get little.
+void Appetite::judge(double mean_s, double tick_s, double pace) {
+  const double small_s = std::min(kCoresOfSmallAppetite * tick_s, mean_s / 2) * pace;
+  excess_s_ = std::clamp(excess_s_ + new_s_ - small_s, 0.0, 2 * kExcessOfLargeAppetiteS);
+}
+
+bool Appetite::is_large() const { return excess_s_ >= kExcessOfLargeAppetiteS; }
 
 std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_bytes) {
   std::vector<Grant> grants(claims.size());

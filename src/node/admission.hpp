@@ -18,6 +18,22 @@ struct Claim {
   std::uint64_t need = 0;  // Of memory: what it wants if its load is heavy, or else what it has.
 };
 
+// A quick loop on a crowded node takes long too, so a program may think its load heavy when it is
+// not. To hold it back would keep it so. This tells by the processor time that its worker has had.
+class Appetite {
+ public:
+  // At each tick, with all that the worker has used. Gives how much of that is new.
+  double look(double used_s);
+  // After that, with the mean of what look() gave for the loads that are said to be heavy.
+  void judge(double mean_s, double tick_s, double pace);
+  bool is_large() const;
+
+ private:
+  double used_s_ = 0;
+  double new_s_ = 0;
+  double excess_s_ = 0;
+};
+
 struct Grant {
   double pace = 1;    // As in SetAllowance. It is 0 while the program waits for memory.
   double weight = 1;  // For memory_shares().

@@ -58,6 +58,7 @@ class Supervisor {
     std::string addresses;
     Activity activity;
     Demand demand;
+    Appetite appetite;
     Standing standing;
     std::uint64_t need = 0;        // As in Claim. It is remembered while it waits.
     double pace = 1;               // As it was last told.
@@ -108,6 +109,7 @@ class Supervisor {
   void schedule_tick();
 
   // These are in supervisor_shares.cpp.
+  void judge_appetites(Duration tick);
   void share_out();
   std::vector<WorkerHandle> idle_workers() const;  // Longest idle first.
   void end_idle_beyond(std::uint64_t bytes);

@@ -38,6 +38,24 @@ void Supervisor::end_idle_beyond(std::uint64_t bytes) {
   }
 }
 
+void Supervisor::judge_appetites(Duration tick) {
+  std::vector<WorkerHandle> workers = all();
+  std::erase_if(workers,
+                [](const WorkerHandle& worker) { return worker->pid == 0 || worker->is_idle(); });
+  double heavy_s = 0;
+  int heavy = 0;
+  for (const WorkerHandle& worker : workers) {
+    const double new_s = worker->appetite.look(os::processor_seconds(worker->pid));
+    if (worker->demand.load != Load::kHeavy) continue;
+    heavy_s += new_s;
+    ++heavy;
+  }
+  const double tick_s = std::chrono::duration<double>(tick).count();
+  for (const WorkerHandle& worker : workers)
+    worker->appetite.judge(heavy == 0 ? tick_s : heavy_s / heavy, tick_s,
+                           std::max(worker->pace, 0.0));
+}
+
 // Idle workers have no share. They keep what nobody is near to wanting, which is never so much that
 // a worker could take it long before the next tick has ended them.
 void Supervisor::share_out() {
@@ -50,10 +68,12 @@ void Supervisor::share_out() {
   for (const WorkerHandle& worker : workers) {
     const MemoryUse& use = worker->memory;
     const std::uint64_t fading = worker->standing.awaits_memory ? 0 : worker->need / 64;
-    worker->need = worker->demand.load == Load::kHeavy
-                       ? std::max(use.wanted(), worker->need - fading)
-                       : use.resident;
-    claims.push_back({worker->program, worker->owner.user, worker->demand, worker->need});
+    Demand demand = worker->demand;
+    if (demand.program_class != ProgramClass::kReserved && !worker->appetite.is_large())
+      demand.load = Load::kLight;
+    worker->need =
+        demand.load == Load::kHeavy ? std::max(use.wanted(), worker->need - fading) : use.resident;
+    claims.push_back({worker->program, worker->owner.user, demand, worker->need});
     wanted += use.wanted();
   }
   if (room != 0)

@@ -53,6 +53,23 @@ TEST(Admission, PutsEachUsersFirstProgramBeforeAnybodysSecond) {
               ElementsAre(1, 0, 1));
 }
 
+TEST(Appetite, IsLargeAfterRealWorkAndStaysSoWhileItIsHeld) {
+  Appetite appetite;
+  double used_s = 0;
+  const auto is_large_after = [&](int ticks, double own_s, double mean_s, double pace) {
+    for (; ticks > 0; --ticks) {
+      appetite.look(used_s += own_s);
+      appetite.judge(mean_s, 0.25, pace);
+    }
+    return appetite.is_large();
+  };
+  EXPECT_FALSE(is_large_after(1000, 0.005, 0.05, 1));
+  EXPECT_TRUE(is_large_after(1, 0.25, 0.25, 1));
+  EXPECT_TRUE(is_large_after(1000, 0, 0.25, 0));
+  EXPECT_FALSE(is_large_after(20, 0, 0.25, 1));
+  EXPECT_TRUE(is_large_after(40, 0.005, 0.005, 1)) << "a crowd in which all get little";
+}
+
 // Nodes differ in their memory and in what each program needs of it. A program gets on only if all
 // of them let it, and then ends its turn.
 TEST(Admission, StarvesNobodyOnUnlikeNodes) {

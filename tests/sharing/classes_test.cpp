@@ -63,7 +63,7 @@ TEST_F(Classes, AreTakenFromARunningProgram) {
 TEST_F(Classes, MakeALowerOneGiveWayButNotStop) {
   ASSERT_THAT(cluster.tarn({"share", "a", "bob"}), succeeds());
   const Process first(in_class("reserved", tenant(cluster.config(), "hang", "a")));
-  const Process second(tenant(bob, "sum-forever", "a"));
+  const Process second(tenant(bob, "work-forever", "a"));
   EXPECT_TRUE(says(second, "tarn: giving way to tenant (operator, reserved)\n"));
   EXPECT_TRUE(top_shows("tenant +bob +normal [^\n]* giving way to tenant"));
   const std::size_t printed = second.out().size();
@@ -73,9 +73,9 @@ TEST_F(Classes, MakeALowerOneGiveWayButNotStop) {
 
 TEST_F(Classes, QueueForMemoryBehindProgramsThatNeverEnd) {
   std::list<Process> endless;
-  for (int count = 0; count < 3; ++count) endless.emplace_back(tenant(ann, "hang", "a"));
+  for (int count = 0; count < 3; ++count) endless.emplace_back(tenant(ann, "work-forever", "a"));
   EXPECT_TRUE(top_shows("waiting for memory on node [0-2], behind tenant \\(ann, normal\\)"));
-  EXPECT_EQ(run(tenant(ann, "sum-slowly", "a")).out, kSum);
+  EXPECT_EQ(run(tenant(ann, "work", "a")).out, kSum);
 }
 
 TEST_F(Classes, LetAnIdleProgramsWorkersGoUnseen) {

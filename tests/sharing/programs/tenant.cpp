@@ -46,11 +46,23 @@ void sum_at_signals(const Numbers& array) {
   }
 }
 
-// Long enough to count as a heavy load.
-void sum_slowly(const Numbers& array) {
-  for (int round = 0; round < 10; ++round)
-    tarn::forall(tarn::Domain{1}, [](Index) { ::usleep(200'000); });
+// A heavy load: some tens of milliseconds of processor time in each round, on one node.
+void work(const Numbers& array, Index rounds) {
+  for (Index round = 0; round < rounds; ++round) {
+    tarn::forall(tarn::Domain{1}, [](Index) {
+      for (volatile Index count = 0; count < 30'000'000;) count = count + 1;
+    });
+  }
   sum(array);
+}
+
+void work_briefly(const Numbers& array) { work(array, 40); }
+
+void work_forever(const Numbers& array) {
+  while (true) {
+    work(array, 1);
+    std::fflush(stdout);
+  }
 }
 
 void hang(const Numbers& array) {
@@ -130,7 +142,8 @@ void act(const std::string& verb, const std::string& name) {
       {"lock", lock},
       {"litter", litter},
       {"rewrite", rewrite},
-      {"sum-slowly", sum_slowly},
+      {"work", work_briefly},
+      {"work-forever", work_forever},
       {"sum-at-signals", sum_at_signals}};
   const Numbers array = tarn::open<Index, 1>(name);
   verbs.at(verb)(array);
