@@ -9,12 +9,7 @@ namespace {
 
 // What a class keeps of the time and the memory of the next higher one that is at work.
 constexpr double kLowerClassPart = 1.0 / 10;
-// More at once only take the cores from the node and from quick loops.
-constexpr double kMostAtOnce = 4;
 constexpr double kWeightOfWaiter = 1e-6;
-
-constexpr double kCoresOfSmallAppetite = 0.03;
-constexpr double kExcessOfLargeAppetiteS = 0.06;
 
 using Positions = std::vector<std::size_t>;
 
@@ -86,17 +81,13 @@ std::uint64_t weigh_light_loads(const std::vector<Claim>& claims, std::vector<Gr
 
 }  // namespace
 
-double Appetite::look(double used_s) { return new_s_ = used_s - std::exchange(used_s_, used_s); }
-
-// On a crowded node even the largest get little.
-void Appetite::judge(double mean_s, double tick_s, double pace) {
-  const double small_s = std::min(kCoresOfSmallAppetite * tick_s, mean_s / 2) * pace;
-  excess_s_ = std::clamp(excess_s_ + new_s_ - small_s, 0.0, 2 * kExcessOfLargeAppetiteS);
+double next_at_once(double at_once, double busy, std::size_t programs) {
+  const double factor = busy < 0.5 ? 1.25 : busy > 0.7 ? 0.5 : 1;
+  return std::max(std::min(at_once * factor, static_cast<double>(programs)), kFewestAtOnce);
 }
 
-bool Appetite::is_large() const { return excess_s_ >= kExcessOfLargeAppetiteS; }
-
-std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_bytes) {
+std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_bytes,
+                         double at_once) {
   std::vector<Grant> grants(claims.size());
   std::uint64_t room = memory_bytes - std::min(weigh_light_loads(claims, grants), memory_bytes / 4);
   std::map<ProgramClass, Positions, std::greater<>> classes;
@@ -116,7 +107,7 @@ std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_
       grants[k] = {.behind = above, .is_awaited = admitted.size() < queue.size()};
       room -= std::min(room, claims[k].need);
     }
-    set_paces(claims, admitted, above ? part : kMostAtOnce, grants);
+    set_paces(claims, admitted, above ? part : at_once, grants);
     above = above.value_or(queue.front());
     part *= kLowerClassPart;
   }

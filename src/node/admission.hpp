@@ -11,27 +11,13 @@
 
 namespace tarn::node {
 
+inline constexpr double kFewestAtOnce = 3;
+
 struct Claim {
   ProgramId program{};
   std::string_view user;
   Demand demand;
   std::uint64_t need = 0;  // Of memory: what it wants if its load is heavy, or else what it has.
-};
-
-// A quick loop on a crowded node takes long too, so a program may think its load heavy when it is
-// not. To hold it back would keep it so. This tells by the processor time that its worker has had.
-class Appetite {
- public:
-  // At each tick, with all that the worker has used. Gives how much of that is new.
-  double look(double used_s);
-  // After that, with the mean of what look() gave for the loads that are said to be heavy.
-  void judge(double mean_s, double tick_s, double pace);
-  bool is_large() const;
-
- private:
-  double used_s_ = 0;
-  double new_s_ = 0;
-  double excess_s_ = 0;
 };
 
 struct Grant {
@@ -43,6 +29,13 @@ struct Grant {
 };
 
 // One for each claim. `memory_bytes` is for all of them, or 0 for no limit.
-std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_bytes);
+// Of the highest class, `at_once` programs work at a time on average.
+std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_bytes,
+                         double at_once = kFewestAtOnce);
+
+// Its next value, after a tick in which that part of the node's cores was wanted. More at once
+// would only take busy cores from the node and from quick loops, but programs that mostly wait need
+// more.
+double next_at_once(double at_once, double busy, std::size_t programs);
 
 }  // namespace tarn::node

@@ -374,7 +374,7 @@ void Supervisor::tick() {
       free_deleted_files(worker);
     }
   }
-  judge_appetites(kTick);
+  review_at_once(kTick);
   share_out();
   if (!std::ranges::all_of(workers_, [](const auto& item) { return item.second->is_idle(); }))
     pulse_.tick(watch_);

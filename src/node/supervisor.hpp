@@ -12,6 +12,7 @@
 #include "node/admission.hpp"
 #include "node/disk_pulse.hpp"
 #include "node/executable_cache.hpp"
+#include "node/health/counters.hpp"
 #include "node/memory_shares.hpp"
 #include "node/pinned_files.hpp"
 #include "node/worker_launcher.hpp"
@@ -58,7 +59,7 @@ class Supervisor {
     std::string addresses;
     Activity activity;
     Demand demand;
-    Appetite appetite;
+    double seconds_at_review = 0;  // Of processor time. See review_at_once().
     Standing standing;
     std::uint64_t need = 0;        // As in Claim. It is remembered while it waits.
     double pace = 1;               // As it was last told.
@@ -109,7 +110,7 @@ class Supervisor {
   void schedule_tick();
 
   // These are in supervisor_shares.cpp.
-  void judge_appetites(Duration tick);
+  void review_at_once(Duration tick);
   void share_out();
   std::vector<WorkerHandle> idle_workers() const;  // Longest idle first.
   void end_idle_beyond(std::uint64_t bytes);
@@ -138,6 +139,9 @@ class Supervisor {
   std::deque<std::pair<ProgramId, Status>> cancellations_;
   std::uint64_t own_memory_ = 0;                        // The node's recent peak.
   std::chrono::steady_clock::time_point spares_until_;  // See free_deleted_files().
+  double at_once_ = kFewestAtOnce;
+  double own_seconds_at_review_ = 0;
+  health::CoreWaits waits_at_review_;
   bool ticking_ = false;
 };
 

@@ -1,5 +1,6 @@
 // How the supervisor shares its node out among the workers.
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +15,7 @@ namespace {
 constexpr std::uint64_t kMemoryPerSecondOfTurn = 20'000'000;
 constexpr std::uint64_t kShortestTurnS = 5;
 constexpr std::uint64_t kLongestTurnS = 300;
+constexpr double kWeightOfWait = 4;
 constexpr std::uint64_t kLeastWorthPreempting = std::uint64_t{16} << 20;
 
 }  // namespace
@@ -38,22 +40,27 @@ void Supervisor::end_idle_beyond(std::uint64_t bytes) {
   }
 }
 
-void Supervisor::judge_appetites(Duration tick) {
-  std::vector<WorkerHandle> workers = all();
-  std::erase_if(workers,
-                [](const WorkerHandle& worker) { return worker->pid == 0 || worker->is_idle(); });
-  double heavy_s = 0;
-  int heavy = 0;
-  for (const WorkerHandle& worker : workers) {
-    const double new_s = worker->appetite.look(os::processor_seconds(worker->pid));
-    if (worker->demand.load != Load::kHeavy) continue;
-    heavy_s += new_s;
-    ++heavy;
+// The node's wait for a core counts too, as other processes may have taken them.
+void Supervisor::review_at_once(Duration tick) {
+  std::vector<WorkerHandle> heavy = all();
+  std::erase_if(heavy, [](const WorkerHandle& worker) {
+    return worker->pid == 0 || worker->demand.load != Load::kHeavy;
+  });
+  if (static_cast<double>(heavy.size()) <= kFewestAtOnce) {
+    at_once_ = kFewestAtOnce;
+    return;
   }
-  const double tick_s = std::chrono::duration<double>(tick).count();
-  for (const WorkerHandle& worker : workers)
-    worker->appetite.judge(heavy == 0 ? tick_s : heavy_s / heavy, tick_s,
-                           std::max(worker->pace, 0.0));
+  const auto used_by = [](pid_t process, double& before) {
+    const double now = os::processor_seconds(process);
+    return now - std::exchange(before, now);
+  };
+  double wanted = used_by(::getpid(), own_seconds_at_review_) / options_.threads;
+  for (const WorkerHandle& worker : heavy)
+    wanted += used_by(worker->pid, worker->seconds_at_review) / options_.threads;
+  using Seconds = std::chrono::duration<double>;
+  wanted += kWeightOfWait * Seconds(health::longest_wait_since(waits_at_review_)).count();
+  waits_at_review_ = health::core_waits();
+  at_once_ = next_at_once(at_once_, wanted / Seconds(tick).count(), heavy.size());
 }
 
 // Idle workers have no share. They keep what nobody is near to wanting, which is never so much that
@@ -68,18 +75,16 @@ void Supervisor::share_out() {
   for (const WorkerHandle& worker : workers) {
     const MemoryUse& use = worker->memory;
     const std::uint64_t fading = worker->standing.awaits_memory ? 0 : worker->need / 64;
-    Demand demand = worker->demand;
-    if (demand.program_class != ProgramClass::kReserved && !worker->appetite.is_large())
-      demand.load = Load::kLight;
-    worker->need =
-        demand.load == Load::kHeavy ? std::max(use.wanted(), worker->need - fading) : use.resident;
-    claims.push_back({worker->program, worker->owner.user, demand, worker->need});
+    worker->need = worker->demand.load == Load::kHeavy
+                       ? std::max(use.wanted(), worker->need - fading)
+                       : use.resident;
+    claims.push_back({worker->program, worker->owner.user, worker->demand, worker->need});
     wanted += use.wanted();
   }
   if (room != 0)
     end_idle_beyond(workers.empty() ? room : std::min(room / 4, room - std::min(wanted, room)));
 
-  const std::vector<Grant> grants = admit(claims, room);
+  const std::vector<Grant> grants = admit(claims, room, at_once_);
   std::vector<MemoryUse> uses;
   for (std::size_t k = 0; k < workers.size(); ++k)
     uses.emplace_back(workers[k]->memory).weight = grants[k].weight;
@@ -93,7 +98,10 @@ void Supervisor::share_out() {
     if (worker.standing.awaits_memory && worker.demand.may_be_preempted &&
         claims[*grants[k].behind].demand.program_class > worker.demand.program_class &&
         worker.memory.resident > allowances[k] + kLeastWorthPreempting) {
-      end(workers[k], no_worker(worker, "was stopped, to free its memory for a higher class"));
+      const Status reason =
+          no_worker(worker, "was pre-empted, to free its memory for a higher class");
+      spdlog::info("{}", reason.message);
+      end(workers[k], reason);
     } else if (is_worth_telling(worker.memory.allowance, allowances[k]) ||
                grants[k].pace != worker.pace) {
       tell(workers[k], allowances[k], grants[k].pace);

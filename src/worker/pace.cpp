@@ -1,5 +1,6 @@
 #include "worker/pace.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -10,11 +11,21 @@ namespace {
 constexpr Duration kPaceSlot = std::chrono::milliseconds(100);
 constexpr int kMostSlotsAhead = 20;
 
+// In processor time.
+constexpr Duration kLeewayOfLoop = std::chrono::milliseconds(5);
+constexpr Duration kMostLeeway = std::chrono::milliseconds(50);
+constexpr int kTimePerLeeway = 200;
+
 }  // namespace
 
 bool is_open_slot(ProgramId program, std::uint64_t slot, double pace) {
   constexpr std::uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   return std::ldexp(static_cast<double>((number(program) + slot * kGoldenRatio) >> 11), -53) < pace;
+}
+
+bool Leeway::allows(Duration had, Time now) {
+  left_ = std::min(left_ + (now - std::exchange(refilled_at_, now)) / kTimePerLeeway, kMostLeeway);
+  return had < kLeewayOfLoop && left_ > Duration{};
 }
 
 void Pace::set(double pace) {

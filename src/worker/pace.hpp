@@ -16,6 +16,19 @@ namespace tarn::worker {
 // A slot that is open at some pace is so at all higher ones, and open slots are evenly spread.
 bool is_open_slot(ProgramId program, std::uint64_t slot, double pace);
 
+// Lets one thread finish small loops while its worker is held. On a crowded node they take long
+// enough to make their program's load look heavy, and to wait for a slot each would keep it so.
+class Leeway {
+ public:
+  // Whether a loop may go on that has had this much of it so far.
+  bool allows(Duration had, Time now);
+  void spend(Duration time) { left_ -= time; }
+
+ private:
+  Duration left_{};
+  Time refilled_at_{};
+};
+
 // It lives on the loop's thread.
 class Pace {
  public:

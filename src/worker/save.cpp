@@ -21,6 +21,7 @@ constexpr std::size_t kMostBytesUploading = std::size_t{32} << 20;
 // The blocks of a task are encoded and sent together, and so wake each thread on their way once.
 constexpr std::size_t kLeastBytesPerTask = std::size_t{256} << 10;
 constexpr std::size_t kMostBytesPerTask = std::size_t{4} << 20;
+constexpr std::size_t kMostBytesNeverHeld = std::size_t{1} << 20;
 constexpr std::size_t kLeastTasksPerThread = 4;
 // Besides one task for each thread, while blocks may have to be read back.
 constexpr std::uint32_t kTasksOnDisk = 2;
@@ -74,7 +75,8 @@ class Save : public std::enable_shared_from_this<Save> {
   void advance() {
     const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads,
                                          kMostBytesUploading, host_.cache.capacity_bytes() / 16});
-    const bool is_held = !is_small_ && next_ < keys_.size() && host_.pace.is_held();
+    const bool is_held =
+        bytes_ > kMostBytesNeverHeld && next_ < keys_.size() && host_.pace.is_held();
     if (is_held && !std::exchange(awaits_release_, true)) {
       host_.pace.on_next_release([self = shared_from_this()] {
         self->awaits_release_ = false;
@@ -96,10 +98,10 @@ class Save : public std::enable_shared_from_this<Save> {
     return pager.is_paging() ? pager.affordable_threads() + kTasksOnDisk : host_.threads;
   }
 
-  std::size_t choose_bytes_per_task() const {
+  std::size_t count_bytes() const {
     std::size_t bytes = 0;
     for (const BlockKey& key : keys_) bytes += workspace_->array(key.first)->shape.bytes();
-    return std::min(bytes / kLeastTasksPerThread / host_.threads, kMostBytesPerTask);
+    return bytes;
   }
 
   void encode_some(std::size_t wanted_bytes) {
@@ -260,7 +262,9 @@ class Save : public std::enable_shared_from_this<Save> {
   Done<SaveStep::Reply> done_;
   const std::vector<BlockKey> keys_;
   const bool is_small_ = writes_few_elements();
-  const std::size_t bytes_per_task_ = choose_bytes_per_task();
+  const std::size_t bytes_ = count_bytes();
+  const std::size_t bytes_per_task_ =
+      std::min(bytes_ / kLeastTasksPerThread / host_.threads, kMostBytesPerTask);
   std::size_t next_ = 0;
   std::uint32_t encoding_ = 0;
   bool awaits_release_ = false;

@@ -53,21 +53,12 @@ TEST(Admission, PutsEachUsersFirstProgramBeforeAnybodysSecond) {
               ElementsAre(1, 0, 1));
 }
 
-TEST(Appetite, IsLargeAfterRealWorkAndStaysSoWhileItIsHeld) {
-  Appetite appetite;
-  double used_s = 0;
-  const auto is_large_after = [&](int ticks, double own_s, double mean_s, double pace) {
-    for (; ticks > 0; --ticks) {
-      appetite.look(used_s += own_s);
-      appetite.judge(mean_s, 0.25, pace);
-    }
-    return appetite.is_large();
-  };
-  EXPECT_FALSE(is_large_after(1000, 0.005, 0.05, 1));
-  EXPECT_TRUE(is_large_after(1, 0.25, 0.25, 1));
-  EXPECT_TRUE(is_large_after(1000, 0, 0.25, 0));
-  EXPECT_FALSE(is_large_after(20, 0, 0.25, 1));
-  EXPECT_TRUE(is_large_after(40, 0.005, 0.005, 1)) << "a crowd in which all get little";
+TEST(Admission, LetsMoreWorkAtOnceOnlyWhileCoresAreFree) {
+  double at_once = kFewestAtOnce;
+  for (int tick = 0; tick < 20; ++tick) at_once = next_at_once(at_once, 0.1, 20);
+  EXPECT_EQ(at_once, 20);
+  for (int tick = 0; tick < 3; ++tick) at_once = next_at_once(at_once, 1, 20);
+  EXPECT_EQ(at_once, kFewestAtOnce);
 }
 
 // Nodes differ in their memory and in what each program needs of it. A program gets on only if all

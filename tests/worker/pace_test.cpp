@@ -22,5 +22,21 @@ TEST(Pace, OpensItsPartOfTheSlotsWithNoLongGap) {
   }
 }
 
+TEST(Leeway, IsForSmallLoopsAndLittleOfTheTime) {
+  using namespace std::chrono_literals;
+  Leeway leeway;
+  Time now(1h);
+  EXPECT_TRUE(leeway.allows(1ms, now));
+  EXPECT_FALSE(leeway.allows(10ms, now));
+  Duration had{};
+  for (const Time end = now + 100s; now < end; now += 1ms) {
+    if (!leeway.allows({}, now)) continue;
+    leeway.spend(1ms);
+    had += 1ms;
+  }
+  EXPECT_GT(had, 400ms);
+  EXPECT_LT(had, 600ms);
+}
+
 }  // namespace
 }  // namespace tarn::worker

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/os/cpu_time.hpp"
 #include "worker/core_sharing.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
@@ -41,6 +42,18 @@ bool advance_convoy(Convoy convoy, bool must_wait) {
     launch.note_turn(launch.host().loop.now() - began);
     return has_worked;
   });
+}
+
+bool advance_while_held(Convoy convoy, Leeway& leeway) {
+  ThreadScheduler& first = *convoy.front();
+  if (!leeway.allows(first.leeway_had(), first.launch().host().loop.now()))
+    return advance_convoy(convoy, std::ranges::any_of(convoy, &ThreadScheduler::has_loop_to_run));
+  const double before_ns = os::thread_cpu_ns();
+  const bool has_worked = advance_convoy(convoy, false);
+  const Duration spent(static_cast<Duration::rep>(os::thread_cpu_ns() - before_ns));
+  first.leeway_had() += spent;
+  leeway.spend(spent);
+  return has_worked;
 }
 
 }  // namespace
@@ -90,6 +103,7 @@ void Executor::work() {
   fibers_ = &fibers;
   whereabouts_.emplace();
   Courtesy courtesy(Courtesy::Share::kKept);
+  Leeway leeway;
   bool busy = false;
   while (true) {
     if (busy) courtesy.offer_core();
@@ -107,10 +121,10 @@ void Executor::work() {
       const auto convoy = rest.first(convoy_size(rest));
       rest = rest.subspan(convoy.size());
       const Launch& launch = convoy.front()->launch();
-      const bool must_wait =
-          std::ranges::any_of(convoy, &ThreadScheduler::has_loop_to_run) &&
-          (++loops > launch.pager().affordable_loops() || launch.host().pace.is_held());
-      busy |= advance_convoy(convoy, must_wait);
+      const bool must_wait = std::ranges::any_of(convoy, &ThreadScheduler::has_loop_to_run) &&
+                             ++loops > launch.pager().affordable_loops();
+      busy |= !must_wait && launch.host().pace.is_held() ? advance_while_held(convoy, leeway)
+                                                         : advance_convoy(convoy, must_wait);
     }
   }
 }

@@ -38,6 +38,7 @@ class ThreadScheduler {
   // Does a little of what can be done now, and returns whether there was any. If it must wait
   // for other loops, it starts no iterations.
   bool advance(bool must_wait);
+  Duration& leeway_had() { return leeway_had_; }
   bool has_loop_to_run() const {
     return launch_->pieces() != nullptr && rested_at_ != launch_->work_epoch();
   }
@@ -97,6 +98,7 @@ class ThreadScheduler {
   Outcome outcome_;
   std::uint64_t seen_epoch_ = 0;
   std::optional<std::uint64_t> rested_at_;
+  Duration leeway_had_{};
 
   ambient::Ambient ambient_{launch_->message().job.ambient, launch_->is_serial(),
                             launch_->read_log().files()};
