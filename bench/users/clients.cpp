@@ -135,6 +135,8 @@ void create_clients_arrays() {
       "users/table",
       tarn::Domain{kTableElements}.distributed(tarn::Distribution::block_cyclic, {2048}));
   tarn::forall(table.domain(), [=](Index k) { table(k) = 1; });
+  for (const char* name : {"users/counters", "users/cells", "users/table"})
+    tarn::share(name, tarn::kEverybody, tarn::Right::write);
 }
 
 void print_counters() {
@@ -149,12 +151,15 @@ Command Clients::command_with(std::vector<std::string> arguments) const {
 }
 
 Clients::Clients(const std::string& cluster_file, int count,
-                 std::map<std::string, std::string> environment)
+                 std::map<std::string, std::string> environment, const KeyFor& key_for)
     : environment_(std::move(environment)) {
   environment_["TARN_CLUSTER"] = cluster_file;
   succeeded(run(command_with({"--role", "create"})));
-  for (int number = 0; number < count; ++number)
-    processes_.emplace_back(command_with({"--client", std::to_string(number)}));
+  for (int number = 0; number < count; ++number) {
+    Command command = command_with({"--client", std::to_string(number)});
+    if (key_for) command.environment["TARN_CLUSTER"] = key_for(number);
+    processes_.emplace_back(command);
+  }
   for (const auto& process : processes_) {
     if (!eventually([&] { return !process.out().empty(); }))
       throw std::runtime_error("a client did not start: " + process.err());

@@ -1,6 +1,7 @@
 // Clients that do element operations, each in a process of its own, and the check of their answers.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <string>
@@ -20,8 +21,11 @@ void print_counters();
 
 class Clients {
  public:
+  // A client's value of TARN_CLUSTER. Without this they are all the operator.
+  using KeyFor = std::function<std::string(int number)>;
+
   Clients(const std::string& cluster_file, int count,
-          std::map<std::string, std::string> environment = {});
+          std::map<std::string, std::string> environment = {}, const KeyFor& key_for = {});
 
   // The operations that start from now on are reported under this name.
   void begin_phase(std::string name);

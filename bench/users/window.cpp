@@ -1,5 +1,6 @@
 #include "window.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -21,8 +22,23 @@ using std::this_thread::sleep_for;
 constexpr int kEndless = 1000;  // Cycles.
 constexpr Index kArchiveElements = 4 << 20;
 
+// If there are enough cores, each node has one, and programs have the rest, as on a machine of
+// their own.
+template <class Work>
+auto on_nodes_cores(std::size_t nodes, Work work) {
+  static const std::vector<int> kCores = os::allowed_cores();
+  const bool are_enough = kCores.size() > nodes;
+  os::keep_to_cores(std::span(kCores).first(are_enough ? nodes : kCores.size()));
+  const absl::Cleanup at_end = [&] {
+    os::keep_to_cores(std::span(kCores).subspan(are_enough ? nodes : 0));
+  };
+  return work();
+}
+
 LocalCluster cluster_with(const std::string& memory, int nodes = 3) {
-  return LocalCluster(nodes, {"--threads", "1", "--memory", memory});
+  return on_nodes_cores(nodes, [&] {
+    return LocalCluster(nodes, {"--threads", "1", "--memory", memory});
+  });
 }
 
 class Timer {
@@ -84,6 +100,10 @@ double percent_of_core(const LocalCluster& cluster) {
   const double before = processor_seconds_of(cluster.pid(0));
   sleep_for(4s);
   return (processor_seconds_of(cluster.pid(0)) - before) / 4 * 100;
+}
+
+Clients::KeyFor key_for(const LocalCluster& cluster) {
+  return [&](int number) { return cluster.issue_key(fmt::format("client{}", number)).string(); };
 }
 
 void await_lines(const Process& program, int count) {
@@ -148,7 +168,7 @@ void queued_runs(const Window& window) {
 
 void clients_at_peak(const Window& window) {
   const LocalCluster cluster = cluster_with("4G");
-  Clients clients(cluster.config(), window.clients);
+  Clients clients(cluster.config(), window.clients, {}, key_for(cluster));
   sleep_for(2s);
   clients.begin_phase("alone");
   sleep_for(8s);
@@ -177,7 +197,7 @@ void rehearse_night(const Window& window) {
   fmt::print("a night's run at four times memory takes {:.1f} s alone\n", alone);
 
   command.arguments.insert(command.arguments.end(), {"--daily", "00:00"});
-  Clients clients(cluster.config(), window.clients, {{"TARN_WAIT", "600"}});
+  Clients clients(cluster.config(), window.clients, {{"TARN_WAIT", "600"}}, key_for(cluster));
   Crowd crowd(cluster, window.others, kEndless);
   sleep_for(10s);
   const double night =
@@ -187,12 +207,12 @@ void rehearse_night(const Window& window) {
         await_lines(first, 1);
         clients.begin_phase("a node is lost, and rebuilt");
         cluster.kill(1);
-        succeeded(cluster.tarn({"add", "--replace", "1"}));
+        on_nodes_cores(kNodes, [&] { succeeded(cluster.tarn({"add", "--replace", "1"})); });
         await_lines(first, 2);
         clients.begin_phase("all lose power");
         for (const int node : {0, 2, 3, 4}) cluster.kill(node);
         sleep_for(kOutage);
-        cluster.restart();
+        on_nodes_cores(kNodes, [&] { cluster.restart(); });
         await_lines(first, static_cast<int>(std::min<std::ptrdiff_t>(
                                std::ranges::count(first.out(), '\n') + 1, size.cycles)));
         clients.begin_phase("the caller is killed");

@@ -10,6 +10,7 @@
 #include "base/fair_share.hpp"
 #include "net/frame.hpp"
 #include "node/folder.hpp"
+#include "node/priorities.hpp"
 #include "node/program_ids.hpp"
 #include "node/worker_ends.hpp"
 #include "node/workers_folder.hpp"
@@ -307,18 +308,20 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
                        const os::Path& scratch) {
   share_out();
   if (!is_current(worker)) return clean_up(scratch);
-  auto started = launch_worker(loop_, options_,
-                               {{self_, worker->program},
-                                is_trusted(*worker),
-                                *executable,
-                                scratch,
-                                worker->memory.allowance,
-                                worker->addresses,
-                                worker->demand.program_class},
-                               [this, worker, scratch, kills = oom_kills()](const Ending& ending) {
-                                 process_ended(worker, ending, oom_kills() > kills);
-                                 clean_up(scratch);
-                               });
+  auto started =
+      launch_worker(loop_, options_,
+                    {{self_, worker->program},
+                     is_trusted(*worker),
+                     *executable,
+                     scratch,
+                     worker->memory.allowance,
+                     worker->addresses,
+                     worker->demand.load == Load::kHeavy ? niceness_of(worker->demand.program_class)
+                                                         : kNicenessOfLightLoad},
+                    [this, worker, scratch, kills = oom_kills()](const Ending& ending) {
+                      process_ended(worker, ending, oom_kills() > kills);
+                      clean_up(scratch);
+                    });
   if (!started.ok()) {
     clean_up(scratch);
     return end(worker, started.status());
@@ -364,6 +367,7 @@ void Supervisor::tick() {
       continue;
     }
     ping(worker);
+    review_priority(*worker, kTick);
     if (options_.memory_bytes != 0) worker->memory.look(os::family_memory(worker->pid));
     if (++worker->silent_ticks > kLapseTicks) {
       end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));

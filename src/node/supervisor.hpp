@@ -59,7 +59,10 @@ class Supervisor {
     std::string addresses;
     Activity activity;
     Demand demand;
-    double seconds_at_review = 0;  // Of processor time. See review_at_once().
+    double seconds_at_tick = 0;  // Of processor time: in all,
+    double seconds_in_tick = 0;  // and since the tick before.
+    int busy_ticks = 0;          // In a row.
+    int times_lowered = 0;
     Standing standing;
     std::uint64_t need = 0;        // As in Claim. It is remembered while it waits.
     double pace = 1;               // As it was last told.
@@ -110,6 +113,7 @@ class Supervisor {
   void schedule_tick();
 
   // These are in supervisor_shares.cpp.
+  static void review_priority(Worker& worker, Duration tick);
   void review_at_once(Duration tick);
   void share_out();
   std::vector<WorkerHandle> idle_workers() const;  // Longest idle first.

@@ -5,10 +5,13 @@
 
 #include <algorithm>
 
+#include "node/priorities.hpp"
 #include "node/supervisor.hpp"
 
 namespace tarn::node {
 namespace {
+
+using Seconds = std::chrono::duration<double>;
 
 // A program that loses its memory may have to write it all to the disk, and read it back. At 200
 // MB/s that takes a fifth of a turn.
@@ -16,6 +19,7 @@ constexpr std::uint64_t kMemoryPerSecondOfTurn = 20'000'000;
 constexpr std::uint64_t kShortestTurnS = 5;
 constexpr std::uint64_t kLongestTurnS = 300;
 constexpr double kWeightOfWait = 4;
+constexpr int kBusyTicksOfHeavyLoad = 4;
 constexpr std::uint64_t kLeastWorthPreempting = std::uint64_t{16} << 20;
 
 }  // namespace
@@ -40,6 +44,19 @@ void Supervisor::end_idle_beyond(std::uint64_t bytes) {
   }
 }
 
+// It is done twice, for the threads that were starting the first time.
+void Supervisor::review_priority(Worker& worker, Duration tick) {
+  const double seconds = os::processor_seconds(worker.pid);
+  worker.seconds_in_tick = seconds - std::exchange(worker.seconds_at_tick, seconds);
+  worker.busy_ticks =
+      worker.seconds_in_tick > Seconds(tick).count() / 3 ? worker.busy_ticks + 1 : 0;
+  const bool is_heavy =
+      worker.demand.load == Load::kHeavy || worker.busy_ticks >= kBusyTicksOfHeavyLoad;
+  if (worker.times_lowered != 1 && (worker.times_lowered != 0 || !is_heavy)) return;
+  ++worker.times_lowered;
+  make_nicer(worker.pid, niceness_of(worker.demand.program_class));
+}
+
 // The node's wait for a core counts too, as other processes may have taken them.
 void Supervisor::review_at_once(Duration tick) {
   std::vector<WorkerHandle> heavy = all();
@@ -50,14 +67,10 @@ void Supervisor::review_at_once(Duration tick) {
     at_once_ = kFewestAtOnce;
     return;
   }
-  const auto used_by = [](pid_t process, double& before) {
-    const double now = os::processor_seconds(process);
-    return now - std::exchange(before, now);
-  };
-  double wanted = used_by(::getpid(), own_seconds_at_review_) / options_.threads;
-  for (const WorkerHandle& worker : heavy)
-    wanted += used_by(worker->pid, worker->seconds_at_review) / options_.threads;
-  using Seconds = std::chrono::duration<double>;
+  const double own_seconds = os::processor_seconds(::getpid());
+  double wanted =
+      (own_seconds - std::exchange(own_seconds_at_review_, own_seconds)) / options_.threads;
+  for (const WorkerHandle& worker : heavy) wanted += worker->seconds_in_tick / options_.threads;
   wanted += kWeightOfWait * Seconds(health::longest_wait_since(waits_at_review_)).count();
   waits_at_review_ = health::core_waits();
   at_once_ = next_at_once(at_once_, wanted / Seconds(tick).count(), heavy.size());
@@ -97,7 +110,7 @@ void Supervisor::share_out() {
     // To end it frees its memory at once, and leaves the disk to the higher class.
     if (worker.standing.awaits_memory && worker.demand.may_be_preempted &&
         claims[*grants[k].behind].demand.program_class > worker.demand.program_class &&
-        worker.memory.resident > allowances[k] + kLeastWorthPreempting) {
+        worker.memory.resident > allowances[k] + std::min(kLeastWorthPreempting, room / 16)) {
       const Status reason =
           no_worker(worker, "was pre-empted, to free its memory for a higher class");
       spdlog::info("{}", reason.message);

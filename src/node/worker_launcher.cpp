@@ -46,12 +46,6 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
   return arguments;
 }
 
-// This holds whatever a body does, and whether or not the worker keeps to its pace.
-int niceness_of(ProgramClass program_class) {
-  if (program_class == ProgramClass::kNormal) return 10;
-  return program_class == ProgramClass::kReserved ? 5 : 19;
-}
-
 std::vector<std::string> environment_of(const WorkerOptions& options, const WorkerLaunch& worker) {
   const WorkerSetup setup{worker.address, options.threads, options.memory_bytes,
                           worker.allowance_bytes, options.disk_bytes};
@@ -83,7 +77,7 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
                                     std::function<void(const Ending&)> on_end) {
   os::Launch launch{
       .arguments = {options.prefix / "bin/tarn-confine", "--parent", std::to_string(::getpid()),
-                    "--nice", std::to_string(niceness_of(worker.program_class))},
+                    "--nice", std::to_string(worker.niceness)},
       .environment = environment_of(options, worker),
       .folder = worker.scratch};
   if (const Status confinable = check_confinement(); confinable.ok()) {

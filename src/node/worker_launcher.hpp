@@ -28,7 +28,7 @@ struct WorkerLaunch {
   os::Path scratch;  // An empty folder for the worker alone.
   std::uint64_t allowance_bytes = 0;
   std::string addresses;  // As in StartWorker.
-  ProgramClass program_class = ProgramClass::kNormal;
+  int niceness = 0;       // Above its node's.
 };
 
 struct StartedWorker {

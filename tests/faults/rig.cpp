@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "base/os/process.hpp"
+#include "base/program_class.hpp"
 #include "faults/record/require.hpp"
 #include "net/config/keys.hpp"
 #include "support/scrape.hpp"
@@ -214,6 +215,10 @@ int Rig::start_caller(const std::string& role, const std::string& policy) {
                std::to_string(seed()), "--scale", std::to_string(options_.scale)},
               caller);
   start.environment["TARN_POLICY"] = policy;
+  if (options_.classes) {
+    start.environment["TARN_CLASS"] = kClassNames[caller % kClassNames.size()];
+    start.environment["TARN_WAIT"] = "30";
+  }
   callers_[caller] = {role, std::make_unique<Process>(start)};
   return caller;
 }

@@ -21,6 +21,7 @@ struct RigOptions {
   int scale = 1;         // Of the callers' models.
   int machines = 1;      // The founders are said to be on so many, in runs of neighbours.
   bool metrics = false;  // Whether nodes serve them.
+  bool classes = false;  // Whether callers take each class in turn.
 };
 
 // For one thread, which must outlive it. Members throw std::runtime_error if a process that should

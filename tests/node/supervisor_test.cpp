@@ -32,8 +32,17 @@ TEST_F(SupervisorTest, RunsOneWorkerForAProgram) {
   EXPECT_EQ(program_.worker_pid(), worker);
   EXPECT_EQ(program_.probe("threads"), "2");
   EXPECT_EQ(program_.probe("variables"), "TARN_WORKER LD_LIBRARY_PATH TMPDIR OMP_WAIT_POLICY ");
-  EXPECT_EQ(std::stoi(program_.probe("niceness")),
-            std::min(::getpriority(PRIO_PROCESS, cluster_.pid(0)) + 10, 19));
+}
+
+TEST_F(SupervisorTest, MakesAWorkerNicerThanItsNodeAndMoreSoUnderAHeavyLoad) {
+  ASSERT_EQ(program_.start().message, "");
+  const int own = ::getpriority(PRIO_PROCESS, cluster_.pid(0));
+  EXPECT_GE(std::stoi(program_.probe("niceness")), std::min(own + 2, 19));
+  const pid_t worker = program_.worker_pid();
+  EXPECT_TRUE(eventually([&] {
+    return program_.call(KeepWorker{program_.id(), {}, {.load = Load::kHeavy}}).ok() &&
+           ::getpriority(PRIO_PROCESS, worker) == std::min(own + 10, 19);
+  }));
 }
 
 TEST_F(SupervisorTest, LowersAClassThatWasNotGranted) {

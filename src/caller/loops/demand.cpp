@@ -9,8 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kDebtOfHeavyLoad = 500ms;
 constexpr Duration kMostDebt = 700ms;
-// So a program is light while it works a tenth of the time, or in short bursts between rests.
-constexpr int kRestPerWork = 10;
+// So a program is light while it works a quarter of the time, or in short bursts between rests.
+constexpr int kRestPerWork = 3;
 constexpr Duration kRest = 500ms;
 constexpr Duration kMostDebtAfterRest = 150ms;
 constexpr Duration kTimeToIdle = 2s;

@@ -73,6 +73,26 @@ TEST_F(Faults, OfEveryKindInLittleMemoryBreakNoPromise) {
   EXPECT_GT(count("model read back", Outcome::kDone), 0);
 }
 
+// Callers of all three classes pace each other, and queue for memory or lose it.
+TEST_F(Faults, OfEveryKindAmongClassesBreakNoPromise) {
+  rig.emplace(RigOptions{.folder = scratch.path() / "rig",
+                         .nodes = 4,
+                         .memory_bytes = 32 << 20,
+                         .scale = 3,
+                         .classes = true});
+  Nemesis nemesis(*rig, print);
+  for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
+  const auto has_preempted = [&] {
+    return std::ranges::any_of(rig->members(), [&](int node) {
+      return testing::read_text(rig->node_folder(node) += ".log").find("was pre-empted") !=
+             std::string::npos;
+    });
+  };
+  EXPECT_TRUE(testing::eventually(has_preempted));
+  expect_no_violation();
+  EXPECT_GT(count("model read back", Outcome::kDone), 0);
+}
+
 TEST_F(Faults, AndChangesOfMembersBreakNoPromise) {
   start(4);
   Nemesis nemesis(*rig, print);
