@@ -104,11 +104,14 @@ void Supervisor::share_out() {
   const std::vector<std::uint64_t> allowances =
       room == 0 ? std::vector<std::uint64_t>(workers.size())
                 : memory_allowances(options_.memory_bytes, own_memory_, uses);
+  // Until then a new worker is taken to want everything.
+  const bool are_all_measured =
+      std::ranges::none_of(uses, [](const MemoryUse& use) { return use.resident == 0; });
   for (std::size_t k = 0; k < workers.size(); ++k) {
     Worker& worker = *workers[k];
     worker.standing = standing_of(grants[k], workers);
     // To end it frees its memory at once, and leaves the disk to the higher class.
-    if (worker.standing.awaits_memory && worker.demand.may_be_preempted &&
+    if (grants[k].behind && worker.demand.may_be_preempted && are_all_measured &&
         claims[*grants[k].behind].demand.program_class > worker.demand.program_class &&
         worker.memory.resident > allowances[k] + std::min(kLeastWorthPreempting, room / 16)) {
       const Status reason =

@@ -81,7 +81,7 @@ TEST_F(Faults, OfEveryKindAmongClassesBreakNoPromise) {
                          .scale = 3,
                          .classes = true});
   Nemesis nemesis(*rig, print);
-  for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
+  for (int turn = 0; turn < 2; ++turn) rig->start_caller("model");
   const auto has_preempted = [&] {
     return std::ranges::any_of(rig->members(), [&](int node) {
       return testing::read_text(rig->node_folder(node) += ".log").find("was pre-empted") !=
@@ -89,6 +89,7 @@ TEST_F(Faults, OfEveryKindAmongClassesBreakNoPromise) {
     });
   };
   EXPECT_TRUE(testing::eventually(has_preempted));
+  for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
   expect_no_violation();
   EXPECT_GT(count("model read back", Outcome::kDone), 0);
 }
