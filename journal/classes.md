@@ -50,3 +50,8 @@ A program's need is a guess: twice what it holds. A scan fills any memory with i
 
 A node can't tell whose upload it has refused for lack of room, or how much more will follow. So the writer's caller asks, after one plain wait has failed, and names four times as many readers each time.
 That costs a replay of the step for each round. Freeing by the bytes that the step has yet to save would need only one.
+
+## What is left
+
+In the rehearsal of a night, with 40 MiB a node, the run took 3.5 times its time alone, and the trap for small loops came back: beside a reserved run, a client that once looks heavy gets 0.5% of the time,
+and its backlog keeps it heavy. A pace that starts high and falls with the time that a program has had would let it out.
