@@ -15,7 +15,7 @@ T noise_at(Index position) {
 template <class T, class Value>
 void everyday_work(const Bench& bench, const std::string& kind, Value value) {
   const Index lat = bench.lat;
-  const Index lon = bench.lon * static_cast<Index>(sizeof(double) / sizeof(T));
+  const Index lon = bench.lon * (std::is_same_v<T, float> ? 2 : 1);  // For as many bytes.
   const auto time = [&](const char* what, const std::function<void()>& work) {
     bench.time(kind + ", " + what, work);
   };
