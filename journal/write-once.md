@@ -30,7 +30,7 @@ and bytes are the device's, in fields.
 | 0.3.0 | 11.0 | 7.8 | 2.7 | 1.9 | 4.4 | 96 | 30 |
 | now | 9.6 | 7.0 | 2.3 | 1.5 | 3.1 | 114 | 35 |
 
-The parts were not measured apart.
+The parts were not measured apart. With deferred steps as well, four cycles read 1.6 fields each and write 2.0.
 
 **It costs processor time.** A block that is read back passes through the node, where a spilled one was read by the worker itself. That is about 0.35 ms of the node's time for each,
 mostly in waking threads. And on a quick disk the spill file took blocks without encoding them. So where cores are the limit, as on this machine, it is a loss of about a sixth.
@@ -44,3 +44,5 @@ With 225,000 blocks on a node, another array's writes waited up to 0.95 s, and a
 - One tick collected every old version and erased every blob, and each tick of a long save copied the list of its uploads. These now go in slices.
 - All six groups applied a commit, or took a checkpoint, in one turn. They now take turns. Encoding a checkpoint on another thread would need a copy of the state, and was not tried.
 - After a restart each blob was read by itself. They are now read in the order of the disk. With real blocks that still takes as long as reading the disk.
+
+Together these brought the slowest write from 0.53 s to 0.20 and 0.26 in two runs on busy cores, and the restart to 2.7 s.

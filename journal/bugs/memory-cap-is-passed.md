@@ -16,4 +16,4 @@
 
 - **Showed:** as 365 MiB for 256, with 87,000 blocks of 1 KiB on each node.
 - **Cause:** the worker took about 2.3 KiB for each block before the save and 2.9 at its end, and the node grew from 4 to over 80 MiB. Neither could give that back, so no division of the memory would help.
-- **Tried:** nothing. A lower limit on blocks would refuse loops that are saved today.
+- **Tried:** nothing. A lower limit on blocks would refuse loops that are saved today. In the case itself the node takes 33 MiB and the worker 51, for 22,000 blocks. The worker would have to keep under half as much for each.
