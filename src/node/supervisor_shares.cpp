@@ -33,13 +33,14 @@ std::vector<Supervisor::WorkerHandle> Supervisor::idle_workers() const {
 }
 
 void Supervisor::end_idle_beyond(std::uint64_t bytes) {
-  const std::vector<WorkerHandle> idle = idle_workers();
+  std::vector<WorkerHandle> idle = idle_workers();
+  std::ranges::reverse(idle);
   std::uint64_t held = 0;
-  for (auto worker = idle.rbegin(); worker != idle.rend(); ++worker) {
-    if (held + (*worker)->memory.resident <= bytes) {
-      held += (*worker)->memory.resident;
+  for (const WorkerHandle& worker : idle) {
+    if (held + worker->memory.resident <= bytes) {
+      held += worker->memory.resident;
     } else {
-      end(*worker, no_worker(**worker, "was stopped while it was idle, to free its memory"));
+      end(worker, no_worker(*worker, "was stopped while it was idle, to free its memory"));
     }
   }
 }
