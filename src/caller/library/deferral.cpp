@@ -120,6 +120,11 @@ void Deferral::run_all() {
   errno = error_number_;
 }
 
+void Deferral::make_room() {
+  const Crew::Turn turn;
+  if (bytes_ + sizeof(Entry) > kMostWaitingBytes) run_all();
+}
+
 void Deferral::wait() {
   const Crew::Turn turn;
   run_all();

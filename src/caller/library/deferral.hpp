@@ -56,6 +56,8 @@ class Deferral {
   void add_write(std::function<void()> write, std::size_t bytes = 0);
   bool is_settled() const { return entries_.empty() && !failure_; }
   void run_all();
+  // Runs all now, if one more element's write would.
+  void make_room();
   // Runs all, and throws the earliest failure, now and at every later call.
   void wait();
   // Before the last wait of a step that is saved next.

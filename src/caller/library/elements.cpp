@@ -91,9 +91,17 @@ void add_in_body(Slot slot, const Point4& index, Write::Kind kind, Bits incremen
                    : worker::ThreadScheduler::current().writes().add(slot, index, kind, increment);
 }
 
+// Null in a body. Its loops must run outside any InRuntime, which would hide the errno that they
+// leave.
+library::Deferral* deferral_of_caller() {
+  return context.in_body || library::LocalLoop::current != nullptr ? nullptr
+                                                                   : library::Deferral::open();
+}
+
 }  // namespace
 
 Bits read(Slot slot, Index i, Index j, Index k, Index l) {
+  if (library::Deferral* deferral = deferral_of_caller()) deferral->run_all();
   const worker::InRuntime in_runtime;
   if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
     return local->read(slot, {i, j, k, l});
@@ -118,6 +126,7 @@ Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
 }
 
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
+  if (library::Deferral* deferral = deferral_of_caller()) deferral->make_room();
   const worker::InRuntime in_runtime;
   if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
     return local->assign(slot, {i, j, k, l}, value);
@@ -128,6 +137,7 @@ void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
 
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
   if (context.in_body) return add_in_body(slot, {i, j, k, l}, Write::Kind::kIncrement, increment);
+  if (library::Deferral* deferral = deferral_of_caller()) deferral->make_room();
   const worker::InRuntime in_runtime;
   in_caller("an increment", slot, {i, j, k, l}, {.kind = Kind::kFetchAdd, .operand = increment},
             false);
@@ -145,10 +155,10 @@ void refuse_body(const char* cause) {
 
 bool add_wide_in_step(Slot slot, const Point4& index, double increment) {
   constexpr const char* kWhat = "an increment";
+  if (library::Deferral* deferral = deferral_of_caller()) deferral->run_all();
   const worker::InRuntime in_runtime;
   const loops::Arrays::Pointer array = library::array_in(library::program(kWhat), slot);
   const library::Crew::Turn turn;
-  if (library::Deferral* deferral = library::Deferral::open()) deferral->run_all();
   loops::OpenStep* step = library::open_step();
   return step != nullptr && array->layout.contains(index) &&
          step->put_off(array, array->layout.place_of(index), to_bits(increment));
