@@ -137,8 +137,10 @@ class Wave {
     }
     size = round_up(size, kAlignment) + grain;  // Keeps planes out of each other's cache sets.
     const Index kept = (pass_.depth + 1) * pass_.radius[axis_];
-    const Index planes =
-        is_in_place() ? planes_ + 2 * kept : std::min(planes_ + kept, loaded_.extents[axis_]);
+    // The moves across the wave add up, and pass whole planes if those have few rows.
+    const Index planes = is_in_place()
+                             ? planes_ + 2 * kept + layout::divide_up(pass_.depth * move, size)
+                             : std::min(planes_ + kept, loaded_.extents[axis_]);
     make_table(axis_, size, planes);
     for (Index moves = 0; moves <= (is_in_place() ? pass_.depth : 0); ++moves) {
       for (Index& place : moved_tables_.emplace_back(tables_[axis_]))

@@ -3,8 +3,6 @@
 Promise: docs/program/stencils.md, "`tarn::stencil` gives the same bits".
 """
 
-# Open bug: expected to fail.
-
 import rig
 
 SOURCE = r"""
