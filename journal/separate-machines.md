@@ -36,3 +36,8 @@ Another set of eight, so compare only within this table. Each cluster's first ru
 | expert MPI, one run | 32.2 | 4.8 |
 
 Holding gains less than runs differ. Where it shortens the lookups, the next two loops take a second longer.
+
+## Question 3
+
+How much does the run lose from 8 machines to 32, now that its steps are deferred? And are its lines right when a machine really loses power, at four times memory, while
+blocks are being uploaded early? One machine can't drop a node's unsynced writes, or give 32 nodes their own cores and links.
