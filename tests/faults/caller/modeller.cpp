@@ -108,9 +108,7 @@ bool Modeller::run_doomed_step(Actor& actor) {
   const auto closure = [&] {
     stage->run(model_, salt);
     model_.profile(0) += 1;
-    if (!std::async(std::launch::async, [&] { return intrude(actor, place); }).get()) {
-      throw Error("the write that was to doom this step failed");
-    }
+    std::async(std::launch::async, [&] { intrude(actor, place); }).get();
   };
   const auto call = [&] {
     step(closure);
@@ -122,12 +120,14 @@ bool Modeller::run_doomed_step(Actor& actor) {
   return attempt.conflict;
 }
 
-bool Modeller::intrude(Actor& actor, const Place& place) {
+void Modeller::intrude(Actor& actor, const Place& place) {
   const double value = 0x1p-64 * static_cast<double>(actor.unique());
   mirror_.field(place.level, place.y, place.x) = value;
   unchecked_ += " a doomed step,";
   Attempt attempt = actor.plan("model intrusion", note_change());
-  return actor.perform(attempt, [&] { model_.field(place.level, place.y, place.x) = value; });
+  if (!actor.perform(attempt, [&] { model_.field(place.level, place.y, place.x) = value; })) {
+    throw Error("the write that was to doom this step failed: " + attempt.error);
+  }
 }
 
 void Modeller::read_back(Actor& actor, bool all_saved) {

@@ -36,7 +36,8 @@ class Modeller {
   // Another thread changes one element that a step has read, so the step must conflict. This finds
   // a block that is missing from a read set far more often than waiting for a race would.
   bool run_doomed_step(Actor& actor);
-  bool intrude(Actor& actor, const Place& place);
+  // Passes on the write's own error, so that only what excuses the write can excuse the step.
+  void intrude(Actor& actor, const Place& place);
   // Replaces the mirror. They must agree if `all_saved`.
   void read_back(Actor& actor, bool all_saved);
 
