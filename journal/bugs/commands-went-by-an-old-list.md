@@ -14,6 +14,7 @@ before the newer one came.
 answers and they hold nothing. A catalog in a new epoch asks the file's nodes for their maps too. The router pauses once after a
 refusal that names no leader.
 
-**Tests.** Those.
+**Tests.** Those, and `store/up_misses_a_member_just_added`. Nodes that restart may have leaders before they apply the catalog's
+last entry, so `tarn up` also starts a member that shows only while it waits for blocks.
 
 **Cost.** That pause is 5 ms.

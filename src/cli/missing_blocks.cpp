@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "cli/store_connection.hpp"
 #include "cli/survey.hpp"
@@ -102,7 +103,7 @@ Status name_doubted(StoreConnection& store) {
 
 }  // namespace
 
-Status await_blocks(const os::Path& cluster_file) {
+Status await_blocks(const os::Path& cluster_file, std::function<Status()> start_unlisted) {
   const auto connection = Connection::open(cluster_file);
   if (!connection.ok()) return connection.status();
   const Scheduler& clock = (*connection)->transport().scheduler();
@@ -117,6 +118,10 @@ Status await_blocks(const os::Path& cluster_file) {
     const Backlog backlog = backlog_of(*state);
     if (backlog.nodes.empty() && backlog.rivals.empty()) return {};
     if (!backlog.rivals.empty()) (*connection)->set_nodes(listed);  // A survey keeps only members.
+    if (start_unlisted && !backlog.silent.empty() && backlog.silent.back() > listed.back().id) {
+      if (Status started = std::exchange(start_unlisted, nullptr)(); !started.ok()) return started;
+      progressed = clock.now();
+    }
     if (backlog.copied != last.copied || backlog.unchecked != last.unchecked ||
         backlog.nodes != last.nodes)
       progressed = clock.now();

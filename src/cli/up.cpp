@@ -225,7 +225,11 @@ Action define_up(CLI::App& command) {
     Status status = up(*options);
     // A program needs only that the groups serve. The wait may be long, so it holds no lock.
     if (!status.ok() || options->while_used || !options->only.empty()) return status;
-    return await_blocks(LocalCluster(options->folder).config_file());
+    const LocalCluster local(options->folder);
+    return await_blocks(local.config_file(), [&] {
+      const auto lock = local.lock();
+      return lock.ok() ? start(local, *options) : lock.status();
+    });
   };
 }
 
