@@ -1,6 +1,7 @@
 #include "node/child.hpp"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -11,12 +12,36 @@
 
 #include <array>
 #include <csignal>
+#include <set>
 
 namespace tarn::node {
 namespace {
 
 constexpr std::size_t kLastWordsBytes = 2000;
 constexpr std::size_t kPipeBytes = 65536;
+
+// Set by adopt_orphans(), in a process with one loop: the children that have a Watch.
+std::set<pid_t>* watched_children = nullptr;
+
+// It stops at a child that has a Watch, which then calls it again.
+void reap_orphans() {
+  if (watched_children == nullptr) return;
+  while (true) {
+    siginfo_t ended{};
+    if (::waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) != 0 || ended.si_pid == 0 ||
+        watched_children->contains(ended.si_pid) ||
+        ::waitpid(ended.si_pid, nullptr, WNOHANG) != ended.si_pid)
+      return;
+  }
+}
+
+void await_orphans(const std::shared_ptr<asio::signal_set>& child_ended) {
+  child_ended->async_wait([child_ended](std::error_code error, int) {
+    if (error) return;
+    reap_orphans();
+    await_orphans(child_ended);
+  });
+}
 
 // Lives for as long as one of its waits is pending.
 class Watch : public std::enable_shared_from_this<Watch> {
@@ -28,6 +53,7 @@ class Watch : public std::enable_shared_from_this<Watch> {
 
   void start(pid_t pid) {
     pid_ = pid;
+    if (watched_children != nullptr) watched_children->insert(pid);
     await_errors();
     await_end();
   }
@@ -58,6 +84,8 @@ class Watch : public std::enable_shared_from_this<Watch> {
   void reap() {
     int wait_status = 0;
     if (::waitpid(pid_, &wait_status, WNOHANG) != pid_) return await_end();
+    if (watched_children != nullptr) watched_children->erase(pid_);
+    reap_orphans();
     read_errors();
     errors_.close();
     on_end_({wait_status, std::string(absl::StripAsciiWhitespace(tail_))});
@@ -71,6 +99,13 @@ class Watch : public std::enable_shared_from_this<Watch> {
 };
 
 }  // namespace
+
+void adopt_orphans(net::EventLoop& loop) {
+  static std::set<pid_t> watched;
+  watched_children = &watched;
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  await_orphans(std::make_shared<asio::signal_set>(loop.context(), SIGCHLD));
+}
 
 Result<pid_t> start_child(net::EventLoop& loop, os::Launch launch,
                           std::function<void(const Ending&)> on_end) {

@@ -15,6 +15,7 @@
 #include "net/config/order.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/sockets.hpp"
+#include "node/child.hpp"
 #include "node/confinement.hpp"
 #include "node/cores.hpp"
 #include "node/folder.hpp"
@@ -75,6 +76,7 @@ class Node {
       : options_(std::move(options)), cluster_(std::move(cluster)) {}
 
   Status run() {
+    adopt_orphans(loop_);
     // Before any worker can use up the account's tasks.
     loop_.start_threads(options_.own_cores ? kFirstThreadsOfLocalNode : kOffloadThreads);
     for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen,
