@@ -17,5 +17,9 @@ that. The readers that hold any of the writer's gates are now let through: `stor
 
 The step's lock could also overtake an increment that had waited for a reader and was loading its block, which then waited 7.3 s in all. A lock now waits for such a write.
 
+An increment could still wait 7.5 s, twice in full test runs. By reasoning, it waited 3.6 s behind the step's lock, while the step waited for a later array's reader,
+and then 3.9 s for its own array's reader, which was first in the queue. Only a write that a brief lock had stopped was owed its turn. Now a write that any lock
+has stopped is, and a lock that came after the reader waits for those writes too, so that the reader keeps its turn: `store.Rights.AWriteThatWaitedForAWritersLockGoesBeforeAReader`.
+
 These were reasoned about. Locking all gates at once could deadlock two writers. Keeping readers away whenever a writer waits would stop them for hours
 behind another writer's long step.

@@ -195,6 +195,26 @@ TEST_F(Rights, AReaderOfTwoArraysPassesTheWriterThatWaitsForIt) {
   EXPECT_EQ(*locked, 2);
 }
 
+// The lock's holder may have spent the 5 s on the readers of its other arrays.
+TEST_F(Rights, AWriteThatWaitedForAWritersLockGoesBeforeAReader) {
+  share(Right::read);
+  const auto gate = static_cast<GroupId>(number(array) % first.groups.size());
+  std::optional<Result<Locks>> step = run(ann, &Client::lock, scope());
+  const auto held = std::make_shared<std::optional<Result<Locks>>>();
+  bob.client.lock_briefly(scope(), [held](Result<Locks> locks) { *held = std::move(locks); });
+  world.run_for(100ms);
+  const auto added = std::make_shared<bool>();
+  ann.client.element(gate, op(blocks::ElementOp::Kind::kFetchAdd, array, gate, 1),
+                     [added](const Result<blocks::Bits>& result) { *added = result.ok(); });
+  world.run_for(3s);
+  EXPECT_FALSE(*added);
+  step.reset();
+  world.run_for(1s);
+  EXPECT_TRUE(*added);
+  EXPECT_TRUE(held->has_value() && (*held)->ok());
+  held->reset();
+}
+
 TEST_F(QueuedReaders, GainNoTimeFromANewLeader) {
   const auto added = std::make_shared<bool>();
   ann.client.element(gate(), op(blocks::ElementOp::Kind::kFetchAdd, array, gate(), 1),

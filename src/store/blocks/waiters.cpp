@@ -40,14 +40,19 @@ bool Waiters::must_let_writers_pass(const Access& brief) const {
 }
 
 // A write that has had its wait may still be loading its block. A lock that got in first would
-// make it wait again, for the readers of the locker's other arrays.
+// make it wait again, for the readers of the locker's other arrays. And while an older reader lets
+// writes pass, the lock does too, or locks and writes by turns could keep the reader out for ever.
 bool Waiters::would_overtake(std::uint64_t number, const Access& access) const {
+  if (access.to_lock.empty() || owed_.empty()) return false;
+  const bool follows_reader =
+      std::any_of(waiters_.begin(), waiters_.lower_bound(number),
+                  [](const auto& item) { return is_brief_lock(item.second.access); });
   return std::ranges::any_of(owed_, [&](const auto& item) {
     const auto is_written = [&](ArrayId array) {
       return item.second.footprint.writes.contains(array);
     };
-    return item.first < number && !waiters_.contains(item.first) &&
-           std::ranges::any_of(access.to_lock, is_written);
+    return (follows_reader || (item.first < number && !waiters_.contains(item.first))) &&
+           std::ranges::any_of(access.to_lock, is_written) && !state_.locks().stop(item.second);
   });
 }
 
@@ -56,7 +61,9 @@ Obstacle Waiters::examine(std::uint64_t number, const Access& access) {
   if (is_brief_lock(access))
     return obstacle == Obstacle::kNone && must_let_writers_pass(access) ? Obstacle::kLock
                                                                         : obstacle;
-  if (obstacle == Obstacle::kLock && is_stopped(access, true)) owed_.try_emplace(number, access);
+  // A write behind a writer's lock may be waiting for the readers that hold up that writer.
+  if (obstacle == Obstacle::kLock && (!access.footprint.writes.empty() || is_stopped(access, true)))
+    owed_.try_emplace(number, access);
   return obstacle == Obstacle::kNone && would_overtake(number, access) ? Obstacle::kLock : obstacle;
 }
 

@@ -53,7 +53,7 @@ class Waiters {
   };
 
   Obstacle obstacle_to(std::uint64_t number, const Access& access) const;
-  // The same, and it notes a request that a brief lock stops.
+  // The same, and it notes a request that a brief lock stops, or a write that any lock stops.
   Obstacle examine(std::uint64_t number, const Access& access);
   bool is_stopped(const Access& access, bool by_brief_lock) const;
   bool would_overtake(std::uint64_t number, const Access& access) const;
@@ -64,7 +64,7 @@ class Waiters {
   const ServiceOptions& options_;
   std::uint64_t next_number_ = 0;
   std::map<std::uint64_t, Waiter> waiters_;
-  std::map<std::uint64_t, Access> owed_;  // Stopped by a brief lock, and not yet answered.
+  std::map<std::uint64_t, Access> owed_;  // Stopped as examine() notes, and not yet answered.
   std::map<ArrayId, Time> writers_expected_until_;
   std::map<CallId, Time> excepted_until_;
   Time no_brief_locks_until_{};
