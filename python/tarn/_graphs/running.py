@@ -17,6 +17,7 @@ from tarn._graphs import interpreter, packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, slices_of
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
+from tarn._lent_copies import check_lent_copies
 from tarn._staging import staged
 
 LIBRARIES = "tarn", "dask", "xarray", "flox", "numpy"
@@ -97,6 +98,7 @@ def _runner_of(task: Task) -> Any:
 
 def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     """Gives the values of the wanted tasks."""
+    check_lent_copies()
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
     job = _native.GraphJob(f"the computation{_users_line()}", packing.command(), packing.common())
     parts, distinct = packing.Parts(), list(dict.fromkeys(wanted))
