@@ -80,7 +80,11 @@ TEST_F(Classes, QueueForMemoryBehindProgramsThatNeverEnd) {
 
 TEST_F(Classes, LetAnIdleProgramsWorkersGoUnseen) {
   Process notebook(tenant(ann, "sum-at-signals", "a"));
+  ASSERT_TRUE(eventually([&] { return notebook.out() == kSum; }));
+  // With a sanitizer's memory the worker is too large to be kept, and goes at once.
+#if !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
   ASSERT_TRUE(top_shows("tenant +ann [^\n]* idle\n"));
+#endif
   {
     const Process other(tenant(cluster.config(), "hang", "a"));
     EXPECT_TRUE(eventually(
