@@ -132,25 +132,19 @@ void SpillFile::heed(std::shared_ptr<SpillForecast> forecast) {
   const std::lock_guard lock(mutex_);
   forecast_ = std::move(forecast);
   bypassed_ = 0;
-  is_too_large_ = false;
 }
 
 bool SpillFile::may_be_bypassed() {
   const std::lock_guard growing(growing_);
   const Result<std::uint64_t> room = check_free(0);
-  return !is_too_large_ && room.ok() && kDiskPerBypassedByte * (bypassed_ + kGrowthBytes) < *room;
-}
-
-void SpillFile::note_bypass(std::size_t bytes) {
-  const std::uint64_t bypassed = bypassed_ += in_whole_pages(bytes);
-  if (bypassed % kGrowthBytes >= in_whole_pages(bytes)) return;
-  const std::lock_guard growing(growing_);
-  const Result<std::uint64_t> room = check_free(0);
+  if (!room.ok() || kDiskPerBypassedByte * (bypassed_ + kGrowthBytes) >= *room) return false;
   std::unique_lock lock(mutex_);
   const std::shared_ptr<SpillForecast> forecast = forecast_;
   lock.unlock();
-  if (room.ok() && !consult(forecast.get(), file_bytes_, *room).ok()) is_too_large_ = true;
+  return !forecast || !forecast->may_object(*room);
 }
+
+void SpillFile::note_bypass(std::size_t bytes) { bypassed_ += in_whole_pages(bytes); }
 
 void SpillFile::shrink() {
   const std::lock_guard growing(growing_);

@@ -34,7 +34,7 @@ class SpillFile {
   // It grows only while the newest loop's forecast allows.
   void heed(std::shared_ptr<SpillForecast> forecast);
   // Blocks that are uploaded instead take three times the disk, so they may have only half of what
-  // is free. The forecast counts them too, and once it objects they come here, to be refused.
+  // is free. Those of a loop that the forecast may refuse come here, so that it can tell.
   bool may_be_bypassed();
   void note_bypass(std::size_t bytes);
   // Gives back to the file system what it has not needed lately, or all if it holds nothing.
@@ -68,7 +68,6 @@ class SpillFile {
   ExtentSet holes_;  // Within those bytes. They take no disk.
   Time last_punched_;
   std::atomic<std::uint64_t> bypassed_ = 0;  // In the newest loop.
-  std::atomic<bool> is_too_large_ = false;   // Likewise.
   std::atomic<bool> is_half_full_ = false;
   std::atomic<std::uint64_t> writes_ = 0;
   std::mutex mutex_;

@@ -46,6 +46,11 @@ std::optional<std::string> SpillForecast::objection(std::uint64_t size, std::uin
       size_text(array_bytes), size_text(needed), workers_, size_text(free));
 }
 
+bool SpillForecast::may_object(std::uint64_t room) {
+  const std::lock_guard lock(mutex_);
+  return loop_ && loop_->array_bytes() / workers_ >= kFarTooLarge * static_cast<double>(room);
+}
+
 void SpillForecast::end() {
   const std::lock_guard lock(mutex_);
   loop_.reset();

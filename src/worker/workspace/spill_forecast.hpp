@@ -30,6 +30,9 @@ class SpillForecast {
   // If it should not, this gives the sizes that say why.
   std::optional<std::string> objection(std::uint64_t size, std::uint64_t room);
 
+  // Whether the loop's arrays are large enough for that.
+  bool may_object(std::uint64_t room);
+
   // From now on it allows everything, and does not call on the loop.
   void end();
 
