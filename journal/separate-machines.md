@@ -41,3 +41,27 @@ Holding gains less than runs differ. Where it shortens the lookups, the next two
 
 How much does the run lose from 8 machines to 32, now that its steps are deferred? And are its lines right when a machine really loses power, at four times memory, while
 blocks are being uploaded early? One machine can't drop a node's unsynced writes, or give 32 nodes their own cores and links.
+
+One set of 32, with 525e8fdf. Lines agreed with the earlier runs on eight machines, and with MPI's for the one seed that it ran on 32.
+
+| 400 MiB each, in memory | seconds | sweeps | other loops |
+|---|---|---|---|
+| 8 of them | 13.5, 12.0, 12.1 | 3.2 to 4.7 | 8.1 to 8.4 |
+| all 32 | 17.3, 16.7, 17.7 | 4.7 to 5.4 | 11.2 to 11.7 |
+| expert MPI on 32, one run | 70.8 | 4.0 | 27.9, and 16.9 to deal the tiles |
+
+Weak scaling is 70%, against a target of 85.
+
+**Beyond memory, 32 machines are far slower than 8.** These have 800 MiB each, `--memory 200M`, and one cycle. Both versions printed the same line on 32.
+
+| | seconds | sweeps | other loops |
+|---|---|---|---|
+| 8 machines | not noted | 8.3 | about 8 |
+| 32 | 105 | 11.6 | 91.7 |
+| 32, with 9c2dd48 | 87 | 10.8 | 68.9, of which lookups took 32.0 and patches 30.5 |
+
+In the loops after the sweeps, the 32 workers together often used under half a core, and the disks wrote nothing. So they wait, and we don't yet know for what. The plans expected
+the busiest worker to need 3 s. A guess is that a few workers fetch blocks one at a time from peers who must first read them from disk. Several disks were judged slow, at 5 to 15%
+of the usual speed, and may have been. This is the next thing to find.
+
+Two runs of four cycles were given up for their length. In one, a machine lost power during the second cycle, which then ended. Nothing checked that line, so the question on power cuts is still open.
