@@ -102,7 +102,8 @@ void Deferral::add(Entry entry) {
   if (bytes_ > kMostWaitingBytes) run_all();
 }
 
-void Deferral::run_all() {
+// A body's versions inline all that they can see, and this batch of files has some.
+[[gnu::noinline]] void Deferral::run_all() {
   const Crew::Turn turn;
   error_number_ = errno;
   try {
