@@ -10,6 +10,6 @@ any account's private file if the node ran as root, a key that the node's accoun
 **Also found.** Under a parent with a seccomp listener, no worker started. Such workers now run with nothing lent.
 By reasoning only: a dying node closed the listener just before its workers were killed, so that opens could fail. Workers now hold it open.
 
-**Tests.** `operate/node_lends_secrets`. Pausing nodes during 300,000 opens spoilt none: `operate/paused_node_spoils_an_open`.
+**Tests.** `operate/node_lends_secrets`. Pausing nodes during 300,000 opens spoilt none, but on a busy machine an open can fail, for a cause not yet known: `operate/paused_node_spoils_an_open`.
 
 **Left.** A key whose first line has been deleted is hidden only by its mode, unless it is the node's own.

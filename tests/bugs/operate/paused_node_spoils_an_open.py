@@ -1,4 +1,9 @@
-"""A body reads the file that it opens under --allow-read, though its node is paused again and again."""
+"""A body reads the file that it opens under --allow-read, though its node is paused again and again.
+
+Cause: not known. It is rare, and fails the loop with an error.
+"""
+
+# Open bug: expected to fail.
 
 import signal
 import time
