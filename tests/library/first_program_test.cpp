@@ -72,7 +72,10 @@ TEST(FirstProgram, IsToldOfAWrongKey) {
 TEST(FirstProgram, IsToldThatTheClusterIsDown) {
   const LocalCluster cluster;
   for (int node = 0; node < cluster.size(); ++node) cluster.kill(node);
-  expect_refusal(cluster.command({FIRST_PROGRAM}), "tarn up");
+  // While it waits, another test's cluster may take one of the ports.
+  Command command = cluster.command({FIRST_PROGRAM});
+  command.environment["TARN_WAIT"] = "1";
+  expect_refusal(command, "tarn up");
 }
 
 }  // namespace
