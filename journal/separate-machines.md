@@ -65,3 +65,8 @@ the busiest worker to need 3 s. A guess is that a few workers fetch blocks one a
 of the usual speed, and may have been. This is the next thing to find.
 
 Two runs of four cycles were given up for their length. In one, a machine lost power during the second cycle, which then ended. Nothing checked that line, so the question on power cuts is still open.
+
+## Question 4
+
+What do those 32 machines wait for? Sixteen nodes on one machine, at three times memory, don't: their three scattered loops take 8.6 s in all and fetch next to nothing.
+Eight machines don't either, so it takes 32, with a trace of each census. Then the same set can show whether the cure holds, and check the lines after a power cut.
