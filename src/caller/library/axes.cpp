@@ -1,5 +1,6 @@
 // Chooses how a reduction along axes runs, and runs it.
 #include "caller/library/axis_plans.hpp"
+#include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
@@ -160,11 +161,21 @@ std::exception_ptr attempt(const Ways& ways, absl::FunctionRef<void()> way) {
   }
 }
 
+// The program never hears of its error, as the next way has the last word.
+bool try_by_blocks(Ways& ways) {
+  const library::Crew::Turn turn;
+  loops::OpenStep* const step = library::open_step();
+  blocks::BlockSets dependencies = step != nullptr ? step->dependencies() : blocks::BlockSets{};
+  if (!attempt(ways, [&] { ways.by_blocks(*ways.indices); })) return true;
+  if (step != nullptr) step->restore_dependencies(std::move(dependencies));
+  return false;
+}
+
 void run_best_way(Ways& ways, const AnyDomain& results) {
   const Result<catalog::LayoutSpec>& spec = ways.indices;
   const bool has_indices = spec.ok() && Lattice{.count = ways.plan.extents}.size() > 0;
   if (has_indices && spec->distribution != Distribution::cyclic && !ways.must_be_serial() &&
-      !attempt(ways, [&] { ways.by_blocks(*spec); }))
+      try_by_blocks(ways))
     return;
   if (!ways.must_be_serial()) {
     const auto by_results = library::checked(ways.what, loops::layout_for(ways.program, results));

@@ -201,6 +201,7 @@ bool Deferral::run_together(loops::Operation convoy) {
     };
   }
   const std::string what = convoy.what;
+  blocks::BlockSets dependencies = step_.dependencies();
   const Time start = program_.connection->loop().now();
   const Result<worker::Outcome> result = [&] {
     const ShownLoop shown(program_, what);
@@ -208,6 +209,7 @@ bool Deferral::run_together(loops::Operation convoy) {
   }();
   if (result.code() == Code::kNoMajority) raise(entries_.front().loop->what, result.status());
   if (!result.ok() || result->failure) {
+    step_.restore_dependencies(std::move(dependencies));
     const bool would_recur =
         result.ok() ? result->failure->is_overrun : result.code() == Code::kLimit;
     for (std::size_t k = 0; would_recur && k < outcomes.size(); ++k)

@@ -127,6 +127,16 @@ bool Chain::roll_back(Step& step, Savepoint savepoint) {
   return true;
 }
 
+blocks::BlockSets Chain::dependencies(const Step& step) {
+  const Lock lock = runner_.lock_to_drop();
+  return step.log.effects().read;
+}
+
+void Chain::restore_dependencies(Step& step, blocks::BlockSets earlier) {
+  const Lock lock = runner_.lock_to_drop();
+  step.log.set_reads(std::move(earlier));
+}
+
 Status Chain::save(Step& step) {
   Lock lock = runner_.lock();
   CallId committed;

@@ -36,6 +36,9 @@ class Chain {
   // Drops the step's later writes. What it has read since still counts, as the closure has seen it.
   // Returns whether there were any.
   bool roll_back(Step& step, Savepoint savepoint);
+  // As in OpenStep.
+  blocks::BlockSets dependencies(const Step& step);
+  void restore_dependencies(Step& step, blocks::BlockSets earlier);
 
   // Each ends a step: the oldest, and the newest. If a step isn't saved, no later one is.
   Status save(Step& step);

@@ -47,6 +47,13 @@ class OpenStep {
   // Drops all that has been written since.
   void roll_back(Mark mark);
 
+  // A failure makes the step depend on all that it may have read, as the closure can go on from it.
+  // Whoever hides one from the program, to try another way, takes that back.
+  blocks::BlockSets dependencies() { return chain_.dependencies(step_); }
+  void restore_dependencies(blocks::BlockSets earlier) {
+    chain_.restore_dependencies(step_, std::move(earlier));
+  }
+
  private:
   // A block, or one element of it.
   struct Cached {

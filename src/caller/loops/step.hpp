@@ -32,6 +32,7 @@ class StepLog {
   // For an outcome whose operation is not appended.
   void note(const worker::Outcome& outcome);
   void note_all_read(const std::map<Slot, Arrays::Pointer>& arrays);
+  void set_reads(blocks::BlockSets read) { effects_.read = std::move(read); }
 
   // Its outcomes are then noted again, in order.
   void begin_replay() { effects_.overwritten.clear(); }

@@ -14,13 +14,17 @@ int run(int argc, char** argv) {
   bool list = false;
   CLI::App app("Check what fault-caller programs recorded against the promises");
   app.add_option("record", folder)->required()->check(CLI::ExistingDirectory);
-  app.add_flag("--list", list, "Also print every operation");
+  app.add_flag("--list", list, "Also print every operation and outage");
   CLI11_PARSE(app, argc, argv);
 
   const Record record = read_record(folder);
   for (const Attempt& attempt : list ? record.attempts : std::vector<Attempt>{}) {
     fmt::print("#{:x} {} {}\n", attempt.number, history::describe(attempt.operation),
                attempt.error);
+  }
+  for (const Outage& outage : list ? record.outages : std::vector<Outage>{}) {
+    fmt::print("outage ({} to {}{})\n", outage.from, outage.to,
+               outage.disks_full ? ", disks full" : "");
   }
   const std::vector<std::string> violations = find_violations(record);
   fmt::print("{}", summarise(record));
