@@ -17,11 +17,21 @@ constexpr double kProjectionOfLikeBlocks = 64;
 constexpr std::uint32_t kNearElements = 64;
 // A copy that has left memory once will probably do so again.
 constexpr double kCopyOverFetches = 8;
-constexpr std::size_t kLeastUnsharedReads = 4;
+constexpr std::size_t kLeastRoundTrips = 4;
+constexpr std::size_t kReadsThatHideARoundTrip = 64;
 constexpr std::size_t kBytesWorthARoundTrip = std::size_t{16} << 10;
 constexpr std::size_t kMostSparseRoutes = 1 << 14;
 constexpr std::size_t kMostUnreported = 1 << 12;
 constexpr auto kLookForFaults = std::chrono::milliseconds(20);
+
+// No measured time has a say, as overload brings a thread here, and also makes those false.
+bool earns_copy(Reads::Route& known, const View& view, float round_trips) {
+  const std::size_t most = kLeastRoundTrips + view.array->shape.bytes() / kBytesWorthARoundTrip;
+  known.round_trips += round_trips;
+  if (known.round_trips <= static_cast<float>(most)) return false;
+  known.round_trips = 0;
+  return true;
+}
 
 }  // namespace
 
@@ -149,15 +159,9 @@ Bits Reads::await(Batch& batch, layout::Place place) {
   return detail::unpack<Bits>(value);
 }
 
-// Such a read has a round trip to itself, and stops the thread, so it soon earns a copy. No
-// measured time has a say, as overload is what brings a thread here, and also what makes those
-// false.
 Bits Reads::read_unshared(const View& view, layout::Place place) {
-  std::uint32_t& reads = route(view, place.block).unshared_reads;
-  if (++reads <= kLeastUnsharedReads + view.array->shape.bytes() / kBytesWorthARoundTrip)
-    return fetch_alone(view, place);
-  reads = 0;
-  return read_whole(view, place);
+  return earns_copy(route(view, place.block), view, 1) ? read_whole(view, place)
+                                                       : fetch_alone(view, place);
 }
 
 void Reads::note(const workspace::BlockKey& key, bool logs) {
@@ -306,12 +310,24 @@ void Reads::spread(Route& known, const View& view, BlockNumber block) {
                             view.array->spec.slot);
 }
 
+// A miss is priced as if all the work in sight shared its round trip. But that work may be unable
+// to start, as records are before their sweep. Here the thread has run out, and knows who shares.
+void Reads::charge_round_trip(const Batch& batch) {
+  const View& view = *thread_.launch().blocks().view(batch.slot);
+  for (const std::uint64_t address : batch.addresses) {
+    Route& known = route(view, address >> kOffsetBits);
+    if (earns_copy(known, view, 1 / static_cast<float>(awaited_)))
+      known.spent_ns = std::numeric_limits<float>::infinity();
+  }
+}
+
 // A part batch waits while replies are due that will fill it further.
 bool Reads::send_all() {
   if (sent_ > kMostAwaited / 2) return false;
   bool sent = false;
   for (auto& [key, batch] : batches_) {
     if (batch.requests > 0 || batch.addresses.empty()) continue;
+    if (awaited_ < kReadsThatHideARoundTrip) charge_round_trip(batch);
     send(batch);
     sent = true;
   }

@@ -30,10 +30,10 @@ class Reads {
     float spent_ns;  // On reading single elements of it.
     placement::BlockUse use;
     std::uint32_t misses;
-    std::uint32_t unshared_reads;  // Since they last earned a copy.
-    std::uint32_t shift;           // The low bits of Layout::shift_of().
-    std::uint32_t last_offset;     // That was missed,
-    std::uint32_t hint;            // and where it was in the array's Prefetch.
+    float round_trips;          // Its share of those waited for, since they last earned a copy.
+    std::uint32_t shift;        // The low bits of Layout::shift_of().
+    std::uint32_t last_offset;  // That was missed,
+    std::uint32_t hint;         // and where it was in the array's Prefetch.
     NodeId home;
     bool located;
     bool kept;    // An earlier launch left a copy.
@@ -122,6 +122,7 @@ class Reads {
   Batch& batch_to(NodeId node, Slot slot);
   void spread(Route& known, const View& view, BlockNumber block);
   void note(Route& known, const workspace::BlockKey& key, bool comes_to_hand);
+  void charge_round_trip(const Batch& batch);
   void send(Batch& batch);
   Batch* batch_for_disk(const workspace::BlockKey& key, Route& known);
 
