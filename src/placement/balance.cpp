@@ -35,7 +35,7 @@ class Levelling {
       if (!is_over(node)) takers_.emplace(finish_ns(nodes_[node]), node);
   }
 
-  // `order` has the largest work first.
+  // `order` has the work with the most for each block first.
   bool run(std::span<const std::size_t> order) {
     for (const std::size_t position : order) shed(position);
     return std::ranges::all_of(nodes_, [this](const Capacity& node) {
@@ -54,12 +54,14 @@ class Levelling {
       if (is_over(work.node) && holder != work.node) left -= shift(position, holder, {}, left);
     while (left >= 1 && is_over(work.node) && !takers_.empty()) {
       const std::size_t taker = takers_.begin()->second;
-      const Way copying{.once_bytes = taker == work.owner ? 0 : work.block_bytes + kMessageBytes};
+      const double copy_bytes = taker == work.owner ? 0 : work.block_bytes + kMessageBytes;
+      const Way copying{copy_bytes, (work.blocks - 1) * copy_bytes / work.units};
       const Way fetching{.each_bytes = work.part_bytes.value_or(0) + kTypicalPartBytes,
                          .fetches = true};
       const double units = units_for(work, taker, copying, left);
-      const bool fetches = work.part_bytes && taker != work.owner &&
-                           std::max(units, 1.0) * fetching.each_bytes < copying.once_bytes;
+      const bool fetches =
+          work.part_bytes && taker != work.owner &&
+          std::max(units, 1.0) * (fetching.each_bytes - copying.each_bytes) < copying.once_bytes;
       const double shifted = shift(position, taker, fetches ? fetching : copying, left);
       if (shifted == 0) return;
       left -= shifted;
@@ -139,7 +141,8 @@ Balance balance(std::span<const Capacity> nodes, std::span<const Work> work, dou
   std::vector<std::size_t> order;
   for (std::size_t k = 0; k < work.size(); ++k)
     if (finish_ns(nodes[work[k].node]) > low_ns) order.push_back(k);
-  std::ranges::stable_sort(order, std::greater(), [&](std::size_t k) { return work[k].units; });
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](std::size_t k) { return work[k].units / work[k].blocks; });
   // The first level is the highest that would be worth reaching.
   for (int turn = 0; turn <= kBisections && low_ns < high_ns; ++turn) {
     const double level_ns =

@@ -28,6 +28,8 @@ struct Work {
   double block_bytes = 0;
   std::optional<double> part_bytes;
   std::vector<std::size_t> holders;  // Those that have a copy already.
+  double blocks =
+      1;  // The units are spread evenly over so many, and some need fewer copies than all.
 };
 
 struct Shift {

@@ -24,7 +24,11 @@ struct Demand {
   NodeId owner{};
   std::uint32_t block_bytes = 0;
   float iterations = 0;
-  TARN_FIELDS(owner, block_bytes, iterations)
+  float per_sampled =
+      0;  // The iterations that each one of a sample stands for. 0 if all were counted.
+  GroupId group{};
+  float blocks_in_group = 1;
+  TARN_FIELDS(owner, block_bytes, iterations, per_sampled, group, blocks_in_group)
 };
 
 using Demands = std::map<BlockRef, Demand>;
@@ -66,7 +70,8 @@ struct Census {
   }
 };
 
-// How the worker that runs an iteration gets at its block.
+// How the worker that runs an iteration gets at its block. One that has been handed the block
+// queues its iterations as the home would.
 enum class Access : std::uint8_t { kAtHome, kOnCopy, kFetching };
 
 struct Transfer {
@@ -78,16 +83,37 @@ struct Transfer {
   TARN_FIELDS(block, from, to, access, amount)
 };
 
+// An owner's blocks of one array in one group.
+struct BlockGroup {
+  std::uint32_t slot = 0;
+  GroupId group{};
+  NodeId owner{};
+  bool calls = false;
+  TARN_FIELDS(slot, group, owner, calls)
+
+  auto operator<=>(const BlockGroup&) const = default;
+};
+
+// Gives a worker all the iterations of a fraction of the blocks, which a hash picks.
+struct Handover {
+  BlockGroup blocks;
+  NodeId to{};
+  bool fetches = false;
+  float fraction = 0;
+  TARN_FIELDS(blocks, to, fetches, fraction)
+};
+
 struct Plan {
   std::uint32_t wave = 0;
-  std::uint32_t sweep = 0;       // How many sweeps of the disk a worker may have begun.
-  bool has_iterations = false;   // Some worker's queues still hold iterations.
-  std::int64_t budget_ns = 0;    // A worker that is still busy answers after this long.
-  bool has_routes = false;       // If so, they replace the earlier ones.
-  std::vector<Transfer> routes;  // Of records to come. An amount is a fraction of the block's.
-  std::vector<Transfer> moves;   // Of that many records that wait.
-  std::vector<Transfer> loans;   // Of that many iterations that have not started.
-  TARN_FIELDS(wave, sweep, has_iterations, budget_ns, has_routes, routes, moves, loans)
+  std::uint32_t sweep = 0;          // How many sweeps of the disk a worker may have begun.
+  bool has_iterations = false;      // Some worker's queues still hold iterations.
+  std::int64_t budget_ns = 0;       // A worker that is still busy answers after this long.
+  bool has_routes = false;          // If so, they replace the earlier ones.
+  std::vector<Transfer> routes;     // Of records to come. An amount is a fraction of the block's.
+  std::vector<Transfer> moves;      // Of that many records that wait.
+  std::vector<Transfer> loans;      // Of that many iterations that have not started.
+  std::vector<Handover> handovers;  // Go with the routes, and apply to blocks that have none.
+  TARN_FIELDS(wave, sweep, has_iterations, budget_ns, has_routes, routes, moves, loans, handovers)
 };
 
 }  // namespace tarn::placement

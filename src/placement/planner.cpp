@@ -1,6 +1,7 @@
 #include "placement/planner.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "placement/links.hpp"
 
@@ -21,6 +22,12 @@ constexpr double kMostLeftAfterLoan = 1 << 25;
 constexpr double kLeastRouteGainNs = 1e6;
 constexpr double kLeastMoveGainNs = 2e6;
 constexpr double kLeastLoanGainNs = 10e6;
+
+// A block that a thin sample has met less often than this is probably no hotter than its
+// neighbours.
+constexpr float kTellingSamples = 3.5;
+constexpr float kThinSample = 8;  // One iteration in so many, or fewer.
+constexpr double kTellingDeviations = 4;
 
 constexpr double kLeastBudgetNs = 4e6;
 constexpr double kMostBudgetNs = 250e6;
@@ -97,8 +104,7 @@ std::optional<Plan> Planner::answer(const Census& census, double taken_ns) {
     Census all{.forecast = std::move(forecast_)};
     all.add({.forecast = census.forecast});
     forecast_ = std::move(all.forecast);
-    plan.has_routes = true;
-    plan.routes = routes(forecast_, loads);
+    add_routes(plan, loads);
   } else if (!any(&WorkerLoad::is_paced)) {
     plan.moves = moves(loads);
   }
@@ -189,25 +195,64 @@ Transfer Planner::transfer_for(const BlockRef& block, const Work& work, const Sh
   return {block, loop_.nodes[work.node], to, access, static_cast<float>(shift.units)};
 }
 
-std::vector<Transfer> Planner::routes(const Demands& forecast, const Loads& loads) {
-  std::vector<Capacity> nodes = capacities(loads, forecast.begin()->first.calls);
+bool Planner::is_chance_find(const BlockRef& block, const Demand& demand) const {
+  if (loop_.policy.kind == Policy::Kind::kRandom) return block.block % 3 == 0;
+  return demand.per_sampled >= kThinSample &&
+         demand.iterations < kTellingSamples * demand.per_sampled;
+}
+
+// Among millions of blocks, a sample misses most of the hot ones. But it does tell which groups are
+// hot, so the blocks that it has met by chance stand for their groups.
+void Planner::add_routes(Plan& plan, const Loads& loads) {
+  std::vector<Capacity> nodes = capacities(loads, forecast_.begin()->first.calls);
   std::vector<Work> work;
   std::vector<BlockRef> blocks;
-  for (const auto& [block, demand] : forecast) {
+  std::map<BlockGroup, Work> of_groups;
+  double sampled = 0;
+  double mean_ns = 0;
+  const auto count = static_cast<double>(nodes.size());
+  for (const auto& [block, demand] : forecast_) {
     std::optional<Work> more = work_for(block, demand, demand.owner, loads);
     if (!more) continue;
     Capacity& owner = nodes[more->node];
     owner.busy_ns += more->units * owner.unit_ns;
     owner.link_ns += more->units * more->unit_bytes * owner.ns_per_byte;
-    work.push_back(std::move(*more));
-    blocks.push_back(block);
+    mean_ns += more->units * owner.unit_ns / count;
+    sampled += demand.iterations / std::max(demand.per_sampled, 1.0F);
+    if (is_chance_find(block, demand)) {
+      more->holders.clear();
+      more->blocks = demand.blocks_in_group;
+      const auto [known, is_new] =
+          of_groups.try_emplace({block.slot, demand.group, demand.owner, block.calls}, *more);
+      if (!is_new) known->second.units += more->units;
+    } else {
+      work.push_back(std::move(*more));
+      blocks.push_back(block);
+    }
   }
-  std::vector<Transfer> routes;
+  std::vector<BlockGroup> groups;
+  const double by_chance_ns = mean_ns * (1 + kTellingDeviations / std::sqrt(sampled / count));
+  for (auto& [group, more] : of_groups) {
+    if (nodes[more.node].busy_ns < by_chance_ns && loop_.policy.kind != Policy::Kind::kRandom)
+      continue;
+    work.push_back(std::move(more));
+    groups.push_back(group);
+  }
+
+  plan.has_routes = true;
   for (const Shift& shift : choose(nodes, work, kLeastRouteGainNs)) {
-    routes.push_back(transfer_for(blocks[shift.work], work[shift.work], shift));
-    routes.back().amount /= static_cast<float>(work[shift.work].units);
+    const Work& shifted = work[shift.work];
+    const auto fraction = static_cast<float>(shift.units / shifted.units);
+    if (shift.work < blocks.size()) {
+      plan.routes.push_back(transfer_for(blocks[shift.work], shifted, shift));
+      plan.routes.back().amount = fraction;
+      continue;
+    }
+    const BlockGroup& group = groups[shift.work - blocks.size()];
+    const bool fetches = shift.fetches && group.calls;
+    plan.handovers.push_back({group, loop_.nodes[shift.to], fetches, fraction});
+    if (!fetches) decisions_.copies += std::llround(fraction * shifted.blocks);
   }
-  return routes;
 }
 
 // Queues that are still filling say little, so it waits until a worker has nothing left to scout.

@@ -63,7 +63,8 @@ class Planner {
                             double least_gain_ns);
   Transfer transfer_for(const BlockRef& block, const Work& work, const Shift& shift);
 
-  std::vector<Transfer> routes(const Demands& forecast, const Loads& loads);
+  bool is_chance_find(const BlockRef& block, const Demand& demand) const;
+  void add_routes(Plan& plan, const Loads& loads);
   std::vector<Transfer> moves(const Loads& loads);
   std::vector<Transfer> loans(const Loads& loads);
   double budget_ns(const Loads& loads) const;

@@ -1,5 +1,7 @@
 #include "worker/exchange/routes.hpp"
 
+#include "placement/holding.hpp"
+
 namespace tarn::exchange {
 namespace {
 
@@ -17,8 +19,25 @@ bool has_mostly_short_runs(RecordType type, const RecordSorter::Sorted& sorted) 
 
 }  // namespace
 
-Routes::Routes(std::span<const placement::Transfer> routes) {
+Routes::Routes(std::span<const placement::Transfer> routes,
+               std::span<const placement::Handover> handovers) {
   for (const placement::Transfer& route : routes) shares_[route.block.fields()].push_back(route);
+  for (placement::Handover handover : handovers) {
+    std::vector<placement::Handover>& of_group = handovers_[handover.blocks.fields()];
+    if (!of_group.empty()) handover.fraction += of_group.back().fraction;
+    of_group.push_back(handover);
+  }
+}
+
+Routes::Runner Routes::runner_of(const placement::BlockGroup& group, std::uint32_t block) const {
+  const auto found = handovers_.find(group.fields());
+  if (found == handovers_.end() || shares_.contains({group.slot, block, group.calls}))
+    return {group.owner};
+  const float lot = static_cast<float>(placement::mix(block + 1) >> 40) * 0x1p-24F;
+  const auto taker =
+      std::ranges::upper_bound(found->second, lot, {}, &placement::Handover::fraction);
+  if (taker == found->second.end()) return {group.owner};
+  return {taker->to, taker->fetches ? Access::kFetching : Access::kAtHome};
 }
 
 std::vector<NodeId> Routes::holders_of(const placement::BlockRef& block) const {
@@ -31,7 +50,7 @@ std::vector<NodeId> Routes::holders_of(const placement::BlockRef& block) const {
 
 std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     RecordType type, const RecordSorter::Sorted& sorted,
-    absl::FunctionRef<NodeId(std::uint32_t)> home_of, double dither, const Packing& packing,
+    absl::FunctionRef<Runner(std::uint32_t)> runner_for, double dither, const Packing& packing,
     std::optional<NodeId> self) const {
   const std::size_t record_bytes = type.bytes();
   const std::size_t most_single_bytes =
@@ -66,6 +85,7 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     const auto& [block, records] = sorted.runs[place];
     const std::size_t count = records.size() / record_bytes;
     std::size_t dealt = 0;
+    const Runner runner = runner_for(block);
     const placement::BlockRef ref = type.block(block);
     if (const auto found = is_planned ? shares_.find(ref.fields()) : shares_.end();
         found != shares_.end()) {
@@ -76,12 +96,11 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
         add({share.to, block, share.access, records.subspan(dealt, end - dealt)});
         dealt = end;
       }
-    } else if (records.size() <= most_single_bytes) {
-      size_for(singles.emplace_back(home_of(block), place).first).add_singles(block, count);
+    } else if (records.size() <= most_single_bytes && runner.access == Access::kAtHome) {
+      size_for(singles.emplace_back(runner.node, place).first).add_singles(block, count);
       continue;
     }
-    if (dealt < records.size())
-      add({home_of(block), block, Access::kAtHome, records.subspan(dealt)});
+    if (dealt < records.size()) add({runner.node, block, runner.access, records.subspan(dealt)});
   }
 
   const Packing plain(type.words());

@@ -11,8 +11,18 @@ namespace tarn::exchange {
 // It never changes, so any thread may use it.
 class Routes {
  public:
+  // Who runs those of a block's iterations that no route takes elsewhere.
+  struct Runner {
+    NodeId node{};
+    Access access = Access::kAtHome;
+  };
+
   Routes() = default;
-  explicit Routes(std::span<const placement::Transfer> routes);
+  explicit Routes(std::span<const placement::Transfer> routes,
+                  std::span<const placement::Handover> handovers = {});
+
+  bool has_handovers() const { return !handovers_.empty(); }
+  Runner runner_of(const placement::BlockGroup& group, std::uint32_t block) const;
 
   // The workers, other than its home, that are to have a copy of a block.
   std::vector<NodeId> holders_of(const placement::BlockRef& block) const;
@@ -20,13 +30,17 @@ class Routes {
   // Makes one batch for each worker. `dither`, in [0, 1), rounds the shares of short runs fairly.
   // All are packed but that for `self`.
   std::vector<std::pair<NodeId, Buffer>> deal(RecordType type, const RecordSorter::Sorted& sorted,
-                                              absl::FunctionRef<NodeId(std::uint32_t)> home_of,
+                                              absl::FunctionRef<Runner(std::uint32_t)> runner_for,
                                               double dither, const Packing& packing,
                                               std::optional<NodeId> self = {}) const;
 
  private:
   using Shares = absl::InlinedVector<placement::Transfer, 1>;
   absl::flat_hash_map<std::tuple<std::uint32_t, std::uint32_t, bool>, Shares> shares_;
+  // Each fraction includes those before it.
+  absl::flat_hash_map<std::tuple<std::uint32_t, GroupId, NodeId, bool>,
+                      std::vector<placement::Handover>>
+      handovers_;
 };
 
 }  // namespace tarn::exchange

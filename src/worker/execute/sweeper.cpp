@@ -94,7 +94,7 @@ void Sweeper::read_ahead() {
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
            slice_->key.writes ? 1 : std::min(kMostSweptAhead + launch_.threads(), fitting))) {
     if (next.writes || next.access == Access::kFetching) continue;
-    if (next.access == Access::kAtHome) {
+    if (launch_.blocks().is_home_of({next.slot, next.block})) {
       launch_.blocks().ask_ahead({next.slot, next.block});
     } else if (launch_.blocks().hold_at_once({next.slot, next.block}).empty()) {
       launch_.blocks().fetch_copy({next.slot, next.block},

@@ -123,14 +123,19 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
   std::vector<Parcel> parcels;
   std::optional<Buffer> own;
   std::size_t count = records.size();
-  const auto home = [&](std::uint32_t block) {
-    return type.kind == exchange::RecordType::Kind::kValue ? value_groups().home_of(block)
-                                                           : home_of(type.slot, block);
+  const std::shared_ptr<const exchange::Routes> routes = this->routes();
+  const bool may_be_handed_over = type.is_iteration() && routes->has_handovers();
+  const auto runner_for = [&](std::uint32_t block) -> exchange::Routes::Runner {
+    if (type.kind == exchange::RecordType::Kind::kValue) return {value_groups().home_of(block)};
+    const NodeId home = home_of(type.slot, block);
+    if (!may_be_handed_over) return {home};
+    return routes->runner_of(
+        {type.slot, array.layout.group_of(block), home, type.block(block).calls}, block);
   };
   const exchange::RecordSorter::Sorted sorted = records.sort(block_count(type));
   for (auto& [node, bytes] :
-       routes()->deal(type, sorted, home, dither, packing_for(type, sorted.records()),
-                      launch_.host().self.node)) {
+       routes->deal(type, sorted, runner_for, dither, packing_for(type, sorted.records()),
+                    launch_.host().self.node)) {
     if (node == launch_.host().self.node) {
       own = std::move(bytes);
       continue;
@@ -238,12 +243,18 @@ void Exchange::forecast(const exchange::RecordSorter& sample, Index scouted, Ind
   std::vector<std::uint32_t> blocks(sample.blocks().begin(),
                                     sample.blocks().begin() + static_cast<std::ptrdiff_t>(count));
   std::ranges::sort(blocks);
+  const layout::Layout& layout = launch_.array(sample.type().slot).layout;
+  const float blocks_in_group = std::ceil(static_cast<float>(layout.block_count()) /
+                                          static_cast<float>(layout.spec().group_count()));
   placement::Demands demands;
   for (auto next = blocks.begin(); next != blocks.end();) {
     const auto end = std::upper_bound(next, blocks.end(), *next);
     const placement::BlockRef block = sample.type().block(*next);
-    demands.emplace_hint(demands.end(), block,
-                         demand_for(block, each * static_cast<double>(end - next)));
+    placement::Demand demand = demand_for(block, each * static_cast<double>(end - next));
+    demand.per_sampled = static_cast<float>(each);
+    demand.group = layout.group_of(block.block);
+    demand.blocks_in_group = blocks_in_group;
+    demands.emplace_hint(demands.end(), block, demand);
     next = end;
   }
   const std::lock_guard lock(mutex_);
@@ -266,7 +277,7 @@ bool Exchange::awaits_routes() const {
 
 void Exchange::follow_routes(const placement::Plan& plan) {
   const std::lock_guard lock(mutex_);
-  if (plan.has_routes) routes_ = std::make_shared<exchange::Routes>(plan.routes);
+  if (plan.has_routes) routes_ = std::make_shared<exchange::Routes>(plan.routes, plan.handovers);
   if (forecast_state_ != Forecast::kTaken) return;
   forecast_state_ = Forecast::kAnswered;
   launch_.host().wake_threads();
