@@ -20,6 +20,7 @@ mean what they meant. A new entry goes at the end of its variant. Nothing is mig
 | | group entries | `Split`, `EndSplit` | |
 | | a group's state | `Family`: forebears, children, births and bequeathed locks | it has never split |
 | adding several nodes at once | `ChangeMembers` | `More` | one node at most |
+| restoring a backup | catalog edits, group entries | `Reinstate`, `RestoreNames` | |
 | users' classes | a user's record, and `ChangeUser` | `GrantedClass`, and the edit's kind `kSetClass` | none has been granted |
 
 Two things that were expected to need a field don't.

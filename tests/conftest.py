@@ -5,6 +5,7 @@ import os
 import subprocess
 import uuid
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -43,15 +44,20 @@ def stats(name: str) -> Any:
     return json.loads(run(TARN, "stats", name, "--json"))
 
 
-@pytest.fixture(scope="session", autouse=True)
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    folder = tmp_path_factory.mktemp("cluster") / "nodes"
+@contextmanager
+def local_cluster(folder: Path, nodes: int) -> Iterator[Path]:
     # The janitor's input closes when this process ends, however it ends.
     script = 'read _; "$0" down --dir "$1" && rm -rf "$1"'
     janitor = ["sh", "-c", script, str(TARN), str(folder)]
     with subprocess.Popen(
         janitor, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, start_new_session=True
     ):
-        subprocess.run([TARN, "up", "--dir", folder, "--nodes", "3", "--threads", "2"], check=True)
+        subprocess.run([TARN, "up", "--dir", folder, f"--nodes={nodes}", "--threads=2"], check=True)
+        yield folder
+
+
+@pytest.fixture(scope="session", autouse=True)
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    with local_cluster(tmp_path_factory.mktemp("cluster") / "nodes", 3) as folder:
         os.environ["TARN_CLUSTER"] = str(folder / "cluster.toml")
         yield folder

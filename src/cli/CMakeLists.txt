@@ -1,7 +1,9 @@
 find_package(CLI11 REQUIRED)
 
-tarn_part(commands tarn_os tarn_net tarn_placement tarn_server tarn_store CLI11::CLI11 absl::strings
+tarn_part(commands tarn_backup tarn_os tarn_net tarn_placement tarn_server tarn_store CLI11::CLI11 absl::strings
           nlohmann_json::nlohmann_json)
+file(GLOB backup_sources CONFIGURE_DEPENDS backup/*.cpp)
+target_sources(tarn_commands PRIVATE ${backup_sources})
 
 add_executable(tarn_cli programs/tarn.cpp)
 set_target_properties(tarn_cli PROPERTIES OUTPUT_NAME tarn)

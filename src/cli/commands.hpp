@@ -33,6 +33,7 @@ Action define_accept(CLI::App& command);
 Action define_add(CLI::App& command);
 Action define_drain(CLI::App& command);
 Action define_recover(CLI::App& command);
+Action define_backup(CLI::App& command);
 Action define_restore(CLI::App& command);
 Action define_compile(CLI::App& command);
 

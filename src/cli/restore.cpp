@@ -1,6 +1,7 @@
 // tarn restore
 
 #include "cli/adoption.hpp"
+#include "cli/backup/actions.hpp"
 #include "cli/commands.hpp"
 #include "cli/survey.hpp"
 #include "node/number_option.hpp"
@@ -10,6 +11,9 @@ namespace {
 
 struct RestoreOptions {
   os::Path cluster_file;
+  os::Path backups;
+  Selection selection;
+  bool adopts = false;
   std::optional<NodeId> node;
   os::Path node_folder;
 };
@@ -66,17 +70,36 @@ Status adopt_cluster(const os::Path& cluster_file) {
 Action define_restore(CLI::App& command) {
   const auto options = std::make_shared<RestoreOptions>();
   add_cluster_options(command, options->cluster_file);
-  command.add_flag("--adopt")
-      ->description("Make new keys, and a new cluster of the copied folders beside cluster.toml")
-      ->required();
+  Selection& selection = options->selection;
+  auto* backups = command.add_option("folder", options->backups, "The folder of `tarn backup`")
+                      ->type_name("DIR");
+  command.add_option("names", selection.names, "Arrays, or prefixes that end in / [default: all]");
+  node::add_number_option(command, "--backup", selection.backup, "Which one [default: the newest]")
+      ->type_name("N")
+      ->needs(backups);
+  command.add_option("--as", selection.new_name, "Another name for the array, or another prefix")
+      ->type_name("NAME")
+      ->needs(backups);
+  auto* adopt =
+      command
+          .add_flag(
+              "--adopt", options->adopts,
+              "Instead, make new keys, and a new cluster of the copied folders beside cluster.toml")
+          ->excludes(backups);
   auto* folder =
       command.add_option("--node-dir", options->node_folder,
                          "Then, on each host that has the new node.key: adopt this folder");
   auto* id =
       node::add_number_option(command, "--id", options->node, "The node whose folder that is");
-  folder->type_name("DIR")->needs(id);
+  folder->type_name("DIR")->needs(id)->needs(adopt);
   id->type_name("K")->needs(folder);
   return [options] {
+    if (!options->adopts) {
+      if (options->backups.empty())
+        return fault(Code::kInvalid, "give a folder of backups, or --adopt");
+      const auto crew = Crew::open(options->cluster_file, options->backups);
+      return crew.ok() ? restore_backup(**crew, options->selection) : crew.status();
+    }
     return options->node ? adopt_folder(options->cluster_file, *options->node, options->node_folder)
                          : adopt_cluster(options->cluster_file);
   };

@@ -16,6 +16,7 @@ class StoreConnection {
   explicit StoreConnection(std::unique_ptr<Connection> connection);
 
   Connection& connection() { return *connection_; }
+  store::Client& client() { return client_; }
   // As it was read. The connection's own list of nodes follows the map.
   const config::Cluster& file() const { return file_; }
   const catalog::ClusterMap& map() const { return client_.map(); }

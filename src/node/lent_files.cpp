@@ -13,6 +13,7 @@
 #include <array>
 #include <climits>
 
+#include "backup/heading.hpp"
 #include "net/config/key_heading.hpp"
 #include "node/confinement.hpp"
 #include "node/folder.hpp"
@@ -25,9 +26,10 @@ bool is_kept_from_others(const struct stat& facts, mode_t permission) {
 }
 
 // Whatever has become of its name, owner and mode.
-bool is_key_file(const os::Descriptor& file) {
-  std::string start(config::kKeyHeading.size(), '\0');
-  return ::pread(file.get(), start.data(), start.size(), 0) > 0 && start == config::kKeyHeading;
+bool is_key_or_backup(const os::Descriptor& file) {
+  std::string start(std::max(config::kKeyHeading.size(), backup::kHeading.size()), '\0');
+  return ::pread(file.get(), start.data(), start.size(), 0) > 0 &&
+         (start.starts_with(config::kKeyHeading) || start.starts_with(backup::kHeading));
 }
 
 // Empty if it names none.
@@ -74,7 +76,7 @@ os::Descriptor LentFiles::open(int folder, const char* path, int flags) const {
   };
   if (error || std::ranges::none_of(trees_, lends_it)) return {};
   auto opened = os::open(link, O_RDONLY | (flags & O_NONBLOCK));
-  if (!opened.ok() || is_key_file(*opened) ||
+  if (!opened.ok() || is_key_or_backup(*opened) ||
       ::fcntl(opened->get(), F_SETFL, flags & (O_NONBLOCK | O_DIRECT)) != 0)
     return {};
   return std::move(*opened);

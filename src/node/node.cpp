@@ -10,6 +10,7 @@
 #include <csignal>
 #include <thread>
 
+#include "backup/service.hpp"
 #include "base/await.hpp"
 #include "base/buffer_pool.hpp"
 #include "net/config/order.hpp"
@@ -79,9 +80,10 @@ class Node {
     adopt_orphans(loop_);
     // Before any worker can use up the account's tasks.
     loop_.start_threads(options_.own_cores ? kFirstThreadsOfLocalNode : kOffloadThreads);
-    for (const auto step : {&Node::check_host, &Node::open_folder, &Node::listen,
-                            &Node::watch_folder, &Node::watch_use, &Node::start_store,
-                            &Node::start_supervisor, &Node::watch_health, &Node::start_metrics}) {
+    for (const auto step :
+         {&Node::check_host, &Node::open_folder, &Node::listen, &Node::watch_folder,
+          &Node::watch_use, &Node::start_store, &Node::start_supervisor, &Node::serve_backups,
+          &Node::watch_health, &Node::start_metrics}) {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([this](std::error_code, int signal) {
@@ -304,6 +306,16 @@ class Node {
     return catalog::highest_class(server_->map(), user);
   }
 
+  Status serve_backups() {
+    backups_.emplace(
+        options_.id, *transport_,
+        backup::ServiceOptions{
+            .must_give_way =
+                [this] { return supervisor_->has_heavy_load(ProgramClass::kReserved); },
+            .is_exposed = std::bind_front(is_open_to_workers, os::install_prefix())});
+    return {};
+  }
+
   Status watch_health() {
     health_.emplace(options_.id, *transport_, *server_, *disk_, health::device_of(options_.folder),
                     cluster_.threads, [this] {
@@ -359,6 +371,7 @@ class Node {
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;
+  std::optional<backup::Service> backups_;
   std::optional<health::Service> health_;
   bool serving_ = false;
   bool was_set_aside_ = false;  // Since it began to stop.

@@ -37,6 +37,7 @@ class Supervisor {
   std::vector<WorkerStatus> status(const net::Caller& caller) const;
 
   std::vector<pid_t> processes() const;
+  bool has_heavy_load(ProgramClass program_class) const;
   // Gives whether any worker says that it has work.
   void ask_for_work(std::function<void(bool)> done);
 

@@ -32,6 +32,13 @@ std::vector<Supervisor::WorkerHandle> Supervisor::idle_workers() const {
   return idle;
 }
 
+bool Supervisor::has_heavy_load(ProgramClass program_class) const {
+  return std::ranges::any_of(workers_, [&](const auto& item) {
+    const Demand& demand = item.second->demand;
+    return demand.load == Load::kHeavy && demand.program_class == program_class;
+  });
+}
+
 void Supervisor::end_idle_beyond(std::uint64_t bytes) {
   std::vector<WorkerHandle> idle = idle_workers();
   std::ranges::reverse(idle);

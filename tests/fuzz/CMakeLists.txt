@@ -13,7 +13,7 @@ set_source_files_properties(${PROJECT_SOURCE_DIR}/src/worker/protocol.cpp
                             PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 add_library(tarn_fuzz_targets STATIC ${sources} ../store/fixture.cpp)
 target_link_libraries(tarn_fuzz_targets PUBLIC tarn_server tarn_workspace tarn_net tarn_simworld
-                      PkgConfig::compression BZip2::BZip2
+                      tarn_backup PkgConfig::compression BZip2::BZip2
                       nlohmann_json::nlohmann_json absl::strings GTest::gmock)
 
 tarn_test(fuzz tarn_fuzz_targets)

@@ -20,12 +20,12 @@ struct Target {
 };
 
 extern const Target kRequests, kFrames, kMessages, kWorkerMessages, kWorkerWrites;
-extern const Target kRecords, kLogFiles, kBlobIndex, kBlocks;
+extern const Target kRecords, kLogFiles, kBlobIndex, kBlocks, kBackups;
 extern const Target kSettings, kZarr, kClassicHeaders, kTimeUnits;
 
 inline std::vector<Target> targets() {
-  return {kRequests,  kFrames, kMessages, kWorkerMessages, kWorkerWrites,   kRecords,  kLogFiles,
-          kBlobIndex, kBlocks, kSettings, kZarr,           kClassicHeaders, kTimeUnits};
+  return {kRequests,  kFrames, kMessages, kWorkerMessages, kWorkerWrites,   kRecords,   kLogFiles,
+          kBlobIndex, kBlocks, kSettings, kZarr,           kClassicHeaders, kTimeUnits, kBackups};
 }
 
 // Removes the input's first byte, which picks one of `count` cases.

@@ -153,11 +153,14 @@ GroupId Layout::group_in_grid(const Point4& at) const {
                               position * spec_.groups_per_share / blocks.size());
 }
 
+// An array that was restored from a larger cluster may have a grid that goes round the shares more
+// than once. The groups' numbers then count on, round after round.
 detail::Stretch Layout::blocks_in_grid(GroupId group) const {
   const Lattice grid{.count = spec_.grid};
   const Index share = number(group) / spec_.groups_per_share;
-  const Index share_number = (share + spec_.shares - spec_.first_share) % spec_.shares;
-  if (share >= spec_.shares || share_number >= grid.size()) return {};
+  const Index share_number =
+      share - share % spec_.shares + (share + spec_.shares - spec_.first_share) % spec_.shares;
+  if (share_number >= grid.size()) return {};
   const Lattice blocks = blocks_of_share(grid.at(share_number));
   const Index part = number(group) % spec_.groups_per_share;
   const Index begin = divide_up(part * blocks.size(), spec_.groups_per_share);
@@ -173,8 +176,15 @@ std::vector<detail::Stretch> Layout::blocks_of(GroupId group, Index first_round,
   if (number(group) < spec_.tier.first) return {};
   group = GroupId{number(group) - spec_.tier.first};
   if (!dealer_) {
-    const detail::Stretch blocks = blocks_in_grid(group);
-    return blocks.count > 0 ? std::vector{blocks} : std::vector<detail::Stretch>{};
+    if (number(group) >= spec_.group_count()) return {};
+    std::vector<detail::Stretch> stretches;
+    const Index rounds = divide_up(Lattice{.count = spec_.grid}.size(), Index{spec_.shares});
+    for (Index round = 0; round < rounds; ++round) {
+      const auto again = static_cast<GroupId>(number(group) + round * spec_.group_count());
+      if (const detail::Stretch blocks = blocks_in_grid(again); blocks.count > 0)
+        stretches.push_back(blocks);
+    }
+    return stretches;
   }
   std::vector<Lattice> boxes;
   for (Index round = first_round; round < end_round; ++round)
@@ -235,7 +245,7 @@ Point4 Layout::box_extents() const {
 std::vector<GroupId> Layout::groups() const {
   std::vector<GroupId> groups = dealer_ ? dealer_->groups() : std::vector<GroupId>{};
   for (std::uint32_t group = 0; !dealer_ && group < spec_.group_count(); ++group)
-    if (blocks_in_grid(GroupId{group}).count > 0) groups.push_back(GroupId{group});
+    if (!blocks_of(GroupId{spec_.tier.first + group}).empty()) groups.push_back(GroupId{group});
   for (GroupId& group : groups) group = GroupId{spec_.tier.first + number(group)};
   return groups;
 }

@@ -29,6 +29,13 @@ std::optional<bool> CallRecords::find_name(const std::string& name) const {
   return found == names_.end() ? std::nullopt : std::optional(found->second.applied);
 }
 
+std::vector<std::string> CallRecords::applied_names() const {
+  std::vector<std::string> applied;
+  for (const auto& [name, record] : names_)
+    if (record.applied) applied.push_back(name);
+  return applied;
+}
+
 void CallRecords::close_name(const std::string& name, bool applied) {
   names_.try_emplace(name, Name{applied, hour_});
 }

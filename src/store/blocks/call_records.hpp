@@ -41,6 +41,7 @@ class CallRecords {
 
   // Whether the call of this name was applied. Empty if the name is free.
   std::optional<bool> find_name(const std::string& name) const;
+  std::vector<std::string> applied_names() const;
   // Does nothing unless the name is free.
   void close_name(const std::string& name, bool applied);
   void free_name(const std::string& name) { names_.erase(name); }

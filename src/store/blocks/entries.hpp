@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "store/blocks/backups.hpp"
 #include "store/blocks/doubts.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
@@ -58,7 +59,7 @@ struct EndHour {
 
 using Entry =
     std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock, Unlock,
-                 Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split, EndSplit>;
+                 Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split, EndSplit, RestoreNames>;
 
 // What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
 struct Outcome {

@@ -127,18 +127,20 @@ Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, 
     fate = record->fate;
   } else if (commit && !name.empty()) {
     fate = fate_under(name, attempt);
-    if (fate == Fate::kApplied) {
-      calls_.free_name(name);
-      calls_.close_name(name, true);
-      written_under_[name] = std::move(wrote);
-      history_.idle.erase(name);
-      history_.receipts_in.erase(name);
-      if (!attempt.receipts_in.empty()) history_.receipts_in[name] = std::move(attempt.receipts_in);
-      if (attempt.is_idle) history_.idle[name] = applied_;
-    }
+    if (fate == Fate::kApplied) take_name(name, std::move(wrote), std::move(attempt));
   }
   finish(id, fate);
   return fate;
+}
+
+void GroupState::take_name(const std::string& name, Written wrote, Try attempt) {
+  calls_.free_name(name);
+  calls_.close_name(name, true);
+  written_under_[name] = std::move(wrote);
+  history_.idle.erase(name);
+  history_.receipts_in.erase(name);
+  if (!attempt.receipts_in.empty()) history_.receipts_in[name] = std::move(attempt.receipts_in);
+  if (attempt.is_idle) history_.idle[name] = applied_;
 }
 
 Fate GroupState::fate_under(const std::string& name, Try attempt) const {

@@ -56,6 +56,7 @@ class GroupState {
   bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
   NameUse use_of(const std::string& name) const;
   NameRecord record_of(const std::string& name) const;
+  SavedNames saved_names() const;
   Result<bool> has_writes(const HasWrites& request) const;
 
   // Those of current versions and of unresolved transactions. Takes time for every block.
@@ -68,6 +69,7 @@ class GroupState {
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }
   const RangeSet& dropped() const { return dropped_; }
+  const Receipts& receipts() const { return receipts_; }
   const Locks& locks() const { return locks_; }
   const CallRecords& calls() const { return calls_; }
   // The commits recorded here that other groups may not have resolved, and those groups.
@@ -89,6 +91,7 @@ class GroupState {
   Outcome on(const Fold& entry);
   Outcome on(const EndHour& entry);
   Outcome on(Doubts entry);
+  Outcome on(RestoreNames entry);  // In backups.cpp.
   // In splitting.cpp.
   Outcome on(const Split& entry);
   Outcome on(EndSplit entry);
@@ -97,6 +100,7 @@ class GroupState {
   // Records the first decision, resolves this group's part by it, and gives the one that stands.
   Fate decide(const CallId& id, bool commit, const std::string& name, Written wrote = {},
               Try attempt = {});
+  void take_name(const std::string& name, Written wrote, Try attempt);
   // The fate of a commit that takes this name.
   Fate fate_under(const std::string& name, Try attempt) const;
   // Resolves this group's part, and closes the call.

@@ -27,8 +27,8 @@ class Receipts {
 
   // Empty if there is no receipt, and otherwise whether its writes are all there.
   std::optional<bool> find(ArrayId array, Key name) const;
-  // Whether any array has one.
-  bool contains(Key name) const;
+  // Whether any array had one by that index.
+  bool contains(Key name, LogIndex at = UINT64_MAX) const;
 
   TARN_FIELDS(arrays_)
 

@@ -17,6 +17,17 @@ void answer(Replica& replica, Validate request, Done<> done);
 void answer(Replica& replica, WasApplied request, Done<NameRecord> done);
 void answer(Replica& replica, HasWrites request, Done<bool> done);
 
+// Gives the replica a moment to reach `at`. Unless the fault is kNotLeader, it then serves reads.
+void when_readable(Replica& replica, LogIndex at, std::function<void(const Status&)> then);
+// Whether it can tell what the array held at that index, if it has kept the versions.
+Status check_readable(const Replica& replica, ArrayId array, LogIndex at);
+Status version_is_gone(GroupId group, BlockKey key, LogIndex at);
+
+// In backups.cpp.
+void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done);
+void answer(Replica& replica, ListNames request, Done<SavedNames> done);
+void answer(Replica& replica, FindReceipts request, Done<FindReceipts::Reply> done);
+
 // In commit_requests.cpp.
 void answer(Replica& replica, Stage request, Done<> done);
 void answer(Replica& replica, Prepare request, Done<> done);

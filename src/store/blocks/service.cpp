@@ -50,10 +50,7 @@ struct Member {
   std::shared_ptr<Folder> folder = std::make_shared<Folder>(replica);
 };
 
-// Two users may well both call a step "cycle 1".
-void make_private(std::string& name, const std::string& user) {
-  if (!name.empty()) name = fmt::format("{}:{}:{}", user.size(), user, name);
-}
+void make_private(std::string& name, const std::string& user) { name = private_name(name, user); }
 
 // A request that is repeated is only told its outcome, and needs no check.
 Handles handles_of(const GroupState& state, const Element& request) {
@@ -299,6 +296,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
       transport);
   parts_->serve<FreeSpace>(transport);
   parts_->serve<GetPatchRoom, Divide>(transport);
+  parts_->serve<ListStamps, ListNames, FindReceipts, RestoreNames>(transport);
   parts_->tick();
 }
 

@@ -35,16 +35,7 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
 
   // A blob's size isn't known here, so the decoded size stands in for it.
   Status choose_versions() {
-    if (Status exists = replica_->state().check_exists(request_.array); !exists.ok()) return exists;
-    const GroupState& state = replica_->state();
-    if (state.eras().has_skipped(request_.at) ||
-        Eras::is_far_beyond(request_.at, state.applied())) {
-      return fault(Code::kSnapshotLost,
-                   "group {} has gone back to before this snapshot, as it was restored from "
-                   "backups or a loss was accepted",
-                   number(replica_->group()));
-    }
-    if (request_.at > state.applied()) return replica_->not_leader();
+    if (Status can = check_readable(*replica_, request_.array, request_.at); !can.ok()) return can;
     for (std::size_t i = 0; i < request_.wanted.size() && bytes_ < kReadReplyBytes; ++i) {
       const auto version = replica_->state().versions().at(key_at(i), request_.at);
       if (!version) return snapshot_lost(i);
@@ -101,11 +92,7 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
   }
 
   Status snapshot_lost(std::size_t position) const {
-    return fault(Code::kSnapshotLost,
-                 "block {} of array {} has changed since index {} of group {}, and this replica no "
-                 "longer has the old version",
-                 key_at(position).block, number(request_.array), request_.at,
-                 number(replica_->group()));
+    return version_is_gone(replica_->group(), key_at(position), request_.at);
   }
 
   std::shared_ptr<Replica> replica_;
@@ -181,19 +168,45 @@ void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Pol
   polling->finish_one();
 }
 
-void answer(Replica& replica, Read request, Done<Read::Reply> done) {
-  const LogIndex at = request.at;
-  const auto reader = std::make_shared<BlockReader>(replica, std::move(request), done);
+Status check_readable(const Replica& replica, ArrayId array, LogIndex at) {
+  if (Status exists = replica.state().check_exists(array); !exists.ok()) return exists;
+  const GroupState& state = replica.state();
+  if (state.eras().has_skipped(at) || Eras::is_far_beyond(at, state.applied())) {
+    return fault(Code::kSnapshotLost,
+                 "group {} has gone back to before this snapshot, as it was restored from "
+                 "backups or a loss was accepted",
+                 number(replica.group()));
+  }
+  if (at > state.applied()) return replica.not_leader();
+  return {};
+}
+
+Status version_is_gone(GroupId group, BlockKey key, LogIndex at) {
+  return fault(Code::kSnapshotLost,
+               "block {} of array {} has changed since index {} of group {}, and this replica no "
+               "longer has the old version",
+               key.block, number(key.array), at, number(group));
+}
+
+void when_readable(Replica& replica, LogIndex at, std::function<void(const Status&)> then) {
   replication::Host& host = replica.node().host;
   const GroupState& state = replica.state();
   if (host.caught_up(replica.group()) && (state.applied() >= at || state.eras().has_skipped(at)))
-    return reader->start();
-  host.await_applied(replica.group(), state.eras().place_of(at), kPatienceWithLag,
-                     [self = replica.shared_from_this(), reader, done](const Result<Nothing>&) {
-                       const bool serves =
-                           !self->retired() && self->node().host.caught_up(self->group());
-                       serves ? reader->start() : done(self->not_leader());
-                     });
+    return then({});
+  host.await_applied(
+      replica.group(), state.eras().place_of(at), kPatienceWithLag,
+      [self = replica.shared_from_this(), then = std::move(then)](const Result<Nothing>&) {
+        const bool serves = !self->retired() && self->node().host.caught_up(self->group());
+        then(serves ? Status{} : self->not_leader());
+      });
+}
+
+void answer(Replica& replica, Read request, Done<Read::Reply> done) {
+  const LogIndex at = request.at;
+  const auto reader = std::make_shared<BlockReader>(replica, std::move(request), done);
+  when_readable(replica, at, [reader, done = std::move(done)](const Status& serves) {
+    serves.ok() ? reader->start() : done(serves);
+  });
 }
 
 void answer(Replica& replica, Validate request, Done<> done) {

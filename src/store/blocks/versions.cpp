@@ -208,6 +208,16 @@ std::vector<std::pair<BlobId, BlockKey>> Versions::current_blobs() const {
   return found;
 }
 
+std::vector<BlockNumber> Versions::written_from(BlockKey first, std::size_t count) const {
+  std::vector<BlockNumber> found;
+  const auto array = arrays_.find(first.array);
+  if (array == arrays_.end()) return found;
+  const auto& blocks = array->second.blocks;
+  for (auto at = blocks.lower_bound(first.block); at != blocks.end() && found.size() < count; ++at)
+    found.push_back(at->first);
+  return found;
+}
+
 std::map<ArrayId, BlockNumber> Versions::ends() const {
   std::map<ArrayId, BlockNumber> found;
   for (const auto& [id, array] : arrays_) {

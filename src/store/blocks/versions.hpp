@@ -113,6 +113,8 @@ class Versions {
   std::size_t superseded_count() const { return superseded_.size(); }
   // Takes time for every block.
   std::vector<std::pair<BlobId, BlockKey>> current_blobs() const;
+  // Up to `count` of an array's written blocks, in order.
+  std::vector<BlockNumber> written_from(BlockKey first, std::size_t count) const;
   // For each array, the number after that of its last written block.
   std::map<ArrayId, BlockNumber> ends() const;
 

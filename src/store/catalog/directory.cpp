@@ -187,7 +187,8 @@ List::Reply Directory::list(const List& request, const std::string& user) const 
   std::size_t bytes = 0;
   for (const NamedArray* entry : starting_with(request.prefix)) {
     const ArrayInfo& array = entry->array;
-    if (is_pending(array.name) || grants_.at(array.id).right_of(user) == Right::none) continue;
+    if (is_pending(array.name) && request.prefix != kRestoringPrefix) continue;
+    if (grants_.at(array.id).right_of(user) == Right::none) continue;
     if (!reply.gone.empty() && reply.gone.erase(listing_key(array)) > 0) continue;
     bytes += weight_of(array);
     reply.is_last = bytes <= kMaxListBytes;

@@ -62,6 +62,7 @@ class Directory {
   Outcome rename(const std::string& from, const std::string& to, const Origin& origin);
   Status set_attributes(const SetAttributes& change, const Origin& origin);
   Outcome publish(const Publish& publish, const Origin& origin);
+  Status reinstate(const Reinstate& edit, const Origin& origin);
   // Gives the array, and the right that the user had before.
   Result<std::pair<ArrayId, Right>> share(const Share& share, const Origin& origin);
   void end_all_shares();

@@ -9,6 +9,8 @@ namespace tarn::catalog {
 inline constexpr std::string_view kPendingPrefix = ".pending/";
 // These are removed ten minutes after their attributes were last set.
 inline constexpr std::string_view kLeasedPrefix = ".pending/leased/";
+// Those that a restore is filling. They are listed to whoever asks for just this prefix.
+inline constexpr std::string_view kRestoringPrefix = ".pending/leased/bac0bac0bac0";
 // Coordinates that are too large for an attribute. Whoever may read an array that has them may read
 // them, and they can't be removed while one does.
 inline constexpr std::string_view kCoordinatesPrefix = ".coordinates/";

@@ -84,6 +84,13 @@ Status check(const Publish& publish) {
   return {};
 }
 
+Status check(const Reinstate& reinstate) {
+  Publish same;
+  for (const Reinstate::Array& array : reinstate.arrays)
+    same.renames.push_back({array.pending, array.name});
+  return check(same);
+}
+
 Status check(const Amend& amend) {
   const bool has_bad_step =
       amend.decider && (amend.decider->step.empty() || amend.decider->step.size() > kMaxLabelBytes);

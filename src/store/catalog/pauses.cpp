@@ -23,7 +23,7 @@ void Pauses::set(const Pause& pause, const std::string& user, const Directory& d
   const auto is_same = [&](const Held& held) {
     return held.user == user && held.pause.token == pause.token;
   };
-  if (pause.arrays.empty()) return end(is_same);
+  if (pause.kind == Pause::Kind::kAll ? !user.empty() : pause.arrays.empty()) return end(is_same);
   if (pause.token == 0 || std::ranges::count(held_, user, &Held::user) >= kMostForEachUser) return;
   Pause allowed{.token = pause.token, .kind = pause.kind};
   for (const auto& [array, names] : directory.names_of(pause.arrays, user)) {
@@ -50,14 +50,14 @@ bool Pauses::is_behind(const Pause& pause, const std::string& user) const {
 
 void Pauses::await(const Edit& edit, const std::string& user, const Directory& directory,
                    Task then) {
-  const std::optional<ArrayId> array =
-      held_.empty() ? std::nullopt : array_changed_by(edit, directory);
-  if (!array) return then();
+  if (held_.empty() || std::holds_alternative<ChangeMembers>(edit)) return then();
+  const std::optional<ArrayId> array = array_changed_by(edit, directory);
   const auto* amend = std::get_if<Amend>(&edit);
   std::vector<Held*> older;
   for (Held& held : held_) {
     if (amend != nullptr && held.user == user && held.pause.token == amend->pause) break;
-    if (held.pause.arrays.contains(*array)) older.push_back(&held);
+    if (held.pause.kind == Pause::Kind::kAll || (array && held.pause.arrays.contains(*array)))
+      older.push_back(&held);
   }
   const auto one_ended =
       gather(older.size() + 1, [then = std::move(then)](const Status&) { then(); });

@@ -99,7 +99,8 @@ struct Pause {
   static constexpr Duration kLongest = std::chrono::seconds(3);
   // One that is kept is of an array's owner or the operator. Sent again, it keeps its place for
   // another kLongest. That holds no change back for longer, but others ask before they send theirs.
-  enum class Kind : std::uint8_t { kBrief, kKept, kQuestion };
+  // The operator's kAll needs no arrays, and holds back every edit but those of members.
+  enum class Kind : std::uint8_t { kBrief, kKept, kQuestion, kAll };
   struct Reply {
     bool is_behind = false;  // One that is kept on any of the arrays is older than the token's.
     TARN_FIELDS(is_behind)
@@ -238,8 +239,24 @@ struct Accept {
   TARN_FIELDS(name, array, mark, drops_coordinates)
 };
 
+// Ends a restore: gives the operator's pending arrays their names, owners and shares, all or none.
+// Only the operator may. kExists if a name is taken. It looks at no quota.
+struct Reinstate {
+  struct Array {
+    std::string pending;
+    std::string name;
+    std::string owner;
+    Shares shares;
+    std::string coordinates;  // The name of their array, or empty.
+    std::vector<std::string> former_names;
+    TARN_FIELDS(pending, name, owner, shares, coordinates, former_names)
+  };
+  std::vector<Array> arrays;
+  TARN_FIELDS(arrays)
+};
+
 using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes,
-                          Amend, Publish, Accept>;
+                          Amend, Publish, Accept, Reinstate>;
 
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {

@@ -235,6 +235,10 @@ Outcome State::edit(const Publish& publish, const Origin& origin) {
   return directory_.publish(publish, origin);
 }
 
+Outcome State::edit(const Reinstate& reinstate, const Origin& origin) {
+  return {directory_.reinstate(reinstate, origin)};
+}
+
 Outcome State::edit(const ChangeMembers& change, const Origin& origin) {
   if (!origin.user.empty()) {
     return {fault(Code::kDenied, "only the operator's key can add or drain nodes")};

@@ -184,6 +184,7 @@ class State {
   Outcome edit(const SetAttributes& change, const Origin& origin);
   Outcome edit(const Accept& accept, const Origin& origin);
   Outcome edit(const Amend& amend, const Origin& origin);
+  Outcome edit(const Reinstate& reinstate, const Origin& origin);
   Outcome edit(const Publish& publish, const Origin& origin);
 
   Roster roster_;

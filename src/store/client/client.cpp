@@ -74,6 +74,10 @@ Client::Client(net::Transport& transport, std::vector<NodeId> seeds, ClientOptio
 
 Client::~Client() = default;
 
+Cluster& Client::cluster() { return parts_->cluster; }
+Calls& Client::calls() { return parts_->calls; }
+Replicas& Client::replicas() { return parts_->replicas; }
+
 void Client::connect(Done<> done) { parts_->cluster.connect(std::move(done)); }
 
 const catalog::ClusterMap& Client::map() const { return parts_->cluster.map(); }

@@ -20,6 +20,10 @@ class Layout;
 
 namespace tarn::store {
 
+class Calls;
+class Cluster;
+class Replicas;
+
 // Keeps something alive in the cluster until the last copy is dropped, on any thread.
 using Hold = std::shared_ptr<const void>;
 
@@ -226,6 +230,11 @@ class Client {
   // In place of a commit: frees, in the background, what was uploaded to these groups, so that it
   // doesn't fill their disks until the lease lapses.
   void abandon(const Transaction& transaction, const std::set<GroupId>& groups);
+
+  // Its parts, for the messages that only backups send.
+  Cluster& cluster();
+  Calls& calls();
+  Replicas& replicas();
 
  private:
   struct Parts;

@@ -64,6 +64,14 @@ void Replicas::read(const blocks::Read& request, Done<blocks::Read::Reply> done)
   start_pass(std::make_shared<Call>(Call{request.group, net::request({}, request), true, check}));
 }
 
+void Replicas::list_stamps(const blocks::ListStamps& request,
+                           Done<blocks::ListStamps::Reply> done) {
+  auto parse = [done = std::move(done)](Result<Buffer> bytes) {
+    done(net::parse<blocks::ListStamps::Reply>(std::move(bytes)));
+  };
+  start_pass(std::make_shared<Call>(Call{request.group, net::request({}, request), true, parse}));
+}
+
 void Replicas::read_back(const blobs::ReadBack& request, Done<Buffer> done) {
   auto parse = [done = std::move(done)](Result<Buffer> bytes) {
     done(net::parse<Buffer>(std::move(bytes)));

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "store/blobs/protocol.hpp"
+#include "store/blocks/backups.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/client/cluster.hpp"
 
@@ -17,6 +18,7 @@ class Replicas {
   explicit Replicas(Cluster& cluster) : cluster_(cluster) {}
 
   void read(const blocks::Read& request, Done<blocks::Read::Reply> done);
+  void list_stamps(const blocks::ListStamps& request, Done<blocks::ListStamps::Reply> done);
   void read_back(const blobs::ReadBack& request, Done<Buffer> done);
   // Uploads wait their turn here, so that a bounded number of bytes is in flight.
   void upload(blobs::BlobKey key, blobs::Blob blob, blobs::Sequel sequel, Done<> done);

@@ -1,0 +1,1 @@
+tarn_part(backup tarn_os tarn_store)

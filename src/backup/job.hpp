@@ -1,0 +1,53 @@
+// An order that a node is carrying out, on a thread of its own.
+#pragma once
+
+#include <atomic>
+
+#include "backup/folder.hpp"
+#include "base/await.hpp"
+#include "store/client/client.hpp"
+
+namespace tarn::backup {
+
+// What the job and the node's loop tell each other.
+struct Signals {
+  std::atomic<double> fraction = 0;
+  std::atomic<bool> gives_way = false;
+  std::atomic<bool> is_abandoned = false;
+};
+
+class Job {
+ public:
+  Job(Scheduler& loop, store::Client& client, Folder folder, Signals& signals)
+      : loop_(loop), client_(client), folder_(std::move(folder)), signals_(signals) {}
+
+  // Gives the order's reply, encoded.
+  Result<Buffer> carry_out(const Order& order);
+
+  const Folder& folder() const { return folder_; }
+
+  // Runs `start(client, done)` on the loop, and waits for its result.
+  template <class T = Nothing, class Start>
+  Result<T> ask(Start start) {
+    return await<T>(loop_, [&client = client_, start = std::move(start)](Done<T> done) {
+      start(client, std::move(done));
+    });
+  }
+
+  // Call it after each piece of work. While the job gives way, it rests for many times as long as
+  // that took. It fails once nobody waits for the job.
+  Status note_progress(std::size_t done, std::size_t total);
+
+ private:
+  Scheduler& loop_;
+  store::Client& client_;
+  Folder folder_;
+  Signals& signals_;
+  Time rested_at_ = loop_.now();
+};
+
+// In saving.cpp and loading.cpp.
+Result<order::SaveGroup::Reply> perform(Job& job, const order::SaveGroup& order);
+Status perform(Job& job, const order::Load& order);
+
+}  // namespace tarn::backup

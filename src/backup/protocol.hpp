@@ -1,0 +1,171 @@
+// What `tarn backup` and `tarn restore` ask of nodes, methods 580 and 581. Only nodes touch the
+// folder, so the commands may run anywhere and as any account.
+#pragma once
+
+#include <variant>
+
+#include "backup/format.hpp"
+
+namespace tarn::backup {
+
+// Any node can carry out any of these *orders*. Each may be repeated, even on two nodes at once.
+namespace order {
+
+struct Survey {
+  struct Reply {
+    std::set<Number> complete;
+    Number last = 0;          // The highest that has been begun.
+    bool is_running = false;  // Whether that one still has a pulse.
+    TARN_FIELDS(complete, last, is_running)
+  };
+  bool takes_pulse = false;  // That takes seconds after a backup was interrupted.
+  TARN_FIELDS(takes_pulse)
+};
+
+// One run of `tarn backup`.
+struct Attempt {
+  Number number = 0;
+  std::uint64_t token = 0;
+  TARN_FIELDS(number, token)
+};
+
+// Claims the number. No earlier backup can be finished afterwards. Gives the complete ones.
+struct Begin {
+  using Reply = std::set<Number>;
+  Attempt attempt;
+  TARN_FIELDS(attempt)
+};
+
+struct Pulse {
+  using Reply = Nothing;
+  Attempt attempt;
+  TARN_FIELDS(attempt)
+};
+
+struct ArrayBlocks {
+  ArrayId id{};
+  codec::BlockShape shape;
+  BlockNumber count = 0;
+  TARN_FIELDS(id, shape, count)
+};
+
+// Saves a group's blocks as of a snapshot, but for those that `base` has.
+struct SaveGroup {
+  struct Reply {
+    FileId index;
+    // Why the index lacks some blocks, which a new snapshot would put right.
+    Status lack;
+    std::uint64_t bytes = 0;
+    std::uint64_t written_bytes = 0;
+    TARN_FIELDS(index, lack, bytes, written_bytes)
+  };
+  Attempt attempt;
+  GroupId group{};
+  LogIndex at = 0;
+  std::vector<ArrayBlocks> arrays;
+  std::optional<FileId> base;
+  TARN_FIELDS(attempt, group, at, arrays, base)
+};
+
+struct Finish {
+  using Reply = Nothing;
+  Attempt attempt;
+  Blobs manifest;
+  TARN_FIELDS(attempt, manifest)
+};
+
+// Deletes what an attempt has written, unless it is complete.
+struct GiveUp {
+  using Reply = Nothing;
+  Attempt attempt;
+  TARN_FIELDS(attempt)
+};
+
+struct ReadManifest {
+  using Reply = Manifest;
+  Number number = 0;
+  TARN_FIELDS(number)
+};
+
+// Gives an index's packs, or else what is wrong with it.
+struct ListPacks {
+  struct Reply {
+    std::vector<FileId> packs;
+    Status damage;
+    TARN_FIELDS(packs, damage)
+  };
+  FileId index;
+  TARN_FIELDS(index)
+};
+
+// Says what is wrong with each of these, which is nothing if it is whole.
+struct CheckPacks {
+  using Reply = std::vector<std::string>;
+  std::vector<FileId> packs;
+  bool only_sizes = false;
+  TARN_FIELDS(packs, only_sizes)
+};
+
+// Deletes the `removed` backups, and then all files of backups up to `through` that aren't needed.
+// kConflict unless the complete ones up to there are still those that it names.
+struct Prune {
+  using Reply = std::uint64_t;  // The bytes freed.
+  Number through = 0;
+  std::set<Number> kept;
+  std::set<Number> removed;
+  std::set<FileId> needed;
+  TARN_FIELDS(through, kept, removed, needed)
+};
+
+// Writes blocks to the new arrays that stand for theirs. It takes every `stride`th pack of the
+// index from `first`, and never replaces a block that has been written.
+struct Load {
+  using Reply = Nothing;
+  struct Target {
+    ArrayId id{};
+    ElementType type = ElementType::float64;
+    catalog::LayoutSpec layout;
+    TARN_FIELDS(id, type, layout)
+  };
+  FileId index;
+  std::uint32_t first = 0;
+  std::uint32_t stride = 1;
+  Buffer targets;  // By the backup's IDs, and encoded, as all of a restore's orders share them.
+  TARN_FIELDS(index, first, stride, targets)
+};
+
+}  // namespace order
+
+using Order = std::variant<order::Survey, order::Begin, order::Pulse, order::SaveGroup,
+                           order::Finish, order::GiveUp, order::ReadManifest, order::ListPacks,
+                           order::CheckPacks, order::Prune, order::Load>;
+
+// From the operator. Gives the order's reply, encoded. A long one stops, with kUnreachable, if no
+// Watch names its ticket for a while.
+struct Run {
+  static constexpr net::Method kMethod = 580;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Buffer;
+  std::uint64_t ticket = 0;
+  std::uint64_t groups = 0;  // How many the sender's map has.
+  std::string folder;        // From the root.
+  Buffer order;              // Encoded, as it may be too large to decode on the node's loop.
+  TARN_FIELDS(ticket, groups, folder, order)
+};
+
+struct Progress {
+  double fraction = 0;
+  bool gives_way = false;
+  TARN_FIELDS(fraction, gives_way)
+};
+
+struct Watch {
+  static constexpr net::Method kMethod = 581;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  static constexpr Duration kInterval = std::chrono::milliseconds(500);
+  using Reply = std::map<std::uint64_t, Progress>;
+  std::set<std::uint64_t> tickets;
+  TARN_FIELDS(tickets)
+};
+
+}  // namespace tarn::backup

@@ -1,0 +1,139 @@
+#include "cli/backup/choosing.hpp"
+
+#include "base/layout/layout.hpp"
+#include "cli/survey.hpp"
+#include "store/catalog/directory.hpp"
+#include "store/catalog/hidden_names.hpp"
+#include "store/catalog/limits.hpp"
+
+namespace tarn::cli {
+namespace {
+
+bool is_selected_by(const std::string& wanted, const std::string& name) {
+  return wanted.ends_with('/') ? name.starts_with(wanted) : name == wanted;
+}
+
+Status check_selection(const Arrays& saved, const Selection& selection) {
+  for (const std::string& wanted : selection.names) {
+    if (std::ranges::none_of(saved, [&](const catalog::ArrayInfo& array) {
+          return is_selected_by(wanted, array.name) && !catalog::is_coordinates(array.name);
+        }))
+      return fault(Code::kNotFound, "the backup has no \"{}\"", wanted);
+  }
+  const std::string& to = selection.new_name;
+  if (to.empty()) return {};
+  if (selection.names.size() != 1 || selection.names.front().ends_with('/') != to.ends_with('/'))
+    return fault(Code::kInvalid, "--as gives a name to one array, or a prefix to one prefix");
+  if (catalog::is_reserved(to) || to.find('@') != std::string::npos)
+    return fault(Code::kInvalid, "no new array can be named \"{}\"", to);
+  return {};
+}
+
+Result<catalog::LayoutSpec> layout_in(const catalog::ClusterMap& map,
+                                      const catalog::LayoutSpec& old,
+                                      const std::vector<catalog::LayoutSpec>& others) {
+  Result<catalog::LayoutSpec> spec =
+      layout::plan({old.rank, old.distribution, old.extents, old.block}, map.share_count(),
+                   map.groups_per_share, others);
+  // There the grid says which elements a block has.
+  if (spec.ok() && old.distribution == Distribution::cyclic) spec->grid = old.grid;
+  return spec;
+}
+
+std::map<std::string_view, std::uint64_t> usage_of(std::initializer_list<const Arrays*> lists) {
+  std::vector<const catalog::ArrayInfo*> all;
+  for (const Arrays* arrays : lists)
+    for (const catalog::ArrayInfo& array : *arrays) all.push_back(&array);
+  std::map<std::string_view, std::uint64_t> bytes;
+  for (const auto& [payer, paid] : catalog::by_payer(all)) {
+    catalog::Usage usage;
+    for (const catalog::ArrayInfo* array : paid) usage.add(*array);
+    bytes[payer] = usage.bytes();
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Result<Arrays> choose_arrays(const Arrays& saved, const Selection& selection,
+                             const std::function<std::uint64_t()>& random) {
+  if (Status status = check_selection(saved, selection); !status.ok()) return status;
+  Arrays chosen;
+  std::map<std::string, std::string, std::less<>> coordinates;  // Their old names, and their new.
+  for (const catalog::ArrayInfo& array : saved) {
+    const auto selects = [&](const std::string& name) { return is_selected_by(name, array.name); };
+    if (catalog::is_coordinates(array.name) ||
+        (!selection.names.empty() && std::ranges::none_of(selection.names, selects)))
+      continue;
+    catalog::ArrayInfo& copy = chosen.emplace_back(array);
+    if (!selection.new_name.empty())
+      copy.name.replace(0, selection.names.front().size(), selection.new_name);
+    if (Status status = catalog::check_name(copy.name); !status.ok()) return status;
+    const std::string reference(catalog::reference_in(array.attributes));
+    if (!catalog::is_coordinates(reference)) continue;
+    const std::string fresh =
+        fmt::format("{}{:016x}{:08x}", catalog::kCoordinatesPrefix, random(), random() >> 32);
+    copy.attributes[catalog::kCoordinatesKey] = coordinates.emplace(reference, fresh).first->second;
+  }
+  for (const catalog::ArrayInfo& array : saved)
+    if (coordinates.contains(array.name)) chosen.emplace_back(array).name = coordinates[array.name];
+  return chosen;
+}
+
+// As in a program, each is laid beside the largest that has its axes.
+Status lay_out(Arrays& chosen, const Arrays& present, const catalog::ClusterMap& map) {
+  constexpr std::size_t kMostToLieBeside = 64;
+  using Item = std::pair<const catalog::ArrayInfo*, catalog::LayoutSpec*>;
+  std::multimap<std::uint64_t, Item, std::greater<>> by_size;
+  const auto add = [&](const catalog::ArrayInfo& array, catalog::LayoutSpec* to_plan) {
+    by_size.emplace(catalog::bytes_of(array) / size_of(array.type), Item{&array, to_plan});
+  };
+  for (const catalog::ArrayInfo& array : present) add(array, nullptr);
+  for (catalog::ArrayInfo& array : chosen) add(array, &array.layout);
+  std::vector<catalog::LayoutSpec> others;
+  for (const auto& [elements, item] : by_size) {
+    const auto& [array, to_plan] = item;
+    if (to_plan != nullptr) {
+      const Result<catalog::LayoutSpec> spec = layout_in(map, *to_plan, others);
+      if (!spec.ok())
+        return reworded(spec.status(), "\"{}\": {}", array->name, spec.status().message);
+      *to_plan = *spec;
+    }
+    if (others.size() < kMostToLieBeside && std::ranges::count(others, array->layout) == 0)
+      others.push_back(array->layout);
+  }
+  return {};
+}
+
+Status check_quotas(const Arrays& chosen, const Arrays& present, const catalog::ClusterMap& map) {
+  auto before = usage_of({&present});
+  for (const auto& [owner, bytes] : usage_of({&present, &chosen})) {
+    const auto user = map.users.find(std::string(owner));
+    if (user == map.users.end() || bytes <= before[owner] ||
+        bytes <= user->second.quota_bytes.value_or(bytes))
+      continue;
+    return fault(Code::kNoSpace, "the arrays of {} would take {}, and their quota is {}", owner,
+                 format_bytes(bytes), format_bytes(*user->second.quota_bytes));
+  }
+  return {};
+}
+
+blocks::SavedNames steps_for(const backup::Contents& contents,
+                             const std::map<ArrayId, ArrayId>& restored, ArrayId gone) {
+  // Early releases kept no list of a step's arrays. Such a step may have written any that is as
+  // old.
+  blocks::SavedName unlisted{.is_idle = true};
+  for (const catalog::ArrayInfo& array : contents.arrays)
+    if (catalog::is_from_before_runs(array.id)) unlisted.wrote[array.id] = array.name;
+  blocks::SavedNames steps;
+  for (const auto& [name, saved] : contents.steps) {
+    const blocks::SavedName& old = saved.wrote.empty() && !saved.is_idle ? unlisted : saved;
+    blocks::SavedName step{.is_idle = old.is_idle};
+    for (const auto& [array, then] : old.wrote)
+      step.wrote.emplace(restored.contains(array) ? restored.at(array) : gone, then);
+    if (step.wrote.size() > step.wrote.count(gone)) steps.emplace(name, std::move(step));
+  }
+  return steps;
+}
+
+}  // namespace tarn::cli

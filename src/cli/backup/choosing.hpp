@@ -1,0 +1,26 @@
+// Works out what a restore is to make of a backup's contents, with no I/O.
+#pragma once
+
+#include "cli/backup/actions.hpp"
+
+namespace tarn::cli {
+
+using Arrays = std::vector<catalog::ArrayInfo>;
+
+// The arrays that are selected, under their new names, and their coordinates, under names that
+// `random` draws. They still have the backup's IDs.
+Result<Arrays> choose_arrays(const Arrays& saved, const Selection& selection,
+                             const std::function<std::uint64_t()>& random);
+
+// Gives them layouts for the map's groups. Their blocks keep their shapes and numbers.
+Status lay_out(Arrays& chosen, const Arrays& present, const catalog::ClusterMap& map);
+
+// kNoSpace if they would take an owner beyond their quota.
+Status check_quotas(const Arrays& chosen, const Arrays& present, const catalog::ClusterMap& map);
+
+// The steps that wrote any of the `restored` arrays, with those arrays' new IDs. `gone`, which is
+// an array that has been removed, stands for all others that they wrote.
+blocks::SavedNames steps_for(const backup::Contents& contents,
+                             const std::map<ArrayId, ArrayId>& restored, ArrayId gone);
+
+}  // namespace tarn::cli

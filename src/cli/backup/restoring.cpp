@@ -1,0 +1,253 @@
+// Restores a backup. The nodes fill pending arrays, and one edit then gives those their names.
+#include "cli/backup/choosing.hpp"
+#include "cli/survey.hpp"
+#include "store/catalog/directory.hpp"
+#include "store/catalog/gather.hpp"
+#include "store/catalog/hidden_names.hpp"
+#include "store/client/calls.hpp"
+#include "store/client/committer.hpp"
+
+namespace tarn::cli {
+namespace {
+
+// Runs `start(k, done)` for each k below `count`, many at a time.
+template <class Start>
+Status in_batches(StoreConnection& store, std::size_t count, Start start) {
+  constexpr std::size_t kAtOnce = 32;
+  for (std::size_t first = 0; first < count; first += kAtOnce) {
+    const std::size_t end = std::min(first + kAtOnce, count);
+    const auto batch = store.connection().await([&](const Done<>& done) {
+      const auto one_done = catalog::gather(
+          end - first, [done](const Status& status) { done(catalog::result_of(status)); });
+      for (std::size_t k = first; k < end; ++k)
+        start(k, [one_done](const auto& result) { one_done(result.status()); });
+    });
+    if (!batch.ok()) return batch.status();
+  }
+  return {};
+}
+
+// A pending array's name starts with this, which says which array it is to become.
+constexpr std::size_t kRandomDigits = 6;
+std::string pending_stem(const std::string& name) {
+  return fmt::format("{}{:06x}", catalog::kRestoringPrefix,
+                     storage::checksum_of(std::as_bytes(std::span(name))) >> 40);
+}
+
+class RestoreRun {
+ public:
+  RestoreRun(Crew& crew, const backup::Manifest& manifest, const Selection& selection)
+      : crew_(crew), store_(crew.store()), manifest_(manifest), selection_(selection) {}
+
+  Status run() {
+    for (const auto step : {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
+                            &RestoreRun::fill, &RestoreRun::add_users, &RestoreRun::add_steps,
+                            &RestoreRun::reinstate}) {
+      Status status = (this->*step)();
+      if (status.ok()) continue;
+      if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
+        return reworded(status, "{}. Either all arrays were restored, or none", status.message);
+      if (status.code != Code::kNoMajority && status.code != Code::kUnreachable)
+        std::ignore = remove(pending_);
+      return reworded(status, "{}. No array was restored", status.message);
+    }
+    return {};
+  }
+
+  const Arrays& chosen() const { return chosen_; }
+  bool is_new_cluster() const { return is_new_cluster_; }
+
+ private:
+  store::Client& client() { return store_.client(); }
+
+  Status choose() {
+    auto chosen = choose_arrays(manifest_.contents.arrays, selection_,
+                                [this] { return crew_.loop().random(); });
+    if (!chosen.ok()) return chosen.status();
+    chosen_ = std::move(*chosen);
+    const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
+    if (!present.ok()) return present.status();
+    if (Status free = check_names_are_free(*present); !free.ok()) return free;
+    // The backup's own cluster may have been emptied, and its users have stopped shares since.
+    is_new_cluster_ = selection_.names.empty() &&
+                      (manifest_.cluster != store_.file().id ||
+                       std::ranges::all_of(store_.map().users,
+                                           [](const auto& user) { return user.second.revoked; }));
+    if (!is_new_cluster_) {
+      if (Status fits = check_quotas(chosen_, *present, store_.map()); !fits.ok()) return fits;
+      for (catalog::ArrayInfo& array : chosen_) array.shares.clear();
+    }
+    return lay_out(chosen_, *present, store_.map());
+  }
+
+  Status check_names_are_free(const Arrays& present) const {
+    if (selection_.names.empty() &&
+        !std::ranges::all_of(present, catalog::is_coordinates, &catalog::ArrayInfo::name)) {
+      return fault(Code::kExists,
+                   "the cluster has {}, and a whole backup goes only into one that has none. Name "
+                   "the arrays or prefixes to restore",
+                   count_of(present));
+    }
+    for (const catalog::ArrayInfo& array : chosen_) {
+      if (!std::ranges::binary_search(present, array.name, {}, &catalog::ArrayInfo::name)) continue;
+      return fault(Code::kExists, "\"{}\" exists already. Give another name with --as", array.name);
+    }
+    return {};
+  }
+
+  // Those of an interrupted restore would take room, and hold its steps' names, for some minutes.
+  Status remove_leftovers() {
+    auto left = store_.ask<Arrays>(&store::Client::list, std::string(catalog::kRestoringPrefix));
+    if (!left.ok()) return left.status();
+    std::set<std::string> stems;
+    for (const catalog::ArrayInfo& array : chosen_) stems.insert(pending_stem(array.name));
+    std::erase_if(*left, [&](const catalog::ArrayInfo& array) {
+      return !stems.contains(array.name.substr(0, array.name.size() - kRandomDigits));
+    });
+    return remove(*left);
+  }
+
+  Status remove(const Arrays& arrays) {
+    return in_batches(store_, arrays.size(),
+                      [&](std::size_t k, auto done) { client().remove(arrays[k].name, done); });
+  }
+
+  std::string pending_name(const std::string& name) {
+    return fmt::format("{}{:06x}", pending_stem(name), crew_.loop().random() >> 40);
+  }
+
+  Status create() {
+    constexpr Duration kRenewEvery = std::chrono::minutes(2);
+    std::vector<std::string> names;
+    for (const catalog::ArrayInfo& array : chosen_) {
+      catalog::ArrayInfo& pending = pending_.emplace_back(
+          catalog::ArrayInfo{.name = names.emplace_back(pending_name(array.name)),
+                             .type = array.type,
+                             .layout = array.layout,
+                             .attributes = array.attributes});
+      if (catalog::is_coordinates(catalog::reference_in(array.attributes)))
+        pending.attributes.erase(catalog::kCoordinatesKey);
+    }
+    crew_.repeat(kRenewEvery, [&store = store_, names] {
+      for (const std::string& name : names)
+        store.client().set_attributes({name}, [](const Result<Nothing>&) {});
+    });
+    return in_batches(store_, pending_.size(), [this](std::size_t k, auto done) {
+      client().create(pending_[k], [this, k, done](const Result<catalog::ArrayInfo>& created) {
+        if (created.ok()) pending_[k].id = created->id;
+        done(created);
+      });
+    });
+  }
+
+  Status fill() {
+    constexpr std::size_t kOrdersForEachNode = 4;
+    std::map<ArrayId, backup::order::Load::Target> targets;
+    for (std::size_t k = 0; k < chosen_.size(); ++k)
+      targets[chosen_[k].id] = {pending_[k].id, pending_[k].type, pending_[k].layout};
+    const Buffer shared = wire::encode_flat(targets);
+    std::vector<backup::order::Load> orders;
+    for (const auto& [group, index] : manifest_.indices) {
+      const auto stride = static_cast<std::uint32_t>(
+          (kOrdersForEachNode * store_.map().members.size() - 1) / manifest_.indices.size() + 1);
+      for (std::uint32_t first = 0; first < stride; ++first)
+        orders.push_back({index, first, stride, shared});
+    }
+    return crew_.run_all(orders, "Restoring").status();
+  }
+
+  // A user who is made here has no key until the operator issues one.
+  Status add_users() {
+    using Kind = catalog::ChangeUser::Kind;
+    for (const auto& [name, user] : manifest_.contents.users) {
+      const bool is_known = store_.map().users.contains(name);
+      if (!is_new_cluster_ &&
+          (is_known || std::ranges::count(chosen_, name, &catalog::ArrayInfo::owner) == 0))
+        continue;
+      for (const Kind kind :
+           {Kind::kIssueKey, Kind::kRevokeKey, Kind::kSetQuota, Kind::kSetClass}) {
+        if (is_known && (kind == Kind::kIssueKey || kind == Kind::kRevokeKey)) continue;
+        const catalog::ChangeUser change{kind, name, user.quota_bytes, user.granted};
+        if (const auto done = store_.ask(&store::Client::change_user, change); !done.ok())
+          return done.status();
+      }
+    }
+    return {};
+  }
+
+  // The names come first, so that no job finds its arrays without them. They lapse if those go.
+  Status add_steps() {
+    constexpr std::size_t kBytesInRequest = std::size_t{256} << 10;
+    if (manifest_.contents.steps.empty() || !selection_.new_name.empty()) return {};
+    const auto gone = store_.ask<catalog::ArrayInfo>(&store::Client::create,
+                                                     catalog::ArrayInfo{.name = pending_name("")});
+    if (!gone.ok()) return gone.status();
+    if (Status removed = remove({*gone}); !removed.ok()) return removed;
+    std::map<ArrayId, ArrayId> restored;
+    for (std::size_t k = 0; k < chosen_.size(); ++k) restored[chosen_[k].id] = pending_[k].id;
+
+    std::map<GroupId, blocks::SavedNames> by_home;
+    for (auto& [name, step] : steps_for(manifest_.contents, restored, gone->id))
+      by_home[store::home_of(store_.map(), blocks::plain_name(name))][name] = std::move(step);
+    std::vector<blocks::RestoreNames> requests;
+    for (const auto& [home, steps] : by_home) {
+      std::size_t bytes = kBytesInRequest;
+      for (const auto& step : steps) {
+        if (bytes >= kBytesInRequest) {
+          requests.push_back({home});
+          bytes = 0;
+        }
+        requests.back().names.insert(step);
+        bytes += size_of(wire::encode(step));
+      }
+    }
+    return in_batches(store_, requests.size(), [&](std::size_t k, auto done) {
+      client().cluster().call(requests[k], done);
+    });
+  }
+
+  Status reinstate() {
+    catalog::Reinstate edit;
+    for (std::size_t k = 0; k < chosen_.size(); ++k) {
+      const catalog::ArrayInfo& array = chosen_[k];
+      catalog::Reinstate::Array wanted{pending_[k].name, array.name, array.owner, array.shares};
+      if (catalog::is_coordinates(catalog::reference_in(array.attributes)))
+        wanted.coordinates = catalog::reference_in(array.attributes);
+      const auto& histories = manifest_.contents.names_of_arrays;
+      if (histories.contains(array.id)) wanted.former_names = histories.at(array.id);
+      if (!wanted.former_names.empty()) wanted.former_names.pop_back();
+      edit.arrays.push_back(std::move(wanted));
+    }
+    return store_.connection()
+        .await<catalog::Outcome>([&](auto done) { client().calls().edit(edit, std::move(done)); })
+        .status();
+  }
+
+  Crew& crew_;
+  StoreConnection& store_;
+  const backup::Manifest& manifest_;
+  const Selection& selection_;
+  Arrays chosen_;
+  Arrays pending_;  // One for each of those.
+  bool is_new_cluster_ = false;
+};
+
+}  // namespace
+
+Status restore_backup(Crew& crew, const Selection& selection) {
+  const auto numbers = find_backups(crew, selection.backup);
+  if (!numbers.ok()) return numbers.status();
+  const backup::Number number = *numbers->rbegin();
+  const auto manifest = crew.run(backup::order::ReadManifest{number});
+  if (!manifest.ok()) return manifest.status();
+  RestoreRun restore(crew, *manifest, selection);
+  if (Status status = restore.run(); !status.ok()) return status;
+  fmt::print("Restored {} from backup {}, as of {}.\n", count_of(restore.chosen()), number,
+             time_of(*manifest));
+  if (manifest->contents.users.empty()) return {};
+  fmt::print("{}\n", restore.is_new_cluster() ? "Each user needs a key from `tarn user key`."
+                                              : "Each is private to its owner.");
+  return {};
+}
+
+}  // namespace tarn::cli

@@ -1,0 +1,137 @@
+// Takes a backup, in *passes*. Each saves a new snapshot, but for what the last one has saved. A
+// second is needed only if an array is removed, or the snapshot lost, before it has been read.
+#include "base/layout/layout.hpp"
+#include "cli/backup/actions.hpp"
+#include "cli/backup/instant.hpp"
+#include "cli/survey.hpp"
+#include "store/catalog/limits.hpp"
+#include "store/catalog/tiers.hpp"
+
+namespace tarn::cli {
+namespace {
+
+class BackupRun {
+ public:
+  BackupRun(Crew& crew, const backup::order::Attempt& attempt) : crew_(crew), attempt_(attempt) {}
+
+  Status take(std::optional<backup::Number> base) {
+    constexpr int kPassesBeforePausing = 2;
+    constexpr int kMostPasses = 20;
+    if (base) {
+      const auto earlier = crew_.run(backup::order::ReadManifest{*base});
+      if (earlier.ok()) manifest_.indices = earlier->indices;
+      if (!earlier.ok() && earlier.code() != Code::kCorrupt) return earlier.status();
+    }
+    for (int pass = 0; pass < kMostPasses; ++pass) {
+      std::optional<CatalogPause> pause;
+      if (pass >= kPassesBeforePausing) pause.emplace(crew_);
+      if (Status saved = save_snapshot(pass == 0 ? "Backing up" : "Catching up"); !saved.ok())
+        return saved;
+      pause.reset();
+      if (lack_.ok()) return finish();
+    }
+    return fault(Code::kBusy, "none of {} snapshots lasted until it was saved ({})", kMostPasses,
+                 lack_.message);
+  }
+
+ private:
+  // Any index will do, as a block is taken from it only if its array's ID and its stamp match.
+  std::optional<backup::FileId> base_for(GroupId group) {
+    if (manifest_.indices.contains(group)) return manifest_.indices.at(group);
+    for (const auto& [earlier, index] : manifest_.indices) {
+      const catalog::ClusterMap& map = crew_.store().map();
+      if (earlier < group && heirs_of(map, earlier, tier_of(map, group)).contains(group))
+        return index;
+    }
+    return std::nullopt;
+  }
+
+  // Small arrays go first, as they are the likeliest to be removed soon.
+  std::vector<backup::order::SaveGroup> orders_for(const Instant& instant) {
+    std::multimap<std::uint64_t, const catalog::ArrayInfo*> by_size;
+    for (const catalog::ArrayInfo& array : instant.contents.arrays)
+      if (instant.scope.contains(array.id)) by_size.emplace(catalog::bytes_of(array), &array);
+    std::map<GroupId, std::vector<backup::order::ArrayBlocks>> held;
+    for (const auto& [bytes, array] : by_size) {
+      const layout::Layout layout(array->layout);
+      for (const GroupId group : instant.scope.at(array->id))
+        held[group].push_back({array->id, layout.block_shape(array->type), layout.block_count()});
+    }
+    std::vector<backup::order::SaveGroup> orders;
+    for (auto& [group, arrays] : held) {
+      if (const LogIndex at = instant.snapshot.index.at(group); at > 0)
+        orders.push_back({attempt_, group, at, std::move(arrays), base_for(group)});
+    }
+    return orders;
+  }
+
+  Status save_snapshot(const std::string& label) {
+    Result<Instant> instant = take_instant(crew_);
+    if (!instant.ok()) return instant.status();
+    const std::vector<backup::order::SaveGroup> orders = orders_for(*instant);
+    manifest_ = {.cluster = crew_.store().file().id,
+                 .taken_s = crew_.loop().unix_seconds(),
+                 .contents = std::move(instant->contents)};
+    const auto replies = crew_.run_all(orders, label);
+    if (!replies.ok()) return replies.status();
+    lack_ = {};
+    for (std::size_t k = 0; k < orders.size(); ++k) {
+      const backup::order::SaveGroup::Reply& reply = (*replies)[k];
+      manifest_.indices[orders[k].group] = reply.index;
+      manifest_.bytes += reply.bytes;
+      written_bytes_ += reply.written_bytes;
+      if (!reply.lack.ok()) lack_ = reply.lack;
+    }
+    return {};
+  }
+
+  Status finish() {
+    const backup::order::Finish order{attempt_, backup::as_blobs(manifest_)};
+    if (const auto finished = crew_.run(order); !finished.ok()) return finished.status();
+    fmt::print("Backup {} holds {}, {} encoded, as of {}. Wrote {} in {:.1f} s.\n", attempt_.number,
+               count_of(manifest_.contents.arrays), format_bytes(manifest_.bytes),
+               time_of(manifest_),
+               format_bytes(written_bytes_ + order.manifest.front().bytes.size()),
+               std::chrono::duration<double>(crew_.loop().now() - began_).count());
+    return {};
+  }
+
+  Crew& crew_;
+  backup::order::Attempt attempt_;
+  Time began_ = crew_.loop().now();
+  backup::Manifest manifest_;
+  Status lack_;
+  std::uint64_t written_bytes_ = 0;
+};
+
+// Each beat goes to the next node, so that one which is down costs only its own.
+void keep_pulse(Crew& crew, const backup::order::Attempt& attempt) {
+  const Buffer order = wire::encode_flat(backup::Order(backup::order::Pulse{attempt}));
+  crew.repeat(backup::Watch::kInterval, [&crew, order, beats = std::make_shared<std::size_t>()] {
+    const std::vector<catalog::Member>& members = crew.store().map().members;
+    crew.send(members[++*beats % members.size()].id, 0, order, [](const Result<Buffer>&) {});
+  });
+}
+
+}  // namespace
+
+Status take_backup(Crew& crew, bool is_full) {
+  const auto found = crew.run(backup::order::Survey{.takes_pulse = true});
+  if (!found.ok()) return found.status();
+  if (found->is_running)
+    return fault(Code::kBusy, "backup {} is still being written to {}", found->last, crew.folder());
+  const backup::order::Attempt attempt{found->last + 1, crew.loop().random()};
+  const auto complete = crew.run(backup::order::Begin{attempt});
+  if (!complete.ok()) return complete.status();
+  keep_pulse(crew, attempt);
+  std::optional<backup::Number> base;
+  if (!is_full && !complete->empty()) base = *complete->rbegin();
+  Status taken = BackupRun(crew, attempt).take(base);
+  std::ignore = crew.store().ask(&store::Client::drain);  // The nodes then let the snapshot go.
+  if (taken.ok()) return taken;
+  if (taken.code != Code::kUnreachable && taken.code != Code::kNoMajority)
+    std::ignore = crew.run(backup::order::GiveUp{attempt});
+  return reworded(taken, "{}. Earlier backups are as they were", taken.message);
+}
+
+}  // namespace tarn::cli

@@ -1,0 +1,76 @@
+// How a group answers the messages of backups.hpp.
+#include "store/blocks/backups.hpp"
+
+#include <charconv>
+
+#include "store/blocks/requests.hpp"
+
+namespace tarn::blocks {
+
+std::string private_name(const std::string& name, const std::string& user) {
+  return name.empty() ? name : fmt::format("{}:{}:{}", user.size(), user, name);
+}
+
+std::string plain_name(const std::string& private_name) {
+  const char* first = private_name.data();
+  std::uint32_t user_bytes = 0;
+  const auto [colon, error] = std::from_chars(first, first + private_name.size(), user_bytes);
+  const std::size_t start = (colon - first) + std::size_t{user_bytes} + 2;
+  return error == std::errc() && start < private_name.size() ? private_name.substr(start) : "";
+}
+
+SavedNames GroupState::saved_names() const {
+  SavedNames names;
+  for (const std::string& name : calls_.applied_names()) {
+    NameRecord record = record_of(name);
+    names.emplace_hint(names.end(), name, SavedName{std::move(record.wrote), record.is_idle});
+  }
+  return names;
+}
+
+Outcome GroupState::on(RestoreNames entry) {
+  for (auto& [name, saved] : entry.names) {
+    const NameUse use = use_of(name);
+    if (use == NameUse::kFree || use == NameUse::kLapsed)
+      take_name(name, std::move(saved.wrote), {.is_idle = saved.is_idle});
+  }
+  return {};
+}
+
+void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done) {
+  static constexpr std::size_t kBlocksInReply = 8192;
+  when_readable(replica, request.at, [&replica, request, done = std::move(done)](Status status) {
+    if (status.ok()) status = check_readable(replica, request.array, request.at);
+    if (!status.ok()) return done(status);
+    const Versions& versions = replica.state().versions();
+    const auto written = versions.written_from({request.array, request.first}, kBlocksInReply);
+    ListStamps::Reply reply;
+    for (const BlockNumber block : written) {
+      const auto version = versions.at({request.array, block}, request.at);
+      if (!version) return done(version_is_gone(request.group, {request.array, block}, request.at));
+      if (version->stamp != Stamp{}) reply.stamps.emplace_back(block, version->stamp);
+    }
+    if (written.size() == kBlocksInReply) reply.next = written.back() + 1;
+    done(std::move(reply));
+  });
+}
+
+void answer(Replica& replica, ListNames /*request*/, Done<SavedNames> done) {
+  replica.read({}, [&replica, done = std::move(done)](const Status& status) {
+    status.ok() ? done(replica.state().saved_names()) : done(status);
+  });
+}
+
+void answer(Replica& replica, FindReceipts request, Done<FindReceipts::Reply> done) {
+  replica.read({}, [&replica, request = std::move(request),
+                    done = std::move(done)](const Status& status) mutable {
+    if (!status.ok()) return done(status);
+    std::erase_if(request.names, [&](const std::string& name) {
+      const std::optional<Receipts::Key> key = Receipts::key_of(name);
+      return !key || !replica.state().receipts().contains(*key, request.at);
+    });
+    done(std::move(request.names));
+  });
+}
+
+}  // namespace tarn::blocks

@@ -1,0 +1,74 @@
+// What a backup asks of the data groups, besides snapshots and reads, and what a restore tells
+// them. Only nodes and the operator may send these. All may be repeated.
+#pragma once
+
+#include <set>
+
+#include "net/transport.hpp"
+#include "store/blocks/records.hpp"
+
+namespace tarn::blocks {
+
+// Two users may well both call a step "cycle 1", so groups keep it under this. Empty stays empty.
+std::string private_name(const std::string& name, const std::string& user);
+// The reverse, without the user. Empty if it is no such name.
+std::string plain_name(const std::string& private_name);
+
+// To any replica, with the faults of Read. Gives the stamps that an array's written blocks had at
+// an index, in order, from block `first`.
+struct ListStamps {
+  static constexpr net::Method kMethod = 370;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  struct Reply {
+    std::vector<std::pair<BlockNumber, Stamp>> stamps;
+    std::optional<BlockNumber> next;  // Where to go on, unless these are the last.
+    TARN_FIELDS(stamps, next)
+  };
+  GroupId group{};
+  LogIndex at = 0;
+  ArrayId array{};
+  BlockNumber first = 0;
+  TARN_FIELDS(group, at, array, first)
+};
+
+// As in NameRecord. Backups store it.
+struct SavedName {
+  Written wrote;
+  bool is_idle = false;
+  TARN_FIELDS(wrote, is_idle)
+
+  bool operator==(const SavedName&) const = default;
+};
+using SavedNames = std::map<std::string, SavedName>;  // By private_name().
+
+// The applied transactions whose names the group records. Linearizable.
+struct ListNames {
+  static constexpr net::Method kMethod = 371;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = SavedNames;
+  GroupId group{};
+  TARN_FIELDS(group)
+};
+
+// Gives those of the private names whose transactions had written to the group by an index.
+struct FindReceipts {
+  static constexpr net::Method kMethod = 372;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::set<std::string>;
+  GroupId group{};
+  LogIndex at = 0;
+  std::set<std::string> names;
+  TARN_FIELDS(group, at, names)
+};
+
+// Records that these transactions were applied. It leaves alone any name that is in use.
+struct RestoreNames {
+  static constexpr net::Method kMethod = 373;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Nothing;
+  GroupId group{};
+  SavedNames names;
+  TARN_FIELDS(group, names)
+};
+
+}  // namespace tarn::blocks

@@ -1,0 +1,33 @@
+// What a node reads from a backup. Checksums are made to fit, so that the parsers behind them run.
+#include "backup/format.hpp"
+#include "fuzz/targets/samples.hpp"
+
+namespace tarn::fuzz {
+namespace {
+
+// The first byte picks a whole file, or the contents of an index or of a manifest.
+bool read_backup(std::string_view input) {
+  const std::size_t kind = take_choice(input, 3);
+  const Buffer bytes = Buffer::copy_of(input);
+  if (kind == 0) return backup::decode_file(bytes).ok();
+  const backup::Blobs blobs{storage::Blob::of(bytes)};
+  return kind == 1 ? backup::decode_index(blobs).ok() : backup::decode_manifest(blobs).ok();
+}
+
+Inputs backup_seeds() {
+  const backup::BlockIndex index{{{}, {}}, {{{ArrayId{1}, 2}, {.pack = 1}}, {{ArrayId{1}, 3}, {}}}};
+  backup::Manifest manifest{.indices = {{GroupId{1}, {}}}};
+  manifest.contents = {.arrays = {{.name = "a", .attributes = {{"units", "K"}}}},
+                       .names_of_arrays = {{ArrayId{1}, {"a"}}},
+                       .users = {{"ann", {}}},
+                       .steps = {{"3:ann:first", {{{ArrayId{1}, "a"}}}}}};
+  return {'\0' + std::string(flatten(backup::encode_file(backup::as_blobs(index))).text()),
+          '\1' + std::string(wire::encode_flat(index).text()),
+          '\2' + std::string(wire::encode_flat(manifest).text())};
+}
+
+}  // namespace
+
+constinit const Target kBackups{"backups", read_backup, backup_seeds, 5000};
+
+}  // namespace tarn::fuzz
