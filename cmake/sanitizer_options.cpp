@@ -18,18 +18,6 @@ const char* __tsan_default_options() {
   return COMMON_OPTIONS ":atexit_sleep_ms=0:report_signal_unsafe=0";
 }
 
-// Tests' bodies write these statics. In a parallel launch such a write faults, and the launch is
-// thrown away, but ThreadSanitizer has recorded it by then.
-const char* __tsan_default_suppressions() {
-  return "race:^(anonymous namespace)::calls$\n"
-         "race:^(anonymous namespace)::multiples$\n"
-         "race:^(anonymous namespace)::through_buffer(long)::buffer$\n"
-         "race:^tarn::scenario::(anonymous namespace)::work$\n"
-         "race:::TestBody()::kept$\n"
-         "race:::TestBody()::divisor$\n"
-         "race:::TestBody()::stride$\n";
-}
-
 [[gnu::weak]] void __ubsan_get_current_report_data(const char** kind, const char** message,
                                                    const char** file, unsigned* line,
                                                    unsigned* column, char** address);

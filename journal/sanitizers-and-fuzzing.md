@@ -21,6 +21,21 @@ It keeps its own call stack, which a copied or abandoned fiber leaves unbalanced
 
 Its `sigaction` also blocks all signals in a handler, and ours never returns, so that build calls glibc's.
 
+## Bodies that write statics
+
+ThreadSanitizer failed CI now and then, with every test passing. Some tests' bodies write a static on purpose, and seven such statics were
+suppressed by name. Others were not. They were seldom reported, probably because the worker is replaced while the sanitizer still looks up names.
+
+These are the workers that reported in three runs of the scenarios `ScratchSpace`, of 40 s each, with no suppression and `symbolize=0`.
+
+| option | reports | |
+|---|---|---|
+| none | 10 | The sanitizer records a write before it faults |
+| try each write first (`cmake/trial_writes.cpp`) | 1 | We had thought this enough. But a page that also holds `std::cout` is open at times, and then the write happens |
+| also start the program's variables on a page of their own | 0 | Chosen. The suppressions are gone, so a true race on those statics now shows |
+
+A longer list of names would have failed again with the next such test.
+
 ## What they found
 
 - **A crash in correct programs with several threads a node.** A block was published in two tables, and a
