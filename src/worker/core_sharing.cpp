@@ -13,8 +13,10 @@ namespace {
 constexpr Duration kBetweenOffers = std::chrono::microseconds(300);
 // An event loop gives the core back sooner than this.
 constexpr Duration kLongAbsence = std::chrono::microseconds(1500);
+// And so do the worker's own threads. A longer absence has only served other programs.
+constexpr Duration kAbsenceInCrowd = std::chrono::milliseconds(20);
 constexpr int kPausePerAbsence = 8;
-constexpr Duration kLongestPauseOfOffers = std::chrono::milliseconds(100);
+constexpr Duration kLongestPauseOfOffers = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -23,7 +25,7 @@ void Courtesy::offer_core() {
   if (offered < next_) return;
   ::sched_yield();
   const Time back = std::chrono::steady_clock::now();
-  const bool pauses = share_ == Share::kKept && back - offered > kLongAbsence;
+  const bool pauses = back - offered > (share_ == Share::kKept ? kLongAbsence : kAbsenceInCrowd);
   next_ = back + (pauses ? std::min(kPausePerAbsence * (back - offered), kLongestPauseOfOffers)
                          : kBetweenOffers);
 }

@@ -13,7 +13,8 @@ namespace tarn::worker {
 class Courtesy {
  public:
   // An offer may cost a thread the rest of its slice. So one that must keep its share makes few
-  // while some other program is busy on its core.
+  // while some other program is busy on its core, and any thread does so in a crowd. It learns that
+  // from its offers, so a thread should keep one for life.
   enum class Share : std::uint8_t { kKept, kGivenUp };
   explicit Courtesy(Share share) : share_(share) {}
 

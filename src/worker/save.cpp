@@ -118,8 +118,8 @@ class Save : public std::enable_shared_from_this<Save> {
     idle_encoders_.pop_back();
     offload(
         [self = shared_from_this(), batch, encoder] {
-          Courtesy courtesy(self->is_in_background() ? Courtesy::Share::kGivenUp
-                                                     : Courtesy::Share::kKept);
+          thread_local Courtesy courtesy(self->is_in_background() ? Courtesy::Share::kGivenUp
+                                                                  : Courtesy::Share::kKept);
           for (Encoded& block : *batch) {
             self->encode(block, *encoder);
             courtesy.offer_core();
