@@ -38,6 +38,8 @@ std::uint64_t memory_for_workers(std::uint64_t total, std::uint64_t node_bytes) 
   return total - std::min(std::max(node_bytes, kLeastNodeBytes), total / 2);
 }
 
+bool is_worth_turns(std::uint64_t room) { return room / 2 > 2 * kLeastShareBytes; }
+
 std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node_bytes,
                                          const std::vector<MemoryUse>& workers) {
   const auto wanted = [&](std::size_t k) {

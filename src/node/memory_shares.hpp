@@ -25,6 +25,10 @@ struct MemoryUse {
 // What the node itself leaves of `total`, which is taken to be at least half.
 std::uint64_t memory_for_workers(std::uint64_t total, std::uint64_t node_bytes);
 
+// Whether programs should take turns at so much memory for workers. One that waits still has the
+// least share, so where there is little, the two that run would gain too little for the wait.
+bool is_worth_turns(std::uint64_t room);
+
 // One for each worker. They add up to memory_for_workers(). Workers that have room to spare give
 // some up, and the others share by weight.
 std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node_bytes,

@@ -105,7 +105,7 @@ void Supervisor::share_out() {
   if (room != 0)
     end_idle_beyond(workers.empty() ? room : std::min(room / 4, room - std::min(wanted, room)));
 
-  const std::vector<Grant> grants = admit(claims, room, at_once_);
+  const std::vector<Grant> grants = admit(claims, is_worth_turns(room) ? room : 0, at_once_);
   std::vector<MemoryUse> uses;
   for (std::size_t k = 0; k < workers.size(); ++k)
     uses.emplace_back(workers[k]->memory).weight = grants[k].weight;

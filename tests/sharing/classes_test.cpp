@@ -13,6 +13,8 @@ using ::testing::Not;
 
 class Classes : public TwoUsers {
  protected:
+  using TwoUsers::TwoUsers;
+
   static Command in_class(const std::string& name, Command command) {
     command.environment["TARN_CLASS"] = name;
     return command;
@@ -71,11 +73,25 @@ TEST_F(Classes, MakeALowerOneGiveWayButNotStop) {
   EXPECT_EQ(first.err(), "");
 }
 
-TEST_F(Classes, QueueForMemoryBehindProgramsThatNeverEnd) {
+class ClassesWithTurns : public Classes {
+ protected:
+  ClassesWithTurns() : Classes("128M") {}
+};
+
+TEST_F(ClassesWithTurns, QueueForMemoryBehindProgramsThatNeverEnd) {
   std::list<Process> endless;
   for (int count = 0; count < 3; ++count) endless.emplace_back(tenant(ann, "work-forever", "a"));
   EXPECT_TRUE(top_shows("waiting for memory on node [0-2], behind tenant \\(ann, normal\\)"));
   EXPECT_EQ(run(tenant(ann, "work", "a")).out, kSum);
+}
+
+TEST_F(Classes, TakeNoTurnsAtMemoryThatIsTooSmallToGainBy) {
+  std::list<Process> endless;
+  for (int count = 0; count < 3; ++count) endless.emplace_back(tenant(ann, "work-forever", "a"));
+  for (const Process& program : endless)
+    ASSERT_TRUE(eventually([&] { return !program.out().empty(); }));
+  for (int look = 0; look < 6; ++look)
+    ASSERT_THAT(cluster.tarn({"top", "--interval", "0.5"}).out, Not(HasSubstr("waiting for")));
 }
 
 TEST_F(Classes, LetAnIdleProgramsWorkersGoUnseen) {

@@ -9,6 +9,8 @@ class TwoUsers : public ::testing::Test {
  protected:
   static constexpr const char* kSum = "262144\n";
 
+  explicit TwoUsers(const std::string& memory = "64M") : cluster{3, {"--memory", memory}} {}
+
   void SetUp() override { ASSERT_THAT(run(tenant(ann, "create", "a")), succeeds()); }
 
   static Command tenant(const std::string& user, const std::string& verb,
@@ -27,7 +29,7 @@ class TwoUsers : public ::testing::Test {
         [&] { return cluster.tarn({"status"}).out.find("forall") != std::string::npos; });
   }
 
-  LocalCluster cluster{3, {"--memory", "64M"}};
+  LocalCluster cluster;
   // Their values of TARN_CLUSTER.
   std::string ann = cluster.issue_key("ann");
   std::string bob = cluster.issue_key("bob");
