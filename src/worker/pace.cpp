@@ -11,9 +11,12 @@ namespace {
 constexpr Duration kPaceSlot = std::chrono::milliseconds(100);
 constexpr int kMostSlotsAhead = 20;
 
-// In processor time.
-constexpr Duration kLeewayOfLoop = std::chrono::milliseconds(5);
+// In processor time. A loop's must do for a new worker's first, which meets many page faults.
+constexpr Duration kLeewayOfLoop = std::chrono::milliseconds(20);
 constexpr Duration kMostLeeway = std::chrono::milliseconds(50);
+constexpr Duration kLeewayWorthWaking = std::chrono::milliseconds(1);
+// A long piece overdraws it, and must not hold the next small loops up for long.
+constexpr Duration kMostOverdrawn = kLeewayOfLoop;
 constexpr int kTimePerLeeway = 200;
 
 }  // namespace
@@ -25,7 +28,16 @@ bool is_open_slot(ProgramId program, std::uint64_t slot, double pace) {
 
 bool Leeway::allows(Duration had, Time now) {
   left_ = std::min(left_ + (now - std::exchange(refilled_at_, now)) / kTimePerLeeway, kMostLeeway);
-  return had < kLeewayOfLoop && left_ > Duration{};
+  if (had >= kLeewayOfLoop) return false;
+  is_awaited_ = left_ <= Duration{};
+  return !is_awaited_;
+}
+
+void Leeway::spend(Duration time) { left_ = std::max(left_ - time, -kMostOverdrawn); }
+
+std::optional<Duration> Leeway::take_wait() {
+  if (!std::exchange(is_awaited_, false)) return std::nullopt;
+  return (kLeewayWorthWaking - left_) * kTimePerLeeway;
 }
 
 void Pace::set(double pace) {

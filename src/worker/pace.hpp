@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -22,11 +23,14 @@ class Leeway {
  public:
   // Whether a loop may go on that has had this much of it so far.
   bool allows(Duration had, Time now);
-  void spend(Duration time) { left_ -= time; }
+  void spend(Duration time);
+  // If a small loop has been refused since the last call, how long it is until that may go on.
+  std::optional<Duration> take_wait();
 
  private:
   Duration left_{};
   Time refilled_at_{};
+  bool is_awaited_ = false;
 };
 
 // It lives on the loop's thread.

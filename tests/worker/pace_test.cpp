@@ -27,7 +27,7 @@ TEST(Leeway, IsForSmallLoopsAndLittleOfTheTime) {
   Leeway leeway;
   Time now(1h);
   EXPECT_TRUE(leeway.allows(1ms, now));
-  EXPECT_FALSE(leeway.allows(10ms, now));
+  EXPECT_FALSE(leeway.allows(30ms, now));
   Duration had{};
   for (const Time end = now + 100s; now < end; now += 1ms) {
     if (!leeway.allows({}, now)) continue;
@@ -36,6 +36,20 @@ TEST(Leeway, IsForSmallLoopsAndLittleOfTheTime) {
   }
   EXPECT_GT(had, 400ms);
   EXPECT_LT(had, 600ms);
+}
+
+TEST(Leeway, SaysWhenASmallLoopMayGoOn) {
+  using namespace std::chrono_literals;
+  Leeway leeway;
+  const Time now(1h);
+  ASSERT_TRUE(leeway.allows({}, now));
+  leeway.spend(1min);
+  ASSERT_FALSE(leeway.allows(1min, now));
+  EXPECT_EQ(leeway.take_wait(), std::nullopt);
+  ASSERT_FALSE(leeway.allows({}, now));
+  const Duration wait = leeway.take_wait().value_or(1h);
+  EXPECT_LT(wait, 6s);
+  EXPECT_TRUE(leeway.allows({}, now + wait));
 }
 
 }  // namespace

@@ -109,7 +109,7 @@ void Executor::work() {
     if (busy) courtesy.offer_core();
     if (!busy && !launches_.empty() && !launches_.front()->launch().host().pace.is_held())
       idle_poll_.begin();
-    if (!busy || has_tasks_) run_tasks(!busy);
+    if (!busy || has_tasks_) run_tasks(!busy, leeway.take_wait());
     std::erase_if(launches_, [](const auto& part) {
       if (!part->launch().is_over()) return false;
       part->launch().blocks().unpin();
@@ -129,13 +129,18 @@ void Executor::work() {
   }
 }
 
-void Executor::run_tasks(bool wait) {
+void Executor::run_tasks(bool wait, std::optional<Duration> at_most) {
   std::optional<WakeOnOwnCore> placed;
   if (wait && !has_tasks_ && idle_poll_.own_cores() > 1) placed.emplace(PinnedBlocks::seat());
   std::unique_lock lock(mutex_);
   if (wait) {
     is_working_ = false;
-    posted_.wait(lock, [this] { return !tasks_.empty(); });
+    const auto has_any = [this] { return !tasks_.empty(); };
+    if (at_most) {
+      posted_.wait_for(lock, *at_most, has_any);
+    } else {
+      posted_.wait(lock, has_any);
+    }
     is_working_ = true;
   }
   const std::vector<Task> tasks = std::exchange(tasks_, {});

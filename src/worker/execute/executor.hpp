@@ -51,7 +51,7 @@ class Executor {
  private:
   void enqueue(Task task);
   [[noreturn]] void work();
-  void run_tasks(bool wait);
+  void run_tasks(bool wait, std::optional<Duration> at_most);
 
   IdlePoll& idle_poll_;
   std::mutex mutex_;
