@@ -13,7 +13,21 @@ the first. So a NaN's sign followed the block shape (`bodies/signs_by_version`),
 We had turned this down because a copy loses its NaN's bits. But C++ promises nothing about those of a computed NaN, and Tarn promises one answer.
 At first a stencil did it in a pass of its own over what it stores, so that the sweeps in between paid nothing.
 
-**What is left.** A body can still see the sign by printing a NaN, by reading its bits, or in Fortran. The reference calls that unspecified.
+## A body that looks for itself
+
+A body could still print a NaN or read its bits (`bodies/bits_of_a_nan_by_layout`, `bodies/nan_shows_no_sign`). The options but the last were only reasoned.
+
+| option | verdict |
+|---|---|
+| a plugin for g++ that makes NaNs the same wherever a number becomes bytes | the only whole cure short of rewriting the assembly. It must be built for each user's compiler, and does nothing for clang |
+| fail the loop, or run it serially, when a body reads a NaN's bits | a checksum of a masked field is right today, and would stop or crawl |
+| give every NaN the bits of `NAN` in `bit_cast` and `memcpy` | small negative integers kept in doubles are NaNs, and would silently change |
+| do that only for `-NAN`, which is the other NaN that arithmetic makes, and only in bodies | chosen |
+
+Printing goes through the C library's hook for conversions, which streams and `to_string` reach too. A million calls of `snprintf("%d x %g")` took 345 ms with it
+and 285 ms without, in one run. libquadmath needs the same hooks, and keeps them.
+
+**What is left** is listed in the reference, and `bodies/bytes_of_a_nan_by_layout` shows it. No header can see a read through a pointer or a union.
 
 ## Cost
 

@@ -8,6 +8,7 @@
 
 #include "net/sockets.hpp"
 #include "node/worker_protocol.hpp"
+#include "process_state/ambient/nans.hpp"
 #include "process_state/install.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
@@ -69,6 +70,7 @@ void serve_if_worker() {
   if (text == nullptr) return;
   const auto setup = wire::decode<node::WorkerSetup>(Buffer::adopt(absl::HexStringToBytes(text)));
   TARN_CHECK(setup.has_value());
+  ambient::hook_printing_of_nans();
   serve(*setup);
 }
 

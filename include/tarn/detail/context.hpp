@@ -19,7 +19,7 @@ using Bits = std::uint64_t;
 template <class T>
 Bits to_bits(T value) {
   Bits bits = 0;
-  std::memcpy(&bits, &value, sizeof value);
+  __builtin_memcpy(&bits, &value, sizeof value);  // Not by way of seen_nans.hpp.
   return bits;
 }
 

@@ -3,6 +3,7 @@
 #include "caller/library/deferral.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/steps.hpp"
+#include "tarn/detail/seen_nans.hpp"
 
 namespace tarn::library {
 namespace {
@@ -22,14 +23,16 @@ void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
   // No thread knows what the others have written, so each read must ask.
   detail::context.written = ~std::uint64_t{0};
   detail::context.attention = true;
-  fork([&, firsts = detail::context] {
+  fork([&, firsts = detail::context, nans = detail::seen_nans] {
     Member member{step, turns};
     Member* const outer = std::exchange(own, &member);
     LocalLoop* const outer_loop = std::exchange(LocalLoop::current, loop);
     const detail::Context outer_context = std::exchange(detail::context, firsts);
+    const detail::SeenNans outer_nans = std::exchange(detail::seen_nans, nans);
     const Deferral::Scope scope(deferral);
     region();
     openmp::finish_tasks();
+    detail::seen_nans = outer_nans;
     detail::context = outer_context;
     LocalLoop::current = outer_loop;
     own = outer;

@@ -3,6 +3,7 @@
 #include "caller/library/crew.hpp"
 #include "process_state/ambient/ambient.hpp"
 #include "process_state/ambient/exception_flags.hpp"
+#include "process_state/ambient/nans.hpp"
 #include "tarn/error.hpp"
 #include "worker/execute/body_fibers.hpp"
 #include "worker/execute/value_space.hpp"
@@ -75,6 +76,8 @@ void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
   own_tables_.resize(arrays_.slots);
   tables_.assign(arrays_.slots, no_blocks.data());
   const std::vector<detail::Target> targets(arrays_.slots);
+  ambient::hook_printing_of_nans();
+  detail::seen_nans = detail::SeenNans::kAsOne;
   context = {.written = 0, .tables = tables_.data(), .targets = targets.data(), .in_body = true};
   ambient::held.environment = ambient::flag_knowledge.cleared != 0;
   const globals::heap::TrackedLikeMain tracked;  // Later loops may use what it allocates.
@@ -98,6 +101,7 @@ void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
   current = nullptr;
   ambient::held = {};
   context = {};
+  detail::seen_nans = detail::SeenNans::kAsTheyAre;
 }
 
 void LocalLoop::run_chunks(const Buffer& packed) {

@@ -7,6 +7,8 @@
 #include <memory>
 #include <utility>
 
+#include "tarn/detail/seen_nans.hpp"
+
 namespace tarn::ambient {
 namespace {
 
@@ -52,6 +54,7 @@ void count_running(Starter& starter, int change) {
     }
   } const owner;
   own_start = static_cast<const Start*>(start);
+  detail::seen_nans = detail::SeenNans::kAsOne;
   return own_start->main(own_start->argument);
 }
 
@@ -76,7 +79,10 @@ struct StartInLoop {
 
 }  // namespace
 
-void note_runs_bodies() { runs_bodies = true; }
+void note_runs_bodies() {
+  runs_bodies = true;
+  detail::seen_nans = detail::SeenNans::kAsOne;
+}
 
 bool has_thread_refusal() { return as_starter.refusal != nullptr || anyones_refusal != nullptr; }
 

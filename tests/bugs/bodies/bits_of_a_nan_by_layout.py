@@ -1,11 +1,4 @@
-"""The sign of a NaN that a body has computed follows the layout, if the body reads its bits.
-
-Promise: docs/guarantees.md, "Shipping or fetching never changes the output".
-Cause: the versions of a body are compiled apart, and the compiler orders the operands of + and * as it likes in each. Only
-a NaN that is stored or returned as a number is made the same. See journal/bugs/zeros-of-either-sign.md.
-"""
-
-# Open bug: expected to fail.
+"""The sign of a NaN that a body has computed is the same in every layout, if the body reads its bits."""
 
 from _serial import holds
 
