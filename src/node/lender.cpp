@@ -59,6 +59,16 @@ os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
   return folder.ok() ? files.open(folder->get(), path.data(), call.flags) : os::Descriptor();
 }
 
+// Linux gives EINTR if the node is paused while this waits for the listener's lock, though no
+// signal has a handler here.
+int tell(int listener, unsigned long request, const void* message) {
+  int result = 0;
+  do {
+    result = ::ioctl(listener, request, message);
+  } while (result < 0 && errno == EINTR);
+  return result;
+}
+
 // A call for a file that is not lent goes on in the worker, where Landlock judges it. So a worker
 // gains nothing by changing the path meanwhile.
 void answer_open(int listener, const seccomp_notif& notice, const LentFiles& files) {
@@ -69,10 +79,10 @@ void answer_open(int listener, const seccomp_notif& notice, const LentFiles& fil
     const seccomp_notif_addfd loan{.id = notice.id,
                                    .srcfd = static_cast<unsigned>(file.get()),
                                    .newfd_flags = static_cast<unsigned>(call.flags & O_CLOEXEC)};
-    const int lent = ::ioctl(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &loan);
+    const int lent = tell(listener, SECCOMP_IOCTL_NOTIF_ADDFD, &loan);
     response = {.id = notice.id, .val = lent, .error = lent < 0 ? -errno : 0};
   }
-  ::ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
+  tell(listener, SECCOMP_IOCTL_NOTIF_SEND, &response);
 }
 
 // Its threads take turns to listen, so that a slow file holds up no other.

@@ -1,9 +1,4 @@
-"""A body reads the file that it opens under --allow-read, though its node is paused again and again.
-
-Cause: not known. It is rare, and fails the loop with an error.
-"""
-
-# Open bug: expected to fail.
+"""A body reads the file that it opens under --allow-read, though its node is paused again and again."""
 
 import signal
 import time
