@@ -15,3 +15,4 @@
 - **Last:** `np.asarray` always gives NumPy's own class, so `np.add.at` still wrote to that copy (`python/ufunc_at_writes_to_a_copy`). The cause is NumPy's: 1.24.2 and 2.5.4 both
   change a plain `np.zeros(2)` whose `writeable` flag is off, and no hook sees the call; 2.5.5 raises. But there the array does change, and here the write was lost. So under the older ones each copy now has a checksum, which is compared when the copy
   is dropped and before each computation, and a change raises there (`_lent_copies.py`). That costs a pass over each copy that is in use, of at most 128 MiB. Read-only pages would crash the program instead.
+- **At the call:** that error came late, or never if nothing more was computed. So under those versions `ufunc.at` is now wrapped, and refuses a lent copy at once. The checksums stay for a method that was bound earlier.

@@ -1,5 +1,8 @@
-"""Finds writes to read-only copies of the cluster's values, which NumPy's `ufunc.at` lets through."""
+"""Refuses writes to read-only copies of the cluster's values, which NumPy's `ufunc.at` lets through."""
 
+import ctypes
+import functools
+import gc
 import weakref
 from typing import Any
 
@@ -9,6 +12,7 @@ from numpy.typing import NDArray
 from tarn import _native
 
 NUMPY_IGNORES_READ_ONLY = np.lib.NumpyVersion(np.__version__) < "2.5.5"
+ADVICE = "To edit a copy, take .values.copy() or tarn.load()"
 # By the id of each copy that is in use: its memory, and what that held.
 _lent: dict[int, tuple[NDArray[Any], int]] = {}
 _changed: list[int] = []
@@ -21,6 +25,31 @@ def _is_changed(memory: NDArray[Any], checksum: int) -> bool:
 def _take_back(key: int) -> None:
     if (lent := _lent.pop(key, None)) and _is_changed(*lent):
         _changed.append(key)
+
+
+def _is_lent(target: Any) -> bool:
+    while isinstance(target, np.ndarray) and id(target) not in _lent:
+        target = target.base
+    return isinstance(target, np.ndarray)
+
+
+def _guard_ufunc_at() -> None:
+    """Has it raise for a lent copy, as a later NumPy does. Checksums find any other way to write."""
+    methods = gc.get_referents(vars(np.ufunc))[0]  # The type is C's, so it takes no `setattr`.
+    unguarded = methods["at"]
+
+    @functools.wraps(unguarded)
+    def at(ufunc: Any, target: Any, /, *more: Any) -> Any:
+        if _is_lent(target):
+            raise ValueError(f"this is a read-only copy of values on the cluster. {ADVICE}")
+        return unguarded(ufunc, target, *more)
+
+    methods["at"] = at
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(np.ufunc))
+
+
+if NUMPY_IGNORES_READ_ONLY:
+    _guard_ufunc_at()
 
 
 def lend(values: NDArray[Any]) -> NDArray[Any]:
@@ -45,5 +74,5 @@ def check_lent_copies() -> None:
         _changed.clear()
         raise ValueError(
             "a call such as np.add.at() has changed a read-only copy of values on the cluster, and "
-            "those stay as they were. To edit a copy, take .values.copy() or tarn.load()"
+            f"those stay as they were. {ADVICE}"
         )

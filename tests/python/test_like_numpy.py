@@ -156,6 +156,12 @@ def test_a_write_that_numpy_lets_into_a_read_only_copy_raises_once() -> None:
     array = tarn.save(xr.DataArray([[1.0, 2], [3, 4]]), new_name())
     row = np.asarray(array)[1]
     with pytest.raises(ValueError, match="read-only"):
-        np.add.at(row, [0], 1)  # The newest NumPy raises here.
+        np.add.at(row, [0], 1)
+    own = row.copy()
+    np.add.at(own, [0, 0], 1)
+    assert list(own) == [5, 4]
+    unguarded = getattr(np.ufunc.at, "__wrapped__", np.ufunc.at)  # As if it were bound beforehand.
+    with pytest.raises(ValueError, match="read-only"):
+        unguarded(np.add, row, [0], 1)  # The newest NumPy raises here.
         tarn.save(array, new_name())
     assert array.sum() == 10
