@@ -15,6 +15,7 @@ answers and they hold nothing. A catalog in a new epoch asks the file's nodes fo
 refusal that names no leader.
 
 **Tests.** Those, and `store/up_misses_a_member_just_added`. Nodes that restart may have leaders before they apply the catalog's
-last entry, so `tarn up` also starts a member that shows only while it waits for blocks.
+last entry, so `tarn up` also starts a member that shows only while it waits for blocks. With `--while-used` it doesn't wait for those, and asks
+the catalog's leader instead. `--only` asks too before it refuses a node that the file lacks, if the cluster serves.
 
 **Cost.** That pause is 5 ms.

@@ -72,9 +72,21 @@ Result<std::vector<ReservedPort>> create(const LocalCluster& local, const UpOpti
   return ports;
 }
 
+bool is_serving(const LocalCluster& local) {
+  const auto connection = Connection::open(local.config_file());
+  if (!connection.ok()) return false;
+  const auto state = survey(**connection);
+  return state.ok() && describe_outage(*state).empty();
+}
+
 // Applies the options to a cluster that exists.
 Status reconfigure(const LocalCluster& local, const UpOptions& options, bool is_running) {
-  const auto cluster = config::read_cluster(local.config_file());
+  auto cluster = config::read_cluster(local.config_file());
+  if (cluster.ok() && is_running && !options.only.empty() &&
+      std::ranges::max(options.only) > cluster->nodes.back().id && is_serving(local) &&
+      Membership::open(local.config_file())
+          .ok())  // It lists what an interrupted `tarn add` has not.
+    cluster = config::read_cluster(local.config_file());
   if (!cluster.ok()) return cluster.status();
   if (options.nodes && *options.nodes != cluster->nodes.size() && !options.while_used) {
     return fault(Code::kInvalid,
@@ -101,6 +113,13 @@ Status reconfigure(const LocalCluster& local, const UpOptions& options, bool is_
   return config::write_cluster(local.config_file(), wanted);
 }
 
+// Nodes that restart may serve before they know the newest member, but the catalog's leader knows
+// it.
+bool has_member_after(const LocalCluster& local, NodeId last) {
+  const auto store = StoreConnection::open(local.config_file());
+  return store.ok() && (*store)->map().members.back().id > last;
+}
+
 Status start(const LocalCluster& local, const UpOptions& options) {
   const auto connection = Connection::open(local.config_file());
   if (!connection.ok()) return connection.status();
@@ -110,7 +129,9 @@ Status start(const LocalCluster& local, const UpOptions& options) {
                            : start_until_answering(local, **connection, options.only);
   if (!started.ok()) return started.status();
   // An interrupted `tarn add` may have left a member out of the file.
-  if ((*connection)->node_ids().back() > all.back()) {
+  const bool has_restarted = options.while_used && options.only.empty() && *started > 0;
+  if ((*connection)->node_ids().back() > all.back() ||
+      (has_restarted && has_member_after(local, all.back()))) {
     const auto membership = Membership::open(local.config_file());
     if (!membership.ok()) return membership.status();
     const auto listed = config::read_cluster(local.config_file());
@@ -162,13 +183,6 @@ bool is_any_running(const LocalCluster& local) {
   if (const auto connection = Connection::open(local.config_file()); connection.ok())
     (*connection)->ask_each(running, node::CheckFolder{});
   return !std::ranges::all_of(running, is_down);
-}
-
-bool is_serving(const LocalCluster& local) {
-  const auto connection = Connection::open(local.config_file());
-  if (!connection.ok()) return false;
-  const auto state = survey(**connection);
-  return state.ok() && describe_outage(*state).empty();
 }
 
 Status up(const UpOptions& options) {

@@ -10,25 +10,35 @@ import time
 from _nodes import slow_syncs, status
 from rig import TARN, Cluster, must, run, undecided, verdict
 
-cluster = Cluster(3)
-cluster.down()
 slow = slow_syncs()
-must(TARN, "up", "--dir", cluster.dir, env=slow)
-file = cluster.dir / "cluster.toml"
-founders = file.read_text()
-add = cluster.start(TARN, "add")
-while file.read_text() == founders and add.poll() is None:
-    time.sleep(0.002)
-for node in range(3):
-    cluster.signal(node, signal.SIGKILL)
-add.kill()
-add.wait()
-cluster.down()
-if file.read_text() == founders:
-    undecided("no node was added")
-file.write_text(founders)  # As if the command had been interrupted a moment earlier.
-up = run(TARN, "up", "--dir", cluster.dir, env=slow)
-states = {node["id"]: node["state"] for node in status(cluster)["nodes"]}
-verdict(
-    up.returncode == 0 and states[3] == "up", f"up exited {up.returncode}, {states} {up.stderr}"
-)
+for flags in (), ("--while-used",):
+    cluster = Cluster(3)
+    cluster.down()
+    must(TARN, "up", "--dir", cluster.dir, env=slow)
+    file = cluster.dir / "cluster.toml"
+    founders = file.read_text()
+    add = cluster.start(TARN, "add")
+    while file.read_text() == founders and add.poll() is None:
+        time.sleep(0.002)
+    for node in range(3):
+        cluster.signal(node, signal.SIGKILL)
+    add.kill()
+    add.wait()
+    cluster.down()
+    if file.read_text() == founders:
+        undecided("no node was added")
+    file.write_text(founders)  # As if the command had been interrupted a moment earlier.
+    up = run(TARN, "up", "--dir", cluster.dir, *flags, env=slow)
+    if up.returncode or file.read_text() == founders:
+        verdict(False, f"up {flags} exited {up.returncode}, and left node 3 out: {up.stderr}")
+    if flags:  # Such nodes may have stopped by now.
+        if not (cluster.dir / "node-3/node.log").exists():
+            verdict(False, "up --while-used did not start node 3")
+        continue
+    states = {node["id"]: node["state"] for node in status(cluster)["nodes"]}
+    file.write_text(founders)
+    only = run(TARN, "up", "--dir", cluster.dir, "--only", 3)
+    if states[3] != "up" or only.returncode:
+        verdict(False, f"{states} {only.stderr}")
+    cluster.down()
+verdict(True, "node 3 is started")
