@@ -45,3 +45,9 @@ With 60 MiB a node, three cycles read 13 fields and not 16. Each member then has
 ## Not done
 
 Stencils and reductions along axes are deferred, but run alone. Dependent loops still take a round trip each.
+
+## A static that the closure reaches first
+
+A waiting loop keeps the statics of its call, so it initialises a constant that the closure has initialised since, and that failed the step. Now the two results are
+compared, through their pointers, and the loop's is dropped if they agree (`loops/main_initialises_a_deferred_static`). If not, the closure has used a value
+that it would not have had in an ordinary step, so the step still fails, and says why.

@@ -109,7 +109,10 @@ Status LoopTry::add_statics(const Buffer& written) {
 // The loop may start again for this, unless a body has run in the program.
 Status LoopTry::outdated(Status status) const {
   if (has_earlier_state())
-    return loops::refuse_deferred("the program has since changed a static that it initialises");
+    return fault(Code::kBodyFailed,
+                 "its body initialises a static, which the program has set differently while the "
+                 "loop was waiting in a deferred step. It has written nothing. Have the program "
+                 "reach that static before it calls the loop");
   if (!has_run_here_) status.reason = Reason::kStaticsChanged;
   return status;
 }
@@ -170,6 +173,10 @@ bool LoopTry::has_earlier_state() const {
 
 Status LoopTry::prepare() {
   if (!statics_ || is_prepared_) return {};
+  if (has_earlier_state() && statics_->are_redundant()) {
+    statics_.reset();
+    return {};
+  }
   Status status = statics_->prepare();
   is_prepared_ = status.ok();
   if (!is_prepared_) {

@@ -127,6 +127,37 @@ Status PendingWrites::prepare() {
   return {};
 }
 
+bool PendingWrites::are_redundant() const {
+  if (has_no_memory() || !freed_.empty()) return false;
+  const heap::Lock lock;
+  std::map<Address, Address> twins;              // The program's block for each of these.
+  std::vector<std::pair<Word, Word>> unmatched;  // A word of these, and the program's.
+  for (const auto& [address, word] : words_) {
+    if (!is_programs(lock.arena(), address)) return false;
+    const Word now = read_unaligned(address);
+    if (lock.arena().holds(word.after) ||
+        ((now ^ word.after) & bytes_that_differ(word.before, word.after)) != 0)
+      unmatched.emplace_back(word.after, now);
+  }
+  while (!unmatched.empty()) {
+    const auto [own, programs] = unmatched.back();
+    unmatched.pop_back();
+    if (own == programs) continue;
+    const auto after = blocks_.upper_bound(own);
+    if (after == blocks_.begin()) return false;
+    const auto& [begin, words] = *std::prev(after);
+    const Address twin = programs - (own - begin);
+    if (own > range_at(begin, words).end || !lock.arena().holds(twin) ||
+        lock.arena().find(twin) != range_at(twin, words))
+      return false;
+    const auto [known, is_new] = twins.emplace(begin, twin);
+    if (known->second != twin) return false;
+    for (std::size_t k = 0; is_new && k < words.size(); ++k)
+      unmatched.emplace_back(words[k], read_unaligned(twin + k * sizeof(Word)));
+  }
+  return true;
+}
+
 void PendingWrites::make() {
   if (!has_no_memory() || !freed_.empty()) {
     const heap::Lock lock;

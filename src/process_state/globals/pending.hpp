@@ -27,6 +27,8 @@ class PendingWrites {
   // Makes sure that make() will work. kBusy if the program has itself changed the same variables.
   Status prepare();
   void make();
+  // Whether the program has itself given all the same variables the same contents.
+  bool are_redundant() const;
 
  private:
   struct Change {
