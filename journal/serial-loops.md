@@ -47,4 +47,17 @@ all the blocks cross the program's own link.
 
 ## What it costs
 
-A crash in a serial body ends the program. Every open array is locked, used or not. A thread that the body waits for can't write one.
+A crash in a serial body ends the program. Every open array is locked, used or not.
+
+## Threads that wait for each other
+
+Those locks hung two programs that 0.3.0 ended: a body that waits for a thread that writes, and an exclusive step that waits for a thread that runs a serial
+loop (`bodies/serial_loop_awaits_a_writer`). Nothing shows which thread a sleeper waits for. To fail the waiter would break right programs on a wrong guess, and
+needs a check at every way to write. So the loop does without the locks once their holder has slept for 2 s with no time limit. Its save checks what it has read anyway,
+so a wrong guess costs an error only if there is a real conflict too.
+
+## Errors within a region
+
+g++ ends the program if an exception leaves an OpenMP region (`bodies/bad_index_in_a_serial_region`). To jump out of one thread's share would leave the others
+at a barrier or a lock, and the program can't give up its pool as a worker does. So the access is skipped, and the loop fails after that iteration. The price is a
+made-up 0 in what that iteration leaves in variables.

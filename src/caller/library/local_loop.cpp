@@ -1,6 +1,5 @@
 #include "caller/library/local_loop.hpp"
 
-#include "caller/library/crew.hpp"
 #include "process_state/ambient/ambient.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "process_state/ambient/nans.hpp"
@@ -25,6 +24,8 @@ using detail::Slot;
 
 constexpr std::size_t kMostWritesInMemory = std::size_t{256} << 20;
 constexpr std::size_t kMostPinnedBytes = std::size_t{256} << 20;
+// So that a search for a value that is never read does end.
+constexpr std::size_t kMostSkippedAccesses = 1'000'000;
 
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 bool is_sanitized_alone() { return false; }
@@ -168,19 +169,38 @@ layout::Place LocalLoop::locate(Slot slot, const Point4& index) {
   return array.layout.place_of(index);
 }
 
-Bits LocalLoop::read(Slot slot, const Point4& index) {
+// No exception can leave an OpenMP region. Within one that the body has started, an access that
+// fails is therefore skipped, and the loop fails once the iteration ends.
+template <class Access>
+auto LocalLoop::in_turn(Access access) -> decltype(access()) {
   const Crew::Turn turn;
-  return read(array_in(slot), locate(slot, index));
+  if (Crew::member() == outer_member_ || skipped_accesses_ == kMostSkippedAccesses) return access();
+  try {
+    return access();
+  } catch (const Error&) {
+    fail_with_current_exception();
+    ++skipped_accesses_;
+    return decltype(access())();
+  }
+}
+
+void LocalLoop::place_call(const detail::Anchor& anchor) {
+  in_turn([&] { locate(anchor.slot, anchor.index); });
+}
+
+Bits LocalLoop::read(Slot slot, const Point4& index) {
+  return in_turn([&] { return read(array_in(slot), locate(slot, index)); });
 }
 
 Bits LocalLoop::read_absent(Slot slot, BlockNumber block, std::uint64_t shifted) {
   const ambient::Kept kept;
-  const Crew::Turn turn;
-  const loops::KnownArray& array = array_in(slot);
-  const Bits value = read(
-      array, {block, static_cast<std::uint32_t>(shifted) - workspace::low_shift(array, block)});
-  pin(array, block);
-  return value;
+  return in_turn([&] {
+    const loops::KnownArray& array = array_in(slot);
+    const Bits value = read(
+        array, {block, static_cast<std::uint32_t>(shifted) - workspace::low_shift(array, block)});
+    pin(array, block);
+    return value;
+  });
 }
 
 void LocalLoop::pin(const loops::KnownArray& array, BlockNumber block) {
@@ -204,7 +224,7 @@ void LocalLoop::pin(const loops::KnownArray& array, BlockNumber block) {
 
 Bits LocalLoop::read(const loops::KnownArray& array, layout::Place place) {
   return own_writes_.read(array, place, [&] {
-    const Result<Bits> value = step_.read(array, place);
+    const Result<Bits> value = outcome_.status.ok() ? step_.read(array, place) : outcome_.status;
     if (value.ok()) return *value;
     outcome_.status = value.status();
     refuse(outcome_.status.message);
@@ -217,18 +237,20 @@ void LocalLoop::note_write(Slot slot) {
 }
 
 void LocalLoop::assign(Slot slot, const Point4& index, Bits value) {
-  const Crew::Turn turn;
-  own_writes_.assign(slot, locate(slot, index), value);
-  note_write(slot);
+  in_turn([&] {
+    own_writes_.assign(slot, locate(slot, index), value);
+    note_write(slot);
+  });
 }
 
 void LocalLoop::add(Slot slot, const Point4& index, detail::Write::Kind kind, Bits increment) {
-  const Crew::Turn turn;
-  const loops::KnownArray& array = array_in(slot);
-  own_writes_.add(
-      array, locate(slot, index),
-      workspace::term_of(array.spec.type, detail::Write{.kind = kind, .bits = increment}));
-  note_write(slot);
+  in_turn([&] {
+    const loops::KnownArray& array = array_in(slot);
+    own_writes_.add(
+        array, locate(slot, index),
+        workspace::term_of(array.spec.type, detail::Write{.kind = kind, .bits = increment}));
+    note_write(slot);
+  });
 }
 
 std::byte* LocalLoop::result_space(std::size_t size) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "caller/library/crew.hpp"
 #include "caller/loops/kept_writes.hpp"
 #include "caller/loops/open_step.hpp"
 #include "worker/execute/lone_lane.hpp"
@@ -33,7 +34,7 @@ class LocalLoop {
   void add(detail::Slot slot, const detail::Point4& index, detail::Write::Kind kind,
            detail::Bits increment);
   void end_iteration();
-  void place_call(const detail::Anchor& anchor) { locate(anchor.slot, anchor.index); }
+  void place_call(const detail::Anchor& anchor);
   std::byte* result_space(std::size_t size);
   worker::LoneLane& lane() { return lane_; }
 
@@ -46,6 +47,8 @@ class LocalLoop {
 
   void run_body(const loops::Operation& operation, int& error_number);
   void run_chunks(const Buffer& packed);
+  template <class Access>
+  auto in_turn(Access access) -> decltype(access());
   void pass_on_writes();
   void fail(std::string cause);
   const loops::KnownArray& array_in(detail::Slot slot);
@@ -70,6 +73,8 @@ class LocalLoop {
   std::deque<std::pair<std::uintptr_t*, Buffer>> pinned_;  // The oldest first.
   std::size_t pinned_bytes_ = 0;
   worker::Outcome outcome_;
+  const Crew::Member* const outer_member_ = Crew::member();
+  std::size_t skipped_accesses_ = 0;
   bool is_in_operator_ = false;
   worker::LoneLane lane_;
 };

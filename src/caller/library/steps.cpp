@@ -5,6 +5,7 @@
 #include "base/os/signals.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
+#include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "tarn/step.hpp"
@@ -39,6 +40,12 @@ struct ThreadState {
 };
 thread_local ThreadState this_thread;
 
+std::set<ArrayId> locked_by(loops::Program& program, const StepOptions& options) {
+  std::set<ArrayId> locked;
+  for (const detail::Slot slot : options.locked) locked.insert(array_in(program, slot)->spec.id);
+  return locked;
+}
+
 Begun begin_step(loops::Program& program, const StepOptions& options, const loops::Step& step) {
   std::shared_ptr<loops::Chain> chain =
       has_stepping_thread_ended ? nullptr : this_thread.chain.lock();
@@ -47,9 +54,7 @@ Begun begin_step(loops::Program& program, const StepOptions& options, const loop
   }
   chain = nullptr;
   finish_saves();
-  std::set<ArrayId> locked;
-  for (const detail::Slot slot : options.locked) locked.insert(array_in(program, slot)->spec.id);
-  chain = std::make_shared<loops::Chain>(program, loops::Reach{}, std::move(locked));
+  chain = std::make_shared<loops::Chain>(program, loops::Reach{}, locked_by(program, options));
   return {chain, checked(kStep, chain->begin(step))};
 }
 
@@ -96,6 +101,8 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   std::optional<store::Naming> naming = store::Naming{};
   const std::uint64_t told_before = failures_told();
   try {
+    std::optional<ExclusiveMark> exclusive;
+    if (!options.locked.empty()) exclusive.emplace(*begun.chain, locked_by(program, options));
     call(closure, program, open, options, true);
     check(kStep, open.flush());
     if (named)
@@ -144,8 +151,10 @@ Status save_unless(const Status& failure, loops::Chain& chain, loops::Step& step
 
 // Nothing shows beforehand which arrays a body will use, so all that are open are locked.
 Status run_under_locks(loops::Program& program, Work work) {
+  const std::set<ArrayId> left_out = ExclusiveMark::arrays_of_sleepers();
   std::set<ArrayId> locked;
-  for (const auto& [slot, array] : program.arrays.census().live) locked.insert(array->spec.id);
+  for (const auto& [slot, array] : program.arrays.census().live)
+    if (!left_out.contains(array->spec.id)) locked.insert(array->spec.id);
   const auto chain = std::make_shared<loops::Chain>(program, loops::Reach{}, locked, true);
   const auto step = chain->begin({.has_all_arrays = true});
   if (!step.ok()) return step.status();
@@ -155,7 +164,17 @@ Status run_under_locks(loops::Program& program, Work work) {
   current_step = &open;
   current_begun = &begun;
   const absl::Cleanup close = [] { current_step = nullptr; };
-  return save_unless(work(open), *chain, **step);
+  SerialWatch watch(program, *chain);
+  const Status worked = work(open);
+  const bool lacks_locks = watch.stop() || !left_out.empty();
+  Status status = save_unless(worked, *chain, **step);
+  const bool has_conflicted = status.code == Code::kConflict || status.code == Code::kExpired ||
+                              (worked.ok() && status.code == Code::kInvalid);
+  if (!lacks_locks || !has_conflicted) return status;
+  return fault(Code::kExpired,
+               "it went on without its locks, as the program's threads seemed to wait for each "
+               "other, and another writer then changed data that it had used. Nothing was written. "
+               "Don't wait for a thread within a serial body or an exclusive step");
 }
 
 Status run_in_own_step(loops::Chain& chain, Work work) {

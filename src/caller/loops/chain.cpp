@@ -1,5 +1,7 @@
 #include "caller/loops/chain.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "caller/loops/commit.hpp"
 #include "caller/loops/run_operation.hpp"
 
@@ -61,6 +63,8 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   };
   Lock lock = runner_.lock();
   cover_new_arrays(step);
+  ++uses_;
+  const absl::Cleanup used = [this] { --uses_; };
   Outcome outcome = runner_.run(lock, step, attempt, [&](recovery::Next next, Outcome& failed) {
     std::optional<Operation> revised = revise ? revise(next, failed) : std::nullopt;
     if (!revised) return false;
@@ -101,6 +105,8 @@ bool Chain::note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNu
 
 Outcome Chain::fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, const TakeBox& take) {
   cover_new_arrays(step);
+  ++uses_;
+  const absl::Cleanup used = [this] { --uses_; };
   return runner_.run(lock, step, [&](WorkerGroup& worker_group) {
     return fetch_boxes(worker_group, slot, boxes, take);
   });
@@ -171,6 +177,13 @@ bool Chain::abandon(Step& step) {
   steps_.all.pop_back();
   if (!step.rerunnable && steps_.all.empty()) footing_.drop_locks();
   return steps_.first_doomed < step.number;
+}
+
+bool Chain::unlock_if_unused() {
+  const Lock lock = runner_.lock();
+  if (is_in_use()) return false;
+  footing_.drop_locks();
+  return true;
 }
 
 }  // namespace tarn::loops

@@ -45,6 +45,10 @@ class Chain {
   // Returns whether an earlier step had failed.
   bool abandon(Step& step);
 
+  // Any thread may call these two. A chain is in use while it runs an operation or reads.
+  bool is_in_use() const { return uses_ > 0; }
+  bool unlock_if_unused();
+
  private:
   using Lock = Runner::Lock;
 
@@ -57,6 +61,7 @@ class Chain {
   UnsavedSteps steps_;
   Runner runner_{program_, footing_, steps_};
   std::uint32_t steps_begun_ = 0;
+  std::atomic<int> uses_ = 0;
 };
 
 }  // namespace tarn::loops

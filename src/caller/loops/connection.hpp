@@ -41,6 +41,8 @@ class Connection {
   // Until the result is dropped, its snapshots count as of the highest class that its user has.
   [[nodiscard]] std::shared_ptr<void> begin_backup();
 
+  bool is_awaited() { return driver_.is_awaited(); }
+
   // Makes the calls, and doesn't wait.
   void tell_each(std::vector<net::Request> requests);
 

@@ -41,6 +41,12 @@ class Driver {
     return status.ok() ? std::move(*result) : status;
   }
 
+  // Whether any thread is in await().
+  bool is_awaited() {
+    const std::lock_guard lock(mutex_);
+    return waiters_ > 0;
+  }
+
  private:
   using Lock = std::unique_lock<std::mutex>;
   struct Waiter;

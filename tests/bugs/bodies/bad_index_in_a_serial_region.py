@@ -1,10 +1,4 @@
-"""An index that is out of bounds ends the program, if it is in an OpenMP region of a serial body.
-
-Expected: the loop fails, as a parallel one does.
-Cause: no exception can leave a region. Going on with a made-up value would leave that in the program's variables.
-"""
-
-# Open bug: expected to fail.
+"""An index that is out of bounds in an OpenMP region of a serial body fails the loop, and the program goes on."""
 
 from _serial import holds
 
@@ -20,6 +14,18 @@ void test() {
       for (int k = 0; k < 8; ++k) a(k) = a(k + 1);
     });
   });
+  compare("iterations begun", visits, 1);
+  fails("bad writes before a barrier", "out of bounds", [=] {
+    tarn::forall(Domain(2), [=](Index) {
+      ++visits;
+#pragma omp parallel num_threads(3)
+      for (int round = 0; round < 2; ++round) {
+#pragma omp for
+        for (int k = 0; k < 8; ++k) a(k + 1) = 1, a(k - 1) += 1;
+      }
+    });
+  });
+  compare("the array", a.get(), [](Index) { return 0; });
 }
 """,
     "-fopenmp",

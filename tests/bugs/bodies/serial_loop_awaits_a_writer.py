@@ -1,33 +1,43 @@
-"""A program hangs if a serial body waits for a thread that writes an array, or an exclusive step for one that runs a serial loop.
+"""A serial body may wait for a thread that writes an array, and an exclusive step for one that runs a serial loop.
 
-Expected: it ends, with the plain program's result or an error.
-Cause: a serial loop locks every open array, and Tarn can't see which thread waits for which.
+If that thread changes what the body has read, the loop fails and writes nothing.
 """
-
-# Open bug: expected to fail.
 
 from rig import Cluster, program, verdict
 
 job = program(
     r"""
+#include <cstdio>
 #include <future>
 #include <thread>
 #include <tarn/tarn.hpp>
 int visits;
 std::promise<void> asked, answered;
 int main(int, char** words) {
-  const std::string waiter = words[1];
-  const auto a = tarn::create<long>(waiter, tarn::Domain(4));
-  if (waiter == "step") {
-    const auto loop = [] { tarn::forall(tarn::Domain(2), [](tarn::Index) { ++visits; }); };
-    tarn::step(tarn::exclusive(a), [&] { std::async(std::launch::async, loop).get(); });
-    return 0;
+  const std::string kind = words[1];
+  const auto a = tarn::create<long>(kind, tarn::Domain(4)), out = tarn::create<long>(kind + "_out", tarn::Domain(1));
+  if (kind == "step") {
+    const auto loop = [=] { tarn::forall(tarn::Domain(2), [=](tarn::Index) { out(0) += ++visits; }); };
+    tarn::step(tarn::exclusive(a), [&] { a(0) = 1, std::async(std::launch::async, loop).get(); });
+  } else try {
+    const std::jthread writer([&] {
+      asked.get_future().wait();
+      if (kind == "loop") tarn::forall(a.domain(), [=](tarn::Index k) { a(k) = 1; });
+      else a(0) = 1;
+      answered.set_value();
+    });
+    tarn::forall(tarn::Domain(1), [=, reads = kind == "reader"](tarn::Index) {
+      out(0) = ++visits + (reads ? +a(0) : 0);
+      asked.set_value(), answered.get_future().wait();
+    });
+  } catch (const tarn::Error& error) {
+    std::printf("%s ", std::strstr(error.what(), "without its locks") ? "failed" : error.what());
   }
-  const std::jthread writer([&] { asked.get_future().wait(), a(0) = 1, answered.set_value(); });
-  tarn::forall(tarn::Domain(1), [](tarn::Index) { ++visits, asked.set_value(), answered.get_future().wait(); });
+  std::printf("%d %ld %ld", visits, +a(0), +out(0));
 }
 """
 )
 cluster = Cluster()
-hung = [who for who in ("body", "step") if cluster.run(job, who, limit=10).returncode == 124]
-verdict(not hung, f"these never ended their wait: {hung}")
+wanted = {"body": "1 1 1", "loop": "1 1 1", "reader": "failed 1 1 0", "step": "2 1 3"}
+got = {kind: cluster.run(job, kind, limit=60).stdout for kind in wanted}
+verdict(got == wanted, str(got))
