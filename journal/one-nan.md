@@ -25,7 +25,8 @@ A body could still print a NaN or read its bits (`bodies/bits_of_a_nan_by_layout
 | do that only for `-NAN`, which is the other NaN that arithmetic makes, and only in bodies | chosen |
 
 Printing goes through the C library's hook for conversions, which streams and `to_string` reach too. A million calls of `snprintf("%d x %g")` took 345 ms with it
-and 285 ms without, in one run. libquadmath needs the same hooks, and keeps them.
+and 285 ms without, in one run. libquadmath needs the same hooks, and keeps them. A checksum of 8 million doubles by `bit_cast` took 4.6 to 5.1 ms, and 5.9 to 6.9 ms
+before: the best of 60, in three runs each that took turns on a busy machine. So no cost shows above the noise.
 
 **What is left** is listed in the reference, and `bodies/bytes_of_a_nan_by_layout` shows it. No header can see a read through a pointer or a union.
 
