@@ -28,14 +28,15 @@ struct FileId {
   auto operator<=>(const FileId&) const = default;
 };
 
-// Where the written blocks of one group are.
+// Where the written blocks of one group are. Copies and tags have the same places as their
+// originals.
 struct BlockIndex {
   struct Place {
-    blocks::Stamp stamp;
+    blocks::Fingerprint fingerprint;
     std::uint32_t pack = 0;      // Among `packs`.
     std::uint32_t position = 0;  // Among its blobs.
     std::uint32_t bytes = 0;
-    TARN_FIELDS(stamp, pack, position, bytes)
+    TARN_FIELDS(fingerprint, pack, position, bytes)
 
     bool operator==(const Place&) const = default;
   };

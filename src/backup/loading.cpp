@@ -10,12 +10,13 @@ namespace {
 struct LoadedBlock {
   const order::Load::Target* array = nullptr;
   BlockNumber number = 0;
+  std::uint32_t position = 0;  // In its pack.
   storage::Blob blob;
 };
 
-// Commits all that one pack holds for one group, on the claim that none of it has ever been
+// Commits all that one pack holds for one group, on the claim that the first block has never been
 // written. So a node that was paused can't undo what users write after the restore has ended.
-// Groups only ever split, so if any of the blocks has been written then all have.
+// Groups only ever split, so if one of the blocks has been written then all have.
 class Delivery : public std::enable_shared_from_this<Delivery> {
  public:
   using Then = std::function<void(const Status&)>;
@@ -23,8 +24,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   Delivery(store::Client& client, GroupId group, std::vector<LoadedBlock> blocks, Then then)
       : client_(client), group_(group), blocks_(std::move(blocks)), then_(std::move(then)) {
     commit_.reads.since[group_] = 0;
-    for (const LoadedBlock& block : blocks_)
-      commit_.reads.blocks[block.array->id].add(block.number);
+    commit_.reads.blocks[blocks_.front().array->id].add(blocks_.front().number);
   }
 
   void start() {
@@ -35,20 +35,34 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   }
 
  private:
+  // Gives the blobs, by number. Copies and tags share them, as they did before the backup.
+  Blobs list_writes() {
+    Blobs blobs;
+    using Numbers = std::map<std::pair<BlockNumber, std::uint32_t>, std::size_t>;
+    std::map<std::string, Numbers> by_placement;
+    Numbers* numbers = nullptr;
+    for (const auto& [array, block, position, blob] : blocks_) {
+      if (numbers == nullptr || writes_.back().array != array->id) {
+        writes_.push_back({array->id, layout::Layout(array->layout).block_shape(array->type)});
+        numbers = &by_placement[placement_of(array->layout)];
+      }
+      const auto [known, is_new] = numbers->try_emplace({block, position}, blobs.size());
+      if (is_new) blobs.push_back(blob);
+      writes_.back().replaced.emplace_back(block, BlobId{commit_.transaction.id, known->second});
+    }
+    return blobs;
+  }
+
   void upload() {
     commit_.transaction = client_.begin(group_);
+    const Blobs blobs = list_writes();
     const auto one_done =
-        catalog::gather(blocks_.size(), [self = shared_from_this()](const Status& uploaded) {
+        catalog::gather(blobs.size(), [self = shared_from_this()](const Status& uploaded) {
           uploaded.ok() ? self->commit() : self->abandon(uploaded);
         });
-    for (std::size_t k = 0; k < blocks_.size(); ++k) {
-      const auto& [array, number, blob] = blocks_[k];
-      if (writes_.empty() || writes_.back().array != array->id)
-        writes_.push_back({array->id, layout::Layout(array->layout).block_shape(array->type)});
-      const BlobId id{commit_.transaction.id, k};
-      writes_.back().replaced.emplace_back(number, id);
-      client_.upload(group_, id, blob,
-                     k + 1 < blocks_.size() ? storage::Sequel::kMoreSoon : storage::Sequel::kNone,
+    for (std::size_t k = 0; k < blobs.size(); ++k) {
+      client_.upload(group_, {commit_.transaction.id, k}, blobs[k],
+                     k + 1 < blobs.size() ? storage::Sequel::kMoreSoon : storage::Sequel::kNone,
                      [one_done](const Result<Nothing>& sent) { one_done(sent.status()); });
     }
   }
@@ -120,7 +134,7 @@ Status perform(Job& job, const order::Load& order) {
     const auto target = targets->find(key.first);
     if (target == targets->end() || place.pack % order.stride != order.first) continue;
     auto& [blocks, positions] = packs[place.pack];
-    blocks.push_back({&target->second, key.second});
+    blocks.push_back({&target->second, key.second, place.position});
     positions.push_back(place.position);
   }
   for (const std::size_t total = packs.size(); !packs.empty();) {

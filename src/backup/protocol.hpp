@@ -136,6 +136,13 @@ struct Load {
 
 }  // namespace order
 
+// Arrays for which this is the same have each block in the same group, however groups split. Only
+// they may share blobs.
+inline std::string placement_of(catalog::LayoutSpec layout) {
+  if (layout.deal.exists()) layout.set_length(0);
+  return std::string(wire::encode_flat(layout).text());
+}
+
 using Order = std::variant<order::Survey, order::Begin, order::Pulse, order::SaveGroup,
                            order::Finish, order::GiveUp, order::ReadManifest, order::ListPacks,
                            order::CheckPacks, order::Prune, order::Load>;

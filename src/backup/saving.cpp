@@ -42,12 +42,13 @@ class GroupSaver {
     }
     if (Status listed = for_each_array(&GroupSaver::list_stamps); !listed.ok()) return listed;
     borrow_from_base();
+    find_changes();
     Status status = for_each_array(&GroupSaver::save_changes);
     if (status.ok()) status = start_writing();
     if (status.ok()) status = finish_writing();
     if (!status.ok()) return status;
 
-    for (const auto& [key, place] : index_.blocks) reply_.bytes += place.bytes;
+    fill_index();
     if (base_ && base_->packs == index_.packs && base_->blocks == index_.blocks) {
       reply_.index = *order_.base;
       return reply_;
@@ -60,6 +61,9 @@ class GroupSaver {
   }
 
  private:
+  using Identity = std::pair<BlockNumber, blocks::Fingerprint>;
+  using Places = std::map<Identity, BlockIndex::Place>;
+
   // It goes on without an array that it can't have, so that the next pass has less to do.
   Status for_each_array(Status (GroupSaver::*step)(const order::ArrayBlocks&)) {
     for (const order::ArrayBlocks& array : order_.arrays) {
@@ -80,26 +84,37 @@ class GroupSaver {
             client.replicas().list_stamps(request, std::move(done));
           });
       if (!part.ok()) return part.status();
-      for (const auto& [block, stamp] : part->stamps)
-        if (block < array.count) unsaved_[{array.id, block}] = stamp;
+      for (const auto& [block, fingerprint] : part->blocks)
+        if (block < array.count) listed_[{array.id, block}] = fingerprint;
       next = part->next;
     }
     unlisted_.erase(array.id);
     return {};
   }
 
-  // What could not be listed is kept for the next pass to judge.
-  bool is_current(const BlockIndex::Key& key, const BlockIndex::Place& place) const {
-    const auto found = unsaved_.find(key);
-    return found == unsaved_.end() ? unlisted_.contains(key.first) : found->second == place.stamp;
+  // Folding a block gives it another fingerprint, but not another stamp. What could not be listed
+  // is kept for the next pass to judge.
+  Places find_in_base() {
+    Places all;
+    for (const auto& [key, place] : base_->blocks) {
+      if (unlisted_.contains(key.first)) listed_.emplace(key, place.fingerprint);
+      all.emplace(Identity{key.second, place.fingerprint}, place);
+      const auto now = listed_.find(key);
+      if (now != listed_.end() && now->second.stamp == place.fingerprint.stamp)
+        all.emplace(Identity{key.second, now->second}, place);
+    }
+    Places wanted;
+    for (const auto& [key, fingerprint] : listed_)
+      wanted.insert(all.extract({key.second, fingerprint}));
+    return wanted;
   }
 
   void borrow_from_base() {
     if (!base_) return;
-    const std::size_t overhead = size_of(encode_file({storage::Blob{}}));
+    places_ = find_in_base();
+    const std::size_t overhead = size_of(wire::encode(storage::Blob{}));
     std::vector<std::uint64_t> used(base_->packs.size());
-    for (const auto& [key, place] : base_->blocks)
-      if (is_current(key, place)) used[place.pack] += place.bytes + overhead;
+    for (const auto& [identity, place] : places_) used[place.pack] += place.bytes + overhead;
     std::map<std::uint32_t, std::uint32_t> renumbered;
     for (std::uint32_t k = 0; k < used.size(); ++k) {
       const FileId& pack = base_->packs[k];
@@ -107,31 +122,48 @@ class GroupSaver {
       renumbered[k] = index_.packs.size();
       index_.packs.push_back(pack);
     }
-    for (auto [key, place] : base_->blocks) {
-      if (!is_current(key, place) || !renumbered.contains(place.pack)) continue;
-      place.pack = renumbered.at(place.pack);
-      index_.blocks.emplace_hint(index_.blocks.end(), key, place);
-      unsaved_.erase(key);
+    std::erase_if(places_,
+                  [&](const auto& item) { return !renumbered.contains(item.second.pack); });
+    for (auto& [identity, place] : places_) place.pack = renumbered.at(place.pack);
+  }
+
+  // A block that several arrays share is read from the first.
+  void find_changes() {
+    std::set<Identity> seen;
+    for (const auto& [key, fingerprint] : listed_) {
+      const Identity identity{key.second, fingerprint};
+      if (!unlisted_.contains(key.first) && !places_.contains(identity) &&
+          seen.insert(identity).second)
+        changes_[key.first].push_back({key.second});
     }
+    changed_ = seen.size();
   }
 
   Status save_changes(const order::ArrayBlocks& array) {
-    const auto end = unsaved_.lower_bound({array.id, array.count});
-    for (auto next = unsaved_.lower_bound({array.id, 0}); next != end;) {
-      std::vector<blocks::BlockWanted> wanted;
-      for (auto at = next; at != end && wanted.size() < kBlocksInRead; ++at)
-        wanted.push_back({at->first.second});
+    for (std::span rest(changes_[array.id]); !rest.empty();) {
+      const std::span wanted = rest.first(std::min(rest.size(), kBlocksInRead));
       const auto read = job_.ask<blocks::Read::Reply>([&](store::Client& client, auto done) {
-        client.read(order_.group, order_.at, array.id, wanted, std::move(done));
+        client.read(order_.group, order_.at, array.id, {wanted.begin(), wanted.end()},
+                    std::move(done));
       });
       if (!read.ok()) return read.status();
-      for (const blocks::BlockContents& contents : *read)
-        if (Status added = add((next++)->first, array.shape, contents); !added.ok()) return added;
+      for (std::size_t k = 0; k < read->size(); ++k) {
+        if (Status added = add({array.id, wanted[k].block}, array.shape, (*read)[k]); !added.ok())
+          return added;
+      }
+      rest = rest.subspan(read->size());
       saved_ += read->size();
-      if (Status awaited = job_.note_progress(saved_, unsaved_.size()); !awaited.ok())
-        return awaited;
+      if (Status awaited = job_.note_progress(saved_, changed_); !awaited.ok()) return awaited;
     }
     return {};
+  }
+
+  void fill_index() {
+    for (const auto& [identity, place] : places_) reply_.bytes += place.bytes;
+    for (const auto& [key, fingerprint] : listed_) {
+      const auto found = places_.find({key.second, fingerprint});
+      if (found != places_.end()) (index_.blocks[key] = found->second).fingerprint = fingerprint;
+    }
   }
 
   Status add(const BlockIndex::Key& key, const codec::BlockShape& shape,
@@ -139,9 +171,10 @@ class GroupSaver {
     const Result<Buffer> bytes = folded(shape, contents);
     if (!bytes.ok()) return bytes.status();
     const std::size_t pack = index_.packs.size() + (writing_.valid() ? 1 : 0);
-    index_.blocks[key] = {contents.stamp, static_cast<std::uint32_t>(pack),
-                          static_cast<std::uint32_t>(pack_.size()),
-                          static_cast<std::uint32_t>(bytes->size())};
+    places_[{key.second, listed_.at(key)}] = {{},
+                                              static_cast<std::uint32_t>(pack),
+                                              static_cast<std::uint32_t>(pack_.size()),
+                                              static_cast<std::uint32_t>(bytes->size())};
     pack_.push_back(storage::Blob::of(*bytes));
     pack_bytes_ += bytes->size();
     return pack_bytes_ < kPackBytes && pack_.size() < kPackBlocks ? Status{} : start_writing();
@@ -172,8 +205,11 @@ class GroupSaver {
   const order::SaveGroup& order_;
   std::optional<BlockIndex> base_;
   std::set<ArrayId> unlisted_;
-  std::map<BlockIndex::Key, blocks::Stamp> unsaved_;  // By earlier backups.
-  std::size_t saved_ = 0;                             // Of those.
+  std::map<BlockIndex::Key, blocks::Fingerprint> listed_;
+  std::map<ArrayId, std::vector<blocks::BlockWanted>> changes_;
+  std::size_t changed_ = 0;
+  std::size_t saved_ = 0;  // Of those.
+  Places places_;
   BlockIndex index_;
   Blobs pack_;
   std::size_t pack_bytes_ = 0;

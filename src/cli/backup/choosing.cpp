@@ -80,27 +80,31 @@ Result<Arrays> choose_arrays(const Arrays& saved, const Selection& selection,
   return chosen;
 }
 
-// As in a program, each is laid beside the largest that has its axes.
+// As in a program, each is laid beside the largest that has its axes. Arrays that lay together, as
+// one does with its tags, are planned as the shortest of them and then grow.
 Status lay_out(Arrays& chosen, const Arrays& present, const catalog::ClusterMap& map) {
   constexpr std::size_t kMostToLieBeside = 64;
-  using Item = std::pair<const catalog::ArrayInfo*, catalog::LayoutSpec*>;
-  std::multimap<std::uint64_t, Item, std::greater<>> by_size;
-  const auto add = [&](const catalog::ArrayInfo& array, catalog::LayoutSpec* to_plan) {
-    by_size.emplace(catalog::bytes_of(array) / size_of(array.type), Item{&array, to_plan});
+  using Family = std::multimap<Index, catalog::LayoutSpec*>;  // By length.
+  std::map<std::string, Family> families;
+  for (catalog::ArrayInfo& array : chosen)
+    families[backup::placement_of(array.layout)].emplace(array.layout.length(), &array.layout);
+  std::multimap<Index, std::pair<const catalog::LayoutSpec*, Family>, std::greater<>> by_size;
+  const auto add = [&](const catalog::LayoutSpec* longest, const Family& to_plan) {
+    by_size.emplace(layout::Lattice{.count = longest->extents}.size(), std::pair(longest, to_plan));
   };
-  for (const catalog::ArrayInfo& array : present) add(array, nullptr);
-  for (catalog::ArrayInfo& array : chosen) add(array, &array.layout);
+  for (const catalog::ArrayInfo& array : present) add(&array.layout, {});
+  for (const auto& [placement, family] : families) add(family.rbegin()->second, family);
+
   std::vector<catalog::LayoutSpec> others;
   for (const auto& [elements, item] : by_size) {
-    const auto& [array, to_plan] = item;
-    if (to_plan != nullptr) {
-      const Result<catalog::LayoutSpec> spec = layout_in(map, *to_plan, others);
-      if (!spec.ok())
-        return reworded(spec.status(), "\"{}\": {}", array->name, spec.status().message);
-      *to_plan = *spec;
+    const auto& [longest, family] = item;
+    if (!family.empty()) {
+      const Result<catalog::LayoutSpec> planned = layout_in(map, *family.begin()->second, others);
+      if (!planned.ok()) return planned.status();
+      for (const auto& [length, spec] : family) (*spec = *planned).set_length(length);
     }
-    if (others.size() < kMostToLieBeside && std::ranges::count(others, array->layout) == 0)
-      others.push_back(array->layout);
+    if (others.size() < kMostToLieBeside && std::ranges::count(others, *longest) == 0)
+      others.push_back(*longest);
   }
   return {};
 }

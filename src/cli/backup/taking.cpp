@@ -35,7 +35,7 @@ class BackupRun {
   }
 
  private:
-  // Any index will do, as a block is taken from it only if its array's ID and its stamp match.
+  // Any index will do, as a block is taken from it only if its stamp shows it to be the same.
   std::optional<backup::FileId> base_for(GroupId group) {
     if (manifest_.indices.contains(group)) return manifest_.indices.at(group);
     for (const auto& [earlier, index] : manifest_.indices) {

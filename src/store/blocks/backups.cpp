@@ -38,7 +38,7 @@ Outcome GroupState::on(RestoreNames entry) {
 }
 
 void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done) {
-  static constexpr std::size_t kBlocksInReply = 8192;
+  static constexpr std::size_t kBlocksInReply = 2048;
   when_readable(replica, request.at, [&replica, request, done = std::move(done)](Status status) {
     if (status.ok()) status = check_readable(replica, request.array, request.at);
     if (!status.ok()) return done(status);
@@ -48,7 +48,10 @@ void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply>
     for (const BlockNumber block : written) {
       const auto version = versions.at({request.array, block}, request.at);
       if (!version) return done(version_is_gone(request.group, {request.array, block}, request.at));
-      if (version->stamp != Stamp{}) reply.stamps.emplace_back(block, version->stamp);
+      if (version->stamp == Stamp{}) continue;
+      const Patch patch = version->patch.copy();
+      const Buffer makeup = wire::encode_flat(std::tie(version->shape, version->blob, patch));
+      reply.blocks.push_back({block, {version->stamp, storage::checksum_of(makeup.bytes())}});
     }
     if (written.size() == kBlocksInReply) reply.next = written.back() + 1;
     done(std::move(reply));

@@ -14,15 +14,26 @@ std::string private_name(const std::string& name, const std::string& user);
 // The reverse, without the user. Empty if it is no such name.
 std::string plain_name(const std::string& private_name);
 
-// To any replica, with the faults of Read. Gives the stamps that an array's written blocks had at
-// an index, in order, from block `first`.
+// Blocks of one number that have the same fingerprint have the same contents, whatever their
+// arrays. Those of a copy or a tag keep their originals' until either is written or folded. Backups
+// store it.
+struct Fingerprint {
+  Stamp stamp;
+  std::uint64_t makeup = 0;  // A checksum of its shape, its blob's ID and its patch.
+  TARN_FIELDS(stamp, makeup)
+
+  auto operator<=>(const Fingerprint&) const = default;
+};
+
+// To any replica, with the faults of Read. Gives the fingerprints that an array's written blocks
+// had at an index, in order, from block `first`.
 struct ListStamps {
   static constexpr net::Method kMethod = 370;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   struct Reply {
-    std::vector<std::pair<BlockNumber, Stamp>> stamps;
+    std::vector<std::pair<BlockNumber, Fingerprint>> blocks;
     std::optional<BlockNumber> next;  // Where to go on, unless these are the last.
-    TARN_FIELDS(stamps, next)
+    TARN_FIELDS(blocks, next)
   };
   GroupId group{};
   LogIndex at = 0;
