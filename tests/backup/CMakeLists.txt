@@ -1,6 +1,6 @@
 add_executable(backup-bank bank/bank.cpp)
 target_link_libraries(backup-bank PRIVATE tarn::tarn fmt::fmt)
 
-tarn_test(backup tarn_backup tarn_test_support nlohmann_json::nlohmann_json)
+tarn_test(backup tarn_commands tarn_test_support nlohmann_json::nlohmann_json)
 add_dependencies(backup_test backup-bank)
 tarn_python_test(backup)

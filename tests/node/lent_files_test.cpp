@@ -92,6 +92,15 @@ TEST_F(LentTree, HidesAStoreAndAKeyThatArePutThereLater) {
   EXPECT_EQ(read(disk / "renamed"), "refused");
 }
 
+TEST_F(LentTree, HidesABackupWhateverItsModes) {
+  const fs::path manifest = disk / "backups/manifests/000001";
+  ASSERT_EQ(cluster.tarn({"backup", disk / "backups"}).exit_code, 0);
+  EXPECT_EQ(read(manifest), "refused");
+  fs::copy(manifest, disk / "renamed");
+  fs::permissions(disk / "renamed", fs::perms::all);
+  EXPECT_EQ(read(disk / "renamed"), "refused");
+}
+
 TEST_F(LentTree, HidesANewNodeFromAWorkerThatGoesOn) {
   start(2, disk / "node-2");
   ASSERT_TRUE(testing::eventually([&] { return fs::exists(disk / "node-2/store/blobs.data"); }));

@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "backup/job.hpp"
+#include "cli/backup/crew.hpp"
+#include "support/local_cluster.hpp"
+
+namespace tarn::backup {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BackupJob : public ::testing::Test {
+ protected:
+  std::string run_bank(const std::string& role) const {
+    const auto outcome = testing::run(cluster.command({testing::built("backup-bank"), role}));
+    EXPECT_EQ(outcome.exit_code, 0) << outcome;
+    return outcome.out;
+  }
+
+  const testing::Scratch scratch;
+  const testing::LocalCluster cluster;
+  const std::unique_ptr<cli::Crew> crew =
+      std::move(*cli::Crew::open(cluster.config(), scratch.path()));
+};
+
+// As when a node wakes from a pause after the restore has ended.
+TEST_F(BackupJob, ALateLoadUndoesNoWrite) {
+  run_bank("create");
+  run_bank("resume");
+  ASSERT_EQ(cluster.tarn({"backup", scratch.path()}).exit_code, 0);
+  ASSERT_EQ(run_bank("resume"), "10\n");
+  const Result<Manifest> manifest = crew->run(order::ReadManifest{1});
+  std::map<ArrayId, order::Load::Target> targets;
+  for (const catalog::ArrayInfo& array : manifest->contents.arrays)
+    targets[array.id] = {array.id, array.type, array.layout};
+  for (const auto& [group, index] : manifest->indices)
+    EXPECT_TRUE(crew->run(order::Load{index, 0, 1, wire::encode_flat(targets)}).ok());
+  EXPECT_EQ(run_bank("resume"), "20\n");
+}
+
+TEST_F(BackupJob, RestsWhileItGivesWayAndStopsOnceAbandoned) {
+  Signals signals{.gives_way = true};
+  const Time began = crew->loop().now();
+  Job job(crew->loop(), crew->store().client(), Folder(scratch.path()), signals);
+  std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(job.note_progress(1, 2).ok());
+  EXPECT_GE(crew->loop().now() - began, 200ms);
+  signals.is_abandoned = true;
+  EXPECT_FALSE(job.note_progress(2, 2).ok());
+}
+
+TEST_F(BackupJob, NodesTakeNoOrderFromAUser) {
+  cli::Crew users(std::move(*cli::StoreConnection::open(cluster.issue_key("ann"))), scratch.path());
+  EXPECT_EQ(users.run(order::Survey{}).code(), Code::kDenied);
+}
+
+}  // namespace
+}  // namespace tarn::backup
