@@ -1,0 +1,37 @@
+# Backing up a cluster that serves
+
+The only backups were a stopped cluster's folders, which hold three replicas and fit only a cluster of the same shape, and exports, which pass through one process.
+[The internals](../docs/internals/backups.md) describe what was built. The other options were weighed, and not built.
+
+| question | chosen | passed over, and why |
+|---|---|---|
+| who writes | the nodes, on threads of their own | workers would need the right to read a backup. The node's offload threads also sync its log, so a hung NFS mount would stop it |
+| what has changed | the stamps that blocks already have | hashing contents reads all 30 TB every day |
+| files | packs of 16 MiB, and an index for each group | a file for each block is tens of millions. One index would pass gigabytes through the command |
+| a running backup against a prune | a folder in the manifest's place, which makes its rename fail | a lock needs a holder, and any node may die. A lease would let a paused backup finish with files that are gone |
+| steps' names at the instant | receipts, which lie in the same log as the writes | locking every array while the names are read would stall all writers |
+| an array that is removed meanwhile | another pass | leaving it out loses every array that is being replaced. Delaying removals for hours would fill disks and hang `tarn rm` |
+| a `cyclic` array on fewer nodes | its grid goes round the shares again | cutting new blocks needs an exchange between all nodes |
+
+## What it took to get right
+
+- A tag has its own array ID, so matching by ID and stamp would have written all of an array again for each tag, and restored it at twice the size. A fingerprint
+  that covers the blob's ID finds shared blocks. Stamps alone can't, as one step gives the same stamp to all the arrays that it writes.
+- With one node paused, each order waited 3 s to find that out again. The command now remembers for 30 s.
+- A restore's first design was simply to repeat an order on another node, since it writes the same bytes. But the first node may wake after users have
+  written. So each commit claims that its first block is unwritten.
+
+## Figures
+
+[The manual](../docs/operate/backups.md#speed) has the rates for blocks of 512 KiB. Small blocks cost a read each: 241,000 blocks, most of 2 KiB, in 2,001 arrays on three nodes and four busy
+cores, took 7.5 s to back up, 0.3 s to back up again unchanged, and 32 s to restore. Beside a full backup of those, the slowest of 5,249 element writes took 0.14 s.
+
+The small nightly run, with 40 cycles, on a machine with a load of 150, beside one full backup after another:
+
+| | seconds |
+|---|---|
+| reserved, alone | 12.1, 9.9, 7.5 |
+| reserved, so the backups give way | 11.6, 7.5, 9.7 |
+| normal, so they don't | 16.3, 11.2, 14.0 |
+
+Nothing was measured on separate machines, or on NFS or Lustre. An interrupted backup is not resumed.
