@@ -18,6 +18,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 set(TARN_TEST_TIMEOUT 300)
 set(TARN_TEST_SLOTS 3)  # For a test that tests/schedule doesn't list.
+set(TARN_TEST_LAUNCHER ${PROJECT_SOURCE_DIR}/tests/support/own-network)
 option(TARN_TESTS "Build the tests" ON)
 option(TARN_PYTHON "Build the Python package" ON)
 set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python for the package and the tests")

@@ -29,6 +29,7 @@ function(tarn_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR ${TARN_TEST_LAUNCHER})
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
                        PROPERTIES TIMEOUT ${TARN_TEST_TIMEOUT} PROCESSORS ${TARN_TEST_SLOTS})
 endfunction()
@@ -58,7 +59,8 @@ function(tarn_python_test name)
   foreach(script ${scripts})
     get_filename_component(stem ${script} NAME_WE)
     add_test(NAME ${name}.${stem}
-             COMMAND ${Python_EXECUTABLE} -B -m pytest -q -p no:cacheprovider ${script})
+             COMMAND ${TARN_TEST_LAUNCHER}
+                     ${Python_EXECUTABLE} -B -m pytest -q -p no:cacheprovider ${script})
     set_tests_properties(${name}.${stem} PROPERTIES
       TIMEOUT ${TARN_TEST_TIMEOUT} PROCESSORS ${TARN_TEST_SLOTS} ENVIRONMENT
       "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python;TARN_SANITIZE=${TARN_SANITIZE}")

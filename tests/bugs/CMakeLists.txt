@@ -7,7 +7,7 @@ file(GLOB cases RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS */[a-z]*.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${cases})
 foreach(case ${cases})
   string(REGEX REPLACE "(.*)/(.*)\\.py" "\\1.\\2" name ${case})
-  set(command ${CMAKE_CURRENT_SOURCE_DIR}/run ${PROJECT_BINARY_DIR}/bin
+  set(command ${TARN_TEST_LAUNCHER} ${CMAKE_CURRENT_SOURCE_DIR}/run ${PROJECT_BINARY_DIR}/bin
               ${CMAKE_CURRENT_SOURCE_DIR}/${case})
   file(STRINGS ${case} is_open REGEX "^# Open bug: expected to fail")
   if(is_open)
