@@ -195,11 +195,13 @@ void expect_stand_in(int signal) {
   std::vector<Index> ran;
   std::future<void> work = std::async(std::launch::async, [&] {
     step([&] {
-      first_worker.set_value(
-          reduce(a.domain(), max, [](Index i) { return Index{i == 0 ? getpid() : 0}; }));
+      const Index first =
+          reduce(a.domain(), max, [](Index i) { return Index{i == 0 ? getpid() : 0}; });
+      first_worker.set_value(first);
       forall(a.domain(), [=](Index i) {
         times(i) = std::chrono::steady_clock::now().time_since_epoch().count();
         usleep(20'000);
+        while (i == 8 && getpid() == first) usleep(20'000);  // However late the fault comes.
         const Index far = (i + 16) % kSize;
         sums(i) = i + on(a(far), [=] { return Index{a(far)}; }) + a(kSize - 1 - i);
       });
@@ -208,7 +210,8 @@ void expect_stand_in(int signal) {
       total = reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; });
     });
   });
-  const int victim = node_of_worker(first_worker.get_future().get());
+  const auto stuck = static_cast<pid_t>(first_worker.get_future().get());
+  const int victim = node_of_worker(stuck);
   ASSERT_TRUE(eventually(is_in_a_loop));
   usleep(100'000);
   const Index struck = std::chrono::steady_clock::now().time_since_epoch().count();
@@ -218,7 +221,10 @@ void expect_stand_in(int signal) {
   EXPECT_LT(std::ranges::min(ran), struck);
   EXPECT_GT(ran[0], struck);
   EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; }), 3 * kSize);
-  if (signal == SIGSTOP) send(pid_of(victim), SIGCONT);
+  if (signal == SIGSTOP) {
+    send(stuck, SIGKILL);
+    send(pid_of(victim), SIGCONT);
+  }
   restart_nodes();
 }
 
