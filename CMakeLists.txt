@@ -60,5 +60,6 @@ if(TARN_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
   include(GoogleTest)
-  tarn_add_folders(tests schedule)
+  # Ninja compiles in this order, and with a sanitizer the first ones' files take minutes each.
+  tarn_add_folders(tests FIRST faults stencil library LAST schedule)
 endif()

@@ -1,11 +1,12 @@
-# Adds each folder under `parent` that has a CMakeLists.txt. Those that the other arguments name come last.
+# Adds each folder under `parent` that has a CMakeLists.txt. FIRST and LAST name those that come so.
 function(tarn_add_folders parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
-  foreach(name ${ARGN})
-    list(REMOVE_ITEM lists ${PROJECT_SOURCE_DIR}/${parent}/${name}/CMakeLists.txt)
-    list(APPEND lists ${PROJECT_SOURCE_DIR}/${parent}/${name}/CMakeLists.txt)
+  cmake_parse_arguments(PARSE_ARGV 1 named "" "" "FIRST;LAST")
+  foreach(names named_FIRST named_LAST)
+    list(TRANSFORM ${names} REPLACE ".+" "${PROJECT_SOURCE_DIR}/${parent}/\\0/CMakeLists.txt")
   endforeach()
-  foreach(list ${lists})
+  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  list(REMOVE_ITEM lists ${named_FIRST} ${named_LAST})
+  foreach(list ${named_FIRST} ${lists} ${named_LAST})
     get_filename_component(folder ${list} DIRECTORY)
     add_subdirectory(${folder})
   endforeach()

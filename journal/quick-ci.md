@@ -11,6 +11,14 @@ cores whatever it used. The target is 25 minutes, with no check dropped.
 | Build the sanitizers' trees and lint at idle priority, during the tests | the cores are over 90% busy, except while a test runs alone |
 | `tarn c++` keeps a precompiled header | see `precompiled-header.md` |
 
+## The address build's tail
+
+A run took 37 minutes, and for five of them the machine waited for the address build alone. Bodies are the cause: `vector_stencils.cpp` takes 156 s at `-O2`
+with that sanitizer, and `failing.cpp` and the fault tests' caller over 210 s. The time is spread over the optimiser's passes. Calling the checks instead of
+inlining them (`--param=asan-instrumentation-with-call-threshold=300`) gave 123 s for the first, which we thought too little for slower tests.
+
+So those folders are now compiled first among the tests, and lint no longer takes half of the idle time from that build. Neither change has been timed.
+
 ## What is left
 
 The tests need about 120 core-minutes plain, 230 under the thread sanitizer and 185 under the address sanitizer, as measured on a busy machine. That alone
