@@ -93,6 +93,7 @@ TEST_F(LentTree, HidesAStoreAndAKeyThatArePutThereLater) {
 }
 
 TEST_F(LentTree, HidesABackupWhateverItsModes) {
+  start(2, cluster.node_folder(2));
   const fs::path manifest = disk / "backups/manifests/000001";
   ASSERT_EQ(cluster.tarn({"backup", disk / "backups"}).exit_code, 0);
   EXPECT_EQ(read(manifest), "refused");
