@@ -39,7 +39,7 @@ void Nemesis::start() {
   start_callers();
   if (!plan_.faults.empty()) strike_again();
   for (auto left = plan_.grows() ? random_.between(1, 2) : 0; left > 0; --left)
-    world_.after(random_.between(0s, plan_.length * 3 / 4), [this] { grow(); });
+    world_.after(random_.between(0s, plan_.length * 3 / 4), [this] { set_stage_and_grow(); });
 }
 
 void Nemesis::heal() {
@@ -250,6 +250,30 @@ void Nemesis::change_members() {
   if (change.add || change.drain) ask_for(change);
 }
 
+// Two states that a split must survive are too rare to be left to chance.
+void Nemesis::set_stage_and_grow() {
+  const std::uint64_t stage = plan_.gentle ? 0 : random_.below(4);
+  if (stage == 1) {
+    // Callers hear no replies, so they repeat after the split what was applied before it.
+    Links links;
+    for (const NodeId node : cluster_.nodes()) {
+      for (Caller* caller : callers_) links.emplace_back(site_of(node), caller->process().site());
+    }
+    later(cut(links), random_.between(500ms, 3s));
+  } else if (stage == 2) {
+    // A voter returns without the latest blobs, and another fails as the split begins.
+    const NodeId node = choose_victim();
+    cluster_.crash(node, false);
+    const auto go_on = [this, node] {
+      cluster_.start(node);
+      grow();
+      crashes_as_split_begins_ = true;
+    };
+    return later(go_on, random_.between(1s, 3s));
+  }
+  grow();
+}
+
 void Nemesis::grow() {
   const bool is_calm = undos_.empty() && cluster_.ailment().empty();
   if (healed_ || cluster_.nodes().size() >= plan_.nodes + kMostNodesAdded) return;
@@ -285,6 +309,11 @@ void Nemesis::ask_for(const catalog::ChangeMembers& change) {
 }
 
 void Nemesis::on_request(Process& sender, const net::Request& request) {
+  if (is_part_of_split(request.method) && std::exchange(crashes_as_split_begins_, false)) {
+    world_.after({}, [this] {
+      if (!healed_) strike_node(Fault::kCrash, random_.pick(cluster_.nodes()));
+    });
+  }
   if (split_messages_before_fault_ && is_part_of_split(request.method) &&
       (*split_messages_before_fault_)-- == 0) {
     split_messages_before_fault_.reset();

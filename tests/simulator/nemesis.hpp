@@ -35,6 +35,7 @@ class Nemesis {
   void strike_network(Fault fault, NodeId node);
   void strike_caller(Fault fault);
   void change_members();
+  void set_stage_and_grow();
   void grow();
   void strike_in_mid_split(NodeId node);
   void ask_for(const catalog::ChangeMembers& change);
@@ -65,6 +66,7 @@ class Nemesis {
   std::optional<std::uint64_t> commit_messages_before_kill_;
   std::optional<std::uint64_t> split_messages_before_fault_;
   bool was_calm_at_growth_ = false;  // And no fault has struck since.
+  bool crashes_as_split_begins_ = false;
   bool healed_ = false;
 };
 

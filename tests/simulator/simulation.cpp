@@ -11,6 +11,7 @@
 #include "simulator/loss_drill.hpp"
 #include "simulator/nemesis.hpp"
 #include "simulator/restore_drill.hpp"
+#include "simulator/split_watch.hpp"
 #include "simulator/trace.hpp"
 
 namespace tarn::sim {
@@ -71,6 +72,7 @@ class Simulation {
     for (const Buffer& piece : request.payload)
       digest_ = XXH3_64bits_withSeed(piece.data(), piece.size(), digest_);
     custody_.on_request(request);
+    if (!workload_.stopping) split_watch_.look();
     nemesis_.on_request(sender, request);
   }
 
@@ -83,6 +85,7 @@ class Simulation {
   Nemesis nemesis_{workload_, cluster_};
   DiskSwapper swapper_{world_, ledger_, cluster_};
   Custody custody_{world_, ledger_, cluster_};
+  SplitWatch split_watch_{ledger_, cluster_};
   Audit audit_{workload_, cluster_};
   Drills drills_{workload_, cluster_, audit_};
   RestoreDrill restore_drill_{workload_, cluster_, audit_};
