@@ -71,3 +71,10 @@ The parts' own seeded tests found some of the replication bugs at about the same
 - **The map stands still once faults end.** Replicas go on moving to even out the load.
 - **Nothing is written once the live callers have finished.** A dead caller's `fetch_add` can wait at a
   leader, behind another's prepared commit, for seconds more.
+
+## Two mistakes in splits that it missed
+
+`split-hides-record` needs a write that is applied before a split and repeated after it. Callers now stop hearing replies before one growth in four.
+
+`split-ends-early` seldom does harm, since the message that carries `EndSplit` also tells a follower that `Split` is committed. It matters if one voter lacks blobs and another is down. One growth in four now
+sets that up, and the run checks the condition itself and does not wait for a loss. Neither change showed a real bug.

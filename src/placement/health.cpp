@@ -18,8 +18,6 @@ constexpr Duration kHoldWhileFlappingFor = 9500ms;
 // Where other programs take from most nodes, who loses most changes from moment to moment.
 constexpr double kLeastUsualProcessors = 0.8;
 constexpr double kLeastSpeed = 0.001;
-// A published speed moves only by more than this factor, since each move costs a new workspace.
-constexpr double kLeastChange = 1.5;
 // Its node reads blobs from other machines.
 constexpr double kSpeedWithoutDisk = 0.9;
 // A slower disk would hold up even a worker's start.
@@ -28,10 +26,12 @@ constexpr Duration kTimeToConfirmMildSlowness = 3s;
 
 // Links and disks are seldom busy all the time, and sound ones differ severalfold from one second
 // to the next. So one is slow only when it is far behind.
-// Below two thirds, one of a node's two groups would finish sooner as a neighbour's third.
 double slow_below(Resource resource) {
-  return resource == Resource::kLink ? 0.25 : resource == Resource::kDisk ? 0.3 : 0.65;
+  return resource == Resource::kLink ? 0.25 : resource == Resource::kDisk ? 0.3 : 0.8;
 }
+
+// A published speed moves only by more than this factor, since each move costs a new workspace.
+double least_change(Resource resource) { return resource == Resource::kProcessors ? 1.2 : 1.5; }
 
 // A sound disk may stall for about a second. What is only a little too slow is watched for longer.
 Duration time_to_confirm(Resource resource, double speed) {
@@ -251,9 +251,9 @@ void Judge::Case::weigh(Resource resource, double measured, Time now, bool in_do
   const double threshold = slow_below(resource);
   const bool is_aside = Slowness{resource, speed}.is_set_aside();
   const bool worse =
-      speed == 1 ? measured < threshold : !is_aside && measured * kLeastChange < speed;
-  const bool better =
-      speed < 1 && measured > speed * kLeastChange && !Slowness{resource, measured}.is_set_aside();
+      speed == 1 ? measured < threshold : !is_aside && measured * least_change(resource) < speed;
+  const bool better = speed < 1 && measured > speed * least_change(resource) &&
+                      !Slowness{resource, measured}.is_set_aside();
   const bool bad = speed == 1 ? worse : !better;
   if (bad && !in_doubt) shown = now;
   is_proven = now - shown < kHoldFor;

@@ -59,8 +59,7 @@ struct Slowness {
   std::optional<double> speed_without_disk;
   TARN_FIELDS(resource, speed, is_stopping, speed_without_disk)
 
-  // A node's groups can move to two neighbours, which then take half as long again. Below a third
-  // of their speed, it would take longer than that over even one of its two.
+  // Such a node would hold up its groups' commits and others' reads by more than its work is worth.
   bool is_set_aside() const { return speed < 1.0 / 3; }
   bool operator==(const Slowness&) const = default;
 };

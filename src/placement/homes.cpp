@@ -49,13 +49,4 @@ std::vector<NodeId> choose_homes(std::span<const NodeId> leaders,
   return homes;
 }
 
-double time_on(std::span<const NodeId> homes, const SpeedOf& speed_of) {
-  absl::flat_hash_map<NodeId, int> loads;
-  for (const NodeId home : homes) ++loads[home];
-  double longest = 0;
-  for (const auto& [node, groups] : loads)
-    longest = std::max(longest, time_for(groups, speed_of(node)));
-  return longest;
-}
-
 }  // namespace tarn::placement

@@ -19,7 +19,4 @@ std::vector<NodeId> choose_homes(std::span<const NodeId> leaders,
                                  std::span<const std::vector<NodeId>> replicas,
                                  std::span<const NodeId> members, const SpeedOf& speed_of);
 
-// How long the slowest home would take, where one group on a sound node takes 1.
-double time_on(std::span<const NodeId> homes, const SpeedOf& speed_of);
-
 }  // namespace tarn::placement

@@ -36,7 +36,11 @@ struct Loop {
   // In a convoy: an array with this layout, which it probably reads through. If that is on disk,
   // the loop waits for the others' first sweep, and goes along with it.
   Slot scanned = detail::kNoSlot;
-  TARN_FIELDS(layout, runners, stencil, save, scanned)
+  std::vector<workspace::Guest> guests;  // They run their slices, if pieces follow blocks.
+  TARN_FIELDS(layout, runners, stencil, save, scanned, guests)
+
+  // The blocks that start on a node. `laid` is its layout.
+  std::vector<detail::Stretch> blocks_on(NodeId node, const layout::Layout& laid) const;
 };
 
 // `on` outside a body.

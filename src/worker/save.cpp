@@ -239,9 +239,9 @@ class Save : public std::enable_shared_from_this<Save> {
     writes.reserve(arrays.size());
     for (auto& [array, part] : arrays) writes.push_back(std::move(part));
     ++calls_;
-    host_.store.stage(
-        request_.transaction, group, std::move(writes),
-        [self = shared_from_this(), group](Result<store::Staged> staged) {
+    host_.store.stage_as(
+        request_.transaction, group, workspace_->place_among_homes(group, host_.self.node),
+        std::move(writes), [self = shared_from_this(), group](Result<store::Staged> staged) {
           if (staged.ok()) self->reply_.staged[group] = std::move(*staged);
           self->host_.loop.post([self, status = staged.status()] { self->answered(status); });
         });

@@ -55,6 +55,21 @@ TEST_F(Commits, AReplacementCannotCoverAnElementWrite) {
   EXPECT_TRUE(state.is_closed(call(1)));
 }
 
+TEST_F(Commits, SeveralWritersStageSideBySide) {
+  constexpr std::uint32_t kSecond = Stage::kBatchesPerWriter;
+  Part staged = part(call(1), patching(0, 3, 2));
+  staged.logged_batches = 2;
+  succeed(Stage{kHome, call(1), kSecond, patching(0, 2, 1)});
+  succeed(Stage{kHome, call(1), 0, patching(0, 1)});
+  succeed(CommitAlone{kHome, staged});
+  for (std::uint32_t offset = 0; offset < 3; ++offset) EXPECT_EQ(element(0, offset), offset + 1);
+
+  staged.transaction = call(2);
+  succeed(Stage{kHome, call(2), 0, patching(0, 7)});
+  succeed(Stage{kHome, call(2), kSecond + 1, patching(0, 7)});
+  EXPECT_EQ(code_of(CommitAlone{kHome, staged}), Code::kConflict);
+}
+
 TEST_F(Commits, BatchesTakeEffectInOrderAndMustAllBeThere) {
   Part staged = part(call(1), patching(0, 3, 1));
   staged.logged_batches = 2;

@@ -16,11 +16,13 @@ struct Setting {
   const char* memory = "4G";
   const char* disk = "0";
   const char* variable = nullptr;  // Set to 1.
+  bool lacks_a_node = false;       // So groups have several homes.
 };
 
 std::string name_of(const Setting& setting) {
-  return fmt::format("{}_{}x{}_{}", setting.suite, setting.nodes, setting.threads,
-                     setting.variable != nullptr ? setting.variable : setting.policy);
+  return fmt::format("{}_{}x{}_{}{}", setting.suite, setting.nodes, setting.threads,
+                     setting.variable != nullptr ? setting.variable : setting.policy,
+                     setting.lacks_a_node ? "_less_one" : "");
 }
 
 void PrintTo(const Setting& setting, std::ostream* stream) { *stream << name_of(setting); }
@@ -31,6 +33,7 @@ TEST_P(Scenarios, Pass) {
   const Setting& setting = GetParam();
   const LocalCluster cluster(setting.nodes, {"--threads", std::to_string(setting.threads),
                                              "--memory", setting.memory, "--disk", setting.disk});
+  if (setting.lacks_a_node) cluster.kill(1);
   Command command =
       cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
   command.environment["TARN_POLICY"] = setting.policy;
@@ -105,6 +108,14 @@ std::vector<Setting> settings() {
   all.push_back({.suite = "Serial", .memory = "16M", .variable = "TARN_SERIAL"});
   for (const char* suite : {"Serial", "Random", "Reductions", "Calls"})
     all.push_back({.suite = suite, .variable = "TARN_DEBUG"});
+  for (Setting setting : std::vector<Setting>{{"LostNode", 7, "ship", 1},
+                                              {"Random", 6, "random", 2},
+                                              {"DeferredSteps", 6, "adaptive", 1},
+                                              {"Scattered", 6, "adaptive", 1},
+                                              {"BeyondMemory", 6, "adaptive", 2, "16M"}}) {
+    setting.lacks_a_node = true;
+    all.push_back(setting);
+  }
   return all;
 }
 

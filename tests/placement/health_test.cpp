@@ -147,6 +147,17 @@ TEST_F(Judged, MildSlownessCountsOnceItLasts) {
   EXPECT_THAT(aside(), ElementsAre(NodeId{0}));
 }
 
+TEST_F(Judged, AQuarterOfTheProcessorsCountsAndTheirJitterDoesNot) {
+  for (const double own : {3.0, 2.7, 3.4, 3.0}) {
+    nodes[kVictim].processors = {3, 4, 0, own, 4};
+    run_for(10s);
+    EXPECT_EQ(judge.health().speed_of(kVictim), 0.75);
+  }
+  nodes[kVictim].processors->own = 3.8;
+  run_for(10s);
+  EXPECT_THAT(judge.health().slow, IsEmpty());
+}
+
 TEST_F(Judged, ASlowDiskTakesLoopsFromItsNodeOnlyIfTheyNeedIt) {
   const Health& health = judge.health();
   nodes[kVictim].disk_bytes_per_s = kRate / 10;

@@ -130,7 +130,13 @@ Caller::Draft Caller::draft_on(View& view) {
 
 Routine<> Caller::send_writes(const Draft& draft, const View& view, store::Commit& commit) {
   const CallId id = commit.transaction.id;
-  std::map<GroupId, std::vector<blocks::ArrayWrites>> writes;
+  // A group's blocks may be at home on several workers.
+  const std::uint64_t writers = random_.between(1, 3);
+  const auto writer_of = [&](const Block& block) {
+    return std::pair(group_of(block, view),
+                     static_cast<std::uint8_t>((block.number + number(block.array)) % writers));
+  };
+  std::map<std::pair<GroupId, std::uint8_t>, std::vector<blocks::ArrayWrites>> writes;
   std::uint64_t blobs = 0;
   for (const auto& replaced : draft.replaced) {
     const Block& block = replaced.first;
@@ -143,18 +149,19 @@ Routine<> Caller::send_writes(const Draft& draft, const View& view, store::Commi
                      sequel, done);
     });
     if (!uploaded.ok()) co_return vet(uploaded.status());
-    writes[group_of(block, view)].push_back({block.array, kShape, {{block.number, blob}}, {}});
+    writes[writer_of(block)].push_back({block.array, kShape, {{block.number, blob}}, {}});
   }
   for (const auto& [block, patch] : draft.patched) {
-    writes[group_of(block, view)].push_back(
+    writes[writer_of(block)].push_back(
         {block.array, kShape, {}, {{block.number, random_.chance(0.02) ? padded(patch) : patch}}});
   }
-  for (auto& in_group : writes) {
-    activity_ = fmt::format("caller {}'s staging in group {}", number_, number(in_group.first));
+  for (auto& part : writes) {
+    const GroupId group = part.first.first;
+    activity_ = fmt::format("caller {}'s staging in group {}", number_, number(group));
     auto staged = co_await until<store::Staged>(
-        [&](auto done) { client_.stage(id, in_group.first, in_group.second, done); });
+        [&](auto done) { client_.stage_as(id, group, part.first.second, part.second, done); });
     if (!staged.ok()) co_return vet(staged.status(), {Code::kBusy});
-    commit.staged[in_group.first] = std::move(*staged);
+    commit.staged[group].add(std::move(*staged));
   }
   co_return co_await dawdle();
 }

@@ -81,7 +81,8 @@ Dealer::Spot Dealer::locate(const Point4& block) const {
   }
   position += in_brick;
   const Index round = position < round_cells_ ? 0 : position / round_cells_;
-  return {spot.round + round, (position - round * round_cells_) * groups_ / cells_in(round)};
+  const Index cell = position - round * round_cells_;
+  return {spot.round + round, cell * groups_ / cells_in(round), cell};
 }
 
 // The last round of a period may be short.
@@ -102,6 +103,44 @@ GroupId Dealer::group_of(const Point4& block) const {
   const Index group =
       first_group_in(spot.round) + (spot.part ^ flips_in(spot.round, groups_per_share_));
   return static_cast<GroupId>(group < groups_ ? group : group - groups_);
+}
+
+// A group is cut in the order of its rounds, their cells, and the columns of blocks in those.
+// Columns are cut too if it has few. `along` is a fraction of kWhole, in ever larger units.
+Index Dealer::slice_of(const Point4& block, Index slices) const {
+  constexpr Index kWhole = Index{1} << 16;
+  constexpr Index kGoldenStep = 40503;  // Of kWhole.
+  Index column = 0;
+  Index columns = 1;
+  Index depth = 0;
+  for (int a = 0; a < kMaxRank; ++a) {
+    if (deal_.cell[a] == 0) {
+      depth += block[a];
+      continue;
+    }
+    const Index in_cell = block[a] % deal_.cell[a];
+    const Index side = a == slowest_axis_
+                           ? deal_.cell[a]
+                           : std::min(deal_.cell[a], blocks_[a] - (block[a] - in_cell));
+    column = column * side + in_cell;
+    columns *= side;
+  }
+  const bool cuts_columns = cells_ < divide_up(groups_ * slices / 2, columns);
+  Index along = (kWhole / 2 + (cuts_columns ? depth * kGoldenStep : 0)) % kWhole;
+  along = (column * kWhole + along) / columns;
+
+  const Spot spot = locate(block);
+  const Index round = spot.round % period_rounds_;
+  const Index first = divide_up(spot.part * cells_in(round), groups_);
+  const Index end = divide_up((spot.part + 1) * cells_in(round), groups_);
+  along = ((spot.cell - first) * kWhole + along) / (end - first);
+
+  // After splits, a group may get a cell only once in several rounds.
+  const Index rounds = std::max<Index>(groups_per_share_ / deal_.run, 1);
+  const Index before = round / rounds * rounds * round_cells_;
+  const Index during = std::min(rounds * round_cells_, cells_ - before);
+  return static_cast<Index>((__int128_t{before} * kWhole + __int128_t{along} * during) * slices /
+                            cells_ / kWhole);
 }
 
 std::vector<GroupId> Dealer::groups() const {

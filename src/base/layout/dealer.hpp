@@ -21,6 +21,8 @@ class Dealer {
   Index rounds() const;
   Index round_of(const detail::Point4& block) const { return locate(block).round; }
   GroupId group_of(const detail::Point4& block) const;
+  // Which of that many parts of its group a block is in.
+  Index slice_of(const detail::Point4& block, Index slices) const;
   // Appends the boxes of blocks that a group is dealt in one round.
   void add_boxes(GroupId group, Index round, std::vector<detail::Lattice>& boxes) const;
   // Those that have any block, in order.
@@ -30,6 +32,7 @@ class Dealer {
   struct Spot {
     Index round = 0;
     Index part = 0;  // Of the round, which has one for each group.
+    Index cell = 0;  // Of the round.
   };
   struct DealtAxis {
     int axis = 0;

@@ -131,12 +131,18 @@ Lattice Layout::blocks_of_share(const Point4& share) const {
 
 GroupId Layout::group_of(BlockNumber block) const {
   const Point4 at = coordinates_of(block);
-  const GroupId in_tier = dealer_ ? dealer_->group_of(at) : group_in_grid(at);
+  const GroupId in_tier =
+      dealer_ ? dealer_->group_of(at) : static_cast<GroupId>(slice_in_grid(at) / kSlices);
   return GroupId{spec_.tier.first + number(in_tier)};
 }
 
+Slices Layout::slice_of(BlockNumber block) const {
+  const Point4 at = coordinates_of(block);
+  return 1U << (dealer_ ? dealer_->slice_of(at, kSlices) : slice_in_grid(at) % kSlices);
+}
+
 // A share's blocks go to its groups in equal row-major runs.
-GroupId Layout::group_in_grid(const Point4& at) const {
+Index Layout::slice_in_grid(const Point4& at) const {
   Point4 share{};
   for (int a = 0; a < kMaxRank; ++a)
     share[a] = spec_.distribution == Distribution::block ? at[a] * spec_.grid[a] / blocks_[a]
@@ -148,9 +154,9 @@ GroupId Layout::group_in_grid(const Point4& at) const {
     share_number = share_number * spec_.grid[a] + share[a];
     position = position * blocks.count[a] + (at[a] - blocks.first[a]) / blocks.step[a];
   }
-  return static_cast<GroupId>((spec_.first_share + share_number) % spec_.shares *
-                                  spec_.groups_per_share +
-                              position * spec_.groups_per_share / blocks.size());
+  const Index slices = Index{spec_.groups_per_share} * kSlices;
+  return (spec_.first_share + share_number) % spec_.shares * slices +
+         static_cast<Index>(__int128_t{position} * slices / blocks.size());
 }
 
 // An array that was restored from a larger cluster may have a grid that goes round the shares more
@@ -169,6 +175,21 @@ detail::Stretch Layout::blocks_in_grid(GroupId group) const {
 
 std::vector<detail::Stretch> Layout::blocks_of(GroupId group) const {
   return blocks_of(group, 0, dealer_ ? dealer_->rounds() : 1);
+}
+
+std::vector<detail::Stretch> Layout::blocks_of(GroupId group, Slices slices) const {
+  if (slices == kAllSlices) return blocks_of(group);
+  std::vector<detail::Stretch> chosen;
+  for (const detail::Stretch& blocks : blocks_of(group)) {
+    bool goes_on = false;
+    for (Index k = 0; k < blocks.count; ++k) {
+      const bool is_chosen = (slice_of(block_at(blocks.at(k))) & slices) != 0;
+      if (is_chosen && !goes_on) chosen.push_back({blocks.lattice, blocks.begin + k});
+      if (is_chosen) ++chosen.back().count;
+      goes_on = is_chosen;
+    }
+  }
+  return chosen;
 }
 
 std::vector<detail::Stretch> Layout::blocks_of(GroupId group, Index first_round,

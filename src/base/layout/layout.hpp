@@ -26,6 +26,13 @@ struct Place {
   std::uint32_t offset = 0;
 };
 
+// A group's blocks fall into this many *slices* of about equal size, so that several nodes can
+// share its work. Arrays that lie beside each other are cut at about the same places. Nothing
+// stored depends on it.
+inline constexpr int kSlices = 16;
+using Slices = std::uint16_t;  // A bit for each.
+inline constexpr Slices kAllSlices = (1U << kSlices) - 1;
+
 // Chooses the block shape, unless the domain does, and how blocks go to shares. The result is laid
 // out like the largest of `others` whose axes the domain has, if that is no smaller than the
 // domain. kInvalid for a domain that is negative or too large.
@@ -100,12 +107,15 @@ class Layout {
   std::uint64_t shift_of(BlockNumber block) const;
 
   GroupId group_of(BlockNumber block) const;
+  // It does not change as the array grows.
+  Slices slice_of(BlockNumber block) const;
   // The groups that hold any block, in order.
   std::vector<GroupId> groups() const;
 
   // A group's blocks, in the order that loops take them, as stretches of the grid of blocks. None
   // is empty.
   std::vector<detail::Stretch> blocks_of(GroupId group) const;
+  std::vector<detail::Stretch> blocks_of(GroupId group, Slices slices) const;
   // Up to `before` of the blocks that come before this one in that order, the block itself, and up
   // to `after` of those that follow.
   std::vector<BlockNumber> blocks_around(BlockNumber block, Index before, Index after) const;
@@ -123,7 +133,7 @@ class Layout {
   Place cyclic_place_of(const Point4& index) const;
   Point4 coordinates_of(BlockNumber block) const;
   Lattice blocks_of_share(const Point4& share) const;
-  GroupId group_in_grid(const Point4& at) const;
+  Index slice_in_grid(const Point4& at) const;  // Counted through all groups.
   detail::Stretch blocks_in_grid(GroupId group) const;
   std::vector<detail::Stretch> blocks_of(GroupId group, Index first_round, Index end_round) const;
 

@@ -95,10 +95,12 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
   const loops::Arrays::Pointer array = library::array_in(program, anchor.slot);
   if (!array->layout.contains(anchor.index))
     library::raise(what, {Code::kInvalid, array->out_of_bounds(anchor.index)});
-  const GroupId group =
-      program.in_last_tier(array)->layout.group_of(array->layout.place_of(anchor.index).block);
-  const loops::Operation operation{loops::Operation::Call{group, array->shape.bytes()},
-                                   job_for(kernel, std::move(packed))};
+  const BlockNumber block = array->layout.place_of(anchor.index).block;
+  const loops::Arrays::Pointer placed = program.in_last_tier(array);
+  const GroupId group = placed->layout.group_of(block);
+  const loops::Operation operation{
+      loops::Operation::Call{group, array->shape.bytes(), placed->layout.slice_of(block)},
+      job_for(kernel, std::move(packed))};
   return std::move(run(what, program, {.groups = std::set{group}}, {operation}).at(0).bytes);
 }
 

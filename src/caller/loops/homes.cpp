@@ -12,7 +12,8 @@
 namespace tarn::loops {
 namespace {
 
-constexpr std::size_t kOtherHomes = 5;  // For a hot group, whose replicas are too few.
+constexpr std::size_t kOtherHomes = 5;             // For a hot group, whose replicas are too few.
+constexpr std::uint64_t kFewestBlocksToSlice = 2;  // For each group.
 
 placement::SpeedOf speeds_in(const Program& program) {
   return [&program, now = program.connection->loop().now(),
@@ -38,6 +39,30 @@ std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog:
                       std::back_inserter(homes));
   }
   return homes;
+}
+
+// Empty if groups are to stay whole. Small arrays would gain nothing, and only a wide snapshot has
+// shown which nodes are up.
+std::vector<std::size_t> fullest_in(catalog::GroupRange tier, const Arrays::Census& arrays,
+                                    const store::Snapshot& snapshot) {
+  if (2 * snapshot.index.size() < tier.count || arrays.live.empty()) return {};
+  const auto size_of = [](const auto& entry) { return entry.second->layout.size(); };
+  const Arrays::Pointer& largest = std::ranges::max_element(arrays.live, {}, size_of)->second;
+  if (largest->layout.block_count() < kFewestBlocksToSlice * tier.count) return {};
+  std::vector<std::size_t> fullest;
+  for (const GroupId group : largest->groups)
+    if (tier.contains(group)) fullest.push_back(number(group) - tier.first);
+  return fullest;
+}
+
+placement::SlicedHomes sliced(std::span<const NodeId> nodes, const ChosenHomes& like,
+                              const catalog::ClusterMap& map, const Program& program) {
+  const auto [first, count] = like.tier;
+  const auto homes = nodes.subspan(first, count);
+  if (like.fullest.empty()) return {.homes = {homes.begin(), homes.end()}};
+  const exact::OwnArithmetic own_arithmetic;
+  return placement::spread(homes, std::span(map.groups).subspan(first, count), like.fullest,
+                           layout::kSlices, speeds_in(program));
 }
 
 // A workspace of one group, as a single call has, can be at home anywhere.
@@ -70,25 +95,34 @@ bool is_on_this_machine(const catalog::Member& member) {
 
 }  // namespace
 
-std::vector<NodeId> choose_homes(Program& program, const catalog::ClusterMap& map,
-                                 const std::vector<NodeId>& leaders,
-                                 const store::Snapshot& snapshot) {
-  return avoiding_queues(homes_for(leaders, map, program), map, program, snapshot);
+ChosenHomes choose_homes(Program& program, const catalog::ClusterMap& map,
+                         const std::vector<NodeId>& leaders, const Arrays::Census& arrays,
+                         const store::Snapshot& snapshot) {
+  ChosenHomes chosen{avoiding_queues(homes_for(leaders, map, program), map, program, snapshot)};
+  chosen.tier = catalog::tier_of(map, static_cast<GroupId>(leaders.size() - 1));
+  chosen.fullest = fullest_in(chosen.tier, arrays, snapshot);
+  chosen.in_tier = sliced(chosen.nodes, chosen, map, program);
+  std::ranges::copy(chosen.in_tier.homes, chosen.nodes.begin() + chosen.tier.first);
+  return chosen;
 }
 
-bool can_improve_on(const std::vector<NodeId>& present, Program& program,
-                    const catalog::ClusterMap& map, const std::vector<NodeId>& leaders) {
-  const auto count = [](std::span<const NodeId> nodes) {
-    return std::set(nodes.begin(), nodes.end()).size();
+bool can_improve_on(const ChosenHomes& present, Program& program, const catalog::ClusterMap& map,
+                    const std::vector<NodeId>& leaders) {
+  const auto count = [](const placement::SlicedHomes& homes) {
+    std::set nodes(homes.homes.begin(), homes.homes.end());
+    for (const placement::Guest& guest : homes.guests) nodes.insert(guest.node);
+    return nodes.size();
   };
-  if (leaders.size() != present.size() || leaders.size() != map.groups.size()) return false;
+  if (leaders.size() != present.nodes.size() || leaders.size() != map.groups.size()) return false;
   const exact::OwnArithmetic own_arithmetic;
-  const std::vector<NodeId> homes = homes_for(leaders, map, program);
+  const placement::SlicedHomes& now = present.in_tier;
+  const placement::SlicedHomes next =
+      sliced(homes_for(leaders, map, program), present, map, program);
+  if (next.homes == now.homes && next.guests == now.guests) return false;
   const placement::SpeedOf speed_of = speeds_in(program);
-  const auto now = std::span(present).subspan(map.last_tier().first);
-  const auto next = std::span(homes).subspan(map.last_tier().first);
+  const auto replicas = std::span(map.groups).subspan(present.tier.first);
   return count(next) > count(now) ||
-         placement::time_on(next, speed_of) < placement::time_on(now, speed_of);
+         placement::time_on(next, replicas, speed_of) < placement::time_on(now, replicas, speed_of);
 }
 
 // A call that fetches runs on the caller's machine, where there is a node on it.

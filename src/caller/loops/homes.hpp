@@ -2,16 +2,23 @@
 #pragma once
 
 #include "caller/loops/program.hpp"
+#include "placement/slices.hpp"
 
 namespace tarn::loops {
 
-// A node for each group, by number, as `leaders` are.
-std::vector<NodeId> choose_homes(Program& program, const catalog::ClusterMap& map,
-                                 const std::vector<NodeId>& leaders,
-                                 const store::Snapshot& snapshot);
+struct ChosenHomes {
+  std::vector<NodeId> nodes;         // For each group, by number, as `leaders` are.
+  catalog::GroupRange tier;          // That the workspace is on.
+  std::vector<std::size_t> fullest;  // Its groups that have the largest array, counted from 0.
+  placement::SlicedHomes in_tier;
+};
+
+ChosenHomes choose_homes(Program& program, const catalog::ClusterMap& map,
+                         const std::vector<NodeId>& leaders, const Arrays::Census& arrays,
+                         const store::Snapshot& snapshot);
 // Whether a new choice would spread the groups better.
-bool can_improve_on(const std::vector<NodeId>& present, Program& program,
-                    const catalog::ClusterMap& map, const std::vector<NodeId>& leaders);
+bool can_improve_on(const ChosenHomes& present, Program& program, const catalog::ClusterMap& map,
+                    const std::vector<NodeId>& leaders);
 
 // `owner` is the home of the element that the call names.
 NodeId runner_for(const Program& program, const catalog::ClusterMap& map, NodeId owner,

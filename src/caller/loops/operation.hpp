@@ -23,6 +23,7 @@ struct Operation {
   struct Call {
     GroupId group{};  // Of the element that it names.
     std::size_t block_bytes = 0;
+    layout::Slices slice = 0;
   };
   // Made by the caller itself.
   struct Writes {

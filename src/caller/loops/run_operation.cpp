@@ -24,6 +24,16 @@ worker::Loop place(WorkerGroup& workers, const Operation::Loop& given, bool on_o
   return loop;
 }
 
+worker::Loop place_by_slices(WorkerGroup& workers, const Operation::Loop& given,
+                             std::set<NodeId>& runners) {
+  worker::Loop loop = place(workers, given, false, runners);
+  for (const auto& [group, runner] : loop.runners) {
+    for (const workspace::Guest& guest : workspace::guests_in(workers.snapshot().guests(), group))
+      runners.insert(loop.guests.emplace_back(guest).home.node);
+  }
+  return loop;
+}
+
 std::optional<worker::SavePlan> plan_save(WorkerGroup& workers, const worker::Loop& loop,
                                           bool ends_step) {
   const std::optional<CallId> transaction =
@@ -37,7 +47,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
   std::vector<worker::Loop> loops;
   for (const Operation& member : members) {
     const auto& given = std::get<Operation::Loop>(member.kind);
-    worker::Loop& loop = loops.emplace_back(place(workers, given, false, runners));
+    worker::Loop& loop = loops.emplace_back(place_by_slices(workers, given, runners));
     loop.scanned = given.scanned;
     loop.save = plan_save(workers, loop, operation.ends_step);
   }
@@ -61,8 +71,8 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
     return run_convoy(workers, operation, step);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
     const NodeId runner =
-        runner_for(workers.program(), workers.map(), workers.node_for(call->group), *call,
-                   operation.job.packed.size());
+        runner_for(workers.program(), workers.map(), workers.node_for(call->group, call->slice),
+                   *call, operation.job.packed.size());
     workers.program().queues.begin(runner);
     Outcome outcome =
         workers.launch(worker::SingleCall{runner}, {runner}, operation.job, step, serial);
@@ -72,7 +82,8 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   }
   const auto& given = std::get<Operation::Loop>(operation.kind);
   std::set<NodeId> runners;
-  worker::Loop loop = place(workers, given, serial && !in_segments, runners);
+  worker::Loop loop = serial ? place(workers, given, !in_segments, runners)
+                             : place_by_slices(workers, given, runners);
   const std::optional<worker::SavePlan> save = plan_save(workers, loop, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;

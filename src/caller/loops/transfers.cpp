@@ -32,15 +32,16 @@ void deliver(WorkerGroup& workers, KeptWrites::Batch writes, std::uint64_t& sent
   }
 }
 
-// Each message is for one group.
+// Each message is for one home of one group.
 std::vector<std::pair<NodeId, worker::ReadBoxes>> address_reads(
     WorkerGroup& workers, const workspace::OpenArray& array,
     std::span<const worker::BlockBox> boxes) {
   std::vector<std::pair<NodeId, worker::ReadBoxes>> messages;
-  std::map<GroupId, std::size_t> latest;
+  std::map<std::pair<GroupId, NodeId>, std::size_t> latest;
   for (const worker::BlockBox& box : boxes) {
     const GroupId group = array.layout.group_of(box.block);
-    auto [position, is_new] = latest.try_emplace(group, messages.size());
+    const NodeId node = workers.node_for(array.layout, box.block);
+    auto [position, is_new] = latest.try_emplace({group, node}, messages.size());
     if (is_new || messages[position->second].second.boxes.size() * array.shape.bytes() >=
                       kBlockBytesPerRead) {
       position->second = messages.size();
@@ -49,7 +50,7 @@ std::vector<std::pair<NodeId, worker::ReadBoxes>> address_reads(
       if (const workspace::Home* home = workers.snapshot().home_of(group);
           home && workers.next_launch() == 0)
         message.spec = {.arrays = {array.spec}, .homes = {{group, *home}}};
-      messages.emplace_back(workers.node_for(group), std::move(message));
+      messages.emplace_back(node, std::move(message));
     }
     messages[position->second].second.boxes.push_back(box);
   }
@@ -66,7 +67,7 @@ Outcome fetch_boxes(WorkerGroup& workers, Slot slot, const Boxes& boxes, const T
   };
   std::set<NodeId> homes;
   for (const worker::BlockBox& box : boxes)
-    homes.insert(workers.node_for(array->layout.group_of(box.block)));
+    homes.insert(workers.node_for(array->layout, box.block));
   Outcome outcome = workers.enrol(homes);
   const ProgramId program = workers.incarnations().program;
   for (std::span rest(boxes); !rest.empty() && outcome.status.ok();) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "caller/loops/homes.hpp"
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/same_files.hpp"
 #include "process_state/globals/heap.hpp"
@@ -23,7 +22,7 @@ constexpr Duration kLongWork = std::chrono::seconds(60);
 std::atomic<std::uint64_t> workspaces = 0;
 
 workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot,
-                                  const std::vector<NodeId>& nodes_by_group) {
+                                  const ChosenHomes& homes) {
   workspace::WorkspaceSpec spec{.id = ++workspaces};
   auto indices = snapshot.index;
   for (const auto& [slot, array] : arrays.live) {
@@ -33,7 +32,12 @@ workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Sna
       for (const GroupId group : array->groups) indices.try_emplace(group, 0);
   }
   for (const auto& [group, index] : indices)
-    spec.homes.emplace_back(group, workspace::Home{nodes_by_group.at(number(group)), index});
+    spec.homes.emplace_back(group, workspace::Home{homes.nodes.at(number(group)), index});
+  for (const auto& [place, node, first, end] : homes.in_tier.guests) {
+    const auto group = static_cast<GroupId>(homes.tier.first + place);
+    const auto slices = static_cast<layout::Slices>((1U << end) - (1U << first));
+    spec.guests.push_back({group, slices, {node, indices[group]}});
+  }
   return spec;
 }
 
@@ -45,8 +49,9 @@ WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
     : program_(program),
       chosen_(program.connection->loop().now()),
       map_(program.connection->map()),
-      nodes_by_group_(choose_homes(program, *map_, leaders, snapshot)),
-      snapshot_(spec_for(arrays, snapshot, nodes_by_group_)),
+      first_homes_(choose_homes(program, *map_, leaders, arrays, snapshot)),
+      nodes_by_group_(first_homes_.nodes),
+      snapshot_(spec_for(arrays, snapshot, first_homes_)),
       tier_(arrays.tier),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
@@ -84,7 +89,7 @@ void WorkerGroup::close() {
 }
 
 bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders) const {
-  return !stand_ins_.empty() || can_improve_on(nodes_by_group_, program_, *map_, leaders);
+  return !stand_ins_.empty() || can_improve_on(first_homes_, program_, *map_, leaders);
 }
 
 Duration WorkerGroup::patience() const {
@@ -101,9 +106,21 @@ Duration WorkerGroup::grace(NodeId node, Time began) const {
   return std::min((stake_.load() + (program_.connection->loop().now() - began)) / 2, kLongestGrace);
 }
 
-NodeId WorkerGroup::node_for(GroupId group) const {
+NodeId WorkerGroup::node_for(GroupId group, layout::Slices slice) const {
+  for (const workspace::Guest& guest : workspace::guests_in(snapshot_.guests(), group))
+    if ((guest.slices & slice) != 0) return guest.home.node;
   const std::lock_guard lock(mutex_);
   return nodes_by_group_[number(group) % nodes_by_group_.size()];
+}
+
+NodeId WorkerGroup::node_for(const layout::Layout& layout, BlockNumber block) const {
+  return node_for(layout.group_of(block), snapshot_.guests().empty() ? 0 : layout.slice_of(block));
+}
+
+void WorkerGroup::add_homes_of(GroupId group, std::set<NodeId>& nodes) const {
+  nodes.insert(node_for(group));
+  for (const workspace::Guest& guest : workspace::guests_in(snapshot_.guests(), group))
+    nodes.insert(guest.home.node);
 }
 
 Outcome WorkerGroup::enrol(const std::set<NodeId>& nodes) {
@@ -130,7 +147,7 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
 Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t step,
                                absl::FunctionRef<Outcome(worker::StartLaunch)> run) {
   std::set<NodeId> nodes = runners;
-  for (const auto& [group, home] : snapshot_.spec().homes) nodes.insert(node_for(group));
+  for (const auto& [group, home] : snapshot_.spec().homes) add_homes_of(group, nodes);
   const std::size_t briefed = launches_ == 0 ? 0 : incarnations().starts.size();
   if (Outcome started = enrol(nodes); !started.status.ok()) return started;
 
@@ -164,7 +181,8 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
 
 Outcome WorkerGroup::compare_files(const ambient::UsedFiles& used) {
   return expect_same_files(used, [&](const worker::StampFiles& request, FilesByNode& found) {
-    const std::set all(nodes_by_group_.begin(), nodes_by_group_.end());
+    std::set all(nodes_by_group_.begin(), nodes_by_group_.end());
+    for (const workspace::Guest& guest : snapshot_.guests()) all.insert(guest.home.node);
     const std::vector nodes(all.begin(), all.end());
     Incarnations asked = incarnations();  // They need not join the workspace.
     if (Outcome started = program_.workers.enrol(all, asked); !started.status.ok()) return started;
@@ -195,17 +213,18 @@ void WorkerGroup::find_stand_in(NodeId silent, worker::StartLaunch& message) {
 
 void WorkerGroup::note_writes(const Outcome& outcome) {
   written_ = outcome.arrays_written;
-  for (const GroupId group : outcome.groups_written) needed_.insert(node_for(group));
+  for (const GroupId group : outcome.groups_written) add_homes_of(group, needed_);
 }
 
 Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& groups,
                           worker::SaveStep::Reply& gathered) {
   std::set<NodeId> homes;
-  for (const GroupId group : groups) homes.insert(node_for(group));
+  for (const GroupId group : groups) add_homes_of(group, homes);
   request.after.workspace = snapshot_.spec().id;
   return call_each<worker::SaveStep::Reply>(requests_for(homes, incarnations().program, request),
                                             [&](std::size_t, auto reply, Outcome&) {
-                                              gathered.staged.merge(reply.staged);
+                                              for (auto& [group, staged] : reply.staged)
+                                                gathered.staged[group].add(std::move(staged));
                                               worker::add_to(gathered.depends_on, reply.depends_on);
                                             });
 }

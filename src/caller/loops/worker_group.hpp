@@ -10,6 +10,7 @@
 #include <set>
 
 #include "caller/loops/early_transactions.hpp"
+#include "caller/loops/homes.hpp"
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
 
@@ -47,7 +48,9 @@ class WorkerGroup {
   placement::Holders& holders() { return holders_; }
   EarlyTransactions& transactions() { return transactions_; }
   Incarnations incarnations() const;
-  NodeId node_for(GroupId group) const;
+  // The home of that slice, or else the group's own.
+  NodeId node_for(GroupId group, layout::Slices slice = 0) const;
+  NodeId node_for(const layout::Layout& layout, BlockNumber block) const;
   // A loop's layout, in the tier of groups that the workspace is on.
   catalog::LayoutSpec in_tier(const catalog::LayoutSpec& layout) const {
     return catalog::in_tier(*map_, layout, tier_);
@@ -85,6 +88,7 @@ class WorkerGroup {
  private:
   using TakeBytes = std::function<Status(std::size_t, Result<Buffer>, worker::Outcome&)>;
 
+  void add_homes_of(GroupId group, std::set<NodeId>& nodes) const;
   worker::Outcome compare_files(const ambient::UsedFiles& used);
   worker::Outcome call_for_bytes(std::vector<net::Request> requests, const TakeBytes& take,
                                  MonitoredCalls::Terms terms);
@@ -92,6 +96,7 @@ class WorkerGroup {
   Program& program_;
   const Time chosen_;  // When its homes were.
   const std::shared_ptr<const catalog::ClusterMap> map_;
+  const ChosenHomes first_homes_;
   std::vector<NodeId> nodes_by_group_;  // Changed under the mutex, as stand-ins are named.
   workspace::Snapshot snapshot_;
   catalog::GroupRange tier_;

@@ -146,13 +146,14 @@ struct Validate {
   TARN_FIELDS(group, claim)
 };
 
-// Logs one batch of a transaction's writes, whose blobs are its own and durable. Batches count from
-// 0 in each group, and take effect in that order, before the writes in Prepare. The first batch to
-// arrive under a number stands, so two workers must not stage for one transaction in one group.
+// Logs one batch of a transaction's writes, whose blobs are its own and durable. The first batch to
+// arrive under a number stands, so each of a group's writers counts from its own multiple of
+// kBatchesPerWriter. They take effect in that order, with the writes in Prepare after writer 0's.
 // kConflict: the transaction was aborted. kExpired.
 struct Stage {
   static constexpr net::Method kMethod = 304;
   static constexpr net::Lane kLane = net::Lane::kBulk;
+  static constexpr std::uint32_t kBatchesPerWriter = 1 << 24;
   using Reply = Nothing;
   GroupId group{};
   CallId transaction;
@@ -167,7 +168,7 @@ struct Part {
   std::uint64_t oldest = 0;
   Claim reads;  // The blocks that it depends on. Writing a block implies no such claim.
   std::vector<ArrayWrites> writes;
-  std::uint32_t logged_batches = 0;  // Batches 0 to this, less one, must have been staged.
+  std::uint32_t logged_batches = 0;  // So many must have been staged, with no gap in a writer's.
   std::optional<CallId> locks;       // The caller's own, which don't stand in its way.
   // The array that it has claimed from the catalog, and may write beyond its length.
   struct Extension {

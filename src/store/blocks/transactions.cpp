@@ -52,8 +52,11 @@ bool Transactions::is_complete(const Part& part) const {
   const auto staged = state_.writes.find(part.transaction);
   if (staged == state_.writes.end()) return part.logged_batches == 0;
   const auto& batches = staged->second.batches;
-  return batches.size() == part.logged_batches &&
-         batches.lower_bound(part.logged_batches) == batches.end();
+  const auto follows_on = [&](const auto& batch) {
+    return batch.first % Stage::kBatchesPerWriter == 0 || batches.contains(batch.first - 1);
+  };
+  return batches.size() == part.logged_batches && !batches.contains(part.logged_batches) &&
+         std::ranges::all_of(batches, follows_on);
 }
 
 Footprint Transactions::footprint_of(const Part& part) const {

@@ -304,9 +304,9 @@ void Client::read_back(const storage::BlobKey& key, std::uint64_t checksum, Done
   parts_->replicas.read_back({key, checksum}, std::move(done));
 }
 
-void Client::stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,
-                   Done<Staged> done) {
-  store::stage(parts_->cluster, transaction, group, std::move(writes), std::move(done));
+void Client::stage_as(CallId transaction, GroupId group, std::uint8_t writer,
+                      std::vector<blocks::ArrayWrites> writes, Done<Staged> done) {
+  store::stage(parts_->cluster, transaction, group, writer, std::move(writes), std::move(done));
 }
 
 void Client::commit(Commit commit, Done<> done) {

@@ -62,6 +62,8 @@ struct Staged {
   std::vector<blocks::ArrayWrites> writes;  // Those that are few enough to travel with the commit.
   std::uint32_t logged_batches = 0;         // How many batches are in the group's log already.
   TARN_FIELDS(writes, logged_batches)
+
+  void add(Staged other);  // Another writer's.
 };
 
 // What a named transaction adds to its commit.
@@ -221,7 +223,12 @@ class Client {
   // Gives back what upload() was given, which has this checksum. kNotFound once it is deleted.
   void read_back(const storage::BlobKey& key, std::uint64_t checksum, Done<Buffer> done);
   void stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,
-             Done<Staged> done);
+             Done<Staged> done) {
+    stage_as(transaction, group, 0, std::move(writes), std::move(done));
+  }
+  // Workers that share a group write different blocks, and each gives another `writer`.
+  void stage_as(CallId transaction, GroupId group, std::uint8_t writer,
+                std::vector<blocks::ArrayWrites> writes, Done<Staged> done);
   // Succeeds once the writes are saved. After kConflict, kBusy, kExists (the name was applied
   // before), kNotFound (an array was removed) and any other fault but kOutcomeUnknown, they never
   // will be. If the reads are very scattered, a change between them may give kConflict too:

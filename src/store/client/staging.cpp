@@ -73,10 +73,9 @@ struct Staging {
 
 void send_next(Cluster& cluster, const std::shared_ptr<Staging>& staging) {
   blocks::Stage& request = staging->request;
-  if (request.batch == staging->batches.size()) {
-    return staging->done(Staged{.logged_batches = request.batch});
-  }
-  request.writes = std::move(staging->batches[request.batch]);
+  const std::uint32_t sent = request.batch % blocks::Stage::kBatchesPerWriter;
+  if (sent == staging->batches.size()) return staging->done(Staged{.logged_batches = sent});
+  request.writes = std::move(staging->batches[sent]);
   cluster.call(request, [&cluster, staging](const Result<Nothing>& logged) {
     if (logged.code() == Code::kConflict) return staging->done(aborted_by_another());
     if (!logged.ok()) return staging->done(logged.status());
@@ -95,7 +94,12 @@ std::vector<Batch> split_writes(const std::vector<blocks::ArrayWrites>& writes,
   return std::move(splitter).finish();
 }
 
-void stage(Cluster& cluster, const CallId& transaction, GroupId group,
+void Staged::add(Staged other) {
+  std::ranges::move(other.writes, std::back_inserter(writes));
+  logged_batches += other.logged_batches;
+}
+
+void stage(Cluster& cluster, const CallId& transaction, GroupId group, std::uint8_t writer,
            std::vector<blocks::ArrayWrites> writes, Done<Staged> done) {
   const std::size_t bytes = size_of(wire::encode(writes));
   if (bytes <= kInlineBytes && bytes * cluster.map().last_tier().count <= kInlineBytesOfAllGroups) {
@@ -103,8 +107,9 @@ void stage(Cluster& cluster, const CallId& transaction, GroupId group,
   }
   std::vector<Batch> batches = split_writes(writes, kBatchBytes);
   if (batches.empty()) return cluster.give(std::move(done), Staged{});
-  send_next(cluster, std::make_shared<Staging>(Staging{blocks::Stage{group, transaction},
-                                                       std::move(batches), std::move(done)}));
+  const blocks::Stage first{group, transaction, writer * blocks::Stage::kBatchesPerWriter};
+  send_next(cluster,
+            std::make_shared<Staging>(Staging{first, std::move(batches), std::move(done)}));
 }
 
 Status aborted_by_another() {

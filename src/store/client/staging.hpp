@@ -14,7 +14,7 @@ std::vector<Batch> split_writes(const std::vector<blocks::ArrayWrites>& writes,
                                 std::size_t batch_bytes);
 
 // See Client::stage.
-void stage(Cluster& cluster, const CallId& transaction, GroupId group,
+void stage(Cluster& cluster, const CallId& transaction, GroupId group, std::uint8_t writer,
            std::vector<blocks::ArrayWrites> writes, Done<Staged> done);
 
 // The fault of a transaction that somebody else aborted.

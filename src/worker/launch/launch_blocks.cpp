@@ -45,15 +45,15 @@ void LaunchBlocks::begin() {
 }
 
 const workspace::Home* LaunchBlocks::home_of(const BlockKey& key) {
-  const GroupId group = launch_.array(key.first).layout.group_of(key.second);
-  const workspace::Home* home = launch_.workspace().home_of(group);
-  if (home == nullptr) launch_.report(strayed_to(group));
+  const layout::Layout& layout = launch_.array(key.first).layout;
+  const workspace::Home* home = launch_.workspace().home_of(layout, key.second);
+  if (home == nullptr) launch_.report(strayed_to(layout.group_of(key.second)));
   return home;
 }
 
 bool LaunchBlocks::is_home_of(const BlockKey& key) const {
   const workspace::Home* home =
-      launch_.workspace().home_of(launch_.array(key.first).layout.group_of(key.second));
+      launch_.workspace().home_of(launch_.array(key.first).layout, key.second);
   return home != nullptr && home->node == launch_.host().self.node;
 }
 

@@ -16,10 +16,11 @@ constexpr Index kFewestPiecesPerThread = 64;
 Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
     : layout_(loop.layout), ordered_(cut != Cut::kBlocks) {
   std::set<NodeId> runners;
-  for (const auto& [group, runner] : loop.runners) {
-    if (ordered_) runners.insert(runners.end(), runner);
-    if (runner != self) continue;
-    for (const detail::Stretch& blocks : layout_.blocks_of(group)) {
+  if (ordered_) {
+    for (const auto& [group, runner] : loop.runners) runners.insert(runners.end(), runner);
+  }
+  if (!ordered_ || runners.contains(self)) {
+    for (const detail::Stretch& blocks : loop.blocks_on(self, layout_)) {
       blocks_.push_back(blocks);
       total_ += blocks.count * layout_.block_elements();
     }

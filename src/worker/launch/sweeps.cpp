@@ -46,19 +46,16 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
     launch.give_up(workspace::dead_handle());
     return;
   }
-  std::vector<GroupId> groups;
-  for (const auto& [group, runner] : loop.runners)
-    if (runner == launch.host().self.node) groups.push_back(group);
   const workspace::OpenArray& swept = *launch.blocks().view(pass_.arrays.front())->array;
   // The plan takes memory for every block, so it isn't made for a pass that will be refused.
   std::uint64_t blocks = 0;
-  for (const GroupId group : groups)
-    for (const detail::Stretch& stretch : swept.layout.blocks_of(group)) blocks += stretch.count;
+  const std::vector<detail::Stretch> own = loop.blocks_on(launch.host().self.node, swept.layout);
+  for (const detail::Stretch& stretch : own) blocks += stretch.count;
   if (Status status = launch.workspace().check_room_for(blocks * pass_.swept); !status.ok()) {
     launch.give_up(std::move(status));
     return;
   }
-  const std::vector<layout::Region> regions = stencil_form::regions_of(swept.layout, groups);
+  const std::vector<layout::Region> regions = stencil_form::regions_of(swept.layout, own);
   stencil_form::Means means{std::max(launch.threads(), 1U), launch.working_bytes()};
   for (const layout::Region& region : regions)
     means.elements += detail::Lattice{.count = region.extents}.size();

@@ -246,14 +246,13 @@ Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_si
   return best;
 }
 
-std::vector<Region> regions_of(const layout::Layout& layout, const std::vector<GroupId>& groups) {
+std::vector<Region> regions_of(const layout::Layout& layout,
+                               std::span<const detail::Stretch> stretches) {
   std::vector<Region> regions;
-  for (const GroupId group : groups) {
-    for (const detail::Stretch& blocks : layout.blocks_of(group)) {
-      for (Index k = 0; k < blocks.count; ++k) {
-        const Lattice indices = layout.indices_of(layout.block_at(blocks.at(k)));
-        regions.push_back({indices.first, indices.count});
-      }
+  for (const detail::Stretch& blocks : stretches) {
+    for (Index k = 0; k < blocks.count; ++k) {
+      const Lattice indices = layout.indices_of(layout.block_at(blocks.at(k)));
+      regions.push_back({indices.first, indices.count});
     }
   }
   for (int axis = kLastAxis; axis >= 0; --axis) join_along(axis, regions);

@@ -58,8 +58,9 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
 Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps,
                  std::size_t memory_bytes);
 
-// The fewest boxes, more or less, that make up some groups' blocks.
-std::vector<Region> regions_of(const layout::Layout& layout, const std::vector<GroupId>& groups);
+// The fewest boxes, more or less, that make up some blocks.
+std::vector<Region> regions_of(const layout::Layout& layout,
+                               std::span<const detail::Stretch> stretches);
 
 // What the region's values depend on, `sweeps` sweeps earlier. It overhangs the axes that wrap.
 Region grown(const Region& region, const Point4& extents, const Pass& pass, Index sweeps);

@@ -19,11 +19,23 @@ struct Home {
 
 using Homes = std::vector<std::pair<GroupId, Home>>;  // In order of group.
 
+// A further home of a group, for some of its slices. There are none in a calm cluster.
+struct Guest {
+  GroupId group{};
+  layout::Slices slices = 0;
+  Home home;
+  TARN_FIELDS(group, slices, home)
+};
+
+// `guests` are in order of group.
+std::span<const Guest> guests_in(std::span<const Guest> guests, GroupId group);
+
 struct WorkspaceSpec {
   std::uint64_t id = 0;
   std::vector<ArraySpec> arrays;
   Homes homes;  // Of the groups in the snapshot.
-  TARN_FIELDS(id, arrays, homes)
+  std::vector<Guest> guests;
+  TARN_FIELDS(id, arrays, homes, guests)
 };
 
 class Snapshot {
@@ -42,25 +54,26 @@ class Snapshot {
     return slot < arrays_.size() ? arrays_[slot].get() : nullptr;
   }
   const Home* home_of(GroupId group) const {
-    const Homes& homes = *homes_.load(std::memory_order_acquire);
+    const Homes& homes = latest().homes;
     const auto found = std::ranges::lower_bound(homes, group, {}, &Homes::value_type::first);
     return found == homes.end() || found->first != group ? nullptr : &found->second;
   }
+  const Home* home_of(const layout::Layout& layout, BlockNumber block) const;
 
-  // Gives one node's groups to another, while other threads may call home_of(). spec() keeps the
+  const std::vector<Guest>& guests() const { return latest().guests; }
+  // A small number that differs between the nodes that are home to a group's blocks.
+  std::uint8_t place_among_homes(GroupId group, NodeId node) const;
+
+  // Gives one node's blocks to another, while other threads may call the rest. spec() keeps the
   // first homes.
-  void move_homes(NodeId from, NodeId to) {
-    const auto is_moved = [&](const auto& entry) { return entry.second.node == from; };
-    if (std::ranges::none_of(*homes_, is_moved)) return;
-    for (auto& entry : later_homes_.emplace_back(*homes_))
-      if (is_moved(entry)) entry.second.node = to;
-    homes_ = &later_homes_.back();
-  }
+  void move_homes(NodeId from, NodeId to);
 
  private:
+  const WorkspaceSpec& latest() const { return *latest_.load(std::memory_order_acquire); }
+
   WorkspaceSpec spec_;
-  std::list<Homes> later_homes_;
-  std::atomic<const Homes*> homes_ = &spec_.homes;
+  std::list<WorkspaceSpec> later_;  // With homes and guests alone.
+  std::atomic<const WorkspaceSpec*> latest_ = &spec_;
   std::vector<std::unique_ptr<OpenArray>> arrays_;
 };
 

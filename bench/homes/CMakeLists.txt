@@ -1,0 +1,1 @@
+tarn_bench(homes tarn_layout tarn_placement fmt::fmt)

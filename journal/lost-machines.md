@@ -1,0 +1,39 @@
+# Sharing out a lost machine's work
+
+## The problem
+
+A node leads two groups, and only its two neighbours on the ring have their replicas. When it was lost, each took one, and so had half as much again to do. Every loop waits for
+its slowest node, and among 400 machines one is often down. A node at half speed cost the same. A map that is cut equally fills only one of a node's two groups, and there the cost was double.
+
+## Options
+
+`./run bench homes` counts each node's elements under the real layouts and the real choice of homes. The table gives the busiest node's time with one node lost, over that in a calm cluster,
+for the worst of 12 victims. In the designs with more peers, a node leads one group for each peer.
+
+| array | nodes | whole groups | 6 peers | 12 peers | **slices** |
+|---|---|---|---|---|---|
+| the nightly's field, 400 MiB a node | 12 | 1.50 | 1.20 | 1.16 | 1.09 |
+| | 48 | 1.52 | 1.28 | 1.28 | 1.05 |
+| | 400 | 1.52 | 1.28 | 1.50 | 1.05 |
+| 100 x 36,000 x 72,000 | 400 | 1.50 | 1.50 | 1.50 | 1.03 |
+| 3,650 x 721 x 1,440, cut equally | 12 | 2.00 | 2.00 | 2.00 | 1.13 |
+| | 400 | 2.00 | 2.00 | 2.00 | 1.07 |
+| 40 x 5,120 x 10,240, made on 3 nodes | 48 | 1.44 | 1.00 | 1.94 | 1.03 |
+| the field, with one node at half speed | 16 | 1.48 | 1.16 | 1.08 | 1.04 |
+| pairs of 400 machines that stop a group | | 1.0% | 1.5% | 3.0% | 1.0% |
+
+More peers were only counted, not built. At best they give 1.17 and 1.08. They give less because a run has too few cells for so many groups, which also explains the 1.00: those victims held nothing. A planner that
+was made for them could mend that for new arrays, but not for old ones. They would also make every wide commit three to six times as wide, in a calm cluster too.
+
+Giving a lost node's slices straight to any 32 nodes was weighed on paper. Those have no replicas, so they would read and save through the two neighbours' disks and links, which would again have half as much more to read.
+Passing slices along the ring keeps every read local, and changes nothing that is stored. Its price is that up to 32 workers change some of their blocks, and read those once more.
+
+## Wrong guesses
+
+- Cutting each of a group's rounds looked simplest. But a group may have two cells in a round, so every round would round the same way. Slices follow the order of all its rounds.
+- Evening out the count of slices looked enough. A node at half speed then kept one whole group, which held all that it had of an equally cut map, and the cost stayed at 2.00. With one lost it was 1.20.
+  Evening out the largest array's groups by themselves gave 1.06 and 1.13.
+
+## Limits
+
+An equally cut map that was made on 3 nodes still lies in 3 groups, however the cluster grows. Ordered reductions give each node the same number of iterations, whatever its speed.

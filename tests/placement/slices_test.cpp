@@ -1,0 +1,100 @@
+#include "placement/slices.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+namespace tarn::placement {
+namespace {
+
+class SlicedRing {
+ public:
+  explicit SlicedRing(std::uint32_t nodes) : speeds(nodes, 1) {
+    for (std::uint32_t k = 0; k < nodes; ++k) {
+      const NodeId next{(k + 1) % nodes};
+      const NodeId last{(k + 2) % nodes};
+      members_.push_back(NodeId{k});
+      replicas_.insert(replicas_.end(), {{NodeId{k}, next, last}, {NodeId{k}, last, next}});
+      leaders.insert(leaders.end(), 2, NodeId{k});
+    }
+  }
+
+  SlicedHomes whole() const { return {1, choose_homes(leaders, replicas_, members_, speed_of_)}; }
+  SlicedHomes sliced() const { return spread(whole().homes, replicas_, fullest, 16, speed_of_); }
+  double time(const SlicedHomes& homes) const { return time_on(homes, replicas_, speed_of_); }
+  bool can_host(std::size_t group, NodeId node) const {
+    return node == whole().homes[group] ||
+           (speed_of_(node) > 0.3 && std::ranges::count(replicas_[group], node) > 0);
+  }
+
+  std::vector<double> speeds;
+  std::vector<NodeId> leaders;
+  std::vector<std::size_t> fullest;
+
+ private:
+  std::vector<NodeId> members_;
+  std::vector<std::vector<NodeId>> replicas_;
+  SpeedOf speed_of_ = [this](NodeId node) { return speeds.at(number(node)); };
+};
+
+TEST(Slices, DoNotMoveInACalmCluster) {
+  SlicedRing ring(12);
+  const std::vector<NodeId> firsts = ring.leaders;
+  for (const NodeId leader : {NodeId{2}, NodeId{3}}) {
+    ring.leaders[4] = leader;
+    EXPECT_EQ(ring.sliced().homes, firsts);
+    EXPECT_TRUE(ring.sliced().guests.empty());
+  }
+}
+
+TEST(Slices, SpreadTheWorkOfALostOrSlowNode) {
+  for (const auto& [nodes, most] : {std::pair(4, 1.35), {12, 1.1}, {48, 1.04}, {400, 1.04}}) {
+    for (const double speed : {0.0, 0.1, 0.4, 0.6, 0.8}) {
+      SlicedRing ring(nodes);
+      ring.speeds[2] = speed;
+      EXPECT_LT(ring.time(ring.sliced()), most) << nodes << " nodes, one at " << speed;
+      EXPECT_LE(ring.sliced().guests.size(), 40U);
+    }
+  }
+}
+
+TEST(Slices, SpreadAnArrayThatIsInEveryOtherGroup) {
+  for (const std::size_t first : {0, 1}) {
+    SlicedRing ring(12);
+    ring.speeds[2] = 0.5;
+    for (std::size_t group = first; group < 24; group += 2) ring.fullest.push_back(group);
+    const SlicedHomes sliced = ring.sliced();
+    std::vector<int> held(12);
+    for (const std::size_t group : ring.fullest) held[number(sliced.homes[group])] += 16;
+    for (const Guest& guest : sliced.guests) {
+      if (guest.group % 2 != first) continue;
+      held[number(guest.node)] += guest.end - guest.first;
+      held[number(sliced.homes[guest.group])] -= guest.end - guest.first;
+    }
+    EXPECT_EQ(held[2], 8);
+    EXPECT_EQ(std::ranges::max(held), 17);
+  }
+}
+
+TEST(Slices, GoOnlyToUsefulReplicasAndNeverDoHarm) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    SlicedRing ring(3 + random() % 20);
+    for (double& speed : ring.speeds)
+      if (random() % 4 == 0) speed = static_cast<double>(random() % 4) / 4;
+    const SlicedHomes sliced = ring.sliced();
+    EXPECT_LE(ring.time(sliced), ring.time(ring.whole()));
+    for (std::size_t group = 0; group < sliced.homes.size(); ++group)
+      EXPECT_TRUE(ring.can_host(group, sliced.homes[group]));
+    std::pair<std::size_t, int> reached;
+    for (const auto& [group, node, first, end] : sliced.guests) {
+      EXPECT_TRUE(ring.can_host(group, node));
+      EXPECT_LE(std::exchange(reached, {group, end}), std::pair(group, first));
+      EXPECT_TRUE(first < end && end <= sliced.slices);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tarn::placement
