@@ -51,10 +51,5 @@ TEST_F(BackupJob, RestsWhileItGivesWayAndStopsOnceAbandoned) {
   EXPECT_FALSE(job.note_progress(2, 2).ok());
 }
 
-TEST_F(BackupJob, NodesTakeNoOrderFromAUser) {
-  cli::Crew users(std::move(*cli::StoreConnection::open(cluster.issue_key("ann"))), scratch.path());
-  EXPECT_EQ(users.run(order::Survey{}).code(), Code::kDenied);
-}
-
 }  // namespace
 }  // namespace tarn::backup

@@ -1,6 +1,7 @@
 // Every request that a node serves, and what keeps a user from misusing it.
 #include <gmock/gmock.h>
 
+#include "backup/protocol.hpp"
 #include "net/branch.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/frame.hpp"
@@ -42,7 +43,7 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
-      server::OrderFounding{}, health::Report{});
+      server::OrderFounding{}, health::Report{}, backup::Run{}, backup::Watch{});
   for (const net::Method method : {net::kLinkProbe, net::kCallBack})
     all.push_back({.method = method});
   return all;
