@@ -70,3 +70,18 @@ Two runs of four cycles were given up for their length. In one, a machine lost p
 
 What do those 32 machines wait for? Sixteen nodes on one machine, at three times memory, don't: their three scattered loops take 8.6 s in all and fetch next to nothing.
 Eight machines don't either, so it takes 32, with a trace of each census. Then the same set can show whether the cure holds, and check the lines after a power cut.
+
+**They waited for one iteration.** A first set took 35 s for the cycle, and for 16 s of it a single worker was busy with a single patch call, which read its 8,192 elements
+from another machine one at a time. A miss is priced as if all queued records shared its round trip. But those were waiting for the sweep, which was waiting for this call, so the block never
+earned a copy. With round trips of 10 ms that is the 90 s above, and on one machine it is too short to notice. A thread that runs out of work now charges each round trip to the reads that really share it. The
+call then fetches 69 elements.
+
+**Then they replayed.** A second set, with that cure, was far more uneven: hosts stole up to 40% of a machine's time, some cores were half as fast as the rest, and links carried 70 to 390 MB/s.
+Four cycles took 272 s, and 49 and 52 s in memory. [Most of that was replays](waiting-for-slow-machines.md). In a further run one machine lost power after 22 s, and came back 10 s later. That run
+took 220 s, and printed the same four lines.
+
+## Question 5
+
+Does waiting out a slow spell beat replaying, on real links? Eight machines can show it, if one after another is given a slow link for a few seconds.
+
+With steps of 5 s it [hardly does](waiting-for-slow-machines.md).

@@ -18,6 +18,7 @@ constexpr Duration kHoldWhileFlappingFor = 9500ms;
 // Where other programs take from most nodes, who loses most changes from moment to moment.
 constexpr double kLeastUsualProcessors = 0.8;
 constexpr double kLeastSpeed = 0.001;
+constexpr double kLeastUsefulSpeed = 0.05;
 // Its node reads blobs from other machines.
 constexpr double kSpeedWithoutDisk = 0.9;
 // A slower disk would hold up even a worker's start.
@@ -75,6 +76,8 @@ double Health::speed_of(NodeId node) const {
 bool Health::is_unfit(NodeId node) const {
   return Slowness{.speed = speed_of(node)}.is_set_aside();
 }
+
+bool Health::hardly_works(NodeId node) const { return speed_of(node) < kLeastUsefulSpeed; }
 
 std::vector<NodeId> Health::unfit() const {
   std::vector<NodeId> nodes = set_aside();
@@ -250,8 +253,9 @@ bool Judge::is_faulty(NodeId node) const {
 void Judge::Case::weigh(Resource resource, double measured, Time now, bool in_doubt) {
   const double threshold = slow_below(resource);
   const bool is_aside = Slowness{resource, speed}.is_set_aside();
+  const bool is_news = !is_aside || (speed >= kLeastUsefulSpeed && measured < kLeastUsefulSpeed);
   const bool worse =
-      speed == 1 ? measured < threshold : !is_aside && measured * least_change(resource) < speed;
+      speed == 1 ? measured < threshold : is_news && measured * least_change(resource) < speed;
   const bool better = speed < 1 && measured > speed * least_change(resource) &&
                       !Slowness{resource, measured}.is_set_aside();
   const bool bad = speed == 1 ? worse : !better;

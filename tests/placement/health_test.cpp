@@ -57,6 +57,18 @@ TEST_F(Judged, ASlowLinkIsSetAsideAtOnceAndTakenBackWithinTenSecondsEachTime) {
   }
 }
 
+TEST_F(Judged, ALinkThatIsSetAsideIsJudgedAgainOnlyIfItHardlyWorks) {
+  for (const double speed : {0.2, 0.1}) {
+    set_link(kVictim, speed);
+    run_for(2s);
+  }
+  EXPECT_EQ(changes(), 1);
+  EXPECT_FALSE(judge.health().hardly_works(kVictim));
+  set_link(kVictim, 0.01);
+  run_for(1s);
+  EXPECT_TRUE(judge.health().hardly_works(kVictim));
+}
+
 TEST_F(Judged, AHungDiskIsSetAsideThoughNoDiskIsInUseUnlessMostHang) {
   for (auto& [node, measurements] : nodes) measurements.disk_bytes_per_s.reset();
   nodes[kVictim].disk_hangs = true;

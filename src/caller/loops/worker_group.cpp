@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/exact/own_arithmetic.hpp"
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/same_files.hpp"
+#include "caller/recovery/grace.hpp"
 #include "process_state/globals/heap.hpp"
 
 namespace tarn::loops {
@@ -16,9 +18,6 @@ using worker::Outcome;
 // A workspace that has lasted longer may hold much memory, and is closed at once.
 constexpr Duration kLongestPutOff = std::chrono::milliseconds(100);
 constexpr Duration kShortestPutOff = std::chrono::milliseconds(20);
-constexpr Duration kLongestGrace = std::chrono::seconds(10);
-constexpr Duration kLongWork = std::chrono::seconds(60);
-
 std::atomic<std::uint64_t> workspaces = 0;
 
 workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot,
@@ -93,17 +92,17 @@ bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders) const {
 }
 
 Duration WorkerGroup::patience() const {
-  return std::max(
-      {least_patience_, program_.calls.patience(), std::min(stake_.load(), kLongestGrace)});
+  return std::max({least_patience_, program_.calls.patience(),
+                   std::min(stake_.load(), recovery::kLongestSilence)});
 }
 
-// Nothing tells a short pause from a long one. Waiting for half as long as a replay would take
-// costs little more than the replay if the node is gone, and saves it if not.
-// A node that is set aside stays so for seconds, and slows all that follows, so only long work is
-// worth the hope that it recovers.
 Duration WorkerGroup::grace(NodeId node, Time began) const {
-  if (program_.health.view()->is_unfit(node) && stake_.load() < kLongWork) return {};
-  return std::min((stake_.load() + (program_.connection->loop().now() - began)) / 2, kLongestGrace);
+  const Duration spent = stake_.load() + (program_.connection->loop().now() - began);
+  const auto health = program_.health.view();
+  if (!health->is_unfit(node)) return recovery::grace_if_silent(spent);
+  if (health->hardly_works(node)) return recovery::grace_if_crawling(spent);
+  const exact::OwnArithmetic own_arithmetic;
+  return recovery::grace_if_slow(spent, health->speed_of(node), program_.health.last_spell());
 }
 
 NodeId WorkerGroup::node_for(GroupId group, layout::Slices slice) const {
