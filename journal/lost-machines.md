@@ -36,4 +36,4 @@ Passing slices along the ring keeps every read local, and changes nothing that i
 
 ## Limits
 
-An equally cut map that was made on 3 nodes still lies in 3 groups, however the cluster grows. Ordered reductions give each node the same number of iterations, whatever its speed.
+Ordered reductions give each node the same number of iterations, whatever its speed.

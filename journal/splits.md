@@ -44,7 +44,7 @@ a cell in every round. Each round now permutes the heirs. The table gives the fu
 | 40 x 1,280 x 2,560 | 3 | 50 | 1.92 | 1.92 |
 | 365 x 721 x 1,440 | 3 | 6 | 16.7 | 16.7 |
 
-The last is an equal cut, whose cells are whole parts of groups. To spread it, splits would have to cut cells into their tiles.
+The last is an equal cut, whose cells are whole parts of groups. Splits now cut such cells into columns of blocks. That array has 23, and so reaches up to 23 groups where it had reached 3.
 
 ## Moves
 

@@ -31,6 +31,14 @@ Index flips_in(Index round, Index groups_per_share) {
   return flips;
 }
 
+// Of `count` columns that are cut into `cuts` runs.
+Index cut_of(Index column, Index count, Index cuts) {
+  return static_cast<Index>(__int128_t{column} * cuts / count);
+}
+Index first_column_in(Index cut, Index count, Index cuts) {
+  return static_cast<Index>((__int128_t{cut} * count + cuts - 1) / cuts);
+}
+
 }  // namespace
 
 Dealer::Dealer(const catalog::LayoutSpec& spec, const Point4& blocks)
@@ -51,6 +59,11 @@ Dealer::Dealer(const catalog::LayoutSpec& spec, const Point4& blocks)
     axes_[dealt_axes_++] = {a, Divisor::of(deal_.cell[a]), Divisor::of(deal_.brick[a]),
                             cells_after};
   }
+  // A group that began with one cell could otherwise never share it among its heirs.
+  if (cells_ <= std::min(2 * shares_, round_cells_) && groups_per_share_ > 2 &&
+      std::has_single_bit(static_cast<std::uint64_t>(groups_per_share_)) &&
+      std::ranges::max(deal_.cell) > 1)
+    cuts_ = groups_per_share_ / 2;
 }
 
 Index Dealer::rounds() const {
@@ -82,7 +95,49 @@ Dealer::Spot Dealer::locate(const Point4& block) const {
   position += in_brick;
   const Index round = position < round_cells_ ? 0 : position / round_cells_;
   const Index cell = position - round * round_cells_;
-  return {spot.round + round, cell * groups_ / cells_in(round), cell};
+  Index part = cell * groups_ / cells_in(round);
+  if (cuts_ > 1) [[unlikely]] {
+    const Column column = column_of(block);
+    part = part / cuts_ * cuts_ + cut_of(column.number, column.count, cuts_);
+  }
+  return {spot.round + round, part, cell};
+}
+
+Dealer::Column Dealer::column_of(const Point4& block) const {
+  Column column;
+  for (int k = 0; k < dealt_axes_; ++k) {
+    const int a = axes_[k].axis;
+    const Index in_cell = block[a] % deal_.cell[a];
+    const Index side = side_of_cell(a, block[a] - in_cell);
+    column = {column.number * side + in_cell, column.count * side};
+  }
+  return column;
+}
+
+// It ends with the array, unless that may grow there.
+Index Dealer::side_of_cell(int axis, Index first_block) const {
+  return axis == slowest_axis_ ? deal_.cell[axis]
+                               : std::min(deal_.cell[axis], blocks_[axis] - first_block);
+}
+
+void Dealer::add_columns(const Lattice& cell, Index cut, std::vector<Lattice>& boxes) const {
+  const Index count = column_of(cell.first).count;
+  const Index end = first_column_in(cut + 1, count, cuts_);
+  for (Index column = first_column_in(cut, count, cuts_); column < end;) {
+    Lattice row = cell;
+    Index rest = column;
+    for (int k = dealt_axes_ - 1; k >= 0; --k) {
+      const int a = axes_[k].axis;
+      const Index side = side_of_cell(a, cell.first[a]);
+      const Index length = k == dealt_axes_ - 1 ? std::min(side - rest % side, end - column) : 1;
+      if (k == dealt_axes_ - 1) column += length;
+      row.first[a] += rest % side;
+      row.count[a] = std::min(length, blocks_[a] - row.first[a]);
+      if (row.count[a] <= 0) return;
+      rest /= side;
+    }
+    boxes.push_back(row);
+  }
 }
 
 // The last round of a period may be short.
@@ -110,26 +165,18 @@ GroupId Dealer::group_of(const Point4& block) const {
 Index Dealer::slice_of(const Point4& block, Index slices) const {
   constexpr Index kWhole = Index{1} << 16;
   constexpr Index kGoldenStep = 40503;  // Of kWhole.
-  Index column = 0;
-  Index columns = 1;
+  const Spot spot = locate(block);
+  auto [column, columns] = column_of(block);
+  const Index first_column = first_column_in(spot.part % cuts_, columns, cuts_);
+  column -= first_column;
+  columns = first_column_in(spot.part % cuts_ + 1, columns, cuts_) - first_column;
   Index depth = 0;
-  for (int a = 0; a < kMaxRank; ++a) {
-    if (deal_.cell[a] == 0) {
-      depth += block[a];
-      continue;
-    }
-    const Index in_cell = block[a] % deal_.cell[a];
-    const Index side = a == slowest_axis_
-                           ? deal_.cell[a]
-                           : std::min(deal_.cell[a], blocks_[a] - (block[a] - in_cell));
-    column = column * side + in_cell;
-    columns *= side;
-  }
-  const bool cuts_columns = cells_ < divide_up(groups_ * slices / 2, columns);
+  for (int a = 0; a < kMaxRank; ++a) depth += deal_.cell[a] == 0 ? block[a] : 0;
+  const bool cuts_columns = cells_ * cuts_ < divide_up(groups_ * slices / 2, columns);
   Index along = (kWhole / 2 + (cuts_columns ? depth * kGoldenStep : 0)) % kWhole;
   along = (column * kWhole + along) / columns;
+  if (cuts_ > 1) return along * slices / kWhole;
 
-  const Spot spot = locate(block);
   const Index round = spot.round % period_rounds_;
   const Index first = divide_up(spot.part * cells_in(round), groups_);
   const Index end = divide_up((spot.part + 1) * cells_in(round), groups_);
@@ -146,7 +193,9 @@ Index Dealer::slice_of(const Point4& block, Index slices) const {
 std::vector<GroupId> Dealer::groups() const {
   Lattice cells;
   for (int a = 0; a < kMaxRank; ++a) {
-    cells.step[a] = deal_.cell[a] == 0 ? std::max<Index>(blocks_[a], 1) : deal_.cell[a];
+    cells.step[a] = deal_.cell[a] == 0 ? std::max<Index>(blocks_[a], 1)
+                    : cuts_ > 1        ? 1
+                                       : deal_.cell[a];
     cells.count[a] = divide_up(blocks_[a], cells.step[a]);
   }
   const bool fills_all = cells.size() >= cells_ && cells_in(0) >= groups_;
@@ -168,7 +217,8 @@ void Dealer::add_boxes(GroupId group, Index round, std::vector<Lattice>& boxes) 
     return in_period * round_cells_ + divide_up(k * cells_in(in_period), groups_);
   };
   std::vector<Lattice> of_cells;
-  split({.count = deal_.cells}, 0, start_of(part), start_of(part + 1), of_cells);
+  const Index cut = part % cuts_;
+  split({.count = deal_.cells}, 0, start_of(part - cut), start_of(part - cut + cuts_), of_cells);
   for (Lattice& box : of_cells) {
     box.first[slowest_axis_] += round / period_rounds_ * deal_.cells[slowest_axis_];
     for (int a = 0; a < kMaxRank; ++a) {
@@ -176,7 +226,8 @@ void Dealer::add_boxes(GroupId group, Index round, std::vector<Lattice>& boxes) 
       box.first[a] *= cell;
       box.count[a] = std::min(std::max<Index>(blocks_[a] - box.first[a], 0), box.count[a] * cell);
     }
-    if (box.size() > 0) boxes.push_back(box);
+    if (box.size() == 0) continue;
+    cuts_ > 1 ? add_columns(box, cut, boxes) : boxes.push_back(box);
   }
 }
 

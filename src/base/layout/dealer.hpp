@@ -34,6 +34,11 @@ class Dealer {
     Index part = 0;  // Of the round, which has one for each group.
     Index cell = 0;  // Of the round.
   };
+  // A cell's blocks stand in *columns*, which are one block wide along each dealt axis.
+  struct Column {
+    Index number = 0;  // In row-major order.
+    Index count = 1;
+  };
   struct DealtAxis {
     int axis = 0;
     detail::Divisor cell;
@@ -42,6 +47,10 @@ class Dealer {
   };
 
   Spot locate(const detail::Point4& block) const;
+  Column column_of(const detail::Point4& block) const;
+  Index side_of_cell(int axis, Index first_block) const;
+  void add_columns(const detail::Lattice& cell, Index cut,
+                   std::vector<detail::Lattice>& boxes) const;
   Index cells_in(Index round) const;
   Index first_group_in(Index round) const;
   void split(detail::Lattice cells, int level, Index begin, Index end,
@@ -57,6 +66,7 @@ class Dealer {
   Index cells_;
   Index round_cells_;
   Index period_rounds_;  // An array that has grown past the deal's cells repeats these.
+  Index cuts_ = 1;       // How many groups share each cell.
   int dealt_axes_ = 0;
   std::array<DealtAxis, kMaxRank> axes_{};
 };
