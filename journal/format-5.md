@@ -21,6 +21,13 @@ mean what they meant. A new entry goes at the end of its variant. Nothing is mig
 | | a group's state | `Family`: forebears, children, births and bequeathed locks | it has never split |
 | adding several nodes at once | `ChangeMembers` | `More` | one node at most |
 | restoring a backup | catalog edits, group entries | `Reinstate`, `RestoreNames` | |
+| copies and tags | catalog edits | `StartCopy`, `EndCopy` | |
+| | the catalog's state | `Copies`, a grant's `Original`, and an array's `Standing` | none is under way, and it is an ordinary array |
+| | group entries | `BeginClones`, `FillClones` | |
+| | a group's state | `Clones`: which are frozen, which unfilled, and since when each is whole | it has none |
+| undelete | catalog edits and entries | `Undelete`, `Remove::Manner`, `Apply::Keeping`, `Purge` | a removal keeps nothing |
+| | the catalog's state | `Deleted` | nothing is kept |
+| | `DropArray` | `Heir` | the blocks are deleted |
 | users' classes | a user's record, and `ChangeUser` | `GrantedClass`, and the edit's kind `kSetClass` | none has been granted |
 
 Two things that were expected to need a field don't.

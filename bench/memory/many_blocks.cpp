@@ -40,6 +40,15 @@ void many_blocks(const Bench& bench) {
   };
   time_beside_writes(bench, "writing every block, and 5 s more", probe, rewrite);
   time_beside_writes(bench, "writing them again, and 5 s more", probe, rewrite);
+  time_beside_writes(bench, "copying them", probe, [] { tarn::copy("many", "copy"); });
+  tarn::remove_now("copy");
+  time_beside_writes(bench, "tagging them", probe, [] { tarn::create_tag("many", "tag"); });
+  time_beside_writes(bench, "removing and undeleting the tag", probe, [] {
+    tarn::remove("many@tag");
+    tarn::undelete("many@tag");
+  });
+  require(tarn::open<double, 1>("many@tag")(line.size() - 1) == a(line.size() - 1), "tagging");
+  tarn::remove_now("many@tag");
   bench.cluster->kill(0);
   fmt::print("a restarted node is up after {:.1f} s\n",
              milliseconds_of([&] { bench.cluster->restart(); }) / 1000);

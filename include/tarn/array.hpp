@@ -31,6 +31,8 @@ struct Description {
   bool may_be_longer = false;
   // It may lack saved writes since a loss was accepted, and can't be opened until `tarn accept`.
   bool in_doubt = false;
+  bool is_tag = false;
+  std::int64_t deleted_at = 0;  // Only from list_deleted(): in seconds since 1970.
 };
 
 namespace detail {
@@ -130,9 +132,24 @@ Array<T, Rank> open(const std::string& name) {
   return Array<T, Rank>(detail::open(name, element_type_of<T>, Rank));
 }
 
-// Deletes an array, and returns whether there was one. Its handles throw from then on. Not for use
-// in a step.
+// Deletes an array, and returns whether there was one. Its handles throw from then on, even if
+// undelete() brings it back. Not for use in a step.
 bool remove(const std::string& name);
+// The same, but it keeps nothing to bring back, not even what was removed under the name before.
+bool remove_now(const std::string& name);
+
+// These three take a name, or a prefix that ends in "/" for the arrays under it that are not tags,
+// or "PREFIX/@TAG" for those that are. Each does all or nothing, and throws if a name is taken or
+// the quota would be passed. What they make is private. Not for use in a step.
+
+// Copies arrays as they are at one instant, with their attributes and coordinates. A copy shares
+// its original's blocks on the disks until either is written.
+void copy(const std::string& from, const std::string& to);
+// Makes copies that can never change, named "NAME@TAG". They outlive their originals.
+void create_tag(const std::string& from, const std::string& tag);
+// Brings back what was last removed or replaced under a name, as `to` if that is given. An array is
+// kept for seven days, unless the operator has set another time or its room is needed.
+void undelete(const std::string& name, const std::optional<std::string>& to = std::nullopt);
 
 // Throws if there is no array `from`, or there is one `to`. Handles stay valid.
 void rename(const std::string& from, const std::string& to);
@@ -149,7 +166,9 @@ void share(const std::string& name, const std::string& user, Right right);
 
 Description describe(const std::string& name);
 
-// The arrays that this user may read and whose names begin with `prefix`, in order.
+// The arrays and tags that this user may read and whose names begin with `prefix`, in order.
 std::vector<Description> list(const std::string& prefix = "");
+// Those that undelete() could bring back, in the order of their removal.
+std::vector<Description> list_deleted(const std::string& prefix = "");
 
 }  // namespace tarn

@@ -238,6 +238,7 @@ void define_handle(const Scope& module) {
   const Scope type = module.add_class<Handle>("tarn._native.Handle");
   type.property("name", [](const Handle& self) { return self.record.name; })
       .property("id", [](const Handle& self) { return number(self.record.id); })
+      .property("is_tag", [](const Handle& self) { return self.record.standing.is_tag; })
       .property("type", [](const Handle& self) { return name_of(self.array.type()); })
       .property("shape", [](const Handle& self) { return self.array.extents(); })
       .property("block", [](const Handle& self) { return self.array.block(); })
@@ -286,8 +287,26 @@ void define_names(const Scope& module) {
       if (!labels::is_stored_field(array.name)) names.push_back(array.name);
     return names;
   });
-  module.def("remove", [](const std::string& name) {
-    return call(kWrites, [=] { return labels::remove_with_field(name); });
+  module.def("remove", [](const std::string& name, bool now) {
+    return call(kWrites, [=] { return labels::remove_with_field(name, now); });
+  });
+  module.def("selected", [](const std::string& prefix) {
+    return call(kReads, [=] { return labels::selected_by(prefix); });
+  });
+  module.def("deleted", [](const std::string& prefix) {
+    std::vector<std::string> names;
+    for (const Description& array : call(kReads, [=] { return list_deleted(prefix); }))
+      names.push_back(array.name);
+    return names;
+  });
+  module.def("copy", [](const std::string& from, const std::string& to) {
+    run(kWrites, [=] { tarn::copy(from, to); });
+  });
+  module.def("create_tag", [](const std::string& from, const std::string& tag) {
+    run(kWrites, [=] { create_tag(from, tag); });
+  });
+  module.def("undelete", [](const std::string& name, const std::optional<std::string>& to) {
+    run(kWrites, [=] { undelete(name, to); });
   });
   module.def("rename", [](const std::string& from, const std::string& to) {
     run(kWrites, [=] { rename(from, to); });

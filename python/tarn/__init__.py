@@ -40,7 +40,10 @@ __all__ = [
     "Error",
     "LazyArray",
     "OutcomeUnknown",
+    "copy",
     "create",
+    "create_tag",
+    "deleted",
     "load",
     "names",
     "open",
@@ -53,17 +56,41 @@ __all__ = [
     "scheduler",
     "settle",
     "step",
+    "undelete",
 ]
 
 
 def names(prefix: str = "") -> list[str]:
-    """The names of the arrays that begin with `prefix`, in order."""
+    """The names of the arrays and tags that begin with `prefix`, in order."""
     return _native.names(prefix)
 
 
-def remove(name: str) -> bool:
-    """Deletes an array, and returns whether there was one."""
-    return _native.remove(name)
+def remove(name: str, *, now: bool = False) -> bool:
+    """Deletes an array, and returns whether there was one. With `now`, none can be undeleted."""
+    return _native.remove(name, now)
+
+
+def undelete(name: str, to: str | None = None) -> None:
+    """Brings back what was last removed or replaced under a name or prefix, perhaps as `to`."""
+    _native.undelete(name, to)
+
+
+def deleted(prefix: str = "") -> list[str]:
+    """The names of the arrays that `undelete` could bring back, in the order of their removal."""
+    return _native.deleted(prefix)
+
+
+def copy(source: str, to: str) -> None:
+    """Copies an array, or those under a prefix that ends in "/", from one snapshot.
+
+    A copy shares its original's blocks on the disks until either is written.
+    """
+    _native.copy(source, to)
+
+
+def create_tag(source: str, tag: str) -> None:
+    """Like `copy`, but the copies can never change, and are named "NAME@TAG"."""
+    _native.create_tag(source, tag)
 
 
 def rename(old: str, new: str) -> None:

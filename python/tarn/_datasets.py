@@ -62,7 +62,7 @@ def _in_chunks(dataset: xr.Dataset, chunks: Any) -> xr.Dataset:
 def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
     dataset = merged(members, **options)
     for member in members:
-        variable = dataset.variables.get(member.name.rpartition("/")[2])
+        variable = dataset.variables.get(member._variable_name)
         if variable is None or isinstance(variable, xr.IndexVariable):  # An index has been read.
             continue
         values = lazy(member).reshape(variable.shape)
@@ -76,7 +76,8 @@ def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
 
 def open_dataarray(name: str, chunks: Any = None, **options: Any) -> xr.DataArray:
     """Like `open_dataset`, for one array."""
-    return _in_chunks(_dataset_of([tarn.open(name)], **options), chunks)[name.rpartition("/")[2]]
+    array = tarn.open(name)
+    return _in_chunks(_dataset_of([array], **options), chunks)[array._variable_name]
 
 
 def load(data: Labelled) -> Labelled:

@@ -82,6 +82,11 @@ class Description(Shaped):
             found[name] = Coordinate(tuple(dims), values, attributes_of(attrs), whole=values)
         return found
 
+    @property
+    def _variable_name(self) -> str:
+        name = self.name.rpartition("@")[0] if self._handle.is_tag else self.name
+        return name.rpartition("/")[2]
+
     def _has_labels(self) -> bool:
         return not are_default(self.dims) or bool(self._coordinates())
 

@@ -90,7 +90,7 @@ class FileLikeArray(BackendArray):
 
 
 def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
-    variable_name = array.name.rpartition("/")[2]
+    variable_name = array._variable_name
     attributes, labels, file_attributes, axes, extents = array._handle.unstacked_field()
     stored = FileLikeArray(array, extents)
     block = (1,) * (len(axes) - array.ndim) + array.block
@@ -116,7 +116,7 @@ def _decoded(array: tarn.Array, **options: Any) -> xr.Dataset:
     for name, variable in dataset.variables.items():
         if variable.dtype != object or numbers[name].dtype.kind != "f":
             continue
-        if name == array.name.rpartition("/")[2]:
+        if name == array._variable_name:
             stored.is_for_cftime = True
         elif np.isnan(numbers[name].values).any():
             refuse_missing_dates(str(name))
@@ -142,10 +142,14 @@ def check_shared_attributes(parts: list[xr.Dataset]) -> None:
 def members_of(name: str) -> list[tarn.Array]:
     """Opens the array of this name, or else those directly under it."""
     name = name.removeprefix(SCHEME)
-    folder = name.removesuffix("/") + "/"
+    folder, _, tag = name.rpartition("/")
+    if not tag.startswith("@"):
+        folder, tag = name.removesuffix("/"), ""
 
     def listed() -> list[str]:
-        return [one for one in tarn.names(folder) if one.rpartition("/")[0] + "/" == folder]
+        return [
+            one for one in _native.selected(f"{folder}/{tag}") if one.rpartition("/")[0] == folder
+        ]
 
     while not _native.exists(name) and (members := listed()):
         arrays = [tarn.open(one) for one in members]

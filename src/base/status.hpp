@@ -66,6 +66,7 @@ enum class Reason : std::uint8_t {
   kCannotRehearse = 13,     // The iteration that initialises a static can't be tried twice.
   kStaticsChanged = 14,     // By another thread, while the loop ran.
   kWorkersReplaced = 15,    // By the program, after a body of any of its threads had spoilt them.
+  kDiskIsFull = 20,         // With kCannotSpill: room that is made on it would help.
 };
 
 struct [[nodiscard]] Status {

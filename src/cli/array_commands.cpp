@@ -1,5 +1,5 @@
-// tarn import, export, set, stats, ls and rm. Another program does their work, so that the other
-// commands do not load the libraries for files.
+// tarn import, ls and the others that work on arrays. Another program does their work, so that the
+// other commands do not load the libraries for files.
 
 #include "base/os/process.hpp"
 #include "cli/commands.hpp"

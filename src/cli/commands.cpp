@@ -39,7 +39,10 @@ constexpr std::array kCommands = {
     Command{"set", "Set an array's attributes, or one of its coordinates", nullptr},
     Command{"stats", "Show an array's count, minimum, maximum and mean", nullptr},
     Command{"ls", "List arrays", nullptr},
+    Command{"cp", "Copy arrays, without copying their blocks", nullptr},
+    Command{"tag", "Make copies of arrays that can never change", nullptr},
     Command{"rm", "Remove arrays", nullptr},
+    Command{"undelete", "Bring back arrays that were removed or replaced", nullptr},
     Command{"accept", "Take arrays as they are, after a loss has put them in doubt", define_accept},
     Command{"c++", "Compile and link a program", define_compile},
 };

@@ -236,6 +236,7 @@ class Node {
     }
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
     settings.blocks.highest_class = [this](const std::string& user) { return class_of(user); };
+    settings.catalog.keep_deleted = std::chrono::seconds(cluster_.keep_deleted_s);
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
     settings.catalog.threads = cluster_.threads;
     settings.catalog.is_faulty = [this](NodeId node) {

@@ -46,9 +46,9 @@ TEST_F(History, AStateInFormat2Opens) {
   const Buffer present = state.save();
   std::string old(present.text());
   old[0] = 2;
-  old.resize(
-      old.size() -
-      wire::encode_flat(std::tuple(NameHistory{}, Eras{}, Receipts{}, Doubts{}, Family{})).size());
+  old.resize(old.size() - wire::encode_flat(std::tuple(NameHistory{}, Eras{}, Receipts{}, Doubts{},
+                                                       Family{}, Clones{}))
+                              .size());
   succeed(put(call(2), 0, 6));
   ASSERT_TRUE(state.restore(9, Buffer::copy_of(old)).ok());
   EXPECT_EQ(element(0), 5U);

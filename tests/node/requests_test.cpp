@@ -34,6 +34,7 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   add(blocks::Element{.op = {.array = array}}, blocks::Observe{.arrays = {array}},
       blocks::Poll{.arrays = {array}}, blocks::Read{.array = array},
       blocks::ExpectWriter{.array = array}, blocks::Validate{.claim = {.blocks = {{array, {}}}}});
+  add(blocks::BeginClones{.clones = {{array, {array}}}}, blocks::FinishClones{.clones = {array}});
   // Whose call it is, and the right to any arrays.
   add(blocks::Stage{.transaction = call}, blocks::Prepare{}, blocks::CommitAlone{},
       blocks::Decide{}, blocks::Resolve{}, blocks::Forget{}, blocks::Lock{}, blocks::Unlock{},
@@ -78,6 +79,9 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {catalog::List::kMethod, "the directory checks the user's right"},
     {catalog::NamesOf::kMethod, "the directory checks the user's right"},
     {catalog::Pause::kMethod, "the directory checks the user's right"},
+    {catalog::ReadCopy::kMethod, "tokens are private to their user"},
+    {catalog::ListDeleted::kMethod, "the directory checks the user's right"},
+    {catalog::MakeRoom::kMethod, "does no more than a write that fills a disk"},
     {catalog::FinishRemoval::kMethod, "only hastens what was decided"}};
 
 class RequestsTest : public ::testing::Test {

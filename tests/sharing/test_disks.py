@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray as xr
 from conftest import BUILD, TARN, run
@@ -74,6 +75,15 @@ def test_nodes_restart_on_a_full_disk(tmp_path: Path) -> None:
         disk.run("rm", disk.folder / "filler")
         disk.run(TENANT, "create", "a")
         assert disk.run(TENANT, "sum", "a") == "262144\n"
+
+
+def test_deleted_arrays_give_way_to_writes(tmp_path_factory: pytest.TempPathFactory) -> None:
+    file = tmp_path_factory.mktemp("input") / "noise.nc"
+    xr.DataArray(np.random.default_rng(1).random(2_000_000), name="v").to_netcdf(file)
+    with cluster_on_tmpfs(tmp_path_factory.mktemp("disk"), "size=500m") as disk:
+        for _ in range(12):  # Their replicas come to more than the disk.
+            disk.run(TARN, "import", file, "--var", "v", "--as", "a")
+            disk.run(TARN, "rm", "a")
 
 
 def test_a_body_that_fills_the_disk_is_stopped(tmp_path: Path) -> None:

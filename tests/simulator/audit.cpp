@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kAmpleTime = 90s;
 constexpr Duration kPollInterval = 100ms;
 constexpr int kAttemptsToCommit = 30;
-constexpr std::array kArrayNames{"first", "second"};
+constexpr Duration kUntilDraftsExpire = 130s;
 
 }  // namespace
 
@@ -89,6 +89,7 @@ Routine<> Audit::create_arrays(Caller& caller) {
       }
       chosen.insert(block_of(*array, group, random.below(kBlocksPerGroup)));
     }
+    workload_.arrays.push_back(array->id);
     workload_.blocks.insert(workload_.blocks.end(), chosen.begin(), chosen.end());
   }
   co_return Status{};
@@ -118,6 +119,7 @@ Routine<> Audit::read_everything(Caller& caller) {
   for (std::uint64_t name = 0; name < workload_.call_names_used; ++name)
     (void)co_await caller.ask_about_name(name);
   for (std::uint32_t name = 0; name < kScratchNames; ++name) (void)co_await caller.open_array(name);
+  for (const auto& [folder, blocks] : workload_.copies) (void)co_await caller.read_all(blocks);
   const Status status = co_await caller.read_all(workload_.blocks);
   // All was read. A dead caller's write, still queued at a leader, may rightly spoil the
   // validation.
@@ -214,6 +216,7 @@ bool Audit::await_blobs_at_most(const std::vector<Block>& blocks) {
 }
 
 bool Audit::superseded_blobs_are_collected() {
+  if (workload_.copies_unfinished > 0) world_.run_for(kUntilDraftsExpire);
   return run("remove scratch arrays", &Audit::remove_scratch_arrays) &&
          await_blobs_at_most(workload_.blocks);
 }
@@ -221,7 +224,7 @@ bool Audit::superseded_blobs_are_collected() {
 Routine<> Audit::remove_scratch_arrays(Caller& caller) {
   for (std::uint32_t name = 0; name < kScratchNames; ++name)
     (void)co_await caller.remove_array(name);
-  co_return Status{};
+  co_return co_await caller.remove_copies();
 }
 
 bool Audit::cluster_survives_disaster() {
@@ -247,7 +250,7 @@ Routine<> Audit::remove_arrays(Caller& caller) {
     if (!existed.ok()) co_return existed.status();
     if (!*existed) ledger_.violate("array {} was lost", name);
   }
-  co_return Status{};
+  co_return co_await caller.remove_copies();
 }
 
 }  // namespace tarn::sim

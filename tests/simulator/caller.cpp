@@ -111,6 +111,9 @@ Routine<> Caller::perform(Work kind) {
       if (random_.chance(0.4)) return random_.chance(0.7) ? open_array(name) : list_arrays();
       return random_.chance(0.6) ? create_array(name) : remove_array(name);
     }
+    case Work::kCopy:
+      if (workload_.copies.empty() || random_.chance(0.15)) return copy_arrays();
+      return random_.chance(0.75) ? write_to_copy() : remove_and_undelete();
     default:
       return transact(kind, some_blocks());
   }

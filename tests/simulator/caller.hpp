@@ -23,6 +23,12 @@ struct Workload {
   Ledger& ledger;
 
   std::vector<Block> blocks;
+  std::vector<ArrayId> arrays;  // Those of kArrayNames.
+  // The blocks of the copies that anybody may write, and that nobody has begun to remove, by
+  // prefix.
+  std::map<std::string, std::vector<Block>> copies;
+  int copies_begun = 0;
+  int copies_unfinished = 0;
   std::uint64_t call_names_used = 0;
   int callers_made = 0;
   bool stopping = false;
@@ -63,6 +69,12 @@ class Caller {
   Routine<> remove_array(std::uint32_t name);
   Routine<> list_arrays();
 
+  // copies.cpp
+  Routine<> copy_arrays();
+  Routine<> write_to_copy();
+  Routine<> remove_and_undelete();
+  Routine<> remove_copies();
+
   // Gives `status` back. It is a violation unless it is ok, `expected`, or excused by the faults.
   Status vet(Status status, std::initializer_list<Code> expected = {});
   void expect_any_fault() { expects_any_fault_ = true; }
@@ -100,6 +112,9 @@ class Caller {
   static std::string text_of_name(std::uint64_t name);
 
   Routine<> observe(const std::vector<Block>& blocks, std::optional<CallId> locks, View& view);
+  Routine<> read_copies(std::string folder, std::string suffix, std::vector<Block> originals,
+                        Ledger::Entry made, std::vector<Block>& twins);
+  Routine<> write_to_tag(Block block);
   Routine<> read_block(Block block, View& view);
   Routine<> validate(const View& view);
   Draft draft_on(View& view);

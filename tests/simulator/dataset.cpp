@@ -41,6 +41,13 @@ blocks::HandleLengths lengths_of(const std::vector<Block>& blocks) {
   return lengths;
 }
 
+void append_reads(std::vector<history::Access>& accesses, const Block& block,
+                  const BlockValues& values) {
+  for (std::uint32_t offset = 0; offset < kBlockElements; ++offset) {
+    accesses.push_back(history::read(block.cell(offset), values[offset]));
+  }
+}
+
 Buffer encode(const BlockValues& values) {
   return codec::encode(kShape, std::as_bytes(std::span(values)));
 }

@@ -46,6 +46,8 @@ inline history::Cell array_name_cell(std::uint32_t name) { return 1 + name; }
 
 inline constexpr std::uint32_t kBlocksPerGroup = 2;
 
+inline constexpr std::array kArrayNames{"shared/first", "shared/second"};
+
 // An array with blocks in each of the founders' groups, and one of those.
 catalog::ArrayInfo array_over(const catalog::ClusterMap& map, std::string name);
 Block block_of(const catalog::ArrayInfo& array, GroupId group, BlockNumber which = 0);
@@ -54,6 +56,9 @@ store::Scope scope_of(const std::vector<Block>& blocks, const catalog::ClusterMa
                       catalog::GroupRange tier);
 // Any whole number of blocks passes, and makes the nodes ask the catalog.
 blocks::HandleLengths lengths_of(const std::vector<Block>& blocks);
+
+void append_reads(std::vector<history::Access>& accesses, const Block& block,
+                  const BlockValues& values);
 
 Buffer encode(const BlockValues& values);
 Result<BlockValues> decode(const blocks::BlockContents& contents);

@@ -52,6 +52,8 @@ server::ServerOptions shrunken_options(Random& random) {
   options.blocks.snapshot_lease = random.between(6, 60);
   options.blocks.upload_lease = random.between(6, 12);
   options.blocks.fold_after = random.between(1, kBlockElements + 1);
+  options.blocks.cloned_at_once = random.between(1, 2);
+  options.catalog.keep_deleted = 20s;
   options.blocks.cache_bytes = power_of_two(random, 5, 12);
   return options;
 }

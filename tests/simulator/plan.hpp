@@ -50,6 +50,7 @@ enum class Work : std::uint8_t {
   kOverlappedTransactions,
   kAskAboutName,
   kCatalog,
+  kCopy,
   kCount,
 };
 

@@ -7,13 +7,6 @@ namespace tarn::sim {
 
 namespace {
 
-void append_reads(std::vector<history::Access>& accesses, const Block& block,
-                  const BlockValues& values) {
-  for (std::uint32_t offset = 0; offset < kBlockElements; ++offset) {
-    accesses.push_back(history::read(block.cell(offset), values[offset]));
-  }
-}
-
 // Has the same effect, and is too long to travel with the commit.
 blocks::Patch padded(blocks::Patch patch) {
   constexpr std::size_t kOverwrittenEntries = 1400;

@@ -105,23 +105,6 @@ void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values)
 
 }  // namespace detail
 
-bool remove(const std::string& name) {
-  loops::Program& program = library::program("tarn::remove");
-  if (library::open_step() != nullptr)
-    throw Error(
-        "tarn::remove can't be used inside a step, which may still need the array. Remove it after "
-        "the step");
-  library::finish_saves();
-  const std::optional<library::Record> record = library::find_record(name);
-  const bool removed = checked(fmt::format("removing \"{}\"", name),
-                               program.connection->ask<bool>([&](store::Client& store, auto done) {
-                                 store.remove(name, std::move(done));
-                               }));
-  if (record) program.arrays.forget(record->id);
-  if (removed) program.note_garbage();
-  return removed;
-}
-
 void rename(const std::string& from, const std::string& to) {
   loops::Program& program = library::program("tarn::rename");
   library::finish_saves();

@@ -9,6 +9,7 @@
 #include "store/blocks/doubts.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/placement.hpp"
+#include "store/catalog/selection.hpp"
 
 namespace tarn::library {
 namespace {
@@ -81,7 +82,9 @@ Description description_of(const Record& record) {
           record.owner,
           record.shares,
           record.reservation.step == catalog::Reservation::kUndecided,
-          record.doubt.exists()};
+          record.doubt.exists(),
+          record.standing.is_tag,
+          record.standing.deleted_s};
 }
 
 void check_sound(const Record& record) {
@@ -155,6 +158,7 @@ std::string hidden_name(std::string_view prefix) {
 }
 
 void check_new_name(std::string_view what, const std::string& name) {
+  check(what, catalog::check_untagged(name));
   if (!catalog::is_reserved(name) || name.ends_with(own_mark())) return;
   raise(what, fault(Code::kInvalid,
                     "names that start with {} or {} are for Tarn's own arrays. Choose another",

@@ -13,8 +13,10 @@ recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
 
 recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event event,
                                   const std::function<Status()>& find_obstacle) {
-  if (auto* setback = std::get_if<recovery::Setback>(&event))
+  if (auto* setback = std::get_if<recovery::Setback>(&event)) {
+    if (setback->status.reason == Reason::kDiskIsFull && make_room()) return {recovery::Next::kTry};
     setback->has_caller_waited = connection_.wait().has_run_out_since(setback->began);
+  }
   while (true) {
     recovery::Action action = tell(machine, event);
     std::this_thread::sleep_for(action.pause);
@@ -36,6 +38,14 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
       return action;
     }
   }
+}
+
+bool Recovery::make_room() {
+  const Result<bool> is_coming = connection_.ask<bool>(
+      [](store::Client& store, auto done) { store.make_room(std::move(done)); });
+  if (!is_coming.ok() || !*is_coming) return false;
+  std::this_thread::sleep_for(2 * recovery::kGarbageLasts);  // Until blob files have shrunk too.
+  return true;
 }
 
 void Recovery::recheck_suspects() {

@@ -31,6 +31,8 @@ class Recovery {
   LockedNodes nodes() const { return {std::lock_guard(mutex_), nodes_}; }
 
  private:
+  // Gives whether deleted arrays have now given up room on the disks.
+  bool make_room();
   recovery::Action tell(recovery::Machine& machine, const recovery::Event& event);
 
   Connection& connection_;

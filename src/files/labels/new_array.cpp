@@ -1,5 +1,7 @@
 #include "files/labels/new_array.hpp"
 
+#include "store/catalog/selection.hpp"
+
 namespace tarn::labels {
 
 void NewArrays::replace(const std::vector<std::string>& names,
@@ -24,6 +26,7 @@ void NewArrays::replace(const std::vector<std::string>& names,
 
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
   if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
+  if (const Status plain = catalog::check_untagged(name); !plain.ok()) fail("{}", plain.message);
   if (std::ranges::count(replaced_, name, &library::Record::name) == 0 && find(name))
     fail(
         "an array of that name already exists. Choose another name. To replace it with that array "

@@ -9,6 +9,7 @@
 #include "caller/library/saves.hpp"
 #include "files/labels/stacking.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/selection.hpp"
 
 namespace tarn::labels {
 namespace {
@@ -245,11 +246,20 @@ std::optional<Description> find(const std::string& name) {
   return record ? std::optional(library::description_of(*record)) : std::nullopt;
 }
 
+std::vector<std::string> selected_by(const std::string& prefix) {
+  const catalog::Selection selection(prefix);
+  std::vector<std::string> names;
+  if (!selection.is_prefix()) return names;
+  for (const Description& array : list(std::string(selection.stem())))
+    if (selection.includes(array.name, array.is_tag)) names.push_back(array.name);
+  return names;
+}
+
 void release_field(const Attributes& attributes) { release(reference_in(attributes)); }
 
-bool remove_with_field(const std::string& name) {
+bool remove_with_field(const std::string& name, bool now) {
   const std::optional<Description> array = find(name);
-  const bool removed = remove(name);
+  const bool removed = now ? remove_now(name) : remove(name);
   if (array) release_field(array->attributes);
   return removed;
 }

@@ -98,11 +98,13 @@ void update(const std::string& array_name, const std::function<void(Field&)>& ch
 
 // The array of exactly this name, if there is one.
 std::optional<Description> find(const std::string& name);
+// The arrays that "PREFIX/" or "PREFIX/@TAG" stands for. Any other text gives none.
+std::vector<std::string> selected_by(const std::string& prefix);
 
 // Removes the array of coordinates that a removed array had, unless another array has that.
 void release_field(const Attributes& attributes);
 // tarn::remove, and then release_field().
-bool remove_with_field(const std::string& name);
+bool remove_with_field(const std::string& name, bool now = false);
 
 // Whether this is an array that holds a field.
 bool is_stored_field(const std::string& array_name);

@@ -30,11 +30,12 @@ View::View(StoredField stored, const Description& array, Axes axes)
     : field(std::move(stored.field)),
       former_axes(std::move(stored.former_axes)),
       original(std::move(stored.unstacked)) {
-  const Variable imported =
-      std::exchange(field.variable, {.name = array.name.substr(array.name.rfind('/') + 1),
-                                     .type = array.type,
-                                     .dimensions = dimensions_of(array),
-                                     .extents = array.extents});
+  const std::string name =
+      array.name.substr(0, array.is_tag ? array.name.rfind('@') : std::string::npos);
+  const Variable imported = std::exchange(field.variable, {.name = name.substr(name.rfind('/') + 1),
+                                                           .type = array.type,
+                                                           .dimensions = dimensions_of(array),
+                                                           .extents = array.extents});
   if (extra_axes(imported.extents) > 0)
     original = {.dimensions = imported.dimensions, .extents = imported.extents};
   if (axes == Axes::kOfVariable && extra_axes(original.extents) > 0)

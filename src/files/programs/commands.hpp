@@ -12,5 +12,8 @@ void define_set(CLI::App& command);
 void define_stats(CLI::App& command);
 void define_ls(CLI::App& command);
 void define_rm(CLI::App& command);
+void define_cp(CLI::App& command);
+void define_tag(CLI::App& command);
+void define_undelete(CLI::App& command);
 
 }  // namespace tarn::files

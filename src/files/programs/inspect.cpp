@@ -1,4 +1,6 @@
-// tarn stats, tarn ls and tarn rm
+// tarn stats and tarn ls
+
+#include <fmt/chrono.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -17,6 +19,7 @@ using labels::Number;
 struct Arguments {
   std::string name;
   bool json = false;
+  bool deleted = false;
 };
 
 std::string number_text(Number number, ElementType type) {
@@ -34,6 +37,10 @@ std::string json_text(Number number, ElementType type) {
 std::string units_of(const Description& array) {
   const auto found = array.attributes.find("units");
   return found == array.attributes.end() ? "" : printable(found->second);
+}
+
+std::string time_of_removal(const Description& array) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(array.deleted_at));
 }
 
 void print_statistics(const Arguments& given) {
@@ -70,12 +77,14 @@ void print_as_json(const std::vector<Description>& arrays) {
                        {"attributes", array.attributes}});
     if (array.may_be_longer) listing.back()["may_be_longer"] = true;
     if (array.in_doubt) listing.back()["in_doubt"] = true;
+    if (array.is_tag) listing.back()["is_tag"] = true;
+    if (array.deleted_at != 0) listing.back()["deleted_at"] = time_of_removal(array);
   }
   fmt::print("{}\n", listing.dump(2, ' ', true, nlohmann::json::error_handler_t::replace));
 }
 
 void print_list(const Arguments& given) {
-  std::vector<Description> arrays = list(given.name);
+  std::vector<Description> arrays = given.deleted ? list_deleted(given.name) : list(given.name);
   if (given.name.empty())
     std::erase_if(arrays, [](const auto& array) { return labels::is_stored_field(array.name); });
   if (given.json) return print_as_json(arrays);
@@ -84,8 +93,10 @@ void print_list(const Arguments& given) {
   for (const Description& array : arrays) {
     const std::string units = units_of(array);
     fmt::print(
-        "{:{}}  {:7}  {}{}{}{}{}\n", printable(array.name), width, name_of(array.type),
+        "{:{}}  {:7}  {}{}{}{}{}{}{}\n", printable(array.name), width, name_of(array.type),
         fmt::join(array.extents, "x"), units.empty() ? "" : "  ", units,
+        array.is_tag ? "  (tag)" : "",
+        array.deleted_at != 0 ? "  removed " + time_of_removal(array) : "",
         array.may_be_longer ? "  (may be longer: nodes that were extending it don't answer)" : "",
         array.in_doubt ? "  (in doubt after a loss: see `tarn accept`)" : "");
   }
@@ -106,23 +117,9 @@ void define_ls(CLI::App& command) {
   command.description("List arrays");
   command.add_option("prefix", given->name, "Only those whose names start with this");
   command.add_flag("--json", given->json, "Print JSON, with dimensions and attributes");
+  command.add_flag("--deleted", given->deleted,
+                   "List what `tarn undelete` could bring back, the oldest first");
   command.callback([given] { print_list(*given); });
-}
-
-void define_rm(CLI::App& command) {
-  const auto names = std::make_shared<std::vector<std::string>>();
-  command.description("Remove arrays");
-  command.add_option("arrays", *names, "Their names")->required();
-  // It lets a script remove arrays that may not exist. It is off because it would hide a mistyped
-  // name. There is no figure to measure, and no journal entry.
-  const auto* force = command.add_flag("-f,--force")->description("Ignore names that no array has");
-  command.callback([names, force] {
-    for (const std::string& name : *names) {
-      if (force->empty() && !labels::find(name))
-        labels::fail("there is no array \"{}\"; `tarn ls` lists them. Nothing was removed", name);
-    }
-    for (const std::string& name : *names) remove_with_coordinates(name);
-  });
 }
 
 }  // namespace tarn::files

@@ -53,7 +53,10 @@ int main(int argc, char** argv) {
                                      {"set", &files::define_set},
                                      {"stats", &files::define_stats},
                                      {"ls", &files::define_ls},
-                                     {"rm", &files::define_rm}}) {
+                                     {"cp", &files::define_cp},
+                                     {"tag", &files::define_tag},
+                                     {"rm", &files::define_rm},
+                                     {"undelete", &files::define_undelete}}) {
     CLI::App& command = *app.add_subcommand(name);
     command.set_version_flag("--version", kVersion);
     define(command);

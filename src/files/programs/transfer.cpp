@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "files/drafts.hpp"
+#include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
 #include "files/programs/printable.hpp"
 #include "tarn/error.hpp"
@@ -105,13 +106,13 @@ std::vector<Imported> run_import(const ImportArguments& given) {
   return import_variables(given.files, given.array, meter.progress(), given.readings);
 }
 
-// A name that ends in a slash stands for the arrays directly under it.
+// A name that ends in a slash, or in /@TAG, stands for the arrays directly under it.
 std::vector<std::string> with_prefixes_listed(const std::vector<std::string>& names) {
   std::vector<std::string> all;
   for (const std::string& name : names) {
     const std::size_t before = all.size();
-    for (const Description& array : name.ends_with('/') ? list(name) : std::vector<Description>())
-      if (array.name.find('/', name.size()) == std::string::npos) all.push_back(array.name);
+    for (const std::string& array : labels::selected_by(name))
+      if (array.rfind('/') == name.rfind('/')) all.push_back(array);
     if (all.size() == before) all.push_back(name);
   }
   return all;

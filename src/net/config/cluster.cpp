@@ -30,6 +30,7 @@ constexpr std::size_t kReplicas = 3;
 constexpr std::int64_t kMaxThreads = 4096;
 constexpr std::int64_t kMaxNodeId = std::numeric_limits<std::int32_t>::max();
 constexpr std::int64_t kMaxRepairAfterSeconds = std::numeric_limits<std::uint32_t>::max();
+constexpr std::int64_t kMaxKeepDeletedSeconds = 3650 * 24 * 3600;
 constexpr mode_t kReadableByAll = 0644;
 
 fs::path folder_of(const fs::path& file) {
@@ -125,7 +126,7 @@ Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
   TomlReader reader(file, text, kFormat);
   const toml::table& root = reader.root();
   reader.allow_only(root, {"format", "id", "threads", "memory", "disk", "node_key", "client_key",
-                           "repair_after_s", "node", "founder"});
+                           "repair_after_s", "keep_deleted_s", "node", "founder"});
   const auto read_path = [&](std::string_view key, const fs::path& otherwise) {
     return (folder_of(file) / reader.text(root, key, otherwise.string())).lexically_normal();
   };
@@ -138,6 +139,8 @@ Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
   cluster.client_key = read_path("client_key", cluster.client_key);
   cluster.repair_after_s =
       reader.integer(root, "repair_after_s", 1, kMaxRepairAfterSeconds, cluster.repair_after_s);
+  cluster.keep_deleted_s =
+      reader.integer(root, "keep_deleted_s", 0, kMaxKeepDeletedSeconds, cluster.keep_deleted_s);
   cluster.nodes = read_nodes(reader, "node");
   if (root.contains("founder")) cluster.founders = read_nodes(reader, "founder");
   if (!reader.status().ok()) return reader.status();
@@ -177,10 +180,11 @@ std::string format_cluster(const fs::path& file, const Cluster& cluster) {
       "disk = \"{}\"  # Likewise.\n"
       "node_key = {}\n"
       "client_key = {}\n"
-      "repair_after_s = {}  # How long a node may be away before it is replaced.\n",
+      "repair_after_s = {}  # How long a node may be away before it is replaced.\n"
+      "keep_deleted_s = {}  # How long a removed array can be brought back.\n",
       kFormat, cluster.id, cluster.threads, format_size(cluster.memory_bytes),
       format_size(cluster.disk_bytes), format_path(file, cluster.node_key),
-      format_path(file, cluster.client_key), cluster.repair_after_s);
+      format_path(file, cluster.client_key), cluster.repair_after_s, cluster.keep_deleted_s);
   return text + format_nodes("node", cluster.nodes) + format_nodes("founder", cluster.founders);
 }
 

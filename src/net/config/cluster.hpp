@@ -33,6 +33,7 @@ struct Cluster {
   std::vector<Node> nodes;                          // In order of id.
   std::vector<Node> founders;  // The nodes with which it began, or empty if those are `nodes`.
   std::uint32_t repair_after_s = 600;  // How long a node may be away before it is replaced.
+  std::uint32_t keep_deleted_s = 7 * 24 * 3600;  // How long a removed array can be brought back.
 
   // Not in the file. If that lies in the folder of a cluster that `tarn up` runs, this tells the
   // folder from its copies, and stays when it is renamed. Otherwise it is 0.

@@ -277,6 +277,8 @@ bool Service::was_full_lately() {
   return now < parts_->full_until;
 }
 
+bool Service::is_nearly_full() const { return parts_->store.is_nearly_full(); }
+
 void Service::flush() { parts_->store.flush(); }
 
 void Service::measure_room(std::function<void(storage::Room)> done) {

@@ -85,6 +85,8 @@ class Service {
   std::uint64_t refused_for_space() const;
   // Whether one has in the last few minutes, as far as earlier calls of this can tell.
   bool was_full_lately();
+  // As in storage::BlobStore.
+  bool is_nearly_full() const;
   // As in BlobStore.
   std::uint64_t size_of(GroupId group, BlobId blob) const;
   void flush();

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "store/blocks/backups.hpp"
+#include "store/blocks/clones.hpp"
 #include "store/blocks/doubts.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
@@ -57,9 +58,9 @@ struct EndHour {
   TARN_FIELDS(hour, born_before_s)
 };
 
-using Entry =
-    std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock, Unlock,
-                 Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split, EndSplit, RestoreNames>;
+using Entry = std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock,
+                           Unlock, Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split,
+                           EndSplit, RestoreNames, BeginClones, FillClones>;
 
 // What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
 struct Outcome {

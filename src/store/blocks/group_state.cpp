@@ -51,6 +51,7 @@ Outcome GroupState::on(const ElementWrite& entry) {
   calls_.acknowledge(call, oldest);
   if (const auto record = calls_.find(call)) return outcome_of(*record);
   if (Status usable = check_usable(op.array); !usable.ok()) return {usable};
+  if (Status writable = check_writable(op.array); !writable.ok()) return {writable};
   if (obstacle_to(blocks::access_of(op, call)) != Obstacle::kNone) return busy();
 
   const BlockKey key{op.array, op.block};
@@ -91,6 +92,9 @@ Outcome GroupState::prepare(Part part) {
   const bool dropped = any_dropped(access.footprint.reads) || any_dropped(access.footprint.writes);
   for (const BlockSets* blocks : {&access.footprint.reads, &access.footprint.writes}) {
     if (Status usable = check_usable(*blocks); !usable.ok() && !dropped) return {usable};
+  }
+  for (const auto& [array, blocks] : access.footprint.writes) {
+    if (Status writable = check_writable(array); !writable.ok()) return {writable};
   }
   if (!dropped && has_receipt(part.receipt.name, access.footprint.writes)) {
     finish(id, Fate::kNameTaken);
@@ -260,6 +264,13 @@ Outcome GroupState::on(const Settle& entry) {
 }
 
 Outcome GroupState::on(const DropArray& entry) {
+  const std::optional<ArrayId>& heir = entry.heir.array;
+  if (heir && !is_dropped(entry.array) && !is_dropped(*heir)) {
+    versions_.hand_on(entry.array, *heir);
+    versions_.note_whole(*heir, applied_);
+    transactions_.redirect_prepared(entry.array, *heir);
+    receipts_.hand_on(entry.array, *heir);
+  }
   dropped_.add(number(entry.array));
   versions_.drop(entry.array);
   locks_.drop(entry.array);
@@ -376,20 +387,23 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
                                    dropped_, superseded, written_under_, history_, eras_, receipts_,
-                                   doubts_, family_));
+                                   doubts_, family_, versions_.clones()));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex place, const Buffer& saved) {
   auto parts = decode_versioned<
       std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords, decltype(unresolved_),
                  RangeSet, std::vector<Versions::Old>, decltype(written_under_), NameHistory, Eras,
-                 Receipts, Doubts, Family>>(saved);
+                 Receipts, Doubts, Family, Clones>>(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
+  Clones clones;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_, history_, eras_, receipts_, doubts_, family_) = std::move(*parts);
+           written_under_, history_, eras_, receipts_, doubts_, family_, clones) =
+      std::move(*parts);
+  versions_.restore(std::move(clones));
   std::vector<BlobId> blobs;
   versions_.restore(versions, superseded, blobs);
   transactions_.restore(std::move(transactions), blobs);

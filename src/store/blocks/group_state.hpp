@@ -92,6 +92,10 @@ class GroupState {
   Outcome on(const EndHour& entry);
   Outcome on(Doubts entry);
   Outcome on(RestoreNames entry);  // In backups.cpp.
+  // In cloning.cpp.
+  Outcome on(const BeginClones& entry);
+  Outcome on(const FillClones& entry);
+  Status check_writable(ArrayId array) const;
   // In splitting.cpp.
   Outcome on(const Split& entry);
   Outcome on(EndSplit entry);

@@ -22,11 +22,11 @@ class LostBlocks : public std::enable_shared_from_this<LostBlocks> {
       if (blobs::is_given_up(blob)) {
         ++reply_.blocks[key.array];
       } else if (!replica_->node().blobs.holds(replica_->group(), blob)) {
-        lacking_[blob] = key;
+        lacking_[blob].push_back(key);
       }
     }
     std::vector<BlobId> blobs = replica_->state().transactions().blobs();
-    for (const auto& [blob, key] : lacking_) blobs.push_back(blob);
+    for (const auto& [blob, keys] : lacking_) blobs.push_back(blob);
     replica_->node().blobs.find_lost(
         replica_->group(), std::move(blobs),
         [self = shared_from_this()](const Result<std::vector<BlobId>>& lost) {
@@ -49,17 +49,21 @@ class LostBlocks : public std::enable_shared_from_this<LostBlocks> {
     const auto one_done =
         catalog::gather(count, std::bind_front(&LostBlocks::give_up_some, shared_from_this()));
     for (const BlobId& blob : some) {
-      ++reply_.blocks[lacking_.at(blob).array];
-      folder_.give_up(lacking_.at(blob), blob,
-                      [one_done](const Result<Nothing>& logged) { one_done(logged.status()); });
+      const auto one_given_up = catalog::gather(lacking_.at(blob).size(), one_done);
+      for (const BlockKey key : lacking_.at(blob)) {
+        ++reply_.blocks[key.array];
+        folder_.give_up(key, blob, [one_given_up](const Result<Nothing>& logged) {
+          one_given_up(logged.status());
+        });
+      }
     }
   }
 
   std::shared_ptr<Replica> replica_;
   Done<GiveUpLost::Reply> done_;
   Folder folder_{replica_};
-  std::map<BlobId, BlockKey> lacking_;
-  std::vector<BlobId> lost_;  // Those that are still to be given up.
+  std::map<BlobId, std::vector<BlockKey>> lacking_;  // Clones share blobs.
+  std::vector<BlobId> lost_;                         // Those that are still to be given up.
   GiveUpLost::Reply reply_;
 };
 

@@ -39,6 +39,8 @@ struct ServiceOptions {
   // also folded while a group's patches hold more than `patch_budget` elements in all.
   std::size_t fold_after = 256;
   std::size_t patch_budget = std::size_t{1} << 19;
+  std::uint64_t cloned_at_once = 8192;  // Blocks, in one log entry.
+
   std::size_t cache_bytes = std::size_t{32} << 20;     // Of decoded blocks, on each node.
   std::size_t loading_bytes = std::size_t{512} << 20;  // Of blobs being read, on each node.
 

@@ -358,7 +358,13 @@ struct DropArray {
   using Reply = Nothing;
   GroupId group{};
   ArrayId array{};
-  TARN_FIELDS(group, array)
+  // A new array that takes the blocks instead, with the writes to them that are prepared.
+  struct Heir {
+    static constexpr std::uint32_t kSinceFormat = 5;
+    std::optional<ArrayId> array;
+    TARN_FIELDS(array)
+  } heir;
+  TARN_FIELDS(group, array, heir)
 };
 
 struct SnapshotLease {

@@ -24,6 +24,9 @@ class Receipts {
   // Some block of the array has gone back to what it was at `index`.
   void spoil_after(ArrayId array, LogIndex index);
   void drop(ArrayId array) { arrays_.erase(array); }
+  void hand_on(ArrayId array, ArrayId heir) {
+    if (const auto kept = arrays_.extract(array)) arrays_[heir] = std::move(kept.mapped());
+  }
 
   // Empty if there is no receipt, and otherwise whether its writes are all there.
   std::optional<bool> find(ArrayId array, Key name) const;

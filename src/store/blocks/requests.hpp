@@ -36,6 +36,10 @@ void answer(Replica& replica, Lock request, Done<> done);
 void answer(Replica& replica, const ExpectWriter& request, const Done<ExpectWriter::Reply>& done);
 void answer(Replica& replica, Abandon request, Done<> done);
 
+// In clone_requests.cpp.
+void answer(Replica& replica, BeginClones request, Done<> done);
+void answer(Replica& replica, const FinishClones& request, Done<> done);
+
 // In split_requests.cpp.
 void answer(Replica& replica, Divide request, Done<> done);
 

@@ -295,7 +295,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                 GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
       transport);
   parts_->serve<FreeSpace>(transport);
-  parts_->serve<GetPatchRoom, Divide>(transport);
+  parts_->serve<GetPatchRoom, Divide, BeginClones, FinishClones>(transport);
   parts_->serve<ListStamps, ListNames, FindReceipts, RestoreNames>(transport);
   parts_->tick();
 }

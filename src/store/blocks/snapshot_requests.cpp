@@ -117,7 +117,8 @@ Result<Observation> observe(const GroupState& state, const std::vector<ArrayId>&
   Observation seen{.applied = state.applied()};
   for (const ArrayId array : arrays) {
     if (Status usable = state.check_usable(array); !usable.ok()) return usable;
-    seen.changed = std::max(seen.changed, state.versions().last_changed(array));
+    seen.changed = std::max(
+        {seen.changed, state.versions().last_changed(array), state.versions().whole_at(array)});
     seen.changed_by_others =
         std::max(seen.changed_by_others, state.versions().last_changed(array, own));
   }

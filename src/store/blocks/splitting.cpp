@@ -21,6 +21,7 @@ struct Inheritance {
 
 Outcome GroupState::on(const Split& entry) {
   if (family_.is_retired()) return {};
+  versions_.fill_all();
   const std::map<ArrayId, BlockNumber> ends = versions_.ends();
   const bool bears = !entry.members.voters.empty();
   const auto is_listed = [&](const auto& item) { return entry.arrays.contains(item.first); };
@@ -57,7 +58,9 @@ Outcome GroupState::on(const Split& entry) {
   for (Versions::Old& old : versions_.save_superseded([](auto...) { return true; })) {
     if (Inheritance* part = part_of(old.key)) part->superseded.push_back(std::move(old));
   }
+  Clones clones = versions_.clones();
   for (const auto& [array, layout] : layouts) versions_.drop(array);
+  versions_.restore(std::move(clones));
 
   for (const auto& [array, holder] : locks_.holders()) family_.bequeathed_locks.insert(holder);
   for (std::uint32_t k = 0; k < entry.children.count; ++k) {
@@ -65,6 +68,7 @@ Outcome GroupState::on(const Split& entry) {
     GroupState child(none, 0);
     std::vector<BlobId> blobs;
     child.versions_.restore(parts[k].current, parts[k].superseded, blobs);
+    child.versions_.restore(versions_.clones());
     child.locks_ = locks_;
     child.dropped_ = dropped;
     child.eras_ = eras_;

@@ -99,6 +99,18 @@ void Transactions::erase(const CallId& id) {
   }
 }
 
+void Transactions::redirect_prepared(ArrayId array, ArrayId heir) {
+  for (auto& [id, prepared] : state_.prepared) {
+    const auto written = prepared.footprint.writes.extract(array);
+    if (written.empty()) continue;
+    prepared.footprint.writes[heir] = std::move(written.mapped());
+    for (auto& [batch, writes] : state_.writes.at(id).batches) {
+      for (ArrayWrites& some : writes)
+        if (some.array == array) some.array = heir;
+    }
+  }
+}
+
 bool Transactions::hold_any_of(const Footprint& footprint) const {
   return std::ranges::any_of(
       state_.prepared, [&](const auto& item) { return collide(item.second.footprint, footprint); });

@@ -57,6 +57,8 @@ class Transactions {
   // Applies a prepared transaction's writes, but for those to `dropped` arrays.
   void apply(const CallId& id, LogIndex index, const RangeSet& dropped, Versions& versions) const;
   void erase(const CallId& id);
+  // Other groups may have applied these writes already, so an array's heir must get them too.
+  void redirect_prepared(ArrayId array, ArrayId heir);
 
   bool is_prepared(const CallId& id) const { return state_.prepared.contains(id); }
   bool hold_any_of(const Footprint& footprint) const;

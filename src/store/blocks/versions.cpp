@@ -46,6 +46,7 @@ Versions::Block& Versions::begin_change(BlockKey key, const Change& change) {
   if (block.first_written == 0) {
     block.first_written = change.index;
   } else {
+    share_before_change(key, block);
     if (block.blob) references_.reference(*block.blob);
     superseded_[{key, block.changed}] = {block.version(), change.index};
     array.by_change.erase({block.changed, key.block});
@@ -76,6 +77,10 @@ void Versions::fold(const Fold& fold, LogIndex index) {
 }
 
 void Versions::drop(ArrayId array) {
+  fill_all(array);
+  clones_.is_frozen.erase(array);
+  clones_.unfilled.erase(array);
+  clones_.whole_at.erase(array);
   for (auto& [number, block] : arrays_[array].blocks) {
     discount_patch({array, number}, block);
     set_blob(block, std::nullopt);

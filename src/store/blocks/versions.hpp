@@ -92,6 +92,20 @@ class Versions {
   // Does nothing if the block's blob is no longer the fold's base.
   void fold(const Fold& fold, LogIndex index);
   void drop(ArrayId array);
+
+  // These are in cloning.cpp.
+  void begin_clone(ArrayId clone, const Original& original, LogIndex index);
+  // Gives a clone more of its blocks, and takes those off `budget`. True once it has all.
+  bool fill(ArrayId clone, std::uint64_t& budget);
+  // Fills every clone, or those of one array.
+  void fill_all(std::optional<ArrayId> original = std::nullopt);
+  // Gives the array's current versions to one that has none. It must be dropped next.
+  void hand_on(ArrayId array, ArrayId heir);
+  void note_whole(ArrayId array, LogIndex index) { clones_.whole_at.try_emplace(array, index); }
+  // No snapshot may read the array at a lower index.
+  LogIndex whole_at(ArrayId array) const;
+  const Clones& clones() const { return clones_; }
+  void restore(Clones clones) { clones_ = std::move(clones); }
   // Forgets the versions superseded at or before `horizon` that are not wanted, or whose blob is
   // missing.
   void collect(LogIndex horizon, const Wanted& wanted, const IsGone& is_gone = nullptr);
@@ -140,6 +154,8 @@ class Versions {
 
   const Block* find(BlockKey key) const;
   Block& begin_change(BlockKey key, const Change& change);
+  void share_before_change(BlockKey key, const Block& block);
+  void share(BlockKey key, const Block& block, LogIndex as_of);
   void set_blob(Block& block, const std::optional<BlobId>& blob);
   // A block is taken off the patch accounts before its shape or patch changes, and put back after.
   void count_patch(BlockKey key, const Block& block);
@@ -154,6 +170,7 @@ class Versions {
   // The blocks that have patches, the fullest first.
   absl::btree_set<std::pair<std::size_t, BlockKey>, std::greater<>> by_fullness_;
   std::size_t patched_elements_ = 0;
+  Clones clones_;
 };
 
 }  // namespace tarn::blocks

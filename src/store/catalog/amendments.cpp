@@ -1,6 +1,7 @@
 // The part of Directory that lengthens arrays and replaces their coordinates.
 #include "store/catalog/directory.hpp"
 #include "store/catalog/limits.hpp"
+#include "store/catalog/selection.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -60,6 +61,9 @@ std::map<ArrayId, LayoutSpec> Directory::layouts_of(const std::set<ArrayId>& arr
   for (const auto& [name, entry] : entries_) {
     if (arrays.contains(entry.array.id)) layouts[entry.array.id] = entry.array.layout;
   }
+  for (const ArrayId array : arrays) {
+    if (const auto heir = heir_of(array)) layouts[array] = find(*heir)->layout;
+  }
   return layouts;
 }
 
@@ -68,6 +72,7 @@ Status Directory::check(const Amend& amend, const Origin& origin) const {
   if (held == nullptr) return fault(Code::kConflict, "another program removed it meanwhile");
   if (Status status = check_owned(held->name, origin); !status.ok()) return status;
   if (Status status = check_sound(held->name); !status.ok()) return status;
+  if (Status status = check_changeable(held->name); !status.ok()) return status;
   if (held->layout.length() != amend.length)
     return fault(Code::kConflict, "another program extended \"{}\" meanwhile", held->name);
   if (Status status = check_expected(*held, amend.expected); !status.ok()) return status;
@@ -108,6 +113,7 @@ void Directory::finish_removals(const RangeSet& dropped) {
 
 void Directory::amend(const Amend& amend, const Origin& origin) {
   if (amend.decider) {
+    outdate_copies_of(*find(amend.array));
     later_.claims[amend.array] = {amend, origin.user};
   } else {
     carry_out(amend);
@@ -133,11 +139,11 @@ const Claim* Directory::claim_on(ArrayId array) const {
   return found == later_.claims.end() ? nullptr : &found->second;
 }
 
-std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const std::string& user) const {
+std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const Origin& origin) const {
   if (const auto* amend = std::get_if<Amend>(&edit)) {
     const Claim* claim = claim_on(amend->array);
     // A step claims again only when its earlier attempt to commit has failed.
-    const bool is_retry = claim != nullptr && amend->decider && claim->user == user &&
+    const bool is_retry = claim != nullptr && amend->decider && claim->user == origin.user &&
                           claim->amend.decider->step == amend->decider->step;
     if (claim != nullptr && !is_retry) return amend->array;
   } else if (const auto* change = std::get_if<SetAttributes>(&edit)) {
@@ -149,9 +155,17 @@ std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const std::s
   } else if (const auto* publish = std::get_if<Publish>(&edit)) {
     for (const auto& [array, length] : publish->replacing.lengths)
       if (claim_on(array) != nullptr) return array;
-  } else if (const auto* removal = std::get_if<Remove>(&edit)) {
-    // Its outcome says which coordinates are in use.
+  } else if (const auto* start = std::get_if<StartCopy>(&edit)) {
     for (const auto& [array, claim] : later_.claims) {
+      if (Selection(start->from).includes(find(array)->name, false) &&
+          grants_.at(array).right_of(origin.user) != Right::none)
+        return array;
+    }
+  } else if (const auto* removal = std::get_if<Remove>(&edit)) {
+    // Its outcome says which coordinates are in use, and how long the array is that is kept.
+    const bool keeps = origin.deleted_s != 0 && !removal->manner.is_final;
+    for (const auto& [array, claim] : later_.claims) {
+      if (keeps && find(array)->name == removal->name) return array;
       if (reference_in(claim.amend.changes) == removal->name ||
           reference_in(find(array)->attributes) == removal->name)
         return array;

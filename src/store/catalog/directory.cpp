@@ -19,14 +19,6 @@ Status missing(const std::string& name) {
                name);
 }
 
-Status full(const std::string& name) {
-  return fault(
-      Code::kLimit,
-      "there is no room for \"{}\": the names and attributes of all arrays may take {} MiB. "
-      "Remove some arrays",
-      name, kMaxCatalogBytes >> 20);
-}
-
 Status extend(ArrayInfo& array, const Extend& change) {
   if (array.id != change.array || array.layout.length() != change.length ||
       array.reservation.step != change.step)
@@ -42,17 +34,24 @@ Status extend(ArrayInfo& array, const Extend& change) {
 
 Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   if (entries_.contains(array.name)) return {taken(array.name)};
-  if (bytes_ + weight_of(array) > kMaxCatalogBytes) return {full(array.name)};
-  last_id_ = runs_.next_after(last_id_);
-  const ArrayId id{last_id_};
+  if (bytes_ + weight_of(array) > kMaxCatalogBytes) return {no_room_in_catalog(array.name)};
+  const ArrayId id = next_id();
   array.id = id;
   array.owner = origin.user;
   array.shares.clear();
   array.reservation = {};
   array.doubt = {};
+  array.standing = {};
   grants_[id].owner = origin.user;
   insert(std::move(array), origin);
   return {.array = id, .owner = origin.user};
+}
+
+Status Directory::check_free(const std::string& name) const {
+  if (is_reserved(name))
+    return fault(Code::kInvalid, "\"{}\" is a name for Tarn's own arrays. Choose another", name);
+  if (!entries_.contains(name)) return check_name(name);
+  return fault(Code::kExists, "\"{}\" exists already. Nothing changed; choose another name", name);
 }
 
 RangeSet Directory::next_ids() const {
@@ -68,7 +67,9 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   if (is_coordinates(reference) && entries_.contains(reference))
     later_.left_coordinates.insert(reference);
   later_.left_coordinates.erase(name);
+  deleted_.released_coordinates.erase(name);
   const ArrayId id = extract(name).id;
+  forget_copy_with(id);
   dropping_.insert(id);
   later_.former_names.forget(id);
   later_.claims.erase(id);
@@ -79,6 +80,7 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
 Outcome Directory::rename(const std::string& from, const std::string& to, const Origin& origin) {
   if (Status status = check_owned(from, origin); !status.ok()) return {status};
   if (Status status = check_sound(from); !status.ok()) return {status};
+  if (Status status = check_changeable(from); !status.ok()) return {status};
   if (entries_.contains(to)) return {taken(to)};
   ArrayInfo array = extract(from);
   const ArrayId id = array.id;
@@ -99,6 +101,7 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
     if (!entries_.contains(to)) continue;
     if (publish.replacing.lengths.empty() || is_reserved(to)) return {taken(to)};
     if (Status status = check_owned(to, origin); !status.ok()) return {status};
+    if (Status status = check_changeable(to); !status.ok()) return {status};
     const ArrayInfo& old = entries_.at(to).array;
     lengths[old.id] = old.layout.length();
   }
@@ -109,7 +112,7 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
   }
   for (const auto& [from, to] : publish.renames) {
     if (entries_.contains(to))
-      grants_.at(entries_.at(from).array.id).inherit(grants_.at(remove(to, origin).array));
+      grants_.at(entries_.at(from).array.id).inherit(grants_.at(remove_or_keep(to, origin).array));
     rename(from, to, origin);
   }
   return {};
@@ -118,6 +121,7 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
 Status Directory::set_attributes(const SetAttributes& change, const Origin& origin) {
   if (Status status = check_owned(change.name, origin); !status.ok()) return status;
   if (Status status = check_sound(change.name); !status.ok()) return status;
+  if (Status status = check_changeable(change.name); !status.ok()) return status;
   ArrayInfo& held = entries_.at(change.name).array;
   if (Status status = check_expected(held, change.expected); !status.ok()) return status;
   ArrayInfo changed = amended(held, {.changes = change.changes});
@@ -141,10 +145,11 @@ Status Directory::check_expected(const ArrayInfo& array, const Attributes& expec
 Status Directory::check_room(const ArrayInfo& held, const ArrayInfo& changed) const {
   if (Status status = check_attributes(changed); !status.ok()) return status;
   const bool fits = bytes_ - weight_of(held) + weight_of(changed) <= kMaxCatalogBytes;
-  return fits ? Status{} : full(held.name);
+  return fits ? Status{} : no_room_in_catalog(held.name);
 }
 
 void Directory::replace(ArrayInfo& held, ArrayInfo changed) {
+  outdate_copies_of(held);
   bytes_ = bytes_ - weight_of(held) + weight_of(changed);
   held = std::move(changed);
 }
@@ -164,7 +169,7 @@ void Directory::end_all_shares() {
 
 Result<ArrayInfo> Directory::open(const std::string& name, const std::string& user) const {
   const auto found = entries_.find(name);
-  if (found == entries_.end()) return missing(name);
+  if (found == entries_.end() || is_unnamed(name)) return missing(name);
   const ArrayInfo& array = found->second.array;
   if (grant_of(array).right_of(user) != Right::none) return described(array);
   return fault(Code::kDenied,
@@ -185,10 +190,13 @@ std::uint64_t listing_key(const ArrayInfo& array) {
 List::Reply Directory::list(const List& request, const std::string& user) const {
   List::Reply reply{.gone = request.known};
   std::size_t bytes = 0;
+  std::optional<std::set<std::string_view>> unlisted;
   for (const NamedArray* entry : starting_with(request.prefix)) {
     const ArrayInfo& array = entry->array;
     if (is_pending(array.name) && request.prefix != kRestoringPrefix) continue;
-    if (grants_.at(array.id).right_of(user) == Right::none) continue;
+    if (is_unnamed(array.name) || grants_.at(array.id).right_of(user) == Right::none) continue;
+    if (is_coordinates(array.name) && !unlisted) unlisted = coordinates_of_deleted();
+    if (unlisted && unlisted->contains(array.name)) continue;
     if (!reply.gone.empty() && reply.gone.erase(listing_key(array)) > 0) continue;
     bytes += weight_of(array);
     reply.is_last = bytes <= kMaxListBytes;
@@ -216,7 +224,8 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
 }
 
 void Directory::insert(ArrayInfo array, const Origin& origin) {
-  bytes_ += weight_of(array);
+  outdate_copies_of(array);
+  if (!array.standing.is_deleted()) bytes_ += weight_of(array);
   std::string name = array.name;
   entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
 }
@@ -225,7 +234,8 @@ NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::s
   NamesOf::Reply names;
   for (const auto& [name, entry] : entries_) {
     const ArrayId id = entry.array.id;
-    if (!arrays.contains(id) || grants_.at(id).right_of(user) == Right::none) continue;
+    if (!arrays.contains(id) || is_unnamed(name) || grants_.at(id).right_of(user) == Right::none)
+      continue;
     (names[id] = later_.former_names.of(id)).push_back(name);
   }
   return names;
@@ -233,7 +243,12 @@ NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::s
 
 ArrayInfo Directory::extract(const std::string& name) {
   ArrayInfo array = std::move(entries_.extract(name).mapped().array);
-  bytes_ -= weight_of(array);
+  outdate_copies_of(array);
+  if (array.standing.is_deleted()) {
+    std::erase_if(deleted_.arrays, [&](const Deletion& one) { return one.array == array.id; });
+  } else {
+    bytes_ -= weight_of(array);
+  }
   return array;
 }
 

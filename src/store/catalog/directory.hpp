@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,7 @@ using AttributeChanges = std::map<std::string, std::optional<std::string>>;
 struct Origin {
   std::string user;  // Empty for the operator.
   std::uint32_t now_s = 0;
+  std::uint32_t deleted_s = 0;  // As in entry::Apply, which stores it.
   TARN_FIELDS(user, now_s)
 };
 
@@ -43,6 +45,20 @@ struct Replaced {
   TARN_FIELDS(array, coordinates)
 };
 
+// A removed array that is kept.
+struct Deletion {
+  ArrayId array{};   // Its heir, which has its blocks and description under a hidden name.
+  std::string name;  // That it had.
+  std::string owner;
+  std::string remover;
+  std::uint64_t weight = 0;  // Of its description.
+  TARN_FIELDS(array, name, owner, remover, weight)
+
+  bool is_open_to(const std::string& user) const { return user.empty() || user == owner; }
+};
+
+using QuotaOf = std::function<std::optional<std::uint64_t>(const std::string& user)>;
+
 ArrayInfo amended(ArrayInfo array, const Amend& amend);
 
 // Stands for an array under its present name.
@@ -58,6 +74,7 @@ class Directory {
   static constexpr std::uint32_t kTickSeconds = 30;
 
   Outcome create(ArrayInfo array, const Origin& origin);
+  // Keeps nothing.
   Outcome remove(const std::string& name, const Origin& origin);
   Outcome rename(const std::string& from, const std::string& to, const Origin& origin);
   Status set_attributes(const SetAttributes& change, const Origin& origin);
@@ -66,6 +83,24 @@ class Directory {
   // Gives the array, and the right that the user had before.
   Result<std::pair<ArrayId, Right>> share(const Share& share, const Origin& origin);
   void end_all_shares();
+
+  // These are in copies.cpp.
+  Status start_copy(const StartCopy& start, const Origin& origin, const QuotaOf& quota_of);
+  Status end_copy(const EndCopy& end, const Origin& origin);
+  Result<Copying> copying(std::uint64_t token, const std::string& user) const;
+
+  // These are in deleted_arrays.cpp.
+  Outcome remove_as_asked(const Remove& removal, const Origin& origin);
+  // Whether some group may have yet to give its blocks to one of the arrays.
+  bool awaits_removal(const Undelete& undelete, const std::string& user) const;
+  Status undelete(const Undelete& undelete, const Origin& origin, const QuotaOf& quota_of);
+  // Removes those of them that are still deleted.
+  void purge(const std::set<ArrayId>& arrays);
+  // The deleted array that is to get the blocks of one that is being dropped.
+  std::optional<ArrayId> heir_of(ArrayId array) const;
+  // The oldest is first.
+  std::vector<const ArrayInfo*> deleted() const;
+  ListDeleted::Reply list_deleted(std::string_view prefix, const std::string& user) const;
 
   // The amendment must have passed check().
   void amend(const Amend& amend, const Origin& origin);
@@ -79,7 +114,7 @@ class Directory {
   std::map<ArrayId, ReadLengths::Array> lengths_of(const std::set<ArrayId>& arrays) const;
   std::map<ArrayId, LayoutSpec> layouts_of(const std::set<ArrayId>& arrays) const;
   // The array whose claim must end before the edit can be judged.
-  std::optional<ArrayId> claimed_against(const Edit& edit, const std::string& user) const;
+  std::optional<ArrayId> claimed_against(const Edit& edit, const Origin& origin) const;
 
   // `user` is empty for the operator. These leave claims out of account.
   Result<ArrayInfo> open(const std::string& name, const std::string& user) const;
@@ -92,7 +127,9 @@ class Directory {
   std::optional<ArrayInfo> wanted_by(const Edit& edit, const std::string& user) const;
   // Refuses an array, new or in place of the one with its ID, that would take its owner beyond
   // their quota or their share of the catalog. What takes no more than before is never refused.
-  Status check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota) const;
+  // `more` are new ones that come with it.
+  Status check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota,
+                     std::span<const ArrayInfo> more = {}) const;
   // Removes the owner's coordinates that removed arrays have left, unless some array, or `wanted`,
   // has them.
   void remove_left_coordinates(const ArrayInfo& wanted);
@@ -133,6 +170,7 @@ class Directory {
     dropping_.erase(array);
     grants_.erase(array);
     doubted_.marks.erase(array);
+    deleted_.heirs.erase(array);
   }
 
   // Refuses an edit that would leave an array naming coordinates that are not there, or give the
@@ -148,7 +186,8 @@ class Directory {
   // For the replay of older logs.
   void sweep_as_format_3(std::uint32_t now_s);
 
-  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_)
+  TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_, copies_,
+              deleted_)
 
  private:
   static constexpr std::uint64_t kIdsAhead = 1 << 16;
@@ -174,6 +213,45 @@ class Directory {
     TARN_FIELDS(marks, losses, changes)
   };
 
+  struct Copies {
+    static constexpr std::uint32_t kSinceFormat = 5;
+
+    std::map<std::pair<std::string, std::uint64_t>, Copying> under_way;  // By user and token.
+    TARN_FIELDS(under_way)
+  };
+
+  struct Deleted {
+    static constexpr std::uint32_t kSinceFormat = 5;
+
+    std::vector<Deletion> arrays;      // The oldest is first.
+    std::map<ArrayId, ArrayId> heirs;  // Of the arrays that are being dropped.
+    // They would have been removed, but that deleted arrays have them.
+    std::set<std::string> released_coordinates;
+    TARN_FIELDS(arrays, heirs, released_coordinates)
+  };
+
+  // As they are to be, but with their originals' IDs.
+  Result<std::vector<ArrayInfo>> copies_for(const StartCopy& start, const std::string& user) const;
+  void outdate_copies_of(const ArrayInfo& array);
+  void forget_copy_with(ArrayId draft);
+  // Refuses a tag.
+  Status check_changeable(const std::string& name) const;
+
+  Outcome remove_or_keep(const std::string& name, const Origin& origin);
+  void bound_deleted();
+  const ArrayInfo& array_of(const Deletion& deletion) const;
+  std::map<std::string, Deletion> chosen_by(const Undelete& undelete,
+                                            const std::string& user) const;
+  Result<std::vector<ArrayInfo>> revived_by(const Undelete& undelete,
+                                            const std::string& user) const;
+  // Those that only deleted arrays have. They are not listed, and count toward no quota.
+  std::set<std::string_view> coordinates_of_deleted() const;
+
+  ArrayId next_id() { return ArrayId{last_id_ = runs_.next_after(last_id_)}; }
+  // Refuses a name that a copy or an undeleted array can't take.
+  Status check_free(const std::string& name) const;
+  // Refuses further arrays that the catalog, or the share of the first one's owner, can't hold.
+  Status make_room_for(std::span<const ArrayInfo> added, const QuotaOf& quota_of);
   std::vector<const NamedArray*> starting_with(std::string_view prefix) const;
   Status check_owned(const std::string& name, const Origin& origin) const;
   // Refuses an array that is in doubt.
@@ -201,6 +279,8 @@ class Directory {
   Later later_;
   ArrayRuns runs_;
   Doubted doubted_;
+  Copies copies_;
+  Deleted deleted_;
 };
 
 }  // namespace tarn::catalog

@@ -65,6 +65,8 @@ void Directory::doubt(std::set<ArrayId> arrays) {
     if (coordinates != entries_.end() && arrays.contains(coordinates->second.array.id))
       arrays.insert(array);
   }
+  for (const auto& [array, heir] : deleted_.heirs)
+    if (arrays.contains(array) && grants_.contains(heir)) arrays.insert(heir);
   ++doubted_.changes;
   for (const ArrayId array : arrays) doubted_.marks[array] = doubted_.changes;
 }
@@ -103,7 +105,7 @@ ListDoubted::Reply Directory::list_doubted(const std::string& user) const {
   if (doubted_.marks.empty()) return owners;
   for (const auto& [name, entry] : entries_) {
     const ArrayInfo& array = entry.array;
-    if (doubted_.marks.contains(array.id) && !is_pending(name) && !is_coordinates(name) &&
+    if (doubted_.marks.contains(array.id) && !is_hidden(name) &&
         grants_.at(array.id).right_of(user) != Right::none)
       owners[name] = array.owner;
   }

@@ -4,16 +4,18 @@
 #include <algorithm>
 #include <string>
 
+#include "store/blocks/clones.hpp"
 #include "store/catalog/records.hpp"
 
 namespace tarn::catalog {
 
 // The default lets nobody in but the operator.
 struct Grant {
-  std::string owner;  // Empty for the operator. It never changes.
+  std::string owner;  // Empty for the operator. A user never ceases to be it.
   Shares shares;
-  bool dropped = false;  // Every group has dropped the array.
-  TARN_FIELDS(owner, shares, dropped)
+  bool dropped = false;       // Every group has dropped the array.
+  blocks::Original original;  // While it is an unfinished copy.
+  TARN_FIELDS(owner, shares, dropped, original)
 
   Right right_of(const std::string& user) const {
     if (user.empty() || user == owner) return Right::write;

@@ -7,8 +7,10 @@ namespace {
 
 constexpr std::uint64_t kPendingSeconds = std::uint64_t{24} * 60 * 60;
 constexpr std::uint64_t kLeaseSeconds = std::uint64_t{10} * 60;
+constexpr std::uint64_t kDraftSeconds = 60;
 
 std::uint64_t lifetime_of(std::string_view name) {
+  if (name.starts_with(kDraftPrefix)) return kDraftSeconds;
   return name.starts_with(kLeasedPrefix) ? kLeaseSeconds : kPendingSeconds;
 }
 
@@ -80,7 +82,8 @@ Status Directory::check_coordinates(const Edit& edit, const std::string& user) c
     return in_use(rename->from);
   if (const auto* removal = std::get_if<Remove>(&edit)) {
     const std::string& name = removal->name;
-    if (is_coordinates(name) && entries_.contains(name) && references().contains(name))
+    if (is_coordinates(name) && entries_.contains(name) && references().contains(name) &&
+        !coordinates_of_deleted().contains(name))
       return in_use(name);
   }
   return {};
@@ -99,9 +102,12 @@ void Directory::note_use(const ArrayInfo& array, const Origin& origin) {
 }
 
 void Directory::release(const std::string& reference, ArrayId array) {
-  if (is_coordinates(reference) && entries_.contains(reference) &&
-      !references().contains(reference))
+  if (!is_coordinates(reference) || !entries_.contains(reference)) return;
+  if (!references().contains(reference)) {
     later_.replaced.push_back({array, remove(reference, {}).array});
+  } else if (coordinates_of_deleted().contains(reference)) {
+    deleted_.released_coordinates.insert(reference);
+  }
 }
 
 void Directory::remove_left_coordinates(const ArrayInfo& wanted) {
@@ -115,7 +121,8 @@ void Directory::remove_left_coordinates(const ArrayInfo& wanted) {
 std::vector<std::string> Directory::ageing() const {
   std::vector<std::string> names;
   for (const NamedArray* entry : starting_with(kPendingPrefix))
-    if (is_pending(entry->array.name)) names.push_back(entry->array.name);
+    if (is_pending(entry->array.name) || entry->array.name.starts_with(kDraftPrefix))
+      names.push_back(entry->array.name);
   const auto used = references();
   for (const NamedArray* entry : starting_with(kCoordinatesPrefix)) {
     const std::string& name = entry->array.name;

@@ -14,6 +14,10 @@ inline constexpr std::string_view kRestoringPrefix = ".pending/leased/bac0bac0ba
 // Coordinates that are too large for an attribute. Whoever may read an array that has them may read
 // them, and they can't be removed while one does.
 inline constexpr std::string_view kCoordinatesPrefix = ".coordinates/";
+// The catalog's own names, for unfinished copies and deleted arrays. No request can give one, as
+// they have a control character.
+inline constexpr std::string_view kDraftPrefix = ".pending/leased/\t";
+inline constexpr std::string_view kDeletedPrefix = ".pending/deleted/\t";
 inline constexpr std::size_t kTokenDigits = 24;
 
 inline bool is_token_under(std::string_view prefix, std::string_view name) {
@@ -25,8 +29,16 @@ inline bool is_pending(std::string_view name) {
   return is_token_under(kPendingPrefix, name) || is_token_under(kLeasedPrefix, name);
 }
 
+inline bool is_unnamed(std::string_view name) {
+  return name.starts_with(kDraftPrefix) || name.starts_with(kDeletedPrefix);
+}
+
 inline bool is_coordinates(std::string_view name) {
   return is_token_under(kCoordinatesPrefix, name);
+}
+
+inline bool is_hidden(std::string_view name) {
+  return is_pending(name) || is_coordinates(name) || is_unnamed(name);
 }
 
 // Users can't give such a name. An array that has one without a token is a user's all the same,

@@ -177,12 +177,19 @@ void Janitor::note_idleness() {
 
 void Janitor::drop_everywhere(ArrayId array) {
   if (!waiting_.try_emplace(array).second) return;
-  tell_groups(blocks::DropArray{.array = array}, std::bind_front(&Janitor::report, this, array));
+  const std::optional<ArrayId> heir = replica_.state().directory().heir_of(array);
+  tell_groups(blocks::DropArray{.array = array, .heir = {heir}},
+              std::bind_front(&Janitor::report, this, array));
 }
 
 void Janitor::report(ArrayId array, const Status& status) {
   // If this entry is lost the array is dropped again, which does no harm.
-  if (status.ok()) replica_.propose(entry::Dropped{array}, [](const Result<Outcome>&) {});
+  if (status.ok()) {
+    ++recording_;
+    replica_.propose(entry::Dropped{array}, [this](const Result<Outcome>& logged) {
+      if (--recording_ == 0 && logged.ok() && waiting_.empty()) take_up();
+    });
+  }
   const auto waiters = waiting_.extract(array);
   for (const Done<>& done : waiters.mapped()) done(result_of(status));
 }

@@ -59,6 +59,7 @@ class Janitor {
   Arbiter& arbiter_;
   blocks::Router router_;
   bool taking_stock_ = false;  // Unasked.
+  int recording_ = 0;          // Drops that are done, and on their way into the log.
   std::set<std::string> ageing_when_idle_;
   std::map<ArrayId, LogIndex> replaced_by_;  // How far the log was when each was first seen.
   std::shared_ptr<Spread> spread_ = std::make_shared<Spread>();

@@ -4,6 +4,7 @@
 
 #include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/selection.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -91,6 +92,22 @@ Status check(const Reinstate& reinstate) {
   return check(same);
 }
 
+Status check_move(const std::string& from, const std::optional<std::string>& to) {
+  if (Status status = check_name(from); !status.ok() || !to) return status;
+  if (Selection(from).is_prefix() && !Selection(*to).is_prefix())
+    return fault(Code::kInvalid, "\"{}\" is a prefix, so the new name must end in / too", from);
+  return check_name(*to);
+}
+
+Status check(const StartCopy& start) {
+  const Status tag = start.tag ? check_tag(*start.tag) : check_untagged(start.to.value_or(""));
+  return tag.ok() ? check_move(start.from, start.to) : tag;
+}
+
+Status check(const EndCopy& /*end*/) { return {}; }
+
+Status check(const Undelete& undelete) { return check_move(undelete.from, undelete.to); }
+
 Status check(const Amend& amend) {
   const bool has_bad_step =
       amend.decider && (amend.decider->step.empty() || amend.decider->step.size() > kMaxLabelBytes);
@@ -147,6 +164,11 @@ Status check_name(std::string_view name) {
   return {};
 }
 
+Status check_tag(std::string_view tag) {
+  if (!tag.empty() && tag.find_first_of("@/") == std::string_view::npos) return check_name(tag);
+  return fault(Code::kInvalid, "a tag is a word such as paper-2027, with no @ or /");
+}
+
 Status check_attributes(const ArrayInfo& array) {
   if (attribute_bytes(array) <= kMaxAttributeBytes) return {};
   return fault(
@@ -154,6 +176,14 @@ Status check_attributes(const ArrayInfo& array) {
       "the attributes of \"{}\" would take {} bytes, and the limit is {}. Keep large values "
       "in an array of their own",
       array.name, attribute_bytes(array), kMaxAttributeBytes);
+}
+
+Status no_room_in_catalog(const std::string& name) {
+  return fault(
+      Code::kLimit,
+      "there is no room for \"{}\": the names and attributes of all arrays may take {} MiB. "
+      "Remove some arrays",
+      name, kMaxCatalogBytes >> 20);
 }
 
 Status check_edit(const Edit& edit) {

@@ -15,9 +15,19 @@ inline constexpr std::size_t kMaxAttributeBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxCatalogBytes = std::size_t{256} << 20;
 inline constexpr std::size_t kMaxListBytes = std::size_t{32} << 20;
 
+inline constexpr std::size_t kMaxCopiedArrays = 16384;
+// The deleted arrays that are kept, and their descriptions.
+inline constexpr std::uint64_t kMaxDeletedArrays = 4096;
+inline constexpr std::uint64_t kMaxDeletedBytes = kMaxListBytes;
+
 // kLimit if it is too long. kInvalid if it is empty or holds a control character.
 Status check_name(std::string_view name);
+// The same for what follows a tag's @.
+Status check_tag(std::string_view tag);
 Status check_attributes(const ArrayInfo& array);
+
+// For an array that would pass kMaxCatalogBytes.
+Status no_room_in_catalog(const std::string& name);
 
 // kInvalid or kLimit if no catalog could accept the edit, whatever its state.
 Status check_edit(const Edit& edit);

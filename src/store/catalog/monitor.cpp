@@ -23,6 +23,8 @@ void Monitor::probe(Probe probe, Task then) {
     requests.back().to = {.node = member.id};
   }
   astray_.clear();
+  is_room_needed_ = false;
+  clocks_s_.clear();
   misjudged_.clear();
   const auto one_done = gather(nodes.size(), [then = std::move(then)](const Status&) { then(); });
   transport_.call_each(std::move(requests), kProbeOptions,
@@ -30,6 +32,10 @@ void Monitor::probe(Probe probe, Task then) {
                          hear(nodes[position], net::parse<ProbeReply>(std::move(reply)));
                          one_done({});
                        });
+}
+
+std::uint32_t Monitor::median_clock_s() const {
+  return clocks_s_.empty() ? 0 : *std::next(clocks_s_.begin(), (std::ssize(clocks_s_) - 1) / 2);
 }
 
 void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
@@ -44,6 +50,8 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   for (std::set<NodeId>* nodes : {&health_.silent, &health_.slow, &health_.away, &health_.full})
     nodes->erase(node);
   if (reply.ok()) health_.capacities[node] = reply->capacity;
+  if (reply.ok()) clocks_s_.insert(reply->now_s);
+  if (reply.ok() && reply->needs_room) is_room_needed_ = true;
   if (reply.ok() && reply->is_full) health_.full.insert(node);
   const bool is_silent = !reply.ok() || !reply->can_write;
   if (!is_silent && !transport_.avoids(node)) return contact.unfit_since.reset();

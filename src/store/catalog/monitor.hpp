@@ -29,6 +29,10 @@ class Monitor {
   const Moves& astray() const { return astray_; }
   const std::map<GroupId, GroupRange>& misjudged() const { return misjudged_; }
 
+  // Whether any node's disk was nearly full then, and the median of their wall clocks.
+  bool is_room_needed() const { return is_room_needed_; }
+  std::uint32_t median_clock_s() const;
+
  private:
   struct Contact {
     std::uint64_t version = 1;        // Every node starts with the first map.
@@ -44,6 +48,8 @@ class Monitor {
   std::map<NodeId, Contact> contacts_;
   std::uint64_t newest_version_ = 0;
   Health health_;
+  bool is_room_needed_ = false;
+  std::multiset<std::uint32_t> clocks_s_;
   Moves astray_;
   std::map<GroupId, GroupRange> misjudged_;
 };

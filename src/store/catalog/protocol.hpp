@@ -120,7 +120,13 @@ struct Create {
 // Only an array's owner, or the operator, may remove, rename or share it.
 struct Remove {
   std::string name;
-  TARN_FIELDS(name)
+  struct Manner {
+    static constexpr std::uint32_t kSinceFormat = 5;
+    // It is not kept for an Undelete, nor is any that this user removed under the name before.
+    bool is_final = false;
+    TARN_FIELDS(is_final)
+  } manner;
+  TARN_FIELDS(name, manner)
 };
 
 struct Rename {
@@ -255,8 +261,34 @@ struct Reinstate {
   TARN_FIELDS(arrays)
 };
 
+// Makes a hidden *draft* of each array that `from` selects (selection.hpp), for the caller to fill
+// by cloning. The caller must be able to read them, and owns the drafts. kNotFound, kExists,
+// kNoSpace. Drafts that no EndCopy follows are removed after a minute or two.
+struct StartCopy {
+  std::string from;
+  std::optional<std::string> to;   // Either this,
+  std::optional<std::string> tag;  // or what follows the @ of tags.
+  std::uint64_t token = 0;         // Drawn by the caller.
+  TARN_FIELDS(from, to, tag, token)
+};
+
+// Gives all the drafts their names, or else removes them.
+struct EndCopy {
+  std::uint64_t token = 0;
+  bool publishes = false;
+  TARN_FIELDS(token, publishes)
+};
+
+// Brings back, all or none, the last array that was deleted under each name that `from` selects.
+// kNotFound, kExists, kNoSpace.
+struct Undelete {
+  std::string from;
+  std::optional<std::string> to;
+  TARN_FIELDS(from, to)
+};
+
 using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes,
-                          Amend, Publish, Accept, Reinstate>;
+                          Amend, Publish, Accept, Reinstate, StartCopy, EndCopy, Undelete>;
 
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {
@@ -333,6 +365,55 @@ struct ListDoubted {
   TARN_FIELDS()
 };
 
+struct Draft {
+  ArrayId array{};
+  blocks::Original original;
+  std::string name;  // That it is to have.
+  LayoutSpec layout;
+  TARN_FIELDS(array, original, name, layout)
+};
+
+// A copy that has started and not ended.
+struct Copying {
+  std::string from;
+  std::vector<Draft> drafts;
+  // What `from` selects, or the length or attributes of some of that, may have changed since.
+  bool is_outdated = false;
+  TARN_FIELDS(from, drafts, is_outdated)
+};
+
+// Linearizable. kConflict if the caller has no such copy.
+struct ReadCopy {
+  static constexpr net::Method kMethod = 450;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Copying;
+  static constexpr GroupId group = kCatalogGroup;
+  std::uint64_t token = 0;
+  TARN_FIELDS(token)
+};
+
+// The deleted arrays that the caller could bring back, under their former names, the oldest first.
+// Linearizable.
+struct ListDeleted {
+  static constexpr net::Method kMethod = 451;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = std::vector<ArrayInfo>;
+  static constexpr GroupId group = kCatalogGroup;
+  std::string prefix;
+  TARN_FIELDS(prefix)
+};
+
+// Says that a disk had no room for a write or a spill, so the older deleted arrays must go. Gives
+// whether room is being made, and it is worth trying again soon.
+struct MakeRoom {
+  static constexpr net::Method kMethod = 452;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  static constexpr GroupId group = kCatalogGroup;
+
+  TARN_FIELDS()
+};
+
 // The rest are between nodes only.
 
 // What a node has to offer. Either part is 0 if it is not known.
@@ -355,7 +436,9 @@ struct ProbeReply {
   // split, and the children that each really has.
   std::map<GroupId, GroupRange> misjudged;
   Capacity capacity;
-  TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity)
+  bool needs_room = false;  // Its disk is nearly full.
+  std::uint32_t now_s = 0;  // By its wall clock.
+  TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity, needs_room, now_s)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.

@@ -33,15 +33,19 @@ std::optional<ArrayInfo> Directory::wanted_by(const Edit& edit, const std::strin
   return std::nullopt;
 }
 
-Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota) const {
-  const std::uint64_t most = bytes_ + weight_of(wanted);
+Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota,
+                              std::span<const ArrayInfo> more) const {
+  std::uint64_t own_weight = weight_of(wanted);
+  for (const ArrayInfo& array : more) own_weight += weight_of(array);
+  const std::uint64_t most = bytes_ + own_weight;
   if (wanted.owner.empty() || (!quota && is_fair_share(most, most, kMaxCatalogBytes))) return {};
   Usage others;
-  std::uint64_t own_weight = weight_of(wanted);
   const ArrayInfo* held = nullptr;
   std::vector<const ArrayInfo*> all;
   all.reserve(entries_.size());
-  for (const auto& [name, entry] : entries_) all.push_back(&entry.array);
+  const std::set<std::string_view> unpaid = coordinates_of_deleted();
+  for (const auto& [name, entry] : entries_)
+    if (!entry.array.standing.is_deleted() && !unpaid.contains(name)) all.push_back(&entry.array);
   auto paid = by_payer(all);
   for (const ArrayInfo* own : paid[wanted.owner]) {
     const ArrayInfo& array = *own;
@@ -58,9 +62,17 @@ Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64
   Usage after = others;
   if (held != nullptr) before.add(*held);
   after.add(wanted);
+  std::uint64_t elements = bytes_of(wanted) - (held != nullptr ? bytes_of(*held) : 0);
+  const auto add = [&](const ArrayInfo& array) {
+    after.add(array);
+    elements += bytes_of(array);
+  };
+  std::ranges::for_each(more, add);
+  const auto coordinates = entries_.find(reference_in(wanted.attributes));
+  if (more.empty() && coordinates != entries_.end() && unpaid.contains(coordinates->first))
+    add(coordinates->second.array);
   if (quota && after.bytes() > std::max(*quota, before.bytes())) {
     const std::uint64_t needed = after.bytes() - before.bytes();
-    const std::uint64_t elements = bytes_of(wanted) - (held != nullptr ? bytes_of(*held) : 0);
     return over_quota(
         wanted, wanted.owner, needed, *quota - std::min(*quota, before.bytes()), *quota,
         needed > elements ? ", with its attributes and at least 4 KiB for each block" : "");
@@ -73,6 +85,18 @@ Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64
       "there is no room for \"{}\": the names and attributes of {}'s arrays would take {} MiB, "
       "and the rest of the cluster's {} MiB is kept for other users. Remove some arrays",
       wanted.name, wanted.owner, own_weight >> 20, kMaxCatalogBytes >> 20);
+}
+
+Status Directory::make_room_for(std::span<const ArrayInfo> added, const QuotaOf& quota_of) {
+  ArrayInfo first = added.front();
+  first.id = {};
+  std::uint64_t weight = bytes_;
+  for (const ArrayInfo& array : added) weight += weight_of(array);
+  if (weight > kMaxCatalogBytes) return no_room_in_catalog(first.name);
+  const auto check = [&] { return check_share(first, quota_of(first.owner), added.subspan(1)); };
+  if (check().ok()) return {};
+  remove_left_coordinates(first);
+  return check();
 }
 
 Status Directory::check_quota_as_format_3(const ArrayInfo& array, const std::string& user,

@@ -188,6 +188,17 @@ struct Doubt {
   bool exists() const { return mark != 0; }
 };
 
+// Whether an array is a tag, and whether it is only kept in case somebody undeletes it.
+struct Standing {
+  static constexpr std::uint32_t kSinceFormat = 5;
+
+  bool is_tag = false;
+  std::uint32_t deleted_s = 0;  // By the wall clock, or 0.
+  TARN_FIELDS(is_tag, deleted_s)
+
+  bool is_deleted() const { return deleted_s != 0; }
+};
+
 // The attribute in which labels/stored.hpp keeps an array's coordinates, or names their array.
 inline constexpr const char* kCoordinatesKey = "tarn:field";
 
@@ -201,7 +212,8 @@ struct ArrayInfo {
   Shares shares;            // Set by the catalog.
   Reservation reservation;  // Set by the catalog.
   Doubt doubt;              // Set by the catalog.
-  TARN_FIELDS(id, name, owner, type, layout, attributes, shares, reservation, doubt)
+  Standing standing;        // Set by the catalog.
+  TARN_FIELDS(id, name, owner, type, layout, attributes, shares, reservation, doubt, standing)
 
   // Whether its size in bytes would pass 63 bits.
   bool size_overflows() const {

@@ -132,6 +132,10 @@ Status Rights::judge(const std::string& user, const Needs& needs) const {
     if (grant.dropped && needs.reads_any_replica) {
       return fault(Code::kNotFound, "the array has been removed");
     }
+    // Only then has it been paid for, and has its original's layout.
+    if (const auto clone = needs.clones.find(array);
+        clone != needs.clones.end() && !grant.dropped && clone->second != grant.original)
+      return fault(Code::kDenied, "the catalog has not started such a copy");
     if (grant.dropped || grant.right_of(user) >= needed) continue;
     return fault(Code::kDenied,
                  "{} may not {} an array that belongs to {}. Nothing was written; its owner can "

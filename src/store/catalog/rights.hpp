@@ -14,6 +14,7 @@ namespace tarn::catalog {
 // What a request would do with some arrays.
 struct Needs {
   std::map<ArrayId, Right> arrays;
+  std::map<ArrayId, blocks::Original> clones;  // Those of them that it would make clones.
   // A group answers for a dropped array from its records of calls, which a repeated write needs.
   // But a replica that lags may still hold its blocks.
   bool reads_any_replica = false;

@@ -9,6 +9,7 @@
 #include "store/catalog/placement.hpp"
 #include "store/catalog/reshaper.hpp"
 #include "store/catalog/rights.hpp"
+#include "store/catalog/selection.hpp"
 #include "store/catalog/steward.hpp"
 #include "store/catalog/tiers.hpp"
 
@@ -24,6 +25,7 @@ bool is_always_taken(const Edit& edit) {
   const auto* share = std::get_if<Share>(&edit);
   return std::holds_alternative<Remove>(edit) || std::holds_alternative<ChangeMembers>(edit) ||
          std::holds_alternative<ChangeUser>(edit) || std::holds_alternative<Accept>(edit) ||
+         std::holds_alternative<EndCopy>(edit) ||
          (share != nullptr && share->right != Right::write);
 }
 
@@ -39,7 +41,18 @@ bool is_for_a_result(const Edit& edit) {
 
 bool adds_attributes(const Edit& edit) {
   return std::holds_alternative<Create>(edit) || std::holds_alternative<SetAttributes>(edit) ||
-         std::holds_alternative<Amend>(edit);
+         std::holds_alternative<Amend>(edit) || std::holds_alternative<StartCopy>(edit);
+}
+
+// Earlier releases allowed an @, so their logs have such edits, and the operator may restore one.
+Status check_names_given(const Edit& edit) {
+  if (const auto* create = std::get_if<Create>(&edit)) return check_untagged(create->array.name);
+  if (const auto* rename = std::get_if<Rename>(&edit)) return check_untagged(rename->to);
+  if (const auto* publish = std::get_if<Publish>(&edit)) {
+    for (const Rename& rename : publish->renames)
+      if (Status status = check_untagged(rename.to); !status.ok()) return status;
+  }
+  return {};
 }
 
 Result<blocks::ReadLayouts::Reply> read_layouts(const State& state,
@@ -79,6 +92,7 @@ struct Service::Parts {
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),
+        purger(transport.scheduler(), replica, janitor, options.keep_deleted),
         reshaper(transport, host, self, cache, router, options) {
     serve_reads();
     serve_edits();
@@ -89,7 +103,8 @@ struct Service::Parts {
     janitor.forget_what_was_spread();
     if (steward) std::exchange(steward, nullptr)->retire();
     if (!replica.leading()) return;
-    steward = std::make_shared<Steward>(transport, replica, cache, janitor, router, options);
+    steward =
+        std::make_shared<Steward>(transport, replica, cache, janitor, purger, router, options);
     steward->wake();
   }
 
@@ -133,6 +148,13 @@ struct Service::Parts {
     serve_confirmed<ListDoubted>([this](const std::string& user, ListDoubted, const auto& done) {
       done(replica.state().directory().list_doubted(user));
     });
+    serve_confirmed<ReadCopy>([this](const std::string& user, ReadCopy asked, const auto& done) {
+      done(replica.state().directory().copying(asked.token, user));
+    });
+    serve_confirmed<ListDeleted>(
+        [this](const std::string& user, const ListDeleted& list, const auto& done) {
+          done(replica.state().directory().list_deleted(list.prefix, user));
+        });
     serve_confirmed<NamesOf>(
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
@@ -152,9 +174,11 @@ struct Service::Parts {
   void serve_edits() {
     net::serve<Change>(transport, [this](const net::Caller& caller, Change change, auto done) {
       if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
+      if (Status status = check_names_given(change.edit); !status.ok() && !caller.user.empty())
+        return done(Outcome{status});
       if (Status room = check_room(change); !room.ok()) return done(std::move(room));
-      const auto entry =
-          std::make_shared<const entry::Apply>(entry::Apply{std::move(change), caller.user});
+      const auto entry = std::make_shared<const entry::Apply>(
+          entry::Apply{std::move(change), caller.user, purger.keeping()});
       pauses.await(entry->change.edit, caller.user, replica.state().directory(),
                    [=, this] { apply(entry, done); });
     });
@@ -177,6 +201,8 @@ struct Service::Parts {
     net::serve<SpreadDoubts>(transport, [this](const net::Caller&, SpreadDoubts, auto done) {
       janitor.spread_doubts(done);
     });
+    net::serve<MakeRoom>(
+        transport, [this](const net::Caller&, MakeRoom, auto done) { purger.make_room(done); });
     net::serve<FinishRemoval>(transport,
                               [this](const net::Caller&, FinishRemoval request, auto done) {
                                 janitor.finish_removal(request.array, done);
@@ -205,7 +231,10 @@ struct Service::Parts {
       }
       if (outcome->status.code == Code::kBusy) return done(outcome->status);
       const Edit& edit = entry->change.edit;
-      if (std::holds_alternative<Amend>(edit)) janitor.take_up();
+      const auto* removal = std::get_if<Remove>(&edit);
+      if (std::holds_alternative<Amend>(edit) || std::holds_alternative<EndCopy>(edit) ||
+          (removal != nullptr && removal->manner.is_final))
+        janitor.take_up();
       if (std::holds_alternative<ChangeMembers>(edit) && steward) steward->wake();
       const bool changes_rights =
           std::holds_alternative<Share>(edit) || std::holds_alternative<ChangeUser>(edit);
@@ -265,7 +294,9 @@ struct Service::Parts {
                       options.disk_is_full(),
                       reshaper.astray(),
                       reshaper.misjudged(),
-                      {options.disk_bytes(), options.threads}});
+                      {options.disk_bytes(), options.threads},
+                      options.disk_needs_room(),
+                      transport.scheduler().unix_seconds()});
     });
     serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
@@ -290,6 +321,7 @@ struct Service::Parts {
   Arbiter arbiter;
   Pauses pauses;
   Janitor janitor;
+  Purger purger;
   Reshaper reshaper;
   std::optional<ClusterMap> remembered;  // In the log.
   std::shared_ptr<Steward> steward;      // Only while this node leads the catalog.

@@ -21,6 +21,8 @@ class Rights;
 struct ServiceOptions {
   // A node that stays away for this long has its replicas rebuilt on others.
   Duration repair_after = std::chrono::minutes(10);
+  // A removed array can be brought back for this long, unless its room is needed.
+  Duration keep_deleted = std::chrono::days(7);
   // Groups split once the members have been the same for this long, if they are then too few.
   std::optional<Duration> split_after = std::chrono::seconds(2);
   // Whether a node that is set aside counts as away, and is not merely short of cores.
@@ -41,6 +43,7 @@ struct ServiceOptions {
   std::function<std::uint64_t()> disk_bytes = [] { return 0; };
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
+  std::function<bool()> disk_needs_room = [] { return false; };
   // As blocks::RoomGuard's admit_entry() and count().
   std::function<Status(bool stays_tiny)> check_room = [](bool) { return Status{}; };
   std::function<void(std::size_t)> on_logged = [](std::size_t) {};

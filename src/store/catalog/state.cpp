@@ -85,10 +85,15 @@ Outcome State::on(const entry::Apply& apply) {
   if (amend != nullptr && amend->new_length > amend->length && must_take_stock() &&
       outcomes_.is_open(change.call))
     return {fault(Code::kBusy, "after a loss, no array can grow until every group has served")};
-  const std::optional<ArrayId> claimed = directory_.claimed_against(change.edit, apply.user);
+  const Origin origin{apply.user, directory_.now_s(), apply.keeping.deleted_s};
+  const std::optional<ArrayId> claimed = directory_.claimed_against(change.edit, origin);
   if (claimed && outcomes_.is_open(change.call))
     return {fault(Code::kBusy, "the array is being extended"), *claimed};
-  const Origin origin{apply.user, directory_.now_s()};
+  const auto* undelete = std::get_if<Undelete>(&change.edit);
+  if (undelete != nullptr && outcomes_.is_open(change.call) &&
+      directory_.awaits_removal(*undelete, apply.user))
+    return {
+        fault(Code::kBusy, "its removal has yet to reach every group. Try again once all serve")};
   return outcomes_.once(change.call, change.oldest, [&]() -> Outcome {
     if (Status status = directory_.check_coordinates(change.edit, apply.user); !status.ok())
       return {status};
@@ -166,6 +171,11 @@ Outcome State::on(const entry::FinishSplit& finish) {
   return {};
 }
 
+Outcome State::on(const entry::Purge& purge) {
+  directory_.purge(purge.arrays);
+  return {};
+}
+
 std::optional<std::uint64_t> State::quota_of(const std::string& user) const {
   const auto found = map().users.find(user);
   return found == map().users.end() ? std::nullopt : found->second.quota_bytes;
@@ -204,7 +214,7 @@ Outcome State::edit(const Create& create, const Origin& origin) {
 }
 
 Outcome State::edit(const Remove& remove, const Origin& origin) {
-  return directory_.remove(remove.name, origin);
+  return directory_.remove_as_asked(remove, origin);
 }
 
 Outcome State::edit(const Rename& rename, const Origin& origin) {
@@ -237,6 +247,18 @@ Outcome State::edit(const Publish& publish, const Origin& origin) {
 
 Outcome State::edit(const Reinstate& reinstate, const Origin& origin) {
   return {directory_.reinstate(reinstate, origin)};
+}
+
+Outcome State::edit(const StartCopy& start, const Origin& origin) {
+  return {directory_.start_copy(start, origin, std::bind_front(&State::quota_of, this))};
+}
+
+Outcome State::edit(const EndCopy& end, const Origin& origin) {
+  return {directory_.end_copy(end, origin)};
+}
+
+Outcome State::edit(const Undelete& undelete, const Origin& origin) {
+  return {directory_.undelete(undelete, origin, std::bind_front(&State::quota_of, this))};
 }
 
 Outcome State::edit(const ChangeMembers& change, const Origin& origin) {

@@ -54,7 +54,13 @@ struct FinishMove {
 struct Apply {
   Change change;
   std::string user;  // Empty for the operator.
-  TARN_FIELDS(change, user)
+  // The time by the wall clock, if what it removes or replaces is to be kept.
+  struct Keeping {
+    static constexpr std::uint32_t kSinceFormat = 5;
+    std::uint32_t deleted_s = 0;
+    TARN_FIELDS(deleted_s)
+  } keeping;
+  TARN_FIELDS(change, user, keeping)
 };
 // Says whether the step that claimed an array has committed. If not, this attempt never will.
 struct Conclude {
@@ -123,13 +129,19 @@ struct FinishSplit {
   TARN_FIELDS(group)
 };
 
+// Ends deleted arrays, whose time is up or whose room is needed.
+struct Purge {
+  std::set<ArrayId> arrays;
+  TARN_FIELDS(arrays)
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
                            entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
                            entry::Apply, entry::Conclude, entry::Tick, entry::EndHour, entry::Begin,
                            entry::Outrun, entry::Stock, entry::Abandon, entry::Suspect,
-                           entry::StartSplit, entry::FinishSplit>;
+                           entry::StartSplit, entry::FinishSplit, entry::Purge>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -171,6 +183,7 @@ class State {
   Outcome on(const entry::FinishMove& finish);
   Outcome on(const entry::StartSplit& start);
   Outcome on(const entry::FinishSplit& finish);
+  Outcome on(const entry::Purge& purge);
 
   std::optional<std::uint64_t> quota_of(const std::string& user) const;
   Status make_room_for(const Edit& edit, const std::string& user);
@@ -186,6 +199,9 @@ class State {
   Outcome edit(const Amend& amend, const Origin& origin);
   Outcome edit(const Reinstate& reinstate, const Origin& origin);
   Outcome edit(const Publish& publish, const Origin& origin);
+  Outcome edit(const StartCopy& start, const Origin& origin);
+  Outcome edit(const EndCopy& end, const Origin& origin);
+  Outcome edit(const Undelete& undelete, const Origin& origin);
 
   Roster roster_;
   Directory directory_;

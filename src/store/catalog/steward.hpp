@@ -6,6 +6,7 @@
 
 #include "store/catalog/janitor.hpp"
 #include "store/catalog/monitor.hpp"
+#include "store/catalog/purger.hpp"
 
 namespace tarn::catalog {
 
@@ -14,7 +15,7 @@ namespace tarn::catalog {
 class Steward : public std::enable_shared_from_this<Steward> {
  public:
   Steward(net::Transport& transport, Replica& replica, const MapCache& cache, Janitor& janitor,
-          blocks::Router& router, const ServiceOptions& options);
+          Purger& purger, blocks::Router& router, const ServiceOptions& options);
 
   // Starts a round now, or as soon as the one under way has ended.
   void wake();
@@ -39,6 +40,7 @@ class Steward : public std::enable_shared_from_this<Steward> {
   Scheduler& scheduler_;
   Replica& replica_;
   Janitor& janitor_;
+  Purger& purger_;
   blocks::Router& router_;
   Monitor monitor_;
   Duration interval_;

@@ -10,6 +10,7 @@
 #include "store/client/claims.hpp"
 #include "store/client/committer.hpp"
 #include "store/client/confirming.hpp"
+#include "store/client/copier.hpp"
 #include "store/client/replicas.hpp"
 #include "store/client/snapshots.hpp"
 #include "store/client/staging.hpp"
@@ -51,6 +52,13 @@ void list_rest(Cluster& cluster, const std::shared_ptr<Listing>& listing) {
         fault(Code::kLimit,
               "arrays are being replaced faster than they can be listed. Give a longer prefix"));
   });
+}
+
+Done<Outcome> telling_if_found(Done<bool> done) {
+  return [done = std::move(done)](const Result<Outcome>& outcome) {
+    const bool answered = outcome.ok() || outcome.code() == Code::kNotFound;
+    answered ? done(outcome.ok()) : done(outcome.status());
+  };
 }
 
 }  // namespace
@@ -121,12 +129,28 @@ void Client::open(std::string name, Done<ArrayInfo> done) {
 }
 
 void Client::remove(std::string name, Done<bool> done) {
-  parts_->calls.edit(catalog::Remove{std::move(name)},
-                     [done = std::move(done)](const Result<Outcome>& outcome) {
-                       const bool answered = outcome.ok() || outcome.code() == Code::kNotFound;
-                       answered ? done(outcome.ok()) : done(outcome.status());
-                     });
+  parts_->calls.edit(catalog::Remove{std::move(name)}, telling_if_found(std::move(done)));
 }
+
+void Client::remove_now(std::string name, Done<bool> done) {
+  parts_->calls.edit(catalog::Remove{std::move(name), {.is_final = true}},
+                     telling_if_found(std::move(done)));
+}
+
+void Client::copy(catalog::StartCopy start, Done<> done) {
+  store::copy(*this, parts_->cluster, parts_->calls, std::move(start), std::move(done));
+}
+
+void Client::undelete(catalog::Undelete undelete, Done<> done) {
+  parts_->calls.edit(std::move(undelete), ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::list_deleted(std::string prefix, Done<std::vector<ArrayInfo>> done) {
+  prefix.resize(std::min(prefix.size(), catalog::kMaxNameBytes + 1));
+  parts_->cluster.call(catalog::ListDeleted{std::move(prefix)}, std::move(done));
+}
+
+void Client::make_room(Done<bool> done) { parts_->cluster.make_room(std::move(done)); }
 
 void Client::rename(std::string from, std::string to, Done<> done) {
   parts_->calls.edit(catalog::Rename{std::move(from), std::move(to)},

@@ -142,6 +142,14 @@ class Client {
   void open(std::string name, Done<catalog::ArrayInfo> done);
   // Gives whether there was such an array.
   void remove(std::string name, Done<bool> done);
+  // See catalog::Remove::Manner. It also counts deleted arrays.
+  void remove_now(std::string name, Done<bool> done);
+  // Copies arrays as they are at one instant of the call, all or none. It draws the token itself.
+  void copy(catalog::StartCopy start, Done<> done);
+  void undelete(catalog::Undelete undelete, Done<> done);
+  void list_deleted(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
+  // See catalog::MakeRoom. It pauses before it gives true. Writes do this by themselves.
+  void make_room(Done<bool> done);
   // kNotFound, or kExists if `to` is taken.
   void rename(std::string from, std::string to, Done<> done);
   void set_attributes(catalog::SetAttributes change, Done<> done);

@@ -195,6 +195,17 @@ void Cluster::attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> don
   });
 }
 
+void Cluster::make_room(std::function<void(bool)> then) {
+  awaiting_room_.push_back(std::move(then));
+  if (awaiting_room_.size() > 1) return;
+  call(catalog::MakeRoom{}, [this](const Result<bool>& answer) {
+    const bool is_coming = answer.ok() && *answer;
+    scheduler().after(is_coming ? 2 * kPauseForSpace : Duration{}, [this, is_coming] {
+      for (const auto& waiter : std::exchange(awaiting_room_, {})) waiter(is_coming);
+    });
+  });
+}
+
 void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done) {
   if (reply.code() == Code::kSplit) {
     return await_map(
@@ -212,8 +223,13 @@ void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done
     call.busy_until = scheduler().now() + options_.deadline;
   } else if (reply.code() == Code::kBusy && scheduler().now() < call.busy_until) {
     pause = pause_after(++call.refusals);
-  } else if (reply.code() != Code::kNoSpace || ++call.pauses_for_space > kMostPausesForSpace) {
+  } else if (reply.code() != Code::kNoSpace || method == catalog::MakeRoom::kMethod) {
     return done(std::move(reply));
+  } else if (++call.pauses_for_space > kMostPausesForSpace) {
+    call.pauses_for_space = 0;
+    return make_room([this, call, reply, done](bool is_coming) {
+      is_coming ? attempt(call, done) : done(reply);
+    });
   }
   scheduler().after(pause, [this, call = std::move(call), done] { attempt(call, done); });
 }

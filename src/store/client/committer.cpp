@@ -137,7 +137,7 @@ void Committer::commit(Commit commit, Done<> done) {
 }
 
 // A rival try has just been saved, and its arrays may have been removed since. Or else the name's
-// record has been lost.
+// record has been lost, or an undeleted array has the receipt.
 void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal) {
   cluster_.call(
       blocks::WasApplied{attempt->home(), attempt->transaction.name},
@@ -147,7 +147,15 @@ void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal
                                                    record->use == blocks::NameUse::kPartlyLapsed);
         if (is_taken) return conclude(attempt, refusal, false);
         const Status removed{Code::kNotFound, "the array has been removed. Nothing was written"};
-        conclude(attempt, record->epoch > 0 ? saved_in_part() : removed, false);
+        const Status undeleted{Code::kInvalid,
+                               "it was saved before, in an array that has since been removed and "
+                               "undeleted. So it can neither be skipped nor run again, and has "
+                               "written nothing. Leave it out, or give it a new name"};
+        if (record->epoch > 0) return conclude(attempt, saved_in_part(), false);
+        const bool is_rival = std::ranges::any_of(attempt->naming.wrote, [&](const auto& item) {
+          return record->wrote.contains(item.first);
+        });
+        conclude(attempt, is_rival ? removed : undeleted, false);
       });
 }
 

@@ -157,6 +157,10 @@ void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<B
           known.ok() ? call->done(reply) : call->done(known.status());
         });
   }
+  if (code == Code::kNoSpace) {
+    return cluster_.make_room(
+        [this, call, reply](bool is_coming) { is_coming ? start_pass(call) : call->done(reply); });
+  }
   if (call->rules_out_replica(code)) {
     call->unable[node] = reply.status();
   } else if (!Call::may_pass(code)) {

@@ -54,6 +54,16 @@ struct Demand {
       need(array, request.id.group == blocks::kBriefLock ? Right::read : Right::write);
     calls.push_back(request.id);
   }
+  void add(const blocks::BeginClones& request) {
+    needs.clones = request.clones;
+    for (const auto& [clone, original] : request.clones) {
+      need(clone, Right::write);
+      need(original.array, Right::read);
+    }
+  }
+  void add(const blocks::FinishClones& request) {
+    for (const ArrayId clone : request.clones) need(clone, Right::write);
+  }
   void add(const blocks::ExpectWriter& request) { need(request.array, Right::write); }
   void add(const blocks::Settle& request) {
     if (request.name.empty()) calls.push_back(request.call);
@@ -113,6 +123,8 @@ Rule rule_for(net::Method method) {
                                           examined<blocks::Unlock>(),
                                           examined<blocks::Settle>(),
                                           examined<blocks::Renew>(),
+                                          examined<blocks::BeginClones>(),
+                                          examined<blocks::FinishClones>(),
                                           examined<catalog::Change>(),
                                           examined<catalog::Settle>(),
                                           open_to_all<blocks::WasApplied>(),
@@ -124,6 +136,9 @@ Rule rule_for(net::Method method) {
                                           open_to_all<catalog::List>(),
                                           open_to_all<catalog::NamesOf>(),
                                           open_to_all<catalog::ListDoubted>(),
+                                          open_to_all<catalog::ReadCopy>(),
+                                          open_to_all<catalog::ListDeleted>(),
+                                          open_to_all<catalog::MakeRoom>(),
                                           open_to_all<catalog::SpreadDoubts>(),
                                           open_to_all<catalog::GetRightsVersion>(),
                                           open_to_all<catalog::Pause>(),

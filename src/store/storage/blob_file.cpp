@@ -106,6 +106,11 @@ Room BlobFile::room() const {
   return *free + disk_.reserve_bytes() >= kLeastForLog ? Room::kFull : Room::kExhausted;
 }
 
+std::optional<std::uint64_t> BlobFile::room_for_blobs() const {
+  const auto free = disk_.free_bytes();
+  return free.ok() ? std::optional(*free - std::min<std::uint64_t>(*free, reserve_)) : std::nullopt;
+}
+
 void BlobFile::write(std::vector<PlacedBlob>& blobs) const {
   Status status = check_room(blobs);
   if (status.ok()) {

@@ -36,6 +36,8 @@ class BlobFile {
   // Makes later writes to `extent` quicker, if the disk has plenty of room.
   void prepare(Extent extent) const;
   Room room() const;
+  // The disk's free bytes beyond those that are kept for the log, if it tells.
+  std::optional<std::uint64_t> room_for_blobs() const;
   Status sync() const { return file_->sync(); }
 
   // kCorrupt unless the bytes match their checksum.

@@ -361,11 +361,24 @@ void BlobStore::flush() {
 
 void BlobStore::measure_room(std::function<void(Room)> done) {
   const auto room = std::make_shared<Room>();
-  scheduler_.offload([this, room] { *room = file_.room(); },
-                     [this, room, done = std::move(done)] {
-                       if (*room != Room::kAmple) flush();
-                       done(*room);
-                     });
+  const auto bytes = std::make_shared<std::optional<std::uint64_t>>();
+  scheduler_.offload(
+      [this, room, bytes] {
+        *room = file_.room();
+        *bytes = file_.room_for_blobs();
+      },
+      [this, room, bytes, done = std::move(done)] {
+        room_on_disk_ = *bytes;
+        if (*room != Room::kAmple) flush();
+        done(*room);
+      });
+}
+
+bool BlobStore::is_nearly_full() const {
+  const std::uint64_t wanted = counters_.bytes_held / 7;
+  return (max_bytes_ && counters_.bytes_held + wanted > *max_bytes_) ||
+         (room_on_disk_ && *room_on_disk_ <= wanted &&
+          space_.spare_bytes() <= wanted - *room_on_disk_);
 }
 
 // No timer runs in a store that has nothing to tidy.

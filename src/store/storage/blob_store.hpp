@@ -67,6 +67,8 @@ class BlobStore {
   void flush();
   // If there is little, it also flushes. Only one measurement may be under way.
   void measure_room(std::function<void(Room)> done);
+  // Whether blobs take over seven eighths of what they could, as of the last such measurement.
+  bool is_nearly_full() const;
 
   // The most bytes that it could hold now, or 0 if that is not known. Blocks.
   std::uint64_t capacity();
@@ -144,6 +146,7 @@ class BlobStore {
   BlobIndex index_;
   FreeSpace space_;
   BlobCounters counters_;
+  std::optional<std::uint64_t> room_on_disk_;
 
   absl::btree_map<BlobKey, Entry> entries_;
   std::uint32_t next_serial_ = 0;

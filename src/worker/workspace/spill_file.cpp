@@ -36,12 +36,18 @@ Status no_space(std::string_view reason) {
                reason);
 }
 
+Status disk_is_full(std::string_view how) {
+  Status status = no_space(how);
+  status.reason = Reason::kDiskIsFull;
+  return status;
+}
+
 std::string limit_of(std::uint64_t most_bytes) {
   return fmt::format("of which --disk allows {} MiB", most_bytes >> 20);
 }
 
 Status disk_fault(int error, std::string_view action) {
-  if (error == ENOSPC || error == EDQUOT || error == EFBIG) return no_space("which is full");
+  if (error == ENOSPC || error == EDQUOT || error == EFBIG) return disk_is_full("which is full");
   return {Code::kCannotSpill, os::system_fault(error, action).message + ". It has written nothing"};
 }
 
@@ -238,7 +244,7 @@ Result<std::uint64_t> SpillFile::check_free(std::uint64_t bytes) const {
   struct statfs disk {};
   if (::statfs(folder_.c_str(), &disk) < 0) return disk_fault(errno, "find a node's free space");
   const std::uint64_t free = disk.f_bavail * disk.f_frsize;
-  if (free < reserved_bytes(disk) + bytes) return no_space("which is nearly full");
+  if (free < reserved_bytes(disk) + bytes) return disk_is_full("which is nearly full");
   const std::uint64_t room = free - reserved_bytes(disk) + file_bytes_ - holes_.bytes();
   return most_bytes_ != 0 ? std::min(room, most_bytes_) : room;
 }
@@ -247,8 +253,8 @@ Status SpillFile::consult(SpillForecast* forecast, std::uint64_t size, std::uint
   const auto sizes =
       forecast != nullptr ? forecast->objection(size + bypassed_, room) : std::nullopt;
   if (!sizes) return {};
-  return no_space(
-      fmt::format("{}. {}", room == most_bytes_ ? limit_of(most_bytes_) : "by far", *sizes));
+  if (room != most_bytes_) return disk_is_full(fmt::format("by far. {}", *sizes));
+  return no_space(fmt::format("{}. {}", limit_of(most_bytes_), *sizes));
 }
 
 }  // namespace tarn::workspace

@@ -30,6 +30,7 @@ bool comes_to_hold(Index blobs) {
 class EarlyUploads : public ::testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(comes_to_hold(0)); }
+  void TearDown() override { remove_now("a"); }
 
   // Each number is another body, with a habit of its own.
   template <int Body>

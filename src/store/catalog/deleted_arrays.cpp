@@ -1,0 +1,202 @@
+// The part of Directory that keeps removed arrays for a while, and brings them back.
+#include "store/catalog/directory.hpp"
+#include "store/catalog/hidden_names.hpp"
+#include "store/catalog/limits.hpp"
+#include "store/catalog/selection.hpp"
+
+namespace tarn::catalog {
+namespace {
+
+std::string name_of_deleted(ArrayId array) {
+  return fmt::format("{}{}", kDeletedPrefix, number(array));
+}
+
+}  // namespace
+
+const ArrayInfo& Directory::array_of(const Deletion& deletion) const {
+  return entries_.at(name_of_deleted(deletion.array)).array;
+}
+
+// The array's own ID is dropped like any other, so that its handles fail and its steps' names
+// lapse.
+Outcome Directory::remove_or_keep(const std::string& name, const Origin& origin) {
+  if (origin.deleted_s == 0 || is_hidden(name) || !check_owned(name, origin).ok())
+    return remove(name, origin);
+  ArrayInfo heir = entries_.at(name).array;
+  Outcome removed = remove(name, origin);
+  heir.id = deleted_.heirs[removed.array] = next_id();
+  heir.name = name_of_deleted(heir.id);
+  heir.standing.deleted_s = origin.deleted_s;
+  grants_[heir.id] = {};
+  if (doubted_.marks.contains(removed.array)) doubt({heir.id});
+  deleted_.arrays.push_back(
+      {heir.id, name, heir.owner, origin.user, weight_of(heir) + name.size()});
+  insert(std::move(heir), origin);
+  bound_deleted();
+  return removed;
+}
+
+// Whoever has most loses their oldest, so that nobody can push out another's few.
+void Directory::bound_deleted() {
+  while (true) {
+    std::map<std::string_view, std::uint64_t> by_owner;
+    std::uint64_t all = 0;
+    for (const Deletion& deletion : deleted_.arrays) {
+      const std::uint64_t weight = std::max(deletion.weight, kMaxDeletedBytes / kMaxDeletedArrays);
+      by_owner[deletion.owner] += weight;
+      all += weight;
+    }
+    if (all <= kMaxDeletedBytes) return;
+    const std::string_view owner =
+        std::ranges::max_element(by_owner, {}, [](const auto& item) { return item.second; })->first;
+    purge({std::ranges::find(deleted_.arrays, owner, &Deletion::owner)->array});
+  }
+}
+
+Outcome Directory::remove_as_asked(const Remove& removal, const Origin& origin) {
+  const std::string& name = removal.name;
+  if (is_coordinates(name) && check_owned(name, origin).ok() &&
+      coordinates_of_deleted().contains(name)) {
+    deleted_.released_coordinates.insert(name);
+    return {};
+  }
+  if (!removal.manner.is_final) return remove_or_keep(name, origin);
+  Outcome removed = remove(name, origin);
+  if (removed.status.code == Code::kDenied) return removed;
+  std::set<ArrayId> earlier;
+  for (const Deletion& deletion : deleted_.arrays)
+    if (deletion.name == name && deletion.is_open_to(origin.user)) earlier.insert(deletion.array);
+  purge(earlier);
+  if (!earlier.empty()) removed.status = {};
+  return removed;
+}
+
+void Directory::purge(const std::set<ArrayId>& arrays) {
+  for (const ArrayId array : arrays) remove(name_of_deleted(array), {});
+  if (deleted_.released_coordinates.empty()) return;
+  std::set<std::string> unused = deleted_.released_coordinates;
+  for (const auto& [reference, array] : references()) unused.erase(std::string(reference));
+  for (const std::string& name : unused) remove(name, {});
+}
+
+std::set<std::string_view> Directory::coordinates_of_deleted() const {
+  std::set<std::string_view> names;
+  std::set<ArrayId> holders;
+  for (const NamedArray* entry : starting_with(kDeletedPrefix)) {
+    const std::string_view reference = reference_in(entry->array.attributes);
+    if (!is_coordinates(reference)) continue;
+    names.insert(reference);
+    holders.insert(entry->array.id);
+  }
+  if (names.empty()) return names;
+  for (const auto& [reference, array] : references())
+    if (!holders.contains(array)) names.erase(reference);
+  return names;
+}
+
+std::optional<ArrayId> Directory::heir_of(ArrayId array) const {
+  const auto found = deleted_.heirs.find(array);
+  if (found == deleted_.heirs.end() || !entries_.contains(name_of_deleted(found->second)))
+    return std::nullopt;
+  return found->second;
+}
+
+std::vector<const ArrayInfo*> Directory::deleted() const {
+  std::vector<const ArrayInfo*> arrays;
+  arrays.reserve(deleted_.arrays.size());
+  for (const Deletion& deletion : deleted_.arrays) arrays.push_back(&array_of(deletion));
+  return arrays;
+}
+
+ListDeleted::Reply Directory::list_deleted(std::string_view prefix, const std::string& user) const {
+  ListDeleted::Reply arrays;
+  for (const Deletion& deletion : deleted_.arrays) {
+    if (deletion.name.starts_with(prefix) && deletion.is_open_to(user))
+      arrays.emplace_back(described(array_of(deletion))).name = deletion.name;
+  }
+  return arrays;
+}
+
+// What this user removed goes before what another did.
+std::map<std::string, Deletion> Directory::chosen_by(const Undelete& undelete,
+                                                     const std::string& user) const {
+  const Selection selection(undelete.from);
+  std::map<std::string, Deletion> chosen;
+  for (const Deletion& deletion : deleted_.arrays) {
+    if (!deletion.is_open_to(user) ||
+        !selection.includes(deletion.name, array_of(deletion).standing.is_tag))
+      continue;
+    Deletion& best = chosen.try_emplace(deletion.name, deletion).first->second;
+    if (deletion.remover == user || best.remover != user) best = deletion;
+  }
+  return chosen;
+}
+
+bool Directory::awaits_removal(const Undelete& undelete, const std::string& user) const {
+  std::set<ArrayId> unready;
+  for (const auto& [array, heir] : deleted_.heirs) unready.insert(heir);
+  return std::ranges::any_of(chosen_by(undelete, user),
+                             [&](const auto& item) { return unready.contains(item.second.array); });
+}
+
+Result<std::vector<ArrayInfo>> Directory::revived_by(const Undelete& undelete,
+                                                     const std::string& user) const {
+  std::vector<ArrayInfo> arrays;
+  for (const auto& [name, deletion] : chosen_by(undelete, user)) {
+    ArrayInfo& array = arrays.emplace_back(array_of(deletion));
+    array.standing.deleted_s = 0;
+    const Selection selection(undelete.from);
+    if (!undelete.to) {
+      array.name = name;
+    } else if (!array.standing.is_tag) {
+      array.name = selection.moved(name, false, undelete.to);
+      if (Status status = check_untagged(array.name); !status.ok()) return status;
+    } else {
+      const std::string_view tag = tag_in(*undelete.to);
+      if (tag.empty() || !check_tag(tag.substr(1)).ok() ||
+          selection.moved(*undelete.to, true, {}) != selection.moved(undelete.from, true, {}))
+        return fault(Code::kInvalid, "\"{}\" is a tag, so only what follows its @ can change",
+                     name);
+      array.name = selection.moved(name, true, {}) + std::string(tag);
+    }
+    const Status status = check_free(array.name);
+    if (status.code == Code::kExists) {
+      return fault(Code::kExists,
+                   "another array is named \"{}\" now, so nothing was brought back. Give a new "
+                   "name, as with `tarn undelete --as`",
+                   array.name);
+    }
+    if (!status.ok()) return status;
+  }
+  if (!arrays.empty()) return arrays;
+  return fault(
+      Code::kNotFound,
+      "nothing that was removed as \"{}\" is kept for {}. `tarn ls --deleted` lists what is",
+      undelete.from, name_of_user(user));
+}
+
+Status Directory::undelete(const Undelete& undelete, const Origin& origin,
+                           const QuotaOf& quota_of) {
+  auto arrays = revived_by(undelete, origin.user);
+  if (!arrays.ok()) return arrays.status();
+  std::map<std::string, std::vector<ArrayInfo>> by_owner;
+  std::set<std::string_view> unpaid = coordinates_of_deleted();
+  for (const ArrayInfo& array : *arrays) {
+    by_owner[array.owner].push_back(array);
+    const auto coordinates = entries_.find(reference_in(array.attributes));
+    if (coordinates != entries_.end() && unpaid.erase(coordinates->first) > 0)
+      by_owner[array.owner].push_back(coordinates->second.array);
+  }
+  for (const auto& [owner, added] : by_owner) {
+    if (Status room = make_room_for(added, quota_of); !room.ok()) return room;
+  }
+  for (ArrayInfo& array : *arrays) {
+    extract(name_of_deleted(array.id));
+    deleted_.released_coordinates.erase(std::string(reference_in(array.attributes)));
+    grants_.at(array.id).owner = array.owner;
+    insert(std::move(array), origin);
+  }
+  return {};
+}
+
+}  // namespace tarn::catalog

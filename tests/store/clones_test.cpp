@@ -1,0 +1,209 @@
+// Copies, tags and deleted arrays: rights, quotas, room, and callers that die.
+#include "store/fixture.hpp"
+
+namespace tarn::store {
+namespace {
+
+class Clones : public StoreTest {
+ protected:
+  static constexpr GroupId kOne{0};
+  static constexpr GroupId kOther{1};
+  static constexpr std::uint64_t kArrayBytes = std::uint64_t{6} * 4096 * 8;
+
+  Clones() : admin(enrol()), ann(connect("ann")), bob(connect("bob")), array(make(ann, "a")->id) {
+    EXPECT_THAT(fill(ann, array, kOne, 7), IsOk());
+  }
+
+  Caller enrol() {
+    found({0, 1, 2});
+    const Caller caller = connect("");
+    for (const char* user : {"ann", "bob"})
+      EXPECT_THAT(run(caller, &Client::change_user, catalog::ChangeUser{.user = user}), IsOk());
+    return caller;
+  }
+  Result<catalog::ArrayInfo> make(const Caller& caller, const std::string& name) {
+    const catalog::LayoutSpec line{.extents = {1, 1, 1, Index{6} * 4096},
+                                   .block = {1, 1, 1, 4096},
+                                   .grid = {1, 1, 1, 3},
+                                   .shares = 3,
+                                   .groups_per_share = 2};
+    return run(caller, &Client::create,
+               catalog::ArrayInfo{.name = name, .type = kShape.type, .layout = line});
+  }
+  void allow_arrays(std::uint64_t count) {
+    const catalog::ChangeUser quota{catalog::ChangeUser::Kind::kSetQuota, "ann",
+                                    count * kArrayBytes};
+    ASSERT_THAT(run(admin, &Client::change_user, quota), IsOk());
+  }
+  Code copy(const Caller& caller, const std::string& from, const std::string& to) {
+    return run(caller, &Client::copy, catalog::StartCopy{from, to}).code();
+  }
+  Code undelete(const Caller& caller, const std::string& name) {
+    return run(caller, &Client::undelete, catalog::Undelete{name}).code();
+  }
+  void remove(const std::string& name) {
+    ASSERT_THAT(run(ann, &Client::remove, name), Gives(true));
+  }
+  ArrayId id_of(const std::string& name) { return run(admin, &Client::open, name)->id; }
+  std::size_t kept_for(const Caller& caller) {
+    return run(caller, &Client::list_deleted, "")->size();
+  }
+  std::uint64_t blobs() {
+    world.run_for(10s);
+    return servers.begin()->second->status().blobs.blobs_held;
+  }
+  void die_while_copying() {
+    const Caller dying = connect("ann");
+    dying.tap.lose_requests = {blocks::FinishClones::kMethod};
+    dying.client.copy({"a", "b"}, [](const Result<Nothing>&) {});
+    world.run_for(1s);
+    dying.process.crash();
+  }
+
+  Caller admin;
+  Caller ann;
+  Caller bob;
+  ArrayId array;
+};
+
+TEST_F(Clones, ShareABlobUntilTheLastOfThemIsGone) {
+  ASSERT_EQ(copy(ann, "a", "b"), Code::kOk);
+  EXPECT_EQ(blobs(), 1);
+  ASSERT_THAT(run(ann, &Client::remove_now, "a"), Gives(true));
+  EXPECT_EQ(blobs(), 1);
+  EXPECT_THAT(get(ann, id_of("b"), kOne), Gives(7));
+  ASSERT_THAT(run(ann, &Client::remove_now, "b"), Gives(true));
+  EXPECT_EQ(blobs(), 0);
+}
+
+TEST_F(Clones, LackWhatIsWrittenWhileTheyAreFilled) {
+  ann.tap.lose_requests = {blocks::FinishClones::kMethod};
+  std::optional<Code> outcome;
+  ann.client.copy({"a", "b"}, [&](const Result<Nothing>& copied) { outcome = copied.code(); });
+  world.run_for(500ms);
+  for (const GroupId group : {kOne, kOther}) ASSERT_THAT(fill(ann, array, group, 8), IsOk());
+  ann.tap.lose_requests.clear();
+  ASSERT_TRUE(world.run_until([&] { return outcome == Code::kOk; }, 10s));
+  EXPECT_EQ(blobs(), 3);
+  EXPECT_THAT(get(ann, id_of("b"), kOne), Gives(7));
+  EXPECT_THAT(get(ann, id_of("b"), kOther), Gives(0));
+}
+
+TEST_F(Clones, AndUndeletedArraysAreReadOnlyFromReplicasThatHaveAllTheirBlocks) {
+  const auto expect_read_at_last_entry = [&](const std::string& name) {
+    const blocks::Observe request{kOne, {id_of(name)}};
+    const auto seen = world.await<blocks::Observation>(
+        [&](auto done) { net::call(ann.tap, {ann.client.leader_of(kOne)}, request, {}, done); });
+    EXPECT_EQ(seen->changed, seen->applied) << name;
+  };
+  ASSERT_EQ(copy(ann, "a", "b"), Code::kOk);
+  expect_read_at_last_entry("b");
+  remove("a");
+  ASSERT_EQ(undelete(ann, "a"), Code::kOk);
+  expect_read_at_last_entry("a");
+}
+
+TEST_F(Clones, OfADeadCallerAreNeverSeenAndExpire) {
+  die_while_copying();
+  ASSERT_THAT(run(ann, &Client::remove_now, "a"), Gives(true));
+  EXPECT_TRUE(run(admin, &Client::list, "")->empty());
+  EXPECT_EQ(blobs(), 1);
+  world.run_for(2min);
+  EXPECT_EQ(blobs(), 0);
+}
+
+TEST_F(Clones, CountTowardTheQuotaButADeadCallersGivesWayToItsRepeat) {
+  allow_arrays(2);
+  die_while_copying();
+  EXPECT_EQ(copy(ann, "a", "c"), Code::kNoSpace);
+  EXPECT_EQ(copy(ann, "a", "b"), Code::kOk);
+  EXPECT_EQ(run(ann, &Client::copy, catalog::StartCopy{.from = "a", .tag = "t"}).code(),
+            Code::kNoSpace);
+}
+
+TEST_F(Clones, NeedTheRightToReadAndArePrivate) {
+  EXPECT_EQ(copy(bob, "a", "b"), Code::kDenied);
+  ASSERT_THAT(run(ann, &Client::share, "a", "bob", Right::read), IsOk());
+  ASSERT_EQ(copy(bob, "a", "b"), Code::kOk);
+  EXPECT_THAT(add(bob, id_of("b"), kOne, 1), Gives(7));
+  EXPECT_THAT(get(ann, array, kOne), Gives(7));
+  EXPECT_EQ(get(ann, id_of("b"), kOne).code(), Code::kDenied);
+
+  const blocks::BeginClones unpaid{kOne, 0, {{make(bob, "c")->id, {array}}}};
+  const auto send = [&](auto done) {
+    net::call(bob.tap, {bob.client.leader_of(kOne)}, unpaid, {}, done);
+  };
+  EXPECT_EQ(world.await(send).code(), Code::kDenied);
+}
+
+TEST_F(Clones, ThatAreTagsRefuseEvenTheOperatorAndEvenOnceUndeleted) {
+  ASSERT_THAT(run(ann, &Client::copy, catalog::StartCopy{.from = "a", .tag = "t"}), IsOk());
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(add(admin, id_of("a@t"), kOther, 1).code(), Code::kDenied);
+    EXPECT_EQ(fill(admin, id_of("a@t"), kOne, 1).code, Code::kDenied);
+    EXPECT_EQ(run(admin, &Client::rename, "a@t", "b").code(), Code::kDenied);
+    EXPECT_THAT(get(ann, id_of("a@t"), kOne), Gives(7));
+    remove("a@t");
+    ASSERT_EQ(undelete(ann, "a@t"), Code::kOk);
+  }
+}
+
+TEST_F(Clones, LeaveAnOldNameWithAnAtAlone) {
+  EXPECT_EQ(make(ann, "a@t").code(), Code::kInvalid);
+  const ArrayId old = make(admin, "a@t")->id;
+  EXPECT_EQ(run(ann, &Client::copy, catalog::StartCopy{.from = "a", .tag = "t"}).code(),
+            Code::kExists);
+  EXPECT_THAT(add(admin, old, kOne, 1), Gives(0));
+}
+
+TEST_F(Clones, AnUndeletedArrayIsPrivateAndMustFitTheQuota) {
+  allow_arrays(1);
+  ASSERT_THAT(run(ann, &Client::share, "a", "bob", Right::write), IsOk());
+  remove("a");
+  EXPECT_EQ(kept_for(bob), 0);
+  EXPECT_EQ(undelete(bob, "a"), Code::kNotFound);
+  ASSERT_THAT(make(ann, "b"), IsOk());
+  EXPECT_EQ(undelete(ann, "a"), Code::kNoSpace);
+  remove("b");
+  ASSERT_EQ(undelete(ann, "a"), Code::kOk);
+  EXPECT_THAT(get(ann, id_of("a"), kOne), Gives(7));
+  EXPECT_EQ(get(bob, id_of("a"), kOne).code(), Code::kDenied);
+  EXPECT_EQ(get(ann, array, kOne).code(), Code::kNotFound);
+}
+
+TEST_F(Clones, ADeletedArrayGetsAllOfACommitThatWasBeingResolved) {
+  const Caller writer = connect("ann");
+  writer.tap.lose_requests = {blocks::Resolve::kMethod};
+  ASSERT_THAT(
+      run(writer, &Client::commit, patching(writer.client.begin(kOne), array, {kOne, kOther}, 9)),
+      IsOk());
+  remove("a");
+  ASSERT_EQ(undelete(ann, "a"), Code::kOk);
+  for (const GroupId group : {kOne, kOther}) EXPECT_THAT(get(ann, id_of("a"), group), Gives(9));
+}
+
+TEST_F(Clones, ANamedStepIsNotSavedAgainInAnUndeletedArray) {
+  const auto commit = [&] {
+    Commit step = patching(ann.client.begin(kOne, "step"), id_of("a"), {kOne, kOther}, 9);
+    step.naming.wrote = {{id_of("a"), "a"}};
+    return run(ann, &Client::commit, step);
+  };
+  ASSERT_THAT(commit(), IsOk());
+  remove("a");
+  ASSERT_EQ(run(ann, &Client::use_of_name, "step")->use, blocks::NameUse::kLapsed);
+  ASSERT_EQ(undelete(ann, "a"), Code::kOk);
+  EXPECT_EQ(commit().code(), Code::kInvalid);
+}
+
+TEST_F(Clones, TheOldestDeletedArraysMakeRoomFirst) {
+  ASSERT_EQ(copy(ann, "a", "b"), Code::kOk);
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  remove("a");
+  remove("b");
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(true));
+  EXPECT_EQ(undelete(ann, "a"), Code::kNotFound);
+  EXPECT_EQ(undelete(ann, "b"), Code::kOk);
+}
+
+}  // namespace
+}  // namespace tarn::store
