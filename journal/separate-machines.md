@@ -85,3 +85,8 @@ took 220 s, and printed the same four lines.
 Does waiting out a slow spell beat replaying, on real links? Eight machines can show it, if one after another is given a slow link for a few seconds.
 
 With steps of 5 s it [hardly does](waiting-for-slow-machines.md).
+
+## Question 6
+
+In both sets of 32, a few machines' cores were about half as fast as the rest throughout, and every loop waited for them. What does it gain to give them less work, and to wait out slow spells,
+on such a set? All cores of one machine are alike, and eight machines seldom include such a one.
