@@ -90,3 +90,6 @@ With steps of 5 s it [hardly does](waiting-for-slow-machines.md).
 
 In both sets of 32, a few machines' cores were about half as fast as the rest throughout, and every loop waited for them. What does it gain to give them less work, and to wait out slow spells,
 on such a set? All cores of one machine are alike, and eight machines seldom include such a one.
+
+The next set had no machine that stayed slow, and none was set aside. [Judging cores by their rate lost there](waiting-for-slow-machines.md#slower-cores-a-design-that-lost).
+Without it, four cycles at four times memory took 73 s, with the same lines as before. In each stencil and each first sweep, half the machines had finished after 3 s, and the last after 5 to 7.

@@ -26,3 +26,12 @@ A node under a twentieth of the usual speed is treated as before. So that a step
 
 With short steps it gains little. On eight machines at four times memory, two cycles took 22.1 s when calm. With a link held to 200 Mbit/s for 4 s in about every 10, they took
 43.7 s, and 46.3 by the old rule, in one run each. The lines agreed.
+
+## Slower cores: a design that lost
+
+Two sets of 32 each had a few machines whose cores ran at half speed throughout, which a node can't see in its share of them. So each worker timed its stencil's tiles, and the program gave less work
+to a node that was under 0.7 of the median twice running. The commit "Give less work to machines whose cores sweep a stencil more slowly" has it.
+
+The third set had no such machine. There a node's rate varied twofold from one pass to the next, and each run found one node slow, after its last stencil. The change of homes then cost 2.7 s, as the step
+waited for the save before it and every node read its blocks again. Runs took 18.1 and 18.3 s with it, and 19.9 (on fresh memory) and 15.7 without. It might pay on the first two sets, but couldn't be shown to, and was removed.
+It needs homes that can change without a new workspace.

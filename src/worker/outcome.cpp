@@ -37,7 +37,6 @@ void Outcome::add(Outcome other) {
   arrays_written.merge(other.arrays_written);
   for (const auto& [source, report] : other.sites) sites[source].add(report);
   traffic.add(other.traffic);
-  for (const auto& [node, effort] : other.efforts) efforts[node].add(effort);
   census.add(std::move(other.census));
 }
 

@@ -4,7 +4,6 @@
 #include <set>
 #include <vector>
 
-#include "placement/core_speeds.hpp"
 #include "process_state/ambient/used_files.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/job.hpp"
@@ -49,8 +48,7 @@ struct Outcome {
   std::set<ArrayId> arrays_written;
   std::map<std::string, SiteReport> sites;  // By file, line and size class.
   Traffic traffic;
-  placement::Efforts efforts;  // Of a stencil's pass.
-  Buffer statics;              // What bodies wrote to static variables, for the caller.
+  Buffer statics;  // What bodies wrote to static variables, for the caller.
   std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
   MathError math_error;                        // The latest.
   int raised_flags = 0;  // By a parallel launch, if the program may read them without a call.
@@ -61,7 +59,7 @@ struct Outcome {
   placement::Census census;
   TARN_FIELDS(status, suspect, needed, needs_new_workers, has_spilled, failure, is_cut_short,
               overrun, partials, read, overwritten, groups_written, arrays_written, sites, traffic,
-              statics, thread, math_error, raised_flags, segments, output, files, census, efforts)
+              statics, thread, math_error, raised_flags, segments, output, files, census)
 
   void add(Outcome other);
   // For a launch that comes after those so far, as a stencil's next pass does.

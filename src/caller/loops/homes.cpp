@@ -18,9 +18,7 @@ constexpr std::uint64_t kFewestBlocksToSlice = 2;  // For each group.
 placement::SpeedOf speeds_in(const Program& program) {
   return [&program, now = program.connection->loop().now(),
           health = program.health.view()](NodeId node) {
-    return program.recovery.nodes()->is_suspect(node, now)
-               ? 0
-               : std::min(health->speed_of(node), program.core_speeds.of(node));
+    return program.recovery.nodes()->is_suspect(node, now) ? 0 : health->speed_of(node);
   };
 }
 

@@ -12,7 +12,6 @@
 #include "caller/loops/serial_kernels.hpp"
 #include "caller/loops/turns.hpp"
 #include "caller/loops/workers.hpp"
-#include "placement/core_speeds.hpp"
 #include "placement/policy.hpp"
 #include "placement/queues.hpp"
 
@@ -52,7 +51,6 @@ struct Program {
   Workers workers;
   Turns turns;
   HealthWatch health;
-  placement::CoreSpeeds core_speeds;
   placement::Queues queues;
   SerialKernels serial_kernels;
   Footprints footprints;

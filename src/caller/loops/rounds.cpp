@@ -7,7 +7,6 @@
 #include "caller/loops/homes.hpp"
 #include "caller/loops/interruption.hpp"
 #include "caller/loops/sweep_gate.hpp"
-#include "store/catalog/placement.hpp"
 #include "worker/relay.hpp"
 
 namespace tarn::loops {
@@ -188,13 +187,7 @@ class Rounds {
 
 Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
   forget_stale_copies(workers, message);
-  Outcome outcome = Rounds(workers, std::move(message)).run();
-  Program& program = workers.program();
-  if (!outcome.efforts.empty() && !catalog::on_one_machine(*program.connection->map())) {
-    const exact::OwnArithmetic own_arithmetic;
-    program.core_speeds.learn(outcome.efforts);
-  }
-  return outcome;
+  return Rounds(workers, std::move(message)).run();
 }
 
 std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {

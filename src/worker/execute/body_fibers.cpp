@@ -187,7 +187,8 @@ void BodyFibers::run_fold() {
 void BodyFibers::run_tile() {
   context.index = state_.tile->region.first;
   context.written = ~std::uint64_t{0};
-  if (launch_.sweeps()->sweep(*state_.tile, thread_.outcome()) == Sweeps::Result::kBeyondRadius)
+  if (launch_.sweeps()->sweep(*state_.tile, thread_.outcome().math_error) ==
+      Sweeps::Result::kBeyondRadius)
     fail(stencil_form::kBeyondRadius, false);
   thread_.ambient().end();
 }

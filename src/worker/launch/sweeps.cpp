@@ -1,6 +1,5 @@
 #include "worker/launch/sweeps.hpp"
 
-#include "base/os/cpu_time.hpp"
 #include "worker/launch/block_transfer.hpp"
 #include "worker/launch/launch.hpp"
 
@@ -174,7 +173,7 @@ void Sweeps::ask_ahead(std::size_t tile) const {
   });
 }
 
-Sweeps::Result Sweeps::sweep(const Tile& tile, Outcome& outcome) {
+Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   const Halos halos = std::move(halos_[&tile - tiles_.data()]);
   std::vector<HeldBlocks> held;
   for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.blocks().view(slot)->array);
@@ -202,16 +201,11 @@ Sweeps::Result Sweeps::sweep(const Tile& tile, Outcome& outcome) {
   // In huge pages, the rings spread evenly over the cache's sets.
   std::optional<workspace::BlockMemory> rings;
   const auto allocate = [&](std::size_t bytes) { return rings.emplace(bytes).data(); };
-  const auto began_ns = os::thread_cpu_ns();
   const std::optional<MathError> error = sweep_tile(tile, pass_, launch_.kernel(), launch_.state(),
                                                     std::span(blocks).first(pass_.arrays.size()),
                                                     std::span(blocks).last(pass_.swept), allocate);
   if (!error) return Result::kBeyondRadius;
-  outcome.math_error = std::max(outcome.math_error, *error);
-  const layout::Region mean_sweep = grown(tile.region, extents_, pass_, pass_.depth / 2);
-  outcome.efforts[launch_.host().self.node].add(
-      {detail::Lattice{.count = mean_sweep.extents}.size(),
-       static_cast<std::int64_t>(os::thread_cpu_ns() - began_ns)});
+  latest = std::max(latest, *error);
   if (!tiles_left_.empty()) finish_blocks(tile);
   return Result::kSwept;
 }

@@ -30,7 +30,7 @@ class Sweeps {
   const stencil_form::Tile* next_tile();
   bool has_tiles() const { return started_ < tiles_.size(); }
   enum class Result : std::uint8_t { kSwept, kBeyondRadius, kGivenUp };
-  Result sweep(const stencil_form::Tile& tile, Outcome& outcome);
+  Result sweep(const stencil_form::Tile& tile, MathError& latest);
 
   // Every block that the pass depends on.
   const blocks::BlockSets& read() const { return read_; }
