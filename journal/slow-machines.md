@@ -216,6 +216,28 @@ with a slice of 2 MiB. Mending that for backlogs alone was dangerous: with all f
 Setting a node aside used to move its groups, so two neighbours had half as much again to compute, whatever the cause. A node whose disk alone is slow now keeps them, unless its workers need the disk.
 That change was not timed by itself.
 
-Letting the third copy lag by a cycle was not built. A disk that can't keep up falls behind by another cycle in each, so it would help only short runs, and the copies would have to be read back.
-
 A slow processor or link still costs half as much again in loops that are bound by processors. Two groups for each node can't be shared among fifteen more finely than that.
+
+## A third copy that lags
+
+A replica that was too quick to be set aside could lag by only 64 MiB, as the uploader kept those bytes in memory. So every burst of saving went at its pace.
+
+| option | verdict |
+|---|---|
+| skip its copies, and leave them to repair | reasoned only. Nothing would bound the lag, and repair takes only a quarter of the time |
+| the uploader reads them back and sends them | reasoned only. The replica's own repair would fetch the same blobs |
+| **the uploader keeps their names, and tells the replica to fetch each** | chosen. The next transaction still waits for them |
+| let the lag span three transactions, so that a field is replaced before it is copied | not built. It alone would help a disk that can't keep up, but a node that is not set aside would lag by over a cycle |
+
+Four nodes in namespaces shared three or four cores of an overloaded machine, with old and new at the same time. Figures are seconds of single runs. Lines were checked only in the runs with slow links.
+
+| | before | after |
+|---|---|---|
+| beyond memory (1,536 by 2,560 in 100M, two cycles), disks of 60 MiB/s: the sweeps | 13.2 | 13.6 |
+| the same with one disk of 26: the sweeps; the run | 26.5; 42.9 | 18.0; 36.9 |
+| in memory (512 by 1,280, four cycles), one disk of 24: the run, of 6.3 when calm | 9.8 | 10.2 |
+| links of 300 Mbit/s (768 by 1,280, three cycles) | 10.7, 9.9 | 10.9, 9.0 |
+
+So it gains where saves come in bursts that the program waits for. It gains nothing where the slow disk is busy all the time: that one needs 8.9 s for the run's 213 MiB. One link of 130 Mbit/s made the run take
+19 to 24 s before the change, and is as full after it. **The aim of 1.25 times is missed** for a disk or link at a third to four fifths of the usual speed, if the run needs all of it. To meet it, such a node must be set aside,
+and so count as down, or hold fewer replicas.

@@ -129,16 +129,66 @@ TEST(Upload, SurvivesOneFullDiskAndReportsTwo) {
   EXPECT_EQ(cluster.upload(kA, 2).code, Code::kNoSpace);
 }
 
-TEST(Upload, WaitsForAReplicaThatLagsByTooManyBytes) {
+TEST(Upload, WaitsForAReplicaForWhichTooManyBytesAreKept) {
   Cluster cluster({.lag_bytes = 2 * kSize, .stall_after = 1h});
   cluster.make_slow(kC);
-  ASSERT_TRUE(cluster.upload(kA, 1).ok());
-  ASSERT_TRUE(cluster.upload(kA, 2).ok());
-  bool answered = false;
-  cluster.begin_upload(kA, sample_key(3), [&](const auto& result) { answered = result.ok(); });
-  EXPECT_FALSE(cluster.world.run_until([&] { return answered; }, 10s));
+  int answered = 0;
+  for (int i = 1; i <= 3; ++i)
+    cluster.begin_upload(kA, sample_key(i), [&](const auto& result) { answered += result.ok(); });
+  cluster.world.run_for(10s);
+  EXPECT_EQ(answered, 2);
   cluster.slow_copies.front()(cluster.nodes[kC].members);
-  EXPECT_TRUE(cluster.world.run_until([&] { return answered; }, 1s));
+  EXPECT_TRUE(cluster.world.run_until([&] { return answered == 3; }, 1s));
+  for (int i = 4; i <= 100; ++i) ASSERT_TRUE(cluster.upload(kA, i).ok());
+  EXPECT_EQ(cluster.slow_copies.size(), 3);
+}
+
+TEST(Upload, LetsASlowDiskLagByOneTransactionOfAnySize) {
+  for (const NodeId slow : {kA, kC}) {
+    Cluster cluster({.lag_bytes = 8 * kSize, .stall_after = 1h});
+    cluster.nodes[slow].process->slow_down(500ms);
+    for (int i = 1; i <= 100; ++i) ASSERT_TRUE(cluster.upload(kA, i).ok());
+    EXPECT_LT(cluster[slow].status().blobs_held, 50);
+    EXPECT_GT(cluster[kA].status().copies_pending, 50);
+    ASSERT_TRUE(cluster.upload(kA, 1, 2).ok());
+    EXPECT_GE(cluster[slow].status().blobs_held, 100);
+    cluster.world.run_for(10s);
+    EXPECT_EQ(cluster[slow].status().bytes_written, 101 * kSize);
+    EXPECT_EQ(cluster[kA].status().copies_pending, 0);
+  }
+}
+
+TEST(Upload, DoesNotCopyWhatWasDeletedWhileItWasPutOff) {
+  Cluster cluster({.lag_bytes = 8 * kSize, .stall_after = 1h});
+  cluster.nodes[kC].process->slow_down(500ms);
+  for (int i = 1; i <= 100; ++i) ASSERT_TRUE(cluster.upload(kA, i).ok());
+  for (const NodeId id : {kA, kB}) cluster[id].erase(kGroup, sample_key(90).id);
+  ASSERT_TRUE(cluster.upload(kA, 1, 2).ok());
+  EXPECT_FALSE(cluster.holds(kC, 90));
+  EXPECT_TRUE(cluster.holds(kC, 100));
+}
+
+TEST(Upload, UsesAReplicaThatLagsOnceAnotherFailsOrHangs) {
+  for (const bool hangs : {true, false}) {
+    Cluster cluster({.lag_bytes = 8 * kSize});
+    cluster.nodes[kC].process->slow_down(200ms);
+    for (int i = 1; i <= 20; ++i) ASSERT_TRUE(cluster.upload(kA, i).ok());
+    hangs ? cluster.nodes[kB].process->slow_down(1h) : cluster.cut_power(kB);
+    const Duration began = cluster.world.now();
+    ASSERT_TRUE(cluster.upload(kA, 21).ok());
+    EXPECT_LT(cluster.world.now() - began, 3 * cluster.options.stall_after);
+    EXPECT_TRUE(cluster.holds(kC, 21));
+  }
+}
+
+TEST(Upload, LeavesWhatWasPutOffToRepairIfTheReplicaFails) {
+  Cluster cluster({.lag_bytes = 8 * kSize, .stall_after = 1h});
+  cluster.nodes[kC].process->slow_down(500ms);
+  for (int i = 1; i <= 100; ++i) ASSERT_TRUE(cluster.upload(kA, i).ok());
+  cluster.cut_power(kC);
+  ASSERT_TRUE(cluster.upload(kA, 1, 2).ok());
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster[kA].status().copies_pending, 0);
 }
 
 TEST(Upload, WaitsForAReplicaThatLagsByATransaction) {

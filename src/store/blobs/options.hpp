@@ -15,7 +15,7 @@ using MembersOf = std::function<replication::Membership(GroupId)>;
 struct ServiceOptions {
   // Blobs are refused with kNoSpace once the node would hold more than this.
   std::optional<std::uint64_t> max_bytes;
-  // How far the slowest replica may fall behind the uploads that this node has acknowledged.
+  // What this node may keep in memory of acknowledged uploads, for a replica that is behind.
   std::uint64_t lag_bytes = std::uint64_t{64} << 20;
   // A replica that finishes no copy for this long is no longer waited for.
   Duration stall_after = std::chrono::seconds(1);

@@ -115,6 +115,17 @@ struct Fetch {
   TARN_FIELDS(key)
 };
 
+// Has the receiver fetch and store a blob whose Copy was put off. It succeeds also if its peers no
+// longer have the blob.
+struct Collect {
+  static constexpr net::Method kMethod = 214;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+
+  BlobKey key;
+  TARN_FIELDS(key)
+};
+
 // Lists the blobs that the receiver holds or is writing, and that its state doesn't refer to.
 // kBusy unless the group's members, as it knows them, are `members`.
 struct ListUnreferenced {

@@ -26,6 +26,20 @@ void Repair::hurry(const BlobKey& key) {
   advance_soon();
 }
 
+void Repair::collect(const BlobKey& key, Done<> done) {
+  if (replica_.holds(key) || replica_.store.is_writing(key))
+    return replica_.scheduler().post([done = std::move(done)] { done(Nothing{}); });
+  collecting_.insert(key);
+  fetcher_.fetch(key, [this, key, done = std::move(done)](Result<Blob> blob, int /*unheard*/) {
+    collecting_.erase(key);
+    if (blob.code() == Code::kNotFound) return done(Nothing{});
+    if (!blob.ok()) return done(blob.status());
+    replica_.keep(key, std::move(*blob), [done](const Result<replication::Membership>& kept) {
+      kept.ok() ? done(Nothing{}) : done(kept.status());
+    });
+  });
+}
+
 // No copy starts on the spot, since the caller may be in the middle of a change.
 void Repair::advance_soon() {
   if (std::exchange(advance_posted_, true)) return;
@@ -43,7 +57,8 @@ void Repair::advance() {
       wanted_.pop_front();
     } else if (const Time start = std::max(next.due, rested_); start <= now) {
       wanted_.pop_front();
-      replica_.store.is_writing(next.key) ? want(next.key) : copy(next.key);
+      const bool is_coming = replica_.store.is_writing(next.key) || collecting_.contains(next.key);
+      is_coming ? want(next.key) : copy(next.key);
     } else {
       if (timer_ <= start) return;
       timer_ = start;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "store/blobs/fetcher.hpp"
 #include "store/blobs/references.hpp"
@@ -19,6 +20,8 @@ class Repair {
   void want(const BlobKey& key);
   // Spares a missing blob the delay.
   void hurry(const BlobKey& key);
+  // See Collect. No throttle applies, as saves may be waiting.
+  void collect(const BlobKey& key, Done<> done);
   // See Service::owe.
   void owe(const BlobKey& key);
 
@@ -57,6 +60,7 @@ class Repair {
   References& references_;
   Fetcher& fetcher_;
   std::deque<Wanted> wanted_;
+  std::set<BlobKey> collecting_;
   int copying_ = 0;
   Time rested_;               // The throttle lets no copy start before this.
   Time timer_ = Time::max();  // When the earliest timer is due.

@@ -53,7 +53,7 @@ struct Service::Parts {
   Fetcher fetcher{replica};
   Repair repair{replica, references, fetcher};
   Reads reads{replica, references, fetcher};
-  Uploads uploads{replica};
+  Uploads uploads{replica, repair};
   Overtaking overtaking;
   Scrub scrub{replica};
   std::uint64_t capacity = 0;
@@ -68,6 +68,9 @@ void Service::Parts::serve_peers() {
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
     reads.get_own(fetch.key, std::move(done));
+  });
+  serve_nodes<Collect>(replica.transport, [this](NodeId, const Collect& collect, Done<> done) {
+    repair.collect(collect.key, std::move(done));
   });
   serve_nodes<ListUnreferenced>(replica.transport, [this](NodeId, const ListUnreferenced& list,
                                                           const Done<std::vector<BlobId>>& done) {

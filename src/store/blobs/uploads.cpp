@@ -6,6 +6,7 @@ namespace tarn::blobs {
 namespace {
 
 constexpr std::uint64_t kMaxUnansweredBytes = std::uint64_t{256} << 20;
+constexpr std::size_t kMostArrears = std::size_t{1} << 18;  // For each destination.
 
 // Counting whole pages bounds the number of small blobs too.
 std::uint64_t weight_of(const Blob& blob) { return storage::round_up_to_page(blob.bytes.size()); }
@@ -52,6 +53,22 @@ Status Uploads::Spread::explain_failure() const {
       code == Code::kNoSpace ? "; remove arrays that are no longer needed, or add disk" : "");
 }
 
+void Uploads::Destination::begin_copy(std::uint64_t bytes, Time now) {
+  if (pending_copies++ == 0) progressed = now;
+  pending_bytes += bytes;
+}
+
+void Uploads::Destination::end_copy(std::uint64_t bytes, bool succeeded, Time now) {
+  --pending_copies;
+  pending_bytes -= bytes;
+  progressed = now;
+  failing = !succeeded;
+}
+
+void Uploads::Destination::end_lag(const BlobKey& key) {
+  if (--lag_copies[key.id.call] == 0) lag_copies.erase(key.id.call);
+}
+
 void Uploads::start(Upload upload, Done<> done) {
   auto& [key, blob, sequel, yields] = upload;
   Status status = storage::check_blob_size(blob.bytes.size());
@@ -70,7 +87,8 @@ void Uploads::start(Upload upload, Done<> done) {
 
 std::uint64_t Uploads::copies_pending() const {
   std::uint64_t count = 0;
-  for (const auto& [node, destination] : destinations_) count += destination.pending_copies;
+  for (const auto& [node, destination] : destinations_)
+    count += destination.pending_copies + destination.arrears.size();
   return count;
 }
 
@@ -82,6 +100,12 @@ void Uploads::take_view(const SharedSpread& spread, const replication::Membershi
     if (!spread->targets.try_emplace(node).second) continue;
     const Destination& destination = destinations_[node];
     if (can_spare(node, members)) continue;
+    if (spread->views.size() == 1 && can_put_off(node, members)) {
+      spread->targets[node].state = Target::State::kPutOff;
+      short_handed_.push_back(spread);
+      plan_review();
+      continue;
+    }
     // A stalled node gets enough to show when it is back. It repairs the rest by itself.
     if (!is_stalled(destination) || destination.pending_bytes < replica_.options.lag_bytes / 8)
       send(spread, node);
@@ -91,8 +115,7 @@ void Uploads::take_view(const SharedSpread& spread, const replication::Membershi
 void Uploads::send(const SharedSpread& spread, NodeId node) {
   spread->targets[node].state = Target::State::kPending;
   Destination& destination = destinations_[node];
-  if (destination.pending_copies++ == 0) destination.progressed = replica_.scheduler().now();
-  destination.pending_bytes += weight_of(spread->blob);
+  destination.begin_copy(weight_of(spread->blob), replica_.scheduler().now());
 
   auto done = [this, spread, node](const Result<replication::Membership>& reply) {
     on_copied(spread, node, reply);
@@ -107,47 +130,84 @@ void Uploads::send(const SharedSpread& spread, NodeId node) {
   });
 }
 
+void Uploads::send_those(const SharedSpread& spread, Target::State state) {
+  for (const auto& [node, target] : spread->targets)
+    if (target.state == state) send(spread, node);
+}
+
 void Uploads::on_copied(const SharedSpread& spread, NodeId node,
                         const Result<replication::Membership>& reply) {
   spread->targets[node] = {reply.ok() ? Target::State::kDurable : Target::State::kFailed,
                            reply.status()};
   Destination& destination = destinations_[node];
-  --destination.pending_copies;
-  destination.pending_bytes -= weight_of(spread->blob);
-  destination.progressed = replica_.scheduler().now();
-  destination.failing = !reply.ok();
+  destination.end_copy(weight_of(spread->blob), reply.ok(), replica_.scheduler().now());
 
   if (spread->done) {
     if (reply.ok()) take_view(spread, *reply);
     decide(spread);
   } else {
     destination.lag_bytes -= weight_of(spread->blob);
-    const CallId& call = spread->key.id.call;
-    if (--destination.lag_copies[call] == 0) destination.lag_copies.erase(call);
+    destination.end_lag(spread->key);
   }
+  send_arrears(node);
   release_held();
 }
 
+// They fill the gaps between other copies, which cost nobody a read. A node that counts as down
+// repairs them by itself.
+void Uploads::send_arrears(NodeId node) {
+  Destination& destination = destinations_[node];
+  if (destination.failing || replica_.transport.avoids(node)) {
+    for (const Arrear& arrear : destination.arrears) destination.end_lag(arrear.key);
+    destination.arrears.clear();
+  }
+  while (!destination.arrears.empty() &&
+         destination.pending_bytes <= replica_.options.lag_bytes / 4) {
+    const Arrear arrear = destination.arrears.front();
+    destination.arrears.pop_front();
+    ++destination.arrears_under_way;
+    destination.begin_copy(arrear.bytes, replica_.scheduler().now());
+    Done<> done = [this, node, arrear](const Result<Nothing>& reply) {
+      Destination& collector = destinations_[node];
+      --collector.arrears_under_way;
+      collector.end_copy(arrear.bytes, reply.ok(), replica_.scheduler().now());
+      collector.end_lag(arrear.key);
+      send_arrears(node);
+      release_held();
+    };
+    if (node == replica_.self) {
+      repair_.collect(arrear.key, std::move(done));
+    } else {
+      net::call(replica_.transport, {node}, Collect{arrear.key}, kBlobCall, std::move(done));
+    }
+  }
+}
+
 void Uploads::decide(const SharedSpread& spread) {
+  if (spread->has(Target::State::kPutOff) && !can_do_with_two(*spread))
+    send_those(spread, Target::State::kPutOff);
   if (spread->is_durable()) {
     if (!must_wait(*spread)) return answer(*spread, Nothing{});
     if (std::ranges::count(held_, spread) == 0) held_.push_back(spread);
-    return;
+    return plan_review();
   }
-  if (spread->has(Target::State::kFailed) || !spread->has(Target::State::kPending)) {
-    for (const auto& [node, target] : spread->targets) {
-      if (target.state == Target::State::kSkipped) send(spread, node);
-    }
-  }
+  if (spread->has(Target::State::kFailed) || !spread->has(Target::State::kPending))
+    send_those(spread, Target::State::kSkipped);
   if (!spread->has(Target::State::kPending)) answer(*spread, spread->explain_failure());
 }
 
 void Uploads::answer(Spread& spread, Result<Nothing> result) {
   unanswered_bytes_ -= weight_of(spread.blob);
   for (const auto& [node, target] : spread.targets) {
-    if (target.state != Target::State::kPending) continue;
-    destinations_[node].lag_bytes += weight_of(spread.blob);
-    ++destinations_[node].lag_copies[spread.key.id.call];
+    if (target.state != Target::State::kPending && target.state != Target::State::kPutOff) continue;
+    Destination& destination = destinations_[node];
+    ++destination.lag_copies[spread.key.id.call];
+    if (target.state == Target::State::kPending) {
+      destination.lag_bytes += weight_of(spread.blob);
+    } else {
+      destination.arrears.push_back({spread.key, weight_of(spread.blob)});
+      send_arrears(node);
+    }
   }
   replica_.scheduler().post(
       [done = std::exchange(spread.done, nullptr), result = std::move(result)] { done(result); });
@@ -169,17 +229,42 @@ bool Uploads::can_spare(NodeId node, const replication::Membership& members) con
          }) >= 2;
 }
 
+// Half of the lag is left for the copies that are on their way already.
+bool Uploads::can_put_off(NodeId node, const replication::Membership& members) const {
+  if (is_changing(members) || members.voters.size() < 3) return false;
+  return std::ranges::all_of(members.voters, [&](NodeId voter) {
+    const auto found = destinations_.find(voter);
+    if (found == destinations_.end() || replica_.transport.avoids(voter)) return false;
+    const Destination& destination = found->second;
+    const bool is_behind = destination.lag_bytes > replica_.options.lag_bytes / 2;
+    return is_behind == (voter == node) && !is_stalled(destination) &&
+           destination.arrears.size() < kMostArrears;
+  });
+}
+
+bool Uploads::can_do_with_two(const Spread& spread) const {
+  return spread.views.size() == 1 && std::ranges::none_of(spread.targets, [&](const auto& target) {
+           const Target::State state = target.second.state;
+           return state == Target::State::kFailed ||
+                  (state == Target::State::kPending && is_stalled(destinations_.at(target.first)));
+         });
+}
+
 bool Uploads::must_wait(const Spread& spread) const {
   // A member that lacks blobs holds up a change, so then every live one gets its copy first.
   const bool changing = std::ranges::any_of(spread.views, is_changing);
   const CallId& call = spread.key.id.call;
   return std::ranges::any_of(spread.targets, [&](const auto& target) {
     const Destination& destination = destinations_.at(target.first);
-    if (target.second.state != Target::State::kPending || is_stalled(destination)) return false;
+    const bool is_pending = target.second.state == Target::State::kPending;
+    const bool lags =
+        is_pending || target.second.state == Target::State::kPutOff || destination.has_arrears();
+    if (!lags || is_stalled(destination)) return false;
     if (!changing && replica_.transport.avoids(target.first)) return false;
     const auto oldest = destination.lag_copies.lower_bound(CallId{.session = call.session});
     return changing ||
-           destination.lag_bytes + weight_of(spread.blob) > replica_.options.lag_bytes ||
+           (is_pending &&
+            destination.lag_bytes + weight_of(spread.blob) > replica_.options.lag_bytes) ||
            (oldest != destination.lag_copies.end() && oldest->first < call);
   });
 }
@@ -191,11 +276,24 @@ void Uploads::release_held() {
     answer(*spread, Nothing{});
     return true;
   });
-  if (held_.empty() || std::exchange(review_planned_, true)) return;
-  replica_.scheduler().after(replica_.options.stall_after / 8, [this] {
-    review_planned_ = false;
-    release_held();
-  });
+}
+
+// No message tells of a stall.
+void Uploads::review() {
+  review_planned_ = false;
+  for (const std::weak_ptr<Spread>& entry : std::exchange(short_handed_, {})) {
+    const SharedSpread spread = entry.lock();
+    if (!spread || !spread->done || !spread->has(Target::State::kPutOff)) continue;
+    short_handed_.push_back(spread);
+    decide(spread);
+  }
+  release_held();
+  if (!held_.empty() || !short_handed_.empty()) plan_review();
+}
+
+void Uploads::plan_review() {
+  if (std::exchange(review_planned_, true)) return;
+  replica_.scheduler().after(replica_.options.stall_after / 8, [this] { review(); });
 }
 
 }  // namespace tarn::blobs

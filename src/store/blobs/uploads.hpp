@@ -1,17 +1,18 @@
 // Spreads each uploaded blob to its group's replicas, and decides when to acknowledge it.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
 
-#include "store/blobs/replica.hpp"
+#include "store/blobs/repair.hpp"
 
 namespace tarn::blobs {
 
 class Uploads {
  public:
-  explicit Uploads(const Replica& replica) : replica_(replica) {}
+  Uploads(const Replica& replica, Repair& repair) : replica_(replica), repair_(repair) {}
 
   // The contract is that of the Upload message.
   void start(Upload upload, Done<> done);
@@ -21,7 +22,7 @@ class Uploads {
  private:
   // One replica's copy of one blob.
   struct Target {
-    enum class State : std::uint8_t { kSkipped, kPending, kDurable, kFailed };
+    enum class State : std::uint8_t { kSkipped, kPutOff, kPending, kDurable, kFailed };
     State state = State::kSkipped;
     Status fault;
   };
@@ -42,33 +43,55 @@ class Uploads {
   };
   using SharedSpread = std::shared_ptr<Spread>;
 
+  // A copy of an answered upload that was put off. Its bytes are only on the others' disks.
+  struct Arrear {
+    BlobKey key;
+    std::uint64_t bytes = 0;
+  };
+
   // A node that takes copies, this one included. The copies of answered uploads are its *lag*.
   struct Destination {
     std::uint64_t copies_sent = 0;
     std::uint64_t pending_copies = 0;
     std::uint64_t pending_bytes = 0;
-    std::uint64_t lag_bytes = 0;
-    std::map<CallId, std::uint64_t> lag_copies;
+    std::uint64_t lag_bytes = 0;                 // In memory.
+    std::map<CallId, std::uint64_t> lag_copies;  // With the arrears.
+    std::deque<Arrear> arrears;
+    std::uint64_t arrears_under_way = 0;
     Time progressed;       // When it last finished a copy, or was given one while idle.
     bool failing = false;  // Its last copy failed.
+
+    bool has_arrears() const { return !arrears.empty() || arrears_under_way > 0; }
+    void begin_copy(std::uint64_t bytes, Time now);
+    void end_copy(std::uint64_t bytes, bool succeeded, Time now);
+    void end_lag(const BlobKey& key);
   };
 
   void take_view(const SharedSpread& spread, const replication::Membership& members);
   void send(const SharedSpread& spread, NodeId node);
+  void send_those(const SharedSpread& spread, Target::State state);
   void on_copied(const SharedSpread& spread, NodeId node,
                  const Result<replication::Membership>& reply);
   void decide(const SharedSpread& spread);
   void answer(Spread& spread, Result<Nothing> result);
 
+  void send_arrears(NodeId node);
+
   bool is_stalled(const Destination& destination) const;
   bool can_spare(NodeId node, const replication::Membership& members) const;
+  bool can_put_off(NodeId node, const replication::Membership& members) const;
+  bool can_do_with_two(const Spread& spread) const;
   bool must_wait(const Spread& spread) const;
   void release_held();
+  void review();
+  void plan_review();
 
   const Replica& replica_;
+  Repair& repair_;
   std::map<NodeId, Destination> destinations_;
   std::uint64_t unanswered_bytes_ = 0;
   std::vector<SharedSpread> held_;  // Durable, and waiting for a replica that lags.
+  std::vector<std::weak_ptr<Spread>> short_handed_;  // They began with a copy put off.
   bool review_planned_ = false;
 };
 
