@@ -31,3 +31,7 @@ and a saving thread remembers that from one batch to the next.
 | the longest wait, s | 10.4 | 9.9 |
 
 With no such processes the two did not differ. Paces held heavy programs to about 0.4 of the time in that leg, but turning them off only took the longest wait from 3.3 to 2.5 s.
+
+## After both
+
+Both legs held in one full run each with seed 48974, at a load average of about 150. The longest wait under a link fault was 5.1 s, or 9.6 across a cut in two, and beside a full disk 10.7.
