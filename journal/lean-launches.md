@@ -26,7 +26,17 @@ On 100 live nodes, all bytes on loopback, with TCP's headers, replies and Raft's
 | a later launch | 361 | 161 |
 | a second of an open step, beyond one of an idle program | 377 | 240 |
 
-400 live nodes were not run.
+On 200 live nodes in namespaces, these are frames between machines, with their replies and relays, from one run on eight overloaded cores.
+
+| | kB | estimated for 400 | aim |
+|---|---|---|---|
+| a first launch, from the tree's inner nodes on | 762 | 2,500 | 1,500 |
+| a later launch | 486 | 1,200 | 1,500 |
+| the plans and censuses that followed it, as workers were slow | 779 | | |
+| a second of renewals, with half of the tree's own messages | 168 | 340 | 300 |
+
+400 nodes served on those cores and ran six loops, but too slowly to be counted. Two other costs showed. The catalog's leader sends the whole map again to each node that missed a probe, which
+came to 2 to 60 MB a second. And the first timing of links sent 2 GB in two seconds.
 
 ## A tiny launch
 
