@@ -46,14 +46,4 @@ windowed calls. Calls that fetch are scouted in stages, but run in the general v
 
 ## Plans
 
-A repeated loop's plan is not built. It should be two more values of `iterate`'s `stage`, and no new version of a body, so that no access gets another form.
-
-| part | as a stage |
-|---|---|
-| proof that the body only uses arrays | `prove_pure`, as now |
-| inspection | a stage that is past from the start, and notes every access in turn, not only the next. If it needs a value, it leaves, as a stage does |
-| the planned run | a stage in which every event is known. Event *n* reads `pointer[n][at]`, and write *n* stores through its own, so indices are dropped as they are now in a last stage |
-| captures that change | inspect with the state on the guard page, as the survey has the index |
-
-The runtime turns the noted places into boxes in which each pointer advances by one. Two more copies of a body would pass the bound on
-compiling, so the planned run should replace the dense row, of which it is the general case.
+A repeated loop's plan is two more stages: see [plans](plans.md), which also has what made stages slow to compile.

@@ -28,16 +28,13 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] Element(detail::Slot slot, const std::array<detail::Axis, Rank>& axes,
                                  const Point<Rank>& index)
-      : slot_(slot), index_(detail::widen<Rank>(index, 0)), last_axis_(axes[Rank - 1]) {
-#pragma GCC unroll 4
-    for (int a = 0; a < Rank; ++a) {
-      const bool last = a == Rank - 1;
-      if (last) row_ = {slot, row_.inside, block_, place_};
-      if (!last) row_.inside &= static_cast<std::uint64_t>(index[a]) < axes[a].limit;
-      inside_ = inside_ && static_cast<std::uint64_t>(index[a]) < axes[a].limit;
-      block_ += axes[a].block_extent.divide(index[a]) * (last ? 1 : axes[a].block_stride);
-      place_ += static_cast<std::uint64_t>(index[a]) * (last ? 1 : axes[a].element_stride);
-    }
+      : slot_(slot), last_axis_(axes[Rank - 1]) {
+    // A loop would be unrolled too late for the compiler to take the element apart cheaply.
+    if constexpr (Rank > 3) add_axis<Rank - 4>(axes, index);
+    if constexpr (Rank > 2) add_axis<Rank - 3>(axes, index);
+    if constexpr (Rank > 1) add_axis<Rank - 2>(axes, index);
+    row_ = {slot, row_.inside, block_, place_};
+    add_axis<Rank - 1>(axes, index);
   }
   Element(const Element&) = delete;
   ~Element() = default;
@@ -103,6 +100,18 @@ class Element : detail::mixed_math::Operand {
  private:
   using Version = detail::Version;
 
+  template <int kAxis>
+  [[gnu::always_inline]] void add_axis(const std::array<detail::Axis, Rank>& axes,
+                                       const Point<Rank>& index) {
+    constexpr bool kIsLast = kAxis == Rank - 1;
+    const detail::Axis& axis = axes[kAxis];
+    const Index at = index_[kMaxRank - Rank + kAxis] = index[kAxis];
+    if (!kIsLast) row_.inside &= static_cast<std::uint64_t>(at) < axis.limit;
+    inside_ = inside_ && static_cast<std::uint64_t>(at) < axis.limit;
+    block_ += axis.block_extent.divide(at) * (kIsLast ? 1 : axis.block_stride);
+    place_ += static_cast<std::uint64_t>(at) * (kIsLast ? 1 : axis.element_stride);
+  }
+
   static std::uint64_t all_if(bool condition) { return -static_cast<std::uint64_t>(condition); }
   [[gnu::always_inline]] std::uint64_t bit() const { return std::uint64_t{1} << (slot_ % 64); }
 
@@ -157,7 +166,7 @@ class Element : detail::mixed_math::Operand {
       return value;
     }
     if (is_in(Version::kStaged)) {
-      stage(detail::staged::Kind::kAssign, detail::one_nan(value));
+      stage<detail::staged::Kind::kAssign>(value);
       return value;
     }
     detail::Context& context = detail::context;
@@ -188,7 +197,7 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] void add(T increment) const {
     if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
-    if (is_in(Version::kStaged)) return stage(detail::staged::Kind::kAdd, increment);
+    if (is_in(Version::kStaged)) return stage<detail::staged::Kind::kAdd>(increment);
     if (may_log_increment()) [[likely]] {
       log(detail::Write::Kind::kIncrement, increment);
     } else {
@@ -198,7 +207,7 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] void add_wide(double increment) const {
     if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
-    if (is_in(Version::kStaged)) return stage(detail::staged::Kind::kAddWide, increment);
+    if (is_in(Version::kStaged)) return stage<detail::staged::Kind::kAddWide>(increment);
     if (may_log_increment()) [[likely]] {
       log(detail::Write::Kind::kWideIncrement, increment);
     } else {
@@ -213,9 +222,9 @@ class Element : detail::mixed_math::Operand {
     detail::context.written |= bit();
   }
 
-  template <class Number>
-  [[gnu::always_inline]] void stage(detail::staged::Kind kind, Number value) const {
-    detail::staged::write<Rank>(kind, slot_, index_, detail::to_bits(value));
+  template <detail::staged::Kind kKind, class Number>
+  [[gnu::always_inline]] void stage(Number value) const {
+    detail::staged::write<Rank, kKind>(slot_, index_, value);
   }
 
   // An operand, in the type in which C++ would add it to a T.
@@ -286,7 +295,7 @@ class Element : detail::mixed_math::Operand {
   bool inside_ = true;
   std::uint64_t block_ = 0;
   std::uint64_t place_ = 0;
-  detail::Point4 index_;
+  detail::Point4 index_{};
   detail::dense::RowOfArray row_;
   detail::Axis last_axis_;
 };

@@ -72,6 +72,16 @@ struct FetchParts {
   using Reply = Gather::Reply;  // Each part's elements, packed.
 };
 
+// All that a planned loop reads of one neighbour's blocks.
+struct FetchHalos {
+  static constexpr net::Method kMethod = 623;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  LaunchRef launch;
+  std::vector<std::pair<Slot, Buffer>> parts;  // For each array, as in FetchParts.
+  TARN_FIELDS(launch, parts)
+  using Reply = std::vector<Buffer>;
+};
+
 // A worker that is not the block's home takes a copy first, and passes it on.
 struct FetchBlock {
   static constexpr net::Method kMethod = 602;

@@ -97,6 +97,7 @@ Service::Service(Host& host) : host_(host) {
   };
   serve_in_launch<Gather>(serve_blocks);
   serve_in_launch<FetchParts>(serve_blocks);
+  serve_in_launch<FetchHalos>(serve_blocks);
   serve_in_launch<FetchBlock>(serve_blocks);
   serve_in_launch<FetchHalo>(serve_blocks);
   serve_in_launch<RunCalls>([this](const auto& launch, RunCalls calls, auto done) {

@@ -30,6 +30,7 @@ void Traffic::add(const Traffic& other) {
   decisions.add(other.decisions);
   iterations_lent += other.iterations_lent;
   iterations_staged += other.iterations_staged;
+  iterations_planned += other.iterations_planned;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;

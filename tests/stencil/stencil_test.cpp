@@ -81,19 +81,47 @@ std::vector<Setting> settings() {
 
 INSTANTIATE_TEST_SUITE_P(, Scenarios, ::testing::ValuesIn(settings()));
 
+Command command_for_plans(const LocalCluster& cluster, std::vector<std::string> arguments = {}) {
+  arguments.insert(arguments.begin(), PROGRAMS "plans");
+  Command command = cluster.command(arguments);
+  command.environment["TARN_REPORT"] = "2";
+  return command;
+}
+
+TEST(Plans, FollowEveryChange) {
+  const LocalCluster cluster(4, {"--threads", "1"});
+  expect_passed(run(command_for_plans(cluster)));
+}
+
+TEST(Plans, FollowEveryChangeOnSeveralThreads) {
+  const LocalCluster cluster(3, {"--threads", "3"});
+  expect_passed(run(command_for_plans(cluster)));
+}
+
 class KilledNode : public ::testing::TestWithParam<int> {};
+
+void expect_passed_after_killing(const LocalCluster& cluster, int node, const Command& command,
+                                 const std::filesystem::path& stop) {
+  Process program(command);
+  for (int tries = 0; tries < 6000 && program.out().find("round 3") == std::string::npos; ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  cluster.kill(node);
+  std::ofstream{stop};  // NOLINT(bugprone-unused-raii): it only has to exist.
+  expect_passed(program.wait());
+}
 
 TEST_P(KilledNode, ChangesNoBit) {
   const LocalCluster cluster(5);
   const std::filesystem::path stop = cluster.folder() / "stop";
   Command command = command_for(cluster, {"scenarios", "EndlessStencils"});
   command.environment["STOP_FILE"] = stop;
-  Process program(command);
-  for (int tries = 0; tries < 6000 && program.out().find("round 3") == std::string::npos; ++tries)
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  cluster.kill(GetParam());
-  std::ofstream{stop};  // NOLINT(bugprone-unused-raii): it only has to exist.
-  expect_passed(program.wait());
+  expect_passed_after_killing(cluster, GetParam(), command, stop);
+}
+
+TEST_P(KilledNode, ChangesNoBitOfAPlannedLoop) {
+  const LocalCluster cluster(5);
+  const std::filesystem::path stop = cluster.folder() / "stop";
+  expect_passed_after_killing(cluster, GetParam(), command_for_plans(cluster, {stop}), stop);
 }
 
 INSTANTIATE_TEST_SUITE_P(, KilledNode, ::testing::Values(0, 2, 4));

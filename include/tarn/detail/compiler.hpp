@@ -24,6 +24,13 @@
 #define TARN_ONE_VERSION 0
 #endif
 
+// A sanitizer's checks rule out a body's dense and staged versions, so those are not compiled.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#define TARN_SANITIZED 1
+#else
+#define TARN_SANITIZED 0
+#endif
+
 // For each version of a body. Where that would be too much, `tarn c++` compiles the file again with
 // options that inline up to a size.
 #ifdef TARN_BOUNDED_INLINING
@@ -35,9 +42,10 @@
 #ifndef __clang__
 namespace tarn::detail {
 
-[[gnu::error(
-    "with a pragma or attribute for fast mathematics, a loop could give other bits on another "
-    "machine or layout. Leave it out")]] void
+[[noreturn,
+  gnu::error(
+      "with a pragma or attribute for fast mathematics, a loop could give other bits on another "
+      "machine or layout. Leave it out")]] void
 has_fast_mathematics();
 
 // Each version of a body begins with this. A function without arithmetic of its own would take the

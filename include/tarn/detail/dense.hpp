@@ -135,6 +135,9 @@ template <class T>
   iteration.stage = Stage::kHasWritten;
 }
 
+template <class T>
+using Term = std::conditional_t<std::is_floating_point_v<T>, double, Bits>;
+
 // The term is stored, and not added, so an iteration may run twice. If it leaves the row, the
 // worker takes its mark away again.
 template <class T>
@@ -146,11 +149,10 @@ template <class T>
     forget();
     leave_row_for_terms(at, array.slot);
   }
-  using Term = std::conditional_t<std::is_floating_point_v<T>, double, Bits>;
-  using Written = Cell<Term, Stage::kHasWritten>;
-  Written* const cell = reinterpret_cast<Written*>(target.terms + array.place * sizeof(Term)) + at;
+  using Written = Cell<Term<T>, Stage::kHasWritten>;
+  Written* const cell = reinterpret_cast<Written*>(target.terms + array.place * sizeof(Bits)) + at;
   if (static_cast<bool>(iteration.is_first)) prefetch_later_row(cell);
-  cell->value = static_cast<typename Written::Value>(static_cast<Term>(increment));
+  cell->value = static_cast<typename Written::Value>(static_cast<Term<T>>(increment));
   reinterpret_cast<Mark*>(target.term_marks + array.place)[at] = Mark::kWritten;
   iteration.written = Word{value(iteration.written) | bit_of(array.slot)};
   iteration.added = Word{value(iteration.added) | bit_of(array.slot)};
@@ -203,7 +205,7 @@ template <int Rank, bool kIsFirst, class Result, class State>
 // The compiler knows that this is true only if it has inlined all of it into a dense version.
 template <int Rank, class State, class Result>
 [[TARN_FLATTENED]] inline bool run_iterations(const void* state, Index count, void* space) {
-  if (TARN_ONE_VERSION || !is_in(Version::kDense)) return false;
+  if (TARN_ONE_VERSION || TARN_SANITIZED || !is_in(Version::kDense)) return false;
   const State& bound = *static_cast<const State*>(state);
   const Point4& start = context.index;
   const Span row{Word{Rank > 3 ? start[0] : 0}, Word{Rank > 2 ? start[1] : 0},

@@ -17,8 +17,7 @@ namespace tarn::detail {
 
 // It depends on the optimiser dropping most of its code. A sanitizer's checks would keep all that,
 // and take many minutes to compile.
-#if TARN_WIDER_TARGETS && defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && \
-    !defined(__SANITIZE_THREAD__)
+#if TARN_WIDER_TARGETS && defined(__OPTIMIZE__) && !TARN_SANITIZED
 // No macro shows -fsanitize=undefined, but with it g++ won't assume that an address is not null.
 template <auto kAddress>
 inline constexpr bool kIsKnownNotNull = requires {

@@ -38,7 +38,8 @@ enum class Version : std::uint8_t {
 [[gnu::always_inline]] inline bool is_in(Version version) {
   // NOLINTNEXTLINE(readability-simplify-boolean-expr)
   bool known = stated_fact(version) ? true : unstated_fact();
-  return __builtin_constant_p(known) && known;
+  // With && there would be no one value for begin_version() to deny.
+  return (__builtin_constant_p(known) & int{known}) != 0;
 }
 
 // No version is inlined into another. Saying so lets the compiler drop the other forms early.

@@ -63,6 +63,9 @@ void print_traffic(const worker::Traffic& traffic) {
   }
   if (traffic.iterations_staged > 0)
     fmt::print(stderr, "tarn:   {} iterations ran in stages\n", traffic.iterations_staged);
+  if (traffic.iterations_planned > 0)
+    fmt::print(stderr, "tarn:   {} iterations ran with remembered addresses\n",
+               traffic.iterations_planned);
   const placement::Decisions& decisions = traffic.decisions;
   if (decisions.waves == 0) return;
   fmt::print(stderr, "tarn:   {} plans, {} sweeps of the disks", decisions.waves, decisions.sweeps);
@@ -80,15 +83,16 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
                  std::size_t together) {
   worker::SiteReport calls;
   for (const auto& [source, site] : outcome.sites) calls.add(site);
+  const std::uint64_t planned = outcome.traffic.iterations_planned;
   std::uint64_t copied = 0;
   for (const auto& [name, moved] : outcome.traffic.arrays) copied += moved.bytes_copied;
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   fmt::print(stderr,
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
-             "to_copy={} copied={} {}{}\n",
+             "to_copy={} copied={} {}{}{}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
-             calls.shipped_to_copy, copied,
+             calls.shipped_to_copy, copied, planned > 0 ? fmt::format("planned={} ", planned) : "",
              together > 1 ? fmt::format("together={} ", together) : "", loop);
 }
 

@@ -97,7 +97,8 @@ void BodyFibers::set_context() {
 }
 
 Index BodyFibers::watched_iteration() const {
-  if (state_.kind <= Kind::kIteration || state_.kind == Kind::kStaged)
+  if (state_.kind <= Kind::kIteration || state_.kind == Kind::kStaged ||
+      state_.kind == Kind::kPlanned)
     return Whereabouts::kAtOwnIndex;
   if (state_.kind == Kind::kCall || state_.kind == Kind::kLanes) return iteration();
   return state_.kind == Kind::kTile ? Overrun::kOfTile : Whereabouts::kNoIteration;
@@ -115,10 +116,15 @@ void BodyFibers::start(FiberState state) {
   context.attention = false;
   set_context();
   errno = 0;
-  static constexpr std::array<void (*)(void*), 8> kEntries{
-      enter<&BodyFibers::run_rows>,  enter<&BodyFibers::run_records>, nullptr,
-      enter<&BodyFibers::run_call>,  enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>,
-      enter<&BodyFibers::run_lanes>, enter<&BodyFibers::run_staged>};
+  static constexpr std::array<void (*)(void*), 9> kEntries{enter<&BodyFibers::run_rows>,
+                                                           enter<&BodyFibers::run_records>,
+                                                           nullptr,
+                                                           enter<&BodyFibers::run_call>,
+                                                           enter<&BodyFibers::run_fold>,
+                                                           enter<&BodyFibers::run_tile>,
+                                                           enter<&BodyFibers::run_lanes>,
+                                                           enter<&BodyFibers::run_staged>,
+                                                           enter<&BodyFibers::run_planned>};
   stopped(fibers_.start(kEntries[static_cast<std::size_t>(state.kind)], this));
 }
 
@@ -200,6 +206,8 @@ void BodyFibers::run_lanes() {
 }
 
 void BodyFibers::run_staged() { thread_.staged().run(); }
+
+void BodyFibers::run_planned() { thread_.planned().run(); }
 
 void BodyFibers::note_math_error() {
   if (errno == 0 || errno == EFAULT || launch_.is_serial()) [[likely]]
@@ -372,6 +380,7 @@ void BodyFibers::fail(std::string cause, bool crashed, Reason reason) {
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
   if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
   if (state_.kind == Kind::kStaged) return thread_.staged().give_up();
+  if (state_.kind == Kind::kPlanned) return thread_.planned().give_up();
   if (state_.kind == Kind::kCall)
     return state_.batch->fail(state_.position, {0, std::move(cause), crashed, reason});
   const Index iteration = launch_.pieces()->layout().position_of(context.index);

@@ -55,32 +55,34 @@ Index Cursor::next_scale() {
   return scale_;
 }
 
-std::optional<Piece> Cursor::next_piece() {
+// Keeps the piece's end for later. Any rest that there is already follows on from that.
+void Cursor::cut(Piece& piece, Index count) {
+  if (count >= piece.iterations.count) return;
+  const Index later = rest_ ? rest_->iterations.count : 0;
+  rest_ = piece;
+  rest_->iterations.begin += count;
+  rest_->iterations.count += later - count;
+  piece.iterations.count = count;
+}
+
+std::optional<Piece> Cursor::next_piece(Index most) {
   std::optional<Piece> piece = std::exchange(rest_, std::nullopt);
   if (!piece && !exhausted_ && launch_.pieces() != nullptr && launch_.sweeps() == nullptr)
     piece = launch_.pieces()->next(next_scale());
   exhausted_ = !piece;
+  if (piece) cut(*piece, most);
   return piece;
 }
 
 std::optional<Piece> Cursor::take(Index most) {
-  // Cuts a piece short, and keeps the rest for later.
-  const auto cut = [this](Piece& piece, Index count) {
-    if (count >= piece.iterations.count) return;
-    rest_ = piece;
-    rest_->iterations.begin += count;
-    rest_->iterations.count -= count;
-    piece.iterations.count = count;
-  };
   if (piece_ != nullptr) {
     const Index left = std::exchange(after_row_, 0) + std::exchange(row_.count, 0);
     started_ -= left;
     cut(piece_->piece, piece_->piece.iterations.count - left);
     leave_piece();
   }
-  std::optional<Piece> piece = next_piece();
+  std::optional<Piece> piece = next_piece(most);
   if (!piece) return std::nullopt;
-  cut(*piece, most);
   started_ += piece->iterations.count;
   return piece;
 }

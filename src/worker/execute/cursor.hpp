@@ -53,6 +53,9 @@ class Cursor {
   void look_again() { exhausted_ = false; }
   // Gives up to `most` of the next iterations, for someone else to run.
   std::optional<Piece> take(Index most);
+  // Has it run this piece next. It must have no rest of another.
+  void put_back(const Piece& piece) { rest_ = piece, exhausted_ = false; }
+  bool has_rest() const { return rest_.has_value(); }
   // About how many it has started or given.
   Index started() const { return started_ - after_row_ - row_.count; }
 
@@ -93,7 +96,8 @@ class Cursor {
   std::size_t bytes_left_behind() const;
 
  private:
-  std::optional<Piece> next_piece();
+  std::optional<Piece> next_piece(Index most = kPieceIterations);
+  void cut(Piece& piece, Index count);
   OpenPiece& open(const Piece& piece);
   Index next_scale();
   Index done_in_row() const {

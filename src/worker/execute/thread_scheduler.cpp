@@ -107,6 +107,10 @@ bool ThreadScheduler::start_work() {
 }
 
 bool ThreadScheduler::start_rows() {
+  if (cursor_.piece() == nullptr) {
+    const PlannedRunner::Turn turn = planned_.advance();
+    if (turn != PlannedRunner::Turn::kNone) return turn == PlannedRunner::Turn::kWorked;
+  }
   if (cursor_.piece() == nullptr &&
       (cursor_.bytes_left_behind() > fibers_.room() || !cursor_.open_next_piece()))
     return false;
@@ -140,7 +144,8 @@ bool ThreadScheduler::fold_ended() {
 // Calls that it serves for other workers don't count, as their iterations keep those workers busy.
 bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
   if (rested_at_ == epoch || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
-      cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() || sweeper_.is_busy())
+      cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() || sweeper_.is_busy() ||
+      planned_.is_busy())
     return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   records_.fold();
@@ -151,6 +156,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
 
   if (ambient_.may_share_files()) [[unlikely]]
     launch_->ask_for_caller(ambient::kSharesFile);
+  planned_.note_rest();
   report_reads(outcome_);
   launch_->read_log().files()->look_again();
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));

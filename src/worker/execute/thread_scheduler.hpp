@@ -12,6 +12,7 @@
 #include "worker/execute/lanes.hpp"
 #include "worker/execute/ordered_values.hpp"
 #include "worker/execute/parts.hpp"
+#include "worker/execute/planned_runner.hpp"
 #include "worker/execute/reads.hpp"
 #include "worker/execute/record_runner.hpp"
 #include "worker/execute/rehearsal.hpp"
@@ -76,6 +77,7 @@ class ThreadScheduler {
   IterationWrites& writes() { return writes_; }
   RecordRunner& records() { return records_; }
   StagedRunner& staged() { return staged_; }
+  PlannedRunner& planned() { return planned_; }
   OrderedValues& ordered_values() { return ordered_values_; }
   Scout& scout() { return scout_; }
   Rehearsal& rehearsal() { return rehearsal_; }
@@ -118,6 +120,7 @@ class ThreadScheduler {
   IterationWrites writes_{*this};
   RecordRunner records_{*this};
   StagedRunner staged_{*this};
+  PlannedRunner planned_{*this};
   OrderedValues ordered_values_{*this};
   Scout scout_{*this};
   Sweeper sweeper_{*this};

@@ -1,6 +1,7 @@
 #include "worker/launch/launch.hpp"
 
 #include "store/blocks/coarse.hpp"
+#include "worker/plans/planned_launch.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
@@ -51,7 +52,13 @@ void Launch::begin() {
   writes_.forecast();
   const auto* loop = std::get_if<Loop>(&message_.kind);
   if (loop != nullptr && loop->save) writes_.expect(*loop->save);
-  if (loop == nullptr || !loop->stencil) return;
+  if (loop == nullptr) return;
+  if (!loop->stencil) {
+    if (!host_.plans) host_.plans = std::make_shared<LoopPlans>();
+    if (std::shared_ptr<LoopPlan> plan = host_.plans->find(*this))
+      planned_ = std::make_shared<PlannedLaunch>(*this, std::move(plan));
+    return;
+  }
   sweeps_ = std::make_unique<Sweeps>(*this, *loop);
   sweeps_->fetch_halos();
 }

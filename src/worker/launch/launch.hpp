@@ -22,6 +22,8 @@
 
 namespace tarn::worker {
 
+class PlannedLaunch;
+
 // The parts of a launch that only the loop's thread may use.
 struct LaunchLoop {
   Courier courier;
@@ -53,6 +55,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const LaunchBlocks& blocks() const { return blocks_; }
   LaunchWrites& writes() { return writes_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
+  PlannedLaunch* planned() const { return planned_.get(); }  // Null if it can have no plan.
 
   // In a convoy: how long it has had the threads, in all.
   void note_turn(Duration taken) { turns_ns_.fetch_add(taken.count(), std::memory_order_relaxed); }
@@ -169,6 +172,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::shared_ptr<const LoadedState> state_;
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
+  std::shared_ptr<PlannedLaunch> planned_;
   workspace::Pager& pager_ = host_.cache.pager();
   const std::uint32_t threads_ = choose_threads();
   ReadLog read_log_{host_.self.node};

@@ -11,6 +11,11 @@ static_assert(kOrderedChunk <= kPieceIterations);
 
 constexpr Index kFewestPiecesPerThread = 64;
 
+Index whole_rows_in(Index iterations, const Piece& piece) {
+  const Index row = piece.iterations.lattice.count[kMaxRank - 1];
+  return row < iterations ? iterations / row * row : iterations;
+}
+
 }  // namespace
 
 Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
@@ -54,6 +59,19 @@ std::optional<Piece> Pieces::next(Index scale) {
   }
   handed_out_ = piece ? handed_out_ + piece->iterations.count : total_.load();
   return piece;
+}
+
+std::optional<Piece> Pieces::next_in_rows(Index most) {
+  const std::lock_guard lock(mutex_);
+  if (!find_rest()) return std::nullopt;
+  const Index length = whole_rows_in(most, rest_);
+  const Piece piece = cut_from_rest(length - rest_.iterations.begin % length);
+  handed_out_ += piece.iterations.count;
+  return piece;
+}
+
+bool Pieces::is_in_rows(const Piece& piece, Index most) {
+  return piece.iterations.begin % whole_rows_in(most, piece) == 0;
 }
 
 void Pieces::adopt(std::unique_ptr<Pieces> other) {
@@ -131,15 +149,23 @@ BlockNumber Pieces::next_block() {
 }
 
 std::optional<Piece> Pieces::next_in_blocks(Index scale) {
+  if (!find_rest()) return std::nullopt;
+  return cut_from_rest(std::min(piece_iterations_ * scale, kPieceIterations));
+}
+
+bool Pieces::find_rest() {
   while (rest_.iterations.count == 0) {
-    if (blocks_.empty()) return std::nullopt;
+    if (blocks_.empty()) return false;
     rest_.block = place_ = next_block();
     const detail::Lattice indices = layout_.indices_of(*rest_.block);
     rest_.iterations = {indices, 0, indices.size()};
   }
+  return true;
+}
+
+Piece Pieces::cut_from_rest(Index most) {
   Piece piece = rest_;
-  piece.iterations.count =
-      std::min({piece_iterations_ * scale, kPieceIterations, rest_.iterations.count});
+  piece.iterations.count = std::min(most, rest_.iterations.count);
   rest_.iterations.begin += piece.iterations.count;
   rest_.iterations.count -= piece.iterations.count;
   return piece;

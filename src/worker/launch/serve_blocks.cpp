@@ -123,4 +123,30 @@ void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
   answer(launch, request, std::move(done));
 }
 
+void serve(const std::shared_ptr<Launch>& launch, const FetchHalos& request,
+           Done<FetchHalos::Reply> done) {
+  struct Gathered {
+    FetchHalos::Reply values;
+    std::size_t awaited;
+    Done<FetchHalos::Reply> done;
+    Status status;
+  };
+  const std::size_t count = request.parts.size();
+  if (count == 0) return done(no_such_element());
+  const auto all =
+      std::make_shared<Gathered>(Gathered{FetchHalos::Reply(count), count, std::move(done)});
+  for (std::size_t k = 0; k < count; ++k) {
+    const auto& [slot, parts] = request.parts[k];
+    answer(launch, FetchParts{request.launch, slot, parts}, [all, k](Result<Gather::Reply> reply) {
+      if (reply.ok()) {
+        all->values[k] = std::move(reply->values);
+      } else {
+        all->status = reply.status();
+      }
+      if (--all->awaited > 0) return;
+      all->status.ok() ? all->done(std::move(all->values)) : all->done(all->status);
+    });
+  }
+}
+
 }  // namespace tarn::worker

@@ -87,6 +87,32 @@ def near_read(body: Body) -> Number:
     return array.at([f"{name} + {body.dice.randint(0, MARGIN)}" for name in body.index])
 
 
+def edge_read(body: Body) -> Number:
+    """Of a neighbour, with one of the usual rules at the edges. `turn` moves it now and then."""
+    case, dice = body.case, body.dice
+    array = case.array_for(("beside", body.domain), lambda: case.input(like_domain(body)), most=3)
+
+    def moved(i: str, n: int) -> str:
+        by = dice.weighted({"1": 5, "2": 2, "70": 1, "turn / 28": 2, "moving": 1})
+        forms = {i: 4, f"({i} + {by}) % {n}": 2, f"({i} + {100 * n} - {by}) % {n}": 2}
+        forms |= {f"std::min<Index>({i} + {by}, {n - 1})": 1, f"std::max<Index>({i} - {by}, 0)": 1}
+        return dice.weighted({**forms, f"{n // 2}": 0.5, f"{n - 1} - {i}": 0.3, f"{i} / 2": 0.3})
+
+    array = own_output(body) if dice.chance(0.4) else array
+    return array.at([moved(i, n) for i, n in zip(body.index, body.domain.shape)])
+
+
+def at_some_indices(body: Body) -> None:
+    axis = body.dice.randrange(len(body.index))
+    i, n = body.index[axis], body.domain.shape[axis]
+    test = body.dice.choice([f"{i} > 0", f"{i} < {n - 1}", f"{i} % 50 < 30", f"{i} > turn / 28"])
+    value = body.expression()
+    body.keep(number(f"({test} ? {cast(value, value.type)} : {value.type}(0))", value.type))
+    if body.dice.chance(0.4):
+        with body.scope(f"if ({test})"):
+            change(body, body.case.output(body.domain), body.index, CHANGES)
+
+
 def row_read(body: Body) -> Number:
     """Of a coefficient for one axis."""
     case, axis = body.case, body.dice.randrange(len(body.index))

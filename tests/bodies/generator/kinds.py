@@ -87,6 +87,21 @@ def own_increments(case: Case) -> None:
 
 
 @kind(3)
+def planned(case: Case) -> None:
+    """Repeated loops whose accesses depend on their indices alone."""
+    reads: dict[Read, float] = {**NEAR, access.edge_read: 12}
+    statements: dict[Statement, float] = {access.let: 3, access.at_some_indices: 1}
+    style = Style(reads, statements, length=(1, 5), depth=case.seed % 3 // 2, hashed=False)
+
+    def whole(body: Body) -> None:
+        body.statements(body.dice.randint(*style.length))
+        body.keep(number("(turn * 0.25)", F64))
+        access.change(body, access.own_output(body), body.index, access.CHANGES)
+
+    loops.repeated(case, replace(style, length=(0, 0), required=(whole,)), (5_000, 20_000))
+
+
+@kind(3)
 def scattered_reads(case: Case) -> None:
     """Long loops that can be abandoned at any read."""
     loops.loop(case, READS, LONG)

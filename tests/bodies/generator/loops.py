@@ -89,6 +89,16 @@ def loop(case: Case, style: Style, sizes: Sizes) -> None:
     loop_over(case, style, domain(case, sizes))
 
 
+def repeated(case: Case, style: Style, sizes: Sizes) -> None:
+    """Often enough to get a plan. Then a capture changes, and then a global."""
+    case.declarations.append("Index moving = 1;")
+    case.statements.append("attempt([&] { tarn::step([&] {")
+    case.statements.append("for (int count = 0; count < 31; ++count) {")
+    case.statements.append("const int turn = count % 29;\nmoving = count < 30 ? 1 : 3;")
+    loop_over(case, style, domain(case, sizes, cyclic=False))
+    case.statements.append("}\n}); });")
+
+
 def stencil_text(case: Case, style: Style, sizes: Sizes, type: Type | None) -> str:
     dice, layout = case.dice, domain(case, sizes, cyclic=False)
     rank, radius = len(layout.shape), dice.choice([1, 1, 2, 3])

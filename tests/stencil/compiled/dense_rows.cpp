@@ -65,10 +65,14 @@ struct Counts {
   Index lent = 0;
 };
 
+// As it changes, no loop is repeated often enough to run by a plan instead.
+volatile int tries_so_far = 0;
+
 // Lending may excuse a try, but not all of them.
 void expect_mostly_dense(Index iterations, const std::function<Counts()>& attempt) {
   constexpr int kMostTries = 50;
   for (int tries = 0; tries < kMostTries; ++tries) {
+    tries_so_far = tries_so_far + 1;
     const auto [dense, lent] = attempt();
     ASSERT_GT(dense, iterations / 2 - lent);
     if (dense > iterations / 2) return;

@@ -1,0 +1,62 @@
+# Plans for repeated loops
+
+## Problem
+
+A wrapped `forall` ran in scalar dense rows, with a division for each neighbour, and left them at both ends of every row. `shallow_water forall`
+took three times as long on four cores as plain C++ on one. [The manual](../docs/internals/loops.md#planned-loops) has the design.
+
+## Choices
+
+| question | taken | passed over, and why |
+|---|---|---|
+| which captures an index rests on | start with every word of the state on the guard page, and add each one that faults | calling those words free that differ between launches, as a trial did. Arrays that are swapped then look free, and padding must be cleared first |
+| what has a plan | each piece | the whole of a worker's loop, as the trial did. That served one thread, and no launch that had lent anything |
+| homes | a plan names parts of blocks, and a *supply* says where they come from | homes in the plan. Each new leader would cost an inspection |
+| when to inspect | once the launches have cost 40 ns for each iteration beyond 2 a launch, or at the 25th | at the second. An inspection costs several ordinary runs. Counting a whole convoy's time had the nightly's statistics inspected in its fourth cycle, for no gain |
+| much of another home's block | a copy, which the step's next launches keep | always halos. A table of coefficients would travel at each launch |
+
+Dense rows are not needless: they serve a loop's first launches, and bodies that have no plan.
+
+## What it gains
+
+`shallow_water forall` at the large size, on four nodes and four cores of a busy machine, took 2.1 and 2.3 s, against 6.9 before. One core took 2.1 to 2.7.
+
+## What kept the planned stage from being vectorised
+
+| cause | cure |
+|---|---|
+| a version's stated fact is an exit from the loop until late, so loads of the streams were not moved out | state it before the loop too, and copy the streams to a local |
+| the row's length had an enumeration's type, of which g++ can't count iterations | a plain integer |
+| `if (x == 0) return`, though the box is known to write | **none found.** g++ 12 keeps the test until after its vectoriser. Such a box runs without checks, but one element at a time |
+| `x > 0 ? a(y, x - 1) : 0` makes a stream's number vary | **none found**, likewise |
+
+## Compiling
+
+Most of what stages cost was a mistake. `is_in()` ended in `&&`, which is a branch, so a version's denial of the others never reached its accesses. Each of
+a body's copies kept the dense and staged forms until after the dearest passes. For one body of 13 reads, `run_row` had 16,393 lines after the early passes, and has 3,505 with `&`.
+
+| change | optimising three such bodies, in s and MB allocated |
+|---|---|
+| 0.3.0 | 2.2 to 2.5, 81 |
+| with stages | 4.8 to 5.7, 206 |
+| and plans | 7.7 to 8.3, 238 |
+| with `&`; and a stage first calls a function that g++ has found never to return, if the body is impure or has five reads | 3.2, 184 |
+| and no loop over axes in an element's constructor | 2.2 to 3.0, 157 |
+
+The two changes of the fourth row were not timed apart. Inlining the staged form late, through a pointer, saved nothing.
+
+| processor seconds at `-O3`, one run each | 0.3.0 | with stages | now |
+|---|---|---|---|
+| `shallow_water` | 6.3 | 8.4 | 5.7 |
+| `cg` | 3.2 | 4.6 | 4.3 |
+| `mesh_tracer` | 2.6 | 3.2 | 2.8 |
+| a scattered body that calls `std::stable_sort` | 2.1 | 3.1 | 2.5 |
+
+Under AddressSanitizer, `tests/stencil/compiled/dense_rows.cpp` took 91 s, and 78 with these changes. It takes 38 without the dense versions, which a sanitizer ruled out anyway.
+
+## What is left
+
+- **Globals are compared whole.** A counter that `main` advances, or a stale pointer in a global's heap block, leaves a loop without a plan. A test that used GoogleTest never had one
+  outside a step. Nothing yet shows that an inspection reads no global.
+- **`sqrt` and `exp`** may set `errno`, so their bodies fail the proof of purity. They need a form without effects for the proof and the inspection.
+- **Land masks** skip accesses by value, so the *n*-th read is no longer one place in the source.

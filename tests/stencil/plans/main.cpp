@@ -1,0 +1,236 @@
+// A repeated loop runs by a plan. That may change no answer and no error, whatever changes between
+// its launches. This is a plain program, as GoogleTest's globals lead to memory that keeps
+// changing, which leaves every plan out of date.
+//
+// usage: TARN_REPORT=2 stencil-plans [STOP_FILE]
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <functional>
+#include <tarn/tarn.hpp>
+#include <thread>
+
+namespace tarn::scenario {
+
+Index global_shift = 1;
+
+namespace {
+
+constexpr Index kRows = 90;
+constexpr Index kColumns = 130;
+constexpr int kEnough = 27;  // Launches, for any loop of short iterations to be planned.
+
+Domain<2> grid(Index block_rows = 16, Index block_columns = 48) {
+  return Domain{kRows, kColumns}.distributed(Distribution::block, {block_rows, block_columns});
+}
+
+void expect(bool holds, int line = __builtin_LINE()) {
+  if (!holds) throw std::logic_error("the check on line " + std::to_string(line) + " failed");
+}
+
+bool fails_with(const char* index, const char* cause, const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    return std::strstr(error.what(), index) != nullptr &&
+           std::strstr(error.what(), cause) != nullptr;
+  }
+  return false;
+}
+
+// An array of noise, and a copy of its values.
+template <class T, int Rank>
+struct Twin {
+  Twin(const std::string& name, const Domain<Rank>& domain, std::uint64_t seed = 1) {
+    tarn::remove(name);
+    array = create<T>(name, domain);
+    for (Index k = 0; k < domain.size(); ++k)
+      values.push_back(static_cast<T>(1 + (seed + k) * 0x9e3779b97f4a7c15 % 1409));
+    array.put(values);
+  }
+  bool agrees() const { return array.get() == values; }
+
+  Array<T, Rank> array;
+  std::vector<T> values;
+};
+using Words = Twin<std::uint64_t, 2>;
+
+// The index depends on `shift`, and only the value on `salt`.
+std::uint64_t stirred(const auto& a, Index rows, Index y, Index x, int shift, int salt) {
+  return 3 * a(y, x) +
+         (a((y + global_shift) % rows, (x + kColumns - 1) % kColumns) ^
+          a(std::max<Index>(y - 1, 0), (x + shift) % kColumns) >> 7) +
+         salt;
+}
+
+void stir(Words& to, const Words& from, int shift, int salt) {
+  const Index rows = from.array.domain().extent(0);
+  forall(to.array.domain(), [=, a = from.array, b = to.array](Index y, Index x) {
+    b(y, x) = stirred(a, rows, y, x, shift, salt);
+  });
+  const auto old = [values = from.values](Index y, Index x) { return values[y * kColumns + x]; };
+  for (Index k = 0; k < std::ssize(to.values); ++k)
+    to.values[k] = stirred(old, rows, k / kColumns, k % kColumns, shift, salt);
+}
+
+// Repeats a launch until the report shows that some of it ran by a plan, and then a little more.
+// When that is due depends on processor time, and under a sanitizer it may never be.
+void until_planned(const std::function<void(int)>& launch, int line = __builtin_LINE()) {
+  constexpr bool kMustPlan = detail::staged::kHasStages && !RUNTIME_IS_SANITIZED;
+  for (int done = 0, left = 3; left > 0 && (kMustPlan || done < kEnough); ++done) {
+    expect(done < 20 * kEnough, line);
+    const off_t before = lseek(STDERR_FILENO, 0, SEEK_CUR);
+    launch(done);
+    std::string said(lseek(STDERR_FILENO, 0, SEEK_CUR) - before, ' ');
+    expect(pread(STDERR_FILENO, said.data(), said.size(), before) == std::ssize(said));
+    left -= said.find(" planned=") != std::string::npos ? 1 : 0;
+  }
+}
+
+void follow_a_capture() {
+  Words a("a", grid());
+  for (const int shift : {1, 50, 1})
+    step([&] { until_planned([&](int salt) { stir(a, a, shift, salt); }); });
+  expect(a.agrees());
+}
+
+void follow_a_global() {
+  Words a("a", grid());
+  for (const Index shift : {1, 40, 1}) {
+    global_shift = shift;
+    step([&] { until_planned([&](int salt) { stir(a, a, 2, salt); }); });
+  }
+  expect(a.agrees());
+}
+
+void follow_arrays_that_are_swapped() {
+  Words a("a", grid()), b("b", grid(), 2), other("other", grid(7, 31), 3);
+  until_planned([&](int salt) { stir(b, a, 3, salt), stir(a, b, 3, salt); });
+  until_planned([&](int salt) { stir(b, other, 3, salt); });
+  expect(a.agrees());
+  expect(b.agrees());
+}
+
+void follow_a_length() {
+  Words a("a", Domain{kRows, kColumns}.growing());
+  step([&] { until_planned([&](int salt) { stir(a, a, 4, salt); }); });
+  a.array = extend<std::uint64_t, 2>("a", 5, [](const auto&, Index) {});
+  a.values.resize((kRows + 5) * kColumns);
+  step([&] { until_planned([&](int salt) { stir(a, a, 4, salt); }); });
+  expect(a.agrees());
+}
+
+void leave_an_index_out_of_bounds_its_error() {
+  Words a("a", grid());
+  until_planned([&](int salt) { stir(a, a, 5, salt); });
+  for (int k = 0; k < kEnough; ++k)
+    expect(fails_with("at index (0, 0)", "(0, -1) is out of bounds", [&] { stir(a, a, -1, k); }));
+  expect(a.agrees());
+}
+
+// Only its halos and copies tell that a worker has read these blocks.
+void report_what_they_read() {
+  const Words far("far", grid());
+  const auto out =
+      create<std::uint64_t>("copied", Domain{16, 48}.distributed(Distribution::block, {16, 48}));
+  for (Index first = 0; first < 80; first += 16) {
+    const auto copy = [&, rows = first % 32 == 0 ? 16 : 2](int) {
+      forall(out.domain(),
+             [=, a = far.array](Index y, Index x) { out(y, x) = a(first + y % rows, x); });
+    };
+    until_planned(copy);
+    try {
+      step([&] {
+        copy(0);
+        std::thread([&] { far.array(first, 0) += 1; }).join();
+      });
+    } catch (const Conflict&) {
+      continue;
+    }
+    expect(false);
+  }
+}
+
+void follow_a_vector_and_reduce_and_add() {
+  Twin<float, 2> a("a", grid());
+  const Twin<std::uint8_t, 1> weights(
+      "weights", Domain{kRows}.distributed(Distribution::block_cyclic, {16}), 2);
+  for (const Index distance : {1, 2}) {
+    until_planned([&](int) {
+      const auto found = reduce(
+          grid(), sum,
+          [a = a.array, w = weights.array](Index y, Index x,
+                                           const std::vector<Index>& by) -> Index {
+            if (x < by[0]) return y;
+            const float left = a(y, x - by[0]);
+            a(y, x) += left / 64;
+            const Index weight = w(y);
+            return left > 700 ? weight * x : 0;
+          },
+          std::vector{distance});
+      Index expected = 0;
+      for (Index k = kRows * kColumns - 1; k >= 0; --k) {
+        const Index y = k / kColumns, x = k % kColumns;
+        if (x >= distance) a.values[k] += a.values[k - distance] / 64;
+        expected += x < distance ? y : a.values[k - distance] > 700 ? weights.values[y] * x : 0;
+      }
+      expect(found == expected);
+    });
+  }
+  expect(a.agrees());
+}
+
+// Only x86-64 traps at a division by zero.
+void leave_a_crash_its_index() {
+  const Words a("a", grid());
+  const auto out = create<std::uint64_t>("quotients", grid());
+  const auto divide = [&](int) {
+    forall(grid(),
+           [=, a = a.array](Index y, Index x) { out(y, x) = ~0UL / a(y, (x + 1) % kColumns); });
+  };
+  until_planned(divide);
+  a.array(70, 20) = a.array(33, 48) = 0;
+  expect(fails_with("at index (33, 47)", "crashed", [&] { divide(0); }));
+}
+
+// It stirs until the file exists, and then twice more.
+void stir_until(const char* stop) {
+  Words a("a", grid());
+  for (int left = 2, rounds = 0; left > 0; left -= access(stop, F_OK) == 0 ? 1 : 0) {
+    std::printf("round %d\n", rounds++);
+    std::fflush(stdout);
+    step([&] {
+      until_planned([&](int salt) { stir(a, a, 1, salt); });
+      for (int k = 0; k < kEnough; ++k) stir(a, a, 1, k);
+    });
+  }
+  expect(a.agrees());
+}
+
+void change_everything() {
+  follow_a_capture();
+  follow_a_global();
+  follow_arrays_that_are_swapped();
+  follow_a_length();
+  leave_an_index_out_of_bounds_its_error();
+  report_what_they_read();
+  follow_a_vector_and_reduce_and_add();
+#if defined(__x86_64__) && !RUNTIME_IS_SANITIZED
+  leave_a_crash_its_index();
+#endif
+}
+
+}  // namespace
+}  // namespace tarn::scenario
+
+int main(int count, char** arguments) {
+  dup2(memfd_create("report", 0), STDERR_FILENO);
+  try {
+    count > 1 ? tarn::scenario::stir_until(arguments[1]) : tarn::scenario::change_everything();
+  } catch (const std::exception& error) {
+    std::puts(error.what());
+    return 1;
+  }
+  std::puts("[       OK ]");
+}
