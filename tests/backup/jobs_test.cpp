@@ -3,7 +3,8 @@
 #include <thread>
 
 #include "backup/job.hpp"
-#include "cli/backup/crew.hpp"
+#include "base/layout/layout.hpp"
+#include "cli/backup/instant.hpp"
 #include "support/local_cluster.hpp"
 
 namespace tarn::backup {
@@ -24,6 +25,26 @@ class BackupJob : public ::testing::Test {
   const std::unique_ptr<cli::Crew> crew =
       std::move(*cli::Crew::open(cluster.config(), scratch.path()));
 };
+
+// Few backups meet a step that is saved just before or after their snapshot, so this takes many.
+TEST_F(BackupJob, AnInstantHasTheNamesOfJustTheStepsThatItHolds) {
+  run_bank("create");
+  const testing::Process job(cluster.command({testing::built("backup-bank"), "transfer"}));
+  ASSERT_TRUE(testing::eventually([&] { return !job.out().empty(); }));
+  for (int round = 0; round < 200; ++round) {
+    const Result<cli::Instant> instant = cli::take_instant(*crew);
+    ASSERT_EQ(instant.status().message, "");
+    const auto counts =
+        std::ranges::find(instant->contents.arrays, "counts", &catalog::ArrayInfo::name);
+    const GroupId group = layout::Layout(counts->layout).group_of(0);
+    const auto read = crew->store().ask<std::vector<blocks::BlockContents>>(
+        &store::Client::read, group, instant->snapshot.index.at(group), counts->id,
+        std::vector<blocks::BlockWanted>(1));
+    ASSERT_EQ(read.status().message, "");
+    ASSERT_FALSE(read->front().patch.values.empty());
+    ASSERT_EQ(read->front().patch.values.back(), instant->contents.steps.size()) << round;
+  }
+}
 
 // As when a node wakes from a pause after the restore has ended.
 TEST_F(BackupJob, ALateLoadUndoesNoWrite) {
