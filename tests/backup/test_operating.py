@@ -169,6 +169,33 @@ def test_only_changes_are_written_and_pruning_frees_the_rest(up: Up, tmp_path: P
     new.python(CHECK_NOISE)
 
 
+def test_tags_come_back_frozen_and_share_their_blocks(up: Up, tmp_path: Path) -> None:
+    old, new = up(3), up(4)
+    old.python(MAKE_NOISE + "; tarn.open('a')[5, 5] = noise(400, 4096)[5, 5]")
+    old.tarn("backup", tmp_path / "b")
+    alone = bytes_in(tmp_path / "b")
+    old.tarn("tag", "a", "v1")
+    old.tarn("cp", "a", "copy")
+    old.python("tarn.open('a').append(noise(1, 4096))")
+    old.tarn("backup", tmp_path / "b")
+    new.tarn("restore", tmp_path / "b")
+    new.tarn("backup", tmp_path / "again")
+    assert max(bytes_in(tmp_path / "b"), bytes_in(tmp_path / "again")) < 1.02 * alone
+    assert new.tarn("ls") == old.tarn("ls")
+    new.tarn("restore", tmp_path / "b", "a@v1", "--as", "thawed")
+    new.python("tarn.open('a')[...] = tarn.open('thawed')[0] = 0")
+    new.tarn("rm", "--now", "copy")
+    for command in ("down", "up"):
+        new.tarn(command, "--dir", new.folder)
+    new.python(
+        """
+        with pytest.raises(tarn.Error, match="is a tag"):
+            tarn.open("a@v1")[0, 0] = 1
+        assert (tarn.open("a@v1")[...] == noise(400, 4096)).all()
+        """
+    )
+
+
 def test_a_running_cluster_loses_nothing_and_regains_no_share(up: Up, tmp_path: Path) -> None:
     lab = up(3)
     for user in ("ann", "bob"):

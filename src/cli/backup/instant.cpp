@@ -54,11 +54,11 @@ Result<blocks::SavedNames> steps_in(StoreConnection& store, const store::Snapsho
                                     blocks::SavedNames before, bool may_omit_idle) {
   const Result<blocks::SavedNames> after = list_steps(store);
   if (!after.ok()) return after.status();
-  std::set<std::string> newer;
+  blocks::SavedNames newer;
   for (const auto& [name, step] : *after) {
     if (before.contains(name) && before.at(name) == step) continue;
     if (step.is_idle && !may_omit_idle) return fault(Code::kConflict, "steps keep being saved");
-    newer.insert(name);
+    newer.emplace(name, step);
   }
   if (newer.empty()) return before;
   std::vector<blocks::FindReceipts> requests;

@@ -41,8 +41,8 @@ class RestoreRun {
 
   Status run() {
     for (const auto step : {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
-                            &RestoreRun::fill, &RestoreRun::add_users, &RestoreRun::add_steps,
-                            &RestoreRun::reinstate}) {
+                            &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_users,
+                            &RestoreRun::add_steps, &RestoreRun::reinstate}) {
       Status status = (this->*step)();
       if (status.ok()) continue;
       if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
@@ -156,6 +156,18 @@ class RestoreRun {
     return crew_.run_all(orders, "Restoring").status();
   }
 
+  Status freeze_tags() {
+    std::vector<ArrayId> tags;
+    for (std::size_t k = 0; k < chosen_.size(); ++k)
+      if (chosen_[k].standing.is_tag) tags.push_back(pending_[k].id);
+    if (tags.empty()) return {};
+    const catalog::GroupRange tier = store_.map().last_tier();
+    const Status status = in_batches(store_, tier.count, [&](std::size_t k, const auto& done) {
+      client().cluster().call(blocks::Freeze{static_cast<GroupId>(tier.first + k), tags}, done);
+    });
+    return status.code == Code::kSplit ? freeze_tags() : status;
+  }
+
   // A user who is made here has no key until the operator issues one.
   Status add_users() {
     using Kind = catalog::ChangeUser::Kind;
@@ -216,6 +228,7 @@ class RestoreRun {
       const auto& histories = manifest_.contents.names_of_arrays;
       if (histories.contains(array.id)) wanted.former_names = histories.at(array.id);
       if (!wanted.former_names.empty()) wanted.former_names.pop_back();
+      wanted.is_tag = array.standing.is_tag;
       edit.arrays.push_back(std::move(wanted));
     }
     return store_.connection()

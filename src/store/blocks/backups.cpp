@@ -37,6 +37,14 @@ Outcome GroupState::on(RestoreNames entry) {
   return {};
 }
 
+Outcome GroupState::on(const Freeze& entry) {
+  for (const ArrayId array : entry.arrays) {
+    if (Status exists = check_exists(array); !exists.ok()) return {exists};
+    versions_.freeze(array);
+  }
+  return {};
+}
+
 void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done) {
   static constexpr std::size_t kBlocksInReply = 2048;
   when_readable(replica, request.at, [&replica, request, done = std::move(done)](Status status) {
@@ -65,15 +73,17 @@ void answer(Replica& replica, ListNames /*request*/, Done<SavedNames> done) {
 }
 
 void answer(Replica& replica, FindReceipts request, Done<FindReceipts::Reply> done) {
-  replica.read({}, [&replica, request = std::move(request),
-                    done = std::move(done)](const Status& status) mutable {
-    if (!status.ok()) return done(status);
-    std::erase_if(request.names, [&](const std::string& name) {
-      const std::optional<Receipts::Key> key = Receipts::key_of(name);
-      return !key || !replica.state().receipts().contains(*key, request.at);
-    });
-    done(std::move(request.names));
-  });
+  replica.read(
+      {}, [&replica, request = std::move(request), done = std::move(done)](const Status& status) {
+        if (!status.ok()) return done(status);
+        FindReceipts::Reply found;
+        for (const auto& [name, saved] : request.names) {
+          const std::optional<Receipts::Key> key = Receipts::key_of(name);
+          for (const auto& [array, then] : saved.wrote)
+            if (key && replica.state().receipts().had(array, *key, request.at)) found.insert(name);
+        }
+        done(std::move(found));
+      });
 }
 
 }  // namespace tarn::blocks

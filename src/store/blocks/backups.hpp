@@ -61,14 +61,15 @@ struct ListNames {
   TARN_FIELDS(group)
 };
 
-// Gives those of the private names whose transactions had written to the group by an index.
+// Gives those of the transactions that had written to the group by an index. It looks only at their
+// own arrays, as a deleted one may have the receipt of an earlier use of the name.
 struct FindReceipts {
   static constexpr net::Method kMethod = 372;
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = std::set<std::string>;
   GroupId group{};
   LogIndex at = 0;
-  std::set<std::string> names;
+  SavedNames names;
   TARN_FIELDS(group, at, names)
 };
 
@@ -80,6 +81,16 @@ struct RestoreNames {
   GroupId group{};
   SavedNames names;
   TARN_FIELDS(group, names)
+};
+
+// Makes arrays refuse writes for good, as tags do. kSplit, kNotFound.
+struct Freeze {
+  static constexpr net::Method kMethod = 374;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  std::vector<ArrayId> arrays;
+  TARN_FIELDS(group, arrays)
 };
 
 }  // namespace tarn::blocks

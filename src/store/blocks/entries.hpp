@@ -60,7 +60,7 @@ struct EndHour {
 
 using Entry = std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock,
                            Unlock, Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split,
-                           EndSplit, RestoreNames, BeginClones, FillClones>;
+                           EndSplit, RestoreNames, BeginClones, FillClones, Freeze>;
 
 // What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
 struct Outcome {

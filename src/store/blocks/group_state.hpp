@@ -91,7 +91,9 @@ class GroupState {
   Outcome on(const Fold& entry);
   Outcome on(const EndHour& entry);
   Outcome on(Doubts entry);
-  Outcome on(RestoreNames entry);  // In backups.cpp.
+  // In backups.cpp.
+  Outcome on(RestoreNames entry);
+  Outcome on(const Freeze& entry);
   // In cloning.cpp.
   Outcome on(const BeginClones& entry);
   Outcome on(const FillClones& entry);

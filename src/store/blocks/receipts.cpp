@@ -27,11 +27,13 @@ std::optional<bool> Receipts::find(ArrayId array, Key name) const {
   return found == receipts->second.end() ? std::nullopt : std::optional(found->second.is_whole);
 }
 
-bool Receipts::contains(Key name, LogIndex at) const {
-  return std::ranges::any_of(arrays_, [&](const auto& item) {
-    const auto found = item.second.find(name);
-    return found != item.second.end() && found->second.index <= at;
-  });
+bool Receipts::contains(Key name) const {
+  return std::ranges::any_of(arrays_,
+                             [name](const auto& item) { return item.second.contains(name); });
+}
+
+bool Receipts::had(ArrayId array, Key name, LogIndex at) const {
+  return find(array, name).has_value() && arrays_.at(array).at(name).index <= at;
 }
 
 }  // namespace tarn::blocks

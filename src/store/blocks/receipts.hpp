@@ -30,8 +30,9 @@ class Receipts {
 
   // Empty if there is no receipt, and otherwise whether its writes are all there.
   std::optional<bool> find(ArrayId array, Key name) const;
-  // Whether any array had one by that index.
-  bool contains(Key name, LogIndex at = UINT64_MAX) const;
+  // Whether any array has one.
+  bool contains(Key name) const;
+  bool had(ArrayId array, Key name, LogIndex at) const;
 
   TARN_FIELDS(arrays_)
 

@@ -104,6 +104,7 @@ class Versions {
   void note_whole(ArrayId array, LogIndex index) { clones_.whole_at.try_emplace(array, index); }
   // No snapshot may read the array at a lower index.
   LogIndex whole_at(ArrayId array) const;
+  void freeze(ArrayId array) { clones_.is_frozen[array] = true; }
   const Clones& clones() const { return clones_; }
   void restore(Clones clones) { clones_ = std::move(clones); }
   // Forgets the versions superseded at or before `horizon` that are not wanted, or whose blob is

@@ -255,7 +255,8 @@ struct Reinstate {
     Shares shares;
     std::string coordinates;  // The name of their array, or empty.
     std::vector<std::string> former_names;
-    TARN_FIELDS(pending, name, owner, shares, coordinates, former_names)
+    bool is_tag = false;  // The groups have frozen it.
+    TARN_FIELDS(pending, name, owner, shares, coordinates, former_names, is_tag)
   };
   std::vector<Array> arrays;
   TARN_FIELDS(arrays)

@@ -8,6 +8,7 @@ namespace {
 ArrayInfo reinstated(ArrayInfo array, const Reinstate::Array& wanted) {
   array.name = wanted.name;
   array.owner = wanted.owner;
+  array.standing.is_tag = wanted.is_tag;
   if (!wanted.coordinates.empty()) array.attributes[kCoordinatesKey] = wanted.coordinates;
   return array;
 }
