@@ -93,3 +93,6 @@ on such a set? All cores of one machine are alike, and eight machines seldom inc
 
 The next set had no machine that stayed slow, and none was set aside. [Judging cores by their rate lost there](waiting-for-slow-machines.md#slower-cores-a-design-that-lost).
 Without it, four cycles at four times memory took 73 s, with the same lines as before. In each stencil and each first sweep, half the machines had finished after 3 s, and the last after 5 to 7.
+
+That set's links carried 155 to 611 MB/s, with a median of 345. With 400 MiB each in memory, expert MPI took 64.4 s, then 9c2dd48 55.5, and then Tarn 15.6. With one machine paused for 2 s, and another's link
+held to 250 Mbit/s from 11 s on, Tarn took 28.5. All printed the same lines.
