@@ -76,14 +76,20 @@ TEST_F(Classes, MakeALowerOneGiveWayButNotStop) {
 class ClassesWithTurns : public Classes {
  protected:
   ClassesWithTurns() : Classes("128M") {}
+
+  void expect_turn_behind(const std::string& verb) const {
+    std::list<Process> endless;
+    for (int count = 0; count < 3; ++count) endless.emplace_back(tenant(ann, verb, "a"));
+    EXPECT_TRUE(top_shows("waiting for memory on node [0-2], behind tenant \\(ann, normal\\)"));
+    EXPECT_EQ(run(tenant(ann, "work", "a")).out, kSum);
+  }
 };
 
 TEST_F(ClassesWithTurns, QueueForMemoryBehindProgramsThatNeverEnd) {
-  std::list<Process> endless;
-  for (int count = 0; count < 3; ++count) endless.emplace_back(tenant(ann, "work-forever", "a"));
-  EXPECT_TRUE(top_shows("waiting for memory on node [0-2], behind tenant \\(ann, normal\\)"));
-  EXPECT_EQ(run(tenant(ann, "work", "a")).out, kSum);
+  expect_turn_behind("work-forever");
 }
+
+TEST_F(ClassesWithTurns, QueueForMemoryBehindBodiesThatHang) { expect_turn_behind("hang"); }
 
 TEST_F(Classes, TakeNoTurnsAtMemoryThatIsTooSmallToGainBy) {
   std::list<Process> endless;
@@ -94,17 +100,23 @@ TEST_F(Classes, TakeNoTurnsAtMemoryThatIsTooSmallToGainBy) {
     ASSERT_THAT(cluster.tarn({"top", "--interval", "0.5"}).out, Not(HasSubstr("waiting for")));
 }
 
-TEST_F(Classes, LetAnIdleProgramsWorkersGoUnseen) {
+// An idle worker fits, even with a sanitizer's memory.
+class ClassesWithRoom : public Classes {
+ protected:
+  ClassesWithRoom() : Classes("512M") {}
+};
+
+TEST_F(ClassesWithRoom, LetAnIdleProgramsWorkersGoUnseen) {
+  constexpr std::size_t kEnoughToFill = 16;  // Each wants at least 32 MiB.
   Process notebook(tenant(ann, "sum-at-signals", "a"));
   ASSERT_TRUE(eventually([&] { return notebook.out() == kSum; }));
-  // With a sanitizer's memory the worker is too large to be kept, and goes at once.
-#if !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
   ASSERT_TRUE(top_shows("tenant +ann [^\n]* idle\n"));
-#endif
   {
-    const Process other(tenant(cluster.config(), "hang", "a"));
-    EXPECT_TRUE(eventually(
-        [&] { return ::testing::Value(cluster.tarn({"status"}).out, Not(HasSubstr(" ann "))); }));
+    std::list<Process> others;
+    EXPECT_TRUE(eventually([&] {
+      if (others.size() < kEnoughToFill) others.emplace_back(tenant(cluster.config(), "hang", "a"));
+      return ::testing::Value(cluster.tarn({"status"}).out, Not(HasSubstr(" ann ")));
+    }));
   }
   notebook.signal(SIGUSR1);
   EXPECT_TRUE(eventually([&] { return notebook.out() == std::string(kSum) + kSum; }));
