@@ -111,7 +111,8 @@ struct SetAllowance {
   static constexpr net::Lane kLane = net::Lane::kControl;
   std::uint64_t bytes = 0;
   double pace = 1;
-  TARN_FIELDS(bytes, pace)
+  bool has_rivals = false;  // As in Grant.
+  TARN_FIELDS(bytes, pace, has_rivals)
   using Reply = Nothing;
 };
 
