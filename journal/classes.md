@@ -51,7 +51,35 @@ A program's need is a guess: twice what it holds. A scan fills any memory with i
 A node can't tell whose upload it has refused for lack of room, or how much more will follow. So the writer's caller asks, after one plain wait has failed, and names four times as many readers each time.
 That costs a replay of the step for each round. Freeing by the bytes that the step has yet to save would need only one.
 
+## Small loops that waited for minutes
+
+In the rehearsal of a night, clients' small loops had a p99 of 226 s while a node was rebuilt. The guess was that 0.5% of the time is too little, and that a pace should start high and fall.
+But 0.5% is some twenty of those loops a second. A backlog spent a thread's leeway, and nothing woke the thread when it had earned more, so it slept until its next slot or turn.
+
+It now sets a timer. A long piece overdraws the leeway by at most 4 s' worth, and a loop may have 20 ms of it and not 5, as a margin for a new worker's first. The three were measured only together.
+
+| small loops without a pause, beside a reserved program and 12 others in 128M | loops a second | longest gap |
+|---|---|---|
+| before | 12.5 | 33.5 s |
+| leeway for 1% of the time | 42 | 0.2 s |
+| for 0.5% (chosen, as it takes no more from the reserved run than was stated) | 23 | 0.6 s |
+
+A reserved run beside 19 took 1.27 times its time alone before, and 1.31 after, which is within the noise.
+
+## Small loops in a crowd
+
+| `bench-users peak`, single runs on a disk that others were using | small loops' p50, p99 in ms |
+|---|---|
+| as it is | 28; 306 |
+| a worker gets nicer only after real use of the processor. Of 20 clients, 7 were lowered and not 10 | 36; 400 |
+| and a thread offers its core only 2 ms after a rest | 57; 379 |
+| and no idle polling at all | 22; 128 |
+| only this: the node tells workers not to poll beside another heavy load | 25; 321 |
+| that, with the first two | 28; 336 |
+
+All were removed, as the one good figure did not come again. Up to 22 pollers wait for one core at a time, so polling is still the first suspect, to be measured on an idle machine.
+
 ## What is left
 
-In the rehearsal of a night, with 40 MiB a node, the run took 3.5 times its time alone, and the trap for small loops came back: beside a reserved run, a client that once looks heavy gets 0.5% of the time,
-and its backlog keeps it heavy. A pace that starts high and falls with the time that a program has had would let it out.
+Beside a reserved program, 19 held ones and the nodes take 17% of the cores, not counting polling. That is most of the way from 1 to 1.3. With bodies that use no processor they take 3.5%,
+so the rest is the lower class's tenth and the saves that it causes. A twentieth should meet the target of 1.25, but would double how long a held program keeps its locks. It was not tried.

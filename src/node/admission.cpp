@@ -79,15 +79,6 @@ std::uint64_t weigh_light_loads(const std::vector<Claim>& claims, std::vector<Gr
   return held;
 }
 
-void note_rivals(const std::vector<Claim>& claims, const Positions& top,
-                 std::vector<Grant>& grants) {
-  const ProgramClass top_class = claims[top.front()].demand.program_class;
-  for (std::size_t k = 0; k < claims.size(); ++k) {
-    grants[k].has_rivals =
-        claims[k].demand.program_class <= top_class && (top.size() > 1 || top.front() != k);
-  }
-}
-
 }  // namespace
 
 double next_at_once(double at_once, double busy, std::size_t programs) {
@@ -120,7 +111,6 @@ std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_
     above = above.value_or(queue.front());
     part *= kLowerClassPart;
   }
-  if (!classes.empty()) note_rivals(claims, classes.begin()->second, grants);
   return grants;
 }
 

@@ -26,7 +26,6 @@ struct Grant {
   // The position of a program that it gives way to, for its class or for its memory.
   std::optional<std::size_t> behind;
   bool is_awaited = false;  // Others of its class wait for its memory.
-  bool has_rivals = false;  // Another heavy load, of its class or a higher one, wants the cores.
 };
 
 // One for each claim. `memory_bytes` is for all of them, or 0 for no limit.

@@ -331,8 +331,8 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
   worker->scratch_as_told = os::absolute(scratch);
   worker->executable = std::move(executable);
   transport_.attach_worker(worker->program, worker->owner.user, std::move(started->sockets));
-  if (worker->pace < 1 || worker->has_rivals)
-    tell(worker, {worker->memory.allowance, worker->pace, worker->has_rivals});
+  if (const double pace = std::exchange(worker->pace, 1); pace < 1)
+    tell(worker, worker->memory.allowance, pace);
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
 }
 

@@ -62,13 +62,11 @@ class Supervisor {
     Demand demand;
     double seconds_at_tick = 0;  // Of processor time: in all,
     double seconds_in_tick = 0;  // and since the tick before.
-    double recent_seconds = 0;   // Beyond what small loops take.
     int busy_ticks = 0;          // In a row.
     int times_lowered = 0;
     Standing standing;
     std::uint64_t need = 0;        // As in Claim. It is remembered while it waits.
     double pace = 1;               // As it was last told.
-    bool has_rivals = false;       // Likewise.
     double processor_seconds = 0;  // See has_run().
     std::vector<Done<>> waiting;   // For it to start.
     ExecutableCache::Executable executable;
@@ -122,7 +120,7 @@ class Supervisor {
   std::vector<WorkerHandle> idle_workers() const;  // Longest idle first.
   void end_idle_beyond(std::uint64_t bytes);
   Standing standing_of(const Grant& grant, const std::vector<WorkerHandle>& workers) const;
-  void tell(const WorkerHandle& worker, const SetAllowance& message);
+  void tell(const WorkerHandle& worker, std::uint64_t allowance, double pace);
 
   // Kills the process, and fails all calls to the worker with `reason`.
   void end(const WorkerHandle& worker, const Status& reason);

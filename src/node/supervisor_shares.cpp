@@ -20,8 +20,6 @@ constexpr std::uint64_t kShortestTurnS = 5;
 constexpr std::uint64_t kLongestTurnS = 300;
 constexpr double kWeightOfWait = 4;
 constexpr int kBusyTicksOfHeavyLoad = 4;
-constexpr double kSecondsOfHeavyLoad = 0.04;
-constexpr double kPartOfCoreOfSmallLoops = 0.01;
 constexpr std::uint64_t kLeastWorthPreempting = std::uint64_t{16} << 20;
 
 }  // namespace
@@ -54,19 +52,14 @@ void Supervisor::end_idle_beyond(std::uint64_t bytes) {
   }
 }
 
-// It can't be undone, so a program's word is not enough: small loops that were held up look heavy
-// too. It is done twice, for the threads that were starting the first time.
+// It is done twice, for the threads that were starting the first time.
 void Supervisor::review_priority(Worker& worker, Duration tick) {
   const double seconds = os::processor_seconds(worker.pid);
   worker.seconds_in_tick = seconds - std::exchange(worker.seconds_at_tick, seconds);
   worker.busy_ticks =
       worker.seconds_in_tick > Seconds(tick).count() / 3 ? worker.busy_ticks + 1 : 0;
-  worker.recent_seconds = std::clamp(worker.recent_seconds + worker.seconds_in_tick -
-                                         kPartOfCoreOfSmallLoops * Seconds(tick).count(),
-                                     0.0, kSecondsOfHeavyLoad);
   const bool is_heavy =
-      (worker.demand.load == Load::kHeavy && worker.recent_seconds >= kSecondsOfHeavyLoad) ||
-      worker.busy_ticks >= kBusyTicksOfHeavyLoad;
+      worker.demand.load == Load::kHeavy || worker.busy_ticks >= kBusyTicksOfHeavyLoad;
   if (worker.times_lowered != 1 && (worker.times_lowered != 0 || !is_heavy)) return;
   ++worker.times_lowered;
   make_nicer(worker.pid, niceness_of(worker.demand.program_class));
@@ -134,8 +127,8 @@ void Supervisor::share_out() {
       spdlog::info("{}", reason.message);
       end(workers[k], reason);
     } else if (is_worth_telling(worker.memory.allowance, allowances[k]) ||
-               grants[k].pace != worker.pace || grants[k].has_rivals != worker.has_rivals) {
-      tell(workers[k], {allowances[k], grants[k].pace, grants[k].has_rivals});
+               grants[k].pace != worker.pace) {
+      tell(workers[k], allowances[k], grants[k].pace);
     }
   }
 }
@@ -159,12 +152,11 @@ Standing Supervisor::standing_of(const Grant& grant,
   return standing;
 }
 
-void Supervisor::tell(const WorkerHandle& worker, const SetAllowance& message) {
-  worker->memory.allowance = message.bytes;
-  worker->pace = message.pace;
-  worker->has_rivals = message.has_rivals;
+void Supervisor::tell(const WorkerHandle& worker, std::uint64_t allowance, double pace) {
+  worker->memory.allowance = allowance;
+  worker->pace = pace;
   if (worker->pid == 0) return;
-  transport_.call(net::request({self_, worker->program}, message), {},
+  transport_.call(net::request({self_, worker->program}, SetAllowance{allowance, pace}), {},
                   [worker](const Result<Buffer>& reply) {
                     if (!reply.ok()) worker->pace = -1;  // It is told again.
                   });

@@ -111,8 +111,7 @@ struct SetAllowance {
   static constexpr net::Lane kLane = net::Lane::kControl;
   std::uint64_t bytes = 0;
   double pace = 1;
-  bool has_rivals = false;  // As in Grant.
-  TARN_FIELDS(bytes, pace, has_rivals)
+  TARN_FIELDS(bytes, pace)
   using Reply = Nothing;
 };
 

@@ -15,9 +15,6 @@ constexpr Duration kBetweenOffers = std::chrono::microseconds(300);
 constexpr Duration kLongAbsence = std::chrono::microseconds(1500);
 // And so do the worker's own threads. A longer absence has only served other programs.
 constexpr Duration kAbsenceInCrowd = std::chrono::milliseconds(20);
-// After a rest, a small loop may end before the first offer, which in a crowd would outlast it.
-constexpr Duration kRest = std::chrono::milliseconds(20);
-constexpr Duration kTimeOfSmallLoop = std::chrono::milliseconds(2);
 constexpr int kPausePerAbsence = 8;
 constexpr Duration kLongestPauseOfOffers = std::chrono::seconds(5);
 
@@ -26,10 +23,6 @@ constexpr Duration kLongestPauseOfOffers = std::chrono::seconds(5);
 void Courtesy::offer_core() {
   const Time offered = std::chrono::steady_clock::now();
   if (offered < next_) return;
-  if (offered - next_ > kRest) {
-    next_ = offered + kTimeOfSmallLoop;
-    return;
-  }
   ::sched_yield();
   const Time back = std::chrono::steady_clock::now();
   const bool pauses = back - offered > (share_ == Share::kKept ? kLongAbsence : kAbsenceInCrowd);

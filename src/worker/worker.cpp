@@ -56,7 +56,6 @@ void tune_heap(const node::WorkerSetup& setup) {
           return done(fault(Code::kDenied, "only a node can set a worker's allowance"));
         pager.set_allowance(message.bytes);
         host.pace.set(message.pace);
-        host.idle_poll.set_rivals(message.has_rivals);
         done(Nothing{});
       });
   const Service service(host);

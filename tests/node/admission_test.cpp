@@ -53,20 +53,6 @@ TEST(Admission, PutsEachUsersFirstProgramBeforeAnybodysSecond) {
               ElementsAre(1, 0, 1));
 }
 
-TEST(Admission, CountsHeavyLoadsOfNoLowerClassAsRivals) {
-  const auto rivalled = [](const std::vector<Claim>& claims) {
-    std::vector<bool> all;
-    for (const Grant& grant : admit(claims, 0)) all.push_back(grant.has_rivals);
-    return all;
-  };
-  const Claim light{{}, "bob", {kNormal}};
-  EXPECT_THAT(rivalled({light, light}), ElementsAre(false, false));
-  EXPECT_THAT(rivalled({light, heavy("ann", kBackground)}), ElementsAre(false, false));
-  EXPECT_THAT(rivalled({heavy("ann", kNormal), heavy("ann", kNormal)}), ElementsAre(true, true));
-  EXPECT_THAT(rivalled({light, heavy("ann", kNormal), heavy("", kReserved)}),
-              ElementsAre(true, true, false));
-}
-
 TEST(Admission, LetsMoreWorkAtOnceOnlyWhileCoresAreFree) {
   double at_once = kFewestAtOnce;
   for (int tick = 0; tick < 20; ++tick) at_once = next_at_once(at_once, 0.1, 20);
