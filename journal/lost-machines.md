@@ -28,6 +28,25 @@ was made for them could mend that for new arrays, but not for old ones. They wou
 Giving a lost node's slices straight to any 32 nodes was weighed on paper. Those have no replicas, so they would read and save through the two neighbours' disks and links, which would again have half as much more to read.
 Passing slices along the ring keeps every read local, and changes nothing that is stored. Its price is that up to 32 workers change some of their blocks, and read those once more.
 
+Twelve real nodes then shared four busy cores, so only their processor time says anything. In the nightly run the busiest used 1.05 to 1.07 times the mean. With one lost, it used 1.20 to 1.24 times
+the mean of the eleven with whole groups, and 1.05 to 1.11 with slices. Wall times on a core for each node were not measured.
+
+## Grown clusters
+
+All that was for the founders' ring. A planner that prefers known peers had left grown clusters in small closed sets, such as four triples among 12 nodes. These are costs for the worst of all victims, after growth from 3 nodes in one rack.
+
+| planner | 12 nodes | 48 | 96 | 400, by way of 12, 48 and 100 | its pairs that stop a group |
+|---|---|---|---|---|---|
+| as it was | 1.50 | 1.25 | 1.25 | 1.69 | 1.4% |
+| a taker prefers new peers until it has six | 1.09 | 1.50 | 1.50 | 1.50 | 2.1% |
+| it shuns peers with which it shares two groups | 1.09 | 1.03 | 1.03 | 1.50 | 2.1% |
+| at rest, trade followers until each node reaches 16 others | 1.25 | 1.25 | 1.25 | 1.50 | 1.5% |
+| **and reaches them without any one group** | 1.09 | 1.03 | 1.03 | 1.03 | 1.6% |
+
+One way out of a set carries only one of the lost node's two groups. The trades add 8% to the moves of that growth to 400, and none to a ring.
+Their search is bounded. In two of four growths from 3 straight to 384 or 400 it gave up with some sets left, where a loss costs 1.5 or 1.69 and the median 1.03.
+A cluster grown to 16 has three groups on each node, and its worst loss costs 1.19.
+
 ## Wrong guesses
 
 - Cutting each of a group's rounds looked simplest. But a group may have two cells in a round, so every round would round the same way. Slices follow the order of all its rounds.

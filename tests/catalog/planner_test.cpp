@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "catalog/sample_maps.hpp"
+#include "placement/slices.hpp"
 #include "store/catalog/reshaper.hpp"
 #include "store/replication/membership.hpp"
 
@@ -165,9 +166,24 @@ double fatal_pairs(const ClusterMap& map) {
   return static_cast<double>(pairs.size()) / static_cast<double>(nodes * (nodes - 1));
 }
 
+// How much longer loops take without the node that is missed most.
+double dearest_loss(const ClusterMap& map) {
+  const auto groups = last_tier_of(map);
+  std::vector<NodeId> leaders(groups.size());
+  std::ranges::transform(groups, leaders.begin(), [](const auto& nodes) { return nodes.front(); });
+  double dearest = 0;
+  for (const Member& lost : map.members) {
+    const placement::SpeedOf speed = [&](NodeId node) { return node == lost.id ? 0 : 1; };
+    const auto homes = placement::choose_homes(leaders, groups, leaders, speed);
+    dearest =
+        std::max(dearest, time_on(placement::spread(homes, groups, {}, 16, speed), groups, speed));
+  }
+  return dearest;
+}
+
 TEST(Planner, SpreadsAClusterThatHasGrownOverAllItsNodes) {
   for (const std::vector<int>& sizes :
-       {std::vector{48}, {4, 5, 6, 7, 8, 9, 10, 11, 12}, {12, 48, 100, 400}, {400}}) {
+       {std::vector{12}, {48}, {4, 5, 6, 7, 8, 9, 10, 11, 12}, {12, 48, 100, 400}, {400}}) {
     Roster roster = roster_of(std::vector(3, 1));
     int nodes = 3;
     for (const int size : sizes) {
@@ -185,6 +201,9 @@ TEST(Planner, SpreadsAClusterThatHasGrownOverAllItsNodes) {
       EXPECT_EQ(leads.size(), nodes);
       EXPECT_THAT(leads, Each(Pair(testing::_, AllOf(Ge(std::floor(mean)), Le(1.25 * mean)))));
       EXPECT_THAT(replicas, Each(Pair(testing::_, Le(std::ceil(3 * mean)))));
+      if (nodes >= 12 && nodes <= 100) {
+        EXPECT_LT(dearest_loss(roster.map()), 1.1);
+      }
     }
     if (nodes == 400) {
       EXPECT_LT(fatal_pairs(roster.map()), 0.03);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <span>
 #include <tuple>
 
+#include "store/catalog/circles.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/racks.hpp"
 #include "store/catalog/tiers.hpp"
@@ -60,12 +62,15 @@ class Planner {
     std::erase_if(planned_, [&](const auto& move) {
       return move.second.front() == replicas_of(map_, move.first).front();
     });
+    if (planned_.empty() && usable_.size() >= kFewestForTwoCircles) widen_circles();
     return std::move(planned_);
   }
 
  private:
   static constexpr std::size_t kMostLeadsAtOnce = 128;
   static constexpr int kMostFruitlessSearches = 8;
+  static constexpr std::size_t kMostTradesAtOnce = 8;
+  static constexpr std::size_t kFewestForTwoCircles = 2 * kReplicas;
 
   // The replicas that are being copied to a node, and from groups that it holds.
   struct Copies {
@@ -407,6 +412,60 @@ class Planner {
           move(group, std::move(replicas));
           return true;
         }
+      }
+    }
+    return false;
+  }
+
+  // Growth leaves small sets of nodes that share all their groups. Trading followers joins those
+  // up, and changes no node's load. Each trade widens the circles, so they come to an end.
+  void widen_circles() {
+    std::vector<Circles::Group> groups;
+    for (const GroupId group : groups_) {
+      if (holds_blocks(group)) groups.emplace_back(group, wanted(group));
+    }
+    Circles circles(groups);
+    std::ranges::stable_sort(groups, {}, [&](const Circles::Group& group) {
+      return circles.narrow_circle_of(group.second.front()).size();
+    });
+    int fruitless = 0;
+    for (const auto& [group, replicas] : groups) {
+      const Replicas circle = circles.narrow_circle_of(replicas.front());
+      if (circle.empty() || !may_trade(group)) continue;
+      if (!trade_out_of(circle, group, circles)) ++fruitless;
+      if (fruitless == kMostFruitlessSearches || planned_.size() >= 2 * kMostTradesAtOnce) return;
+    }
+  }
+
+  bool may_trade(GroupId group) {
+    return holds_blocks(group) && !planned_.contains(group) && !is_splitting(map_, group) &&
+           may_copy_from(group) && std::ranges::all_of(wanted(group), [&](NodeId node) {
+             return usable(node) && !health_.full.contains(node) && may_copy_to(node, group);
+           });
+  }
+
+  bool trade_out_of(const Replicas& circle, GroupId group, Circles& circles) {
+    const Replicas ours = wanted(group);
+    int tries = 0;
+    // Groups with neighbouring IDs often have the same nodes.
+    constexpr std::size_t kPrimeStride = 7919;
+    for (std::size_t k = 1; k < groups_.size(); ++k) {
+      const GroupId other = groups_[(number(group) + k * kPrimeStride) % groups_.size()];
+      const Replicas theirs = wanted(other);
+      if (contains(circle, theirs.front()) || !may_trade(other)) continue;
+      for (const NodeId given : std::span(ours).subspan(1)) {
+        const auto taken = std::find_if(theirs.begin() + 1, theirs.end(), [&](NodeId node) {
+          return node != given && may_swap(ours, given, node) && may_swap(theirs, node, given);
+        });
+        if (taken == theirs.end()) continue;
+        const Circles::Group one{group, replaced(ours, given, *taken)};
+        const Circles::Group two{other, replaced(theirs, *taken, given)};
+        if (circles.change_if_wider(one, two)) {
+          move(group, one.second);
+          move(other, two.second);
+          return true;
+        }
+        if (++tries == kMostFruitlessSearches) return false;
       }
     }
     return false;
