@@ -98,6 +98,13 @@ TEST(Plans, FollowEveryChangeOnSeveralThreads) {
   expect_passed(run(command_for_plans(cluster)));
 }
 
+// Groups then have several homes.
+TEST(Plans, FollowEveryChangeWithANodeDown) {
+  const LocalCluster cluster(6, {"--threads", "1"});
+  cluster.kill(1);
+  expect_passed(run(command_for_plans(cluster)));
+}
+
 class KilledNode : public ::testing::TestWithParam<int> {};
 
 void expect_passed_after_killing(const LocalCluster& cluster, int node, const Command& command,

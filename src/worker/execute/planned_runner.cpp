@@ -196,6 +196,7 @@ bool PlannedRunner::open_targets(const PiecePlan& plan) {
   const std::size_t earlier = drafts_.size();
   for (const PiecePlan::Target& target : plan.targets) {
     const workspace::BlockKey key{target.slot, *piece_->block};
+    if (!launch_.blocks().is_home_of(key)) return false;
     Result<workspace::DenseWrites> draft =
         target.adds ? launch_.writes().own_terms(key) : launch_.writes().dense_writes(key);
     if (!draft.ok()) return false;
@@ -213,9 +214,12 @@ bool PlannedRunner::locate_sources(const Supply::Supplied& supplied) {
   const InRuntime in_runtime;
   const std::vector<PiecePlan::Source>& sources = supplied.plan->sources;
   for (std::size_t k = 0; k < sources.size(); ++k) {
-    const auto [slot, block] = sources[k].key;
-    supplied.origins[k].kind == kHome ? thread_.reads().copy(*launch_.blocks().view(slot), block)
-                                      : thread_.reads().note(sources[k].key, false);
+    const workspace::BlockKey& key = sources[k].key;
+    const bool is_at_home = supplied.origins[k].kind == kHome;
+    if (is_at_home && launch_.blocks().view(key.first)->find(key.second) != nullptr) continue;
+    thread_.reads().note(key, is_at_home);
+    // The whole thread waits. This fiber must never be suspended, as the next would use its state.
+    if (is_at_home && !launch_.blocks().load(key).ok()) return false;
   }
   // This comes last, as bringing one block may let others go.
   sources_.clear();

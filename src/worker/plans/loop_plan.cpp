@@ -13,8 +13,7 @@ constexpr double kInspectionNs = 40;  // For an iteration.
 constexpr double kPlannedNs = 2;      // About what one costs even with a plan.
 // Longer iterations would gain little, and need small pieces to be shared out evenly.
 constexpr double kLongestPlannedNs = 4000;
-// No loop has a plan, as a supply does not know that a group may have several homes.
-constexpr Index kFewestPlannedIterations = std::numeric_limits<Index>::max();
+constexpr Index kFewestPlannedIterations = 512;
 constexpr std::size_t kSpareRefusals = 4;
 constexpr std::size_t kShareForPlans = 32;  // Of the worker's memory.
 constexpr std::size_t kMostPlanBytes = std::size_t{256} << 20;

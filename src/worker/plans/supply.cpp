@@ -11,17 +11,20 @@ std::size_t most_bytes_fetched(const Launch& launch) {
   return std::min(launch.all_working_bytes() / 2, std::size_t{256} << 20);
 }
 
-std::optional<NodeId> home_node(const Launch& launch, GroupId group) {
-  const workspace::Home* home = launch.workspace().home_of(group);
+std::optional<NodeId> home_node(const Launch& launch, const workspace::BlockKey& key) {
+  const workspace::Home* home =
+      launch.workspace().home_of(launch.array(key.first).layout, key.second);
   return home != nullptr ? std::optional<NodeId>(home->node) : std::nullopt;
 }
 
-std::vector<GroupId> groups_started_here(const Launch& launch) {
-  std::vector<GroupId> groups;
-  for (const auto& [group, runner] : std::get<Loop>(launch.message().kind).runners)
-    if (runner == launch.host().self.node) groups.push_back(group);
-  std::ranges::sort(groups);
-  return groups;
+std::vector<BlockNumber> blocks_started_here(const Launch& launch) {
+  const layout::Layout& layout = launch.pieces()->layout();
+  std::vector<BlockNumber> blocks;
+  for (const detail::Stretch& stretch :
+       std::get<Loop>(launch.message().kind).blocks_on(launch.host().self.node, layout))
+    for (Index k = 0; k < stretch.count; ++k) blocks.push_back(layout.block_at(stretch.at(k)));
+  std::ranges::sort(blocks);
+  return blocks;
 }
 
 // Gives each part of another home's block its origin, once for all the pieces that read it.
@@ -78,8 +81,7 @@ class Supplier {
     return part.size() * launch_.array(part.key.first).element_size;
   }
   std::optional<NodeId> home_of(const workspace::BlockKey& key) {
-    const GroupId group = launch_.array(key.first).layout.group_of(key.second);
-    return supply_.homes.try_emplace(group, home_node(launch_, group)).first->second;
+    return supply_.homes.try_emplace(key, home_node(launch_, key)).first->second;
   }
 
   Supply::Origin add_to_halo(const PiecePlan::Source& part) {
@@ -108,13 +110,12 @@ class Supplier {
 }  // namespace
 
 Supply::Supply(const PiecePlans& plans, const Launch& launch)
-    : started(groups_started_here(launch)) {
+    : started(blocks_started_here(launch)) {
   Supplier supplier(*this, launch);
   for (const auto& [key, plan] : plans) {
     const BlockNumber block = std::get<0>(key);
     const bool is_used =
-        plan && std::ranges::binary_search(started, launch.pieces()->layout().group_of(block)) &&
-        supplier.want(block, *plan);
+        plan && std::ranges::binary_search(started, block) && supplier.want(block, *plan);
     pieces[key].plan = is_used ? plan : nullptr;
   }
   for (const auto& [key, plan] : plans) {
@@ -127,7 +128,7 @@ Supply::Supply(const PiecePlans& plans, const Launch& launch)
 }
 
 bool Supply::suits(const Launch& launch) const {
-  return bytes_fetched <= most_bytes_fetched(launch) && started == groups_started_here(launch) &&
+  return bytes_fetched <= most_bytes_fetched(launch) && started == blocks_started_here(launch) &&
          std::ranges::all_of(
              homes, [&](const auto& home) { return home.second == home_node(launch, home.first); });
 }

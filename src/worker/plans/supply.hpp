@@ -41,7 +41,7 @@ struct Supply {
   };
 
   Supply(const PiecePlans& plans, const Launch& launch);
-  // Whether the launch has the same homes, and starts the same groups here.
+  // Whether the launch has the same homes, and starts the same blocks here.
   bool suits(const Launch& launch) const;
 
   absl::flat_hash_map<PieceKey, Supplied> pieces;
@@ -50,8 +50,8 @@ struct Supply {
   // Blocks of which most is read. A copy may serve later launches too.
   std::vector<workspace::BlockKey> copies;
 
-  std::vector<GroupId> started;
-  std::map<GroupId, std::optional<NodeId>> homes;
+  std::vector<BlockNumber> started;  // In order.
+  absl::flat_hash_map<workspace::BlockKey, std::optional<NodeId>> homes;
   std::size_t bytes_fetched = 0;
 };
 

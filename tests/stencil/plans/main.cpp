@@ -112,6 +112,15 @@ void follow_arrays_that_are_swapped() {
   expect(b.agrees());
 }
 
+// A group has so many blocks that, with a node down, they are shared among several homes.
+void follow_homes() {
+  for (const Index rows : {1, 2, 3}) {
+    Words a("a", grid(rows, 13));
+    step([&] { until_planned([&](int salt) { stir(a, a, 1, salt); }); });
+    expect(a.agrees());
+  }
+}
+
 void follow_a_length() {
   Words a("a", Domain{kRows, kColumns}.growing());
   step([&] { until_planned([&](int salt) { stir(a, a, 4, salt); }); });
@@ -216,6 +225,7 @@ void change_everything() {
   leave_an_index_out_of_bounds_its_error();
   report_what_they_read();
   follow_a_vector_and_reduce_and_add();
+  follow_homes();
 #if defined(__x86_64__) && !RUNTIME_IS_SANITIZED
   leave_a_crash_its_index();
 #endif
