@@ -17,6 +17,7 @@ The only backups were a stopped cluster's folders, which hold three replicas and
 
 - A tag has its own array ID, so matching by ID and stamp would have written all of an array again for each tag, and restored it at twice the size. A fingerprint
   that covers the blob's ID finds shared blocks. Stamps alone can't, as one step gives the same stamp to all the arrays that it writes.
+- The fault test still passed when steps' names were simply read after the snapshot, as its few backups seldom fall just beside a commit. Another test now takes 200 instants.
 - With one node paused, each order waited 3 s to find that out again. The command now remembers for 30 s.
 - A restore's first design was simply to repeat an order on another node, since it writes the same bytes. But the first node may wake after users have
   written. So each commit claims that its first block is unwritten.

@@ -105,18 +105,19 @@ Result<order::Survey::Reply> Folder::survey(bool takes_pulse) const {
   return found;
 }
 
-// A wrong "no" only makes that backup fail.
+// A wrong "no" only makes that backup fail. One beat may have been sent just before it was killed.
 bool Folder::has_pulse(Number backup) const {
   constexpr int kLooks = 40;
   const auto look = [&] {
     const auto beat = os::read_tail(data_of(backup) / kPulse, 64);
     return beat.ok() ? *beat : "";
   };
-  const std::string first = look();
+  std::set<std::string> beats{look()};
   std::error_code error;
   for (int k = 0; k < kLooks; ++k) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    if (look() != first || fs::is_regular_file(manifest_of(backup), error)) return true;
+    beats.insert(look());
+    if (beats.size() > 2 || fs::is_regular_file(manifest_of(backup), error)) return true;
   }
   return false;
 }

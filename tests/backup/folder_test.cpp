@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "support/scratch.hpp"
 
 namespace tarn::backup {
@@ -44,6 +46,15 @@ TEST_F(BackupFolder, GivesANumberToOneAttempt) {
   EXPECT_TRUE(folder.begin({1, 1}).ok());
   const testing::Scratch unshared;
   EXPECT_THAT(Folder(unshared.path()).check_begun({1, 1}).message, HasSubstr("must share"));
+}
+
+TEST_F(BackupFolder, TellsThatABackupIsRunningByItsPulse) {
+  ASSERT_TRUE(folder.begin({1, 1}).ok());
+  const std::jthread heart([this](const std::stop_token& stop) {
+    while (!stop.stop_requested() && folder.pulse({1, 1}).ok())
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  });
+  EXPECT_TRUE(testing::eventually([this] { return folder.survey(true)->is_running; }));
 }
 
 TEST_F(BackupFolder, AnAttemptThatWasOvertakenOrPrunedCannotFinish) {
