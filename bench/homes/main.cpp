@@ -10,7 +10,7 @@
 
 namespace {
 
-using tarn::GroupId, tarn::Index, tarn::NodeId;
+using tarn::Index, tarn::NodeId;
 using tarn::layout::kSlices, tarn::layout::Layout, tarn::layout::Point4;
 
 constexpr std::uint32_t kVictims = 12;

@@ -25,7 +25,7 @@ void SplitWatch::look_at(GroupId parent, GroupId child) {
       used_[child][node] = server->blobs_in_use(child);
   }
   for (const auto& [node, blobs] : used_[child]) {
-    const auto lacks = [&](const BlobId& blob) {
+    const auto lacks = [&, node = node](const BlobId& blob) {
       const auto had = [&](NodeId other) { return cluster_.has_stored(other, parent, blob); };
       return !cluster_.has_stored(node, child, blob) && std::ranges::any_of(cluster_.nodes(), had);
     };

@@ -3,7 +3,8 @@
 namespace tarn::workspace {
 
 std::span<const Guest> guests_in(std::span<const Guest> guests, GroupId group) {
-  return std::ranges::equal_range(guests, group, {}, &Guest::group);
+  return {std::ranges::lower_bound(guests, group, {}, &Guest::group),
+          std::ranges::upper_bound(guests, group, {}, &Guest::group)};
 }
 
 const Home* Snapshot::home_of(const layout::Layout& layout, BlockNumber block) const {
