@@ -38,16 +38,5 @@ Two things that were expected to need a field don't.
   say whether its upload has ended. So a child takes a blob over by one more ordinary record in the index, for the same place on the disk. The reader already lets
   the newer of two such records win.
 
-## How copies, tags and undelete will fit
-
-They are not built, and nothing here is stored for them.
-
-- **A clone** is one new group entry, `Clone{from, to, index}`, in each group of the last tier, inside a prepared transaction so that it is whole or absent. It copies headers and
-  patches, and counts the blobs again. The clone has its source's layout, so each block of both is in one group in every tier, and a split hands a shared blob
-  to a single child. That is the only thing that splits ask of it.
-- **A tag** is a clone with one more sub-record in `ArrayInfo`, which says that it never changes. Groups need not know, since the gate refuses writes.
-- **Undelete** needs no clone. A removed array keeps its ID and blocks under a hidden name, with a sub-record for its former name and its age. It must stay where `ReadLayouts` finds
-  it, or a split takes it for dropped.
-- **A backup** has a format of its own. It holds stored layouts and no group IDs, so it loads into a cluster of any size.
-
-If these come before the release, they join format 5. Otherwise they are format 6, by the same rule.
+`Stage` has no new field, but its batches may now start at any multiple of 2^24, one run for each worker that shares a group.
+[Copies, tags and undelete](clones.md) says why those took the fields that they did. A backup has a format of its own.
