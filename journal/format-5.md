@@ -30,6 +30,12 @@ mean what they meant. A new entry goes at the end of its variant. Nothing is mig
 | | `DropArray` | `Heir` | the blocks are deleted |
 | users' classes | a user's record, and `ChangeUser` | `GrantedClass`, and the edit's kind `kSetClass` | none has been granted |
 
+Two things have a new meaning, and no new field.
+
+- **Batches' numbers.** Each of a transaction's writers counts its `Stage` batches in a group from its own multiple of 2^24. Older entries count from 0, and so are writer 0's.
+- **Single cells.** If an array's groups began with one cell each at most, splits cut those cells by columns of blocks, so that a group's heirs share its cell.
+  `Dealer` works that out from the layout, so the rule says where stored blocks are, and is part of the format.
+
 Two things that were expected to need a field don't.
 
 - **Weights.** A node's disk and threads are facts about it, which change with its options. It reports them in its answer to each probe, as it does a
