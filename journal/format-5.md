@@ -20,7 +20,7 @@ mean what they meant. A new entry goes at the end of its variant. Nothing is mig
 | | group entries | `Split`, `EndSplit` | |
 | | a group's state | `Family`: forebears, children, births and bequeathed locks | it has never split |
 | adding several nodes at once | `ChangeMembers` | `More` | one node at most |
-| restoring a backup | catalog edits, group entries | `Reinstate`, `RestoreNames`, `Freeze` | |
+| restoring a backup | catalog edits, group entries | `Reinstate`, `RestoreNames`, `Freeze`, `RestoreReceipts` | |
 | copies and tags | catalog edits | `StartCopy`, `EndCopy` | |
 | | the catalog's state | `Copies`, a grant's `Original`, and an array's `Standing` | none is under way, and it is an ordinary array |
 | | group entries | `BeginClones`, `FillClones` | |

@@ -53,7 +53,9 @@ struct Contents {
   std::map<ArrayId, std::vector<std::string>> names_of_arrays;  // As in catalog::NamesOf.
   std::map<std::string, catalog::User> users;
   blocks::SavedNames steps;
-  TARN_FIELDS(arrays, names_of_arrays, users, steps)
+  // Only these tell which steps an undeleted array holds, as their names have lapsed.
+  blocks::Receipts::Keys receipts;
+  TARN_FIELDS(arrays, names_of_arrays, users, steps, receipts)
 };
 
 // A backup exists once its manifest does.

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from conftest import IS_SANITIZED, TARN, local_cluster
+from conftest import BUILD, IS_SANITIZED, TARN, local_cluster
 
 pytestmark = pytest.mark.skipif(IS_SANITIZED, reason="needs the Python package")
 
@@ -273,3 +273,34 @@ def test_interrupted_commands_harm_nothing(up: Up, tmp_path: Path) -> None:
     new.signal(3, signal.SIGCONT)
     new.tarn("backup", tmp_path, "--verify")
     new.python("assert (tarn.open('a')[...] == 7).all()")
+
+
+@pytest.mark.parametrize("when", ["before", "before, by another name", "after"])
+def test_no_step_is_saved_twice_in_undeleted_arrays(up: Up, tmp_path: Path, when: str) -> None:
+    def bank(cluster: Cluster, role: str, code: int = 0) -> str:
+        return outcome(cluster.start(BUILD / "bin/backup-bank", role), code)
+
+    def undelete(cluster: Cluster) -> None:
+        for name in ("checking", "savings", "counts"):
+            cluster.tarn("rm", name)
+            if "another name" in when:
+                cluster.tarn("undelete", name, "--as", "moved")
+                cluster.python(f"tarn.rename('moved', '{name}')")
+            else:
+                cluster.tarn("undelete", name)
+
+    def check_refused(cluster: Cluster) -> None:
+        assert "removed and undeleted" in bank(cluster, "resume", -signal.SIGABRT)
+        cluster.python("assert tarn.open('counts')[0] == 10")
+
+    old, new = up(3), up(4)
+    bank(old, "create")
+    bank(old, "resume")
+    if when != "after":
+        undelete(old)
+        check_refused(old)
+    old.tarn("backup", tmp_path)
+    new.tarn("restore", tmp_path)
+    if when == "after":
+        undelete(new)
+    check_refused(new)

@@ -47,33 +47,48 @@ Result<backup::Contents> read_catalog(StoreConnection& store) {
   return backup::Contents{std::move(*arrays), std::move(*names), store.map().users};
 }
 
-// Gives the steps that the snapshot holds. One that was saved about then has left receipts beside
+Result<blocks::Receipts::Keys> receipts_in(StoreConnection& store,
+                                           const store::Snapshot& snapshot) {
+  constexpr std::size_t kGroupsAtOnce = 64;  // Most have the same ones, which would fill memory.
+  blocks::Receipts::Keys receipts;
+  for (auto next = snapshot.index.begin(); next != snapshot.index.end();) {
+    std::vector<blocks::ListReceipts> requests;
+    for (; next != snapshot.index.end() && requests.size() < kGroupsAtOnce; ++next)
+      requests.push_back({next->first, next->second});
+    auto parts = ask_groups(store, requests);
+    if (!parts.ok()) return parts.status();
+    for (blocks::Receipts::Keys& part : *parts)
+      for (auto& [array, keys] : part) receipts[array].merge(keys);
+  }
+  return receipts;
+}
+
+// Adds the steps that the snapshot holds. One that was saved about then has left receipts beside
 // its writes, so those tell. One that wrote nothing has none, and unless `may_omit_idle` it is a
 // reason to start again.
-Result<blocks::SavedNames> steps_in(StoreConnection& store, const store::Snapshot& snapshot,
-                                    blocks::SavedNames before, bool may_omit_idle) {
+Status add_steps_in(StoreConnection& store, const store::Snapshot& snapshot,
+                    blocks::SavedNames before, bool may_omit_idle, backup::Contents& contents) {
   const Result<blocks::SavedNames> after = list_steps(store);
   if (!after.ok()) return after.status();
-  blocks::SavedNames newer;
+  Result<blocks::Receipts::Keys> receipts = receipts_in(store, snapshot);
+  if (!receipts.ok()) return receipts.status();
   for (const auto& [name, step] : *after) {
     if (before.contains(name) && before.at(name) == step) continue;
     if (step.is_idle && !may_omit_idle) return fault(Code::kConflict, "steps keep being saved");
-    newer.emplace(name, step);
+    const auto key = blocks::Receipts::key_of(name);
+    for (const auto& [array, then] : step.wrote)
+      if (key && receipts->contains(array) && receipts->at(array).contains(*key))
+        before[name] = step;
   }
-  if (newer.empty()) return before;
-  std::vector<blocks::FindReceipts> requests;
-  requests.reserve(snapshot.index.size());
-  for (const auto& [group, index] : snapshot.index) requests.push_back({group, index, newer});
-  const auto found = ask_groups(store, requests);
-  if (!found.ok()) return found.status();
-  for (const std::set<std::string>& names : *found)
-    for (const std::string& name : names) before[name] = after->at(name);
-  return before;
+  contents.steps = std::move(before);
+  contents.receipts = std::move(*receipts);
+  return {};
 }
 
 Result<Instant> try_instant(StoreConnection& store, bool may_omit_idle) {
   Result<backup::Contents> before = read_catalog(store);
   if (!before.ok()) return before.status();
+  const Buffer catalog_before = wire::encode_flat(*before);
   store::Scope scope;
   for (const catalog::ArrayInfo& array : before->arrays) {
     if (!layout::reaching(array.layout, 0)) continue;  // It can have no block.
@@ -85,13 +100,12 @@ Result<Instant> try_instant(StoreConnection& store, bool may_omit_idle) {
                                              blocks::HandleLengths{}, std::nullopt);
   if (!snapshot.ok()) return snapshot.status();
   store.client().announce_snapshots();
-  steps = steps_in(store, *snapshot, std::move(*steps), may_omit_idle);
-  if (!steps.ok()) return steps.status();
+  const Status added = add_steps_in(store, *snapshot, std::move(*steps), may_omit_idle, *before);
+  if (!added.ok()) return added;
   const Result<backup::Contents> after = read_catalog(store);
   if (!after.ok()) return after.status();
-  if (wire::encode_flat(*before) != wire::encode_flat(*after))
+  if (catalog_before != wire::encode_flat(*after))
     return fault(Code::kConflict, "arrays keep being created, changed or removed");
-  before->steps = std::move(*steps);
   return Instant{std::move(*before), std::move(scope), std::move(*snapshot)};
 }
 

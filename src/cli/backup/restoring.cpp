@@ -1,9 +1,11 @@
 // Restores a backup. The nodes fill pending arrays, and one edit then gives those their names.
+#include "base/layout/layout.hpp"
 #include "cli/backup/choosing.hpp"
 #include "cli/survey.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/gather.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/tiers.hpp"
 #include "store/client/calls.hpp"
 #include "store/client/committer.hpp"
 
@@ -40,9 +42,10 @@ class RestoreRun {
       : crew_(crew), store_(crew.store()), manifest_(manifest), selection_(selection) {}
 
   Status run() {
-    for (const auto step : {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
-                            &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_users,
-                            &RestoreRun::add_steps, &RestoreRun::reinstate}) {
+    for (const auto step :
+         {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
+          &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_users,
+          &RestoreRun::add_receipts, &RestoreRun::add_steps, &RestoreRun::reinstate}) {
       Status status = (this->*step)();
       if (status.ok()) continue;
       if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
@@ -185,6 +188,34 @@ class RestoreRun {
       }
     }
     return {};
+  }
+
+  // Blocks are spread anew, so each of an array's groups gets all its receipts.
+  Status add_receipts() {
+    constexpr std::size_t kKeysInRequest = std::size_t{1} << 14;
+    if (!selection_.new_name.empty()) return {};
+    for (std::size_t k = 0; k < chosen_.size(); ++k) {
+      const auto saved = manifest_.contents.receipts.find(chosen_[k].id);
+      if (saved == manifest_.contents.receipts.end()) continue;
+      std::vector<blocks::Receipts::Key> keys;
+      for (const blocks::Receipts::Key key : saved->second) {
+        keys.push_back(key);
+        if (keys.size() < kKeysInRequest && key != *saved->second.rbegin()) continue;
+        if (Status sent = send_receipts(pending_[k], keys); !sent.ok()) return sent;
+        keys.clear();
+      }
+    }
+    return {};
+  }
+
+  Status send_receipts(const catalog::ArrayInfo& array,
+                       const std::vector<blocks::Receipts::Key>& keys) {
+    if (!layout::reaching(array.layout, 0)) return {};
+    const auto groups = layout::Layout(catalog::in_last_tier(store_.map(), array.layout)).groups();
+    const Status status = in_batches(store_, groups.size(), [&](std::size_t k, const auto& done) {
+      client().cluster().call(blocks::RestoreReceipts{groups[k], array.id, keys}, done);
+    });
+    return status.code == Code::kSplit ? send_receipts(array, keys) : status;
   }
 
   // The names come first, so that no job finds its arrays without them. They lapse if those go.

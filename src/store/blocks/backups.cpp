@@ -37,6 +37,12 @@ Outcome GroupState::on(RestoreNames entry) {
   return {};
 }
 
+Outcome GroupState::on(const RestoreReceipts& entry) {
+  if (Status exists = check_exists(entry.array); !exists.ok()) return {exists};
+  for (const Receipts::Key key : entry.keys) receipts_.add(entry.array, key, applied_);
+  return {};
+}
+
 Outcome GroupState::on(const Freeze& entry) {
   for (const ArrayId array : entry.arrays) {
     if (Status exists = check_exists(array); !exists.ok()) return {exists};
@@ -72,18 +78,10 @@ void answer(Replica& replica, ListNames /*request*/, Done<SavedNames> done) {
   });
 }
 
-void answer(Replica& replica, FindReceipts request, Done<FindReceipts::Reply> done) {
-  replica.read(
-      {}, [&replica, request = std::move(request), done = std::move(done)](const Status& status) {
-        if (!status.ok()) return done(status);
-        FindReceipts::Reply found;
-        for (const auto& [name, saved] : request.names) {
-          const std::optional<Receipts::Key> key = Receipts::key_of(name);
-          for (const auto& [array, then] : saved.wrote)
-            if (key && replica.state().receipts().had(array, *key, request.at)) found.insert(name);
-        }
-        done(std::move(found));
-      });
+void answer(Replica& replica, ListReceipts request, Done<Receipts::Keys> done) {
+  replica.read({}, [&replica, at = request.at, done = std::move(done)](const Status& status) {
+    status.ok() ? done(replica.state().receipts().keys_at(at)) : done(status);
+  });
 }
 
 }  // namespace tarn::blocks

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "net/transport.hpp"
+#include "store/blocks/receipts.hpp"
 #include "store/blocks/records.hpp"
 
 namespace tarn::blocks {
@@ -61,16 +62,25 @@ struct ListNames {
   TARN_FIELDS(group)
 };
 
-// Gives those of the transactions that had written to the group by an index. It looks only at their
-// own arrays, as a deleted one may have the receipt of an earlier use of the name.
-struct FindReceipts {
+// Gives the receipts that the group had at an index.
+struct ListReceipts {
   static constexpr net::Method kMethod = 372;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = std::set<std::string>;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Receipts::Keys;
   GroupId group{};
   LogIndex at = 0;
-  SavedNames names;
-  TARN_FIELDS(group, at, names)
+  TARN_FIELDS(group, at)
+};
+
+// Gives an array these receipts. kSplit, kNotFound.
+struct RestoreReceipts {
+  static constexpr net::Method kMethod = 375;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = Nothing;
+  GroupId group{};
+  ArrayId array{};
+  std::vector<Receipts::Key> keys;
+  TARN_FIELDS(group, array, keys)
 };
 
 // Records that these transactions were applied. It leaves alone any name that is in use.

@@ -58,9 +58,10 @@ struct EndHour {
   TARN_FIELDS(hour, born_before_s)
 };
 
-using Entry = std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock,
-                           Unlock, Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split,
-                           EndSplit, RestoreNames, BeginClones, FillClones, Freeze>;
+using Entry =
+    std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock, Unlock,
+                 Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split, EndSplit, RestoreNames,
+                 BeginClones, FillClones, Freeze, RestoreReceipts>;
 
 // What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
 struct Outcome {

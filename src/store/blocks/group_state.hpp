@@ -93,6 +93,7 @@ class GroupState {
   Outcome on(Doubts entry);
   // In backups.cpp.
   Outcome on(RestoreNames entry);
+  Outcome on(const RestoreReceipts& entry);
   Outcome on(const Freeze& entry);
   // In cloning.cpp.
   Outcome on(const BeginClones& entry);

@@ -32,8 +32,13 @@ bool Receipts::contains(Key name) const {
                              [name](const auto& item) { return item.second.contains(name); });
 }
 
-bool Receipts::had(ArrayId array, Key name, LogIndex at) const {
-  return find(array, name).has_value() && arrays_.at(array).at(name).index <= at;
+Receipts::Keys Receipts::keys_at(LogIndex at) const {
+  Keys keys;
+  for (const auto& [array, receipts] : arrays_) {
+    for (const auto& [name, receipt] : receipts)
+      if (receipt.index <= at) keys[array].insert(name);
+  }
+  return keys;
 }
 
 }  // namespace tarn::blocks

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/ids.hpp"
@@ -17,6 +18,7 @@ class Receipts {
   static constexpr std::uint32_t kSinceFormat = 4;
 
   using Key = std::uint64_t;
+  using Keys = std::map<ArrayId, std::set<Key>>;
   // Empty for an empty name.
   static std::optional<Key> key_of(const std::string& name);
 
@@ -32,7 +34,7 @@ class Receipts {
   std::optional<bool> find(ArrayId array, Key name) const;
   // Whether any array has one.
   bool contains(Key name) const;
-  bool had(ArrayId array, Key name, LogIndex at) const;
+  Keys keys_at(LogIndex at) const;
 
   TARN_FIELDS(arrays_)
 
