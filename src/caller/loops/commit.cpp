@@ -38,12 +38,19 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
     return outcome;
   }
 
+  const catalog::WithdrawClaim claim{commit.extends, transaction.id};
   outcome.status = connection
                        .ask([&](store::Client& store, auto done) {
                          store.commit(std::move(commit), std::move(done));
                        })
                        .status();
   if (outcome.status.code == Code::kBusy) outcome.status.code = Code::kConflict;
+  if (outcome.status.code == Code::kConflict && claim.array != ArrayId{}) {
+    static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {
+      store.withdraw(claim);
+      done(Nothing{});
+    }));
+  }
   if (!outcome.status.ok()) return outcome;
   committed = transaction.id;
   program.note_garbage();

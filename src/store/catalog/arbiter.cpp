@@ -65,6 +65,14 @@ void Arbiter::await(ArrayId array, Done<> done) {
   watch->second.waiting.push_back(std::move(done));
 }
 
+void Arbiter::withdraw(ArrayId array, const CallId& transaction, const std::string& user) {
+  const Claim* claim = replica_.state().directory().claim_on(array);
+  if (claim == nullptr || claim->user != user) return;
+  watch_all();
+  Watch& watch = watches_.at(array);
+  watch.is_withdrawn |= watch.transaction == transaction;
+}
+
 void Arbiter::watch_all() {
   for (const auto& [array, claim] : replica_.state().directory().claims()) {
     if (watches_.try_emplace(array, Watch{claim.amend.decider->transaction, scheduler_.now()})
@@ -79,7 +87,8 @@ void Arbiter::poll(ArrayId array) {
   if (!replica_.leading() || claim == nullptr ||
       claim->amend.decider->transaction != watch.transaction)
     return end(array, {});
-  if (scheduler_.now() - watch.began < (watch.waiting.empty() ? kIdlePatience : kPatience))
+  if (!watch.is_withdrawn &&
+      scheduler_.now() - watch.began < (watch.waiting.empty() ? kIdlePatience : kPatience))
     return hear(array, *claim, false);
   // The transaction's own record may be gone, but then it can't commit either. Its name's lasts.
   router_.call(blocks::Settle{watch.transaction.group, watch.transaction},

@@ -25,6 +25,7 @@ class Arbiter {
   // Calls `done` once the array's present claim has ended. A commit that keeps it waiting for
   // seconds is aborted, and its step tries again.
   void await(ArrayId array, Done<> done);
+  void withdraw(ArrayId array, const CallId& transaction, const std::string& user);
   // Sees to it that every claim ends.
   void watch_all();
 
@@ -33,6 +34,7 @@ class Arbiter {
     CallId transaction;
     Time began{};
     std::vector<Done<>> waiting;
+    bool is_withdrawn = false;
   };
 
   void ask(const Claim& claim, Done<bool> committed);

@@ -322,6 +322,18 @@ struct Settle {
   TARN_FIELDS(call)
 };
 
+// Says that the commit behind the caller's claim on an array has failed, so that nobody need wait
+// for it. The claim still ends only as that transaction's group says.
+struct WithdrawClaim {
+  static constexpr net::Method kMethod = 453;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  static constexpr GroupId group = kCatalogGroup;
+  ArrayId array{};
+  CallId transaction;
+  TARN_FIELDS(array, transaction)
+};
+
 // Succeeds once every group has dropped a removed array. kBusy, naming the silent nodes, if some
 // group could not do so within a few seconds.
 struct FinishRemoval {

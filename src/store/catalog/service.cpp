@@ -203,6 +203,11 @@ struct Service::Parts {
     });
     net::serve<MakeRoom>(
         transport, [this](const net::Caller&, MakeRoom, auto done) { purger.make_room(done); });
+    serve_confirmed<WithdrawClaim>(
+        [this](const std::string& user, const WithdrawClaim& request, const auto& done) {
+          arbiter.withdraw(request.array, request.transaction, user);
+          done(Nothing{});
+        });
     net::serve<FinishRemoval>(transport,
                               [this](const net::Caller&, FinishRemoval request, auto done) {
                                 janitor.finish_removal(request.array, done);

@@ -187,6 +187,10 @@ void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> do
   parts_->cluster.call(catalog::NamesOf{std::move(arrays)}, std::move(done));
 }
 
+void Client::withdraw(const catalog::WithdrawClaim& claim) {
+  parts_->cluster.call(claim, [](const Result<Nothing>&) {});
+}
+
 void Client::pause(const catalog::Pause& pause, Done<catalog::Pause::Reply> done) {
   parts_->cluster.call(pause, std::move(done));
 }

@@ -158,6 +158,7 @@ class Client {
   void publish(catalog::Publish publish, const Unchanged& reads, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
   void names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done);
+  void withdraw(const catalog::WithdrawClaim& claim);
   void pause(const catalog::Pause& pause, Done<catalog::Pause::Reply> done);
   // Ends the doubt about an array, as open() gave it. Gives false if that dropped its coordinates,
   // as they were not whole. The array can be used once spread_doubts() has succeeded.

@@ -139,6 +139,7 @@ Rule rule_for(net::Method method) {
                                           open_to_all<catalog::ReadCopy>(),
                                           open_to_all<catalog::ListDeleted>(),
                                           open_to_all<catalog::MakeRoom>(),
+                                          open_to_all<catalog::WithdrawClaim>(),
                                           open_to_all<catalog::SpreadDoubts>(),
                                           open_to_all<catalog::GetRightsVersion>(),
                                           open_to_all<catalog::Pause>(),
