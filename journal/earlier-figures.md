@@ -62,3 +62,38 @@ The medium run, in turn with 0.3.0, six times each. 6fe4cf00 has staged bodies a
 | 0.3.0 | 3.46 to 3.89 | 0.83 to 1.10 | 1.23 to 1.39 |
 
 That is 1.2 times. The later changes brought it to [1.3](../docs/performance.md#the-nightly-run), and were not timed apart on an idle machine.
+
+## Between releases
+
+These are the seconds of three rounds. The host was short of processors in the first, most of all during the runs on 30 cores.
+
+| system | runs | median |
+|---|---|---|
+| Tarn at 21b7d3d0 | 2.17, 2.16, 2.78 | **2.17** |
+| Tarn 0.3.0 | 4.19, 2.87, 2.60 | 2.87 |
+| expert MPI | 3.09, 2.80, 2.86 | 2.86 |
+| Tarn on 30 cores, as 30 nodes | 4.50, 2.23, 2.40 | 2.40 |
+| the same as 3 nodes of 10 threads | 5.02, 2.54, 2.33 | 2.54 |
+
+**Tarn is about 1.3 times as fast as 0.3.0 and as expert MPI. The aim of 1.5 times is missed.** In the median run the sweeps take 0.58 s, the other loops
+1.43, and the last save 0.15. Thirty cores are no quicker than 16 at this size.
+
+## Separate machines
+
+These have 400 MiB of the field each, and tunnels that carried about 130 MB/s under load (commit a3f60d6):
+
+| machines | LAT x LON | four cycles, seconds | their lookups | efficiency |
+|---|---|---|---|---|
+| 8 | 2560 x 5120 | 18.1, 18.3, 18.7 | 8.5 to 10.7 | 100% |
+| 32 | 5120 x 10240 | 22.7, 23.9, 25.2 | 7.4 to 8.4 | 77% |
+
+These had tunnels of about 250 MB/s, and also ran the last release. The first two rows are commit 23e4915, and the last is bd5a9f8.
+
+| machines | LAT x LON | cycles | seconds, each run | a653020 | lookups, a cycle | efficiency |
+|---|---|---|---|---|---|---|
+| 8 | 2560 x 5120 | 4 | 16.1, 13.7, 12.7 | 16.3, 15.2, 14.5 | 1.7 | 100% |
+| 32 | 5120 x 10240 | 4 | 20.9, 19.9, 20.0 | 22.7, 21.7 | 1.7 | 69% |
+| 128 | 10240 x 20480 | 2 | 17.6, 17.8 | 21.5, 20.2 | 4.9 | 39% |
+
+Efficiency is field per machine per second in the median run, against 8 machines. A run of two cycles bears more of
+the start and the last save than one of four.

@@ -21,6 +21,9 @@ Dense rows are not needless: they serve a loop's first launches, and bodies that
 
 `shallow_water forall` at the large size, on four nodes and four cores of a busy machine, took 2.1 and 2.3 s, against 6.9 before. One core took 2.1 to 2.7.
 
+On eight idle cores, in turn with 0.3.0, it took 1.92, 2.82, 2.32 and 3.45 s, against 5.63, 5.62, 6.01 and 5.68. One core took about 1.9, so the aim of 3.5 times that speed is far off.
+The stencil form (2.6 to 3.2 s), `cg` (1.0 to 1.1), `mesh_tracer` (1.5 to 2.3) and `row_digests` (0.29 to 0.48) were level with 0.3.0.
+
 ## What kept the planned stage from being vectorised
 
 | cause | cure |
