@@ -1,5 +1,7 @@
 #include "worker/launch/launch.hpp"
 
+#include <absl/strings/numbers.h>
+
 #include "store/blocks/coarse.hpp"
 #include "worker/plans/planned_launch.hpp"
 #include "worker/statics.hpp"
@@ -15,6 +17,16 @@ constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
 // caller.
 constexpr std::size_t kMemoryPerRunRead = 1024;
 constexpr std::size_t kFewestRunsRead = 1 << 16;
+
+// A launch that is over refuses its peers' calls with its status alone. So the first to know whose
+// disk it was says so there, or they would blame whichever worker had passed the news on.
+void name_failed_disk(Outcome& outcome, NodeId self) {
+  std::uint32_t node = 0;
+  if (!absl::SimpleAtoi(outcome.status.subject, &node))
+    node = number(outcome.suspect.value_or(self));
+  outcome.status.subject = std::to_string(node);
+  outcome.suspect = NodeId{node};
+}
 
 }  // namespace
 
@@ -129,8 +141,7 @@ void Launch::report(Outcome outcome) {
       outcome_.read = blocks::coarsened(outcome_.read, most_runs / 2);
     return;
   }
-  if (outcome.status.code == Code::kCannotSpill && !outcome.suspect)
-    outcome.suspect = host_.self.node;
+  if (outcome.status.code == Code::kCannotSpill) name_failed_disk(outcome, host_.self.node);
   end(std::move(outcome));
   host_.wake_threads();
 }
