@@ -416,5 +416,23 @@ that keep the files' identities, as a disk's snapshot does. With it, at 420 s:
 |---|---|---|
 | 9ddc0ffb | 5101 | 56 hold. D2 broke once: a `step_async` took 16.6 s, against 15, across three faults on cores that were 1% idle. No loss or wrong answer |
 | 7d57cdc5 | 5102 | all 57 hold |
+| ee3f7e75 | 22673 | all 56 hold |
+| 9a6099f8 | 10901 | 54 hold. D10 broke: node 1 died of SIGHUP. That ended `mixed` in its first fault, and the kit then missed 3 of its 31 planted lies. No loss or wrong answer |
+| 64e0beec | 16784 | 53 hold. D2 broke 22 times and D72 three times, with waits of up to 39.5 s, beside CI on cores that were at most 2% idle. B5 broke once. No loss or wrong answer |
+
+Two runs were not standard passes:
+
+| commit | legs | seed | verdict |
+|---|---|---|---|
+| ee3f7e75 | `flurry` and `mixed`, on 7 nodes | 1364 | D2 broke by four waits of `step_async`, of 16 to 23 s, at a load of 150 to 240 |
+| 64e0beec | `mixed` for 90 s, to find the SIGHUP's sender | 10901 | No SIGHUP came. D2 broke twice: calls of `on` took 17 and 33 s around a pause of workers, on cores that were 2% idle |
 
 Nothing was changed for D2. A step that outlasts the gaps between faults is among the known issues.
+The waits at 64e0beec were in loops, steps and `on` too. We suspect the load, but that commit has had no pass on idle cores.
+
+B5's report is the kit's mistake. While all nodes were paused, a caller read through a handle that had no rows, which takes no request.
+
+The SIGHUP is unexplained. We first guessed that the shell which began the run had ended, and orphaned a process group that had a stopped member.
+But that signals the whole group, and the driver, the callers, node 0 and the other leg's nodes are in it, and lived on. The seed's draws show that
+the fault paused nodes 0 and 4 and killed node 2, so node 1 may have died at any time in the 11 s since it was last checked. We found nothing in Tarn
+or the kit that sends a node that signal. A run under `nohup`, as that of seed 16784 was, can't show it.
