@@ -8,5 +8,5 @@
 - **Test:** `Launch.AFullDiskIsBlamedOnItsOwnNodeHoweverManyPassTheNewsOn`.
 - **Not proven:** that this is what failed that run, whose logs don't say who was blamed. In about 900 tries against one full disk before the fix, with no other
   fault, the caller never heard a wrong name first.
-- **Another way, still open:** if every other node is suspect when homes are chosen, the groups stay with their leaders. The full node is then blamed twice, which
-  fails the loop too. Guests and stand-ins can't bring it back, as both are chosen among nodes that already take part.
+- **Another way:** if every other node is suspect when homes are chosen, the groups stay with their leaders. The full node is then blamed twice, which
+  failed the loop too. The loop now waits for the others (`Decisions.AFullDiskThatIsUsedForWantOfOtherNodesEndsNoLoop`). Guests and stand-ins can't bring it back, as both are chosen among nodes that already take part.

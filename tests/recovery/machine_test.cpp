@@ -57,6 +57,14 @@ TEST_F(Decisions, FullDisksAreLeftOutTogetherUnlessTheyAreHalfOfAll) {
   for (const NodeId node : full) EXPECT_TRUE(nodes.is_suspect(node, now));
 }
 
+TEST_F(Decisions, AFullDiskThatIsUsedForWantOfOtherNodesEndsNoLoop) {
+  EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
+  for (std::uint32_t node = 1; node < 6; ++node) nodes.note_failed_call(NodeId{node}, now);
+  EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
+  nodes.note_answer(NodeId{1});
+  EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kFail);
+}
+
 TEST_F(Decisions, AFullDiskCostsReadersTheirSnapshotsOnlyIfWaitingDoesNotHelp) {
   EXPECT_EQ(after(Cause::kNoSpace, 1s).next, Next::kTry);
   EXPECT_EQ(after(Cause::kNoSpace, 1s).readers, 1U);

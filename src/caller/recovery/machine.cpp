@@ -31,6 +31,7 @@ constexpr int kMostFreshStarts = 1000;
 constexpr Duration kLongestUnchecked = 10s;
 constexpr Duration kBetweenChecks = 200ms;
 constexpr Duration kWaitForMoreNodes = 300ms;
+constexpr int kMostWaitsForOtherDisks = 30;
 // An older fault says nothing of how the cluster is now, so nothing is given up for it.
 constexpr Duration kNewsLasts = 1s;
 
@@ -250,6 +251,10 @@ Action Machine::after_full_workspace() {
   // A new workspace won't hold the earlier steps once they are saved, and may have room.
   if (last_.follows_steps) return {Next::kTryAfterSaves};
   if (last_.cause == Cause::kTooLarge) return fail();
+  // A node that was passed over is used all the same while every other is suspect too.
+  if (last_.suspect && tries_.bad_disks.contains(*last_.suspect) && nodes_.are_all_suspect(now_) &&
+      ++tries_.waits_for_other_disks <= kMostWaitsForOtherDisks)
+    return {Next::kTry, kWaitForMoreNodes};
   // If more than a few disks are too small, it is the step that is too large.
   if (!last_.suspect || !tries_.bad_disks.insert(*last_.suspect).second ||
       !nodes_.have_few_disks(tries_.bad_disks)) {

@@ -53,6 +53,11 @@ std::vector<NodeId> NodeTable::to_probe(Time now) const {
   return nodes;
 }
 
+bool NodeTable::are_all_suspect(Time now) const {
+  return std::ranges::all_of(members_,
+                             [&](const auto& member) { return is_suspect(member.first, now); });
+}
+
 bool NodeTable::take_pause(NodeId node) { return std::exchange(states_[node].was_paused, false); }
 
 void NodeTable::pass_over(const std::set<NodeId>& nodes, Time now) {

@@ -42,6 +42,7 @@ class NodeTable {
     bool was_paused = false;  // Since that last explained a silence.
   };
 
+  bool are_all_suspect(Time now) const;
   bool take_pause(NodeId node);
   void pass_over(const std::set<NodeId>& nodes, Time now);
   void stop_passing_over();
