@@ -33,6 +33,7 @@ PlannedLaunch::PlannedLaunch(Launch& launch, std::shared_ptr<LoopPlan> plan)
       piece_iterations_(iterations_in_planned_piece(launch)) {
   if (age_ != LoopPlan::Age::kGrown) return;
   supply_ = plan_->supply_for(launch);
+  if (!supply_) return;
   halos_.resize(supply_->halos.size());
   copies_.resize(supply_->copies.size());
   awaited_ = supply_->neighbours.size() + copies_.size();

@@ -13,7 +13,8 @@ class PlannedLaunch {
 
   LoopPlan& plan() const { return *plan_; }
   bool is_young() const { return age_ == LoopPlan::Age::kYoung; }
-  const Supply* supply() const { return supply_.get(); }  // Null unless the plan is grown.
+  // Null unless the plan is grown, and still holds.
+  const Supply* supply() const { return supply_.get(); }
   Index piece_iterations() const { return piece_iterations_; }
 
   // The launch's threads are woken when this turns true.
