@@ -63,6 +63,33 @@ Result<blocks::Receipts::Keys> receipts_in(StoreConnection& store,
   return receipts;
 }
 
+// A step that has lost writes in an accepted loss may be neither skipped nor run again. Receipts
+// without a name have that effect.
+Status unname_parted_steps(StoreConnection& store, backup::Contents& contents) {
+  const catalog::ClusterMap map = store.map();
+  for (std::uint32_t group = 0; group < map.groups.size(); ++group) {
+    blocks::FindLostWrites request;
+    for (const auto& [name, step] : contents.steps) {
+      if (step.is_idle || !step.receipts_in.contains(group)) continue;
+      for (const auto& [array, then] : step.wrote) request.arrays[name].push_back(array);
+    }
+    if (request.arrays.empty()) continue;
+    const catalog::GroupRange heirs = catalog::heirs_of(map, GroupId{group});
+    std::vector requests(heirs.count, request);
+    for (std::uint32_t k = 0; k < heirs.count; ++k) requests[k].group = GroupId{heirs.first + k};
+    const auto lost = ask_groups(store, requests);
+    if (!lost.ok()) return lost.status();
+    for (const std::vector<std::string>& names : *lost) {
+      for (const std::string& name : names) {
+        contents.steps.erase(name);
+        if (const auto key = blocks::Receipts::key_of(name))
+          for (const ArrayId array : request.arrays[name]) contents.receipts[array].insert(*key);
+      }
+    }
+  }
+  return {};
+}
+
 // Adds the steps that the snapshot holds. One that was saved about then has left receipts beside
 // its writes, so those tell. One that wrote nothing has none, and unless `may_omit_idle` it is a
 // reason to start again.
@@ -82,7 +109,7 @@ Status add_steps_in(StoreConnection& store, const store::Snapshot& snapshot,
   }
   contents.steps = std::move(before);
   contents.receipts = std::move(*receipts);
-  return {};
+  return unname_parted_steps(store, contents);
 }
 
 Result<Instant> try_instant(StoreConnection& store, bool may_omit_idle) {

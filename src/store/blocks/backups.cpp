@@ -23,7 +23,9 @@ SavedNames GroupState::saved_names() const {
   SavedNames names;
   for (const std::string& name : calls_.applied_names()) {
     NameRecord record = record_of(name);
-    names.emplace_hint(names.end(), name, SavedName{std::move(record.wrote), record.is_idle});
+    names.emplace_hint(
+        names.end(), name,
+        SavedName{std::move(record.wrote), record.is_idle, std::move(record.receipts_in)});
   }
   return names;
 }
@@ -76,6 +78,19 @@ void answer(Replica& replica, ListNames /*request*/, Done<SavedNames> done) {
   replica.read({}, [&replica, done = std::move(done)](const Status& status) {
     status.ok() ? done(replica.state().saved_names()) : done(status);
   });
+}
+
+void answer(Replica& replica, FindLostWrites request, Done<FindLostWrites::Reply> done) {
+  replica.read(
+      {}, [&replica, request = std::move(request), done = std::move(done)](const Status& status) {
+        if (!status.ok()) return done(status);
+        FindLostWrites::Reply lost;
+        for (const auto& [name, arrays] : request.arrays) {
+          const Result<bool> has = replica.state().has_writes({request.group, name, arrays});
+          if (has.ok() && !*has) lost.push_back(name);
+        }
+        done(std::move(lost));
+      });
 }
 
 void answer(Replica& replica, ListReceipts request, Done<Receipts::Keys> done) {

@@ -47,9 +47,12 @@ struct ListStamps {
 struct SavedName {
   Written wrote;
   bool is_idle = false;
-  TARN_FIELDS(wrote, is_idle)
+  RangeSet receipts_in;  // Of the cluster that saved it.
+  TARN_FIELDS(wrote, is_idle, receipts_in)
 
-  bool operator==(const SavedName&) const = default;
+  bool operator==(const SavedName& other) const {
+    return wrote == other.wrote && is_idle == other.is_idle;
+  }
 };
 using SavedNames = std::map<std::string, SavedName>;  // By private_name().
 
@@ -70,6 +73,16 @@ struct ListReceipts {
   GroupId group{};
   LogIndex at = 0;
   TARN_FIELDS(group, at)
+};
+
+// Gives those of the transactions for which HasWrites says no.
+struct FindLostWrites {
+  static constexpr net::Method kMethod = 376;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = std::vector<std::string>;
+  GroupId group{};
+  std::map<std::string, std::vector<ArrayId>> arrays;  // By private_name().
+  TARN_FIELDS(group, arrays)
 };
 
 // Gives an array these receipts. kSplit, kNotFound.

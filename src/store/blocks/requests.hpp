@@ -26,6 +26,7 @@ Status version_is_gone(GroupId group, BlockKey key, LogIndex at);
 // In backups.cpp.
 void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done);
 void answer(Replica& replica, ListNames request, Done<SavedNames> done);
+void answer(Replica& replica, FindLostWrites request, Done<FindLostWrites::Reply> done);
 void answer(Replica& replica, ListReceipts request, Done<Receipts::Keys> done);
 
 // In commit_requests.cpp.

@@ -296,8 +296,8 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
       transport);
   parts_->serve<FreeSpace>(transport);
   parts_->serve<GetPatchRoom, Divide, BeginClones, FinishClones>(transport);
-  parts_->serve<ListStamps, ListNames, ListReceipts, RestoreNames, RestoreReceipts, Freeze>(
-      transport);
+  parts_->serve<ListStamps, ListNames, ListReceipts, FindLostWrites, RestoreNames, RestoreReceipts,
+                Freeze>(transport);
   parts_->tick();
 }
 

@@ -149,7 +149,8 @@ void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal
         const Status removed{Code::kNotFound, "the array has been removed. Nothing was written"};
         const Status undeleted{Code::kInvalid,
                                "it was saved before, in an array that has since been removed and "
-                               "undeleted. So it can neither be skipped nor run again, and has "
+                               "undeleted, or restored after a loss was accepted. So it can "
+                               "neither be skipped nor run again, and has "
                                "written nothing. Leave it out, or give it a new name"};
         if (record->epoch > 0) return conclude(attempt, saved_in_part(), false);
         const bool is_rival = std::ranges::any_of(attempt->naming.wrote, [&](const auto& item) {

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from _nodes import accept_arrays, kill, lose_disk, start, status, until
-from rig import Cluster, must, program, undecided, verdict
+from rig import TARN, Cluster, must, program, undecided, verdict
 
 job = program(
     r"""
@@ -51,7 +51,11 @@ if not until(
     undecided("the cluster did not resume")
 accept_arrays(cluster)
 early, late = run("early"), run("late")
+must(TARN, "backup", "backups", env=cluster.env)
+cluster = Cluster(3)
+must(TARN, "restore", "backups", env=cluster.env)
+restored = run("early"), run("late")
 verdict(
-    (early, late) == ({"skipped": 24}, {"refused": 24}),
-    f"the steps from before the lost writes: {early}. The others: {late}",
+    (early, late) == restored == ({"skipped": 24}, {"refused": 24}),
+    f"the steps from before the lost writes: {early}. The others: {late}. After a restore: {restored}",
 )
