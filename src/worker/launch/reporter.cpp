@@ -122,8 +122,11 @@ void Reporter::time_iterations() {
   if (launch_.exchange().awaits_calls) iterations_ = start_;
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
+    // If the first few have mostly waited, what was used is the launch's set-up, and not their own.
+    const double used_ns = now.cpu_ns - iterations_.cpu_ns;
+    const bool is_set_up = iteration_ns_ == 0 && 2 * used_ns < now.ns - iterations_.ns;
     iteration_ns_ = static_cast<float>((now.ns - iterations_.ns) / count);
-    iteration_cpu_ns_ = static_cast<float>((now.cpu_ns - iterations_.cpu_ns) / count);
+    iteration_cpu_ns_ = is_set_up ? 0 : static_cast<float>(used_ns / count);
     iteration_bytes_ = static_cast<float>(std::max((now.bytes - iterations_.bytes) / count,
                                                    now.bytes / static_cast<double>(now.count)));
     iterations_ = now;
