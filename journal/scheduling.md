@@ -85,3 +85,9 @@ run the same command on a file system in memory, and on logs that have reached t
 On 16 separate machines of two cores, whose traffic goes through tunnels, the network hides the rest. With 40 clients the p99
 was 27 ms both alone and beside a nightly run of 768 x 960; with 200 clients on one machine of 8 cores, 45 and 53. A tiny loop
 that writes had a median of 29 ms and a p99 of 196. Short slices gave 151, and the idle class 182, in one run of 100 loops each.
+
+## A loan on a false timing
+
+`network/full_disk_slows_a_step` failed in five of six runs on a busy machine, where its step took 8 to 9 s and not 5.4. Each of those runs had lent iterations that mostly sleep, and none
+were lent back. A worker's first timing covers few iterations, and all the processor time of setting the launch up. It now counts only if the worker was running for half of it.
+Eight runs then made no loan, and passed. What this costs loops that need an early loan has not been timed.
