@@ -372,7 +372,7 @@ No run gave a wrong answer or lost a write. Operations are those of both records
 | 1a1a1e5 | 63001, 63002, 63006 | 444 | 40,925 | no violation |
 | 1a1a1e5 | 63004, 64M | 204 | 65,243 | **failed**: that loop had not ended 180 s after the last fault |
 | 1a1a1e5 | 63004 again, for 240 s and not 350, on an idle machine of 8 cores, to tell a hang from slowness | 145 | 75,517 | no violation |
-| 1a1a1e5 | 64001, on five machines of 8 nodes, with a reader's key too: see [the manual](../docs/guarantees.md#results) | 11 | 200,172 | no violation |
+| 1a1a1e5 | 64001, on five machines of 8 nodes, with a reader's key too: see [the manual](fault-test-runs.md) | 11 | 200,172 | no violation |
 
 The simulator caught all 18 planted bugs at 0813415, where seeds 0 to 1,999 were clean without them. Growing arrays, Python, files and more than 40 nodes were not tried.
 On the five machines, no outage lasted long enough to give an unknown outcome.
