@@ -96,3 +96,9 @@ Without it, four cycles at four times memory took 73 s, with the same lines as b
 
 That set's links carried 155 to 611 MB/s, with a median of 345. With 400 MiB each in memory, expert MPI took 64.4 s, then 9c2dd48 55.5, and then Tarn 15.6. With one machine paused for 2 s, and another's link
 held to 250 Mbit/s from 11 s on, Tarn took 28.5. All printed the same lines.
+
+## Question 7
+
+Does a real power cut of several machines, or of all, lose a write that was reported as saved? The hard moments are while blocks are uploaded before their commit, and while groups split.
+Killing processes on one machine keeps their unsynced writes, so it can't tell. Eight machines are enough to split the groups of a cluster that was founded on three. The same eight
+give the final code, 9c2dd48 and MPI in turn, three times each.
