@@ -24,7 +24,7 @@ The only backups were a stopped cluster's folders, which hold three replicas and
 
 ## Figures
 
-[The manual](../docs/operate/backups.md#speed) has the rates for blocks of 512 KiB. Small blocks cost a read each: 241,000 blocks, most of 2 KiB, in 2,001 arrays on three nodes and four busy
+[The table below](#rates) is for blocks of 512 KiB. Small blocks cost a read each: 241,000 blocks, most of 2 KiB, in 2,001 arrays on three nodes and four busy
 cores, took 7.5 s to back up, 0.3 s to back up again unchanged, and 32 s to restore. Beside a full backup of those, the slowest of 5,249 element writes took 0.14 s.
 
 The small nightly run, with 40 cycles, on a machine with a load of 150, beside one full backup after another:
@@ -36,3 +36,15 @@ The small nightly run, with 40 cycles, on a machine with a load of 150, beside o
 | normal, so they don't | 16.3, 11.2, 14.0 |
 
 Nothing was measured on separate machines, or on NFS or Lustre. An interrupted backup is not resumed.
+
+## Rates
+
+`./run bench backup` times a local cluster of three nodes whose backups share their SSD. These figures are for 1,000 MiB of random values, on four cores of a busy machine.
+
+| | |
+|---|---|
+| `dd`, copying a file on that disk | 811 MiB/s |
+| the first backup | 1,415 MiB/s |
+| the next, after 1% has changed | writes 1.01% as much |
+| verifying | 2,021 MiB/s |
+| restoring, to three replicas | 643 MiB/s |

@@ -83,3 +83,19 @@ All were removed, as the one good figure did not come again. Up to 22 pollers wa
 
 Beside a reserved program, 19 held ones and the nodes take 17% of the cores, not counting polling. That is most of the way from 1 to 1.3. With bodies that use no processor they take 3.5%,
 so the rest is the lower class's tenth and the saves that it causes. A twentieth should meet the target of 1.25, but would double how long a held program keeps its locks. It was not tried.
+
+## The thresholds
+
+A program is idle after 2 s with no open step. While the cores are busy, about three programs of a class work at once.
+
+A program that is held back starts no iterations and saves no blocks, so it leaves the cores, disks and links alike.
+But loops that take under 20 ms of each thread go on even then, and while it waits for memory, for up to 0.5% of the time.
+
+If the heavy programs of a class don't fit in a node's `--memory`, they take turns: users first, and then each user's programs. At least two run at once,
+and one that needs no more than an equal part never waits. A turn lasts a second for each 20 MB of `--memory`, from 5 s to 5 minutes. A program that waits keeps its
+unsaved writes, on disk if need be. With `--memory` of 64 MiB or less there are no turns, as they would free too little.
+
+A higher class gets up to nine tenths of the memory. To free it at once, a node may end a lower class's worker, whose step is then
+replayed unseen. That happens only to a step with under a minute of work, and to a program at most about once in ten minutes.
+
+While a reserved program is hard at work on a node, that node spends a tenth of its time on backups and restores. A write of a single element takes no reader's snapshot.

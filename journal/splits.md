@@ -58,3 +58,17 @@ cluster grew from 3 at once or through 12, 48 and 100. A founded cluster has 1.0
 
 Copying was capped at 128 MiB/s, which is too much for a busy hard disk and too little for an idle fast one. It now works and rests in turn, which takes a fixed
 part of whatever is slowest.
+
+## What growing costs
+
+These are from `./run bench growth PART`, with all nodes on four cores that other work shared. So the times are rough.
+
+| part | what happens | result |
+|---|---|---|
+| `grown` | 3 nodes become 48, beside a program that writes elements | The longest write took 33 to 133 ms in three runs. The fullest node had 1.25 times the mean of the old arrays |
+| `grown --lat 512 --lon 1280` | the nightly run there, and on a cluster founded on 48 | 4.0 to 5.5 s, against 4.0 to 5.3 |
+| `rebuilt --lat 512 --lon 1280` | one of 6 nodes gets an empty disk, which can write 1 GB/s | It is `up` with 594 MiB after 4.3 s. Beside nightly runs it copies 86 MiB/s, and their median rises by 29% |
+| `restarted --nodes 6 --lat 512 --lon 1280 --cycles 8` | all restart in turn | That takes 4 s, and adds 2 s to a run of 3.4 s |
+
+While a machine is down, the others share its work. By the count of `./run bench homes`, the busiest then has 1.09 times its usual part of the nightly run's field
+on 12 machines, and 1.05 times on 48 or 400.

@@ -62,3 +62,12 @@ These were only reasoned about:
 - Opening all of `/usr` in the node would be simpler, but no worker could then start where a parent may not read its child's memory.
 - A pool of threads for all workers would let one user's hung file system stop the others. With one thread for each, a slow file held up all of that worker's opens, so each now has up to 16. The figures above are of one.
 - A file's mode alone would show other workers' temporary files, so the folders above it count too.
+
+## Smaller limits
+
+A worker starts with a niceness 2 above its node's. Under a heavy load that becomes 5, 10 or 19, by its class. It is the kernel's first choice when memory runs out. If the account has a limit on
+tasks (`ulimit -u`), workers leave an eighth of it, up to 256, to the nodes.
+
+Each open for reading [waits for the node](worker-confinement.md#hiding-other-nodes), and a signal whose handler lacks `SA_RESTART` can interrupt it. A slow open holds up no other, until 16 of one worker's are waiting. Reading an open file doesn't involve the node.
+
+A worker that sends itself a signal to end or pause ends with `SIGSYS`.
