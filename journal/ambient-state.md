@@ -82,3 +82,31 @@ A capture with a `mutable` cache is shared by a worker's threads and copied for 
 No constant expression that we tried tells such a type from another under g++ 12: not a copy of a union that holds it, nor `__builtin_memcmp`.
 `__builtin_constant_p` tells, but only when optimising. Comparing a body's bytes after a launch would miss the rows' copies. But both compilers
 must put a constant of such a type in writable memory, at any level. So each type that travels has one, and its address is checked before `main`.
+
+## How the rarer uses are noticed
+
+| state | how |
+|---|---|
+| `signgam`, `optind`, `opterr`, `optopt` | if the program's own code names one, the executable holds it, and it travels as a global |
+| `errno`, descriptors | only the calls of the executable and the libraries that travel are redirected. So are their tables of pointers to functions that take a descriptor. A descriptor counts as the body's only if it, or a thread of its own, was seen to make it. `syscall` is passed to the function of that name, or is on a list of harmless ones, or is refused |
+| Fortran's units | the statements are redirected in the caller too, which lists those that it has open. Workers reserve the numbers that `newunit` gave it. A body's `open` has the loop run in the caller |
+| a disk that fails a body's file | failed and short writes are noted, and so is a stream's error flag before it is cleared. The launch is given up, and the node passed over |
+| the standard input | a worker's is empty, so its end-of-file flag is looked at when a fiber stops |
+| modes set without a call, as by `_MM_SET_FLUSH_ZERO_MODE` | if the program's code holds that instruction, the register is read before an iteration moves, and after each that is not dense |
+| exception flags that are read without a call | if the program's code holds that instruction, or uses Fortran's, each thread reports all that it has raised |
+| exception flags that `main` has cleared or made trap | they are tested before a fiber stops. A serial loop tests for traps after each iteration |
+| a thread that a body started | it has inherited the name `tarn-bodies`. It passes a crash on to the body's thread, as a signal |
+
+## What it costs
+
+Nanoseconds for each iteration of a `reduce` over 2<sup>24</sup> doubles, on three nodes of two threads on one busy AMD
+EPYC. Each is the range of three runs' best of five.
+
+| body | plain program | one that sets modes without a call | one whose own library has a `thread_local` |
+|---|---|---|---|
+| dense | 0.3–0.5 | 0.3–0.7 | 0.3–0.4 |
+| calls a function | 0.7 | 0.6–1.2 | 3.1–4.1 |
+| reads a scattered element | 14–17 | 21–29 | 20 |
+| reads a `thread_local` | 0.6–0.7 | | |
+| sets and restores the rounding mode | 22–23 | | |
+| draws from `tarn::Random` | 1.3–2.4 | | |

@@ -67,3 +67,14 @@ Three alternated runs each, in seconds over four cycles:
 
 An abandoned iteration is only an index, so it can be [sent to the block that it missed](visits.md). That is now the
 first choice, and the two ways above serve its later reads, and loops that it doesn't suit.
+
+## When a block is copied or prefetched
+
+A block earns a copy once its misses have cost a share of one. Misses count in full if they advance through the block, and
+once a quarter of an array's missed blocks have earned copies, the rest earn them sooner. However little the misses seem to cost, a block also earns
+a copy once a thread has waited four round trips for it alone, and one more for each 16 KiB of it.
+
+**Prefetching** (`worker/launch/prefetch.cpp`) serves loops that are repeated, such as stencils and sparse products. A worker
+remembers, for each kernel and array, up to 262,144 addresses that it gathered. At the array's first miss in the next
+launch it asks for them all, and starts no iteration until they come. If under half are used, it forgets them, and waits four times as
+many launches before it learns again. Values are never kept between launches.

@@ -42,3 +42,14 @@ doesn't jump, but points the thread at the way out and returns, because the kern
 
 Boost's public fibers don't say where a suspended stack ends, which copying it needs, and `swapcontext` makes a system
 call. The switch is now our own 20 instructions. Its AArch64 form assembles, but has not been run.
+
+## The three forms of a call
+
+Each body of `on` is also compiled in three versions that can read only the block that the call names. A call that
+strays from it starts again in the general version, and a call site that strays often stops trying.
+
+| version | used for |
+|---|---|
+| *traced*: notes whether its reads stay in the block, without making them | a body with no effects, whose reads don't depend on one another's values. The compiler decides both, by what it can remove |
+| *unchecked*: plain loads, vectorised | such a call, once its trace has stayed in the block |
+| *windowed*: one comparison for each read | any other body without destructors |

@@ -64,3 +64,59 @@ Measured on the state machine alone, three runs on one core of a busy AMD EPYC m
 
 Saving runs on the node's loop. At the target's few thousand blocks a group that is a few milliseconds,
 but a group of a million tiny blocks would stall its node for half a second.
+
+## Who waits for whom
+
+A prepare waits briefly for whatever is in its way and is then refused, so prepares can't deadlock. It
+is refused within about 10 ms if what is in its way might be waiting for it: a lock, or another caller's
+transaction with a lower ID. So of two commits that block each other, one goes on. A caller that has
+locked all that it writes doesn't give way.
+
+A user who may only read an array can take only a *brief* lock on it, which the leader drops after 5 s. Followers count that time too, so
+a change of leader doesn't lengthen it. Every writer that such a lock has stopped goes before the next brief lock. A new leader that finds
+one grants no other for a second, so that those writers can come back. While a brief lock stops a writer at one gate, the writer asks its
+later gates to grant none, and so waits for all its arrays' readers at once.
+
+Waiters are served oldest first, at the moment that the entry which clears their way is applied.
+Transactions on different blocks can overlap for ever, and would never leave an observer its quiet
+moment. So once a request has waited a little for prepared transactions, later prepares that would be
+in its way queue behind it. A request that waits for a writer's lock holds nobody back.
+
+## Names and receipts
+
+A name's record lists the arrays that its transaction wrote. Every group drops a removed array, so the
+recording group can tell by itself when all are gone. The name has then *lapsed*, and one more commit may take it.
+The record of a transaction that wrote nothing lists the arrays that it could have. One later try that has read that record may
+take the name, and `caller/library/step_names.cpp` decides whether to. To see replacements, it asks the catalog for the arrays' last 16 names.
+
+In an accepted loss each group goes back by itself, so a name's record may be kept while its writes are lost, or the reverse.
+So each group that
+is written keeps a *receipt*, from the entry that applies the writes until the array is dropped. A step is skipped only if all the groups that its record lists have theirs, and a
+prepare that meets a receipt of its own name is refused. When a block is given up, its array's receipts in that group no longer count.
+`settle` of a name fails if the receipts contradict its answer. For a "yes" it asks the listed groups, and passes over any that has no leader for 2 s. For a "no" it asks
+every group, but only if the recording group has ever gone back.
+
+## Timings and bounds
+
+`ServiceOptions` holds most of these. Ages are counted in ticks of 500 ms, so a node that was paused
+hears the renewals that were waiting for it before anything lapses.
+
+| what | default | at the bound |
+|---|---|---|
+| grace for a superseded version | 2 s, or 100,000 entries | it is collected unless a leased snapshot sees it |
+| lease on a snapshot | 10 minutes, or 3 s on a full disk, where a writer may also end it | its versions are collected |
+| lease on a lock or prepared transaction | 3 s | it is released, or decided |
+| lease on uploads and staged writes | 15 s | the transaction is aborted in that group |
+| a prepared transaction that others wait for | 5 s | the recording group is asked to abort it |
+| a commit that its caller has not reported resolved | 2 s | the recording group resolves it |
+| a prepare's wait | 250 ms | `kBusy` |
+| how long later prepares may pass a waiter | 50 ms | they queue behind it |
+| waiters in a group | 4,096 behind locks, 8,192 in all | `kBusy`. A client asks again for an element or a lock, for as long as that lasts |
+| one patch | 256 elements and a 32nd of the block | it is folded |
+| a group's patches | 524,288 elements, or one for each 4 KiB of `--memory` if that is fewer | the fullest are folded |
+| writes in one message | 4 MiB | `kLimit` |
+| one transaction's staged writes in a group | 512 MiB | `kLimit` |
+| decoded blocks cached on a node | 32 MiB | the least recently used goes; all go after 10 s unused |
+| blobs being read on a node | 512 MiB | `kBusy` |
+
+Folding does not hold writers back, so patches can exceed their budget while single writes outrun the disk. Loops then save whole blocks.

@@ -51,3 +51,15 @@ Stencils and reductions along axes are deferred, but run alone. Dependent loops 
 A waiting loop keeps the statics of its call, so it initialises a constant that the closure has initialised since, and that failed the step. Now the two results are
 compared, through their pointers, and the loop's is dropped if they agree (`loops/main_initialises_a_deferred_static`). If not, the closure has used a value
 that it would not have had in an ordinary step, so the step still fails, and says why.
+
+## How a convoy shares a worker
+
+Each loop of a convoy is a member, with its own kernel, queues, censuses and plans, and an equal part of the launch's memory.
+
+| where | what happens |
+|---|---|
+| in a worker's thread | a member runs only when those before it have nothing to do. In a pass over the disk, the member at the lowest block goes first |
+| before each sweep | the members wait for one another (`sweep_gate.hpp`). One that scans an array on disk waits for the first sweep too, and then takes its blocks in rising order |
+| at the end | the caller checks that no member has read or written an array that an earlier one wrote, and that none has printed |
+| if that check fails, a body does, or any iteration overruns | the step is replayed, and the loops run one by one |
+| if a node is lost | the step is replayed, with its convoys. They have no stand-ins |

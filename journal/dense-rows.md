@@ -78,3 +78,15 @@ store for the bytes that mark written elements.
 | **store the term in a second draft, and add that to the block when the writes are applied** | chosen. It took 2.3 to 2.5 ms, against 1.4 to 3.2 in the same runs on a busy machine |
 
 A float's sum is rounded to odd as a double first, so it is rounded just once. A dense iteration may run twice, so it stores its term and doesn't add it.
+
+## When a row leaves the dense version
+
+| why it left the row | what the general version runs |
+|---|---|
+| reads up to 64 elements away cross the end of a block | that many iterations at the end of every row |
+| another array's blocks are cut elsewhere | none: the row is cut there too |
+| a block is not at hand, or the body writes another element or reads what it wrote | one iteration, then twice as many each time, and now and then one again, until 16 have run densely |
+| the body threw or crashed | the rest of the loop, so the error has its true index |
+
+A body with a destructor or handler, or with a call that the compiler can't see into, such as `on`, never runs
+densely. The first iteration of a dense row runs twice.

@@ -57,7 +57,7 @@ Settings of the real codec, as the mean over the four fields:
 
 The chosen one is two rounds with the first held to 7. With slightly fewer equations and a higher
 price on order it gives 21.44 bits, or 0.335 of the raw size. The present figures, for real files
-too, are in [the encoding's page](../docs/internals/encoding.md).
+too, are [below](#sizes-and-speeds).
 
 ## Wrong guesses and failures
 
@@ -134,3 +134,48 @@ raw. Between machines, where links and TLS cost more, [they are encoded](nightly
 Where a block straddles a power of two, fixed point wastes a bit on each larger value: about 0.4 bits
 a value here, by reasoning. The faces cost 1.1 to 1.8 bits a value, so larger blocks would encode
 smaller.
+
+## Sizes and speeds
+
+`./run bench codec [FILE.nc VARIABLE]...` on one core of an idle AMD EPYC with AVX2. Sizes are fractions
+of the raw size. Times are per value, the best of five passes over up to 96 MiB of blocks. The field is the
+nightly run's, in blocks of 32 x 64 x 64. Files are unpacked, with NaN for missing values, and cut into blocks
+of at most 1 MiB.
+
+| data | type | size | bits a value | encode, ns | decode, ns | zstd -3 | shuffle, zstd | LZ4 |
+|---|---|---|---|---|---|---|---|---|
+| field, 0 sweeps | float64 | 0.765 | 48.96 | 2.8 | 2.2 | 0.897 | 0.770 | 1.004 |
+| field, 20 sweeps | float64 | 0.476 | 30.45 | 4.1 | 3.9 | 0.886 | 0.710 | 1.004 |
+| field, 40 sweeps | float64 | 0.334 | 21.37 | 4.0 | 3.8 | 0.886 | 0.679 | 1.004 |
+| field, 60 sweeps | float64 | 0.280 | 17.95 | 4.0 | 3.9 | 0.886 | 0.668 | 1.004 |
+| field, 80 sweeps | float64 | 0.248 | 15.85 | 4.0 | 3.8 | 0.886 | 0.662 | 1.004 |
+| noisy differences | float64 | 0.811 | 51.89 | 2.5 | 1.9 | 0.940 | 0.837 | 1.004 |
+| normal float64 | float64 | 0.869 | 55.59 | 6.0 | 5.3 | 0.958 | 0.881 | 1.004 |
+| int64 counts | int64 | 0.058 | 3.73 | 1.8 | 1.9 | 0.059 | 0.061 | 0.339 |
+| sparse int32 | int32 | 0.016 | 0.50 | 2.4 | 1.2 | 0.017 | 0.032 | 0.026 |
+| random bits | uint64 | 1.000 | 64.00 | 1.6 | 0.8 | 1.000 | 1.000 | 1.004 |
+| constant | float64 | 0.000 | 0.00 | 0.6 | 0.6 | 0.000 | 0.000 | 0.004 |
+| eraint_uvz | float64 | 0.128 | 8.16 | 9.6 | 6.2 | 0.227 | 0.685 | 0.435 |
+| A1B_north_america | float32 | 0.458 | 14.67 | 3.3 | 2.9 | 0.797 | 0.554 | 1.004 |
+| ostia_monthly | float32 | 0.333 | 10.65 | 7.3 | 2.9 | 0.540 | 0.412 | 0.752 |
+| prsn_day_CanESM5 | float32 | 0.325 | 10.41 | 3.8 | 2.6 | 0.372 | 0.386 | 0.419 |
+| reduced | float32 | 0.293 | 9.39 | 26.6 | 8.4 | 0.428 | 0.484 | 0.563 |
+| sub | float64 | 0.224 | 14.32 | 37.9 | 10.3 | 0.898 | 0.819 | 0.972 |
+| bcsd_obs_1999 | float32 | 0.509 | 16.29 | 14.8 | 5.9 | 0.687 | 0.613 | 0.798 |
+
+The files are ERA-Interim winds (`u`), a Met Office scenario (`air_temperature`), OSTIA sea
+temperatures (`surface_temperature`), CanESM5 snowfall (`prsn`), OISST (`sst`), a small ECMWF extract
+(`u`) and BCSD observations (`tas`). The last three have under 33,000 values, so the fixed cost of
+fitting shows in their times.
+
+With all 16 workers of the nightly run busy, a value takes about 7.5 ns to encode.
+
+## What it encodes less well
+
+- Only one value is masked. A block with a second kind of NaN or infinity uses ordered bits, which
+  predict less well.
+- The predictors come from the middle of the block, and suit it less if its parts differ greatly.
+- Neighbours that differ by 2^51 units or more are predicted by first differences at best.
+- Tails and lattices are not vectorised, so floats of mixed sizes take longer.
+- Reading one element decodes its whole block.
+- Repeats at a distance, as in text or a tiled pattern, are not found.

@@ -170,3 +170,18 @@ Under AddressSanitizer, four nodes of 32 MiB read 470 GB from their disks for a 
 of scattered reads that had not ended after 6 minutes, with about 6 MiB a worker. We guessed that the blocks' minimum, a quarter of the
 allowance, was too few, and tried 12 MiB of the first 16 (one line, not committed). Neither case gained. The 470 GB are about one block for each
 column and patch call, so those calls are probably not shipped in that build. That is not confirmed.
+
+## The sizes of records, and what is not shipped
+
+| record | holds | bytes in memory |
+|---|---|---|
+| an iteration | its index, about where in the block it reads, and the values that it has read so far | 8, and 12 for each value |
+| a write | an iteration's own element, on its way home | 12 |
+| an increment | a term of `+=`, if the thread's are spread over too many blocks for its `Outbox` | 12 |
+| an assignment | likewise, for one to another iteration's element. It has its own iteration's position | 20 |
+| a value | an iteration's result, in a reduction with a user's operator | 4, and its own |
+
+A user's operator must see its values in order. So each goes to the worker that gathers its chunk of 2,048, which folds the chunk
+once it is whole (`launch/value_groups.cpp`). A reduction whose values take over 160 bytes each is suspended instead.
+So is one over arrays in memory whose values would take more than a quarter of a worker's share of memory, since all its chunks might
+be open at once. For an array on disk, the values wait in the queues until a sweep has no iterations.

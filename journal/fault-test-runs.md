@@ -26,8 +26,8 @@ power cuts drop unsynced writes. Both sets of callers made 200,172 operations, w
 | the callers reach only one machine, which is cut off for 12 s | the extra programs get no answer meanwhile |
 | one stays down for 65 s | its 48 replicas are rebuilt, and moved back when it returns. No group has two on one machine in any of 97 statuses |
 
-The product's authors made these. The [simulator's runs](../docs/internals/simulator.md#the-longest-run) and those with
-[slow machines](../docs/internals/slow-machines.md#results) are on their own pages.
+The product's authors made these. The [simulator's runs](simulator.md#the-longest-run) and those with
+[slow machines](slow-machines.md#a-second-round) are on their own pages.
 
 | run | commit | result |
 |---|---|---|

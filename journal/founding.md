@@ -15,3 +15,29 @@ they are blank, and kept in each store as the name of an empty file.
 Founding also takes [a one-time order](copies.md).
 
 Every node greeting every other would cost a million messages at 1,000 nodes, so five witnesses decide which founding serves.
+
+## Keeping two foundings apart
+
+A copy of the order can found a cluster again, and 0.3.0 did so with none. These things keep two foundings apart, in whatever order the real folders return:
+
+- Every message between hosts names its founding, as do the catalog's probes and questions about rights. Those of
+  another are ignored, so no log or map is ever mixed.
+- The five nodes with the lowest IDs are *witnesses*. Each node greets them when it starts, and they greet
+  every node. A node that hears of another founding serves no request and sends nothing, and tells the witnesses and
+  the catalog's first nodes. It changes nothing on its disk meanwhile, and `tarn status` says why it waits.
+- A node also greets any witness that one of its groups misses. So founders whose `cluster.toml` is from before
+  nodes were added hear from those within about a second, and don't serve while one is of another founding.
+- Nodes serve only the arrays that their own catalog created. A program that ran through
+  the change gets errors, and not zeros.
+
+A store that has a log, and neither mark nor label, is of release 0.2.0 or earlier. All such stores get the identity 1. That needs no
+agreement, so a crash or an absent node can't disturb an upgrade. But the store may be another cluster's, so its node first
+compares the ends of its logs with their other voters (`kinship.hpp`).
+
+| what it finds | result |
+|---|---|
+| most voters of a group have other entries in the same places, or an identity of their own | it stays out, and tells them that it has no replicas, so that they resume without it |
+| some voter contradicts it and none agrees, or most lack what it takes for committed | it stays out, and the group waits for the operator |
+| some node has the same entry and contradicts none, or all have answered, or `tarn recover` vouches for it | it is marked, and takes part |
+
+A store with no mark whose label names another node or cluster is treated as in the first row.

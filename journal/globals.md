@@ -117,3 +117,37 @@ changes cleared it a moment later, while threads were still leaving the last lau
 
 Copying part words would have needed masks in every snapshot. The other small copies, such as `optind` and `signgam`, do no harm
 when they travel. So the flag is cleared before the first snapshot, which is always safe.
+
+## What travels, and what it costs
+
+| a global points to | in the worker |
+|---|---|
+| a module that was moved | the same |
+| a block that an initialiser or a body allocated | the worker's own, if it is the same, or else a copy; up to 16 MiB of copies. These travel even if no word plainly points to them, since a pointer may be offset or disguised |
+| a block that the main thread, its OpenMP team or a serial loop allocated with `new` or `malloc`, as containers, Fortran and libraries do | a copy of its pages; up to 1 MiB each and 2 MiB in all. Once a body has missed one, the loop is run again, and from then on up to 64 MiB travel. As a last resort, so do those that no word plainly points to |
+| anything else: the stack, larger blocks, `mmap`, the C library, a library from `dlopen` | nothing, so a body that uses it fails |
+
+If the fingerprints differ, the caller tries the next origin, and keeps it for later launches.
+
+| origin | workers make these tables themselves |
+|---|---|
+| first | all but the smallest 16 KiB |
+| second | those over 1 MiB |
+| third | none |
+
+When more than 16 MiB of pages have changed, the longest stretches are withheld, and a body that uses them fails.
+
+Medians in µs for a `reduce` of 96 iterations, on 3 nodes of 2 threads on one busy machine: the range of three runs,
+taken in turn with release 0.1.0, which neither protected pages nor brought writes back.
+
+| before the launch | 0.1.0 | now |
+|---|---|---|
+| no global has changed | 275–347 | 287–347 |
+| one number has changed | 300–350 | 339–392 |
+| likewise, beside a vector of 800 kB | 2,060–2,400 | 2,110–2,370 |
+| the body initialises a static, once | 1,260–1,400 | 1,650–3,180 |
+| the body first writes a static, so that the workers are replaced | 300–450 | 14,400–19,400 |
+
+A serial loop has one core, or one on each node. Whatever a body has initialised or written then travels with every launch, as what `main`
+wrote does, at about 1.3 ms a megabyte here, so make a large constant table a global. Comparing unchanged static arrays
+takes the caller 37 µs a megabyte at each launch. A block in the arena takes up to twice its size.

@@ -83,3 +83,24 @@ all on one load. With the sums in pooled huge pages, and fetched 32 terms ahead,
 
 Three changes were reasoned about and not measured alone: float terms are sorted by counting, a
 partly written block takes its old values in runs, and its marks are counted a word at a time.
+
+## How a reduction along axes is run
+
+| case | how it runs |
+|---|---|
+| the partial results of all answers take at most 1 MiB, or a quarter of a node's data up to 16 MiB | each block is reduced where it is. *Bundles* of 64 partial results merge on the way to the caller, which writes the answers in the same step |
+| more answers, or a user's operator | a *slice* of the answers runs beside one of the blocks that it reads, and takes copies of the others, each once |
+| the domain is cyclic, or the ways above fail | one iteration for each answer. If that fails too, a loop over the domain finds the lowest index at which the body does |
+| the body writes, or must be serial for another reason | a serial loop over the domain, which keeps a total for each answer that it has begun |
+
+## The speed of exact sums
+
+| call | method | time |
+|---|---|---|
+| `add` of an array | takes runs of 1,024 values, and sums those within 52 binades of each other as integers in vectors | 0.4 ns a value |
+| the same, values spread over 200 binades | one such pass for each 53 binades | 1.2 ns |
+| `add` of one value, or a run spread over more than 318 binades | adds to three digits | 3 ns |
+| `exact_sum` of 2, 4 and 10 terms | error-free additions into a pair of doubles; `ExactSum` if the pair would lose anything | 6, 10 and 22 ns a sum |
+
+The times are from `./run bench exact` on one core of an AMD EPYC with AVX-512, where a plain inexact
+loop takes 0.6 ns a value.

@@ -84,3 +84,13 @@ all of it that it knows, without reading it, and so wipe what was added since.
 
 So an array grows only where no block is partly full, and `growing()` makes blocks one index deep. The price is that the
 user must say so at the start.
+
+## How a deal is chosen
+
+| choice | rule |
+|---|---|
+| dealt axes | the last two, or the two before a short last axis. Only the long one, if the map is long and thin. All axes, if the map can't give the shares equal parts |
+| cell | powers of two, or an equal cut of the map. Among those that give each share the mean number of blocks within 10%, the one with the least estimated cost of imbalance, halos, small blocks and short rows |
+| run | a share's whole part, unless that is at least twice the smallest run. On a map that is 1,024 x 1,024 indices, or 512 x 512 from 32 nodes up. Runs grow so that there are at most 256 rounds |
+
+None of this looks at the extents of the other axes. Planning takes 2 to 90 µs.

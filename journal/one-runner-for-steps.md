@@ -58,3 +58,20 @@ and all gave the same lines.
 The noise would hide a tenth. Loops still take a launch each: one that throws at its call can't wait for the next.
 
 It was meant to make the code smaller, and it added 1,170 lines to `src/caller` and `src/worker`. No rule went away, and each new part needs its declarations.
+
+## When a loop gives up
+
+| what ended the try | what follows |
+|---|---|
+| somebody killed or paused a worker, or a node restarted, fell silent or lost the program's connection | another try, always. A node that has lost its worker twice is passed over |
+| a worker ended by its own doing: it exited, crashed, passed a limit or ran its machine out of memory (`Reason::kOwnFailure`) | the sixth such end fails the loop. Later tries have the workers to themselves (`turns.cpp`), so the blame falls on the right thread |
+| another thread's body crashed | another try, with the workers to itself |
+| anything else, such as a worker that stalls unpaused on a node that answers | the loop may be the cause. It fails after more than eight of these in 60 s, with no fault from outside between them. The count starts afresh, up to 1,000 times, if a try made progress for a second and then lost another node, or for a minute and lost any |
+
+When faults have gone on for 10 s, the caller checks that the snapshot's groups all serve, and that the node that was blamed
+is not cut off with some of their majorities (`obstacles.cpp`). It waits until that is so, or fails the loop a minute
+after the first of those faults, and no less than 30 s after the check began. `TARN_WAIT` replaces the 30 s. Workers keep to 30 s, and if one
+gives up sooner than its program would, the caller makes this check for the rest of the time.
+
+An error is not held up by another thread's recovery: a step can be rolled back or given up while an earlier one is replayed. If a try's
+report of an outage has waited for over a second all the same, the try is made again.

@@ -57,3 +57,47 @@ interrupts 6.6. A worker touched 170 MiB of blocks for 50 MiB of field, and 100 
 cut the first: the pool reuses memory across sizes; a block's marks are counted and freed as soon as it is
 complete, and a stencil has none; and a saved version leaves the cache when it is replaced. Other changes
 to the same loops landed with them, and **their own gain was not measured.**
+
+## How a worker divides its memory
+
+A program's threads may have several workspaces open in one worker. Each then has an equal *share* of the allowance. A worker
+runs only as many of their loops as leave each 16 MiB a thread, but at least four, oldest first. The others start no iterations meanwhile, and
+don't count against the shares of those that run.
+
+| part of a workspace's share | for |
+|---|---|
+| a quarter, divided among the threads | `Launch::working_bytes()`: a stencil's tile, records being sorted, suspended iterations, buffered writes |
+| an eighth | queued records, before they are packed, and as much again for queued increments |
+| a sixteenth | parcels on their way to other workers |
+| a sixteenth | lists of scattered writes, before they are packed |
+
+A sixteenth of the allowance is a margin for what grows between two measurements. The rest, and always a quarter, is for blocks.
+
+A thread that works on data on disk needs about 16 MiB of the allowance. With less than that for each, fewer threads take part
+in loops and saves, once an open array is too large for memory or anything has been moved out.
+
+### Suspended iterations
+
+An iteration that waits holds its stack, its unsent writes, and whatever it has taken with `new`, `malloc` or `mmap`, which hooks
+count. A shipped call adds its arguments. A thread has half of its working bytes as room for these, up to 32 MiB (`execute/suspended_memory.hpp`).
+
+| when | the thread |
+|---|---|
+| the room would be full if each waiting iteration held as much as any has lately | starts no more |
+| those that have started have grown to twice the room | suspends no more. It waits for each read itself, and makes calls and lanes in place, as a serial loop does. Four such reads of a block, and one more for each 16 KiB of it, earn a copy |
+| the blocks and values of unfinished pieces fill the room | opens no further piece |
+| an iteration ends and the `Outbox` is full | sends it, and waits if twice its credit is on the way |
+
+One iteration may always be suspended, however much it holds.
+
+### What stays in memory
+
+Each block that a workspace has written has a record of up to 1 KiB, and an overlay if only a few of its
+elements changed. Once these take an eighth of its share, a block with more than 128 changes is kept
+whole instead. Overlapped steps share a workspace, which keeps what they have saved until that is eight
+times `--memory`; the next step then gets a new one. So it does if the spill file has filled up, since saved blocks are then dropped from it.
+Overlays that don't fit beside the records in three quarters of `--memory` are packed into pages, which may go to the spill file.
+When the records alone take that much the step is refused. A stencil is refused before it is planned.
+
+A launch keeps the blocks that it has read as runs, up to one for each KiB of `--memory` and at least 65,536. Past that it fills in the narrowest
+gaps, and so claims to have read more. It also logs 8 bytes for each block that it has had at hand.

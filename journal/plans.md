@@ -63,3 +63,25 @@ Under AddressSanitizer, `tests/stencil/compiled/dense_rows.cpp` took 91 s, and 7
   outside a step. Nothing yet shows that an inspection reads no global.
 - **`sqrt` and `exp`** may set `errno`, so their bodies fail the proof of purity. They need a form without effects for the proof and the inspection.
 - **Land masks** skip accesses by value, so the *n*-th read is no longer one place in the source.
+
+## When a loop has a plan
+
+| step | what happens | in `src/worker` |
+|---|---|---|
+| waiting | A loop is inspected after 3 to 24 launches, once they have cost about as much as that will. Iterations of under 2 ns or over 4 µs never are | `plans/loop_plan.cpp` |
+| inspecting | Each piece, of up to 8,192 iterations, becomes a few boxes in which every access takes one element after another, or stays put | `plans/piece_plan.cpp` |
+| beginning a launch | One message asks each neighbour for the halos of all arrays. A block of which half is read is copied instead | `plans/supply.cpp` |
+| running | Pieces that need no halo go first. A piece's writes count only once all of it has run, so the general version meets any crash at its true index | `execute/planned_runner.cpp` |
+
+A plan serves a launch only if all that an index could rest on is the same.
+
+| if this changes | then |
+|---|---|
+| a capture or argument | Only the words that the inspection loaded are compared. It finds them by starting with every word on the guard page. So a time step may change, and a shift may not |
+| an argument, if any is a vector or a string, or all take over 2 KiB | the loop needs another plan |
+| any global, an ambient setting, or the length or layout of the loop or of an array | the same |
+| a home | the boxes stay, and the halos are worked out again |
+
+A piece has no plan if an index, or whether an access is made, depends on a value that was read, as with a mesh or a land mask. Nor has it if it writes another element,
+reads what it has written, or passes the bounds. A loop has none if its body has no stages, if its worker is paging, or if the program has set thread-local variables
+or floating-point modes. A worker keeps up to 64 plans for each body, in a 32nd of its memory in all.

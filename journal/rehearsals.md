@@ -11,3 +11,14 @@ statics and the thread's state.
 | run that iteration in a launch of its own, and leave it out of the parallel one | every form of loop and reduction would need a hole in its domain |
 
 Padding in a value can make the trials differ. That costs time only.
+
+## What follows the two trials
+
+| the trials | then |
+|---|---|
+| do the same | the loop starts again with the value. All that the rehearsal has read joins its read set |
+| differ, print, or leave the thread's state changed | the loop runs in the caller this once, and says so |
+| change another static, or come after an iteration that has | the loop is serial from then on, as earlier iterations must not see the change. So is any loop that is rehearsed in a stripped executable, whose variables have no known bounds |
+
+A stencil or a reduction along axes is rehearsed in its serial form, which is an ordinary loop over its indices. A single `on`
+just runs in the caller.

@@ -51,3 +51,13 @@ invisible, because a simulated client could call any node whether or not it knew
 - Answering a probe looked like health. A node with a dead disk answers, and was never replaced.
 - Dropping a replica's blobs once looked enough. The simulator found them back after a crash in about
   2% of seeds, so a node now also checks the groups of the blobs that it has.
+
+## How the planner weighs nodes
+
+Repairs come first, and racks second. Nothing is balanced while a node that holds replicas is silent. With no third
+machine to go to, a group waits on two replicas. A node that has refused a blob for lack of room in the last ten minutes is *full*. A move
+to it is redirected, or given up if it was only to balance. It is given a replica only if no other node can take it, and then one at a time.
+
+- A node's disk is what was free when it started and what it held, or `disk` if that is less. Disks or threads within 10% of the median count as equal.
+- A node leads only groups that it holds, so one whose disk is too small for a replica computes nothing.
+- A cluster founded on unequal machines balances a few replicas as soon as it starts.

@@ -94,3 +94,56 @@ follower's own heartbeats halved the messages, but the saving was lost in the no
 and 0.32% after). The profile is flat and half in the kernel: the cost is that of waking up, which takes
 a bare sleeping process 80 µs here. Only a longer tick or letting idle groups fall silent would lower
 it, and both delay the first failover, so neither is done.
+
+## Delays that save messages
+
+**Lingering.** Only the followers that a majority needs are sent an entry or a round at once. The rest,
+and news of a commit, wait up to 2 ms for company. A follower that gets entries which are committed already
+saves them with its node's next sync, or 2 ms later. A needed follower that the others overtake changes
+places with one of them, so a slow or dead one delays a single write. A batch of 256 KiB never lingers.
+
+**Resting.** After 20 ticks with no write, read or missed heartbeat in any of its groups, a node's
+ticks take 300 ms, which halves its heartbeats. A follower returns to short ticks at its third silent
+one, so a resting leader that is lost is replaced at most 450 ms later than a busy one.
+
+## The rest of the safety argument
+
+[The argument](../docs/internals/replication.md#why-this-is-safe) also holds while members change. A majority of one membership meets every majority of the next, so a
+replica whose members are out of date is told of newer ones, and is judged by those. That holds into and out of a swap too, whose majorities contain one of the old
+voters and one of the new. A swap may end either way, but a leader commits under it before it ends it, which rules out an earlier leader's other ending.
+
+The floor may be an uncommitted entry that its only holder then loses, so the returning replica keeps asking and takes the
+lowest floor of any sufficient set of reports. A learner reports only its committed entries, since it
+can't be elected.
+
+## Telling two histories apart
+
+**Excerpts.** Queries and reports carry an *excerpt*: the end of the log, with checksums of its last commands (`excerpt.hpp`). Two logs
+*contradict* each other if they have different entries at one index and term. A report that contradicts the replica's log is ignored, and
+a tombstone of another history is not reported. A replica gives up its log, and starts again as an empty one, if:
+
+- most of its voters contradict it;
+- most trusted voters lack what it has committed; or
+- most voters of another membership that includes it contradict it. This covers a replica whose own voters don't exist in the present
+  history. Each of its own voters must then contradict it, or have no log.
+
+**Strangers.** A group that has moved since the backup has two majorities, and a replica that is in both must help only one to resume. A
+*stranger* is a node that asks it for a report, has a longer log, and is in no membership that it knows of.
+
+- If a stranger asks first, the replica's reports say that the group has got further, so its old voters wait for the longer log.
+- If most of its voters have asked first, it doesn't answer strangers until the group commits in a new term, which contradicts their logs.
+  It waits 40 ticks at most, as it may merely have lagged, and its voters may be gone.
+
+After an accepted loss, these rules keep the new epoch apart from the lost one:
+
+- A voter that recovered by that word says so in its pre-vote, and the candidate then begins a later epoch.
+  The new log is thus more up to date than the lost one, and none of its entries is taken for a lost one.
+- A follower whose last commit is of an earlier epoch than its leader goes on only if the leader's log is
+  shown to hold that commit. Otherwise it asks for a snapshot, which replaces all that it has.
+- Each epoch begins an era, so a snapshot of lost entries can't be read.
+- A group that begins again may draw a lower epoch than it had. So a log of a later epoch prevails over another only if it has been through
+  the other's epoch, and agrees with it up to the loss. Otherwise the two contradict each other.
+- The best log may be on a learner, or on a replica whose voters have left. The command then has that replica log new voters: itself and the map's.
+  The others accept the loss only once they have heard of that.
+- A group that has lost its prepared part of a commit says so. The recording group then aborts. A commit that has taken over a second
+  also waits to hear that from the others.

@@ -73,3 +73,47 @@ that the first touch of a page is sometimes very dear.
 - Asio does not mark its sockets close-on-exec, and a node starts workers, so sockets are made by hand.
 - toml++ 3.3 aborts on an assertion for some malformed input. A test that puts a stray byte at every
   position of a good file found it. With its assertions off it refuses those files properly.
+
+## Finding a way round a cut link
+
+A node sends a full ping to a peer that it has sent something and not heard for 0.3 to 0.5 s. After 0.4 s more the peer is
+*silent*. A peer that answers again within 2 s was only busy, and the node then waits twice as long for all its
+peers, up to 1.6 s for a while.
+
+The node then pings a silent peer through two third nodes, best on other machines. While that fails, and the cluster has no grid, it tries others in turn, six a second at first,
+as there may be only one that reaches both. If an answer comes that way, and
+none comes directly within four of its round trips (at least 0.1 s), that node becomes the *detour*:
+
+1. The node closes its connections to the peer, and has its workers close their shortcuts there. Calls that were on
+   a shortcut or for a worker are sent again, and the others fail with `kUnreachable`.
+2. All traffic for the peer takes the detour, replication and blobs too. The peer is told, and checks its own way back.
+3. The node goes on pinging directly twice a second, and the first answer ends the detour.
+
+In a grid, a node that finds most of its peers' machines silent, and three at least, searches for each only every 10 s. Such a cluster is likelier to be starting or
+overloaded than cut, and searches would add to its connections. But it begins at once with one a second of those that it used to hear, and seeks all if any has a detour.
+A search in a grid also tries the peer's own detour to this node, or else another peer's. A new peer takes the detour of another node of its machine at once, unless one there is answering.
+
+A client does the same for its own links, if the cluster has several machines.
+
+A client also goes round a link that is only late, which nodes can't see. Twice a second it times one call to each node in use. If that takes over 0.15 s,
+it pings the node. If the ping is as slow, it races later pings against ones through a third node. That way wins if it takes under half of
+what is left of the direct time after 0.15 s. After two wins new calls take it, until it loses twice or fails. No connection is closed.
+
+## Bounds on queues and connections
+
+| what | limit | past it |
+|---|---|---|
+| a request or reply | 1 GiB | the call fails with `kLimit` |
+| a link's queue, for a one-way message | 64 MiB | the message is dropped |
+| a link's queue, for a call | 1 GiB | the call fails with `kUnreachable` |
+| a link's queue, for a reply | 4 GiB | the connection is closed |
+| uploads that a node has read and not answered | a sixteenth of `memory`, within 8 to 128 MiB | it stops reading their senders' bulk links |
+| spare buffers in a node | a 32nd of `memory`, within 2 to 64 MiB | they go back to the system |
+| a handshake message | 500 bytes | the connection is closed |
+| handshakes under way at a node | 256 | new ones wait; the oldest is dropped after 0.5 s |
+| connecting; a handshake | 2.5 s; 30 s | calls fail with `kUnreachable` |
+| a node's failed attempts in a row to connect to a peer | 3 | it pauses between attempts, 10 ms longer each time and at most 0.5 s, and calls fail meanwhile. A connection from that peer ends the pause |
+| no acknowledgement from another machine | 10 s, or 2 s on a shortcut | the connection is closed |
+
+After a cut of under 10 s heals, a connection that had no detour resumes at TCP's next retransmission, which can be a few
+seconds away.

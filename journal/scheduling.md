@@ -91,3 +91,24 @@ that writes had a median of 29 ms and a p99 of 196. Short slices gave 151, and t
 `network/full_disk_slows_a_step` failed in five of six runs on a busy machine, where its step took 8 to 9 s and not 5.4. Each of those runs had lent iterations that mostly sleep, and none
 were lent back. A worker's first timing covers few iterations, and all the processor time of setting the launch up. It now counts only if the worker was running for half of it.
 Eight runs then made no loan, and passed. What this costs loops that need an early loan has not been timed.
+
+## Iterations that wait for others
+
+**Waiting for a lower iteration.** An iteration may spin on a global that a lower one would set, while that one can't get a thread. So the
+loop's first iteration starts first on its worker, and keeps its thread through its first 64 waits. For the others, each census names the
+lowest iteration that has kept its thread for long (`execute/whereabouts.hpp`). Once that exceeds the program's *patience*, 4 s at first, and is
+longer than all the work before it, the caller raises an *alarm*: it stops the loop, and runs only the lower iterations.
+
+| the lower iterations | then |
+|---|---|
+| write a static | the loop becomes serial |
+| don't | the loop starts again and waits for that iteration, and the patience grows fourfold |
+
+A shipped call counts as the iteration that made it. A batch of lanes counts as its highest, and a loop that was cut short makes each call
+of `lanes` alone.
+
+**Waiting for another thread.** An iteration may also wait for a global that another of the program's threads sets. So a program that has started
+threads captures its globals anew after each alarm, and waits for any iteration only four times its patience. Its single calls are watched in the same way.
+
+**Stencils.** Tiles don't run in index order. If one outlasts the patience at a few planes, and computes meanwhile, the stencil starts again with four times
+the patience. Its next sweep then goes element by element, as an ordinary loop.

@@ -66,6 +66,29 @@ One thread copied and encrypted all of a node's traffic. Two ways to spread that
 | several event loops, each with some of the links | only reasoned about. Every small message would cross threads twice, and queues between the loops would need their own flow control |
 | **one loop, which lends a link's large turns to a pool** | chosen. Small messages cost what they did, and a link has one turn under way, so nothing queues. One link is still held to one core |
 
-[The network](../docs/internals/network.md#speed) has the rates. The first version reached only 1.15 GB/s with eight
+The rates are [below](#rates). The first version reached only 1.15 GB/s with eight
 movers. A profile showed that they hardly read at all: a turn was thought large only if the one before had been cut
 short, and most end with their frame.
+
+## Rates
+
+`build/bin/bench-net` has two nodes and their workers in one process. These figures are from one run on an AMD
+EPYC virtual machine that was busy with other work, so that they mostly shared one core. They are microseconds of CPU
+for a whole call, summed over both ends, with 64 calls in flight unless stated. The workers have a shortcut.
+
+| request | node to node | with TLS | worker to worker | with TLS |
+|---|---|---|---|---|
+| 64 B, one at a time | 19 | 28 | 20 | 27 |
+| 1 KiB | 1.0 | 2.1 | 1.0 | 2.2 |
+| 16 KiB | 4.7 | 23 | 7.3 | 21 |
+| 100 KiB | 36 | 103 | 46 | 127 |
+| 512 KiB | 267 | 637 | 259 | 638 |
+
+Its last lines give what one node can exchange with eight others under TLS. This is one run on an idle AMD EPYC
+with 32 cores.
+
+| the node's `threads` | movers | GB/s each way |
+|---|---|---|
+| 1 | 0 | 0.72 |
+| 4 | 2 | 1.20 |
+| 16 | 8 | 3.34 |

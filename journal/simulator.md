@@ -78,3 +78,61 @@ The parts' own seeded tests found some of the replication bugs at about the same
 
 `split-ends-early` seldom does harm, since the message that carries `EndSplit` also tells a follower that `Split` is committed. It matters if one voter lacks blobs and another is down. One growth in four now
 sets that up, and the run checks the condition itself and does not wait for a loss. Neither change showed a real bug.
+
+## The drills
+
+| drill | what happens | what must hold |
+|---|---|---|
+| first start, before three runs in ten | the new cluster's nodes start in any order, and are killed at any point, up to six times | the cluster then starts |
+| wrong folders | all of a group's nodes, or all nodes, start on empty folders. They get their own back one by one, the group's last | a caller that reads all the while gets the saved value or an error |
+| swap | a node is replaced on its machine. After any step a voter fails, or that machine | every cell can be read and written while it is down |
+| catalog goes back | an array is created, a key issued and a node drained. Every replica of the catalog is then put back as it was, and all nodes restart | no voter drops its replica, and neither the array's ID nor the key is issued again |
+| copies | all nodes, or all but one, start on old copies or empty folders, and are killed at any point. They then get their own back | no replica resumes before that, and no write is lost |
+| adopted copies | after a backup, the cluster saves more and adds nodes. The backup is then adopted, perhaps with one store lost | it serves, and no write from after the backup is ever read |
+| accepted loss | callers commit to an array in each group. One replica may fall behind, and then two or three disks are emptied. The operator accepts the loss, while nodes are killed | every read gives the last saved write or an error. The arrays of each group that went back refuse until they are accepted, and can then be overwritten. Keys and shares end if the catalog went back |
+
+## What caught each planted bug
+
+| bug | caught by | at seed |
+|---|---|---|
+| `abort-decided-commit` | the history | 40 |
+| `acknowledge-before-sync` | the history | 143 |
+| `array-of-another-founding` | the history | 23 |
+| `blob-not-synced` | the audit | 0 |
+| `blob-not-verified` | a caller | 71 |
+| `blob-on-one-replica` | custody | 10 |
+| `child-always-trusted` | a drill | 0 |
+| `child-without-blobs` | a caller | 0 |
+| `commit-without-validating` | the history | 0 |
+| `drop-by-the-map` | a drill | 2 |
+| `drop-completion-record` | the history | 12 |
+| `expired-session-is-new` | the history | 582 |
+| `fold-drops-later-writes` | the history | 0 |
+| `found-on-empty-folders` | a drill | 64 |
+| `founder-forgets` | the audit | 229 |
+| `foundings-merge` | a drill | 1 |
+| `ids-count-on` | the history | 3 |
+| `move-without-blobs` | custody | 1 |
+| `name-blob-unseen` | only `store.Custody` | none of the first 14,000 |
+| `own-commit-hides-others` | the history | 15 |
+| `own-write-hides-another` | the history | 29 |
+| `poll-without-majority` | the history | 17 |
+| `read-past-prepared` | the history | 0 |
+| `read-without-confirming` | the history | 138 |
+| `remove-before-promoting` | a drill | 1 |
+| `restore-forgets-records` | the history | 0 |
+| `retired-group-serves` | the history | 0 |
+| `settle-without-recording` | `settle` | 686 |
+| `snapshot-in-one-round` | the history | 0 |
+| `split-ends-early` | custody | 0 |
+| `split-hides-record` | the history | 273 |
+| `split-over-prepared` | the history | 77 |
+| `up-before-blocks` | a caller | 251 |
+| `vote-from-rolled-back-disk` | the audit | 0 |
+
+## The longest run
+
+Seeds 0 to 199,999 lost no write and gave no wrong answer at commit dc72d5e5. Four failed otherwise, and have passed since: one for
+[a replica that never caught up](bugs/late-query-shut-a-replica-out.md), and three for [a mistake of the audit's](bugs/audit-asked-a-replica-an-era-behind.md). They take about three core-hours, and at 3c01037 made some 4.6
+million faults, 12 million commits and 19 million element operations. The planted bugs' seeds above are those at
+which each was last seen caught, and move with the code.

@@ -119,7 +119,30 @@ the next ping are most of what is left.
 
 ## A second round
 
-These runs used 32 machines of 4 cores again, where calm took 15.7 to 17.4 s, with the caller on a further one.
+This is the nightly run of four cycles on 32 virtual machines of 4 cores, with 400 MiB of field each and the caller on a further one.
+Their tunnelled links carry about 300 MB/s, and their disks write about 900. Each figure is one run, and every line was right. Runs marked † are of
+commit 26dc9f7, and the others have a later link meter, which still probed idle links. The p99 is of one program's element operations and `on` calls beside the run.
+
+| fault | seconds | aim | verdict after, s | p99, ms |
+|---|---|---|---|---|
+| none | 15.7†, 15.7†, 16.7†, 16.3, 17.4 | | | 42; 57 to 69 |
+| a link at 250 Mbit/s, from before the run | **22.6**† | 21.2 | 1.9† | 38; 46 |
+| a disk at 20 MiB/s, from before | 17.3† | 21.2 | | 38; 55 |
+| 36 busy processes on one machine, from before | **22.0**† | 21.2 | | 39; 50 |
+| the catalog's leader's link falls to 250 Mbit/s in mid-run | 20.9 | 29.3 | 1.9 | 40; 69 |
+| a link falls to 25 Mbit/s in mid-run | 21.3 | 29.3 | 1.7 | 39; 61 |
+| a disk falls to 20 MiB/s in mid-run | 19.7† | 29.3 | 1.9† | 39; 65 |
+| 36 busy processes start in mid-run | 18.1† | 29.3 | **2.6**† | 39; 64 |
+| three links at 25 to 250 Mbit/s; those three cut off | 22.0; 28.5 | 34.2 | | |
+| a rack of 8 behind 500 Mbit/s; that rack cut off | 27.7; 26.5 | 31.9 | | |
+| all lose power for 2 s in mid-run | 25.8, 28.1, **32.2** | 27.4 | | |
+
+The two links were taken back 8.5 and 8.8 s after they recovered. Recovery from a power cut has
+[changed since](#the-power-cut), and has not been timed again. Nor have quotas, or data beyond memory.
+
+On 25 such machines with 8 nodes each and half that field, calm runs took 18.2 to 26.0 s. With one machine's link at 250 Mbit/s from before, a run took
+24.5 s, and with one that fell to 25 Mbit/s in mid-run, 36.5 s. A pause of 2 s in one of those 200 nodes held a stream of 10 ms loops for 0.28 to 0.39 s, in eight
+trials. The aim of 0.3 s was met in four.
 
 ### The power cut
 
@@ -241,3 +264,41 @@ Four nodes in namespaces shared three or four cores of an overloaded machine, wi
 So it gains where saves come in bursts that the program waits for. It gains nothing where the slow disk is busy all the time: that one needs 8.9 s for the run's 213 MiB. One link of 130 Mbit/s made the run take
 19 to 24 s before the change, and is as full after it. **The aim of 1.25 times is missed** for a disk or link at a third to four fifths of the usual speed, if the run needs all of it. To meet it, such a node must be set aside,
 and so count as down, or hold fewer replicas.
+
+## The meters and the judge, as built
+
+| resource | how | when |
+|---|---|---|
+| link | echoes to four peers at once, with 512 KiB under way in all and none to a peer that is set aside, or the network device's own rate meanwhile if that is more | twice a second while it is in use or its pings are late, about once while it is new or slow, and otherwise every ten minutes |
+| disk | a direct write and a sync of 512 KiB, plus what the node and its workers moved meanwhile, but no more than their rate in the last second. A disk that had a backlog then is rated by that alone | each second, while the disk is in use or slow |
+| processors | the idle time of its cores, plus what Tarn used of them, over its threads. A control group's quota caps it | four times a second |
+
+A sound link whose device is moving a third of the usual rate needs no echoes. A link is in use once its node has carried 32 KiB of bulk data since the last echoes. Until then the node pings two peers twice a second. They are late if neither answers in 20 ms,
+or in the usual time for echoes if that is more. Where it is less, 64 KiB of small echoes go first, so that the large ones don't fill a very slow link.
+
+The best of the last four transfers counts, or of the last two if both were slow. One that looks slow but took under 30 ms
+may show only a delay, so it is repeated larger, up to 8 MiB. A slow result is checked at once, and then four times a second
+until it is judged. A rate is *in doubt* if one of the node's threads waited for a core for over half of a transfer. It can then clear the node, but not accuse it.
+After three echoes in a row that waited so, for over 25 ms each, the node rests longer and longer between them, up to 9 s.
+
+A node with no client, no worker and no sign of a slow link or disk measures, pings and reports only every 2 s.
+
+The judge picks three nodes of each machine to time its link. So a cluster that is starting sends no echoes until its catalog has a leader.
+Until a node of a grid has first reached the judge, it measures nothing, and reports only every 2.5 s.
+
+### Judging
+
+A node's *speed* is its measurement over the median node's. Nodes that share a link or a disk have their median for it.
+
+| rule | |
+|---|---|
+| slow | a link under 0.25 for 0.7 s, a disk under 0.15 for 1.2 s or under 0.3 for 3 s, or processors under 0.55 for 0.9 s or under 0.8 for 3 s |
+| set aside | slow, and under a third |
+| better again | for 7.5 s, or 9.5 s if its last good and bad spells were both under 10 s. So one that flaps stays aside |
+| a busy cluster | processors are not judged while other programs take over a fifth of the median node's. Fewer than half of the nodes are ever slow |
+
+A running step keeps such a node until the time that it may have cost equals what a replay would lose (`caller/recovery/grace.cpp`). If the last node to recover did so within
+30 s, the step waits at least twice as long as that took. A node under a twentieth of the usual speed is given up at once, or after 10 s if a replay would take over a minute.
+
+A node that is set aside for its disk alone stays a home, at a speed of 0.9. Its saves go to the two other replicas, and it reads blobs from them. That ends, until the disk is
+better, if its workers use the disk, as when they spill, or if the disk hangs or is under a fiftieth of the usual speed.

@@ -129,3 +129,10 @@ the cost seems to be the cache miss on the element itself.
 
 **A launch's blocks were free once the next began.** Each thread let go of them only when the whole launch was destroyed, which came
 after the next one's first reads. So blocks were still copied, until threads let go at once.
+
+## Snapshots of only some groups
+
+A loop outside a step takes a snapshot of only the groups that it touched the last time, if those were few and it took
+under half a second (`footprints.cpp`). If it strays, it starts again on all of them, and goes without a guess for four
+times as many runs as after its last miss. A workspace that lasted under 100 ms is closed by the next launch on the same
+workers, or else after a short wait (`closings.cpp`).

@@ -47,3 +47,17 @@ windowed calls. Calls that fetch are scouted in stages, but run in the general v
 ## Plans
 
 A repeated loop's plan is two more stages: see [plans](plans.md), which also has what made stages slow to compile.
+
+## When stages are not used
+
+An *event* is a read, the element of an `on`, the check of that call's reads, or a call of `lanes`.
+
+| if | then |
+|---|---|
+| the body may throw, print, allocate, write a global or set `errno`, as `sqrt` and `exp` may | it has no stages. The compiler decides that, and a load from the guard page shows its answer |
+| a stage needs a value that it lacks, as in a loop of reads whose length is not a constant | that stage is not used again in the launch |
+| iterations of a batch differ in their events or writes | the commonest path goes on, and the rest make batches of their own |
+| an iteration has more than three events or four writes, reads its own write, is out of bounds, or must wait | the general version runs it |
+| every iteration makes more than four reads | only the first stage is compiled, for the scout |
+| a call reads outside its block, has a vector as an argument, or is to fetch its data | the same |
+| iterations take over 40 µs each, the loop has failed, the processor lacks AVX2, or the program is built with clang or OpenMP | the same |

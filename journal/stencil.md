@@ -189,3 +189,8 @@ may overhang an axis that wraps several times. The nightly's three kernels have 
 
 A stencil of rank 4 has rows of 32 in its blocks and halos on four axes, so its passes are shallow, and it spends as long
 in copies as in arithmetic.
+
+## The sizes of tiles
+
+`worker/stencil/plan.cpp` cuts tiles so that one sweep's planes fit in the core's second-level cache, and the rings in 1.75 MiB more. If the array is on
+disk, only as many threads sweep as have room for their tiles in half the allowance, so that a pass reads it about once.

@@ -60,3 +60,46 @@ can't remove it.
   index to grow. Space is free at once instead, and a repeated put verifies the copy that it finds.
 - **Packing tiny blobs into shared pages** would rewrite pages that hold acknowledged data. A tiny blob
   takes 4 KiB.
+
+## A full disk
+
+`disk.reserve` takes 8 MiB, plus three times the size of the log's checkpoints and later entries. It shrinks when the log or the index
+finds the disk full, and grows back once 64 MiB is free. A file system's quota does not show as a lack of free space. So after a write has
+met one, the disk counts as full until this file could be whole and 16 MiB larger.
+
+Single elements and patches go to the log, and can't be folded once blobs are refused. So each node measures its disk twice a
+second and after each 256 KiB of entries, and tells its peers if it is short of room (`blocks/room.hpp`). A leader goes by most of its voters:
+
+| their room | writes of elements and patches, and edits of the catalog |
+|---|---|
+| less than is kept for the log | refused, unless the group's patches would then hold 4,096 elements or fewer, or the catalog 256 KiB or less. Renames, and the temporary arrays that some reads need, are taken |
+| under 4 MiB, with `disk.reserve` | refused |
+
+Other entries, such as removals, aborts, and changes of members, users and who may read, are always taken. With under 16 MiB free the log uses segments of 256 KiB, and if its
+checkpoints fit it renews them early, so it runs round in the room that it has. A node that alone is full goes on logging the
+others' writes. If their states outgrow its reserve, it counts as down until its disk has room, and the other two still have their reserves.
+
+## A replica that lags
+
+A replica that receives an upload passes it on to the others. It keeps at most 64 MiB of answered uploads in memory for one replica, or a sixteenth of `--memory` if that is less. Past half of that, it *puts off* that replica's copies, and keeps only
+their names. In the gaps between other copies it tells the replica to fetch them from its peers' disks. A copy is put off only while both other voters keep up, and is sent at once if either
+fails or stalls before the upload is answered.
+
+A replica whose last copy failed, or that has finished none for
+a second, is not waited for. It is sent a few MiB at a time until it responds, and repairs the rest
+itself.
+
+## Speed as built
+
+`./run bench blobs NEW_FOLDER --rounds 4` runs 16 stores on one disk, with blobs of 0.3 to 0.7 MiB. These
+figures are from one run on an idle 32-core virtual machine with ext4 on a virtio disk, which is faster for the
+first few gigabytes than later.
+
+| | |
+|---|---|
+| writing 6.3 GB, synced | 4.2 GB/s, at 0.25 CPU seconds a GB |
+| reading, verified | 3.9 GB/s, at 0.42 CPU seconds a GB |
+| another node's small sync beside that writing | 20 ms median, 30 ms at worst |
+
+With `--nodes 1 --rounds 2 --blobs 50000 --blob-bytes 100` in `/dev/shm`, on a busy machine, a store takes 140,000
+blobs a second, and opens again with 100,000 of them in 73 ms.

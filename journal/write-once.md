@@ -46,3 +46,13 @@ With 225,000 blocks on a node, another array's writes waited up to 0.95 s, and a
 - After a restart each blob was read by itself. They are now read in the order of the disk. With real blocks that still takes as long as reading the disk.
 
 Together these brought the slowest write from 0.53 s to 0.20 and 0.26 in two runs on busy cores, and the restart to 2.7 s.
+
+## Bounds on early uploads
+
+- **Nobody else sees the blob.** No log entry names it before the commit. `ReadBack` gives it only to its transaction's user, who must also know its checksum.
+- **It is freed** when the transaction ends without naming it. The caller ends that when it drops the workspace, and a dead caller's lease lapses after 15 s.
+- **A loop doesn't depend on its uploads.** A sixteenth of the allowance, up to 32 MiB, may be on its way. One that fails stays in memory for the save to try again.
+  Blocks go to the spill file while none has arrived for 2 s, or once a loop's uploads have taken half of the free disk.
+- **A blob that is gone** when it is wanted, as when another program has replaced a saved block, counts as a lost snapshot. The unsaved steps are replayed on a new one.
+
+A save has full priority on a worker that is paging, so a fault seldom finds more than one step unsaved.
