@@ -1,11 +1,14 @@
 #include "process_state/ambient/modes.hpp"
 
+#include <unwind.h>
+
 #include <algorithm>
 #include <cfenv>
 #include <cstring>
 #include <map>
 #include <mutex>
 
+#include "process_state/ambient/x86_code.hpp"
 #include "process_state/globals/system_libraries.hpp"
 
 namespace tarn::ambient {
@@ -16,14 +19,30 @@ using Code = std::span<const std::uint8_t>;
 enum class Use : std::uint8_t { kSetsModes, kReadsFlags };
 
 #ifdef __x86_64__
-// LDMXCSR is AE /2 with a memory operand, after 0F or a VEX prefix, and STMXCSR is AE /3. Other
-// bytes may look like them.
+// Offsets can hold any bytes, and change from one build to the next, so the function is read from
+// its start. True also where that can't be done, as in code without tables for unwinding.
+bool may_be_opcode_after_0f(Code code, std::size_t at) {
+  // It takes an address to return to, and so looks up the byte before.
+  const void* function = _Unwind_FindEnclosingFunction(const_cast<std::uint8_t*>(&code[at + 1]));
+  if (function == nullptr) return true;
+  for (std::size_t next = static_cast<const std::uint8_t*>(function) - code.data(); next < at;) {
+    const auto instruction = x86::first_instruction(code.subspan(next));
+    if (!instruction) return true;
+    if (next + instruction->opcode_at == at) return instruction->map == 1;
+    next += instruction->size;
+  }
+  return false;
+}
+
+// LDMXCSR is AE /2 with a memory operand, after 0F or a VEX prefix, and STMXCSR is AE /3.
 [[gnu::no_sanitize("address", "thread")]] bool has(Code code, Use use) {
   const int form = use == Use::kSetsModes ? 0x10 : 0x18;
   for (std::size_t at = 1; at + 1 < code.size(); ++at) {
     if (code[at] != 0xae) continue;
     const bool is_prefixed = code[at - 1] == 0x0f || (code[at - 1] & 0x7f) == 0x78;
-    if (is_prefixed && (code[at + 1] & 0x38) == form && code[at + 1] < 0xc0) return true;
+    if (is_prefixed && (code[at + 1] & 0x38) == form && code[at + 1] < 0xc0 &&
+        may_be_opcode_after_0f(code, at))
+      return true;
   }
   return false;
 }

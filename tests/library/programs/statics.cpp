@@ -176,6 +176,9 @@ void system_calls() {
 }
 
 void flags() {
+#ifdef __x86_64__
+  asm volatile("lea 0x18ae0f(%%rip), %%rax" : : : "rax");  // The offset has the bytes of STMXCSR.
+#endif
   total([](Index i) { return 1 / static_cast<double>(i) > 1; });
   std::printf("%d\n", std::fetestexcept(FE_DIVBYZERO));
 }
