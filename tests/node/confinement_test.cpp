@@ -41,10 +41,13 @@ TEST_P(ConfinementTest, HidesKeysAndData) {
 
 TEST_P(ConfinementTest, HidesAnotherWorkersFolder) {
   Program other(cluster_, GetParam());
-  ASSERT_EQ(other.start().message, "");
-  const std::string spill = other.probe("folder") + "/spill";
-  ASSERT_EQ(other.probe("write", spill), "ok");
-  EXPECT_EQ(other.probe("read", spill), "ok");
+  std::string spill;
+  program_.kept_during([&] {
+    ASSERT_EQ(other.start().message, "");
+    spill = other.probe("folder") + "/spill";
+    ASSERT_EQ(other.probe("write", spill), "ok");
+    EXPECT_EQ(other.probe("read", spill), "ok");
+  });
   EXPECT_EQ(program_.probe("read", spill), "refused");
 }
 

@@ -95,7 +95,8 @@ TEST_F(LentTree, HidesAStoreAndAKeyThatArePutThereLater) {
 TEST_F(LentTree, HidesABackupWhateverItsModes) {
   start(2, cluster.node_folder(2));
   const fs::path manifest = disk / "backups/manifests/000001";
-  ASSERT_EQ(cluster.tarn({"backup", disk / "backups"}).exit_code, 0);
+  const auto back_up = [&] { return cluster.tarn({"backup", disk / "backups"}); };
+  ASSERT_EQ(program->kept_during(back_up).exit_code, 0);
   EXPECT_EQ(read(manifest), "refused");
   fs::copy(manifest, disk / "renamed");
   fs::permissions(disk / "renamed", fs::perms::all);
@@ -104,7 +105,8 @@ TEST_F(LentTree, HidesABackupWhateverItsModes) {
 
 TEST_F(LentTree, HidesANewNodeFromAWorkerThatGoesOn) {
   start(2, disk / "node-2");
-  ASSERT_TRUE(testing::eventually([&] { return fs::exists(disk / "node-2/store/blobs.data"); }));
+  const auto has_store = [&] { return fs::exists(disk / "node-2/store/blobs.data"); };
+  ASSERT_TRUE(program->kept_during([&] { return testing::eventually(has_store); }));
   EXPECT_EQ(read(disk / "node-2/store/blobs.data"), "refused");
   EXPECT_EQ(read(disk / "input"), "ok");
 }

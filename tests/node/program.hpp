@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "cli/connection.hpp"
 #include "node/executable_cache.hpp"
@@ -54,6 +55,17 @@ class Program {
     return answer.ok() ? *answer : answer.status().message;
   }
   pid_t worker_pid() { return std::stoi(probe("pid")); }
+
+  // A node stops the worker of a program that is silent for three seconds, so whatever may be slow
+  // goes through this. `work` must not use this program.
+  auto kept_during(const auto& work, const std::string& activity = "") {
+    static_cast<void>(keep(activity));
+    const std::jthread keeper([&](const std::stop_token& stop) {
+      while (!stop.stop_requested() && keep(activity).ok())
+        connection_->sleep(std::chrono::milliseconds(50));
+    });
+    return work();
+  }
 
  private:
   // As a real program does, however long its worker takes.

@@ -83,8 +83,11 @@ TEST_F(SupervisorTest, CachesAnExecutableForItsOwnUserAlone) {
   EXPECT_EQ(program_.start_cached().code, Code::kNotFound);
   ASSERT_EQ(program_.start().message, "");
   Program second(cluster_);
-  ASSERT_EQ(second.start_cached().message, "");
-  EXPECT_NE(second.worker_pid(), program_.worker_pid());
+  const pid_t other = program_.kept_during([&] {
+    EXPECT_EQ(second.start_cached().message, "");
+    return second.worker_pid();
+  });
+  EXPECT_NE(other, program_.worker_pid());
   EXPECT_EQ(Program(cluster_, "alice").start_cached().code, Code::kNotFound);
 }
 
@@ -157,11 +160,12 @@ TEST_F(SupervisorTest, NamesALibraryThatIsMissing) {
 TEST_F(SupervisorTest, ShowsAndCancelsAProgram) {
   ASSERT_EQ(program_.start().message, "");
   const pid_t worker = program_.worker_pid();
-  ASSERT_TRUE(program_.keep("forall at heat.cpp:12").ok());
-  EXPECT_THAT(cluster_.tarn({"status"}).out, HasSubstr("forall at heat.cpp:12"));
+  const std::string activity = "forall at heat.cpp:12";
+  EXPECT_THAT(program_.kept_during([&] { return cluster_.tarn({"status"}); }, activity).out,
+              HasSubstr(activity));
   ASSERT_EQ(program_.start().message, "");
 
-  const auto cancelled = cluster_.tarn({"cancel", "probe"});
+  const auto cancelled = program_.kept_during([&] { return cluster_.tarn({"cancel", "probe"}); });
   EXPECT_EQ(cancelled.exit_code, 0) << cancelled;
   EXPECT_TRUE(ends(worker));
   EXPECT_EQ(program_.keep().code, Code::kDenied);
