@@ -102,3 +102,30 @@ held to 250 Mbit/s from 11 s on, Tarn took 28.5. All printed the same lines.
 Does a real power cut of several machines, or of all, lose a write that was reported as saved? The hard moments are while blocks are uploaded before their commit, and while groups split.
 Killing processes on one machine keeps their unsynced writes, so it can't tell. Eight machines are enough to split the groups of a cluster that was founded on three. The same eight
 give the final code, 9c2dd48 and MPI in turn, three times each.
+
+**Nothing was lost.** Beside the nightly run at four times memory, a client wrote single elements and incremented a whole array of 32 MiB, and noted each write that returned. After each cut, every noted element was
+there, the array was whole and no older than its last noted loop, and the nightly's lines were those of a calm run.
+
+| power cut | noted elements and loops | the nightly run |
+|---|---|---|
+| three neighbours of 8 for 8 s, and later two others | 11,646 and 776 | went on by itself, and took 105 s in place of 38 alone |
+| all 8, in the sweeps of the third cycle | 4,003 and 320 more | resumed with the four steps that were left |
+| all 3, between 0.3 and 0.9 s into a split, with round trips of 0.3 s | 1,654 and 152 | was not running. The split ended after the restart, without beginning again, and a new run was right |
+| all 8, twice, after a split, while replicas moved to five new machines | 553 and 39 | resumed, with the same lines |
+
+The first try at a split missed it, as groups split two seconds after `tarn add`, whether or not the new nodes run.
+
+**In turn,** with eed3e004, on eight AMD EPYC machines of four cores with AVX-512, two threads or ranks each, and `--lat 2048 --lon 6400`. Each run is the first on a new cluster, and each column has its own seed. Links carried 192 to 443 MB/s,
+and disks wrote 377 to 579 MB/s. All three printed the same lines.
+
+| seconds | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| expert MPI | 38.1 | 30.6 | 35.4 |
+| Tarn | 13.2 | 12.2 | 10.0 |
+| 9c2dd48 | 32.3 | 24.4 | 25.3 |
+
+By the medians Tarn is 2.9 times as fast as MPI, and 2.1 times as fast as 9c2dd48. Twice that field with `--memory 200M`, which is four times memory, took 38.1 s.
+
+## Question 8
+
+On 32 machines each system has run only once. Does the ratio hold when they run in turn three times, and how much does the same set lose from 8 machines to 32?
