@@ -1,0 +1,3 @@
+if(TARN_PYTHON)
+  tarn_python_test(manual)
+endif()
