@@ -1,6 +1,6 @@
 """A serial loop's writes may be more than its program or its nodes keep in memory, and are still all or nothing.
 
-Promise: docs/program/loops.md, "Serial loops".
+Promise: docs/reference/bodies.md, "Serial loops".
 """
 
 from rig import SCRATCH, Cluster, program, verdict

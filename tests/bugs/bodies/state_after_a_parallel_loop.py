@@ -1,6 +1,6 @@
 """Exception flags and mktime's guess after a parallel loop are the same in every layout, and on any number of nodes.
 
-Promise: docs/program/loops.md, "After a loop".
+Promise: docs/reference/bodies.md, "After a loop".
 """
 
 from rig import Cluster, program, verdict

@@ -1,6 +1,6 @@
 """A step that catches a loop's error depends on what that loop read, also if the body was refused.
 
-Promise: docs/program/steps.md, "If it catches a failed loop's error, the step goes on without that loop, but depends on
+Promise: docs/reference/steps.md, "If it catches a failed loop's error, the step goes on without that loop, but depends on
 what it read", and strict serializability (D39, D40).
 Cause: Chain::run records the reads of an outcome that has a `failure`, and counts everything as read for dead workers and
 limits. A body that is refused by a status (kBodyFailed, from Launch::give_up or statics::conclude) has neither.

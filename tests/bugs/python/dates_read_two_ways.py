@@ -1,6 +1,6 @@
 """Text labels that have two readings pass the check under whichever fits, so a table is stored at other dates.
 
-Promise: docs/program/python.md, labels "are checked against the array's coordinates, and a mismatch raises ValueError".
+Promise: docs/reference/python.md, labels "are checked against the array's coordinates, and a mismatch raises ValueError".
 What happens: weeks written by `%Y-W%W` are stored a week early. January 1 to 3, written by `%m/%d/%Y`, are stored as
 the first of January, February and March.
 Expected: ValueError.

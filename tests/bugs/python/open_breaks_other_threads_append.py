@@ -1,4 +1,4 @@
-"""Promise: docs/program/python.md: "threads may share an array". docs/program/growing.md: a handle throws only once the program
+"""Promise: docs/reference/python.md: "threads may share an array". docs/program/growing.md: a handle throws only once the program
   "has extended the array or opened it again at a new length", and one that is overtaken gets Conflict.
 """
 
