@@ -129,3 +129,17 @@ By the medians Tarn is 2.9 times as fast as MPI, and 2.1 times as fast as 9c2dd4
 ## Question 8
 
 On 32 machines each system has run only once. Does the ratio hold when they run in turn three times, and how much does the same set lose from 8 machines to 32?
+
+**The ratio holds, and the scaling does not.** These are with eed3e004, two threads or ranks on each machine's four cores, and `--lat 4096 --lon 12800`. Links carried 274 to 597 MB/s, except one at 94, and disks wrote
+208 to 410 MB/s. All three systems printed the same lines.
+
+| seconds | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| Tarn | 16.1 | 19.7 | 22.7 |
+| expert MPI | 81.4 | 64.2 | 73.4 |
+| 9c2dd48 | 55.4 | 42.3 | 47.5 |
+| Tarn on the first 8, with a quarter of the field | 12.3 | 11.2 | 10.3 |
+
+By the medians Tarn is 3.7 times as fast as MPI, and 2.4 times as fast as 9c2dd48. Weak scaling is 57% on this set, against 70% on that of question 3. The machine with the slow link was not among the first eight.
+It was set aside in each run, and in the slowest run a second machine was too, for cores at half speed. Each such judgement replays the running step, which is a large part of a run this short.
+As 32 machines miss 85%, we did not go on to 128.
