@@ -46,6 +46,18 @@ class Decisions : public ::testing::Test {
   Time now;
 };
 
+TEST_F(Decisions, LapsedLocksAreTakenAnewAndTheWaitForThemIsNoDeadlock) {
+  const auto after_conflict = [&](Duration lasted, bool has_lapsed_locks) {
+    const Setback setback{
+        .cause = Cause::kConflict, .is_exclusive = true, .has_lapsed_locks = has_lapsed_locks};
+    return machine->on(setback, now += lasted).next;
+  };
+  EXPECT_EQ(after_conflict(1s, false), Next::kTry);
+  EXPECT_EQ(after_conflict(40s, true), Next::kTryWithLocksAnew);
+  EXPECT_EQ(after_conflict(1h, false), Next::kTry);
+  EXPECT_EQ(after_conflict(30s, false), Next::kTryWithLocks);
+}
+
 TEST_F(Decisions, FullDisksAreLeftOutTogetherUnlessTheyAreHalfOfAll) {
   start(10);
   std::set full{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}};

@@ -128,6 +128,13 @@ Result<Basis> try_basis(Program& program, const store::Scope& scope, const Locke
 
 }  // namespace
 
+bool HeldLocks::have_lapsed(Program& program) const {
+  const auto confirm = [&](store::Client& store, auto done) {
+    store.confirm_locks(lasting->id, std::move(done));
+  };
+  return lasting && program.connection->ask(confirm).code() == Code::kConflict;
+}
+
 std::vector<NodeId> present_leaders(Program& program) {
   return *program.connection->ask<std::vector<NodeId>>(
       [](store::Client& store, const auto& done) { done(leaders_in(store)); });

@@ -25,6 +25,8 @@ struct HeldLocks {
   std::optional<CallId> id() const {
     return lasting ? lasting->id : brief ? std::optional(brief->id) : std::nullopt;
   }
+  // Asks the store whether the lasting ones have let another locker in.
+  bool have_lapsed(Program& program) const;
 };
 
 struct Basis {

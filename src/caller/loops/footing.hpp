@@ -31,6 +31,8 @@ class Footing {
   void widen(std::optional<GroupId> group);
   // The next basis is taken under locks on all that the step has used.
   void lock_more(const worker::Outcome& effects);
+  // The next basis is taken under new locks on the same arrays.
+  void lock_anew() { locks_are_stale_ = true; }
   void drop_locks();
 
   Result<Basis> take_next(Program& program, bool lasting);

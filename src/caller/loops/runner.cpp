@@ -98,7 +98,8 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
         footing_.widen(action.next == Next::kTryWithGroup ? outcome.needed : std::nullopt);
         continue;
       case Next::kTryWithLocks:
-        outcome.status = take_locks(lock, step);
+      case Next::kTryWithLocksAnew:
+        outcome.status = take_locks(lock, step, action.next);
         if (outcome.status.ok()) continue;
         break;
       case Next::kFail:
@@ -148,6 +149,10 @@ recovery::Action Runner::decide(Lock& lock, recovery::Machine& machine, const St
   setback.follows_steps = steps_.all.front().get() != &step || !footing_.basis().own.empty();
   setback.is_exclusive = footing_.is_exclusive();
   setback.has_brief_locks = footing_.has_brief_locks();
+  if (setback.cause == Cause::kConflict && setback.is_exclusive) {
+    const HeldLocks locks = footing_.basis().locks;  // A copy, as they may be dropped meanwhile.
+    setback.has_lapsed_locks = recovering(lock, [&] { return locks.have_lapsed(program_); });
+  }
   return recovering(lock, [&] {
     return program_.recovery.decide(machine, std::move(setback), [&] {
       return find_obstacle(program_, footing_.basis().snapshot, outcome.suspect);
@@ -155,12 +160,16 @@ recovery::Action Runner::decide(Lock& lock, recovery::Machine& machine, const St
   });
 }
 
-Status Runner::take_locks(Lock& lock, Step& step) {
+Status Runner::take_locks(Lock& lock, Step& step, Next next) {
   const Outcome& effects = step.log.effects();
   const Status held = recovering(lock, [&] { return footing_.check_locks(program_, effects); });
   if (!held.ok()) {
     doom_from(step, held);
     return step.fate;
+  }
+  if (next == Next::kTryWithLocksAnew) {
+    footing_.lock_anew();
+    return {};
   }
   footing_.lock_more(effects);
   return step.rerunnable ? conflict() : Status{};

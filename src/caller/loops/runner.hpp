@@ -56,7 +56,7 @@ class Runner {
   worker::Outcome try_once(Lock& lock, Attempt attempt, Turns::Turn turn, recovery::Setback& times);
   recovery::Action decide(Lock& lock, recovery::Machine& machine, const Step& step,
                           const worker::Outcome& outcome, recovery::Setback setback);
-  Status take_locks(Lock& lock, Step& step);
+  Status take_locks(Lock& lock, Step& step, recovery::Next next);
   void note_failure(Step& step, const worker::Outcome& outcome);
   // If it ends well with no workspace, it must start again. Takes `turn` if it is to be `alone`.
   worker::Outcome rebuild(Lock& lock, bool alone, Turns::Turn& turn);

@@ -236,6 +236,11 @@ Action Machine::try_unless_hopeless() {
 
 Action Machine::after_conflict() {
   outdated_runs_ = 0;
+  // Whoever has got some of them may be waiting for the rest.
+  if (last_.has_lapsed_locks) {
+    tries_.first_conflict.reset();
+    return {.next = Next::kTryWithLocksAnew, .needs_new_snapshot = true};
+  }
   if (!tries_.first_conflict) tries_.first_conflict = now_;
   // Letting go of exclusive locks in order to take more may let other writers in, so it is the last
   // resort.

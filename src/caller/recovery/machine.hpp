@@ -28,6 +28,7 @@ struct Setback {
   Time garbage_gone_at{};
   bool follows_steps = false;  // Its workspace held those too.
   bool is_exclusive = false;
+  bool has_lapsed_locks = false;   // Known only after an exclusive step's conflict.
   bool has_brief_locks = false;    // A reader's, which may have run out.
   bool has_caller_waited = false;  // In an outage. Or else only a worker has.
 };
@@ -75,6 +76,7 @@ enum class Next : std::uint8_t {
   kTryWithGroup,   // That it strayed to.
   kTryWithAllGroups,
   kTryWithLocks,
+  kTryWithLocksAnew,  // The same ones, after letting go of what is left of them.
 
   // Another try of a revised job.
   kSendTables,

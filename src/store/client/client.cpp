@@ -295,6 +295,10 @@ void Client::lock_briefly(Scope scope, Done<Locks> done) {
   parts_->locker.lock(std::move(scope), true, std::move(done));
 }
 
+void Client::confirm_locks(const CallId& id, Done<> done) {
+  parts_->locker.confirm(id, std::move(done));
+}
+
 void Client::read(GroupId group, LogIndex at, ArrayId array,
                   std::vector<blocks::BlockWanted> wanted,
                   Done<std::vector<blocks::BlockContents>> done) {

@@ -211,6 +211,9 @@ class Client {
   void lock(Scope scope, Done<Locks> done);
   // The same, but it needs only the right to read, and lasts for a few seconds at most.
   void lock_briefly(Scope scope, Done<Locks> done);
+  // kConflict if these locks, which are still held here, have lapsed so far as to let another
+  // locker in. That one then waits for those that are left, and stops this client's writes.
+  void confirm_locks(const CallId& id, Done<> done);
 
   // Reads from any replica. kSnapshotLost if none has the versions, or most lack them and the rest
   // are silent. The reply has one entry for each of a prefix of `wanted`, at least one: ask again

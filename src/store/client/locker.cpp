@@ -125,6 +125,18 @@ void Locker::watch_gates(const std::shared_ptr<Attempt>& attempt) {
   });
 }
 
+// A request for no arrays waits for nobody, and is refused only where the ID has been unlocked.
+void Locker::confirm(const CallId& id, Done<> done) {
+  std::vector<blocks::Lock> requests;
+  for (const auto& [group, arrays] : wanted_.at(id)) {
+    const auto has_gate_here = [this, in = group](ArrayId array) { return gate_of(array) == in; };
+    if (std::ranges::any_of(arrays, has_gate_here)) requests.push_back(request(group, id, {}));
+  }
+  cluster_.call_all(requests, [done = std::move(done)](const Result<std::vector<Nothing>>& held) {
+    held.ok() ? done(Nothing{}) : done(held.status());
+  });
+}
+
 void Locker::fail(Attempt& attempt, const Status& failure) {
   if (failure.code == Code::kExpired) sessions_.keep_record(attempt.locks.id);
   attempt.locks.hold.reset();

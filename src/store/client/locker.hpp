@@ -20,6 +20,8 @@ class Locker {
 
   // See Client::lock.
   void lock(Scope scope, bool is_brief, Done<Locks> done);
+  // See Client::confirm_locks.
+  void confirm(const CallId& id, Done<> done);
 
   // Joins the queue for every lock of the scope that `held` doesn't cover, all at once. That could
   // deadlock, so the caller must never wait for them. Dropping the result leaves the queues.
