@@ -34,5 +34,7 @@ Here the kernel handles each packet singly, as in a tunnel. A network card that 
 ## What it costs
 
 - Where packets are large, a bulk connection takes one more round trip to make. Where they are lost, it takes about 0.7 s more.
-- In `network/jumbo_frames_are_used`, calls waited up to 2.0 s when a node began to lose large packets. They waited 5.6 s when the program's machine did,
-  probably as its three connections were found out in turn.
+- In `network/jumbo_frames_are_used`, calls waited up to 2.0 s when a node began to lose large packets.
+- When the program's machine did, they waited about 5 s, and 9 to 10 s in one run of five. A trace showed each shortcut and then each link to a node being found out in turn.
+  A program now retires all its connections with large packets when one of them breaks, so that new handshakes try them. The wait was then 3.7 to 5.4 s in 24 runs on a busy machine.
+  On such a network, a node's death therefore costs the program a new bulk connection to each node that it calls next.

@@ -84,6 +84,12 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
             other->peer().lane == Lane::kBulk)
           other->close(cause);
     }
+    // This machine may have begun to lose large packets. A new connection's handshake shows that
+    // sooner than a call that stalls on each old one in turn.
+    if (link.has_large_packets() && !link.is_retired()) {
+      for (const auto& [other, owned] : links())
+        if (other->has_large_packets() && other->usable()) other->retire();
+    }
     return Endpoint::link_closed(link, cause);
   }
 

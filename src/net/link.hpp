@@ -50,6 +50,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   // Whether new calls may use it.
   bool usable() const { return !closed_ && !retired_; }
+  bool is_retired() const { return retired_; }
   bool was_opened() const { return was_opened_; }
   std::size_t queued_bytes() const { return pipe_->outbox.bytes(); }
   bool has_large_packets() const { return has_large_packets_; }
