@@ -12,6 +12,14 @@
 - **Cost:** a loop that starts on a full node starts with less memory, and may keep to fewer threads until it ends.
 - **Tried:** on paper, delaying the new worker's start. With much memory that would take minutes.
 
+### Again, on a busy machine: fixed
+
+- **Showed:** as 342 to 401 MiB in 36 runs.
+- **Cause:** each of the three newcomers passed its allowance by about 10 MiB before it had measured itself, and the next look then allowed it what it had taken.
+- **Fix:** an allowance no longer grows by being passed, and while memory is owed, up to 8 MiB more is withheld for each growing worker but one. The case then took 331 to 372 MiB in 60 runs.
+- **Tests:** `node.MemoryShares.DoNotGrowByBeingExceeded` and `LeaveSeveralNewcomersRoomToOvershoot`.
+- **Wrong guess:** that the case added up figures of different moments. Reading each twice gave the same peaks.
+
 ## In a save of very many tiny blocks: open
 
 - **Showed:** as 365 MiB for 256, with 87,000 blocks of 1 KiB on each node.

@@ -71,16 +71,25 @@ std::vector<std::uint64_t> memory_shares(std::uint64_t total, std::uint64_t node
 std::vector<std::uint64_t> memory_allowances(std::uint64_t total, std::uint64_t node_bytes,
                                              const std::vector<MemoryUse>& workers) {
   std::vector<std::uint64_t> shares = memory_shares(total, node_bytes, workers);
-  const auto unused = [&](std::size_t k) {
-    return shares[k] - std::min(shares[k], std::max(workers[k].resident, least_share(total)));
+  // What a worker took beyond its allowance is not its own, or that would creep up at each look.
+  const auto unused = [&](std::size_t k) -> std::uint64_t {
+    const MemoryUse& use = workers[k];
+    if (use.resident >= shares[k]) return 0;
+    const std::uint64_t own =
+        use.allowance == 0 ? use.resident : std::min(use.resident, use.allowance);
+    return shares[k] - std::max(own, least_share(total));
   };
   double owed = 0;
   double all_unused = 0;
+  std::uint64_t growing = 0;
   for (std::size_t k = 0; k < workers.size(); ++k) {
     if (!workers[k].hoards() && workers[k].resident > shares[k])
       owed += static_cast<double>(workers[k].resident - shares[k]);
     all_unused += static_cast<double>(unused(k));
+    growing += unused(k) > 0 ? 1 : 0;
   }
+  // Each overshoots by about the least share before it has measured itself. There is room for one.
+  if (growing > 1) owed += std::min(owed, static_cast<double>((growing - 1) * least_share(total)));
   const double part = owed < all_unused ? owed / all_unused : 1;
   for (std::size_t k = 0; k < workers.size(); ++k)
     shares[k] -= static_cast<std::uint64_t>(part * static_cast<double>(unused(k)));

@@ -38,6 +38,18 @@ TEST(MemoryShares, AreGivenOnlyAsOthersFreeThem) {
   }
 }
 
+TEST(MemoryShares, DoNotGrowByBeingExceeded) {
+  const MemoryUse full{.resident = 800 * kMiB, .allowance = 450 * kMiB};
+  const MemoryUse eager{.resident = 110 * kMiB, .allowance = 100 * kMiB};
+  EXPECT_EQ(memory_allowances(1000 * kMiB, 100 * kMiB, {full, eager})[1], 100 * kMiB);
+}
+
+TEST(MemoryShares, LeaveSeveralNewcomersRoomToOvershoot) {
+  const MemoryUse full{.resident = 800 * kMiB, .allowance = 300 * kMiB};
+  const auto allowances = memory_allowances(1000 * kMiB, 100 * kMiB, {full, {}, {}});
+  EXPECT_NEAR(static_cast<double>(allowances[1] + allowances[2]) / kMiB, 92, 0.01);
+}
+
 TEST(MemoryShares, AreNotHeldBackByAHoarder) {
   MemoryUse hoarder{.allowance = 450 * kMiB};
   for (std::uint64_t look = 0; look < 12; ++look) hoarder.look((900 + look % 2 * 50) * kMiB);
