@@ -5,6 +5,7 @@ bug, and 2 if it could not tell. Its last line says what it saw.
 """
 
 import atexit
+import contextlib
 import glob
 import os
 import shutil
@@ -14,7 +15,7 @@ import sys
 import tempfile
 import traceback
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, Iterable, NoReturn
 
 BIN = Path(sys.argv[1]).resolve()
 TARN, HERE = BIN / "tarn", Path(sys.argv[0]).resolve().parent
@@ -94,6 +95,13 @@ def children(pid: int) -> list[int]:
     return found
 
 
+def signal_each(pids: Iterable[int], number: int) -> None:
+    """Any of them may have ended by itself."""
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 class Cluster:
     """Nodes of the case's own, each a process, on loopback."""
 
@@ -124,6 +132,10 @@ class Cluster:
 
     def signal(self, node: int, number: int) -> None:
         os.kill(self.pid(node), number)
+
+    def workers(self) -> list[int]:
+        nodes = [int(file.read_text()) for file in self.dir.glob("node-*.pid")]
+        return [worker for node in nodes for worker in children(node)]
 
     def run(
         self, *words: object, env: dict[str, str] | None = None, **options: Any

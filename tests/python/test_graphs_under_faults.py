@@ -42,11 +42,13 @@ def family_of(cluster: Path) -> list[list[int]]:
     return generations
 
 
-def await_that(holds: Callable[[], object]) -> None:
+def await_that(holds: Callable[[], Any]) -> Any:
+    """Gives what it found, which a second look might miss."""
     deadline = time.monotonic() + 120
-    while not holds():
+    while not (found := holds()):
         assert time.monotonic() < deadline
         time.sleep(0.02)
+    return found
 
 
 @pytest.fixture(scope="module")
@@ -140,10 +142,11 @@ def test_a_long_graph_keeps_its_legs_unless_its_input_changes(
     with ThreadPoolExecutor() as threads:
         saving = threads.submit(lambda: tarn.save(xr.DataArray(result, dims="x"), new_name()))
         try:
-            await_that(lambda: waiting_forks() or saving.done())
+            forks = await_that(lambda: waiting_forks() or saving.done())
+            assert not saving.done(), saving.exception()
             moment = time.time()
             if event == "kill":
-                os.kill(waiting_forks()[0], signal.SIGKILL)
+                os.kill(forks[0], signal.SIGKILL)
             else:
                 source[1] = 1  # A loop of this program's would wait for the task's thread.
         finally:
@@ -176,8 +179,7 @@ dask.delayed(lambda: time.sleep(1e6))().compute(scheduler=tarn.scheduler)
 """
     with subprocess.Popen([sys.executable, "-c", script]) as program:
         try:
-            await_that(lambda: family_of(cluster)[4])
-            (fork,) = family_of(cluster)[4]
+            (fork,) = await_that(lambda: family_of(cluster)[4])
         finally:
             program.kill()
     await_that(lambda: not Path(f"/proc/{fork}").exists())

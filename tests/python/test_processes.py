@@ -23,6 +23,9 @@ def paused(cluster: Path) -> Iterator[None]:
     for node in nodes:
         os.kill(node, signal.SIGSTOP)
     try:
+        # Each thread runs on until the signal has reached it.
+        while set(run("ps", "-Lo", "state=", "-p", ",".join(map(str, nodes))).split()) != {"T"}:
+            pass
         yield
     finally:
         for node in nodes:

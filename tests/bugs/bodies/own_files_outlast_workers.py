@@ -1,9 +1,8 @@
 """A body's files in $TMPDIR hold what they would in plain loops, whatever happens to workers and tries."""
 
-import os
 import signal
 
-from rig import SCRATCH, Cluster, children, program, verdict
+from rig import SCRATCH, Cluster, program, signal_each, verdict
 
 job = program(
     r"""
@@ -42,9 +41,7 @@ cluster = Cluster(3)
 (SCRATCH / "tmp").mkdir()
 child = cluster.start(job, env={"TMPDIR": str(SCRATCH / "tmp")})
 said = child.stdout.readline()
-for node in range(3):
-    for pid in children(cluster.pid(node)):
-        os.kill(pid, signal.SIGKILL)
+signal_each(cluster.workers(), signal.SIGKILL)
 child.stdin.write("\n")
 child.stdin.flush()
 said = (said + child.stdout.read()).split()

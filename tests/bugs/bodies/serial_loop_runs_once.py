@@ -3,10 +3,9 @@
 Promise: docs/program/loops.md, "Serial loops".
 """
 
-import os
 import signal
 
-from rig import Cluster, children, program, verdict
+from rig import Cluster, program, signal_each, verdict
 
 job = program(
     r"""
@@ -67,11 +66,7 @@ def go_on(process):
 
 
 def kill_workers():
-    for worker in [pid for node in range(3) for pid in children(cluster.pid(node))]:
-        try:
-            os.kill(worker, signal.SIGKILL)
-        except ProcessLookupError:
-            pass
+    signal_each(cluster.workers(), signal.SIGKILL)
 
 
 def start_rival():

@@ -74,10 +74,7 @@ def cost(body: str) -> tuple[bool, str]:
     child = cluster.start(lookups, body)
     while child.poll() is None and passes < MOST_PASSES[body]:
         time.sleep(0.1)
-        try:
-            passes = max(passes, (bytes_read(cluster) - before) / SIZE)
-        except (OSError, ValueError):
-            pass
+        passes = max(passes, (bytes_read(cluster) - before) / SIZE)
     if child.returncode:
         return False, f"{body} failed: {child.stderr.read()[-200:]}"
     if child.returncode is None:

@@ -1,10 +1,9 @@
 """A step's error is thrown at once, also while the step before it is being replayed."""
 
-import os
 import signal
 import time
 
-from rig import Cluster, children, program, verdict
+from rig import Cluster, program, signal_each, verdict
 
 job = program(
     r"""
@@ -47,23 +46,17 @@ cluster = Cluster(3)
 child = cluster.start(job)
 
 
-def workers():
-    return {pid for node in range(3) for pid in children(cluster.pid(node))}
-
-
 def let_go():
     print(file=child.stdin, flush=True)
 
 
 child.stdout.readline()
-old = workers()
-for pid in old:
-    os.kill(pid, signal.SIGSTOP)  # So the first step is unsaved when the second begins.
+old = set(cluster.workers())
+signal_each(old, signal.SIGSTOP)  # So the first step is unsaved when the second begins.
 let_go()
 child.stdout.readline()
-for pid in old:
-    os.kill(pid, signal.SIGKILL)
-while child.poll() is None and not workers() - old:
+signal_each(old, signal.SIGKILL)
+while child.poll() is None and old.issuperset(cluster.workers()):
     time.sleep(0.02)
 let_go()
 saw = child.stdout.read()

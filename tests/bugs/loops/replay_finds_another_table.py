@@ -1,9 +1,8 @@
 """A step outlasts its workers, though the file from which large globals were initialised has changed since."""
 
-import os
 import signal
 
-from rig import SCRATCH, Cluster, children, program, verdict
+from rig import SCRATCH, Cluster, program, signal_each, verdict
 
 job = program(
     r"""
@@ -43,8 +42,6 @@ cluster = Cluster(3)
 child = cluster.start(job)
 child.stdout.readline()
 (SCRATCH / "table").write_text("5")
-for node in range(3):
-    for worker in children(cluster.pid(node)):
-        os.kill(worker, signal.SIGKILL)
+signal_each(cluster.workers(), signal.SIGKILL)
 said, complained = child.communicate("\n", timeout=100)
 verdict(said == "225 " + "222 " * 5, said + complained[-300:])

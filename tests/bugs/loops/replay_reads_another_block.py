@@ -3,10 +3,9 @@
 The step copies b to a, and a rival copies a to b. In no serial order do they swap.
 """
 
-import os
 import signal
 
-from rig import Cluster, children, program, verdict
+from rig import Cluster, program, signal_each, verdict
 
 job = program(
     r"""
@@ -40,8 +39,6 @@ int main() {
 cluster = Cluster(3)
 child = cluster.start(job)
 child.stdout.readline()
-for node in range(3):
-    for worker in children(cluster.pid(node)):
-        os.kill(worker, signal.SIGKILL)
+signal_each(cluster.workers(), signal.SIGKILL)
 said, complained = child.communicate("\n", timeout=100)
 verdict(said == "2 conflict", said + complained[-300:])

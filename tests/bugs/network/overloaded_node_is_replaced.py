@@ -3,6 +3,7 @@
 from _network import Machines  # isort: skip
 
 import atexit
+import contextlib
 import os
 import re
 import subprocess
@@ -27,7 +28,8 @@ cluster = Impatient(4)
 held = cluster.status()["nodes"][3]["replicas"]
 core = max(os.sched_getaffinity(0))
 for thread in Path(f"/proc/{cluster.pid(3)}/task").iterdir():
-    os.sched_setaffinity(int(thread.name), {core})
+    with contextlib.suppress(ProcessLookupError):
+        os.sched_setaffinity(int(thread.name), {core})
 for _ in range(6):
     busy = subprocess.Popen(["taskset", "-c", str(core), "timeout", "60", "sha1sum", "/dev/zero"])
     atexit.register(busy.terminate)

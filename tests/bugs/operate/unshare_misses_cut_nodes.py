@@ -59,11 +59,13 @@ def add(k):
         saved.append(a.fetch_add(k, 1))
     except tarn.Error:
         pass
-for _ in range(2):
+for is_shared in True, False:
     saved.clear()
     for k in range(40):
         threading.Thread(target=add, args=(k,)).start()
     time.sleep(4)
+    while is_shared and threading.active_count() > 1:
+        time.sleep(0.1)
     print(len(saved), flush=True)
     input()
 os._exit(0)

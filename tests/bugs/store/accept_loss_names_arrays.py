@@ -19,7 +19,7 @@ full = cluster.start(
     "--dir",
     cluster.dir / "node-2",
     "--disk",
-    held,
+    held // 2,  # No room for the new version, even once the old one has been freed.
     "--log",
     cluster.dir / "node-2/node.log",
 )

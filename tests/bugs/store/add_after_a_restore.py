@@ -13,7 +13,11 @@ must("cp", "-a", cluster.dir, "backup")
 cluster.up()
 for _ in range(3):
     must(TARN, "add", env=cluster.env)
-until(lambda: is_healthy(cluster) and all(n["replicas"] >= 3 for n in status(cluster)["nodes"]), 60)
+until(
+    lambda: is_healthy(cluster)
+    and all(n.get("replicas", 0) >= 3 for n in status(cluster)["nodes"]),
+    60,
+)
 for _ in range(3):
     cluster.down()
     cluster.up()

@@ -13,7 +13,8 @@ held = status(cluster)["nodes"][2]["bytes_held"]
 kill(cluster, 2)
 file, folder = cluster.dir / "cluster.toml", cluster.dir / "node-2"
 words = ("--cluster", file, "--id", 2, "--dir", folder, "--log", folder / "node.log")
-full = cluster.start(TARN, "node", "--one-user", *words, "--disk", held)
+# It has no room for the new version, even once the old one has been freed.
+full = cluster.start(TARN, "node", "--one-user", *words, "--disk", held // 2)
 settle(cluster)
 prepare(cluster, "tarn.open('a')[...] = values(1, 2)")
 prepare(cluster, "tarn.open('a').fetch_add(5, 1)")

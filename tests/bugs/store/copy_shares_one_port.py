@@ -2,17 +2,9 @@
 
 import atexit
 import re
-import socket
 
-from _nodes import client, kill, prepare
+from _nodes import client, free_ports, kill, prepare
 from rig import SCRATCH, TARN, Cluster, must, run, undecided, verdict
-
-
-def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
-
 
 original, file = Cluster(3), SCRATCH / "copy/cluster.toml"
 must(TARN, "user", "key", "ann", "--to", "ann", env=original.env)
@@ -23,10 +15,11 @@ must("cp", "-a", original.dir, "copy")
 original.up()
 kill(original, 0)
 atexit.register(run, TARN, "down", "--dir", SCRATCH / "copy")
+unused = free_ports()
 while (up := run(TARN, "up", "--dir", "copy")).returncode:  # Each port that it names is changed.
     if not (taken := re.search(r"has port (\d+)", up.stderr)):
         undecided(up.stderr)
-    file.write_text(file.read_text().replace(f"port = {taken[1]}\n", f"port = {free_port()}\n"))
+    file.write_text(file.read_text().replace(f"port = {taken[1]}\n", f"port = {next(unused)}\n"))
 saved = sum(
     client(original, f"tarn.open('a')[{k}] = 1; print('saved')", env=ann) == "saved"
     for k in range(16)

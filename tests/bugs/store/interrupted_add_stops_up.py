@@ -7,19 +7,22 @@ import os
 import signal
 import time
 
-from _nodes import slow_syncs, status
+from _nodes import slow_syncs, status, until
 from rig import TARN, Cluster, must, run, undecided, verdict
 
 cluster = Cluster(3)
 cluster.down()
 must(TARN, "up", "--dir", cluster.dir, env=slow_syncs())
-add = cluster.start(TARN, "add", "--replace", 2)
-if not os.environ.get("WHOLE"):
-    time.sleep(0.2)
-    add.send_signal(signal.SIGINT)
-add.wait()
-time.sleep(2)
-if 3 not in [node["id"] for node in status(cluster)["nodes"]]:
+for pause in 0.2, 0.4, 0.8, 1.6, 3.2:  # Until the command has had time to ask for the change.
+    add = cluster.start(TARN, "add", "--replace", 2)
+    if not os.environ.get("WHOLE"):
+        time.sleep(pause)
+        add.send_signal(signal.SIGINT)
+    add.wait()
+    time.sleep(2)
+    if until(lambda: 3 in [node["id"] for node in status(cluster)["nodes"]], 10):
+        break
+else:
     undecided("the signal came before the change")
 cluster.down()
 up = run(TARN, "up", "--dir", cluster.dir)

@@ -11,7 +11,11 @@ cluster.down()
 must("cp", "-a", cluster.dir, "monday")
 cluster.up()
 must(TARN, "add", env=cluster.env)
-until(lambda: is_healthy(cluster) and all(n["replicas"] >= 3 for n in status(cluster)["nodes"]), 60)
+until(
+    lambda: is_healthy(cluster)
+    and all(n.get("replicas", 0) >= 3 for n in status(cluster)["nodes"]),
+    60,
+)
 prepare(cluster, "a = tarn.open('a')\nfor k in range(20): a[:, :100] = 1000 + k")
 cluster.down()
 must("cp", "-a", cluster.dir, "tuesday")

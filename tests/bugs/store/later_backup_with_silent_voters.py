@@ -20,7 +20,7 @@ def heals_after(before) -> bool:
     must("cp", "-a", cluster.dir, f"{cluster.dir}.monday")
     cluster.up()
     must(TARN, "add", env=cluster.env)
-    until(lambda: all(n["replicas"] >= 3 for n in status(cluster)["nodes"]), 60)
+    until(lambda: all(n.get("replicas", 0) >= 3 for n in status(cluster)["nodes"]), 60)
     settle(cluster)
     prepare(cluster, "tarn.open('a')[:, 0] = 2")
     cluster.down()

@@ -48,7 +48,7 @@ small = subprocess.Popen(
     stderr=subprocess.DEVNULL,
 )
 atexit.register(small.kill)
-if not until(lambda: is_healthy(cluster) and status(cluster)["nodes"][2]["leads"], 30):
+if not until(lambda: is_healthy(cluster) and status(cluster)["nodes"][2].get("leads"), 30):
     undecided("node 2 leads nothing")
 child = cluster.start(looper)
 

@@ -10,7 +10,11 @@ must("cp", "-a", cluster.dir, "backup")
 cluster.up()
 for _ in range(2):
     must(TARN, "add", env=cluster.env)
-until(lambda: is_healthy(cluster) and all(n["replicas"] >= 3 for n in status(cluster)["nodes"]), 60)
+until(
+    lambda: is_healthy(cluster)
+    and all(n.get("replicas", 0) >= 3 for n in status(cluster)["nodes"]),
+    60,
+)
 prepare(cluster, "a = tarn.open('a')\nfor k in range(20): a[:, :100] = np.arange(100) + 1000 + k")
 cluster.down()
 put_back(cluster, "backup", 0, 1, 2)

@@ -18,7 +18,7 @@ must("cp", "-a", cluster.dir, "backup")
 first = file.read_text()
 cluster.up()
 must(TARN, "add", env=cluster.env)
-if not until(lambda: status(cluster)["nodes"][3]["replicas"] > 0, 60):
+if not until(lambda: status(cluster)["nodes"][3].get("replicas", 0) > 0, 60):
     undecided("no replica moved to the new node")
 settle(cluster)
 later = file.read_text()

@@ -2,18 +2,11 @@
 
 import atexit
 import re
-import socket
 import time
 from pathlib import Path
 
-from _nodes import settle
+from _nodes import free_ports, settle
 from rig import SCRATCH, TARN, Cluster, must, run, verdict
-
-
-def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
 
 
 def python(folder: Path, source: str, **options) -> str:
@@ -32,11 +25,12 @@ python(SCRATCH / "ann", "tarn.create('a', (64, 64), 'int64', block=(1, 64))[...]
 original.down()
 must("cp", "-a", original.dir, copy)
 ports: dict[str, int] = {}
+unused = free_ports()
 for file in (copy / "cluster.toml", SCRATCH / "ann/cluster.toml"):  # As commands.md says.
     file.write_text(
         re.sub(
             r"port = (\d+)",
-            lambda old: f"port = {ports.setdefault(old[1], free_port())}",
+            lambda old: f"port = {ports.setdefault(old[1], next(unused))}",
             file.read_text(),
         )
     )
