@@ -436,3 +436,10 @@ The SIGHUP is unexplained. We first guessed that the shell which began the run h
 But that signals the whole group, and the driver, the callers, node 0 and the other leg's nodes are in it, and lived on. The seed's draws show that
 the fault paused nodes 0 and 4 and killed node 2, so node 1 may have died at any time in the 11 s since it was last checked. We found nothing in Tarn
 or the kit that sends a node that signal. A run under `nohup`, as that of seed 16784 was, can't show it.
+
+## An error that was recorded late
+
+`AMinorityAnswersNothing...` failed once on overloaded cores: an overlapped step seemed to report a lost majority over 3 s after the outage. The test's caller was wrong.
+When `step_async` threw, it first waited for the chain's earlier saves, and only then recorded the error, with the time of that moment. Here an earlier step had
+outlasted the outage and then met a conflict. The error came before that, or it would have been replaced by the earlier step's. The caller now records it at once.
+The limit, the calls and their order are unchanged. That run's true time of the error is not known.

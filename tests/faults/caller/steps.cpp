@@ -118,27 +118,25 @@ bool perform_step(Actor& actor, Attempt& attempt, const StepOptions& locks,
 bool perform_chain(Actor& actor, std::span<Attempt> attempts,
                    const std::function<Accesses(std::size_t)>& closure, bool may_conflict) {
   std::vector<Accesses> accesses(attempts.size());
-  std::vector<Saving> saves(attempts.size());
+  std::vector<Saving> saves;
   std::exception_ptr refusal;
-  std::size_t begun = 0;
-  for (; begun < attempts.size() && !refusal; ++begun) {
-    Attempt& attempt = attempts[begun];
+  for (std::size_t k = 0; k < attempts.size() && !refusal; ++k) {
+    Attempt& attempt = attempts[k];
     attempt.call = name_for(attempt);
     actor.begin(attempt);
     try {
-      saves[begun] = step_async(options_for(attempt), [&] { accesses[begun] = closure(begun); });
+      saves.push_back(step_async(options_for(attempt), [&] { accesses[k] = closure(k); }));
     } catch (const OutcomeUnknown& earlier) {
       refusal = std::make_exception_ptr(Error(earlier.what()));  // About an earlier step.
     } catch (const Error&) {
       refusal = std::current_exception();
     }
   }
-  bool all_saved = true;
-  for (std::size_t k = 0; k < begun; ++k) {
-    const auto call = [&] {
-      if (refusal && k == begun - 1) std::rethrow_exception(refusal);
-      expect_saved(attempts[k], saves[k].wait(), accesses[k]);
-    };
+  // An error is judged by its time, so it is recorded before the earlier steps are awaited.
+  const auto refuse = [&] { std::rethrow_exception(refusal); };
+  bool all_saved = !refusal || actor.finish(attempts[saves.size()], refuse, may_conflict);
+  for (std::size_t k = 0; k < saves.size(); ++k) {
+    const auto call = [&] { expect_saved(attempts[k], saves[k].wait(), accesses[k]); };
     all_saved &= actor.finish(attempts[k], call, may_conflict);
   }
   return all_saved;
