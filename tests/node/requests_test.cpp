@@ -82,7 +82,7 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {catalog::ReadCopy::kMethod, "tokens are private to their user"},
     {catalog::ListDeleted::kMethod, "the directory checks the user's right"},
     {catalog::WithdrawClaim::kMethod, "is ignored unless the claim is the user's own"},
-    {catalog::MakeRoom::kMethod, "does no more than a write that fills a disk"},
+    {catalog::MakeRoom::kMethod, "does nothing unless some node is short of room"},
     {catalog::FinishRemoval::kMethod, "only hastens what was decided"}};
 
 class RequestsTest : public ::testing::Test {

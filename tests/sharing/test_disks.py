@@ -96,8 +96,11 @@ def test_a_body_that_fills_the_disk_is_stopped(tmp_path: Path) -> None:
 @pytest.mark.parametrize("policy", ["adaptive", "random"])
 def test_a_loop_that_is_far_too_large_is_refused_early(tmp_path: Path, policy: str) -> None:
     with cluster_on_tmpfs(tmp_path, "size=3g") as disk:
+        disk.run(TENANT, "create", "old")
+        disk.run(TARN, "rm", "old")
         message = disk.refusal(f"TARN_POLICY={policy}", TENANT, "vast", "a")
         assert re.search(
             r"hold 7\S+ TiB.* needs about \S+ .iB of disk.* has \S+ GiB free", message
         ), message
+        disk.run(TARN, "undelete", "old")  # No room that it could give would have helped.
         disk.run(TENANT, "sparse", "b")

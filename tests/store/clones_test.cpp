@@ -52,6 +52,13 @@ class Clones : public StoreTest {
     world.run_for(10s);
     return servers.begin()->second->status().blobs.blobs_held;
   }
+  // As a spill does, whose file may have gone by the time that room is asked for.
+  void crowd_a_disk_briefly() {
+    disk(NodeId{2}).set_capacity(std::uint64_t{1} << 30);
+    world.run_for(1s);
+    disk(NodeId{2}).unlimit_capacity();
+    world.run_for(2s);
+  }
   void die_while_copying() {
     const Caller dying = connect("ann");
     dying.tap.lose_requests = {blocks::FinishClones::kMethod};
@@ -195,7 +202,26 @@ TEST_F(Clones, ANamedStepIsNotSavedAgainInAnUndeletedArray) {
   EXPECT_EQ(commit().code(), Code::kInvalid);
 }
 
+TEST_F(Clones, AUsersWordAlonePurgesNothing) {
+  remove("a");
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  crash(NodeId{2});
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_EQ(undelete(ann, "a"), Code::kOk);
+}
+
+TEST_F(Clones, AWantOfRoomThatIsLongOverPurgesNothing) {
+  remove("a");
+  crowd_a_disk_briefly();
+  world.run_for(40s);
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_EQ(kept_for(ann), 1);
+  EXPECT_THAT(run(admin, &Client::make_room), Gives(true));
+  EXPECT_EQ(kept_for(ann), 0);
+}
+
 TEST_F(Clones, TheOldestDeletedArraysMakeRoomFirst) {
+  crowd_a_disk_briefly();
   ASSERT_EQ(copy(ann, "a", "b"), Code::kOk);
   EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
   remove("a");

@@ -282,6 +282,8 @@ bool Service::was_full_lately() {
 
 bool Service::is_nearly_full() const { return parts_->store.is_nearly_full(); }
 
+bool Service::was_short_lately() const { return parts_->store.was_short_lately(); }
+
 void Service::flush() { parts_->store.flush(); }
 
 void Service::measure_room(std::function<void(storage::Room)> done) {

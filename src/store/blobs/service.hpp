@@ -87,6 +87,7 @@ class Service {
   bool was_full_lately();
   // As in storage::BlobStore.
   bool is_nearly_full() const;
+  bool was_short_lately() const;
   // As in BlobStore.
   std::uint64_t size_of(GroupId group, BlobId blob) const;
   void flush();

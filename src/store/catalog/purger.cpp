@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/catalog/gather.hpp"
 #include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
@@ -9,6 +10,7 @@ namespace {
 
 // From when a group drops an array until its replicas can use the room again.
 constexpr Duration kTimeToFree = std::chrono::seconds(2);
+constexpr net::CallOptions kQuestionOptions{.timeout = std::chrono::seconds(5)};
 
 // By their sizes, and at least one.
 std::set<ArrayId> older_half_of(const std::vector<const ArrayInfo*>& deleted) {
@@ -45,6 +47,37 @@ void Purger::tidy(std::uint32_t nodes_s, bool is_room_needed) {
   } else if (is_room_needed && !was_freeing) {
     make_room([](const Result<bool>&) {});
   }
+}
+
+void Purger::make_room_for(const std::string& user, Done<bool> done) {
+  if (user.empty() || !replica_.leading()) return make_room(std::move(done));
+  if (is_freeing()) return done(true);
+  if (replica_.state().directory().deleted().empty()) return done(false);
+  unasked_.push_back(std::move(done));
+  ask_nodes();
+}
+
+void Purger::ask_nodes() {
+  if (unasked_.empty() || std::exchange(is_asking_, true)) return;
+  const auto answer = [this, waiters = std::exchange(unasked_, {})](const Result<bool>& is_coming) {
+    for (const Done<bool>& waiter : waiters) waiter(is_coming);
+    is_asking_ = false;
+    ask_nodes();
+  };
+  if (!replica_.leading()) return answer(replica_.not_leader());
+  std::vector<net::Request> requests;
+  for (const Member& member : replica_.state().map().members)
+    requests.push_back(net::request({.node = member.id}, WasShortOfRoom{}));
+  const auto is_short = std::make_shared<bool>(false);
+  const auto one_done = gather(requests.size(), [this, answer, is_short](const Status&) {
+    *is_short ? make_room(answer) : answer(false);
+  });
+  transport_.call_each(std::move(requests), kQuestionOptions,
+                       [is_short, one_done](std::size_t, Result<Buffer> bytes) {
+                         const Result<bool> reply = net::parse<bool>(std::move(bytes));
+                         if (reply.ok() && *reply) *is_short = true;
+                         one_done({});
+                       });
 }
 
 void Purger::make_room(Done<bool> done) {

@@ -92,7 +92,7 @@ struct Service::Parts {
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),
-        purger(transport.scheduler(), replica, janitor, options.keep_deleted),
+        purger(transport, replica, janitor, options.keep_deleted),
         reshaper(transport, host, self, cache, router, options) {
     serve_reads();
     serve_edits();
@@ -201,8 +201,9 @@ struct Service::Parts {
     net::serve<SpreadDoubts>(transport, [this](const net::Caller&, SpreadDoubts, auto done) {
       janitor.spread_doubts(done);
     });
-    net::serve<MakeRoom>(
-        transport, [this](const net::Caller&, MakeRoom, auto done) { purger.make_room(done); });
+    net::serve<MakeRoom>(transport, [this](const net::Caller& caller, MakeRoom, auto done) {
+      purger.make_room_for(caller.user, done);
+    });
     serve_confirmed<WithdrawClaim>(
         [this](const std::string& user, const WithdrawClaim& request, const auto& done) {
           arbiter.withdraw(request.array, request.transaction, user);
@@ -303,6 +304,8 @@ struct Service::Parts {
                       options.disk_needs_room(),
                       transport.scheduler().unix_seconds()});
     });
+    serve_to_nodes<WasShortOfRoom>(
+        [this](WasShortOfRoom, const Done<bool>& done) { done(options.disk_was_short_lately()); });
     serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);

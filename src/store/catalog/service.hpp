@@ -44,6 +44,7 @@ struct ServiceOptions {
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
   std::function<bool()> disk_needs_room = [] { return false; };
+  std::function<bool()> disk_was_short_lately = [] { return false; };
   // As blocks::RoomGuard's admit_entry() and count().
   std::function<Status(bool stays_tiny)> check_room = [](bool) { return Status{}; };
   std::function<void(std::size_t)> on_logged = [](std::size_t) {};

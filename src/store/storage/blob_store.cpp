@@ -20,6 +20,13 @@ constexpr Duration kLongestGathering = std::chrono::milliseconds(100);
 constexpr std::uint64_t kLeastAhead = std::uint64_t{8} << 20;
 constexpr std::uint64_t kMostAhead = std::uint64_t{64} << 20;
 
+// A spill leaves up to 4 GiB free, and may take as much again between two measurements.
+constexpr std::uint64_t kRoomForSpills = std::uint64_t{8} << 30;
+// A loop that needs four times the room is refused early. Blobs can be to blame only if they take
+// this many times the room.
+constexpr std::uint64_t kBlobsPerRoom = 3;
+constexpr Duration kShortFor = std::chrono::seconds(30);
+
 constexpr std::uint64_t kMaxPutBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxQueuedReads = 65536;
 constexpr std::size_t kMaxWaiters = 64;
@@ -211,7 +218,10 @@ void BlobStore::enqueue_write(const BlobKey& key) {
 void BlobStore::finish_put(const BlobKey& key, const Status& status) {
   const Put put = std::move(puts_.extract(key).mapped());
   put_bytes_ -= put.footprint;
-  if (status.code == Code::kNoSpace) ++counters_.refused_for_space;
+  if (status.code == Code::kNoSpace) {
+    ++counters_.refused_for_space;
+    short_until_ = scheduler_.now() + kShortFor;
+  }
   for (const Done<>& done : put.waiters) status.ok() ? done(Nothing{}) : done(status);
 }
 
@@ -369,6 +379,8 @@ void BlobStore::measure_room(std::function<void(Room)> done) {
       },
       [this, room, bytes, done = std::move(done)] {
         room_on_disk_ = *bytes;
+        if (room_on_disk_ && *room_on_disk_ < kRoomForSpills + counters_.bytes_held / kBlobsPerRoom)
+          short_until_ = scheduler_.now() + kShortFor;
         if (*room != Room::kAmple) flush();
         done(*room);
       });

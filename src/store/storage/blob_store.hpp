@@ -69,6 +69,8 @@ class BlobStore {
   void measure_room(std::function<void(Room)> done);
   // Whether blobs take over seven eighths of what they could, as of the last such measurement.
   bool is_nearly_full() const;
+  // Whether it has lately refused a blob for space, or measured so little that a spill could fail.
+  bool was_short_lately() const { return scheduler_.now() < short_until_; }
 
   // The most bytes that it could hold now, or 0 if that is not known. Blocks.
   std::uint64_t capacity();
@@ -147,6 +149,7 @@ class BlobStore {
   FreeSpace space_;
   BlobCounters counters_;
   std::optional<std::uint64_t> room_on_disk_;
+  Time short_until_{};
 
   absl::btree_map<BlobKey, Entry> entries_;
   std::uint32_t next_serial_ = 0;

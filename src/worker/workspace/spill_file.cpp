@@ -250,11 +250,18 @@ Result<std::uint64_t> SpillFile::check_free(std::uint64_t bytes) const {
 }
 
 Status SpillFile::consult(SpillForecast* forecast, std::uint64_t size, std::uint64_t room) const {
-  const auto sizes =
+  const auto objection =
       forecast != nullptr ? forecast->objection(size + bypassed_, room) : std::nullopt;
-  if (!sizes) return {};
-  if (room != most_bytes_) return disk_is_full(fmt::format("by far. {}", *sizes));
-  return no_space(fmt::format("{}. {}", limit_of(most_bytes_), *sizes));
+  if (!objection) return {};
+  if (room == most_bytes_)
+    return no_space(fmt::format("{}. {}", limit_of(most_bytes_), objection->sizes));
+  // Deleted arrays must not go for a loop that would not fit the empty disk.
+  struct statfs disk {};
+  const bool is_hopeless =
+      ::statfs(folder_.c_str(), &disk) == 0 &&
+      objection->needed_bytes > static_cast<double>(disk.f_blocks * disk.f_frsize);
+  const std::string how = fmt::format("by far. {}", objection->sizes);
+  return is_hopeless ? no_space(how) : disk_is_full(how);
 }
 
 }  // namespace tarn::workspace

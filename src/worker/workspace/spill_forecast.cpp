@@ -22,7 +22,8 @@ std::string size_text(double bytes) {
 
 }  // namespace
 
-std::optional<std::string> SpillForecast::objection(std::uint64_t size, std::uint64_t room) {
+std::optional<SpillForecast::Objection> SpillForecast::objection(std::uint64_t size,
+                                                                 std::uint64_t room) {
   const std::lock_guard lock(mutex_);
   if (!loop_ || (has_sampled_ && !loop_->is_sampling())) return std::nullopt;
   const Sample now{loop_->progress(), static_cast<double>(size)};
@@ -40,10 +41,11 @@ std::optional<std::string> SpillForecast::objection(std::uint64_t size, std::uin
     first_ = now;
     return std::nullopt;
   }
-  return fmt::format(
-      "Its arrays hold {}, and at the rate at which it writes them it needs about {} of disk on "
-      "each of {} nodes, where one has {} free for it",
-      size_text(array_bytes), size_text(needed), workers_, size_text(free));
+  return Objection{
+      needed, fmt::format("Its arrays hold {}, and at the rate at which it writes them it needs "
+                          "about {} of disk on "
+                          "each of {} nodes, where one has {} free for it",
+                          size_text(array_bytes), size_text(needed), workers_, size_text(free))};
 }
 
 bool SpillForecast::may_object(std::uint64_t room) {

@@ -26,9 +26,12 @@ class SpillForecast {
   SpillForecast(Loop loop, std::size_t workers)
       : loop_(std::move(loop)), workers_(static_cast<double>(workers)) {}
 
+  struct Objection {
+    double needed_bytes = 0;
+    std::string sizes;  // That say why, in words.
+  };
   // Is told each time that the spill file must grow to `size`, of the `room` that it may ever take.
-  // If it should not, this gives the sizes that say why.
-  std::optional<std::string> objection(std::uint64_t size, std::uint64_t room);
+  std::optional<Objection> objection(std::uint64_t size, std::uint64_t room);
 
   // Whether the loop's arrays are large enough for that.
   bool may_object(std::uint64_t room);
