@@ -8,4 +8,4 @@
 - **Likewise:** a step that had lost writes in an accepted loss was skipped after a restore, and not refused. Keeping which receipts are whole was not enough, as a lost one is simply absent. A backup now asks the groups, and keeps such a step's receipts without its name (`store/named_step_parted_by_a_loss`).
 - **Cost:** each group of a restored array keeps a receipt for every step that wrote the array, and not only for those that wrote that group.
 - **On paper:** pointing lapsed names at the undeleted array. They are forgotten after a week, and may have been taken again.
-- **Left:** copies, tags and arrays restored with `--as` get no receipts, so a lapsed step runs on them as on any new array. Each tag would otherwise repeat all its array's receipts.
+- **Later:** copies, tags and arrays restored with `--as` [got receipts too](named-step-reran-on-a-copy.md).

@@ -202,6 +202,21 @@ TEST_F(Clones, ANamedStepIsNotSavedAgainInAnUndeletedArray) {
   EXPECT_EQ(commit().code(), Code::kInvalid);
 }
 
+TEST_F(Clones, ACopyRefusesJustTheNamedStepsThatItHolds) {
+  const auto commit = [&](const std::string& name) {
+    Commit step = patching(ann.client.begin(kOne, name), id_of("a"), {kOne, kOther}, 9);
+    step.naming.wrote = {{id_of("a"), "a"}};
+    return run(ann, &Client::commit, step);
+  };
+  ASSERT_THAT(commit("before"), IsOk());
+  ASSERT_THAT(run(ann, &Client::copy, catalog::StartCopy{.from = "a", .tag = "t"}), IsOk());
+  ASSERT_THAT(commit("after"), IsOk());
+  remove("a");
+  ASSERT_EQ(copy(ann, "a@t", "a"), Code::kOk);
+  EXPECT_EQ(commit("before").code(), Code::kInvalid);
+  EXPECT_THAT(commit("after"), IsOk());
+}
+
 TEST_F(Clones, AUsersWordAlonePurgesNothing) {
   remove("a");
   EXPECT_THAT(run(bob, &Client::make_room), Gives(false));

@@ -5,6 +5,8 @@
 #include "caller/library/runtime.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/numbering.hpp"
+#include "store/catalog/second_hand.hpp"
+#include "store/client/cluster.hpp"
 
 namespace tarn::library {
 namespace {
@@ -32,12 +34,21 @@ Result<catalog::NamesOf::Reply> names_of(loops::Program& program, std::set<Array
       [&](store::Client& store, auto done) { store.names_of(std::move(arrays), std::move(done)); });
 }
 
+// Any program may have renamed them since this one opened them. It leaves out those that are gone.
+blocks::Written with_last_names(const catalog::NamesOf::Reply& histories) {
+  blocks::Written named;
+  for (const auto& [array, names] : histories)
+    if (!names.empty()) named[array] = names.back();
+  return named;
+}
+
 }  // namespace
 
 // A step that wrote nothing gives no sign of which arrays are its job's. So if any that it could
 // have written is gone, it runs, and what it writes now decides.
 NamedTry::NamedTry(loops::Program& program, const std::string& name)
     : program_(program),
+      name_(name),
       what_(fmt::format("the step named \"{}\"", name)),
       record_(checked(
           what_, program.connection->ask<blocks::NameRecord>([&](store::Client& store, auto done) {
@@ -84,7 +95,7 @@ std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& writt
     std::set<ArrayId> open;
     for (const auto& [slot, array] : program_.arrays.census().live)
       if (open.size() < blocks::kMaxNamedArrays) open.insert(array->spec.id);
-    naming.wrote = with_names(open);
+    naming.wrote = with_last_names(checked(what_, names_of(program_, open)));
     if (record_.is_idle && naming.wrote == record_.wrote) return std::nullopt;
     return naming;
   }
@@ -100,17 +111,37 @@ std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& writt
                 "writes now some are new since then, but not all. So it can neither be "
                 "skipped nor saved, and has written nothing. Remove the others too, or give "
                 "it a new name"));
-  naming.wrote = with_names(written);
+  const catalog::NamesOf::Reply histories = checked(what_, names_of(program_, written));
+  if (has_written_second_hand(histories)) {
+    if (NamedTry(program_, name_).is_skipped()) return std::nullopt;  // A rival has just saved it.
+    raise(what_, catalog::saved_in_original());
+  }
+  naming.wrote = with_last_names(histories);
   for (const ArrayId array : written) naming.wrote.try_emplace(array);
   return naming;
 }
 
-// Any program may have renamed them since this one opened them. It leaves out those that are gone.
-blocks::Written NamedTry::with_names(const std::set<ArrayId>& arrays) const {
-  blocks::Written named;
-  for (auto& [array, names] : checked(what_, names_of(program_, arrays)))
-    if (!names.empty()) named[array] = std::move(names.back());
-  return named;
+// The save would meet only the receipts in the groups that it writes, which may be others now.
+bool NamedTry::has_written_second_hand(const catalog::NamesOf::Reply& histories) const {
+  std::vector<blocks::HasWrites> requests;
+  for (const auto& [id, names] : histories) {
+    if (names.empty() || names.front() != catalog::kSecondHandMark) continue;
+    const loops::Arrays::Pointer known = program_.arrays.find(id);
+    if (!known) continue;
+    const loops::Arrays::Pointer array =
+        program_.arrays.in_last_tier(known, *program_.connection->map());
+    for (const GroupId group : array->groups) requests.push_back({group, name_, {id}});
+  }
+  if (requests.empty()) return false;
+  const std::vector<bool> found = checked(
+      what_, program_.connection->ask<std::vector<bool>>([&](store::Client& store, auto done) {
+        store.cluster().call_all(requests, std::move(done));
+      }));
+  std::set<ArrayId> holders;
+  for (std::size_t k = 0; k < found.size(); ++k)
+    if (found[k]) holders.insert(requests[k].arrays.front());
+  // Groups also say yes of an array that has been removed meanwhile.
+  return !checked(what_, names_of(program_, std::move(holders))).empty();
 }
 
 }  // namespace tarn::library

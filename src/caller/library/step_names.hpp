@@ -21,9 +21,11 @@ class NamedTry {
  private:
   // A name that one of the recorded arrays has had since, and that is now another array's.
   std::optional<std::string> find_replacement() const;
-  blocks::Written with_names(const std::set<ArrayId>& arrays) const;
+  // Whether any that is a copy, or was undeleted, holds the writes of a step of this name.
+  bool has_written_second_hand(const catalog::NamesOf::Reply& histories) const;
 
   loops::Program& program_;
+  const std::string name_;
   const std::string what_;
   const blocks::NameRecord record_;
   bool is_skipped_ = false;

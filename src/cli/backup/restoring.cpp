@@ -193,7 +193,6 @@ class RestoreRun {
   // Blocks are spread anew, so each of an array's groups gets all its receipts.
   Status add_receipts() {
     constexpr std::size_t kKeysInRequest = std::size_t{1} << 14;
-    if (!selection_.new_name.empty()) return {};
     for (std::size_t k = 0; k < chosen_.size(); ++k) {
       const auto saved = manifest_.contents.receipts.find(chosen_[k].id);
       if (saved == manifest_.contents.receipts.end()) continue;

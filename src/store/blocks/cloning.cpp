@@ -33,7 +33,10 @@ Outcome GroupState::on(const BeginClones& entry) {
         fresh.contains(original.array) || versions_.clones().unfilled.contains(original.array))
       return {{Code::kInvalid, "a clone must be unwritten, and its original whole"}};
   }
-  for (const auto& [clone, original] : fresh) versions_.begin_clone(clone, original, applied_);
+  for (const auto& [clone, original] : fresh) {
+    versions_.begin_clone(clone, original, applied_);
+    receipts_.copy(original.array, clone);
+  }
   return {};
 }
 

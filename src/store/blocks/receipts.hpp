@@ -26,6 +26,9 @@ class Receipts {
   // Some block of the array has gone back to what it was at `index`.
   void spoil_after(ArrayId array, LogIndex index);
   void drop(ArrayId array) { arrays_.erase(array); }
+  void copy(ArrayId original, ArrayId clone) {
+    if (arrays_.contains(original)) arrays_[clone] = arrays_.at(original);
+  }
   void hand_on(ArrayId array, ArrayId heir) {
     if (const auto kept = arrays_.extract(array)) arrays_[heir] = std::move(kept.mapped());
   }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/catalog/gather.hpp"
+#include "store/catalog/second_hand.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
@@ -137,7 +138,7 @@ void Committer::commit(Commit commit, Done<> done) {
 }
 
 // A rival try has just been saved, and its arrays may have been removed since. Or else the name's
-// record has been lost, or an undeleted array has the receipt.
+// record has been lost, or a copy or an undeleted array has the receipt.
 void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal) {
   cluster_.call(
       blocks::WasApplied{attempt->home(), attempt->transaction.name},
@@ -147,16 +148,11 @@ void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal
                                                    record->use == blocks::NameUse::kPartlyLapsed);
         if (is_taken) return conclude(attempt, refusal, false);
         const Status removed{Code::kNotFound, "the array has been removed. Nothing was written"};
-        const Status undeleted{Code::kInvalid,
-                               "it was saved before, in an array that has since been removed and "
-                               "undeleted, or restored after a loss was accepted. So it can "
-                               "neither be skipped nor run again, and has "
-                               "written nothing. Leave it out, or give it a new name"};
         if (record->epoch > 0) return conclude(attempt, saved_in_part(), false);
         const bool is_rival = std::ranges::any_of(attempt->naming.wrote, [&](const auto& item) {
           return record->wrote.contains(item.first);
         });
-        conclude(attempt, is_rival ? removed : undeleted, false);
+        conclude(attempt, is_rival ? removed : catalog::saved_in_original(), false);
       });
 }
 
