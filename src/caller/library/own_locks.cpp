@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <filesystem>
 #include <fstream>
 
 #include "base/os/cpu_time.hpp"
@@ -14,6 +16,36 @@ namespace tarn::library {
 namespace {
 
 constexpr std::chrono::seconds kLongSleep{2};
+// A thread that is awake may have nothing to do with the sleeper.
+constexpr int kMostLongSleeps = 15;
+
+bool sleeps_without_limit(const std::filesystem::path& task) {
+  std::ifstream file(task / "syscall");
+  long call = 0;
+  std::string address, operation, value, time_limit;
+  file >> call >> address >> operation >> value >> time_limit;
+  return call == SYS_futex && time_limit == "0x0";
+}
+
+// Tarn's own threads block even the signals that do nothing.
+bool is_programs_own(const std::filesystem::path& task) {
+  std::ifstream file(task / "status");
+  for (std::string word; file >> word && word != "SigBlk:";) {
+  }
+  std::uint64_t blocked = 0;
+  return file >> std::hex >> blocked && (blocked & (std::uint64_t{1} << (SIGURG - 1))) == 0;
+}
+
+bool is_another_thread_awake(loops::Program& program) {
+  const std::string self = std::to_string(::gettid());
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/self/task", error), end; task != end;
+       task.increment(error)) {
+    if (task->path().filename() != self && is_programs_own(*task) && !sleeps_without_limit(*task))
+      return true;
+  }
+  return program.connection->is_awaited();
+}
 
 struct ExclusiveMarks {
   std::mutex mutex;
@@ -37,11 +69,8 @@ LockHolder::LockHolder(const loops::Chain& chain) : chain_(chain), thread_(::get
 double LockHolder::cpu_ns() const { return os::cpu_ns(clock_); }
 
 bool LockHolder::has_slept_since(double ns) const {
-  std::ifstream file(fmt::format("/proc/self/task/{}/syscall", thread_));
-  long call = 0;
-  std::string address, operation, value, time_limit;
-  file >> call >> address >> operation >> value >> time_limit;
-  return call == SYS_futex && time_limit == "0x0" && !chain_.is_in_use() && cpu_ns() == ns;
+  return sleeps_without_limit(fmt::format("/proc/self/task/{}", thread_)) && !chain_.is_in_use() &&
+         cpu_ns() == ns;
 }
 
 ExclusiveMark::ExclusiveMark(const loops::Chain& chain, std::set<ArrayId> arrays)
@@ -59,18 +88,19 @@ ExclusiveMark::~ExclusiveMark() {
   marks.one_has_ended.notify_all();
 }
 
-std::set<ArrayId> ExclusiveMark::arrays_of_sleepers() {
+std::set<ArrayId> ExclusiveMark::arrays_of_sleepers(loops::Program& program) {
   ExclusiveMarks& marks = exclusive_marks();
   std::set<ArrayId> arrays;
   std::unique_lock lock(marks.mutex);
   for (const auto present = marks.live; const auto& entry : present) {
     const auto has_ended = [&] { return !marks.live.contains(entry.first); };
-    while (!has_ended()) {
+    for (int sleeps = 0; !has_ended();) {
       const ExclusiveMark& mark = *entry.second;
       const double before = mark.holder_.cpu_ns();
-      if (marks.one_has_ended.wait_for(lock, kLongSleep, has_ended) ||
-          !mark.holder_.has_slept_since(before))
-        continue;
+      if (marks.one_has_ended.wait_for(lock, kLongSleep, has_ended)) break;
+      const bool may_be_woken = is_another_thread_awake(program);
+      sleeps = mark.holder_.has_slept_since(before) ? sleeps + 1 : 0;
+      if (sleeps < (may_be_woken ? kMostLongSleeps : 1)) continue;
       arrays.insert(mark.arrays_.begin(), mark.arrays_.end());
       break;
     }

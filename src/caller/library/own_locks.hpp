@@ -37,8 +37,9 @@ class ExclusiveMark {
   ExclusiveMark(const ExclusiveMark&) = delete;
   ~ExclusiveMark();
 
-  // Waits until each of those that live now has ended or sleeps, and gives the sleepers' arrays.
-  static std::set<ArrayId> arrays_of_sleepers();
+  // Waits until each of those that live now has ended, or sleeps with no thread left that could
+  // wake it, or has slept for very long. Gives the sleepers' arrays.
+  static std::set<ArrayId> arrays_of_sleepers(loops::Program& program);
 
  private:
   const LockHolder holder_;

@@ -151,7 +151,7 @@ Status save_unless(const Status& failure, loops::Chain& chain, loops::Step& step
 
 // Nothing shows beforehand which arrays a body will use, so all that are open are locked.
 Status run_under_locks(loops::Program& program, Work work) {
-  const std::set<ArrayId> left_out = ExclusiveMark::arrays_of_sleepers();
+  const std::set<ArrayId> left_out = ExclusiveMark::arrays_of_sleepers(program);
   std::set<ArrayId> locked;
   for (const auto& [slot, array] : program.arrays.census().live)
     if (!left_out.contains(array->spec.id)) locked.insert(array->spec.id);
