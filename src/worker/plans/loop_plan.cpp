@@ -7,7 +7,8 @@
 namespace tarn::worker {
 namespace {
 
-// A loop is inspected once its launches have wasted as much as that will, or there have been many.
+// A loop is inspected after a few launches if those have wasted as much as that will, or else after
+// many. Never in between: workers would each pick another launch, and all would wait in each.
 constexpr int kFewestLaunches = 3, kManyLaunches = 24;
 constexpr double kInspectionNs = 40;  // For an iteration.
 constexpr double kPlannedNs = 2;      // About what one costs even with a plan.
@@ -80,9 +81,9 @@ LoopPlan::Age LoopPlan::note_launch() {
   if (age_ != Age::kYoung) return age_;
   const double iteration_ns = cpu_ns_ / std::max(iterations_, 1.0);
   const double wasted_ns = iteration_ns - kPlannedNs;
-  if (launches_ >= kFewestLaunches && wasted_ns > 0 && iteration_ns < kLongestPlannedNs &&
-      (launches_ * wasted_ns > kInspectionNs || launches_ == kManyLaunches))
-    age_ = Age::kGrown;
+  const bool is_due = launches_ == kManyLaunches ||
+                      (launches_ == kFewestLaunches && launches_ * wasted_ns > kInspectionNs);
+  if (is_due && wasted_ns > 0 && iteration_ns < kLongestPlannedNs) age_ = Age::kGrown;
   // The first launches may have been slow for want of their blocks.
   if (launches_++ == kManyLaunches) launches_ = 1, cpu_ns_ = iterations_ = 0;
   return age_;
