@@ -65,6 +65,7 @@ class Machines(rig.Cluster):
             [str(word) for word in words],
             stdout=subprocess.DEVNULL,
             stderr=open(f"node-{k}.log", "a"),
+            start_new_session=True,  # Or its workers would give way to every other test.
         )
 
     def metrics(self, k: int) -> str:

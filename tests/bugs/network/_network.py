@@ -106,7 +106,11 @@ def probe() -> str:
 
 
 class Machines(rig.Cluster):
-    """`before` runs once the network is there, and before any node starts."""
+    """`before` runs once the network is there, and before any node starts.
+
+    A node in a session of its own has its own share of the cores. Otherwise its workers give way to every other test,
+    but builds in the idle class give way to it, which suits a case that runs alone.
+    """
 
     def __init__(
         self,
@@ -116,8 +120,9 @@ class Machines(rig.Cluster):
         memory: str = "1G",
         host=address,
         before=lambda cluster: None,
+        own_sessions: bool = True,
     ) -> None:
-        self.each = each
+        self.each, self.own_sessions = each, own_sessions
         self.dir, self.spaces, self.nodes, self.round_trips = rig.SCRATCH / "setup", {}, {}, {}
         self.env = {
             "TARN_CLUSTER": str(self.dir / "cluster.toml"),
@@ -188,6 +193,7 @@ class Machines(rig.Cluster):
             self.enter(k // self.each) + words,
             stdout=subprocess.DEVNULL,
             stderr=open(f"node-{k}.log", "a"),
+            start_new_session=self.own_sessions,
         )
 
     def kill_node(self, k: int) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import rig
 
-cluster = Machines(5)
+cluster = Machines(5, own_sessions=False)
 waits, errors = cluster.measure("element loop lookups", lambda: None, lambda: None, 6, SIZE="65536")
 cluster.wait_until(lambda status: all("link_bytes_per_s" in one for one in status["nodes"]))
 logs = "".join(Path(f"node-{k}.log").read_text() for k in cluster.nodes)

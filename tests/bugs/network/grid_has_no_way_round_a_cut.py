@@ -4,7 +4,7 @@ from _network import Machines, told  # isort: skip
 
 import rig
 
-cluster = Machines(5, each=14)
+cluster = Machines(5, each=14, own_sessions=False)
 
 
 def cut(a: int, b: int, seconds: float) -> tuple[dict[str, float], list[str]]:

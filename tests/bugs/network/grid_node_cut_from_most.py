@@ -4,7 +4,7 @@ from _network import Machines, told  # isort: skip
 
 import rig
 
-cluster = Machines(6, each=11, memory="256M")
+cluster = Machines(6, each=11, memory="256M", own_sessions=False)
 
 
 def cut(lost: bool) -> None:

@@ -26,7 +26,7 @@ def timers(status: dict) -> list[str]:
     return [node["machine"] for node in status["nodes"] if "link_bytes_per_s" in node]
 
 
-cluster = Machines(MACHINES, each=EACH, memory="256M", before=shape)
+cluster = Machines(MACHINES, each=EACH, memory="256M", before=shape, own_sessions=False)
 cluster.wait_until(lambda status: len(set(timers(status))) == MACHINES)
 connections = sum(map(accepted, range(MACHINES))) - accepted(CALLER)
 timing = len(timers(cluster.status()))

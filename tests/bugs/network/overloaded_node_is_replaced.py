@@ -24,7 +24,7 @@ class Impatient(Machines):
         super().start_node(k)
 
 
-cluster = Impatient(4)
+cluster = Impatient(4, own_sessions=False)
 held = cluster.status()["nodes"][3]["replicas"]
 core = max(os.sched_getaffinity(0))
 for thread in Path(f"/proc/{cluster.pid(3)}/task").iterdir():

@@ -111,6 +111,7 @@ class Lab(User):
     """Nodes started by `tarn node`, each on a loopback address of its own, and the operator's key.
 
     As under the systemd unit, the nodes don't run as root. `before` goes in front of each node's command.
+    Each has a session, and so a share of the cores, of its own. Its workers would otherwise give way to every other test.
     """
 
     def __init__(
@@ -178,7 +179,12 @@ class Lab(User):
         )
         with open(self.dir / f"node-{node}.log", "a") as log:
             self.nodes[node] = subprocess.Popen(
-                [str(w) for w in words], stdin=subprocess.DEVNULL, stdout=log, stderr=log, **who
+                [str(w) for w in words],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                **who,
             )
 
     def stop_node(self, node: int) -> None:

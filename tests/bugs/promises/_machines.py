@@ -146,7 +146,10 @@ class Machines(rig.Cluster):
             "--one-user",
         ]
         self.nodes[k] = subprocess.Popen(
-            self.enter(k) + words, stdout=subprocess.DEVNULL, stderr=open(f"node-{k}.log", "a")
+            self.enter(k) + words,
+            stdout=subprocess.DEVNULL,
+            stderr=open(f"node-{k}.log", "a"),
+            start_new_session=True,  # Or its workers would give way to every other test.
         )
 
     def pid(self, node: int) -> int:
