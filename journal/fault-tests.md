@@ -443,3 +443,12 @@ or the kit that sends a node that signal. A run under `nohup`, as that of seed 1
 When `step_async` threw, it first waited for the chain's earlier saves, and only then recorded the error, with the time of that moment. Here an earlier step had
 outlasted the outage and then met a conflict. The error came before that, or it would have been replaced by the earlier step's. The caller now records it at once.
 The limit, the calls and their order are unchanged. That run's true time of the error is not known.
+
+## 500 faults for 0.4.0
+
+Both runs were on overloaded cores, and neither found a violation.
+
+| commit | seed | options | faults | operations |
+|---|---|---|---|---|
+| 29dec3bc | 4401 | | 537 | 117,976 |
+| just before 7251d6db, with its fix | 4402 | `--nodes 4 --memory 16MiB --scale 3` | 553 | 160,272 |

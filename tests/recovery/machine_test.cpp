@@ -73,8 +73,24 @@ TEST_F(Decisions, AFullDiskThatIsUsedForWantOfOtherNodesEndsNoLoop) {
   EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
   for (std::uint32_t node = 1; node < 6; ++node) nodes.note_failed_call(NodeId{node}, now);
   EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
-  nodes.note_answer(NodeId{1});
-  EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kFail);
+  nodes.note_answer(NodeId{1});  // Too late for the try that is under way.
+  EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
+}
+
+TEST_F(Decisions, AFullDiskThatCannotBeAvoidedEndsALoop) {
+  int tries = 1;
+  while (tries < 100 && after(Cause::kCannotSpill, 1s).next == Next::kTry) ++tries;
+  EXPECT_EQ(tries, 32);
+}
+
+TEST_F(Decisions, DisksThatWereFullEarlierAreUsedRatherThanOneThatIsFullNow) {
+  start(3);
+  for (const std::uint32_t node : {1, 2}) nodes.note_full_disks({NodeId{node}}, now += 10s);
+  for (int tries = 0; tries < 2; ++tries)
+    EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
+  EXPECT_TRUE(nodes.is_suspect(NodeId{0}, now));
+  EXPECT_FALSE(nodes.is_suspect(NodeId{1}, now));
+  EXPECT_FALSE(nodes.is_suspect(NodeId{2}, now));
 }
 
 TEST_F(Decisions, AFullDiskCostsReadersTheirSnapshotsOnlyIfWaitingDoesNotHelp) {

@@ -256,10 +256,14 @@ Action Machine::after_full_workspace() {
   // A new workspace won't hold the earlier steps once they are saved, and may have room.
   if (last_.follows_steps) return {Next::kTryAfterSaves};
   if (last_.cause == Cause::kTooLarge) return fail();
-  // A node that was passed over is used all the same while every other is suspect too.
-  if (last_.suspect && tries_.bad_disks.contains(*last_.suspect) && nodes_.are_all_suspect(now_) &&
-      ++tries_.waits_for_other_disks <= kMostWaitsForOtherDisks)
+  // A node that was passed over is used all the same if every other is suspect as the try begins.
+  // Those may only be passed over too, for a trouble that has ended.
+  if (last_.suspect && tries_.bad_disks.contains(*last_.suspect) &&
+      ++tries_.waits_for_other_disks <= kMostWaitsForOtherDisks) {
+    if (nodes_.are_all_suspect(now_)) nodes_.stop_passing_over();
+    nodes_.pass_over(tries_.bad_disks, now_);
     return {Next::kTry, kWaitForMoreNodes};
+  }
   // If more than a few disks are too small, it is the step that is too large.
   if (!last_.suspect || !tries_.bad_disks.insert(*last_.suspect).second ||
       !nodes_.have_few_disks(tries_.bad_disks)) {
