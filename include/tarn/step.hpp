@@ -19,7 +19,7 @@ struct StepOptions {
   bool is_deferred = false;
 
   friend StepOptions operator|(StepOptions options, const StepOptions& more) {
-    options.locked.insert(options.locked.end(), more.locked.begin(), more.locked.end());
+    for (const detail::Slot slot : more.locked) options.locked.push_back(slot);
     if (!more.name.empty()) options.name = more.name;
     options.is_deferred |= more.is_deferred;
     return options;
