@@ -106,7 +106,64 @@ mostly feed-forward, a simulation with no clock can judge it, and found the firs
 We also considered leaving holders to the planner, which sees all callers and so has no disagreements. It has no choice of running a
 call where it started, which large arguments need, and a short loop can't wait for it. That was reasoned, and not built.
 
-[The manual](../docs/cost-model.md#the-grid) has the grid afterwards. It is from 6 nodes of an idle machine, so it can't be set point for point against the table above.
+[The manual](figures-before-0.4.0.md#the-grid) has the grid afterwards. It is from 6 nodes of an idle machine, so it can't be set point for point against the table above.
 The new rule has costs. A decision takes 51 ns, where the release's took 28 on such a bed. In the case `faults` a fifth of the calls now fetch, where 1% did, and its loops take 0.23 to 0.31 s
 against 0.22 to 0.27. With a link slowed tenfold they take up to 0.48 s until the node is set aside, against 0.36: a node's own rate used to outlast a loop, and its
 delay doesn't. Counting that delay fourfold (e6c211e) changed little, from 0.51 s. Keeping it between loops is untried.
+
+## The thresholds in 0.4.0
+
+### Plans
+
+While a loop runs, its workers send the caller a *census*, and the caller answers with a *plan*. The first comes after
+a few thousand iterations if they are scattered, and after 15 ms if not. Later ones come when the first worker should run out,
+and at least four times a second.
+
+| a worker reports | measured as |
+|---|---|
+| the demand for each block | a sample of its first iterations; later, the exact lengths of its queues |
+| the time of a shipped iteration, and of one that has not started | by the clock, so a slow or shared processor shows |
+| the time of a byte on its link | from its bundles of records |
+| how much of a block a call reads | one call in 512 is counted |
+
+A worker finishes when both its processors and its link have. The plan finds the earliest time that it can bring them all
+to, by shifting the largest queues of the latest workers to those with most time to spare.
+
+| shift | what moves | chosen when |
+|---|---|---|
+| none | the iteration, to the block's owner | that gains under 6%, or no more than a few milliseconds |
+| to a copy | the block, once; later loops use the same copy until the array is written | the time saved outweighs the copy at both ends |
+| fetching | the part of the block that each call reads | those parts come to fewer bytes than the block |
+| a handover | some of a group's blocks, each with all its iterations. A hash picks them | the array has too many blocks for the sample to tell them apart, and the group's owner is busier than chance explains |
+| a loan | iterations that have not started | each takes over 150 ns, and over 4 ns more for each byte of the blocks that it reads |
+
+The first plan routes the iterations to come, and later ones move those that wait. A worker whose link or processor
+is slow is given less in proportion. For data on disk, only the first plan shifts records.
+
+### Call by call
+
+| input | how |
+|---|---|
+| a body's time, and the elements that it reads | one call in 16 is timed, and one in 512 has its reads counted. Calls whose arguments differ fourfold in size are measured apart |
+| a node's queues | the backlog on its last reply, and how long the network held that reply |
+| round trip | from small exchanges, less the time that the other end held them |
+| rate | from the last nine exchanges of 64 KiB or more, counting all the bytes that shared the link meanwhile. Until there is one, it is taken to be 250 Mbit/s |
+| a block's calls to come | its calls so far, scaled by how much of the loop is left. Among hundreds of nodes a caller names even a hot block seldom, so its owner's other blocks speak for it |
+
+The processor's time for a message, a byte and a read are constants in `model.cpp`.
+
+Each thread keeps accounts of the load that its choices put on every processor, and on each direction of every link. It takes it that the other
+callers choose as it does. Owners share one account unless they are *hot*, with more demand than chance explains. A call takes the cheapest choice, at these prices.
+
+- **A resource** costs the eighth power of its load, since the busiest decides when the loop ends. Each call raises the price of what it
+  chose, so a caller splits its calls between choices. Loads fade over about 200 ms.
+- **An unusual queue** is added to a node's load. That is how a slow node, a slow link or another program shows.
+- **A copy** is made, here or at a new holder, when the saving on the block's calls to come exceeds its price. It must save at least its own time on the link.
+
+A thread keeps about 60 ms of work or bytes under way, and 120 ms at any one node.
+
+**An `on` outside a loop** goes to the node with the shortest wait, of the block's replicas and five others. That is
+judged by the program's calls under way, and by how long its recent ones queued.
+
+**A paused node** is not priced, because shipping and fetching both need it. It is
+[found by pings, and replaced](../docs/internals/loops.md#silent-nodes).

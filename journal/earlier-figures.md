@@ -35,7 +35,7 @@ So it is bound by the processors, where MPI is partly bound by the disk:
 |---|---|---|
 | the large size, which writes 17.9 GB | 9.5, 11.8, 12.1 | 10.6, 13.4, 15.4 |
 | its lookups | 3.69, 4.71, 4.82 | 4.61, 5.98, 6.89 |
-| the medium size on the [shaped test bed](../docs/cost-model.md#results) | 4.22, 4.61, 5.09 | 4.89, 5.24, 5.52 |
+| the medium size on the [shaped test bed](figures-before-0.4.0.md#the-cost-model) | 4.22, 4.61, 5.09 | 4.89, 5.24, 5.52 |
 
 The large size is 1.14 times as fast as at a653020, against an aim of 1.6.
 

@@ -1,0 +1,82 @@
+# The targets of release 0.4.0
+
+This table has every numeric target that was set for 0.4.0. [Performance](../docs/performance.md), [scaling](../docs/scaling.md) and [the cost model](../docs/cost-model.md)
+give the commands, hardware and ranges. "Not measured" means not with the final code on an idle machine. An earlier figure is then given where there is one, and those are mostly from a busy machine.
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| **The nightly run on one machine** | | | |
+| Medium, speed over 0.3.0 and over MPI | 1.5 each | 1.09; 1.12 | Missed. The processors are the limit, and no one part dominates: [the budget](nightly-budget.md) |
+| Large, speed over MPI | 2 | 3.1 | Met, on a disk of 1.1 to 1.7 GB/s that holds MPI back |
+| Three nodes of ten threads, time over 30 of one | 1.1 | 0.94 | Met |
+| Uniform gather, million a second a core | 20 | 10 | Missed. A hand-written local loop reaches only 22: [staged bodies](staged-bodies.md) |
+| **Separate machines** | | | |
+| Speed over MPI on 8 and on 32 | 3 | 2.9; 3.7 | Just missed on 8, where links limit half of each cycle, and met on 32. Disks wrote 0.2 to 0.6 GB/s: [the runs](separate-machines.md) |
+| Links busy, where they are the limit | 85% | not measured | [Saves' own connections](saves-lane.md) |
+| Weak scaling at 32 | 85% | 57% | Missed. Loops wait for the slowest machine, and setting one aside replays a step: [what was tried](waiting-for-slow-machines.md) |
+| Weak scaling at 128 and 400 | 80%; 70% | not measured | These were to follow success at 32 |
+| 300 nodes serve, on six cores | 10 s | not measured | [Earlier](figures-before-0.4.0.md#in-network-namespaces) 6.4 to 9.4 s |
+| An idle node's traffic and share of a core | 20 kB/s; 0.3% | not measured; 0.4% among three nodes | The share is missed, for Raft's heartbeats. Earlier 7.8 kB/s: [idle links](idle-links.md) |
+| A slow link is judged | 2 s | not measured | [Earlier](idle-links.md) 1.5 to 2.2 s |
+| A launch and a step's renewals at 400 nodes | 1.5 MB; 0.3 MB/s | not measured | [Estimated](lean-launches.md) at 2.5 MB for a first launch, 1.2 for later ones, and 0.34 MB/s |
+| One slow machine of 16, time over calm | 1.25 | not measured | |
+| The cost model's points within 10% of the best | 33 of 36 | not measured | |
+| **Beyond memory** | | | |
+| Four times memory, time over in memory | 1.5 | not measured | |
+| Its fields read and written in a cycle, and the disks' peak | 2; 2; 3.2 | not measured | |
+| Sixteen times memory, time over in memory | 2.5 | not measured | |
+| Thin parcels, time and bytes over well-filled ones | 1.3; 1.4 | not measured | [Earlier](figures-before-0.4.0.md#thin-parcels) 1.1 to 1.5 in time: [thin parcels](thin-parcels.md) |
+| With 225,000 blocks a node, a stall and a restart | 0.2 s; 10 s | 0.196 s; 3.0 s | Met, the first barely |
+| Steps that a kill replays | 1 | not measured | [Writing each block once](write-once.md) |
+| Four cycles on 30 TB and on 120 TB, by estimate | 15; 90 minutes | not measured | |
+| **Growth and loss** | | | |
+| A write's stall in a split | 0.1 s | not measured | |
+| Grown from 3 nodes to 48, time over founded so | 1.15 | not measured | |
+| One of 12 lost, time over calm | 1.15 | not measured | |
+| One of 48 or more lost | 1.1 | not measured | [Counted](lost-machines.md) as 1.03 to 1.07, and up to 1.69 in some grown clusters |
+| Pairs of 400 machines that stop a group | 3% | 1.0 to 1.6%, [counted](lost-machines.md) | Met |
+| Unlike disks fill | 85% | not measured | A test covers it: [placing replicas](replica-placement.md) |
+| A rebuild's rate over the disk's, and its cost to the nightly run | 50%; 25% | not measured | |
+| A rack's rebuild, by estimate | 20 minutes | not measured | [Moves](splits.md#moves) |
+| Restarting all nodes, cost to a running job | 25% | not measured | |
+| 1,000 idle nodes, cost over 0.3.0 | 1 | not measured | [Earlier](figures-before-0.4.0.md#1000-nodes-on-one-machine) figures suggest a miss |
+| A tiny saved loop on one node and on 16, time over 0.3.0 | 1 | 1.10; 0.94 | Level, within the runs' spread. That cluster had not split |
+| **Many users** | | | |
+| Reserved beside 19 runs, time over alone | 1.25 | 1.11 | Met by the median. The worst of three was 1.78 |
+| The same with memory short | 1.5 | 1.32 | Met by the median. The worst was 1.59 |
+| Beside 19 and 100 idle programs | 1.05 | 1.06; 1.01 | The first is missed by less than the runs' spread |
+| 500 idle programs, share of a core | 1% | 0.9% | Met |
+| 20 programs in short memory, together over in turn | 1.3 | 1.26 | Met |
+| 200 clients beside 20 programs: p99 of a read, a write and a small loop | 25; 25; 100 ms | 26; 35; 118 ms | Missed, and by far while the programs start. Polling workers that crowd a core are the suspect: [classes](classes.md#small-loops-in-a-crowd) |
+| The longest call when a node is killed | 2 s | 1.7 s | Met |
+| A night of faults, time over alone | 2 | not measured | [Earlier](figures-before-0.4.0.md#users) 3.5, before [a cure](classes.md#small-loops-that-waited-for-minutes) |
+| **Ordinary loops, as speed on eight cores over plain C++ on one** | | | |
+| `shallow_water`, as `forall` and as stencils | 3.5 | 0.69; 0.69 | Missed. Each sweep is a launch and an exchange of halos: [plans](plans.md) |
+| `mesh_tracer`; `flood_front` | 2.5; 0.5 | 1.3; 0.13 | Missed. Each dependent read waits for another node: [the exchange](exchange.md) |
+| `row_digests`; `observations`; `climatology` | 2.5 | 1.6; 1.1; 0.8 | Missed. Their limits are saves, results that cross between nodes, and files: [ordinary programs](ordinary-programs.md) |
+| `cg` | 0.7 | 0.12 | Missed. It makes 735 launches: [lean launches](lean-launches.md#a-tiny-launch) |
+| `regrid` | 0.5 | 0.07 | Missed. Its weights lie on other nodes than their rows: [ordinary programs](ordinary-programs.md) |
+| `work_list`; `sparse_edits` | 0.06 | 0.02; 0.02 | Missed. They make 1,200 and 500 launches: [the floors](small-operations.md#the-floors) |
+| A program of long chains of reads | 6 | not measured | [Long chains](exchange.md#long-chains) |
+| **Other targets for loops** | | | |
+| Programs slower than with 0.3.0 | none | 17 of 21, eight by 13 to 48% | Missed. The runs were noisy, and the cause was not looked for |
+| An element's own `+=`, time over an assignment | 1.3 | not measured | |
+| A tiny launch | 200 µs | 370 µs on one node | Missed. Sockets and waking threads are the limit: [lean launches](lean-launches.md#a-tiny-launch) |
+| Compiling, time over 0.3.0 | 1.5 | 1.2 | Met, for the two programs of `./run bench kernels compile`. [Others take longer](plans.md#compiling) |
+| **Python** | | | |
+| 25 jobs, speed over Dask in a fresh program; the worst job | 1.5; 0.5 | not measured | |
+| The same in a running program | 2.5 | not measured | |
+| Jobs and idioms that agree with Dask; the caller's memory | 25; 31; 500 MiB | not measured | [Earlier](python-graphs.md#figures) all, in 312 MiB |
+| Three jobs at four times memory | within `--memory` | not measured | [Earlier](python-graphs.md#figures) two passed it, by 14 and 29% |
+| An interrupted cell stops | 1 s | not measured | |
+| Importing 1,000 files on eight nodes, speed over 0.3.0 | 5 | not measured | |
+| **Copies and backups** | | | |
+| Copying or tagging 225,000 blocks a node; the longest stall | 2 s; 0.2 s | 0.15 s; 0.048 s | Met, with no blob written |
+| A first backup, rate over the disk's | 70% | 82% of writing, 141% of copying | Met |
+| Its rate with more nodes | grows | not measured | |
+| The next backup, after 1% has changed | 2% | 1.01% | Met |
+| A reserved nightly run beside backups, time over alone | 1.25 | 1.02 | Met |
+| **Quick to change** | | | |
+| CI; `./run check` | 25; 3 minutes | not measured | [An earlier run of CI](quick-ci.md) took 37 minutes. Its tests alone fill 32 cores for 17 |
+| Compiling the README's program | 1.5 s | not measured | [The precompiled header](precompiled-header.md) |
+| Lines in `src/worker` and `src/caller`, without new features | 30,400 | 38,300, with them | Missed. New features were not counted apart, and another 9,700 lines are now in `src/process_state`: [one runner](one-runner-for-steps.md) |
