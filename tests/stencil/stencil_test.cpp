@@ -28,7 +28,8 @@ Command command_for(const LocalCluster& cluster, const Setting& setting) {
   Command command = cluster.command(
       {PROGRAMS + std::string(setting.program), fmt::format("--gtest_filter={}.*", setting.suite)});
   command.environment["TARN_POLICY"] = setting.policy;
-  if (setting.suite == std::string_view("DenseVersions")) command.environment["TARN_REPORT"] = "2";
+  for (const std::string_view traced : {"DenseVersions", "DenseRows", "Shortcuts"})
+    if (setting.suite == traced) command.environment["TARN_REPORT"] = "2";
   command.environment["FIRST_SEED"] = std::to_string(100'000 * setting.nodes);
   return command;
 }

@@ -23,6 +23,7 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
                                         absl::FunctionRef<Status(LoopTry&)> work) {
   await_deferred();
   const Time start = program.connection->loop().now();
+  const std::uint64_t setbacks_before = loops::setbacks_so_far();
   const ShownLoop shown(program, what);
   std::optional<LoopTry> latest;
   bool takes_turn = false;
@@ -46,7 +47,8 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
     if (latest) latest->hand_over();
     throw;
   }
-  note_loop(what, program.connection->loop().now() - start, latest->total());
+  note_loop(what, program.connection->loop().now() - start, latest->total(), 1,
+            loops::setbacks_so_far() - setbacks_before);
   if (Deferral::running() != nullptr) Deferral::note(latest->total());
   latest->hand_over();
   return std::move(latest->total().partials);

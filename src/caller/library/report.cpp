@@ -80,7 +80,7 @@ void print_traffic(const worker::Traffic& traffic) {
 
 // Its keys are for scripts.
 void print_trace(const std::string& loop, Duration taken, const worker::Outcome& outcome,
-                 std::size_t together) {
+                 std::size_t together, std::uint64_t setbacks) {
   worker::SiteReport calls;
   for (const auto& [source, site] : outcome.sites) calls.add(site);
   const std::uint64_t planned = outcome.traffic.iterations_planned;
@@ -89,11 +89,12 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   fmt::print(stderr,
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
-             "to_copy={} copied={} {}{}{}\n",
+             "to_copy={} copied={} {}{}{}{}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
              calls.shipped_to_copy, copied, planned > 0 ? fmt::format("planned={} ", planned) : "",
-             together > 1 ? fmt::format("together={} ", together) : "", loop);
+             together > 1 ? fmt::format("together={} ", together) : "",
+             setbacks > 0 ? fmt::format("setbacks={} ", setbacks) : "", loop);
 }
 
 }  // namespace
@@ -111,13 +112,13 @@ int report_level() {
 }
 
 void note_loop(const std::string& loop, Duration taken, const worker::Outcome& outcome,
-               std::size_t together) {
+               std::size_t together, std::uint64_t setbacks) {
   const std::lock_guard lock(totals().mutex);
   LoopTotals& sums = totals().loops[loop];
   ++sums.runs;
   sums.taken += taken / together;
   sums.traffic.add(outcome.traffic);
-  if (report_level() == 2) print_trace(loop, taken, outcome, together);
+  if (report_level() == 2) print_trace(loop, taken, outcome, together, setbacks);
   for (const auto& [source, site] : outcome.sites) {
     sums.sites[source].add(site);
     totals().all_sites.add(site);

@@ -3,6 +3,13 @@
 #include <thread>
 
 namespace tarn::loops {
+namespace {
+
+constinit thread_local std::uint64_t threads_setbacks = 0;
+
+}  // namespace
+
+std::uint64_t setbacks_so_far() { return threads_setbacks; }
 
 recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
   return {nodes_, lessons, connection_.wait().deadline(),
@@ -14,6 +21,7 @@ recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
 recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event event,
                                   const std::function<Status()>& find_obstacle) {
   if (auto* setback = std::get_if<recovery::Setback>(&event)) {
+    ++threads_setbacks;
     if (setback->status.reason == Reason::kDiskIsFull && make_room()) return {recovery::Next::kTry};
     setback->has_caller_waited = connection_.wait().has_run_out_since(setback->began);
   }
@@ -35,6 +43,7 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
       });
       event = recovery::SpaceSought{took.ok() && *took};
     } else {
+      if (action.next == recovery::Next::kUseStandIn) ++threads_setbacks;
       return action;
     }
   }

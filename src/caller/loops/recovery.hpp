@@ -9,6 +9,9 @@
 
 namespace tarn::loops {
 
+// How often this thread has had to run some work again, as after a silent node.
+std::uint64_t setbacks_so_far();
+
 class Recovery {
  public:
   Recovery(Connection& connection, MonitoredCalls& calls)

@@ -80,6 +80,15 @@ void add_quickly(const Line& a) {
   forall(a.domain(), [=](Index i) { a(i) = a(kSize - 1 - i) + 1; });
 }
 
+// A loop passes over a node that is slow to answer, as any may be on a busy machine.
+void start_every_worker(const Line& a) {
+  const std::size_t nodes = cluster_status()["nodes"].size();
+  ASSERT_TRUE(eventually([&] {
+    reduce(a.domain(), sum, [=](Index i) -> Index { return a(i); });
+    return workers().size() == nodes;
+  }));
+}
+
 // The fault strikes in the middle of a loop, and then between the parts of a step.
 void expect_ride_through(const std::function<void(int)>& strike,
                          const std::function<void(int)>& mend) {
@@ -141,6 +150,7 @@ TEST(Faults, LeaveNoBodyOfAConvoySpinning) {
   const Line wide = fresh<Index>("wide", spread(kSize)), a = fresh<Index>("a", spread(16));
   add_quickly(wide);
   forall(wide.domain(), [=](Index i) { wide(i) = 0; });
+  start_every_worker(wide);
   const int victim = (a.domain().owner(0) + 1) % 3;
   const pid_t worker = cluster_status()["nodes"][victim]["workers"].at(0)["pid"];
   std::future<void> ended = std::async(std::launch::async, [&] {
@@ -350,7 +360,7 @@ TEST(Outages, EndInAnErrorThatNamesTheNodesAndCanBeSettled) {
   EXPECT_THAT(a.get(), Each(1));
 }
 
-void hold_a_lock_for_ever(int /*role*/) {
+void hold_a_lock_for_ever() {
   const Line a = open<Index, 1>("a");
   step(exclusive(a), [&] {
     forall(a.domain(), [=](Index i) {
@@ -363,7 +373,10 @@ void hold_a_lock_for_ever(int /*role*/) {
 TEST(Callers, ThatEndTakeTheirWorkersAndLocksWithThem) {
   const Line a = fresh<Index>("a", spread(kSize));
   for (const int signal : {SIGINT, SIGKILL}) {
-    const auto caller = start_program(hold_a_lock_for_ever);
+    const auto caller = start_program([](int) {
+      start_every_worker(open<Index, 1>("a"));
+      hold_a_lock_for_ever();
+    });
     ASSERT_TRUE(eventually([] { return is_in_a_loop() && workers().size() == 3; }));
     const std::vector<pid_t> pids = workers();
     caller->signal(signal);
@@ -375,9 +388,8 @@ TEST(Callers, ThatEndTakeTheirWorkersAndLocksWithThem) {
 
 TEST(Callers, ThatAreCancelledGetAnError) {
   const Line a = fresh<Index>("a", spread(kSize));
-  const auto caller = start_program([](int) {
-    EXPECT_THAT(error_from([] { hold_a_lock_for_ever(0); }), HasSubstr("cancelled"));
-  });
+  const auto caller = start_program(
+      [](int) { EXPECT_THAT(error_from(hold_a_lock_for_ever), HasSubstr("cancelled")); });
   ASSERT_TRUE(eventually(is_in_a_loop));
   tarn_command("cancel", {cluster_status()["programs"][0]["id"].get<std::string>()});
   const testing::Outcome outcome = caller->wait();

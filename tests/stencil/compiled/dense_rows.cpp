@@ -1,15 +1,9 @@
 // Rows run in a dense version of the body where they can. That may change no answer and no error.
 #include "../serial.hpp"
+#include "unfinished.hpp"
 
 namespace tarn::scenario {
 namespace {
-
-// Counts the things that this worker's bodies have begun and not ended.
-struct Guard {
-  Guard() { unwatched() = unwatched() + 1; }
-  Guard(const Guard&) = delete;
-  ~Guard() { unwatched() = unwatched() - 1; }
-};
 
 constexpr Index kRows = 37;
 constexpr Index kColumns = 1003;
@@ -156,12 +150,14 @@ TEST(DenseRows, SeeTheirOwnWritesOnly) {
 }
 
 TEST(DenseRows, SkipNoDestructor) {
-  expect_right<double>([](Index, Index x) { return x > 0; },
-                       [](const auto& a, Index y, Index x) {
-                         const Guard guard;
-                         return a(y, x - 1) + a(kRows - 1 - y, x);
-                       });
-  EXPECT_EQ(reduce(spread(4096), max, [](Index) -> Index { return unwatched(); }), 0);
+  const auto loops = [] {
+    expect_right<double>([](Index, Index x) { return x > 0; },
+                         [](const auto& a, Index y, Index x) {
+                           const Guard guard;
+                           return a(y, x - 1) + a(kRows - 1 - y, x);
+                         });
+  };
+  EXPECT_EQ(most_unfinished_after(loops), 0);
 }
 
 [[gnu::noinline, noreturn]] void complain(const Array<double, 2>& a, Index x) {

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "../serial.hpp"
+#include "unfinished.hpp"
 
 namespace tarn::scenario {
 namespace {
@@ -12,13 +13,6 @@ using Word = std::uint64_t;
 constexpr Index kSize = 1 << 21;  // Far more than the reads, so that few blocks are fetched whole.
 constexpr Index kBlock = 1 << 14;
 constexpr Index kIterations = 6000;
-
-// Counts the things that this worker's bodies have begun and not ended.
-struct Guard {
-  Guard() { unwatched() = unwatched() + 1; }
-  Guard(const Guard&) = delete;
-  ~Guard() { unwatched() = unwatched() - 1; }
-};
 
 Word value_at(Index index) { return mix(index, 7); }
 Index anywhere(Word bits) { return static_cast<Index>(bits % kSize); }
@@ -43,10 +37,6 @@ class Shortcuts : public ::testing::Test {
     forall(table.domain(), [=](Index i) { table(i) = value_at(i); });
   }
 
-  static Index most_unfinished() {
-    return reduce(spread(4096), max, [](Index) -> Index { return std::exchange(unwatched(), 0); });
-  }
-
   // Runs `work(read, k, strays)` as an iteration and as a call. The caller's answer is the model.
   template <class Work>
   void expect_right(Work work, Index unfinished_after_call = 0) {
@@ -56,17 +46,21 @@ class Shortcuts : public ::testing::Test {
       for (Index k = 0; k < kIterations; ++k)
         expected[k] = work(value_at, k, k % one_stray_in == 0);
 
-      forall(out.domain(),
-             [=, out = out](Index k) { out(k) = work(read, k, k % one_stray_in == 0); });
-      EXPECT_TRUE(same_bits(out.get(), expected));
-      EXPECT_EQ(most_unfinished(), 0);
+      const auto as_iterations = [&] {
+        forall(out.domain(),
+               [=, out = out](Index k) { out(k) = work(read, k, k % one_stray_in == 0); });
+        EXPECT_TRUE(same_bits(out.get(), expected));
+      };
+      EXPECT_EQ(most_unfinished_after(as_iterations), 0);
 
-      forall(out.domain(), [=, table = table, out = out](Index k) {
-        out(k) = ~on(table(start_of(k)), [=] { return work(read, k, k % one_stray_in == 0); });
-      });
       for (Word& word : expected) word = ~word;
-      EXPECT_TRUE(same_bits(out.get(), expected));
-      EXPECT_LE(most_unfinished(), unfinished_after_call);
+      const auto as_calls = [&] {
+        forall(out.domain(), [=, table = table, out = out](Index k) {
+          out(k) = ~on(table(start_of(k)), [=] { return work(read, k, k % one_stray_in == 0); });
+        });
+        EXPECT_TRUE(same_bits(out.get(), expected));
+      };
+      EXPECT_LE(most_unfinished_after(as_calls), unfinished_after_call);
     }
   }
 
@@ -134,11 +128,11 @@ TEST_F(Shortcuts, FreeWhatTheyAllocated) {
   expect_right(
       [](const auto& read, Index k, bool strays) {
         auto* volatile held = static_cast<Word*>(std::malloc(sizeof(Word)));
-        unwatched() = unwatched() + 1;
+        note_begun();
         *held = chain(read, k, 3, strays);
         const Word hash = *held;
         std::free(held);
-        unwatched() = unwatched() - 1;
+        note_ended();
         return hash;
       },
       1);
