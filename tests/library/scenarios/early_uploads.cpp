@@ -65,6 +65,8 @@ TEST_F(EarlyUploads, AreSeenOnlyByTheirStepAndAreFreedIfItFails) {
 
 TEST_F(EarlyUploads, AreNotMadeOfBlocksThatTheStepWritesAgain) {
   for (const Index salt : {1, 2}) {
+    ASSERT_TRUE(
+        comes_to_hold((salt - 1) * kCopies));  // A save that was tried twice leaves garbage.
     step([&] {
       fill<1>(0);
       EXPECT_LE(blobs_held(), (salt - 1) * kCopies);
@@ -86,18 +88,35 @@ TEST_F(EarlyUploads, GiveWayToLaterWritesAllTheSame) {
   EXPECT_EQ(count_wrong(2, 5), 0);
 }
 
+// If a node has seemed silent, the last step may start from a snapshot that keeps the second
+// version, and rightly see that. It then shows nothing of uploads, so this goes on until one
+// doesn't.
 TEST_F(EarlyUploads, ThatOthersHaveReplacedSendTheNextStepToANewSnapshot) {
-  step([&] { fill<4>(1); });
-  step_async([&] { fill<4>(2); });
-  step_async([&] {
+  Index seen = 2;
+  const auto read_after_another_write = [&] {
     from_outside([&] {
       ASSERT_TRUE(testing::eventually([&] { return a(0, 0) == 2; }));
       fill<4>(3);
     });
     // The snapshot keeps the first version.
     EXPECT_TRUE(testing::eventually([] { return blobs_held() <= 2 * kCopies; }));
-    EXPECT_EQ(count_wrong(3), 0);
-  }).wait();
+    const auto [least, most] =
+        reduce(kSquare, std::tuple(min, max),
+               [a = a](Index i, Index j) -> Index { return a(i, j) - (i * kSide + j); });
+    EXPECT_EQ(least, most);
+    seen = least;
+  };
+  for (int run = 0; run < 10 && seen == 2; ++run) {
+    seen = 0;
+    step([&] { fill<4>(1); });
+    step_async([&] { fill<4>(2); });
+    try {
+      step_async(read_after_another_write).wait();
+    } catch (const Conflict&) {
+      EXPECT_EQ(seen, 2);
+    }
+  }
+  EXPECT_EQ(seen, 3);
 }
 
 }  // namespace

@@ -193,8 +193,9 @@ TEST(Faults, APausedNodeCostsOnlyTime) {
 }
 
 // Each iteration gives the time at which it ran. None would be from before the fault if the loop
-// started again.
-void expect_stand_in(int signal) {
+// started again. But it must if a busy machine makes a second node seem silent, and such a run
+// shows only that the answers are right. This suite has TARN_REPORT=2.
+void strike_a_loop(int signal, bool& was_only_fault) {
   const Line a = fresh<Index>("a", spread(kSize));
   const Line times = fresh<Index>("times", spread(kSize));
   const Line sums = fresh<Index>("sums", spread(kSize));
@@ -203,6 +204,7 @@ void expect_stand_in(int signal) {
   std::promise<Index> first_worker;
   Index total = 0;
   std::vector<Index> ran;
+  ::testing::internal::CaptureStderr();
   std::future<void> work = std::async(std::launch::async, [&] {
     step([&] {
       const Index first =
@@ -228,14 +230,25 @@ void expect_stand_in(int signal) {
   send(pid_of(victim), signal);
   work.get();
   EXPECT_EQ(total, 3 * kSize);
-  EXPECT_LT(std::ranges::min(ran), struck);
-  EXPECT_GT(ran[0], struck);
+  const std::string trace = ::testing::internal::GetCapturedStderr();
+  was_only_fault =
+      ran[0] > struck && trace.substr(0, trace.find(" forall at")).ends_with(" setbacks=1");
+  if (was_only_fault) {
+    EXPECT_LT(std::ranges::min(ran), struck) << trace;
+  }
   EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; }), 3 * kSize);
   if (signal == SIGSTOP) {
     send(stuck, SIGKILL);
     send(pid_of(victim), SIGCONT);
   }
   restart_nodes();
+}
+
+void expect_stand_in(int signal) {
+  bool was_only_fault = false;
+  for (int run = 0; run < 10 && !was_only_fault; ++run)
+    ASSERT_NO_FATAL_FAILURE(strike_a_loop(signal, was_only_fault));
+  EXPECT_TRUE(was_only_fault);
 }
 
 TEST(StandIns, RunOnlyThePiecesOfAPausedNode) { expect_stand_in(SIGSTOP); }

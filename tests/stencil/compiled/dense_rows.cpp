@@ -96,7 +96,8 @@ TEST(DenseVersions, AreUsedForABodyWithNestedHelpersThatWrap) {
     return u(0, -1) * u(0, 1) - u(-1, 0) * u(1, 0) + u(1, 1) * u(-1, -1) - u(1, -1) * u(-1, 1);
   };
   const auto rounds = [&, a = in.array, b = out.array] {
-    for (int round = 0; round < 3; ++round)
+    for (int round = 0; round < 3; ++round) {
+      tries_so_far = tries_so_far + 1;  // A replay repeats them all.
       forall(square, [=](Index y, Index x) {
         const double value = rule([&](int j, int i) -> double {
           const double near = a((y + j + kSide) % kSide, (x + i + kSide) % kSide);
@@ -104,6 +105,7 @@ TEST(DenseVersions, AreUsedForABodyWithNestedHelpersThatWrap) {
         });
         b(y, x) = std::isnan(value) ? 1e300 : value;
       });
+    }
   };
   expect_mostly_dense(kSide * kSide, [&] {
     const Index lent = lent_by([&] { step(rounds); });
