@@ -7,6 +7,12 @@ namespace {
 
 constinit thread_local std::uint64_t threads_setbacks = 0;
 
+bool is_of_node_or_worker(recovery::Cause cause) {
+  using enum recovery::Cause;
+  return cause == kNodeSilent || cause == kWorkerKilled || cause == kWorkerVanished ||
+         cause == kBusy;
+}
+
 }  // namespace
 
 std::uint64_t setbacks_so_far() { return threads_setbacks; }
@@ -21,7 +27,7 @@ recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
 recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event event,
                                   const std::function<Status()>& find_obstacle) {
   if (auto* setback = std::get_if<recovery::Setback>(&event)) {
-    ++threads_setbacks;
+    if (is_of_node_or_worker(setback->cause)) ++threads_setbacks;
     if (setback->status.reason == Reason::kDiskIsFull && make_room()) return {recovery::Next::kTry};
     setback->has_caller_waited = connection_.wait().has_run_out_since(setback->began);
   }

@@ -9,7 +9,7 @@
 
 namespace tarn::loops {
 
-// How often this thread has had to run some work again, as after a silent node.
+// How often a silent node or a lost worker has made this thread run some work again.
 std::uint64_t setbacks_so_far();
 
 class Recovery {
