@@ -231,8 +231,9 @@ void strike_a_loop(int signal, bool& was_only_fault) {
   work.get();
   EXPECT_EQ(total, 3 * kSize);
   const std::string trace = ::testing::internal::GetCapturedStderr();
-  was_only_fault =
-      ran[0] > struck && trace.substr(0, trace.find(" forall at")).ends_with(" setbacks=1");
+  const std::string so_far = trace.substr(0, trace.find(" forall at"));
+  was_only_fault = ran[0] > struck && so_far.ends_with(" setbacks=1") &&
+                   so_far.find(" setbacks=") == so_far.rfind(" setbacks=");
   if (was_only_fault) {
     EXPECT_LT(std::ranges::min(ran), struck) << trace;
   }
