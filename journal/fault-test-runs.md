@@ -43,3 +43,31 @@ Earlier checks made these, which have not been repeated.
 | run | commit | result |
 |---|---|---|
 | `fault-test faults --nodes 1000 --scale 8 --seconds 60 --memory 256M` | 24bc585 | no violation in 8,437 operations. There was time for only four faults: all nodes killed, a disk rolled back, the first 16 nodes cut off from their peers, and a node added |
+
+## The promises' kit before 0.4.0
+
+A model that wrote none of the product ran the kit, with [the patch](fault-tests.md#rolling-disks-back-in-place-in-the-promises-kit), on eight cores of its own.
+No run lost a write or gave a wrong answer, and each that finished caught all its planted lies. Promises that are not counted were not exercised.
+
+| legs | commit | seed | faults | operations | verdict |
+|---|---|---|---|---|---|
+| standard | 29dec3bc | 644838 | 111 | 189,103 | all 57 hold |
+| standard | eed3e004 | 260238 | 112 | 186,810 | all 56 hold |
+| standard | 3617b5a8 | 923960 | 118 | 177,052 | all 56 hold |
+| standard | 4cc894eb | 894792 | 108 | 199,600 | **D2 broke:** [saves waited up to 45 s](bugs/saves-wait-after-a-slow-link.md) |
+| `crowd` beside `flurry`, for 240 s | eed3e004 | 350758 | 510 | 51,950 | all 40 hold |
+| the same | eed3e004 | 20650 | 499 | 50,443 | all 40 hold |
+| the same | 3617b5a8 | 121158 | 503 | 50,537 | all 40 hold |
+| `small` and `crowd`, with full disks among short faults | 3617b5a8 | 233602 | 66 | 92,051 | **D1 and D69 broke:** one full disk failed a step, which wrote nothing. 2153e018 is the fix, and this leg has not run on it |
+| three nodes of 16M, with `one_full` and `killed` | 3617b5a8 | 591037 | 66 | 87,064 | all 37 hold |
+| eight callers that transfer, with pauses and cuts of callers | 3617b5a8 | 102221 | 59 | 28,269 | all 20 hold |
+| `links`, with `NODES=4 RATE=0.3 FAULTS=slow_judge,cut_replies` | 4cc894eb | 712105 | 8 | 46,506 | all 44 hold |
+| the same | 3617b5a8 | 160820 | 6 | 38,760 | **D2 and D72 broke:** [saves waited up to 17 s](bugs/saves-wait-after-a-slow-link.md) |
+
+The last two shared their cores with CI. Two more runs, of seeds 444775 and 47366, were stopped in their first minute to free the cores.
+In `crowd`, a long loop took up to 199 s, which the kit allows in so little memory. SIGHUP was not ignored in any run, and no node died of it.
+
+The kit has none of the newer features, so a script tried those together, in nine runs on eed3e004 and 4cc894eb. Nodes and workers were killed or paused 215 times, and three
+nodes became ten in each run. Three jobs in different classes ran named steps of repeated loops, every other one deferred. Their states, and those of 134 tags, 134 undeleted copies
+and 53 restored backups, had the bits of a serial model. The jobs resumed rightly on each restore. In four runs, 35 rounds of Dask graphs had the bits of a calm round.
+In five, rivals extended an array while their commits met conflicts, and it held just the acknowledged rows. A job begun on 0.3.0 also resumed after an upgrade, growth and two generations of backups.
