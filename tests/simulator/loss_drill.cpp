@@ -1,7 +1,6 @@
 #include "simulator/loss_drill.hpp"
 
 #include "store/blocks/lost_blocks.hpp"
-#include "store/blocks/router.hpp"
 #include "store/catalog/placement.hpp"
 
 namespace tarn::sim {
@@ -47,7 +46,7 @@ bool LossDrill::run_perhaps() {
                             &start_caller(&LossDrill::keep_reading)};
   const bool resumed = accept_loss(lose_disks());
   working_ = false;
-  return resumed && audit_.callers_finish(callers) && give_up_lost_blocks() &&
+  return resumed && audit_.callers_finish(callers) && give_up_lost_blocks() && take_stock() &&
          audit_.cluster_recovers() && check_doubts() && accept_arrays();
 }
 
@@ -207,10 +206,14 @@ bool LossDrill::accept_loss(const server::ForceRecovery& request) {
   return false;
 }
 
+blocks::Router LossDrill::operators_router() const {
+  return {*operators_process_,
+          [this](GroupId group) { return catalog::holders_of(cluster_.map(), group); },
+          kTimeToResume};
+}
+
 bool LossDrill::give_up_lost_blocks() {
-  blocks::Router router(
-      *operators_process_,
-      [this](GroupId group) { return catalog::holders_of(cluster_.map(), group); }, kTimeToResume);
+  blocks::Router router = operators_router();
   const Duration limit = world_.now() + kTimeToResume;
   for (std::uint32_t group = 0; group < cluster_.map().groups.size() && !ledger_.violation();) {
     const auto reply = world_.await<blocks::GiveUpLost::Reply>(
@@ -225,6 +228,22 @@ bool LossDrill::give_up_lost_blocks() {
     world_.run_for(100ms);
   }
   return !ledger_.violation();
+}
+
+// As `tarn recover --accept-loss` does, since a group may have gone back to before a removal. A
+// catalog that has gone back must do it unasked.
+bool LossDrill::take_stock() {
+  if (has_gone_back(kCatalogGroup)) return true;
+  blocks::Router router = operators_router();
+  const Duration limit = world_.now() + kTimeToResume;
+  while (!ledger_.violation()) {
+    const auto taken = world_.await([&](auto done) { router.call(catalog::TakeStock{}, done); });
+    if (taken.ok()) return true;
+    if (taken.code() != Code::kBusy || world_.now() > limit)
+      ledger_.violate("the catalog doesn't take stock: {}", taken.status().message);
+    world_.run_for(100ms);
+  }
+  return false;
 }
 
 bool LossDrill::check_doubts() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/audit.hpp"
+#include "store/blocks/router.hpp"
 
 namespace tarn::sim {
 
@@ -33,7 +34,9 @@ class LossDrill {
   // Gives what the operator must then ask for.
   server::ForceRecovery lose_disks();
   bool accept_loss(const server::ForceRecovery& request);
+  blocks::Router operators_router() const;
   bool give_up_lost_blocks();
+  bool take_stock();
   bool check_doubts();
   bool accept_arrays();
 

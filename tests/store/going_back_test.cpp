@@ -198,6 +198,71 @@ TEST_F(GoingBack, AForgottenArraysBlocksAreFreed) {
   EXPECT_EQ(add(caller, forgotten, kElsewhere, 1).code(), Code::kNotFound);
 }
 
+class LostRemovals : public GoingBack {
+ protected:
+  // Node 5 misses two writes and two removals, and is then all that is left of its group.
+  LostRemovals() {
+    start_node(NodeId{2});
+    const Caller caller = connect("");
+    kept = create(caller, "kept");
+    stale = create(caller, "stale");
+    unseen = create(caller, "unseen");
+    for (const ArrayId array : {kept, stale})
+      EXPECT_THAT(fill(caller, array, kElsewhere, 7), IsOk());
+    world.run_for(2s);
+    crash(NodeId{5});
+    for (const ArrayId array : {stale, unseen})
+      EXPECT_THAT(add(caller, array, kElsewhere, 1), IsOk());
+    for (const char* name : {"stale", "unseen"})
+      EXPECT_THAT(run(caller, &Client::remove, name), Gives(true));
+    world.run_for(2s);
+    for (const NodeId node : {NodeId{3}, NodeId{4}}) {
+      crash(node);
+      disk(node).wipe();
+    }
+    for (const NodeId node : {NodeId{3}, NodeId{4}, NodeId{5}}) start_node(node);
+    world.run_for(2s);
+    for (const auto& [node, server] : servers)
+      net::call(caller.process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
+    world.run_for(10s);
+  }
+
+  ArrayId kept{};
+  ArrayId stale{};
+  ArrayId unseen{};
+};
+
+TEST_F(LostRemovals, LeaveNoHandleUsable) {
+  const Caller caller = connect("");
+  for (const bool is_accepted : {false, true}) {
+    if (is_accepted) accept_arrays();
+    for (const ArrayId array : {stale, unseen}) {
+      EXPECT_EQ(get(caller, array, kElsewhere).code(), Code::kDenied);
+      EXPECT_EQ(add(caller, array, kElsewhere, 1).code(), Code::kDenied);
+      EXPECT_EQ(fill(caller, array, kElsewhere, 1).code, Code::kDenied);
+      const auto snapshot = run(caller, &Client::snapshot, Scope{{array, {kElsewhere}}},
+                                blocks::HandleLengths{}, std::optional<CallId>());
+      EXPECT_EQ(snapshot.code(), Code::kDenied);
+    }
+  }
+  EXPECT_THAT(get(caller, kept, kElsewhere), Gives(7));
+  EXPECT_THAT(add(caller, create(caller, "stale"), kElsewhere, 1), Gives(0));
+}
+
+TEST_F(LostRemovals, AreMadeAgainWhenStockIsTaken) {
+  const Caller caller = connect("");
+  ASSERT_EQ(servers.at(NodeId{5})->status().blobs.blobs_held, 2);
+  blocks::Router router(
+      caller.process, [&](GroupId) { return first.catalog; }, kDeadline);
+  ASSERT_THAT(world.await([&](auto done) { router.call(catalog::TakeStock{}, done); }), IsOk());
+  world.run_for(30s);
+  for (const NodeId node : first.groups[number(kElsewhere)])
+    EXPECT_EQ(servers.at(node)->status().blobs.blobs_held, 1);
+  accept_arrays();
+  EXPECT_THAT(get(caller, kept, kElsewhere), Gives(7));
+  EXPECT_EQ(get(caller, stale, kElsewhere).code(), Code::kNotFound);
+}
+
 TEST_F(StoreTest, NodesThatRanOnWhileTheCatalogWasRestoredFollowItsMap) {
   found({0, 1, 2, 3, 4, 5});
   const auto change = [&](ChangeUser::Kind kind, const std::string& user) {

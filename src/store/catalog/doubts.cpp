@@ -94,8 +94,12 @@ Status Directory::check_sound(std::string_view name) const {
   return blocks::in_doubt(is_reserved(name) ? "the array" : fmt::format("\"{}\"", name));
 }
 
+// Every array that is gone counts too, as a group may have lost its removal. A group that has
+// dropped an array ignores any doubt about it.
 blocks::Doubts Directory::doubts() const {
-  blocks::Doubts doubts{.losses = doubted_.losses};
+  RangeSet present;
+  for (const auto& [array, grant] : grants_) present.add(number(array));
+  blocks::Doubts doubts{runs_.through(last_id_).without(present), doubted_.losses};
   for (const auto& [array, mark] : doubted_.marks) doubts.arrays.add(number(array));
   return doubts;
 }
