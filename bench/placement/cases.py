@@ -76,8 +76,7 @@ class Cases:
             done = self.run(policy, "nightly", *size)
             lines.add(done.stdout)
             phases = dict(re.findall(r"^(\w+)=([\d.]+)$", done.stderr, re.MULTILINE))
-            column, patch = float(phases["column"]), float(phases["patch"])
-            print(f"nightly, {policy}: column {column} s, patch {patch} s, {column + patch:.3f} s")
+            print(f"nightly, {policy}: lookups and calls {phases['calls']} s")
         if len(lines) > 1:
             raise RuntimeError("the nightly run's lines depend on the policy")
 
