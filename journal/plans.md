@@ -12,7 +12,7 @@ took three times as long on four cores as plain C++ on one. [The manual](../docs
 | which captures an index rests on | start with every word of the state on the guard page, and add each one that faults | calling those words free that differ between launches, as a trial did. Arrays that are swapped then look free, and padding must be cleared first |
 | what has a plan | each piece | the whole of a worker's loop, as the trial did. That served one thread, and no launch that had lent anything |
 | homes | a plan names parts of blocks, and a *supply* says where they come from | homes in the plan. Each new leader would cost an inspection |
-| when to inspect | at the fourth launch, if three have cost 40 ns for each iteration beyond 2 a launch, or else at the 25th | [at any launch in between](#workers-inspect-together). At the second. An inspection costs several ordinary runs. Counting a whole convoy's time had the nightly's statistics inspected in its fourth cycle, for no gain |
+| when to inspect | after 3, 6 or 12 launches, if those have cost 40 ns for each iteration beyond 2 a launch, or else after 24 | [at any launch in between](#workers-inspect-together). At the second. An inspection costs several ordinary runs. Counting a whole convoy's time had the nightly's statistics inspected in its fourth cycle, for no gain |
 | much of another home's block | a copy, which the step's next launches keep | always halos. A table of coefficients would travel at each launch |
 
 Dense rows are not needless: they serve a loop's first launches, and bodies that have no plan.
@@ -28,7 +28,9 @@ The stencil form (2.6 to 3.2 s), `cg` (1.0 to 1.1), `mesh_tracer` (1.5 to 2.3) a
 
 On an idle machine, the kernel `forall-fixed` ran at 38, 35 and 144 million iterations a second a core, against 100 to 136 in 0.3.0. Each worker inspected once its own launches had
 wasted enough, and a launch waits for its slowest worker. In a trace of 16 workers they chose seven different launches, so the loop paid for seven inspections in turn.
-With only two launches to choose from, all 16 chose the same. Having the caller decide would make that certain, but needs each worker's times in every reply.
+
+With only 3 and 24 launches to choose from, all 16 chose the same, and that kernel ran at 88, 149 and 153. But the wrapped `forall` then waited too long for its plan, and fell from between 151 and 194
+to between 61 and 78. So the choices double: 3, 6, 12 and 24. Workers whose times are within a factor of two choose at most two of them. Having the caller decide would make it one, but needs each worker's times in every reply.
 
 ## What kept the planned stage from being vectorised
 
@@ -74,7 +76,7 @@ Under AddressSanitizer, `tests/stencil/compiled/dense_rows.cpp` took 91 s, and 7
 
 | step | what happens | in `src/worker` |
 |---|---|---|
-| waiting | A loop is inspected after 3 launches, if they have cost about as much as that will, or else after 24. Iterations of under 2 ns or over 4 µs never are | `plans/loop_plan.cpp` |
+| waiting | A loop is inspected after 3, 6 or 12 launches, if they have cost about as much as that will, or else after 24. Iterations of under 2 ns or over 4 µs never are | `plans/loop_plan.cpp` |
 | inspecting | Each piece, of up to 8,192 iterations, becomes a few boxes in which every access takes one element after another, or stays put | `plans/piece_plan.cpp` |
 | beginning a launch | One message asks each neighbour for the halos of all arrays. A block of which half is read is copied instead | `plans/supply.cpp` |
 | running | Pieces that need no halo go first. A piece's writes count only once all of it has run, so the general version meets any crash at its true index | `execute/planned_runner.cpp` |

@@ -7,9 +7,10 @@
 namespace tarn::worker {
 namespace {
 
-// A loop is inspected after a few launches if those have wasted as much as that will, or else after
-// many. Never in between: workers would each pick another launch, and all would wait in each.
-constexpr int kFewestLaunches = 3, kManyLaunches = 24;
+// A loop is inspected once its launches have wasted as much as that will, or there have been many.
+// Only a few launches may decide so, or each worker would pick another, and all would wait in each.
+constexpr std::array kDecidingLaunches{3, 6, 12};
+constexpr int kManyLaunches = 24;
 constexpr double kInspectionNs = 40;  // For an iteration.
 constexpr double kPlannedNs = 2;      // About what one costs even with a plan.
 // Longer iterations would gain little, and need small pieces to be shared out evenly.
@@ -81,8 +82,9 @@ LoopPlan::Age LoopPlan::note_launch() {
   if (age_ != Age::kYoung) return age_;
   const double iteration_ns = cpu_ns_ / std::max(iterations_, 1.0);
   const double wasted_ns = iteration_ns - kPlannedNs;
-  const bool is_due = launches_ == kManyLaunches ||
-                      (launches_ == kFewestLaunches && launches_ * wasted_ns > kInspectionNs);
+  const bool decides = std::ranges::binary_search(kDecidingLaunches, launches_);
+  const bool is_due =
+      launches_ == kManyLaunches || (decides && launches_ * wasted_ns > kInspectionNs);
   if (is_due && wasted_ns > 0 && iteration_ns < kLongestPlannedNs) age_ = Age::kGrown;
   // The first launches may have been slow for want of their blocks.
   if (launches_++ == kManyLaunches) launches_ = 1, cpu_ns_ = iterations_ = 0;
