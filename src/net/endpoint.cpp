@@ -2,6 +2,7 @@
 
 #include "base/buffer_pool.hpp"
 #include "net/sockets.hpp"
+#include "net/tcp.hpp"
 
 namespace tarn::net {
 namespace {
@@ -190,6 +191,18 @@ void Endpoint::close_links_to(NodeId node, Caller::Role role) {
     const Caller& peer = link->peer().caller;
     if (peer.role == role && peer.address.node == node)
       link->close({Code::kUnreachable, "the link to it is cut"});
+  }
+}
+
+void Endpoint::close_held_back_links(NodeId node) {
+  const bool is_self = self_.role == Caller::Role::kNode && self_.address.node == node;
+  for (const auto& [link, owned] : links_) {
+    const Peer& peer = link->peer();
+    if (peer.caller.role != Caller::Role::kNode || peer.lane == Lane::kControl) continue;
+    if (!is_self && peer.caller.address.node != node) continue;
+    if (link->stream() == nullptr || !is_held_back(*link->stream())) continue;
+    reset_on_close(*link->stream());
+    link->close({Code::kUnreachable, "the connection has stayed slow"});
   }
 }
 

@@ -56,6 +56,8 @@ class Endpoint : protected Link::Owner, protected Calls::Owner {
 
   // Closes the connections to `node`, or to its workers, as having been cut.
   void close_links_to(NodeId node, Caller::Role role);
+  // Closes the connections for transfers that have `node` at either end, if TCP holds them back.
+  void close_held_back_links(NodeId node);
 
   void ping(const Path& path, Payload payload, CallOptions options, Done<Buffer> done) override;
 

@@ -29,6 +29,9 @@ class RoutingEndpoint : public EndpointAs<Interface>, protected Reachability::Ow
 
   // A transfer that is under way might take minutes. Whoever made it will choose again.
   void set_aside(std::vector<NodeId> nodes) {
+    // One sound connection gets a node taken back, while TCP may keep the others slow for long.
+    for (const NodeId node : this->avoided())
+      if (std::ranges::count(nodes, node) == 0) this->close_held_back_links(node);
     std::vector<NodeId> newly = nodes;
     std::erase_if(newly, [this](NodeId node) { return this->avoids(node); });
     this->avoid(std::move(nodes));

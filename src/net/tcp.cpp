@@ -34,7 +34,12 @@ constexpr unsigned kOrdinarySegmentOverIpv4 = 1460;
 
 constexpr int kMostUnsentBytesOfSave = 1 << 20;
 
+// A sound connection resends after about 0.2 s, and is paced at about its link's rate or more.
+constexpr Duration kSlowResend = std::chrono::seconds(1);
+constexpr std::uint64_t kSlowBytesPerSecond = 125'000;
+
 // The C library may declare only the start of the kernel's tcp_info.
+constexpr std::size_t kPacingRateAt = 104;
 constexpr std::size_t kUnsentBytesAt = 144;
 
 template <class Facts = tcp_info>
@@ -232,6 +237,15 @@ Delivery delivery_on(Stream& stream) {
   std::memcpy(&unsent_bytes, &bytes[kUnsentBytesAt], sizeof unsent_bytes);
   return {unsent_bytes, unsent_bytes > 0 || facts.tcpi_unacked > 0, facts.tcpi_retransmits,
           std::chrono::milliseconds(facts.tcpi_last_data_recv)};
+}
+
+bool is_held_back(Stream& stream) {
+  const auto bytes = facts_of<std::array<std::byte, kUnsentBytesAt>>(stream);
+  std::uint64_t bytes_per_second = 0;
+  std::memcpy(&bytes_per_second, &bytes[kPacingRateAt], sizeof bytes_per_second);
+  if (bytes_per_second > 0 && bytes_per_second < kSlowBytesPerSecond) return true;
+  return delivery_on(stream).is_pending &&
+         std::chrono::microseconds(facts_of(stream).tcpi_rto) >= kSlowResend;
 }
 
 void reset_on_close(Stream& stream) {

@@ -43,6 +43,9 @@ struct Delivery {
 };
 Delivery delivery_on(Stream& stream);
 
+// Whether TCP takes its path for a very slow one, and so paces it or is late to resend.
+bool is_held_back(Stream& stream);
+
 // Its close will then be told at once, and not behind what can't be delivered.
 void reset_on_close(Stream& stream);
 
