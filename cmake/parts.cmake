@@ -64,6 +64,6 @@ function(tarn_python_test name)
                      ${Python_EXECUTABLE} -B -m pytest -q -p no:cacheprovider ${script})
     set_tests_properties(${name}.${stem} PROPERTIES
       TIMEOUT ${TARN_TEST_TIMEOUT} PROCESSORS ${TARN_TEST_SLOTS} ENVIRONMENT
-      "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python;TARN_SANITIZE=${TARN_SANITIZE}")
+      "TARN_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_BINARY_DIR}/lib/python;PYTHONUNBUFFERED=;TARN_SANITIZE=${TARN_SANITIZE}")
   endforeach()
 endfunction()

@@ -1,5 +1,9 @@
 #include "native/graphs.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <cstdio>
+
 #include "caller/dynamic/graphs/graph.hpp"
 #include "native/expressions.hpp"
 #include "native/handle.hpp"
@@ -40,6 +44,8 @@ struct SharedJob {
     job->targets = std::move(targets);
     // It writes only to hidden arrays, so no later call need wait for it once it is abandoned.
     std::vector<std::string> values = call(Effect::kReads, [job = job] {
+      // What tasks print goes to C's stream, which Python flushes only as it exits.
+      const absl::Cleanup show_output = [] { std::fflush(stdout); };
       return library::preparing([&] { return dynamic::run_graph(*job, stop_if_abandoned); });
     });
     std::vector<Object> results;
