@@ -3,6 +3,9 @@
 This table has every numeric target that was set for 0.4.0. [Performance](../docs/performance.md), [scaling](../docs/scaling.md) and [the cost model](../docs/cost-model.md)
 give the commands, hardware and ranges. "Not measured" means not with the final code on an idle machine. An earlier figure is then given where there is one, and those are mostly from a busy machine.
 
+The last fixes were made while these runs went on. The nightly run and the kernels are of fad271d7, and separate machines of eed3e004. Users, blocks, backups and most programs are of 3617b5a8.
+Four times memory, the slow machine, nine nodes' backups and the comparison with the baseline are of 472e7a80. Sixteen times memory, growth, the grid and five programs are of bc99281c.
+
 | Subject | Target | Figure | Verdict, limit and what was tried |
 |---|---|---|---|
 | **The nightly run on one machine** | | | |
@@ -19,26 +22,26 @@ give the commands, hardware and ranges. "Not measured" means not with the final 
 | An idle node's traffic and share of a core | 20 kB/s; 0.3% | not measured; 0.4% among three nodes | The share is missed, for Raft's heartbeats. Earlier 7.8 kB/s: [idle links](idle-links.md) |
 | A slow link is judged | 2 s | not measured | [Earlier](idle-links.md) 1.5 to 2.2 s |
 | A launch and a step's renewals at 400 nodes | 1.5 MB; 0.3 MB/s | not measured | [Estimated](lean-launches.md) at 2.5 MB for a first launch, 1.2 for later ones, and 0.34 MB/s |
-| One slow machine of 16, time over calm | 1.25 | not measured | |
-| The cost model's points within 10% of the best | 33 of 36 | not measured | |
+| One slow machine of 16, time over calm | 1.25 | 0.98 with half a core; 1.27 when it is stopped | Met for the core, and just missed for a stopped node, whose limit was not looked for. Slow disks and links were not timed: [sharing out work](lost-machines.md) |
+| The cost model's points within 10% of the best | 33 of 36 | 35 | Met at 2.5 Gbit/s. At 250 Mbit/s only nine points were run |
 | **Beyond memory** | | | |
-| Four times memory, time over in memory | 1.5 | not measured | |
-| Its fields read and written in a cycle, and the disks' peak | 2; 2; 3.2 | not measured | |
-| Sixteen times memory, time over in memory | 2.5 | not measured | |
+| Four times memory, time over in memory | 1.5 | 1.77 | Missed. Each pass decodes each block, and hands it from the node to its worker: [writing once](write-once.md), [deferred steps](deferred-steps.md) |
+| Its fields read and written in a cycle, and the disks' peak | 2; 2; 3.2 | 1.58; 1.98; 3.05 | Met |
+| Sixteen times memory, time over in memory | 2.5 | 2.36 | Met in one run, in which the run in memory was slow. At the rate of the smaller runs in memory, it would be 2.75 |
 | Thin parcels, time and bytes over well-filled ones | 1.3; 1.4 | not measured | [Earlier](figures-before-0.4.0.md#thin-parcels) 1.1 to 1.5 in time: [thin parcels](thin-parcels.md) |
 | With 225,000 blocks a node, a stall and a restart | 0.2 s; 10 s | 0.196 s; 3.0 s | Met, the first barely |
 | Steps that a kill replays | 1 | not measured | [Writing each block once](write-once.md) |
-| Four cycles on 30 TB and on 120 TB, by estimate | 15; 90 minutes | not measured | |
+| Four cycles on 30 TB and on 120 TB, by estimate | 15; 90 minutes | 9 to 21; 46 to 100 | Not shown. The range depends on how far cores, disk and link overlap, and leaves out the loss in weak scaling |
 | **Growth and loss** | | | |
-| A write's stall in a split | 0.1 s | not measured | |
-| Grown from 3 nodes to 48, time over founded so | 1.15 | not measured | |
-| One of 12 lost, time over calm | 1.15 | not measured | |
+| A write's stall in a split | 0.1 s | 0.044 s | Met |
+| Grown from 3 nodes to 48, time over founded so | 1.15 | 3.4 | Missed by far, with 48 nodes on 32 cores. The busiest node used 1.65 times the mean processor time, against 1.12. The cause is not known: [splits](splits.md#what-growing-costs) |
+| One of 12 lost, time over calm | 1.15 | 1.22 | Missed, in runs of about a second. Processor time stayed even, and the limit was not looked for: [sharing out work](lost-machines.md) |
 | One of 48 or more lost | 1.1 | not measured | [Counted](lost-machines.md) as 1.03 to 1.07, and up to 1.69 in some grown clusters |
 | Pairs of 400 machines that stop a group | 3% | 1.0 to 1.6%, [counted](lost-machines.md) | Met |
 | Unlike disks fill | 85% | not measured | A test covers it: [placing replicas](replica-placement.md) |
-| A rebuild's rate over the disk's, and its cost to the nightly run | 50%; 25% | not measured | |
+| A rebuild's rate over the disk's, and its cost to the nightly run | 50%; 25% | 16%, or 326 MiB/s; 43% | Missed. Six nodes shared one disk, and the idle rebuild lasted only 1.8 s: [moves](splits.md#moves) |
 | A rack's rebuild, by estimate | 20 minutes | not measured | [Moves](splits.md#moves) |
-| Restarting all nodes, cost to a running job | 25% | not measured | |
+| Restarting all nodes, cost to a running job | 25% | 88% | Missed, with a restart every 1.7 s beside runs of a second: [handovers](handovers.md) |
 | 1,000 idle nodes, cost over 0.3.0 | 1 | not measured | [Earlier](figures-before-0.4.0.md#1000-nodes-on-one-machine) figures suggest a miss |
 | A tiny saved loop on one node and on 16, time over 0.3.0 | 1 | 1.10; 0.94 | Level, within the runs' spread. That cluster had not split |
 | **Many users** | | | |
@@ -53,18 +56,18 @@ give the commands, hardware and ranges. "Not measured" means not with the final 
 | **Ordinary loops, as speed on eight cores over plain C++ on one** | | | |
 | `shallow_water`, as `forall` and as stencils | 3.5 | 0.69; 0.69 | Missed. Each sweep is a launch and an exchange of halos: [plans](plans.md) |
 | `mesh_tracer`; `flood_front` | 2.5; 0.5 | 1.3; 0.13 | Missed. Each dependent read waits for another node: [the exchange](exchange.md) |
-| `row_digests`; `observations`; `climatology` | 2.5 | 1.6; 1.1; 0.8 | Missed. Their limits are saves, results that cross between nodes, and files: [ordinary programs](ordinary-programs.md) |
-| `cg` | 0.7 | 0.12 | Missed. It makes 735 launches: [lean launches](lean-launches.md#a-tiny-launch) |
+| `row_digests`; `observations`; `climatology` | 2.5 | 1.6; 1.6; 0.8 | Missed. Their limits are saves, results that cross between nodes, and files: [ordinary programs](ordinary-programs.md) |
+| `cg` | 0.7 | 0.16 | Missed. It makes 735 launches: [lean launches](lean-launches.md#a-tiny-launch) |
 | `regrid` | 0.5 | 0.07 | Missed. Its weights lie on other nodes than their rows: [ordinary programs](ordinary-programs.md) |
 | `work_list`; `sparse_edits` | 0.06 | 0.02; 0.02 | Missed. They make 1,200 and 500 launches: [the floors](small-operations.md#the-floors) |
 | A program of long chains of reads | 6 | not measured | [Long chains](exchange.md#long-chains) |
 | **Other targets for loops** | | | |
-| Programs slower than with 0.3.0 | none | 17 of 21, eight by 13 to 48% | Missed. The runs were noisy, and the cause was not looked for |
+| Programs slower than with 0.3.0 | none | `few_players`, by 15% | Missed, and the cause is not known. In three runs nine were 13 to 48% slower. Five of those were run eight times more, and four were then level |
 | An element's own `+=`, time over an assignment | 1.3 | not measured | |
 | A tiny launch | 200 µs | 370 µs on one node | Missed. Sockets and waking threads are the limit: [lean launches](lean-launches.md#a-tiny-launch) |
 | Compiling, time over 0.3.0 | 1.5 | 1.2 | Met, for the two programs of `./run bench kernels compile`. [Others take longer](plans.md#compiling) |
 | **Python** | | | |
-| 25 jobs, speed over Dask in a fresh program; the worst job | 1.5; 0.5 | not measured | |
+| 25 jobs, speed over Dask in a fresh program; the worst job | 1.5; 0.5 | not measured | [Earlier](python-graphs.md#figures) 0.7, with nine jobs under half. Starting Python on the nodes is a large part |
 | The same in a running program | 2.5 | not measured | |
 | Jobs and idioms that agree with Dask; the caller's memory | 25; 31; 500 MiB | not measured | [Earlier](python-graphs.md#figures) all, in 312 MiB |
 | Three jobs at four times memory | within `--memory` | not measured | [Earlier](python-graphs.md#figures) two passed it, by 14 and 29% |
