@@ -32,6 +32,9 @@ wasted enough, and a launch waits for its slowest worker. In a trace of 16 worke
 With only 3 and 24 launches to choose from, all 16 chose the same, and that kernel ran at 88, 149 and 153. But the wrapped `forall` then waited too long for its plan, and fell from between 151 and 194
 to between 61 and 78. So the choices double: 3, 6, 12 and 24. Workers whose times are within a factor of two choose at most two of them. Having the caller decide would make it one, but needs each worker's times in every reply.
 
+With those four choices, on an idle machine, the wrapped `forall` ran at 198, 136 and 181, and `forall-fixed` at 90, 90 and 158. `shallow_water forall` took 3.85, 3.49 and 2.55 s.
+On other such machines it had taken 2.07 to 3.19 s with a free choice, and 2.38 to 3.74 with two choices.
+
 ## What kept the planned stage from being vectorised
 
 | cause | cure |
