@@ -34,3 +34,9 @@ sanitizer's time, and their files, which are not batched, are the next thing to 
 - **Keeping builds off 12 cores throughout** left those idle for three minutes after the plain tests. And with both sanitizers' trees built at once, neither was ready.
   Now the thread sanitizer's is built first, and all get every core once the plain tests end.
 - **Not tried:** pinning each test to its own cores, since tests take their count of threads from that. ctest's `--test-load` goes by a minute's average, which is too slow.
+
+## A new Debian root
+
+In a minimal Debian 12 root, `./run nightly` worked, and so did the package's `nightly` with the checkout moved away. `./run test` showed two faults that the usual machine had hidden.
+The operator's cases start nodes under another account, which can't enter root's home, so they now install a copy when they must. And what a Python task printed stayed in C's buffer until the program
+ended, unless `PYTHONUNBUFFERED` was set. It is now flushed after each graph, and the tests clear that variable. The whole suite was not run there again.

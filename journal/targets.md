@@ -82,6 +82,6 @@ The two `forall` kernels and `shallow_water` are of 6ba28f31.
 | The next backup, after 1% has changed | 2% | 1.01% | Met |
 | A reserved nightly run beside backups, time over alone | 1.25 | 1.02 | Met |
 | **Quick to change** | | | |
-| CI; `./run check` | 25; 3 minutes | not measured | [An earlier run of CI](quick-ci.md) took 37 minutes. Its tests alone fill 32 cores for 17 |
+| CI; `./run check` | 25; 3 minutes | 35, at 29dec3bc; not measured | Missed. Its tests alone fill 32 cores for 17: [what was tried](quick-ci.md) |
 | Compiling the README's program | 1.5 s | not measured | [The precompiled header](precompiled-header.md) |
 | Lines in `src/worker` and `src/caller`, without new features | 30,400 | 38,300, with them | Missed. New features were not counted apart, and another 9,700 lines are now in `src/process_state`: [one runner](one-runner-for-steps.md) |
