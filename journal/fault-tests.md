@@ -452,3 +452,13 @@ Both runs were on overloaded cores, and neither found a violation.
 |---|---|---|---|---|
 | 29dec3bc | 4401 | | 537 | 117,976 |
 | just before 7251d6db, with its fix | 4402 | `--nodes 4 --memory 16MiB --scale 3` | 553 | 160,272 |
+
+## The last passes for 0.4.0
+
+These ran on 76d83dd3. None lost a write or gave a wrong answer.
+
+| pass | seed | result |
+|---|---|---|
+| standard | 79408 | 56 promises hold through 121 faults, and D68 was not exercised |
+| `crowd` and `flurry` | 909080 | 40 hold. Long loops, which have no limit, took about 250 s |
+| full disks | 233602 | [D2 and D69 broke](bugs/disks-full-in-turn.md) |

@@ -44,3 +44,17 @@ Run in turn, that gave 7.1 and 7.1 s against 7.3 and 8.9. On three cores it serv
 - A profile of the start is flat: the kernel takes 37%, and OpenSSL 19%.
 - The 300 idle nodes used 4.6 cores, and sent 1 GB a second, nearly all of it echoes. [Idle links are no longer probed](idle-links.md).
 - Dials are bounded in time for each peer, and not in number. A queue of dials would make the peers at its end look silent. That was only reasoned about.
+
+## 1,000 nodes with 0.4.0
+
+These runs of 6ba28f31 had 24 cores: `./run bench scale network --machines 20 --each 50 --mbit 1000 --lat 1024 --lon 2560 idle calm cut`.
+
+| part | result |
+|---|---|
+| start | Every group served after 6.8 s, and after 9.2 s in a second run |
+| the next five seconds, idle | 95 core-seconds and 1.1 GB, which is far over the aim. Whether that settles was not measured |
+| calm | 110 s, with the reference's lines |
+| one namespace cut off after 10 s | **No verdict.** It was stopped at a limit of 200 s, and on a new cluster at one of 400 s |
+
+Five minutes into the second run, nodes took 87% of the cores and workers 2%, and 351 moves of groups had begun. The busiest functions chose relays: `Peers::rank_of` and `Grid::steps`.
+So looking for ways to the 50 absent nodes, and rebuilding their replicas, seem to leave the run no processor time. The fault test was not run at this size.

@@ -8,5 +8,6 @@
 - **Tests:** `loops/disks_fail_in_turn`, and `Decisions.DisksThatWereFullEarlier...`. `Decisions.AFullDiskThatIsUsedForWantOfOtherNodes...` expected the failure when a node
   became free during a try, and now expects another try. `Decisions.AFullDiskThatCannotBeAvoidedEndsALoop` checks the limit.
 - **Not proven:** that the [one such failure](full-disk-blamed-on-a-peer.md) of the fault test had this cause too.
-- **Still open:** the same seed was run again on 76d83dd3, on cores that were 3% idle. No loop failed, and no answer was wrong. But one caller's overlapped steps waited for as long
-  as one disk stayed full, 62.7 s, which broke D2 and D69. It has no test.
+- **Still open:** the same seed was run again on 76d83dd3, on cores that were 3% idle. No loop failed, and no answer was wrong. But eight large steps outlasted spells of 13 s
+  with a full disk, and took 24 to 82 s, which broke D2 and D69. Smaller calls went on. The likely cause is replays under one fault after another, but a stall that this fix
+  brought has not been ruled out. It has no test.
