@@ -76,8 +76,12 @@ std::optional<Snapshot> Raft::receive(NodeId from, Message message) {
 
 void Raft::settle() {
   if (recovery_) check_floor();
+  if (leader_) local_.commit = leader_->commit();
+  if (unapplied_floor_ && local_.entries.position(local_.commit) >= *unapplied_floor_) {
+    unapplied_floor_.reset();
+    update_due_ = true;
+  }
   if (!leader_) return;
-  local_.commit = leader_->commit();
   if (const auto resignation = leader_->resignation()) resign(*resignation);
 }
 
@@ -310,10 +314,12 @@ Update Raft::begin_write(LogIndex kept) {
   writes_.push_back({local_.term, written_, recovery_ && recovery_->reached_floor});
   const bool is_adopted =
       recovery_ && recovery_->survey.is_of_backups() && !recovery_->reached_floor;
+  // An entry up to the floor may bear a group whose log was lost too. It would be born intact.
+  const Condition stored = unapplied_floor_ ? condition_at_start_ : condition_;
   const storage::Origin origin =
-      condition_ == Condition::kCopied || is_adopted ? storage::Origin::kElsewhere : origin_;
-  return {local_.term, condition_ != Condition::kDamaged, local_.commit,
-          kept,        local_.entries.copy(kept + 1),     {origin}};
+      stored == Condition::kCopied || is_adopted ? storage::Origin::kElsewhere : origin_;
+  return {local_.term, stored != Condition::kDamaged, local_.commit,
+          kept,        local_.entries.copy(kept + 1), {origin}};
 }
 
 Record Raft::take_checkpoint(Buffer state) {

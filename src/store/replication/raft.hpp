@@ -207,6 +207,9 @@ class Raft {
   Leader::Local local_;
   Condition condition_;
   Condition condition_at_start_ = condition_;  // Before it has caught up with anything.
+  LogIndex checkpoint_at_start_ = local_.entries.base().index;
+  // The floor of a replica that was not intact, from when it is reached until it has been applied.
+  std::optional<Position> unapplied_floor_;
   storage::Origin origin_;
   std::optional<Tombstone> tombstone_;
   Term saved_term_;

@@ -233,6 +233,7 @@ void Raft::check_floor() {
   if (recovery.reached_floor || !recovery.verdict) return;
   if (local_.entries.last() < recovery.verdict->floor) return;
   recovery.reached_floor = update_due_ = true;
+  if (condition_ < Condition::kIntact) unapplied_floor_ = recovery.verdict->floor;
   condition_ = std::max(condition_, Condition::kIntact);
 }
 
@@ -278,6 +279,8 @@ void Raft::assume_birth(const Birth& birth, Condition condition) {
 // its replica need not hear from all the others, and a split goes on while a voter is down.
 Condition Raft::condition_of_birth_at(LogIndex index) const {
   if (caught_up() && index > floor_at_start_) return Condition::kTrusted;
+  // The child was saved before that checkpoint, so only its own records can speak for it.
+  if (index <= checkpoint_at_start_) return Condition::kDamaged;
   return std::min(condition_at_start_, Condition::kIntact);
 }
 
