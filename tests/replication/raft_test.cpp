@@ -18,8 +18,8 @@ class FiveCores : public testing::Test {
     talk(kAll);
   }
 
-  void start_empty(Name name) {
-    Stored stored{.condition = Condition::kIntact};
+  void start_empty(Name name, Condition condition = Condition::kIntact) {
+    Stored stored{.condition = condition};
     Membership members;
     for (const Name voter : kAll) members.voters.push_back(NodeId{voter});
     stored.entries.reset({}, members);
@@ -35,7 +35,8 @@ class FiveCores : public testing::Test {
 
   void flush(Name name) {
     core(name).hurry();
-    while (core(name).take_update()) {
+    while (const auto update = core(name).take_update()) {
+      is_stored_whole[name] = update->whole;
       if (name != hung_disk) core(name).on_saved();
     }
     for (Outgoing& outgoing : core(name).take_messages()) {
@@ -81,6 +82,7 @@ class FiveCores : public testing::Test {
   void lose_everything_in_flight() { in_flight_.clear(); }
 
   std::optional<Name> hung_disk;
+  std::map<Name, bool> is_stored_whole;
 
  private:
   HostOptions options_;
@@ -101,6 +103,32 @@ TEST_F(FiveCores, AForgottenAcknowledgementDoesNotCompleteAMajority) {
   EXPECT_LT(core(kA).commit(), *index);
   talk({kA, kB, kC});
   EXPECT_EQ(core(kA).commit(), *index);
+}
+
+TEST_F(FiveCores, ARepairedLogIsStoredAsWholeOnlyOnceItsFloorIsApplied) {
+  ASSERT_TRUE(core(kA).propose(Buffer::copy_of("x")).ok());
+  for (const Name name : {kB, kC, kD}) give(kA, name, take(kA, name));
+  start_empty(kR, Condition::kDamaged);
+  talk({kR, kB, kC, kD});
+  for (int tick = 0; tick < 2; ++tick) {
+    core(kA).tick();
+    talk({kA, kR});
+  }
+  ASSERT_TRUE(core(kR).caught_up());
+  EXPECT_FALSE(is_stored_whole[kR]);
+  talk(kAll);
+  core(kA).tick();
+  talk(kAll);
+  EXPECT_TRUE(is_stored_whole[kR]);
+}
+
+TEST(Births, ThatACheckpointRepeatsDoNotVouchForTheChild) {
+  const HostOptions options;
+  Stored stored{.condition = Condition::kIntact, .term = 1, .commit = 9};
+  stored.entries.reset({1, 9}, {.voters = {NodeId{0}, NodeId{1}, NodeId{2}}});
+  const Raft parent(NodeId{0}, options, 1, stored);
+  EXPECT_EQ(parent.condition_of_birth_at(9), Condition::kDamaged);
+  EXPECT_EQ(parent.condition_of_birth_at(10), Condition::kIntact);
 }
 
 TEST_F(FiveCores, AProcessThatWakesAfterItsSuccessorStartedCompletesNoMajority) {

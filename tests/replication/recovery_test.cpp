@@ -241,6 +241,31 @@ TEST(Recovery, TwoEmptyDisksAreNotTakenForANewGroup) {
   EXPECT_EQ(cluster.read_at(0), Code::kOk);
 }
 
+TEST(Recovery, APowerCutDoesNotHideAnAcceptedLoss) {
+  for (Duration delay{}; delay < std::chrono::milliseconds(40);
+       delay += std::chrono::microseconds(500)) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.settle());
+    ASSERT_EQ(cluster.write_at(0), Code::kOk);
+    const auto restart_and_accept = [&] {
+      for (const std::uint32_t node : {0, 1, 2}) cluster.start(node);
+      cluster.world().run_for(seconds(1));
+      for (const std::uint32_t node : {0, 1, 2}) {
+        cluster.host(node).begin_again(kGroup, {NodeId{0}, NodeId{1}, NodeId{2}});
+        cluster.host(node).force_recovery(true);
+      }
+    };
+    cut_all_power(cluster, 3);
+    for (const std::uint32_t node : {0, 1, 2}) cluster.disk(node).wipe();
+    restart_and_accept();
+    cluster.world().run_for(delay);
+    cut_all_power(cluster, 3);
+    restart_and_accept();
+    ASSERT_TRUE(cluster.settle());
+    ASSERT_GT(epoch_of(cluster.status(0).value_or(ReplicaStatus{}).term), 0) << delay.count();
+  }
+}
+
 TEST(Recovery, OneOfFiveRecoversWhileAnotherIsDown) {
   Cluster cluster({.nodes = 5, .voters = 5});
   ASSERT_TRUE(cluster.settle());

@@ -77,10 +77,7 @@ std::optional<Snapshot> Raft::receive(NodeId from, Message message) {
 void Raft::settle() {
   if (recovery_) check_floor();
   if (leader_) local_.commit = leader_->commit();
-  if (unapplied_floor_ && local_.entries.position(local_.commit) >= *unapplied_floor_) {
-    unapplied_floor_.reset();
-    update_due_ = true;
-  }
+  if (unapplied_floor_ || lost_after_) check_repair();
   if (!leader_) return;
   if (const auto resignation = leader_->resignation()) resign(*resignation);
 }
@@ -95,7 +92,6 @@ void Raft::enter_term(Term term) {
 
 void Raft::hear_leader(NodeId from) {
   following_.leader = last_leader_ = from;
-  lost_after_.reset();
   if (following_.leader_resigned) return;
   campaign_.reset();
   silent_ticks_ = failed_campaigns_ = 0;
@@ -315,7 +311,7 @@ Update Raft::begin_write(LogIndex kept) {
   const bool is_adopted =
       recovery_ && recovery_->survey.is_of_backups() && !recovery_->reached_floor;
   // An entry up to the floor may bear a group whose log was lost too. It would be born intact.
-  const Condition stored = unapplied_floor_ ? condition_at_start_ : condition_;
+  const Condition stored = unapplied_floor_ ? condition_at_start_ : shown_condition();
   const storage::Origin origin =
       stored == Condition::kCopied || is_adopted ? storage::Origin::kElsewhere : origin_;
   return {local_.term, stored != Condition::kDamaged, local_.commit,

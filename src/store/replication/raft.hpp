@@ -191,9 +191,12 @@ class Raft {
   void hold_back(NodeId from, Message message);
   void review_survey();
   void check_floor();
+  void check_repair();
   void end_recovery();
   // The least log that a candidate needs for this replica's vote.
   Position standard() const;
+  // What it tells its peers, and its own next incarnation.
+  Condition shown_condition() const;
 
   const HostOptions& options_;
   Incarnation incarnation_;
@@ -222,7 +225,8 @@ class Raft {
   std::optional<Recovery> recovery_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
   LogIndex floor_at_start_ = 0;  // No later entry was committed before this incarnation began.
-  std::optional<Position> lost_after_;  // Set from an accepted loss until there is a leader.
+  // Set from an accepted loss until this replica leads, or has a commit of its leader's term.
+  std::optional<Position> lost_after_;
   std::int64_t ticks_since_voter_started_ = 0;
   Following following_;
   std::optional<Campaign> campaign_;

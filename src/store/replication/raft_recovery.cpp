@@ -16,11 +16,16 @@ Report Raft::report(Incarnation asker) const {
   const LogIndex last = votes ? entries.last().index : local_.commit;
   return {asker,
           incarnation_,
-          condition_,
+          shown_condition(),
           entries.position(last),
           entries.members_at(last),
           std::max(tombstone_ ? tombstone_->last : Position{}, latest_of_strangers()),
           {.commit = entries.position(local_.commit)}};
+}
+
+// Until an epoch records an accepted loss, the damage is the only sign of it.
+Condition Raft::shown_condition() const {
+  return lost_after_ && condition_at_start_ < Condition::kIntact ? condition_at_start_ : condition_;
 }
 
 Position Raft::latest_of_strangers() const {
@@ -235,6 +240,18 @@ void Raft::check_floor() {
   recovery.reached_floor = update_due_ = true;
   if (condition_ < Condition::kIntact) unapplied_floor_ = recovery.verdict->floor;
   condition_ = std::max(condition_, Condition::kIntact);
+}
+
+void Raft::check_repair() {
+  const Position commit = local_.entries.position(local_.commit);
+  if (unapplied_floor_ && commit >= *unapplied_floor_) {
+    unapplied_floor_.reset();
+    update_due_ = true;
+  }
+  if (lost_after_ && following_.leader && commit.term == local_.term) {
+    lost_after_.reset();
+    update_due_ = true;
+  }
 }
 
 void Raft::end_recovery() {
