@@ -38,8 +38,7 @@ TEST_P(Scenarios, Pass) {
       cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
   command.environment["TARN_POLICY"] = setting.policy;
   if (setting.variable != nullptr) command.environment[setting.variable] = "1";
-  for (const std::string_view traced : {"DeferredSteps", "StandIns"})
-    if (setting.suite == traced) command.environment["TARN_REPORT"] = "2";
+  if (setting.suite == std::string_view("DeferredSteps")) command.environment["TARN_REPORT"] = "2";
   command.environment["FIRST_SEED"] = std::to_string(1000 * setting.nodes + 100 * setting.threads);
   const Outcome outcome = run(command);
   EXPECT_EQ(outcome.exit_code, 0) << outcome;

@@ -28,8 +28,7 @@ Command command_for(const LocalCluster& cluster, const Setting& setting) {
   Command command = cluster.command(
       {PROGRAMS + std::string(setting.program), fmt::format("--gtest_filter={}.*", setting.suite)});
   command.environment["TARN_POLICY"] = setting.policy;
-  for (const std::string_view traced : {"DenseVersions", "DenseRows", "Shortcuts"})
-    if (setting.suite == traced) command.environment["TARN_REPORT"] = "2";
+  if (setting.suite == std::string_view("DenseVersions")) command.environment["TARN_REPORT"] = "2";
   command.environment["FIRST_SEED"] = std::to_string(100'000 * setting.nodes);
   return command;
 }

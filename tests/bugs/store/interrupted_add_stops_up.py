@@ -1,32 +1,39 @@
 """After Ctrl-C in `tarn add --replace`, `tarn up` starts the new member, so that the change goes on.
 
-The nodes' syncs are slow only to widen the window. WHOLE=1 leaves the interruption out.
+The signal comes when the catalog has the member, and the command is about to list it in cluster.toml.
 """
 
-import os
 import signal
-import time
 
-from _nodes import slow_syncs, status, until
-from rig import TARN, Cluster, must, run, undecided, verdict
+from _nodes import status
+from rig import SCRATCH, TARN, Cluster, must, run, undecided, verdict
+
+(SCRATCH / "interrupt.c").write_text(
+    """
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+int rename(const char* from, const char* to) {
+  if (strstr(to, "cluster.toml")) {
+    signal(SIGINT, SIG_DFL);  // A test in the background inherits that it is ignored.
+    raise(SIGINT);
+  }
+  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+"""
+)
+must("cc", "-shared", "-fPIC", SCRATCH / "interrupt.c", "-o", SCRATCH / "interrupt.so")
 
 cluster = Cluster(3)
-cluster.down()
-must(TARN, "up", "--dir", cluster.dir, env=slow_syncs())
-for pause in 0.2, 0.4, 0.8, 1.6, 3.2:  # Until the command has had time to ask for the change.
-    add = cluster.start(TARN, "add", "--replace", 2)
-    if not os.environ.get("WHOLE"):
-        time.sleep(pause)
-        add.send_signal(signal.SIGINT)
-    add.wait()
-    time.sleep(2)
-    if until(lambda: 3 in [node["id"] for node in status(cluster)["nodes"]], 10):
-        break
-else:
-    undecided("the signal came before the change")
+file = cluster.dir / "cluster.toml"
+founders = file.read_text()
+add = cluster.start(TARN, "add", "--replace", 2, env={"LD_PRELOAD": str(SCRATCH / "interrupt.so")})
+if add.wait() != -signal.SIGINT or file.read_text() != founders:
+    undecided(f"the command was not interrupted, and exited {add.returncode}")
 cluster.down()
 up = run(TARN, "up", "--dir", cluster.dir)
 states = {node["id"]: node["state"] for node in status(cluster)["nodes"]}
 verdict(
-    up.returncode == 0 and states[3] == "up", f"up exited {up.returncode}, {states} {up.stderr}"
+    up.returncode == 0 and states.get(3) == "up", f"up exited {up.returncode}, {states} {up.stderr}"
 )

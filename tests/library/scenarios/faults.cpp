@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "scenario.hpp"
+#include "trust.hpp"
 
 namespace tarn::scenario {
 namespace {
@@ -193,9 +194,9 @@ TEST(Faults, APausedNodeCostsOnlyTime) {
 }
 
 // Each iteration gives the time at which it ran. None would be from before the fault if the loop
-// started again. But it must if a busy machine makes a second node seem silent, and such a run
-// shows only that the answers are right. This suite has TARN_REPORT=2.
-void strike_a_loop(int signal, bool& was_only_fault) {
+// started again. It would have to if a second node seemed silent, so only the victim may.
+void expect_stand_in(int signal) {
+  trust_nodes();
   const Line a = fresh<Index>("a", spread(kSize));
   const Line times = fresh<Index>("times", spread(kSize));
   const Line sums = fresh<Index>("sums", spread(kSize));
@@ -204,7 +205,6 @@ void strike_a_loop(int signal, bool& was_only_fault) {
   std::promise<Index> first_worker;
   Index total = 0;
   std::vector<Index> ran;
-  ::testing::internal::CaptureStderr();
   std::future<void> work = std::async(std::launch::async, [&] {
     step([&] {
       const Index first =
@@ -228,28 +228,17 @@ void strike_a_loop(int signal, bool& was_only_fault) {
   usleep(100'000);
   const Index struck = std::chrono::steady_clock::now().time_since_epoch().count();
   send(pid_of(victim), signal);
+  trust_nodes(victim);
   work.get();
   EXPECT_EQ(total, 3 * kSize);
-  const std::string trace = ::testing::internal::GetCapturedStderr();
-  const std::string so_far = trace.substr(0, trace.find(" forall at"));
-  was_only_fault = ran[0] > struck && so_far.ends_with(" setbacks=1") &&
-                   so_far.find(" setbacks=") == so_far.rfind(" setbacks=");
-  if (was_only_fault) {
-    EXPECT_LT(std::ranges::min(ran), struck) << trace;
-  }
+  EXPECT_GT(ran[0], struck);
+  EXPECT_LT(std::ranges::min(ran), struck);
   EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; }), 3 * kSize);
   if (signal == SIGSTOP) {
     send(stuck, SIGKILL);
     send(pid_of(victim), SIGCONT);
   }
   restart_nodes();
-}
-
-void expect_stand_in(int signal) {
-  bool was_only_fault = false;
-  for (int run = 0; run < 10 && !was_only_fault; ++run)
-    ASSERT_NO_FATAL_FAILURE(strike_a_loop(signal, was_only_fault));
-  EXPECT_TRUE(was_only_fault);
 }
 
 TEST(StandIns, RunOnlyThePiecesOfAPausedNode) { expect_stand_in(SIGSTOP); }

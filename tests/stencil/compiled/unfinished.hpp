@@ -2,6 +2,7 @@
 #pragma once
 
 #include "scenario.hpp"
+#include "trust.hpp"
 
 namespace tarn::scenario {
 
@@ -20,20 +21,13 @@ struct Guard {
 };
 
 // The most that `loops` leave unfinished on any thread. A try that is given up runs no destructors,
-// as when a busy machine makes a node seem silent. So this counts in a run that has no such try, as
-// TARN_REPORT=2 tells.
+// so no node may seem silent.
 inline Index most_unfinished_after(const std::function<void()>& loops) {
-  constexpr int kMostRuns = 20;
-  for (int run = 0; run < kMostRuns; ++run) {
-    none_unfinished += 1 << 18;
-    ::testing::internal::CaptureStderr();
-    EXPECT_EQ(error_from(loops), "no error");
-    if (::testing::internal::GetCapturedStderr().find(" setbacks=") == std::string::npos)
-      return reduce(spread(4096), max,
-                    [](Index) -> Index { return std::max(unwatched() - none_unfinished, 0); });
-  }
-  ADD_FAILURE() << "every run had a setback";
-  return 0;
+  trust_nodes();
+  none_unfinished += 1 << 18;
+  EXPECT_EQ(error_from(loops), "no error");
+  return reduce(spread(4096), max,
+                [](Index) -> Index { return std::max(unwatched() - none_unfinished, 0); });
 }
 
 }  // namespace tarn::scenario
