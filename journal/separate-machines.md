@@ -143,3 +143,8 @@ On 32 machines each system has run only once. Does the ratio hold when they run 
 By the medians Tarn is 3.7 times as fast as MPI, and 2.4 times as fast as 9c2dd48. Weak scaling is 57% on this set, against 70% on that of question 3. The machine with the slow link was not among the first eight.
 It was set aside in each run, and in the slowest run a second machine was too, for cores at half speed. Each such judgement replays the running step, which is a large part of a run this short.
 As 32 machines miss 85%, we did not go on to 128.
+
+## Question 9
+
+Where do the seconds go that 32 machines take beyond 8? The same 32 run both sizes with a trace of every census and reply, and a sample of each machine's cores and link ten times a second.
+They then try, in turn, the settings of connections that the trace suggests. Namespaces on shared cores can't answer, as they have neither 128 cores nor uneven machines.
