@@ -24,4 +24,12 @@ We first suspected the catalog's list of doubts, which had changed last. The tra
 **Tests.** `Births.ThatACheckpointRepeatsDoNotVouchForTheChild`, `FiveCores.ARepairedLogIsStoredAsWholeOnlyOnceItsFloorIsApplied` and
 `Recovery.APowerCutDoesNotHideAnAcceptedLoss` fail without the fixes. Both seeds pass, with the drill unchanged.
 
+**Two more ways** were found by reasoning in a review of that fix. No seed had shown them.
+
+- The surviving replica had been paused while it led, and the other two had gone on without it before they were wiped. Their loss was accepted
+  while it slept. When it woke they followed it in its old term, so there was no election to begin an epoch. A verdict that rests on an accepted
+  loss now enters a later term than any that was reported. See `Recovery.ALeaderThatSleptThroughAnAcceptedLossDoesNotHideIt`.
+- A child's loss was accepted just before its parent repeated its birth. The birth then took the child's present condition for the one that it
+  had started with. See `Births.ThatFollowAnAcceptedLossDoNotVouchForTheChild`.
+
 **Cost.** A repair writes at most two more small records. A power cut within a round trip of accepting a loss can make the operator accept it again.

@@ -131,6 +131,16 @@ TEST(Births, ThatACheckpointRepeatsDoNotVouchForTheChild) {
   EXPECT_EQ(parent.condition_of_birth_at(10), Condition::kIntact);
 }
 
+TEST(Births, ThatFollowAnAcceptedLossDoNotVouchForTheChild) {
+  const HostOptions options;
+  Raft child(NodeId{0}, options, 1, {});
+  child.assume_voters({NodeId{0}}, false);
+  ASSERT_TRUE(child.force_recovery(true));
+  ASSERT_TRUE(child.is_unborn());
+  child.assume_birth({.index = 9, .members = {.voters = {NodeId{0}}}}, Condition::kDamaged);
+  EXPECT_FALSE(std::get<Checkpoint>(child.take_checkpoint({})).update.whole);
+}
+
 TEST_F(FiveCores, AProcessThatWakesAfterItsSuccessorStartedCompletesNoMajority) {
   std::unique_ptr<Raft> hung = swap(kR);
   start_empty(kR);

@@ -266,6 +266,30 @@ TEST(Recovery, APowerCutDoesNotHideAnAcceptedLoss) {
   }
 }
 
+TEST(Recovery, ALeaderThatSleptThroughAnAcceptedLossDoesNotHideIt) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.settle());
+  cluster.isolate(0);
+  cluster.process(0).pause();
+  cluster.world().run_for(seconds(5));
+  ASSERT_TRUE(cluster.write_at(1) == Code::kOk || cluster.write_at(2) == Code::kOk);
+  for (const std::uint32_t node : {1, 2}) cluster.cut_power(node);
+  for (const std::uint32_t node : {1, 2}) {
+    cluster.disk(node).wipe();
+    cluster.start(node);
+  }
+  cluster.world().run_for(seconds(1));
+  for (const std::uint32_t node : {1, 2}) {
+    cluster.host(node).begin_again(kGroup, {NodeId{0}, NodeId{1}, NodeId{2}});
+    cluster.host(node).force_recovery(true);
+  }
+  cluster.network().heal();
+  cluster.process(0).resume();
+  cluster.world().run_for(seconds(5));
+  ASSERT_TRUE(cluster.settle());
+  EXPECT_GT(epoch_of(cluster.status(0).value_or(ReplicaStatus{}).term), 0);
+}
+
 TEST(Recovery, OneOfFiveRecoversWhileAnotherIsDown) {
   Cluster cluster({.nodes = 5, .voters = 5});
   ASSERT_TRUE(cluster.settle());

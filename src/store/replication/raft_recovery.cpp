@@ -286,7 +286,8 @@ void Raft::assume_birth(const Birth& birth, Condition condition) {
   if (local_.term < base.term) enter_term(base.term);
   local_.entries.reset(base, birth.members);
   local_.commit = base.index;
-  condition_at_start_ = condition_ = std::max(condition_, condition);
+  condition_at_start_ = std::max(condition_at_start_, condition);
+  condition_ = std::max(condition_, condition);
   needs_checkpoint_ = true;
   review_survey();
   ask_for_reports();

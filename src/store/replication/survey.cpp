@@ -119,6 +119,8 @@ std::optional<Survey::Verdict> Survey::verdict() const {
   for (const auto& [node, answer] : answers_) {
     verdict.term = std::max({verdict.term, answer.term, answer.report.dropped.term});
   }
+  // A leader that slept through the loss must not be followed, as it would begin no epoch.
+  if (after_loss) ++verdict.term;
   const auto holder = std::ranges::find_if(best.members.voters, [&](NodeId voter) {
     return heard_from(voter) && answers_.at(voter).report.last == best.last;
   });
