@@ -29,6 +29,12 @@ if(TARN_SANITIZE)
 endif()
 tarn_runs_on_fibers(tarn_program_options INTERFACE)
 
-# Generator expressions for them.
+# The compiler's plugin is apart from those, as its path changes with the installation's.
+add_library(tarn_plugin_options INTERFACE)
+# It goes with the plugin. Otherwise x * 1 would be arithmetic in one version of a body, and a copy in another.
+set(TARN_GCC_PLUGIN_OPTION -fsignaling-nans)
+set(TARN_CLANG_VERSION 14)  # The one that has a plugin.
+
+# Generator expressions for the options.
 set(TARN_PROGRAM_COMPILE_OPTIONS $<TARGET_PROPERTY:tarn_program_options,INTERFACE_COMPILE_OPTIONS>)
 set(TARN_PROGRAM_LINK_OPTIONS $<TARGET_PROPERTY:tarn_program_options,INTERFACE_LINK_OPTIONS>)

@@ -28,7 +28,26 @@ Printing goes through the C library's hook for conversions, which streams and `t
 and 285 ms without, in one run. libquadmath needs the same hooks, and keeps them. A checksum of 8 million doubles by `bit_cast` took 4.6 to 5.1 ms, and 5.9 to 6.9 ms
 before: the best of 60, in three runs each that took turns on a busy machine. So no cost shows above the noise.
 
-**What is left** is listed in the reference, and `bodies/bytes_of_a_nan_by_layout` shows it. No header can see a read through a pointer or a union.
+## Compiler plugins
+
+No header can see a read through a pointer or a union (`bodies/bytes_of_a_nan_by_layout`). So we built the plugin after all, and one for clang.
+Their rule is that arithmetic gives the standard NaN, as on RISC-V. A copy keeps its bits, so integers kept in doubles are safe. The comparison and
+blend go only where a computed number is stored, passed, returned or taken as bytes. They change nothing but a NaN, so a slip can't harm ordinary numbers.
+
+| option | verdict |
+|---|---|
+| use only the general version if a body reads bytes | reasoned only. A stencil has no such version, and the tail of one vectorised loop differs from the rest |
+| use it wherever unlike NaNs can meet | reasoned only. Negation makes an unlike NaN, and raises no flag |
+| g++: guard every store that outlives the function | right, but the nightly's widest sweep got 18 guards, and 1,105 instructions for 1,074 |
+| g++: the same, but leave a stencil's tiles alone unless the sweep may look at one | chosen. The nightly's sweeps, dense rows and lanes have as many instructions as before. A lookup or a call gains 3 to 7 |
+| g++: count a change of precision as arithmetic | `main` lost a NaN's sign in `float narrow = x`. It is a copy now, as it is alike in all versions |
+| clang: guard before optimising, and afterwards move the guards to where bits are seen | chosen. It guards a stencil's stores too, which was not timed |
+
+The pass for g++ runs after vectorising, so two earlier simplifications had to go. `x * 1` became a copy, which `-fsignaling-nans` prevents.
+`-masked`, for `masked = land ? NAN : x`, became the constant `-NAN` over land, so a first pass turns constant NaNs into loads. That doesn't reach the
+NaNs in a static constant table, though three bodies that negate one were alike in three layouts. The tests are `bodies/computed_nan_is_standard` and `bodies/computed_nan_with_clang`.
+
+g++ loads only a plugin that defines `plugin_is_GPL_compatible`, so `src/compiler_plugin/gcc` needs such a licence if it is distributed.
 
 ## Cost
 

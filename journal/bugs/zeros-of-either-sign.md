@@ -24,4 +24,5 @@ Tarn's answer should still not depend on the layout. The second attempt [became 
 | fix the operands' order | g++ has no such option |
 | rewrite the compiler's assembly, so that each `+` and `*` is done in both orders and the results' bits are joined by `or`. That changes nothing but the sum of two unlike NaNs. It needs `-ffixed-xmm15` | tried as a filter between g++ and the assembler, and **the case passes**. 600 sweeps of five points over 1000 x 1000 took 0.55 to 0.71 s for 0.42 to 0.58 s, in six runs each on a busy machine. To ship it, every program's build would need that filter, through CMake too. It covered neither masked AVX-512, `-flto`, `-masm=intel`, clang nor other processors, and a slip in it would change ordinary numbers. We judged that risk worse than the bug |
 
-A body that reads such a NaN's bytes through a union still sees either sign: `bodies/bytes_of_a_nan_by_layout`.
+A body that reads such a NaN's bytes through a union saw either sign (`bodies/bytes_of_a_nan_by_layout`), until the
+[compiler plugins](../one-nan.md#compiler-plugins).

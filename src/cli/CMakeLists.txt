@@ -11,5 +11,8 @@ target_link_libraries(tarn_cli PRIVATE tarn_commands)
 add_dependencies(tarn_cli tarn-files tarn-node tarn-worker)  # The worker brings the libraries of `tarn c++`.
 
 set_property(SOURCE compile.cpp PROPERTY COMPILE_DEFINITIONS
+  "TARN_CLANG_VERSION=\"${TARN_CLANG_VERSION}\""
+  "TARN_GCC_VERSION=\"${CMAKE_CXX_COMPILER_VERSION}\""
+  "TARN_GCC_PLUGIN_OPTION=\"${TARN_GCC_PLUGIN_OPTION}\""
   "TARN_COMPILE_OPTIONS=\"$<JOIN:${TARN_PROGRAM_COMPILE_OPTIONS}, >\""
   "TARN_LINK_OPTIONS=\"$<JOIN:${TARN_PROGRAM_LINK_OPTIONS}, > ${TARN_PROGRAM_SOURCES}\"")

@@ -68,14 +68,30 @@ Status check(const Arguments& command) {
 struct Compiler {
   Arguments command;
   bool is_gnu = false;
+  Arguments plugin_options;
 };
+
+// A plugin fits only the version of the compiler that it was built for.
+Arguments plugin_options_for(const std::string& version) {
+  const Arguments said = words(version.substr(0, version.find('\n')));
+  const std::string libraries = os::install_prefix() / "lib";
+  if (!absl::StrContains(version, "clang") && has(said, TARN_GCC_VERSION))
+    return {"-fplugin=" + libraries + "/libtarn_gcc_plugin.so", TARN_GCC_PLUGIN_OPTION};
+  const std::string for_clang = libraries + "/libtarn_clang_plugin.so";
+  if (absl::StrContains(version, "clang version " TARN_CLANG_VERSION ".") &&
+      access(for_clang.c_str(), F_OK) == 0)
+    return {"-fpass-plugin=" + for_clang};
+  return {};
+}
 
 Compiler chosen_compiler() {
   const char* named = std::getenv("TARN_CXX");
   Arguments command = words(named != nullptr ? named : "");
   if (command.empty()) command = {"g++"};
   const auto version = os::run(with(command, {"--version"}), STDOUT_FILENO, {.is_quiet = true});
-  return {command, version.ok() && !absl::StrContains(version->output, "clang")};
+  if (!version.ok()) return {command};
+  return {command, !absl::StrContains(version->output, "clang"),
+          plugin_options_for(version->output)};
 }
 
 Arguments arguments_for(const Compiler& compiler, const Arguments& given) {
@@ -85,6 +101,7 @@ Arguments arguments_for(const Compiler& compiler, const Arguments& given) {
   const bool has_fortran = find(given, kFortranFiles) != nullptr;
   append(command, {"-O3", "-I", prefix / "include", "-I", prefix / "include/tarn/detail/system"});
   append(command, words(TARN_COMPILE_OPTIONS));
+  append(command, compiler.plugin_options);
   if (!has_fortran || find(given, kCxxFiles) != nullptr) {
     command.emplace_back("-std=c++20");
   } else {

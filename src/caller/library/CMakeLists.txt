@@ -17,7 +17,7 @@ target_link_libraries(tarn_main PUBLIC tarn)
 add_library(tarn_program INTERFACE)
 add_library(tarn::tarn ALIAS tarn_program)
 set_target_properties(tarn_program PROPERTIES EXPORT_NAME tarn)
-target_link_libraries(tarn_program INTERFACE tarn_main tarn_program_options)
+target_link_libraries(tarn_program INTERFACE tarn_main tarn_program_options tarn_plugin_options)
 target_compile_features(tarn_program INTERFACE cxx_std_20)
 
 add_executable(tarn-worker programs/stock_worker.cpp)

@@ -1,11 +1,4 @@
-"""The sign of a NaN that a body has computed follows the layout, if the body reads its bytes through a union.
-
-Promise: docs/guarantees.md, "Shipping or fetching never changes the output".
-Cause: the versions of a body are compiled apart, and the compiler orders the operands of + and * as it likes in each. No
-header can see such a read. See journal/one-nan.md.
-"""
-
-# Open bug: expected to fail.
+"""The sign of a NaN that a body has computed is the same in every layout, if the body reads it through a union."""
 
 from _serial import holds
 

@@ -1,0 +1,11 @@
+// Hides a function's constant NaNs from the optimiser. It would work out `-(land ? NAN : x)` over
+// land in some versions of a body, and that -NAN would then pass for the program's own data.
+#pragma once
+
+#include "compiler_plugin/gcc/gcc.hpp"
+
+namespace tarn::plugin {
+
+void hide_constant_nans(function* code);
+
+}  // namespace tarn::plugin

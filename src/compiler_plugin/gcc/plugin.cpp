@@ -1,0 +1,126 @@
+// A plugin for g++, with which arithmetic gives no NaN but the standard one.
+//
+// Of two NaNs, an instruction gives whichever the compiler has put first, and that differs between
+// the versions of a body. So a computed NaN is replaced wherever its bits could be seen. This comes
+// after inlining and vectorising, and so hinders neither. See journal/one-nan.md.
+#include "compiler_plugin/gcc/constants.hpp"
+#include "compiler_plugin/gcc/exposure.hpp"
+
+// It needs g++'s other headers.
+#include <plugin-version.h>
+
+namespace tarn::plugin {
+namespace {
+
+template <class... Operands>
+tree emit(gimple_seq& code, tree type, Operands... operands) {
+  tree result = make_ssa_name(type);
+  gimple_seq_add_stmt(&code, gimple_build_assign(result, operands...));
+  return result;
+}
+
+tree emit_choice(gimple_seq& code, tree condition, tree yes, tree no) {
+  tree type = TREE_TYPE(no);
+  return emit(code, type, VECTOR_TYPE_P(type) ? VEC_COND_EXPR : COND_EXPR, condition, yes, no);
+}
+
+tree emit_standard(gimple_seq& code, tree value) {
+  tree type = TREE_TYPE(value);
+  if (TREE_CODE(type) == COMPLEX_TYPE) {
+    tree part = TREE_TYPE(type);
+    tree real = emit_standard(code, emit(code, part, build1(REALPART_EXPR, part, value)));
+    tree imaginary = emit_standard(code, emit(code, part, build1(IMAGPART_EXPR, part, value)));
+    return emit(code, type, COMPLEX_EXPR, real, imaginary);
+  }
+  tree is_nan = emit(code, truth_type_for(type), UNORDERED_EXPR, value, value);
+  return emit_choice(code, is_nan, standard_nan(type), value);
+}
+
+void standardise(const Use& use) {
+  // No code can be put on the way of a longjmp or a computed goto.
+  if (use.way != nullptr && (use.way->flags & EDGE_ABNORMAL) != 0) return;
+  gimple_seq code = nullptr;
+  tree standard = emit_standard(code, use.value());
+  if (use.way != nullptr) {
+    SET_PHI_ARG_DEF(use.statement, static_cast<int>(use.way->dest_idx), standard);
+    gsi_insert_seq_on_edge(use.way, code);
+    return;
+  }
+  gimple_stmt_iterator at = gsi_for_stmt(use.statement);
+  gsi_insert_seq_before(&at, code, GSI_SAME_STMT);
+  *use.place = standard;
+  update_stmt(use.statement);
+}
+
+void standardise_masked(gimple* arithmetic) {
+  tree result = gimple_call_lhs(arithmetic);
+  tree raw = make_ssa_name(TREE_TYPE(result));
+  gimple_call_set_lhs(arithmetic, raw);
+  update_stmt(arithmetic);
+  gimple_seq code = nullptr;
+  tree standard = emit_choice(code, mask_of(arithmetic), emit_standard(code, raw), raw);
+  gimple_seq_add_stmt(&code, gimple_build_assign(result, standard));
+  gimple_stmt_iterator at = gsi_for_stmt(arithmetic);
+  gsi_insert_seq_after(&at, code, GSI_SAME_STMT);
+}
+
+constexpr pass_data kHiding{
+    .type = GIMPLE_PASS, .name = "hide_nans", .properties_required = PROP_cfg};
+
+// It runs before any optimisation, so what is constant as written is so in every version.
+class HideNans : public gimple_opt_pass {
+ public:
+  HideNans() : gimple_opt_pass(kHiding, g) {}
+
+  opt_pass* clone() override { return new HideNans; }
+
+  unsigned execute(function* code) override {
+    hide_constant_nans(code);
+    return 0;
+  }
+};
+
+constexpr pass_data kOneNan{.type = GIMPLE_PASS,
+                            .name = "one_nan",
+                            .optinfo_flags = OPTGROUP_NONE,
+                            .tv_id = TV_NONE,
+                            .properties_required = PROP_cfg | PROP_ssa};
+
+// It runs just before vectors are cut to the processor's size, which then happens to its own too.
+class OneNan : public gimple_opt_pass {
+ public:
+  OneNan() : gimple_opt_pass(kOneNan, g) {}
+
+  opt_pass* clone() override { return new OneNan; }
+  bool gate(function* code) override { return (code->curr_properties & PROP_gimple_lvec) == 0; }
+
+  unsigned execute(function* code) override {
+    calculate_dominance_info(CDI_DOMINATORS);
+    const Exposure exposure = exposure_of(code);
+    for (const Use& use : exposure.uses) standardise(use);
+    for (gimple* arithmetic : exposure.masked) standardise_masked(arithmetic);
+    gsi_commit_edge_inserts();
+    free_dominance_info(CDI_DOMINATORS);
+    return 0;
+  }
+};
+
+}  // namespace
+}  // namespace tarn::plugin
+
+int plugin_is_GPL_compatible;  // NOLINT(readability-identifier-naming): g++ looks for this name.
+
+int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
+  if (std::string_view(version->basever) != gcc_version.basever) {
+    error("Tarn was built for version %s of this compiler. Build Tarn again", gcc_version.basever);
+    return 1;
+  }
+  const auto add = [&](opt_pass* pass, pass_positioning_ops side, const char* neighbour) {
+    register_pass_info placed{pass, neighbour, 0, side};
+    register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &placed);
+  };
+  add(new tarn::plugin::HideNans, PASS_POS_INSERT_AFTER, "cfg");
+  add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower2");
+  add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower");  // Without optimisation.
+  return 0;
+}
