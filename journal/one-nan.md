@@ -40,6 +40,7 @@ blend go only where a computed number is stored, passed, returned or taken as by
 | use it wherever unlike NaNs can meet | reasoned only. Negation makes an unlike NaN, and raises no flag |
 | g++: guard every store that outlives the function | right, but the nightly's widest sweep got 18 guards, and 1,105 instructions for 1,074 |
 | g++: the same, but leave a stencil's tiles alone unless the sweep may look at one | chosen. The nightly's sweeps, dense rows and lanes have as many instructions as before. A lookup or a call gains 3 to 7 |
+| g++: take any load of a floating-point number for one of a tile | a masked stencil that captures a weight got 17 guards. Now a member, or a number of another type, is no tile, and it has none |
 | g++: count a change of precision as arithmetic | `main` lost a NaN's sign in `float narrow = x`. It is a copy now, as it is alike in all versions |
 | clang: guard before optimising, and afterwards move the guards to where bits are seen | chosen. It guards a stencil's stores too, which was not timed |
 

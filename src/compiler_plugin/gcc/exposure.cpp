@@ -65,17 +65,19 @@ bool may_be_given_tile(gimple* call) {
 
 // One sweep's output is the next one's input, so addresses say nothing here. But a tile is read
 // only by Tarn's own code, and such a read keeps its alias set whatever type it is turned into.
-bool may_read_tile(gimple* read) {
+bool may_read_tile(gimple* read, tree stored) {
   if (is_gimple_call(read)) return may_be_given_tile(read);
   if (!gimple_assign_load_p(read)) return false;
   tree source = gimple_assign_rhs1(read);
+  if (TREE_CODE(source) == COMPONENT_REF) return false;  // A member, such as a capture.
   tree base = get_base_address(source);
   if (DECL_P(base) || !ref_may_alias_global_p(source, true)) return false;
   if (TREE_CODE(base) == MEM_REF && points_to(TREE_TYPE(TREE_OPERAND(base, 0)), "SweptRows"))
     return false;
   const alias_set_type set = get_alias_set(source);
-  return set == 0 || set == get_alias_set(float_type_node) ||
-         set == get_alias_set(double_type_node);
+  return set == 0 ||
+         set ==
+             get_alias_set(TYPE_MAIN_VARIANT(VECTOR_TYPE_P(stored) ? TREE_TYPE(stored) : stored));
 }
 
 class Search {
@@ -132,7 +134,7 @@ class Search {
   }
 
   static bool may_read(gimple* read, Store& store) {
-    if (store.is_to_tile) return may_read_tile(read);
+    if (store.is_to_tile) return may_read_tile(read, TREE_TYPE(store.use.value()));
     if (is_a<gasm*>(read)) return names_memory(read);
     return ref_maybe_used_by_stmt_p(read, &store.target, false);
   }

@@ -59,6 +59,13 @@ void in_blocks_of(Index block) {
   tarn::stencil(plane, tarn::Stencil<2>(1, {tarn::Edge::wrap, tarn::Edge::wrap}, 2),
                 [](auto u) { return bits_of(u(0, 1)) == kOwn ? u(1, 0) + u(0, -1) : bits_of(u(0, 1)) == kStandard; });
   compare("sweeps", plane.get(), [](Index) { return 1; });
+  const auto floats = fresh<float>("floats", cells);
+  floats.put(std::vector<float>(size, std::nanf("7")));
+  tarn::stencil(floats, tarn::Stencil<1>(1, {tarn::Edge::wrap}, 2), [weight = float(block)](auto u) {
+    const union { float number; int bits; } seen{u(1)};
+    return seen.bits == 0x7fc0'0007 ? weight * u(-1) : seen.bits == 0x7fc0'0000;
+  });
+  compare("sweeps of floats", floats.get(), [](Index) { return 1; });
 }
 
 void test() {
