@@ -36,11 +36,12 @@ void scribble_on(const fs::path& file, std::mt19937_64& random) {
 }  // namespace
 
 // Damage lies hidden until a read or the scrub finds it, so it is done to one node only.
-Nemesis::Nemesis(Rig& rig, std::function<void(const std::string&)> log)
+Nemesis::Nemesis(Rig& rig, std::function<void(const std::string&)> log,
+                 std::initializer_list<const char*> roles)
     : rig_(rig), log_(std::move(log)), random_(rig.seed()), corruptible_(below(rig.size())) {
   rig_.start_caller("watch");
   for (int set = rig.size() > kMostNodesForTwoSets ? 1 : 2; set > 0; --set) {
-    for (const char* role : {"mix", "mix", "model"}) start_caller(role);
+    for (const char* role : roles) start_caller(role);
   }
   start_caller("inspect");
   status_ = rig_.await_health();

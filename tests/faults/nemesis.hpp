@@ -20,8 +20,9 @@ class Nemesis {
   static constexpr int kRoundsPerDeck = 13;
   static constexpr int kChangesPerDeck = 5;
 
-  // Starts the callers. Each fault is told to `log` as a line.
-  Nemesis(Rig& rig, std::function<void(const std::string&)> log);
+  // Starts the callers, with two of each role. Each fault is told to `log` as a line.
+  Nemesis(Rig& rig, std::function<void(const std::string&)> log,
+          std::initializer_list<const char*> roles = {"mix", "mix", "model"});
 
   // One fault of a node, with a few lesser ones during it and after it.
   void run_round();

@@ -215,6 +215,7 @@ int Rig::start_caller(const std::string& role, const std::string& policy) {
                std::to_string(seed()), "--scale", std::to_string(options_.scale)},
               caller);
   start.environment["TARN_POLICY"] = policy;
+  if (role == "forecast") start.environment["TARN_REPORT"] = "2";
   if (options_.classes) {
     start.environment["TARN_CLASS"] = kClassNames[caller % kClassNames.size()];
     start.environment["TARN_WAIT"] = "30";
@@ -238,6 +239,12 @@ std::vector<int> Rig::working_callers() const {
     if (caller.role != "watch" && caller.role != "probe") numbers.push_back(number);
   }
   return numbers;
+}
+
+bool Rig::has_caller_said(std::string_view text) const {
+  return std::ranges::any_of(callers_, [&](const auto& caller) {
+    return caller.second.process->err().find(text) != std::string::npos;
+  });
 }
 
 void Rig::await_caller(int caller) {

@@ -68,6 +68,8 @@ class Rig {
   void signal_caller(int caller, int signal) const;
   std::vector<int> working_callers() const;  // All but those that only `watch` or `probe`.
   std::string role_of(int caller) const { return callers_.at(caller).role; }
+  // To standard error, where a `forecast` reports each loop. Only those that still run count.
+  bool has_caller_said(std::string_view text) const;
 
   // A command that has TARN_CLUSTER set, and that the proxy knows as that caller.
   testing::Command command(std::vector<std::string> arguments, int caller = kOperator) const;

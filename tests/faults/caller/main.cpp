@@ -55,7 +55,7 @@ class Caller {
   }
 
   void model() {
-    Modeller modeller(main_actor_, options_.number, options_.scale);
+    Modeller modeller(main_actor_, options_.number, options_.scale, options_.role == "forecast");
     repeat(1, [&](Actor& actor, int) { modeller.advance(actor); });
   }
 
@@ -218,10 +218,10 @@ class Caller {
 
 int run(int argc, char** argv) {
   const std::map<std::string, void (Caller::*)()> roles{
-      {"create", nullptr},           {"mix", &Caller::mix},     {"model", &Caller::model},
-      {"inspect", &Caller::inspect}, {"probe", &Caller::probe}, {"load", &Caller::load},
-      {"watch", &Caller::watch},     {"audit", &Caller::audit}, {"outage", &Caller::note_outage},
-      {"serial", &Caller::serial}};
+      {"create", nullptr},           {"mix", &Caller::mix},       {"model", &Caller::model},
+      {"inspect", &Caller::inspect}, {"probe", &Caller::probe},   {"load", &Caller::load},
+      {"watch", &Caller::watch},     {"audit", &Caller::audit},   {"outage", &Caller::note_outage},
+      {"serial", &Caller::serial},   {"forecast", &Caller::model}};
   Options options;
   CLI::App app(
       "Use the cluster, and record it. `create` comes first and `audit` last. The others run "

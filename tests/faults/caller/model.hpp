@@ -101,6 +101,7 @@ Place place_of(Shape shape, Value salt, Index k);
 
 std::span<const Stage> dense_stages();
 std::span<const Stage> scattered_stages();
+std::span<const Stage> stepping_stages();
 
 constexpr Value hash(Value salt, Index k) { return scrambled(salt + scrambled(k)); }
 constexpr Index pick(Value bits, Index limit) { return static_cast<Index>(bits % limit); }

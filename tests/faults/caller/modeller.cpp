@@ -24,8 +24,10 @@ std::vector<std::uint32_t> find_models(Actor& actor) {
 
 }  // namespace
 
-Modeller::Modeller(Actor& actor, std::uint32_t number, Index scale)
-    : cell_(kFirstModel + number), model_(create_model(actor, number, scale)) {
+Modeller::Modeller(Actor& actor, std::uint32_t number, Index scale, bool steps_in_time)
+    : steps_in_time_(steps_in_time),
+      cell_(kFirstModel + number),
+      model_(create_model(actor, number, scale)) {
   read_back(actor, false);
 }
 
@@ -42,7 +44,9 @@ void Modeller::advance(Actor& actor) {
 Attempt Modeller::plan(Actor& actor, const std::string& kind, Index stages,
                        std::vector<Task>& tasks) {
   for (unchecked_ += " " + kind + ":"; std::ssize(tasks) < stages;) {
-    const Stage& stage = digest_ == 0 && tasks.empty() ? dense_stages().front() : draw_stage(actor);
+    const Stage& stage = digest_ == 0 && tasks.empty()           ? dense_stages().front()
+                         : steps_in_time_ && actor.below(4) != 0 ? stepping_stages().front()
+                                                                 : draw_stage(actor);
     const Value salt = actor.unique();
     tasks.push_back({&stage, salt, stage.expect(mirror_, salt)});
     unchecked_ += fmt::format(" {} ({:x}),", stage.name, salt);

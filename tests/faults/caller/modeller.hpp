@@ -12,7 +12,8 @@ namespace tarn::faults {
 // none of its steps may conflict unless it sees to that itself.
 class Modeller {
  public:
-  Modeller(Actor& actor, std::uint32_t number, Index scale);
+  // Most stages of one that `steps_in_time` are stepping_stages().
+  Modeller(Actor& actor, std::uint32_t number, Index scale, bool steps_in_time);
 
   // Runs one stage, a step of several, or a chain of overlapped steps.
   void advance(Actor& actor);
@@ -41,6 +42,7 @@ class Modeller {
   // Replaces the mirror. They must agree if `all_saved`.
   void read_back(Actor& actor, bool all_saved);
 
+  const bool steps_in_time_;
   Cell cell_;
   Model model_;
   Mirror mirror_;
