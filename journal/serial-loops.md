@@ -56,6 +56,13 @@ loop (`bodies/serial_loop_awaits_a_writer`). Nothing shows which thread a sleepe
 needs a check at every way to write. So the loop does without the locks once their holder has slept for 2 s with no time limit. Its save checks what it has read anyway,
 so a wrong guess costs an error only if there is a real conflict too.
 
+Three more programs still hung: a body or an exclusive step that polls, and a body that waits for another thread's serial loop (`bodies/serial_loop_waits_unseen`). A poll can't be told from work,
+so the holder's *progress* is watched: its iteration, and its step's operations. After 30 s without any, in which it used under a hundredth of a core, or else after 10 minutes, it counts as asleep.
+A body then also loses its turn at the statics, and the two loops run side by side as they would in the plain program.
+
+A loop that goes ahead of a step which was only slow still fails if they conflict, with a message that says so. No rule can avoid both that and the hang: the two programs look the same for any
+length of time, and a body that has run in the program can't run again. Locking an array only at its first use would spare unrelated arrays the wait, but not settle that case.
+
 ## Errors within a region
 
 g++ ends the program if an exception leaves an OpenMP region (`bodies/bad_index_in_a_serial_region`). To jump out of one thread's share would leave the others

@@ -5,4 +5,4 @@
 - **Fix:** the loop waits on while another of the program's threads is awake or waits for the cluster, since that one may end the sleep.
 - **Test:** `bodies/serial_loop_beside_a_waiting_step`.
 - **Left:** nothing shows whom a sleeper waits for, and a thread that is awake may be a bystander. So the loop still goes ahead after 30 s, and a step that does wait for the loop takes that long beside such a thread.
-  A thread that blocks all signals is taken for one of Tarn's. Waits that can't be seen at all still hang (`bodies/serial_loop_waits_unseen`).
+  A thread that blocks all signals is taken for one of Tarn's. Waits that can't be seen at all [end by a time limit](../serial-loops.md#threads-that-wait-for-each-other) too.

@@ -12,7 +12,6 @@ namespace {
 using loops::Operation;
 using worker::Outcome;
 
-constinit std::mutex turns;
 constinit std::atomic<std::uint64_t> loops_that_changed_statics = 0;
 
 Status failure_of(const Operation& operation, worker::Failure failure) {
@@ -133,7 +132,9 @@ Status LoopTry::run_here(const Task& task, Operation operation, const std::strin
   hand_over();
   has_run_here_ = true;
   if (task.has_run_here != nullptr) *task.has_run_here = true;
-  Result<Outcome> outcome = LocalLoop::run(program_, step_, operation, *error_number_);
+  Result<Outcome> outcome = Outcome{};
+  turn_.run_body(step_.chain(),
+                 [&] { outcome = LocalLoop::run(program_, step_, operation, *error_number_); });
   ++loops_that_changed_statics;
   if (!outcome.ok()) return outcome.status();
   operation.job.globals = {};
@@ -156,10 +157,10 @@ Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& 
 }
 
 void LoopTry::take_turn() {
-  if (turn_) return;
+  if (turn_.is_held()) return;
   // They may be waiting for locks, whose holder needs the turn, and this loop would wait for them.
   await_saves();
-  turn_ = std::unique_lock(turns);
+  turn_.take(program_);
 }
 
 bool LoopTry::has_latest_statics() {

@@ -5,10 +5,10 @@
 // dropped and made again, until a body has run in the program itself.
 #pragma once
 
-#include <mutex>
 #include <string>
 
 #include "caller/library/deferral.hpp"
+#include "caller/library/own_locks.hpp"
 #include "caller/loops/open_step.hpp"
 #include "process_state/globals/pending.hpp"
 
@@ -68,7 +68,7 @@ class LoopTry {
   loops::OpenStep& step_;
   const bool may_run_here_;
   const Deferral::Entry* const deferred_ = Deferral::running();
-  std::unique_lock<std::mutex> turn_;
+  StaticsTurn turn_;
   std::optional<globals::PendingWrites> statics_;
   std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
   std::optional<worker::CodeAddress> divided_;  // The kernel that has run in segments.

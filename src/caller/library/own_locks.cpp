@@ -1,5 +1,6 @@
 #include "caller/library/own_locks.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,13 +12,16 @@
 #include "base/os/cpu_time.hpp"
 #include "base/os/signals.hpp"
 #include "process_state/ambient/threads.hpp"
+#include "tarn/detail/context.hpp"
 
 namespace tarn::library {
 namespace {
 
 constexpr std::chrono::seconds kLongSleep{2};
-// A thread that is awake may have nothing to do with the sleeper.
-constexpr int kMostLongSleeps = 15;
+// A thread that is awake may have nothing to do with the sleeper, and a poll looks like work.
+constexpr std::chrono::seconds kLongestIdle{30};
+constexpr std::chrono::minutes kLongestBusy{10};
+constexpr int kIdlePerPoll = 100;  // In time.
 
 bool sleeps_without_limit(const std::filesystem::path& task) {
   std::ifstream file(task / "syscall");
@@ -47,6 +51,18 @@ bool is_another_thread_awake(loops::Program& program) {
   return program.connection->is_awaited();
 }
 
+// False if the holder seems to wait for the calling thread. `await_end` waits for a while, and once
+// it has returned true, the holder may be gone.
+bool outwait(const LockHolder& holder, loops::Program& program,
+             absl::FunctionRef<bool()> await_end) {
+  for (LockHolder::Look seen = holder.look(); !await_end();) {
+    const bool may_be_woken = is_another_thread_awake(program);
+    seen = holder.look_again(seen);
+    if (seen.is_stuck() || (seen.sleeps && !may_be_woken)) return false;
+  }
+  return true;
+}
+
 struct ExclusiveMarks {
   std::mutex mutex;
   std::condition_variable one_has_ended;
@@ -60,17 +76,97 @@ ExclusiveMarks& exclusive_marks() {
   return *kMarks;
 }
 
+struct StaticsTurns {
+  std::mutex mutex;
+  std::condition_variable changed;
+  const StaticsTurn* holder = nullptr;
+  std::uint64_t changes = 0;  // Of that, or of whether its body is running.
+
+  void note_change() {
+    ++changes;
+    changed.notify_all();
+  }
+};
+
+StaticsTurns& statics_turns() {
+  static auto* const kTurns = new StaticsTurns;
+  return *kTurns;
+}
+
+// Its own thread writes it without a lock. All that matters is whether it changes.
+[[gnu::no_sanitize("thread")]] Index peek_at(const volatile Index& coordinate) {
+  return coordinate;
+}
+
 }  // namespace
 
-LockHolder::LockHolder(const loops::Chain& chain) : chain_(chain), thread_(::gettid()) {
+LockHolder::LockHolder(const loops::Chain& chain)
+    : chain_(chain), thread_(::gettid()), iteration_(detail::context.index) {
   ::pthread_getcpuclockid(::pthread_self(), &clock_);
 }
 
-double LockHolder::cpu_ns() const { return os::cpu_ns(clock_); }
+bool LockHolder::Look::is_stuck() const {
+  return at - worked_at >= kLongestIdle || at - moved_at >= kLongestBusy;
+}
 
-bool LockHolder::has_slept_since(double ns) const {
-  return sleeps_without_limit(fmt::format("/proc/self/task/{}", thread_)) && !chain_.is_in_use() &&
-         cpu_ns() == ns;
+LockHolder::Look LockHolder::look() const {
+  Look seen{std::chrono::steady_clock::now(), os::cpu_ns(clock_)};
+  seen.progress.first = chain_.uses_ended();
+  std::ranges::transform(iteration_, seen.progress.second.begin(), peek_at);
+  return seen;
+}
+
+LockHolder::Look LockHolder::look_again(const Look& before) const {
+  const bool is_asleep = sleeps_without_limit(fmt::format("/proc/self/task/{}", thread_));
+  Look seen = look();
+  if (seen.progress != before.progress || chain_.is_in_use()) return seen;
+  seen.sleeps = is_asleep && seen.cpu_ns == before.cpu_ns;
+  seen.moved_at = before.moved_at;
+  const Duration used(static_cast<Duration::rep>(seen.cpu_ns - before.cpu_ns));
+  if (used * kIdlePerPoll < seen.at - before.at) seen.worked_at = before.worked_at;
+  return seen;
+}
+
+StaticsTurn::~StaticsTurn() {
+  if (!is_held()) return;
+  StaticsTurns& turns = statics_turns();
+  const std::lock_guard lock(turns.mutex);
+  turns.holder = nullptr;
+  turns.note_change();
+}
+
+bool StaticsTurn::is_held() const {
+  if (!was_taken_) return false;
+  const std::lock_guard lock(statics_turns().mutex);
+  return statics_turns().holder == this;
+}
+
+void StaticsTurn::take(loops::Program& program) {
+  StaticsTurns& turns = statics_turns();
+  std::unique_lock lock(turns.mutex);
+  while (turns.holder != nullptr) {
+    const auto has_changed = [&, before = turns.changes] { return turns.changes != before; };
+    if (!turns.holder->body_) {
+      turns.changed.wait(lock, has_changed);
+    } else if (!outwait(*turns.holder->body_, program,
+                        [&] { return turns.changed.wait_for(lock, kLongSleep, has_changed); })) {
+      break;
+    }
+  }
+  turns.holder = this;
+  was_taken_ = true;
+  turns.note_change();
+}
+
+void StaticsTurn::run_body(const loops::Chain& chain, absl::FunctionRef<void()> body) {
+  const auto change = [](auto make) {
+    const std::lock_guard lock(statics_turns().mutex);
+    make();
+    statics_turns().note_change();
+  };
+  change([&] { body_.emplace(chain); });
+  const absl::Cleanup at_end = [&] { change([&] { body_.reset(); }); };
+  body();
 }
 
 ExclusiveMark::ExclusiveMark(const loops::Chain& chain, std::set<ArrayId> arrays)
@@ -94,16 +190,11 @@ std::set<ArrayId> ExclusiveMark::arrays_of_sleepers(loops::Program& program) {
   std::unique_lock lock(marks.mutex);
   for (const auto present = marks.live; const auto& entry : present) {
     const auto has_ended = [&] { return !marks.live.contains(entry.first); };
-    for (int sleeps = 0; !has_ended();) {
-      const ExclusiveMark& mark = *entry.second;
-      const double before = mark.holder_.cpu_ns();
-      if (marks.one_has_ended.wait_for(lock, kLongSleep, has_ended)) break;
-      const bool may_be_woken = is_another_thread_awake(program);
-      sleeps = mark.holder_.has_slept_since(before) ? sleeps + 1 : 0;
-      if (sleeps < (may_be_woken ? kMostLongSleeps : 1)) continue;
-      arrays.insert(mark.arrays_.begin(), mark.arrays_.end());
-      break;
-    }
+    const auto await_end = [&] {
+      return marks.one_has_ended.wait_for(lock, kLongSleep, has_ended);
+    };
+    if (!has_ended() && !outwait(entry.second->holder_, program, await_end))
+      arrays.insert(entry.second->arrays_.begin(), entry.second->arrays_.end());
   }
   return arrays;
 }
@@ -128,10 +219,10 @@ bool SerialWatch::stop() {
 
 void SerialWatch::watch(loops::Program& program, loops::Chain& chain) {
   std::unique_lock lock(mutex_);
-  while (!has_unlocked_) {
-    const double before = holder_.cpu_ns();
+  for (LockHolder::Look seen = holder_.look(); !has_unlocked_;) {
     if (stopped_.wait_for(lock, kLongSleep, [this] { return is_stopped_; })) return;
-    has_unlocked_ = holder_.has_slept_since(before) && program.connection->is_awaited() &&
+    seen = holder_.look_again(seen);
+    has_unlocked_ = (seen.sleeps || seen.is_stuck()) && program.connection->is_awaited() &&
                     chain.unlock_if_unused();
   }
 }

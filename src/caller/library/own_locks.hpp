@@ -14,20 +14,49 @@
 
 namespace tarn::library {
 
-// The thread that has made this, and the chain whose locks it holds.
+// The thread that has made this, and its chain. It holds something that others may be waiting for.
 class LockHolder {
  public:
   explicit LockHolder(const loops::Chain& chain);
 
-  double cpu_ns() const;
-  // Whether it waits for another thread, with no time limit, and has not run since cpu_ns() gave
-  // that.
-  bool has_slept_since(double ns) const;
+  struct Look {
+    Time at;
+    double cpu_ns = 0;
+    std::pair<std::uint64_t, detail::Point4> progress;  // Its chain's uses, and its iteration.
+    Time moved_at = at;                                 // When that was last seen to change,
+    Time worked_at = at;                                // or it used more time than a poll would.
+    // It waits for another thread, with no time limit, and has not run since the look before.
+    bool sleeps = false;
+
+    // Whether it has got nowhere for so long that it probably polls, or sleeps for good.
+    bool is_stuck() const;
+  };
+  Look look() const;
+  Look look_again(const Look& before) const;
 
  private:
   const loops::Chain& chain_;
   const pid_t thread_;
+  const detail::Point4& iteration_;
   clockid_t clock_{};
+};
+
+// The right to change statics, which one loop has at a time.
+class StaticsTurn {
+ public:
+  StaticsTurn() = default;
+  StaticsTurn(const StaticsTurn&) = delete;
+  ~StaticsTurn();
+
+  bool is_held() const;
+  // A body that runs in the program, and seems to wait for the calling thread, loses its turn. The
+  // two then share their variables as any threads do.
+  void take(loops::Program& program);
+  void run_body(const loops::Chain& chain, absl::FunctionRef<void()> body);
+
+ private:
+  bool was_taken_ = false;
+  std::optional<LockHolder> body_;
 };
 
 // It lives while the closure of an exclusive step runs.
@@ -38,7 +67,7 @@ class ExclusiveMark {
   ~ExclusiveMark();
 
   // Waits until each of those that live now has ended, or sleeps with no thread left that could
-  // wake it, or has slept for very long. Gives the sleepers' arrays.
+  // wake it, or is stuck. Gives the arrays of those that have not ended.
   static std::set<ArrayId> arrays_of_sleepers(loops::Program& program);
 
  private:

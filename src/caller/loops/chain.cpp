@@ -64,7 +64,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   Lock lock = runner_.lock();
   cover_new_arrays(step);
   ++uses_;
-  const absl::Cleanup used = [this] { --uses_; };
+  const absl::Cleanup used = [this] { ++uses_ended_, --uses_; };
   Outcome outcome = runner_.run(lock, step, attempt, [&](recovery::Next next, Outcome& failed) {
     std::optional<Operation> revised = revise ? revise(next, failed) : std::nullopt;
     if (!revised) return false;
@@ -106,7 +106,7 @@ bool Chain::note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNu
 Outcome Chain::fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, const TakeBox& take) {
   cover_new_arrays(step);
   ++uses_;
-  const absl::Cleanup used = [this] { --uses_; };
+  const absl::Cleanup used = [this] { ++uses_ended_, --uses_; };
   return runner_.run(lock, step, [&](WorkerGroup& worker_group) {
     return fetch_boxes(worker_group, slot, boxes, take);
   });

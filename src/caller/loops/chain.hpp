@@ -45,8 +45,9 @@ class Chain {
   // Returns whether an earlier step had failed.
   bool abandon(Step& step);
 
-  // Any thread may call these two. A chain is in use while it runs an operation or reads.
+  // Any thread may call these three. A chain is in use while it runs an operation or reads.
   bool is_in_use() const { return uses_ > 0; }
+  std::uint64_t uses_ended() const { return uses_ended_; }
   bool unlock_if_unused();
 
  private:
@@ -62,6 +63,7 @@ class Chain {
   Runner runner_{program_, footing_, steps_};
   std::uint32_t steps_begun_ = 0;
   std::atomic<int> uses_ = 0;
+  std::atomic<std::uint64_t> uses_ended_ = 0;
 };
 
 }  // namespace tarn::loops

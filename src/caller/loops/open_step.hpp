@@ -15,6 +15,8 @@ class OpenStep {
 
   OpenStep(Chain& chain, Step& step) : chain_(chain), step_(step) {}
 
+  const Chain& chain() const { return chain_; }
+
   Result<detail::Bits> read(const KnownArray& array, layout::Place place);
   // After a read() of it: a block without the buffered writes. Empty unless it came whole.
   Buffer cached_block(const KnownArray& array, BlockNumber block) const;
