@@ -115,7 +115,7 @@ TEST_F(Faults, ThatRepeatEveryRequestChangeNoRepeatedLoop) {
   rig->proxy().set_echo([](const net::Header&) { return true; });
   for (int turn = 0; turn < 2; ++turn) rig->start_caller("forecast");
   EXPECT_TRUE(plans_are_used(*rig));
-  EXPECT_TRUE(succeeds_again("model read back", 20));
+  for (int round = 0; round < 20; ++round) ASSERT_TRUE(succeeds_again("model read back", 1));
   expect_no_violation();
 }
 
