@@ -86,9 +86,8 @@ def own_increments(case: Case) -> None:
     loops.loop(case, having(style, access.own_increment), MEDIUM)
 
 
-@kind(3)
-def planned(case: Case) -> None:
-    """Repeated loops whose accesses depend on their indices alone."""
+def plannable(case: Case) -> Style:
+    """Of bodies whose accesses depend on their indices alone."""
     reads: dict[Read, float] = {**NEAR, access.edge_read: 12}
     statements: dict[Statement, float] = {access.let: 3, access.at_some_indices: 1}
     style = Style(reads, statements, length=(1, 5), depth=case.seed % 3 // 2, hashed=False)
@@ -98,7 +97,19 @@ def planned(case: Case) -> None:
         body.keep(number("(turn * 0.25)", F64))
         access.change(body, access.own_output(body), body.index, access.CHANGES)
 
-    loops.repeated(case, replace(style, length=(0, 0), required=(whole,)), (5_000, 20_000))
+    return replace(style, length=(0, 0), required=(whole,))
+
+
+@kind(3)
+def planned(case: Case) -> None:
+    """A loop that is repeated until it has a plan."""
+    loops.repeated(case, plannable(case), (5_000, 20_000))
+
+
+@kind(2)
+def time_loop(case: Case) -> None:
+    """Several such loops in turn, which read what the others wrote."""
+    loops.repeated(case, plannable(case), (5_000, 20_000), case.dice.choice([2, 3]), 60)
 
 
 @kind(3)
