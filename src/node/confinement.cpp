@@ -279,7 +279,8 @@ Status mark_own_signals() {
   return filter.load();
 }
 
-Status refer_opens(os::Descriptor lender) {
+Result<bool> refer_opens(os::Descriptor lender) {
+  if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
   Filter filter(SCMP_ACT_ALLOW);
   for (const auto& [call, flags] : kFlagsOfOpens) {
     filter.add(SCMP_ACT_NOTIFY, call,
@@ -287,14 +288,15 @@ Status refer_opens(os::Descriptor lender) {
   }
   const int listener = filter.load_with_listener();
   // A process can have only one listener, and some containers have theirs. A bare note says so.
-  if (listener < 0 && errno == EBUSY && ::write(lender.get(), "", 1) == 1) return {};
+  if (listener < 0 && errno == EBUSY && ::write(lender.get(), "", 1) == 1) return false;
   if (listener < 0) return os::system_fault(errno, "filter opens");
   // The worker keeps it, though it may not use it. Otherwise its opens would fail as its node dies,
   // and a body could take that for a missing file.
-  std::array<std::byte, 1> note{};
-  if (::fcntl(listener, F_SETFD, 0) != 0 || !os::send_descriptor(lender.get(), listener, note))
+  const pid_t self = ::getpid();
+  if (::fcntl(listener, F_SETFD, 0) != 0 ||
+      !os::send_descriptor(lender.get(), listener, std::as_bytes(std::span(&self, 1))))
     return os::system_fault(errno, "reach the node");
-  if (::read(lender.get(), note.data(), note.size()) > 0) return {};
+  if (char lends = 0; ::read(lender.get(), &lends, 1) > 0) return lends != 0;
   return fault(Code::kIo, "its node can't open files for it, and may be out of descriptors");
 }
 

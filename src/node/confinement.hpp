@@ -45,8 +45,8 @@ Status mark_own_signals();
 // Call before restrict_system_calls(). Paths that don't exist are skipped.
 Status restrict_files(const FileRules& rules);
 
-// Call between those two. From then on, the lender at the other end of the socket is asked first
-// for each file that is opened only for reading.
-Status refer_opens(os::Descriptor lender);
+// Call before both. From then on, the lender at the other end of the socket is asked first for each
+// file that is opened only for reading. Gives false if this system doesn't let it lend any.
+Result<bool> refer_opens(os::Descriptor lender);
 
 }  // namespace tarn::node

@@ -42,17 +42,27 @@ OpenCall open_call_of(const seccomp_notif& notice) {
 void warn_of_no_loans(const char* cause) {
   static std::once_flag warned;
   std::call_once(warned, [&] {
-    spdlog::warn("workers can't read /usr/local or what --allow-read names, as {}", cause);
+    spdlog::warn(
+        "workers can't read /usr/local or what --allow-read names, as {}. With --one-user, the "
+        "operator's can read those, and backups too",
+        cause);
   });
 }
 
-os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
-  std::array<char, PATH_MAX + 1> path{};
+using PathText = std::array<char, PATH_MAX + 1>;
+
+// False if the node may not. A bad address leaves `path` as it is.
+bool read_path(const OpenCall& call, PathText& path) {
   const iovec ours{path.data(), PATH_MAX};
   const iovec theirs{reinterpret_cast<void*>(call.path_address), PATH_MAX};
-  if (::process_vm_readv(call.thread, &ours, 1, &theirs, 1, 0) < 0 && errno == EPERM)
-    warn_of_no_loans(
-        "this node may not read their memory. kernel.yama.ptrace_scope must be 0 or 1");
+  if (::process_vm_readv(call.thread, &ours, 1, &theirs, 1, 0) >= 0 || errno != EPERM) return true;
+  warn_of_no_loans("this node may not read their memory. kernel.yama.ptrace_scope must be 0 or 1");
+  return false;
+}
+
+os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
+  PathText path{};
+  if (!read_path(call, path)) return {};
   if (path[0] == '/') return files.open(AT_FDCWD, path.data(), call.flags);
   const std::string start = call.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", call.folder);
   const auto folder = os::open(fmt::format("/proc/{}/{}", call.thread, start), O_PATH);
@@ -132,31 +142,36 @@ class Lender : public std::enable_shared_from_this<Lender> {
   std::atomic<int> busy_ = 0;
 };
 
-void lend(os::Descriptor socket, std::vector<os::Path> trees, std::vector<os::Path> hidden) {
+void lend(os::Descriptor socket, Loan loan) {
   sigset_t all;
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-  LentFiles files(std::move(trees), std::move(hidden));
+  LentFiles files(std::move(loan));
   // A node of root could otherwise open every account's private files.
   if (!drop_privileges().ok()) return;
   os::Descriptor listener;
-  std::array<std::byte, 1> note;
-  if (os::receive_descriptor(socket.get(), listener, note) > 0 && !listener)
+  pid_t worker = 0;
+  if (os::receive_descriptor(socket.get(), listener,
+                             std::as_writable_bytes(std::span(&worker, 1))) > 0 &&
+      !listener)
     warn_of_no_loans("this node runs under another seccomp listener, or is out of descriptors");
-  if (!listener || ::send(socket.get(), note.data(), note.size(), MSG_NOSIGNAL) < 0) return;
+  if (!listener) return;
+  PathText unused{};
+  const char lends = read_path({worker}, unused) ? 1 : 0;
+  if (::send(socket.get(), &lends, 1, MSG_NOSIGNAL) < 0) return;
   socket = {};
   std::make_shared<Lender>(std::move(listener), std::move(files))->serve();
 }
 
 }  // namespace
 
-Result<os::Descriptor> start_lender(std::vector<os::Path> trees, std::vector<os::Path> hidden) {
+Result<os::Descriptor> start_lender(Loan loan) {
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
     return os::system_fault(errno, "make a worker's socket");
   os::Descriptor theirs(ends[1]);
   try {
-    std::thread(lend, os::Descriptor(ends[0]), std::move(trees), std::move(hidden)).detach();
+    std::thread(lend, os::Descriptor(ends[0]), std::move(loan)).detach();
   } catch (const std::system_error& error) {
     return os::system_fault(error.code().value(), "start a thread for a worker");
   }

@@ -50,8 +50,10 @@ std::string loader_named_by(const os::Descriptor& program) {
 
 }  // namespace
 
-LentFiles::LentFiles(std::vector<os::Path> trees, std::vector<os::Path> hidden)
-    : trees_(without_links(std::move(trees))), hidden_(without_links(std::move(hidden))) {}
+LentFiles::LentFiles(Loan loan)
+    : trees_(without_links(std::move(loan.trees))),
+      hidden_(without_links(std::move(loan.hidden))),
+      is_trusted_(loan.is_trusted) {}
 
 // It judges the file that it holds, and then opens that very one, whatever has become of the path.
 os::Descriptor LentFiles::open(int folder, const char* path, int flags) const {
@@ -71,7 +73,7 @@ os::Descriptor LentFiles::open(int folder, const char* path, int flags) const {
   std::error_code error;
   const os::Path file = std::filesystem::read_symlink(link, error);
   const auto lends_it = [&](const os::Path& tree) {
-    return ((is_folder && file == tree) || !is_kept_from_others(facts, S_IROTH)) &&
+    return (is_trusted_ || (is_folder && file == tree) || !is_kept_from_others(facts, S_IROTH)) &&
            is_reached_from(tree, file);
   };
   if (error || std::ranges::none_of(trees_, lends_it)) return {};
@@ -92,7 +94,7 @@ bool LentFiles::is_reached_from(const os::Path& tree, const os::Path& file) cons
     return is_above(tree, path) && is_above(path, file);
   };
   if (!is_above(tree, file) || std::ranges::any_of(hidden_, is_between)) return false;
-  if (file == tree) return true;
+  if (file == tree || is_trusted_) return true;
   if (has_blobs(tree)) return false;
   for (os::Path folder = file.parent_path(); folder != tree; folder = folder.parent_path()) {
     struct stat facts {};

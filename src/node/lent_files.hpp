@@ -8,15 +8,20 @@
 
 namespace tarn::node {
 
+struct Loan {
+  std::vector<os::Path> trees;
+  std::vector<os::Path> hidden;  // Each is excepted from the trees above it.
+  bool is_trusted = false;       // It includes what this account keeps from others.
+};
+
 // Every function may wait for the disk.
 class LentFiles {
  public:
-  // Each hidden path is excepted from the trees above it.
-  LentFiles(std::vector<os::Path> trees, std::vector<os::Path> hidden);
+  explicit LentFiles(Loan loan);
 
   // As openat(2) for reading. It gives none unless that leads to a plain file or a folder in a
-  // tree, nor if this account keeps that from others, by its mode or by a folder's within the tree.
-  // Nor does it give a key, or anything in a node's folder.
+  // tree, and never a key or a backup. Unless it is trusted, it gives nothing in a node's folder,
+  // or that this account keeps from others, by its mode or by a folder's within the tree.
   os::Descriptor open(int folder, const char* path, int flags) const;
 
   // The same for the loader that a program names, which the kernel opens by itself.
@@ -27,6 +32,7 @@ class LentFiles {
 
   std::vector<os::Path> trees_;
   std::vector<os::Path> hidden_;
+  bool is_trusted_;
 };
 
 }  // namespace tarn::node

@@ -75,7 +75,8 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
       key_of_(std::move(key_of)),
       class_of_(std::move(class_of)),
       executables_(loop, folder, kExecutableCacheBytes, used),
-      pulse_(loop, folder) {
+      pulse_(loop, folder),
+      shortage_(loop, folder) {
   using net::Caller;
   net::serve<StartWorker>(transport, [this](const Caller& caller, StartWorker message, auto done) {
     start(caller, std::move(message), std::move(done));
@@ -85,6 +86,11 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
   });
   net::serve<StopWorker>(transport, [this](const Caller& caller, StopWorker message, auto done) {
     reply(done, stop(caller, message.program));
+  });
+  net::serve<DiskRefused>(transport, [this](const Caller& caller, DiskRefused, Done<> done) {
+    if (caller.role != Caller::Role::kWorker)
+      return done(fault(Code::kDenied, "only a worker can have its node check the disk"));
+    shortage_.check([done = std::move(done)] { done(Nothing{}); });
   });
   net::serve<CancelProgram>(transport,
                             [this](const Caller& caller, CancelProgram message, auto done) {
@@ -159,7 +165,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   executables_.get(caller.user, *message.digest, std::move(message.executable),
                    [this, worker](Result<ExecutableCache::Executable> file) {
                      if (!is_current(worker)) return;
-                     file.ok() ? launch(worker, *file) : end(worker, file.status());
+                     file.ok() ? launch(worker, *file) : fail_to_start(worker, file.status());
                    });
 }
 
@@ -237,6 +243,14 @@ void Supervisor::keys_changed() {
   }
 }
 
+void Supervisor::hide_backups() {
+  if (std::exchange(options_.has_backups, true)) return;
+  for (const WorkerHandle& worker : all()) {
+    if (worker->pid != 0 && is_trusted(*worker))
+      end(worker, no_worker(*worker, "was stopped, to hide the cluster's first backup from it"));
+  }
+}
+
 void Supervisor::client_closed(const net::Caller& client) {
   for (const WorkerHandle& worker : all()) {
     if (worker->owner.client != client.client || worker->owner.user != client.user) continue;
@@ -291,8 +305,16 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
       },
       [this, worker, executable = std::move(executable), scratch, made] {
         if (!is_current(worker)) return clean_up(scratch);
-        made->ok() ? spawn(worker, executable, scratch) : end(worker, *made);
+        made->ok() ? spawn(worker, executable, scratch) : fail_to_start(worker, *made);
       });
+}
+
+void Supervisor::fail_to_start(const WorkerHandle& worker, Status fault) {
+  if (fault.code == Code::kNoSpace) {
+    shortage_.note();
+    fault.reason = Reason::kDiskIsFull;
+  }
+  end(worker, fault);
 }
 
 void Supervisor::clean_up(const os::Path& scratch) {

@@ -11,6 +11,7 @@
 #include "node/admin_protocol.hpp"
 #include "node/admission.hpp"
 #include "node/disk_pulse.hpp"
+#include "node/disk_shortage.hpp"
 #include "node/executable_cache.hpp"
 #include "node/health/counters.hpp"
 #include "node/memory_shares.hpp"
@@ -38,6 +39,7 @@ class Supervisor {
 
   std::vector<pid_t> processes() const;
   bool has_heavy_load(ProgramClass program_class) const;
+  bool was_disk_short_lately() const { return shortage_.is_recent(); }
   // Gives whether any worker says that it has work.
   void ask_for_work(std::function<void(bool)> done);
 
@@ -46,6 +48,8 @@ class Supervisor {
   // Ends the workers whose user's key has been revoked or replaced since they started, or whose
   // class has been taken away.
   void keys_changed();
+  // Sets WorkerOptions::has_backups, and ends the workers that could read one.
+  void hide_backups();
   void time_writes_with(std::shared_ptr<storage::Stopwatch> watch) {
     executables_.time_with(watch);
     watch_ = std::move(watch);
@@ -103,6 +107,7 @@ class Supervisor {
   void launch(const WorkerHandle& worker, ExecutableCache::Executable executable);
   void spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
              const os::Path& scratch);
+  void fail_to_start(const WorkerHandle& worker, Status fault);
   void clean_up(const os::Path& scratch);
   void process_ended(const WorkerHandle& worker, const Ending& ending, bool memory_ran_out);
   void tick();
@@ -137,6 +142,7 @@ class Supervisor {
   ClassOf class_of_;
   ExecutableCache executables_;
   DiskPulse pulse_;
+  DiskShortage shortage_;
   std::shared_ptr<storage::Stopwatch> watch_ = std::make_shared<storage::Stopwatch>();
   std::map<ProgramId, WorkerHandle> workers_;
   // The most recent, newest first. Other programs' endings don't push a cancellation out.

@@ -19,10 +19,15 @@ constexpr std::array kSystemPaths = {
     "/dev/zero", "/dev/urandom",     "/sys/devices/system", "/sys/kernel/mm"};
 
 // The rest of /usr, such as /usr/local, may hold nodes' folders.
-std::vector<os::Path> lent_trees(const WorkerOptions& options) {
+std::vector<os::Path> lent_trees(const WorkerOptions& options, const WorkerLaunch& worker) {
   std::vector<os::Path> trees = options.readable;
   trees.emplace_back("/usr");
+  if (worker.trusted) trees.emplace_back("/");
   return trees;
+}
+
+bool has_lender(const WorkerOptions& options, const WorkerLaunch& worker) {
+  return !worker.trusted || (options.has_backups && check_confinement().ok());
 }
 
 std::vector<std::string> confinement_arguments(const WorkerOptions& options,
@@ -31,9 +36,10 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
   const auto add = [&](const char* flag, const os::Path& path) {
     arguments.insert(arguments.end(), {flag, os::absolute(path)});
   };
-  if (worker.trusted) add("--read", "/");
+  const char* const way = has_lender(options, worker) ? "--lent" : "--read";
+  if (worker.trusted) arguments.emplace_back("--trusted");
   for (const char* path : kSystemPaths) add("--read", path);
-  for (const os::Path& path : lent_trees(options)) add(worker.trusted ? "--read" : "--lent", path);
+  for (const os::Path& path : lent_trees(options, worker)) add(way, path);
   add("--read", options.prefix / "lib");
   add("--read", worker.executable);
   for (const os::Path& path : options.hidden) add("--hide", path);
@@ -101,8 +107,8 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
   launch.descriptors[kBulkSocket] = theirs.bulk.get();
   launch.descriptors[kHandoverSocket] = theirs.handover.get();
   Result<os::Descriptor> lender = os::Descriptor();
-  if (!worker.trusted) {
-    lender = start_lender(lent_trees(options), options.hidden);
+  if (has_lender(options, worker)) {
+    lender = start_lender({lent_trees(options, worker), options.hidden, worker.trusted});
     if (!lender.ok()) return lender.status();
     static_assert(kLenderSocket == kHandoverSocket + 1);
     launch.descriptors.push_back(lender->get());

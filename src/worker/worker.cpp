@@ -6,7 +6,9 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/await.hpp"
 #include "net/sockets.hpp"
+#include "node/disk_shortage.hpp"
 #include "node/worker_protocol.hpp"
 #include "process_state/ambient/nans.hpp"
 #include "process_state/install.hpp"
@@ -46,8 +48,14 @@ void tune_heap(const node::WorkerSetup& setup) {
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
-  workspace::Pager pager(
-      {setup.allowance_bytes, std::getenv("TMPDIR"), setup.disk_bytes, setup.threads});
+  const auto show_node_full_disk = [&] {
+    std::ignore = await(loop, [&](Done<> done) {
+      net::call(*transport, {setup.address.node}, node::DiskRefused{},
+                {.timeout = std::chrono::seconds(5)}, std::move(done));
+    });
+  };
+  workspace::Pager pager({setup.allowance_bytes, std::getenv("TMPDIR"), setup.disk_bytes,
+                          setup.threads, show_node_full_disk});
   workspace::BlockCache cache(loop, store, pager, setup.memory_bytes);
   Host host{setup.address, std::max(setup.threads, 1U), loop, *transport, store, cache};
   net::serve<node::SetAllowance>(

@@ -55,6 +55,27 @@ TEST_P(ConfinementTest, ShowsOtherFilesOnlyToTheOneUser) {
   EXPECT_EQ(program_.probe("read", users_file_), GetParam().empty() ? "ok" : "refused");
 }
 
+TEST_P(ConfinementTest, HidesABackupWhereverItGoes) {
+  const os::Path backups = elsewhere_.path() / "backups";
+  const os::Path copy = elsewhere_.path() / "copy";
+  ASSERT_EQ(program_.kept_during([&] { return cluster_.tarn({"backup", backups}); }).exit_code, 0);
+  std::filesystem::copy(backups / "manifests/000001", copy);
+  std::filesystem::permissions(users_file_, std::filesystem::perms::owner_read);
+  const auto check = [&](Program& program) {
+    ASSERT_TRUE(testing::eventually([&] { return program.start().ok(); }));
+    for (const os::Path& path : {backups / "manifests/000001", copy, cluster_.config(),
+                                 cluster_.node_folder(1) / "store/blobs.data"})
+      EXPECT_EQ(program.probe("read", path), "refused") << path;
+    for (const os::Path& path : {users_file_, elsewhere_.path()})
+      EXPECT_EQ(program.probe("read", path), GetParam().empty() ? "ok" : "refused") << path;
+    EXPECT_EQ(program.probe("write", users_file_), "refused");
+  };
+  check(program_);
+  cluster_.kill(0);
+  cluster_.restart();
+  check(program_);
+}
+
 TEST_P(ConfinementTest, ChangesNoFileOutsideItsFolder) {
   for (const char* action : {"write", "empty", "truncate", "chmod", "remove"}) {
     EXPECT_EQ(program_.probe(action, users_file_), "refused") << action;
@@ -87,6 +108,27 @@ TEST(SharedNodeTest, RefusesAFolderAmongTheLibraries) {
   const auto outcome = cluster.tarn({"node", "--id", "0", "--dir", folder});
   EXPECT_THAT(outcome.err, ::testing::HasSubstr("among the libraries"));
   EXPECT_FALSE(std::filesystem::exists(folder));
+}
+
+// As in some containers, where the node can't open files for its workers.
+TEST(UnderAnotherListenerTest, TheOneUserStillReadsFilesAfterABackup) {
+  if (const Status status = check_confinement(); !status.ok()) GTEST_SKIP() << status.message;
+  const testing::LocalCluster cluster;
+  const testing::Scratch elsewhere;
+  testing::write_text(elsewhere.path() / "table.txt", "kept");
+  ASSERT_EQ(cluster.tarn({"backup", elsewhere.path() / "backups"}).exit_code, 0);
+  cluster.kill(0);
+  std::thread([&] {
+    scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+    EXPECT_EQ(seccomp_rule_add(filter, SCMP_ACT_NOTIFY, SCMP_SYS(swapon), 0), 0);
+    EXPECT_EQ(seccomp_load(filter), 0);
+    seccomp_release(filter);
+    cluster.restart();
+  }).join();
+  Program program(cluster);
+  ASSERT_EQ(program.start().message, "");
+  EXPECT_EQ(program.probe("read", elsewhere.path() / "table.txt"), "ok");
+  EXPECT_EQ(program.probe("read", cluster.folder() / "node.key"), "refused");
 }
 
 // Runs `tarn` as on a kernel without Landlock. The filter binds one thread and what it starts.

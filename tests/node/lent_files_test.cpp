@@ -134,7 +134,7 @@ TEST(LentFilesTest, LeaveOutHiddenPathsDevicesAndTheNodesOwnProcess) {
   const testing::Scratch tree;
   write_public(tree.path() / "shown");
   write_public(tree.path() / "hidden");
-  const LentFiles files({"/", tree.path()}, {tree.path() / "hidden"});
+  const LentFiles files({{"/", tree.path()}, {tree.path() / "hidden"}, false});
   EXPECT_TRUE(files.open(AT_FDCWD, (tree.path() / "shown").c_str(), 0));
   EXPECT_FALSE(files.open(AT_FDCWD, (tree.path() / "hidden").c_str(), 0));
   for (const char* path : {"/dev/zero", "/proc/self/maps", "/proc/self/exe"})
@@ -143,8 +143,8 @@ TEST(LentFilesTest, LeaveOutHiddenPathsDevicesAndTheNodesOwnProcess) {
 
 TEST(LentFilesTest, IncludeAProgramsLoaderOnlyIfATreeHasIt) {
   const testing::Scratch tree;
-  EXPECT_TRUE(LentFiles({"/"}, {}).open_loader_of(PROBE_WORKER));
-  EXPECT_FALSE(LentFiles({tree.path()}, {}).open_loader_of(PROBE_WORKER));
+  EXPECT_TRUE(LentFiles({.trees = {"/"}}).open_loader_of(PROBE_WORKER));
+  EXPECT_FALSE(LentFiles({.trees = {tree.path()}}).open_loader_of(PROBE_WORKER));
 }
 
 }  // namespace

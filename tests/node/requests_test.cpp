@@ -8,6 +8,7 @@
 #include "net/grid.hpp"
 #include "net/handover.hpp"
 #include "node/admin_protocol.hpp"
+#include "node/disk_shortage.hpp"
 #include "node/health/protocol.hpp"
 #include "node/program.hpp"
 #include "store/blobs/protocol.hpp"
@@ -44,7 +45,9 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
-      server::OrderFounding{}, health::Report{}, backup::Run{}, backup::Watch{});
+      server::OrderFounding{}, health::Report{}, backup::Run{}, backup::Watch{},
+      backup::HideFromWorkers{});
+  add(DiskRefused{});  // Only for workers.
   for (const net::Method method : {net::kLinkProbe, net::kCallBack})
     all.push_back({.method = method});
   return all;

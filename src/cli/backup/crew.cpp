@@ -4,6 +4,7 @@
 
 #include "base/lifetime.hpp"
 #include "cli/backup/progress.hpp"
+#include "store/catalog/gather.hpp"
 #include "store/catalog/map_cache.hpp"
 
 namespace tarn::cli {
@@ -26,7 +27,6 @@ class Crew::Dispatch {
  private:
   static constexpr int kOrdersPerNode = 2;
   static constexpr Duration kShunnedFor = std::chrono::seconds(1);
-  static constexpr Duration kSuspectFor = std::chrono::seconds(30);
   static constexpr Duration kGivesUpAfter = std::chrono::minutes(2);
   static constexpr int kFewestTries = 4;
 
@@ -170,12 +170,31 @@ Result<std::unique_ptr<Crew>> Crew::open(const os::Path& cluster_file, const os:
   if (!store.ok()) return store.status();
   if (!(*store)->connection().user().empty())
     return fault(Code::kDenied, "only the operator's key can back up and restore");
-  return std::make_unique<Crew>(std::move(*store), os::absolute(folder));
+  auto crew = std::make_unique<Crew>(std::move(*store), os::absolute(folder));
+  crew->hide_from_workers();
+  return crew;
+}
+
+// A node that is down must not keep the others from a backup.
+void Crew::hide_from_workers() {
+  std::ignore = store_->connection().await<Nothing>([this](const Done<>& done) {
+    const std::vector<catalog::Member> members = store_->map().members;
+    const auto one_done =
+        catalog::gather(members.size(), [done](const Status&) { done(Nothing{}); });
+    for (const catalog::Member& member : members) {
+      net::call(transport(), {member.id}, backup::HideFromWorkers{},
+                {.patience = kPatienceWithNode, .timeout = kPatienceWithNode},
+                [this, node = member.id, one_done](const Result<Nothing>& reply) {
+                  if (!reply.ok()) suspect_until_[node] = loop().now() + kSuspectFor;
+                  one_done({});
+                });
+    }
+  });
 }
 
 void Crew::send(NodeId node, std::uint64_t ticket, Buffer order, Done<Buffer> done) {
   const backup::Run run{ticket, store_->map().groups.size(), folder_, std::move(order)};
-  net::call(transport(), {node}, run, {.patience = std::chrono::seconds(3)}, std::move(done));
+  net::call(transport(), {node}, run, {.patience = kPatienceWithNode}, std::move(done));
 }
 
 void Crew::repeat(Duration interval, const Task& task) {

@@ -53,9 +53,13 @@ class Crew {
   void repeat(Duration interval, const Task& task);
 
  private:
+  static constexpr Duration kPatienceWithNode = std::chrono::seconds(3);
+  static constexpr Duration kSuspectFor = std::chrono::seconds(30);
+
   class Dispatch;
   using Encode = std::function<Buffer(std::size_t)>;
 
+  void hide_from_workers();
   Result<std::vector<Buffer>> dispatch(const std::vector<std::optional<GroupId>>& groups,
                                        const Encode& encode, const std::string& label);
 

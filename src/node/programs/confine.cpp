@@ -33,14 +33,18 @@ void yield_to_node(int nicer_by) {
   }
 }
 
-Status confine_files(FileRules rules, const std::vector<os::Path>& lent,
+Status confine_files(FileRules rules, const std::vector<os::Path>& lent, bool is_trusted,
                      const os::Path& executable) {
+  if (!lent.empty()) {
+    rules.loader = LentFiles({lent, rules.hidden, is_trusted}).open_loader_of(executable);
+    const Result<bool> lends = refer_opens(os::Descriptor(kLenderSocket));
+    if (!lends.ok()) return lends.status();
+    if (is_trusted && !*lends)
+      rules.readable.insert(rules.readable.end(), lent.begin(), lent.end());
+  }
   for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable})
     *paths = without_links(std::move(*paths));
-  if (!lent.empty()) rules.loader = LentFiles(lent, rules.hidden).open_loader_of(executable);
-  Status status = restrict_files(rules);
-  if (status.ok() && !lent.empty()) status = refer_opens(os::Descriptor(kLenderSocket));
-  return status;
+  return restrict_files(rules);
 }
 
 int run(int argc, char** argv) {
@@ -50,6 +54,7 @@ int run(int argc, char** argv) {
   int nicer_by = 0;
   FileRules rules;
   std::vector<os::Path> lent;
+  bool is_trusted = false;
   bool unconfined = false;
   bool has_keeper = false;
   std::string executable;
@@ -59,6 +64,7 @@ int run(int argc, char** argv) {
   app.add_option("--lent", lent, "A tree whose files the node opens")->allow_extra_args(false);
   app.add_option("--hide", rules.hidden, "An exception to those")->allow_extra_args(false);
   app.add_option("--write", rules.writable, "A path to allow writing")->allow_extra_args(false);
+  app.add_flag("--trusted", is_trusted, "Let it read the account's private files in those trees");
   // It lets a worker run on a kernel that can't confine it, and starts it in 5.8 ms, not 8.1 ms. It
   // is off because a body could then read the node's store and key. A node turns it on only on such
   // a kernel, for the operator of a one-user cluster. See journal/worker-confinement.md.
@@ -69,7 +75,8 @@ int run(int argc, char** argv) {
 
   if (!os::die_with(parent)) return 1;
   yield_to_node(nicer_by);
-  Status status = unconfined ? Status{} : confine_files(std::move(rules), lent, executable);
+  Status status =
+      unconfined ? Status{} : confine_files(std::move(rules), lent, is_trusted, executable);
   if (status.ok() && has_keeper) status = start_keeper(!unconfined);
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
   if (status.ok() && !unconfined) status = restrict_system_calls();

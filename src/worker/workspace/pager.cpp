@@ -33,7 +33,8 @@ Time now() { return std::chrono::steady_clock::now(); }
 }  // namespace
 
 Pager::Pager(const Options& options)
-    : cores_(std::max(options.cores, 1U)), spill_(options.folder, options.most_disk_bytes) {
+    : cores_(std::max(options.cores, 1U)),
+      spill_(options.folder, options.most_disk_bytes, options.on_disk_refusal) {
   limit_spare_buffers(kNoLimit);  // They may have whatever room the blocks leave.
   set_allowance(options.allowance_bytes);
 }

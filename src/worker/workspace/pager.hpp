@@ -28,6 +28,7 @@ class Pager {
     os::Path folder;
     std::uint64_t most_disk_bytes = 0;  // Or 0 for no limit.
     unsigned cores = 1;
+    std::function<void()> on_disk_refusal = {};  // As in SpillFile.
   };
 
   explicit Pager(const Options& options);

@@ -112,7 +112,12 @@ Result<SpillFile::Entry> SpillFile::write(Bytes bytes) {
   const int error = transfer(::pwritev, *extent, {{bytes.first(in_place), rest.bytes()}});
   if (error == 0) return entry;
   erase(entry);
-  return disk_fault(error, "put unsaved writes on a node's disk");
+  return write_fault(error, "put unsaved writes on a node's disk");
+}
+
+Status SpillFile::write_fault(int error, std::string_view action) const {
+  if (on_refusal_ && (error == ENOSPC || error == EDQUOT)) on_refusal_();
+  return disk_fault(error, action);
 }
 
 Status SpillFile::read(const Entry& entry, std::span<std::byte> bytes) {
@@ -218,7 +223,7 @@ Status SpillFile::open() {
   // EINVAL means that the file system has no direct I/O, and the page cache will have to do.
   if (!file || ::unlink(name.c_str()) < 0 ||
       (::fcntl(file.get(), F_SETFL, O_DIRECT) < 0 && errno != EINVAL))
-    return disk_fault(errno, "make a file for unsaved writes in " + folder_.string());
+    return write_fault(errno, "make a file for unsaved writes in " + folder_.string());
   file_ = std::move(file);
   return {};
 }
@@ -233,7 +238,7 @@ Status SpillFile::grow_to(std::uint64_t size, SpillForecast* forecast) {
   while (::fallocate(file_.get(), 0, static_cast<off_t>(file_bytes_),
                      static_cast<off_t>(size - file_bytes_)) < 0 &&
          errno != EOPNOTSUPP) {
-    if (errno != EINTR) return disk_fault(errno, "extend a node's file of unsaved writes");
+    if (errno != EINTR) return write_fault(errno, "extend a node's file of unsaved writes");
   }
   file_bytes_ = size;
   is_half_full_ = size > *room / 2;

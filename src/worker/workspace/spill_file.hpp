@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "base/buffer.hpp"
@@ -22,9 +23,10 @@ class SpillFile {
     std::uint64_t checksum = 0;
   };
 
-  // The file is made when it is first needed. `most_bytes` is 0 for no limit.
-  SpillFile(os::Path folder, std::uint64_t most_bytes)
-      : folder_(std::move(folder)), most_bytes_(most_bytes) {}
+  // The file is made when it is first needed. `most_bytes` is 0 for no limit. A write that the
+  // file system refuses for lack of room calls `on_refusal` before it returns.
+  SpillFile(os::Path folder, std::uint64_t most_bytes, std::function<void()> on_refusal = {})
+      : folder_(std::move(folder)), most_bytes_(most_bytes), on_refusal_(std::move(on_refusal)) {}
 
   // Fails at the limit, or rather than take the last of the disk from its node.
   Result<Entry> write(Bytes bytes);
@@ -51,6 +53,7 @@ class SpillFile {
   template <class Call>
   int transfer(Call call, Extent extent, std::span<const Bytes> pieces);
   void note_transfer(int more_running, std::uint64_t bytes);
+  Status write_fault(int error, std::string_view action) const;
   Result<Extent> take(std::uint64_t size);
   // These need `growing_`.
   Status open();
@@ -62,6 +65,7 @@ class SpillFile {
 
   const os::Path folder_;
   const std::uint64_t most_bytes_;
+  const std::function<void()> on_refusal_;
   std::mutex growing_;  // Guards the next four, and is held during system calls.
   os::Descriptor file_;
   std::uint64_t file_bytes_ = 0;
