@@ -14,6 +14,17 @@ namespace {
 constexpr Duration kLongestWaitForDescriptor = std::chrono::seconds(2);
 constexpr NodeId kNoNode{UINT32_MAX};
 
+// In an outage every waiting call asks at each try, and a look takes 16 system calls.
+bool lacks_descriptors() {
+  constexpr Duration kBetweenLooks = std::chrono::milliseconds(250);
+  static std::atomic<Time> next_look{};
+  const Time now = std::chrono::steady_clock::now();
+  if (now < next_look.load()) return false;
+  if (!os::check_spare_descriptors().ok()) return true;
+  next_look = now + kBetweenLooks;
+  return false;
+}
+
 class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
  public:
   ClientEndpoint(EventLoop& loop, const Credentials& credentials)
@@ -32,8 +43,7 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
     list_peers();
   }
   bool is_time_to_give_up(Duration spent, Duration deadline) const override {
-    return spent >= deadline ||
-           (spent >= kLongestWaitForDescriptor && !os::check_spare_descriptors().ok());
+    return spent >= deadline || (spent >= kLongestWaitForDescriptor && lacks_descriptors());
   }
 
  private:

@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 constexpr Duration kShunSilentFor = 400ms;
 constexpr Duration kSilenceRemembered = 5s;
 constexpr Duration kLongestPause = 50ms;
+// An outage may last an hour, with a call waiting for each group in each program.
+constexpr int kWaitPerPause = 100;
+constexpr Duration kLongestPauseInOutage = 300ms;
 constexpr int kAttemptsWithoutPause = 3;
 
 }  // namespace
@@ -120,7 +123,8 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
 
   Scheduler& scheduler = transport_.scheduler();
   const int pauses = std::max(awaits_map ? 1 : 0, ++call->failures - kAttemptsWithoutPause);
-  const Duration pause = std::min<Duration>(pauses * 5ms, kLongestPause);
+  const Duration pause = std::max(std::min<Duration>(pauses * 5ms, kLongestPause),
+                                  std::min(call->spent / kWaitPerPause, kLongestPauseInOutage));
   call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
   if (transport_.is_time_to_give_up(call->spent, deadline_)) return call->done(call->no_majority());
   if (on_wait_ && call->spent >= kLongWait) on_wait_(call->no_majority());
