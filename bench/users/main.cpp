@@ -183,10 +183,14 @@ int measure(int count, char** arguments) {
   app.add_option("--client", client)->group("");
   app.add_option("--role", role)->check(CLI::IsMember(roles))->group("");
   app.add_option("--repeats", window.repeats, "Of each timed run")->check(CLI::Range(1, 100));
+  app.add_option("--scale", window.scale, "Of the night's field, threads and memory")
+      ->check(CLI::Range(1, 100));
+  app.add_option("--outage", window.outage_s, "The night's seconds without power")
+      ->check(CLI::Range(0, 500));
   app.add_option(
          "parts", chosen,
          "programs, tiny and clients share a cluster, and clients must be the last of them. "
-         "The others each make their own, and heed only --programs, --clients and --repeats")
+         "The others each make their own, and ignore --nodes, --threads, --lat and --lon")
       ->check(CLI::IsMember(parts) | CLI::IsMember(window_parts));
   CLI11_PARSE(app, count, arguments);
   if (client) {

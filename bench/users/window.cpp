@@ -22,22 +22,22 @@ using std::this_thread::sleep_for;
 constexpr int kEndless = 1000;  // Cycles.
 constexpr Index kArchiveElements = 4 << 20;
 
-// If there are enough cores, each node has one, and programs have the rest, as on a machine of
-// their own.
+// If there are enough cores, the nodes' threads have one each, and programs have the rest, as on a
+// machine of their own.
 template <class Work>
-auto on_nodes_cores(std::size_t nodes, Work work) {
+auto on_nodes_cores(std::size_t threads, Work work) {
   static const std::vector<int> kCores = os::allowed_cores();
-  const bool are_enough = kCores.size() > nodes;
-  os::keep_to_cores(std::span(kCores).first(are_enough ? nodes : kCores.size()));
+  const bool are_enough = kCores.size() > threads;
+  os::keep_to_cores(std::span(kCores).first(are_enough ? threads : kCores.size()));
   const absl::Cleanup at_end = [&] {
-    os::keep_to_cores(std::span(kCores).subspan(are_enough ? nodes : 0));
+    os::keep_to_cores(std::span(kCores).subspan(are_enough ? threads : 0));
   };
   return work();
 }
 
-LocalCluster cluster_with(const std::string& memory, int nodes = 3) {
-  return on_nodes_cores(nodes, [&] {
-    return LocalCluster(nodes, {"--threads", "1", "--memory", memory});
+LocalCluster cluster_with(const std::string& memory, int nodes = 3, int threads = 1) {
+  return on_nodes_cores(nodes * threads, [&] {
+    return LocalCluster(nodes, {"--threads", std::to_string(threads), "--memory", memory});
   });
 }
 
@@ -186,11 +186,11 @@ void clients_at_peak(const Window& window) {
 
 void rehearse_night(const Window& window) {
   constexpr int kNodes = 4;
-  constexpr auto kOutage = 120s;
-  const NightlySize size{window.size.lat, 2 * window.size.lon, 6};
+  const int threads = kNodes * window.scale;
+  const NightlySize size{window.scale * window.size.lat, 2 * window.size.lon, 6};
   const std::int64_t field_bytes = std::int64_t{size.lat} * size.lon * 32 * sizeof(double);
   const LocalCluster cluster =
-      cluster_with(fmt::format("{}M", (field_bytes / 4 / kNodes) >> 20), kNodes);
+      cluster_with(fmt::format("{}M", (field_bytes / 4 / kNodes) >> 20), kNodes, window.scale);
   const std::string lines = reference_lines(size);
   Command command = reserved(nightly_of(cluster, "", size));
   const double alone = seconds_of(command, lines);
@@ -207,19 +207,20 @@ void rehearse_night(const Window& window) {
         await_lines(first, 1);
         clients.begin_phase("a node is lost, and rebuilt");
         cluster.kill(1);
-        on_nodes_cores(kNodes, [&] { succeeded(cluster.tarn({"add", "--replace", "1"})); });
+        on_nodes_cores(threads, [&] { succeeded(cluster.tarn({"add", "--replace", "1"})); });
         await_lines(first, 2);
         clients.begin_phase("all lose power");
         for (const int node : {0, 2, 3, 4}) cluster.kill(node);
-        sleep_for(kOutage);
-        on_nodes_cores(kNodes, [&] { cluster.restart(); });
+        sleep_for(std::chrono::seconds(window.outage_s));
+        clients.begin_phase("the power is back");
+        on_nodes_cores(threads, [&] { cluster.restart(); });
         await_lines(first, static_cast<int>(std::min<std::ptrdiff_t>(
                                std::ranges::count(first.out(), '\n') + 1, size.cycles)));
         clients.begin_phase("the caller is killed");
         first.signal(SIGKILL);
         seconds_of(command, lines);
       }) / 1000 -
-      kOutage / 1s;
+      window.outage_s;
   clients.finish();
   fmt::print(
       "the night took {:.1f} s besides the outage, {:.2f} times its time alone, and its lines are "

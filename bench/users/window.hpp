@@ -11,6 +11,8 @@ struct Window {
   int others = 19;
   int clients = 200;
   int repeats = 3;
+  int scale = 1;  // Of the night's field, and of its nodes' threads and memory.
+  int outage_s = 120;
 };
 
 void beside_runs(const Window& window);
