@@ -22,6 +22,16 @@ The only backups were a stopped cluster's folders, which hold three replicas and
 - A restore's first design was simply to repeat an order on another node, since it writes the same bytes. But the first node may wake after users have
   written. So each commit claims that its first block is unwritten.
 
+## Hiding a backup from the one user's workers
+
+On a one-user cluster, Landlock lets the operator's workers read nearly all of the account's files, and a backup may lie anywhere among those.
+
+| option | verdict |
+|---|---|
+| hide each folder that a command has named | Reasoned only. It misses a backup that is moved or copied, and Landlock would then also deny new files in every folder above it |
+| the node always opens files for them, and refuses backups by their heading | An open and close in a Python task takes 55 µs, against 4.4. Every program on every local cluster would pay that |
+| **that, from the first backup or restore on** | Chosen. It costs one replay of the steps that are open then |
+
 ## Figures
 
 [The table below](#rates) is for blocks of 512 KiB. Small blocks cost a read each: 241,000 blocks, most of 2 KiB, in 2,001 arrays on three nodes and four busy
