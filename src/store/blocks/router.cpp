@@ -123,8 +123,9 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
 
   Scheduler& scheduler = transport_.scheduler();
   const int pauses = std::max(awaits_map ? 1 : 0, ++call->failures - kAttemptsWithoutPause);
-  const Duration pause = std::max(std::min<Duration>(pauses * 5ms, kLongestPause),
-                                  std::min(call->spent / kWaitPerPause, kLongestPauseInOutage));
+  const Duration longest =
+      std::clamp(call->spent / kWaitPerPause, kLongestPause, kLongestPauseInOutage);
+  const Duration pause = std::min<Duration>(pauses * 5ms, longest);
   call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
   if (transport_.is_time_to_give_up(call->spent, deadline_)) return call->done(call->no_majority());
   if (on_wait_ && call->spent >= kLongWait) on_wait_(call->no_majority());
