@@ -14,6 +14,9 @@ constexpr Duration kMostLateness = std::chrono::seconds(2);
 constexpr Duration kLongestPing = 3 * kMostLateness;
 // A call may be stuck behind a large packet while small ones are answered.
 constexpr Duration kFullPingEvery = std::chrono::seconds(2);
+// A relay that has been heard since it was given a call has passed that on, and a long call would
+// have it pinged ten times a second. If it stops, new calls and pings through it soon show that.
+constexpr Duration kPatienceWithProvenRelay = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -128,10 +131,14 @@ void Calls::tick() {
       overdue.push_back(number);
     } else if (call.watch != nullptr) {
       const Duration last_sign = std::max(call.began, call.watch->heard);
-      const Duration interval = call.patience / kPingsWithinPatience;
-      if (awake_ - last_sign - lateness_of(call.path.to.node) >= call.patience) {
+      const Duration patience = call.on_lost && last_sign > call.began
+                                    ? std::max(call.patience, kPatienceWithProvenRelay)
+                                    : call.patience;
+      const Duration interval = patience / kPingsWithinPatience;
+      if (awake_ - last_sign - lateness_of(call.path.to.node) >= patience) {
         overdue.push_back(number);
-      } else if (awake_ - std::max(call.began, call.watch->pinged_in_full) >= kFullPingEvery) {
+      } else if (awake_ - std::max(call.began, call.watch->pinged_in_full) >=
+                 std::max(kFullPingEvery, interval)) {
         call.watch->pinged = call.watch->pinged_in_full = awake_;
         quiet.emplace_back(call.path, full_ping(), call.patience);
       } else if (awake_ - std::max(last_sign, call.watch->pinged) >= interval) {

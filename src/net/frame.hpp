@@ -30,7 +30,7 @@ inline Payload full_ping() { return {Buffer::adopt(std::vector<std::byte>(kFullP
 // Replication and blobs have few peers and many bytes, so they never go through the grid.
 constexpr bool goes_direct(Method method) {
   return method == kDirectPing || method == kDetourPing || method == kLinkProbe ||
-         method == kDoubtRelay || method == kCallBack || (method >= 100 && method < 300);
+         method == kCallBack || (method >= 100 && method < 300);
 }
 
 // Names a call on one connection. A node that forwards a call gives it a number of its own.

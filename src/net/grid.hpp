@@ -15,8 +15,9 @@ namespace tarn::net {
 
 inline constexpr std::size_t kMaxNodesWithoutGrid = 64;
 
-// To any node, from one that has found `node` silent. If the receiver relays through it, and gets
-// no prompt answer either, it goes round it at once.
+// From a program that has found `node` silent to any other, which tells that one's neighbours.
+// Those that get no prompt answer either go round it at once. It is best sent to a node with a
+// distant ID, whose routes to them don't lead through `node`.
 struct DoubtRelay {
   static constexpr Method kMethod = kDoubtRelay;
   static constexpr Lane kLane = Lane::kControl;

@@ -57,8 +57,9 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       std::ignore = peers_.link_to(caller.address.node, Lane::kBulk);
       respond(Payload{});
     });
-    net::serve<DoubtRelay>(*this, [this](const Caller&, DoubtRelay doubt, const Done<>& done) {
+    net::serve<DoubtRelay>(*this, [this](const Caller& caller, DoubtRelay doubt, auto done) {
       if (grid_.has_relays() && is_neighbour(doubt.node)) check_relay(doubt.node);
+      if (grid_.has_relays() && caller.role != Caller::Role::kNode) warn_neighbours_of(doubt.node);
       done(Nothing{});
     });
     serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
@@ -214,14 +215,20 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       return link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());
     }
     const NodeId next = next_node(envelope);
-    reachability_.presume(next);
+    if (!is_anothers_search(envelope)) reachability_.presume(next);
     const std::optional<NodeId> detour = reachability_.detour_to(next);
     const std::uint8_t detours = envelope.detours;
     if (next != to.node) return relay(next, detours + 1, call, std::move(envelope));
     if (!detour) return transmit_to(next, call, std::move(envelope));
-    reachability_.sent(next, false);
+    if (!is_anothers_search(envelope)) reachability_.sent(next, false);
     if (detours < kMaxDetours) return relay(*detour, kMaxDetours, call, std::move(envelope));
     refuse(call, fault(Code::kUnreachable, "the link to {} is cut", name_of({next})));
+  }
+
+  // To watch its destination would mean searching for it too, through yet others. In the end every
+  // node would seek every lost one, and keep the others doing so.
+  static bool is_anothers_search(const Envelope& envelope) {
+    return envelope.request.method == kDirectPing && envelope.detours == kMaxDetours;
   }
 
   Result<Link*> link_to(NodeId node, Lane lane) {
@@ -233,7 +240,8 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     const auto link = link_to(node, envelope.request.lane);
     if (!link.ok()) return refuse(call, link.status());
     // Watching a node keeps a connection to it, which a last resort is worth only beside a cut.
-    if (is_neighbour(node) || goes_direct(envelope.request.method) || reachability_.has_detours())
+    if (!is_anothers_search(envelope) &&
+        (goes_direct(envelope.request.method) || is_neighbour(node) || reachability_.has_detours()))
       reachability_.sent(node, call != kOneWay);
     // A lost call between workers would cost a replay. The store just makes its calls again.
     // The other end may have closed the connection for a detour that this end has no need of.
@@ -293,7 +301,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
           {{node}, true}, {reachability_.patience()},
           [this, call](Result<Buffer> result) { calls().answer(call, nullptr, std::move(result)); },
           [this, node, call, envelope] {
-            reachability_.note_silence(node);
+            give_up_relay(node);
             if (calls().contains(call)) route(call, envelope);
           });
     }
@@ -301,14 +309,28 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     transmit_to(node, leg, std::move(envelope));
   }
 
+  void warn_neighbours_of(NodeId node) {
+    const auto rank = peers_.rank_of(node);
+    if (!rank) return;
+    for (const std::size_t neighbour : grid_.neighbours(*rank)) {
+      const NodeId to = peers_.nodes()[neighbour].id;
+      if (to != id_) send(request({to}, DoubtRelay{node}));
+    }
+  }
+
   // Whoever doubts it has done most of the waiting.
   void check_relay(NodeId node) {
     ping_through(node, node, kDirectPing, kPatienceInDoubt,
                  [this, node](const Result<Buffer>& reply) {
-                   if (reply.ok()) return;
-                   reachability_.note_silence(node);
-                   calls().lose_legs({{node}, true});
+                   if (!reply.ok()) give_up_relay(node);
                  });
+  }
+
+  void give_up_relay(NodeId node) {
+    reachability_.note_silence(node);
+    if (std::exchange(is_giving_up_relay_, true)) return;
+    calls().lose_legs({{node}, true});
+    is_giving_up_relay_ = false;
   }
 
   void abandon_links(NodeId node) override {
@@ -344,6 +366,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   Traffic sent_;
   std::uint64_t bytes_carried_ = 0;
   Grid grid_{0};
+  bool is_giving_up_relay_ = false;
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;
   std::function<void(const Caller&)> on_client_closed_;
   KeyCheck check_key_ = [](const std::string&, std::uint32_t) { return Status{}; };

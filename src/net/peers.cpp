@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/config/ranks.hpp"
 #include "net/tcp.hpp"
 #include "net/weakly.hpp"
 
@@ -34,9 +35,7 @@ void Peers::set_nodes(std::vector<config::Node> nodes) {
 }
 
 std::optional<std::size_t> Peers::rank_of(NodeId node) const {
-  const auto found = std::ranges::lower_bound(nodes_, node, {}, &config::Node::id);
-  if (found == nodes_.end() || found->id != node) return std::nullopt;
-  return found - nodes_.begin();
+  return config::rank_in(nodes_, node);
 }
 
 std::string Peers::name_of(Address address) const {

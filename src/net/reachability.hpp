@@ -80,6 +80,7 @@ class Reachability {
   };
 
   Peer& need(NodeId node);
+  std::vector<NodeId> within_reach();
   bool may_sweep() const;
   bool are_most_silent() const;
   bool may_search(const Peer& peer) const;

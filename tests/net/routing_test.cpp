@@ -1,4 +1,5 @@
 // The grid and the tree, in clusters large enough to have them.
+#include "net/config/ranks.hpp"
 #include "net/frame.hpp"
 #include "net/grid.hpp"
 #include "net/test_cluster.hpp"
@@ -60,6 +61,21 @@ TEST(Grid, EveryRouteIsShortAndNeighboursAreFew) {
       ASSERT_LE(grid.most_neighbours(), 38) << nodes;
       ASSERT_LT(*neighbours.rbegin(), nodes);
     }
+  }
+}
+
+TEST(Grid, RanksAreRightWhicheverNodesHaveLeft) {
+  constexpr std::uint32_t kIds = 8;
+  for (unsigned present = 0; present < 1U << kIds; ++present) {
+    std::vector<config::Node> nodes;
+    std::array<std::optional<std::size_t>, kIds + 1> ranks;
+    for (std::uint32_t id = 0; id < kIds; ++id) {
+      if ((present >> id & 1) == 0) continue;
+      ranks.at(id) = nodes.size();
+      nodes.push_back({.id = NodeId{id}});
+    }
+    for (std::uint32_t id = 0; id <= kIds; ++id)
+      ASSERT_EQ(config::rank_in(nodes, NodeId{id}), ranks.at(id)) << present;
   }
 }
 
@@ -144,6 +160,17 @@ TEST(Routing, ASilentNodeIsSoughtMostlyThroughItsOwnNeighbours) {
   EXPECT_LT(std::ranges::count_if(cluster.nodes, has_sent), 2 * std::ssize(neighbours) - 4);
 }
 
+TEST(Routing, ThoseThatHelpToSeekALostNodeDoNotSeekItThemselves) {
+  TestCluster cluster(kNodes);
+  cluster.nodes[0].reset();
+  cluster.run_until([&] {
+    cluster.nodes[1]->send(text_request(node_address(0), kEcho));
+    return std::ranges::count_if(cluster.nodes, has_sent) > 3;
+  });
+  for (std::size_t node = 2; node < kNodes; ++node)
+    EXPECT_TRUE(cluster.nodes[node]->unreachable().empty()) << node;
+}
+
 TEST(Routing, MessagesGoRoundAPausedRelay) {
   TestCluster cluster(kNodes, {}, {8});
   cluster.pause(*cluster.nodes[8]);
@@ -162,6 +189,19 @@ TEST(Routing, ARelayThatIsDoubtedIsFoundOutBeforeAnyCallWaitsForIt) {
   EXPECT_EQ(cluster.nodes[0]->unreachable().front().node, NodeId{8});
   cluster.resume(*cluster.nodes[8]);
   cluster.run_until([&] { return cluster.nodes[0]->unreachable().empty(); });
+}
+
+TEST(Routing, ADoubtIsPassedOnToAllOfTheRelaysNeighbours) {
+  TestCluster cluster(kNodes, {}, {8});
+  cluster.pause(*cluster.nodes[8]);
+  const auto client = cluster.client();
+  client->send(request(node_address(72), DoubtRelay{NodeId{8}}));
+  std::vector<std::size_t> unwarned = Grid(kNodes).neighbours(8);
+  cluster.run_until([&] {
+    std::erase_if(unwarned,
+                  [&](std::size_t node) { return !cluster.nodes[node]->unreachable().empty(); });
+    return unwarned.empty();
+  });
 }
 
 TEST(Routing, ACallOutlivesItsRelay) {

@@ -92,10 +92,9 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
 
 // In a grid it also relays for some of the others, who would each wait longer to find it out.
 // They are told early, so that the ways round it are ready when the program comes to need them.
-void MonitoredCalls::warn_of(NodeId silent, std::vector<NodeId> nodes) {
+void MonitoredCalls::warn_of(NodeId silent, NodeId prompt) {
   if (connection_.map()->members.size() <= net::kMaxNodesWithoutGrid) return;
-  std::erase(nodes, silent);
-  connection_.tell_each(requests_for(nodes, {}, net::DoubtRelay{silent}));
+  connection_.transport().send(net::request({prompt}, net::DoubtRelay{silent}));
 }
 
 void MonitoredCalls::follow_members() {

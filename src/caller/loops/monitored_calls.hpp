@@ -53,7 +53,7 @@ class MonitoredCalls {
  private:
   struct Wait;
 
-  void warn_of(NodeId silent, std::vector<NodeId> nodes);
+  void warn_of(NodeId silent, NodeId prompt);
   void follow_members();
 
   Connection& connection_;

@@ -82,12 +82,20 @@ void FailureDetector::tick() {
         pings_.silence(node) + (named_.contains(node) ? pings_.limit() / 2 : Duration{});
     if (2 * silence < pings_.limit()) continue;
     doubted_.insert(node);
-    if (!doubted.contains(node)) doubt_(node, nodes);
+    if (!doubted.contains(node)) voice_doubt(node, pinged);
     if (silence >= pings_.limit()) raise_alarm(node, silence);
   }
   for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);
   for (const auto& [node, known] : slow_)
     raise_alarm(node, transport_.scheduler().now() - known + kTimeToLearnOfSlowness, known);
+}
+
+void FailureDetector::voice_doubt(NodeId node, std::span<const NodeId> pinged) const {
+  doubt_(node, std::ranges::max(pinged, {}, [&](NodeId other) {
+           const bool is_prompt = !named_.contains(other) && 4 * pings_.silence(other) < limit();
+           return std::pair(is_prompt && other != node,
+                            number(std::max(node, other)) - number(std::min(node, other)));
+         }));
 }
 
 void FailureDetector::set_slow(const std::vector<NodeId>& set_aside) {

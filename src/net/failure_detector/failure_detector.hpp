@@ -49,8 +49,8 @@ class FailureDetector {
   // Called at each tick for each node that has been silent beyond the limit. It may not call back.
   using Alarm = std::function<void(NodeId, Duration silence)>;
 
-  // Called once when a node has been silent for half the limit, with all that are being watched.
-  using Doubt = std::function<void(NodeId, const std::vector<NodeId>& watched)>;
+  // Called once when a node has been silent for half the limit, with the farthest that is not late.
+  using Doubt = std::function<void(NodeId, NodeId prompt)>;
 
   FailureDetector(net::Transport& transport, Doubt doubt)
       : transport_(transport), doubt_(std::move(doubt)), pings_(transport) {}
@@ -82,6 +82,7 @@ class FailureDetector {
   void tick();
   // Gives those that the program must ping itself.
   std::vector<NodeId> delegate(std::span<const NodeId> nodes);
+  void voice_doubt(NodeId node, std::span<const NodeId> pinged) const;
   void ask(NodeId deputy, std::span<const NodeId> nodes);
   std::vector<NodeId> jury_among(std::vector<NodeId> nodes) const;
   void raise_alarm(NodeId node, Duration silence, Time known = Time::max()) const;
