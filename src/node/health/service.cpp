@@ -17,7 +17,13 @@ constexpr std::uint64_t kTicksPerReport = 2;
 constexpr std::uint64_t kTicksPerRestingReport = 8;  // The judge goes by a report for 3 s.
 // A machine may have a thousand nodes, which have only to say that their disks answer.
 constexpr std::uint64_t kTicksPerQuietReport = 10;
+// More nodes than this measure and report less often, so that the judge hears no more in all.
+constexpr std::size_t kNodesAtFullPace = 450;
+constexpr std::uint64_t kMostStretch = kTicksPerRestingReport / kTicksPerReport;
 constexpr Duration kReportDeadline = 1s;
+constexpr net::CallOptions kCallsToBusyJudge{.patience = 2s};
+constexpr int kPausesPerReport = 8;  // Times as long as it took.
+constexpr Duration kLongestReportPause = 2s;
 constexpr Duration kLongestWait = 5s;
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kPeers = 4;
@@ -94,12 +100,15 @@ void Service::tick() {
   const bool is_quiet =
       is_on_one_machine_ || (!has_met_judge_ && members_.size() > net::kMaxNodesWithoutGrid);
   const bool rests = !is_quiet && may_rest();
+  const std::uint64_t stretch = std::min(members_.size() / kNodesAtFullPace + 1, kMostStretch);
   const bool is_due = ++ticks_ % (is_quiet ? kTicksPerQuietReport
                                   : rests  ? kTicksPerRestingReport
-                                           : kTicksPerReport) ==
+                                           : kTicksPerReport * stretch) ==
                       0;
-  if (!is_quiet && (!rests || is_due)) measure();
-  if (is_due || is_falling_behind() || (!rests && has_few_processors())) report();
+  const bool is_alert = !rests && ticks_ % stretch == 0;
+  if (!is_quiet && (is_alert || is_due)) measure();
+  if (is_due || is_stopping_ || (is_alert && (is_falling_behind() || has_few_processors())))
+    report();
   judge();
   for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
     waiting_.front().second(health_);
@@ -150,16 +159,32 @@ void Service::follow_map() {
   nodes_here_ = std::ranges::count(map.members, self->machine, &catalog::Member::machine);
 }
 
+bool Service::has_sure_news() const {
+  return is_stopping_ || disk_.hangs() ||
+         (is_falling_behind() && !link_.is_in_doubt() && !disk_.is_in_doubt());
+}
+
+// In a grid, a judge that answers late is likelier to be busy than gone. If all then sought another
+// and called again, it would never catch up. So they wait for it, and report less often.
 void Service::report() {
-  if (std::exchange(reporting_, true)) return;
-  router_.call(Report{measurements(), health_}, [this](const Result<Report::Reply>& reply) {
+  const Time began = transport_.scheduler().now();
+  if ((began < spares_judge_until_ && !has_sure_news()) || std::exchange(reporting_, true)) return;
+  const bool is_in_grid = members_.size() > net::kMaxNodesWithoutGrid;
+  const auto hear = [this, began, is_in_grid](const Result<Report::Reply>& reply) {
     reporting_ = false;
+    knows_judge_ = reply.ok();
+    const Time now = transport_.scheduler().now();
+    if (is_in_grid)
+      spares_judge_until_ = now + std::min(kPausesPerReport * (now - began), kLongestReportPause);
     if (!reply.ok()) return;
     has_met_judge_ = true;
     usual_ = reply->usual;
     times_link_ = reply->times_link;
     if (reply->health) learn(*reply->health);
-  });
+  };
+  const Report report{measurements(), health_};
+  if (!is_in_grid || !knows_judge_) return router_.call(report, hear);
+  net::call(transport_, {router_.last_leader_of(kCatalogGroup)}, report, kCallsToBusyJudge, hear);
 }
 
 void Service::judge() {

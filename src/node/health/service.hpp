@@ -40,6 +40,7 @@ class Service {
   bool is_falling_behind() const;
   bool has_few_processors() const;
   void follow_map();
+  bool has_sure_news() const;
   void report();
   void judge();
   void answer(NodeId node, const Report& report, const Done<Report::Reply>& done);
@@ -69,6 +70,8 @@ class Service {
   LinkTimers timers_;
   std::list<std::pair<Time, Done<placement::Health>>> waiting_;  // For a newer view, oldest first.
   std::uint64_t ticks_ = 0;
+  Time spares_judge_until_;
+  bool knows_judge_ = false;  // Its last report was answered.
   bool reporting_ = false;
   bool is_stopping_ = false;
   bool has_met_judge_ = false;
