@@ -1,1 +1,1 @@
-tarn_test(catalog tarn_catalog tarn_placement tarn_replication)
+tarn_test(catalog tarn_catalog tarn_placement tarn_replication tarn_simworld)

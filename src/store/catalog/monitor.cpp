@@ -15,11 +15,12 @@ void Monitor::probe(Probe probe, Task then) {
   const net::Request bare = net::request({}, probe);
   probe.map = wire::encode_flat(map);
   const net::Request with_map = net::request({}, probe);
-  std::vector<NodeId> nodes;
+  std::vector<std::pair<NodeId, bool>> nodes;  // With whether each is given the map.
   std::vector<net::Request> requests;
   for (const Member& member : map.members) {
-    nodes.push_back(member.id);
-    requests.push_back(contacts_[member.id].version < map.version ? with_map : bare);
+    const std::optional<std::uint64_t> known = contacts_[member.id].version;
+    nodes.emplace_back(member.id, known && *known < map.version);
+    requests.push_back(nodes.back().second ? with_map : bare);
     requests.back().to = {.node = member.id};
   }
   astray_.clear();
@@ -27,11 +28,25 @@ void Monitor::probe(Probe probe, Task then) {
   clocks_s_.clear();
   misjudged_.clear();
   const auto one_done = gather(nodes.size(), [then = std::move(then)](const Status&) { then(); });
-  transport_.call_each(std::move(requests), kProbeOptions,
-                       [this, nodes, one_done](std::size_t position, Result<Buffer> reply) {
-                         hear(nodes[position], net::parse<ProbeReply>(std::move(reply)));
-                         one_done({});
-                       });
+  transport_.call_each(
+      std::move(requests), kProbeOptions,
+      [=, this, version = map.version](std::size_t position, Result<Buffer> bytes) {
+        const auto [node, was_given_map] = nodes[position];
+        const auto reply = net::parse<ProbeReply>(std::move(bytes));
+        if (reply.ok() && reply->version < version && !was_given_map)
+          return probe_again(node, with_map, [one_done] { one_done({}); });
+        hear(node, reply);
+        one_done({});
+      });
+}
+
+void Monitor::probe_again(NodeId node, net::Request request, Task then) {
+  request.to = {.node = node};
+  transport_.call(std::move(request), kProbeOptions,
+                  [this, node, then = std::move(then)](Result<Buffer> reply) {
+                    hear(node, net::parse<ProbeReply>(std::move(reply)));
+                    then();
+                  });
 }
 
 std::uint32_t Monitor::median_clock_s() const {
@@ -40,9 +55,8 @@ std::uint32_t Monitor::median_clock_s() const {
 
 void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   Contact& contact = contacts_[node];
-  // A node that doesn't answer may come back restarted, with the first map.
-  contact.version = reply.ok() ? reply->version : 0;
-  newest_version_ = std::max(newest_version_, contact.version);
+  contact.version = reply.ok() ? std::optional(reply->version) : std::nullopt;
+  newest_version_ = std::max(newest_version_, contact.version.value_or(0));
   if (contact.version == cache_.map().version) {
     astray_.insert(reply->astray.begin(), reply->astray.end());
     misjudged_.insert(reply->misjudged.begin(), reply->misjudged.end());

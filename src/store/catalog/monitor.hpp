@@ -35,10 +35,13 @@ class Monitor {
 
  private:
   struct Contact {
-    std::uint64_t version = 1;        // Every node starts with the first map.
+    // Every node starts with the first map. One that didn't answer may be gone, restarted or only
+    // overloaded, so it gets no map until it has said which it has.
+    std::optional<std::uint64_t> version = 1;
     std::optional<Time> unfit_since;  // Silent, or slow and faulty.
   };
 
+  void probe_again(NodeId node, net::Request request, Task then);
   void hear(NodeId node, const Result<ProbeReply>& reply);
 
   net::Transport& transport_;
