@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 // Less than either is not worth running a loop's iterations again.
 constexpr std::uint64_t kLeastBytes = std::uint64_t{1} << 20;
 constexpr std::uint64_t kShareOfFree = 2;
+constexpr std::size_t kFilesPerCall = 100;
 
 std::uint64_t bytes_of(const struct stat& file) { return file.st_blocks * S_BLKSIZE; }
 
@@ -54,8 +55,11 @@ PinnedFiles PinnedFiles::find(const WorkerOptions& options, bool trusted) {
 }
 
 bool PinnedFiles::hold_needed_space() {
+  const bool looks_at_all = ++calls_ * kFilesPerCall >= files_.size();
+  if (looks_at_all) calls_ = 0;
   std::map<dev_t, std::uint64_t> held;
   for (File& known : files_) {
+    if (!looks_at_all && known.bytes < kLeastBytes) continue;
     struct stat file {};
     if (::lstat(known.path.c_str(), &file) == 0 && file.st_ino == known.inode) {
       known.bytes = bytes_of(file);

@@ -16,7 +16,8 @@ class PinnedFiles {
   // Those of a worker that starts now.
   static PinnedFiles find(const WorkerOptions& options, bool trusted);
 
-  // Whether those that have lost their names take half as much as their disk has free.
+  // Whether those that have lost their names take half as much as their disk has free. If there
+  // are hundreds, it looks at the small ones only every few calls.
   bool hold_needed_space();
 
  private:
@@ -28,6 +29,7 @@ class PinnedFiles {
   };
 
   std::vector<File> files_;
+  std::size_t calls_ = 0;  // Since it last looked at all.
 };
 
 }  // namespace tarn::node
