@@ -269,7 +269,9 @@ class Node {
     }
     transport_->set_nodes(std::move(nodes));
     check_keys();
-    if (supervisor_) supervisor_->keys_changed();
+    if (!supervisor_) return;
+    supervisor_->keys_changed();
+    supervisor_->set_cluster_size(map.members.size());
   }
 
   void check_keys() {
@@ -298,6 +300,7 @@ class Node {
         [this](const std::string& user) { return key_of(user); },
         [this](const std::string& user) { return class_of(user); });
     supervisor_->time_writes_with(disk_->stopwatch());
+    supervisor_->set_cluster_size(cluster_.nodes.size());
     return {};
   }
 

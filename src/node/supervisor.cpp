@@ -21,7 +21,9 @@ namespace {
 
 // Silence is counted in ticks, not read from a clock, so that the node's own pauses don't count.
 constexpr Duration kTick = std::chrono::milliseconds(250);
-constexpr int kLapseTicks = 12;
+constexpr std::size_t kLeastLapseSeconds = 3;
+// Among more nodes a keep-alive passes through more relays, any of which may pause.
+constexpr std::size_t kNodesPerLapseSecond = 100;
 constexpr int kIdleLapseTicks = 240;
 constexpr int kIdleLookTicks = 8;
 constexpr double kSecondsOfRestingWorker = 0.005;  // Of processor time, between two looks.
@@ -391,8 +393,10 @@ void Supervisor::tick() {
     ping(worker);
     review_priority(*worker, kTick);
     if (options_.memory_bytes != 0) worker->memory.look(os::family_memory(worker->pid));
-    if (++worker->silent_ticks > kLapseTicks) {
-      end(worker, no_worker(*worker, "was stopped, as its program was silent for three seconds"));
+    const std::size_t lapse = std::max(kLeastLapseSeconds, cluster_size_ / kNodesPerLapseSecond);
+    if (++worker->silent_ticks * kTick > std::chrono::seconds(lapse)) {
+      end(worker, no_worker(*worker,
+                            fmt::format("was stopped, as its program was silent for {} s", lapse)));
     } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
       end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
     } else {

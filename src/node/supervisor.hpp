@@ -50,6 +50,7 @@ class Supervisor {
   void keys_changed();
   // Sets WorkerOptions::has_backups, and ends the workers that could read one.
   void hide_backups();
+  void set_cluster_size(std::size_t nodes) { cluster_size_ = nodes; }
   void time_writes_with(std::shared_ptr<storage::Stopwatch> watch) {
     executables_.time_with(watch);
     watch_ = std::move(watch);
@@ -154,6 +155,7 @@ class Supervisor {
   double own_seconds_at_review_ = 0;
   health::CoreWaits waits_at_review_;
   bool ticking_ = false;
+  std::size_t cluster_size_ = 0;
 };
 
 }  // namespace tarn::node

@@ -87,7 +87,7 @@ struct Activity {
   TARN_FIELDS(text, local, fetched, shipped)
 };
 
-// Sent twice a second. A node ends a worker that goes three seconds without one, unless
+// Sent twice a second. A node ends a worker that goes a few seconds without one, unless
 // its program is idle. Fails with kNoWorker, saying how it ended, if there is no worker.
 struct KeepWorker {
   static constexpr net::Method kMethod = 501;
