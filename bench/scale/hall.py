@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shlex
 import subprocess
 import time
@@ -81,13 +82,22 @@ class Hall:
     """A cluster whose nodes are running, with every cable still out."""
 
     def __init__(
-        self, tarn: Path, folder: Path, machines: list[Machine], each: int, racks: int, memory: str
+        self,
+        tarn: Path,
+        folder: Path,
+        machines: list[Machine],
+        each: int,
+        racks: int,
+        memory: str,
+        repair_after: int = 600,
     ) -> None:
         self.tarn, self.folder, self.machines = tarn, folder, machines
         hosts = [f"{one.address}@r{k * racks // len(machines)}" for k, one in enumerate(machines)]
         sizes = ["--threads", "1", "--memory", memory, "--nodes-per-host", str(each)]
         subprocess.check_output([tarn, "init", "--dir", folder / "setup", *sizes, *hosts])
-        os.environ["TARN_CLUSTER"] = str(folder / "setup/cluster.toml")
+        file = folder / "setup/cluster.toml"
+        file.write_text(re.sub(r"(?<=repair_after_s = )\d+", str(repair_after), file.read_text()))
+        os.environ["TARN_CLUSTER"] = str(file)
         for k, machine in enumerate(machines):
             script = "".join(self.node_command(k * each + node) for node in range(each)) + "wait"
             alone = ["nice", "unshare", "-pf", "--mount-proc"]

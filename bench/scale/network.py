@@ -1,7 +1,8 @@
 """Starts many nodes together in network namespaces, with TLS, and counts what that costs.
 
 The parts then follow in turn. `idle` watches for five seconds, `calm` is a nightly run, and `cut` is
-one in which a machine is cut off for good. Their lines must equal the reference's. It needs Debian's
+one in which a machine is cut off for good. Their lines must equal the reference's. `lose` cuts off
+that machine, and waits until its replicas have been rebuilt on others. It needs Debian's
 iproute2, and root or user namespaces.
 """
 
@@ -95,6 +96,23 @@ def nightly(hall: Hall, options: argparse.Namespace, part: str, lines: bytes) ->
     print("Its lines are right.")
 
 
+def lose(hall: Hall, options: argparse.Namespace) -> None:
+    end = time.monotonic() + options.repair_after + options.limit
+
+    def pause() -> None:
+        if time.monotonic() > end:
+            sys.exit(f"The rebuild had not ended after {options.limit:g} s.")
+        time.sleep(2)
+
+    hall.plug(hall.machines[1:2], False)
+    with counted(hall, "until the rebuild begins"):
+        while "moving" not in hall.logs():
+            pause()
+    with counted(hall, "then until it ends"):
+        while hall.status().get("groups_moving") != 0:
+            pause()
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="./run bench scale network",
@@ -102,7 +120,7 @@ def parse_options() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     built = Path(__file__).resolve().parents[2] / "build/bin"
-    parser.add_argument("parts", nargs="*", help="of idle, calm and cut")
+    parser.add_argument("parts", nargs="*", help="of idle, calm, cut and lose")
     parser.add_argument("--machines", type=int, default=300, help="each is a namespace")
     parser.add_argument("--each", type=int, default=1, help="nodes on a machine")
     parser.add_argument("--racks", type=int, default=10, help="among which the machines are shared")
@@ -115,29 +133,33 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--lon", default="640", help="of the nightly run")
     parser.add_argument("--cycles", default="1", help="of the nightly run")
     parser.add_argument("--cut-after", type=float, default=10, help="seconds into the run")
+    parser.add_argument("--repair-after", type=int, default=600, help="seconds after the cut")
     parser.add_argument("--limit", type=float, default=600, help="seconds for the start or a run")
     parser.add_argument("--bin", type=Path, default=built, help="the folder that holds `tarn`")
     options = parser.parse_args()
-    if unknown := set(options.parts) - {"idle", "calm", "cut"}:
+    if unknown := set(options.parts) - {"idle", "calm", "cut", "lose"}:
         parser.error(f"there is no part named {unknown.pop()}")
     return options
 
 
 def measure(options: argparse.Namespace, folder: Path) -> None:
     reference = [options.bin / "nightly-reference", options.lat, options.lon, options.cycles]
-    lines = subprocess.check_output(reference) if set(options.parts) - {"idle"} else b""
+    lines = subprocess.check_output(reference) if set(options.parts) & {"calm", "cut"} else b""
     if options.tmpfs:
         subprocess.check_call(["mount", "-t", "tmpfs", "hall", folder])
     make_hub()
     link = options.mbit, options.mtu, not options.tunnel
     machines = [Machine(k, *link) for k in range(options.machines)]
     tarn = options.bin.resolve() / "tarn"
-    hall = Hall(tarn, folder, machines, options.each, options.racks, options.memory)
+    settings = options.each, options.racks, options.memory, options.repair_after
+    hall = Hall(tarn, folder, machines, *settings)
     start(hall, options.limit)
     for part in options.parts:
         if part == "idle":
             with counted(hall, "idle"):
                 time.sleep(IDLE_SECONDS)
+        elif part == "lose":
+            lose(hall, options)
         else:
             nightly(hall, options, part, lines)
 
