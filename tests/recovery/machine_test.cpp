@@ -93,6 +93,25 @@ TEST_F(Decisions, DisksThatWereFullEarlierAreUsedRatherThanOneThatIsFullNow) {
   EXPECT_FALSE(nodes.is_suspect(NodeId{2}, now));
 }
 
+TEST_F(Decisions, AFullDiskIsUsedAgainOnceItIsFreedButOneThatFailedOtherwiseIsNot) {
+  nodes.note_full_disks({NodeId{1}}, now);
+  EXPECT_EQ(after(Cause::kCannotSpill, 1s, 2).next, Next::kTry);
+  EXPECT_EQ(nodes.with_full_disks(now), std::vector{NodeId{1}});
+  for (const std::uint32_t node : {1, 2}) nodes.note_room(NodeId{node});
+  EXPECT_FALSE(nodes.is_suspect(NodeId{1}, now));
+  EXPECT_TRUE(nodes.is_suspect(NodeId{2}, now));
+}
+
+TEST_F(Decisions, AFewDisksThatFillAndAreFreedInTurnDoNotMakeAStepTooLarge) {
+  start(3);
+  std::uint32_t tries = 0;
+  for (; tries < 100 && after(Cause::kCannotSpill, 1s, tries % 3).next == Next::kTry; ++tries) {
+    nodes.note_full_disks({NodeId{tries % 3}}, now);
+    nodes.note_room(NodeId{tries % 3});
+  }
+  EXPECT_EQ(tries, 4U);
+}
+
 TEST_F(Decisions, AFullDiskCostsReadersTheirSnapshotsOnlyIfWaitingDoesNotHelp) {
   EXPECT_EQ(after(Cause::kNoSpace, 1s).next, Next::kTry);
   EXPECT_EQ(after(Cause::kNoSpace, 1s).readers, 1U);

@@ -232,6 +232,7 @@ void Workers::keep_alive() {
   connection_.loop().after(kKeepEvery, [this] { keep_alive(); });
   const std::lock_guard lock(mutex_);
   probe_suspects();
+  probe_full_disks();
   const std::vector<NodeId> useless = recovery_.nodes()->useless();
   for (const NodeId node : useless)
     if (!running_.contains(node)) set_useless(node, false);
@@ -278,6 +279,19 @@ void Workers::probe_suspects() {
     net::call(connection_.transport(), {node, program_}, worker::CloseWorkspace{},
               {.timeout = 2 * kKeepEvery}, [this, node](const Result<Nothing>& reply) {
                 if (reply.code() != Code::kUnreachable) recovery_.nodes()->note_answer(node);
+              });
+  }
+}
+
+// Otherwise disks that fill in turn would leave a step ever fewer nodes. What a worker said of its
+// disk ends with the worker.
+void Workers::probe_full_disks() {
+  const std::vector<NodeId> nodes = recovery_.nodes()->with_full_disks(connection_.loop().now());
+  for (const NodeId node : nodes) {
+    net::call(connection_.transport(), {node, program_}, worker::IsDiskFull{},
+              {.timeout = kTimeToCheckDisk}, [this, node](const Result<bool>& is_full) {
+                if (is_full.ok() ? !*is_full : is_full.code() == Code::kNoWorker)
+                  recovery_.nodes()->note_room(node);
               });
   }
 }

@@ -65,6 +65,7 @@ class Workers {
   void hear(NodeId node, const node::KeepWorker::Reply& reply);
   void set_useless(NodeId node, bool useless);
   void probe_suspects();
+  void probe_full_disks();
 
   Connection& connection_;
   MonitoredCalls& calls_;

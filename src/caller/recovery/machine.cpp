@@ -32,6 +32,8 @@ constexpr Duration kLongestUnchecked = 10s;
 constexpr Duration kBetweenChecks = 200ms;
 constexpr Duration kWaitForMoreNodes = 300ms;
 constexpr int kMostWaitsForOtherDisks = 30;
+// A step that is too large may itself fill disks, which are freed as it fails.
+constexpr int kMostDisksForgiven = 3;
 // An older fault says nothing of how the cluster is now, so nothing is given up for it.
 constexpr Duration kNewsLasts = 1s;
 
@@ -256,6 +258,10 @@ Action Machine::after_full_workspace() {
   // A new workspace won't hold the earlier steps once they are saved, and may have room.
   if (last_.follows_steps) return {Next::kTryAfterSaves};
   if (last_.cause == Cause::kTooLarge) return fail();
+  std::erase_if(tries_.bad_disks, [this](NodeId node) {
+    return nodes_.take_freed_disk(node) && ++tries_.disks_forgiven <= kMostDisksForgiven;
+  });
+  if (last_.suspect) nodes_.take_freed_disk(*last_.suspect);  // That was before this failure.
   // A node that was passed over is used all the same if every other is suspect as the try begins.
   // Those may only be passed over too, for a trouble that has ended.
   if (last_.suspect && tries_.bad_disks.contains(*last_.suspect) &&

@@ -148,6 +148,7 @@ class Machine {
     std::set<NodeId> passed_over;
     std::set<NodeId> bad_disks;  // Since the last fault.
     int waits_for_other_disks = 0;
+    int disks_forgiven = 0;
   };
 
   Action handle(const Setback& setback);

@@ -29,7 +29,15 @@ bool NodeTable::set_useless(NodeId node, bool useless) {
 }
 
 void NodeTable::note_full_disks(const std::set<NodeId>& nodes, Time now) {
+  for (const NodeId node : nodes) states_[node].disk = Disk::kFull;
   if (2 * nodes.size() < members_.size()) pass_over(nodes, now);
+}
+
+void NodeTable::note_room(NodeId node) {
+  State& state = states_[node];
+  if (state.disk != Disk::kFull) return;
+  state.disk = Disk::kFreed;
+  state.passed_over_until = Time::min();
 }
 
 bool NodeTable::is_suspect(NodeId node, Time now) const {
@@ -53,12 +61,26 @@ std::vector<NodeId> NodeTable::to_probe(Time now) const {
   return nodes;
 }
 
+std::vector<NodeId> NodeTable::with_full_disks(Time now) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : states_)
+    if (state.disk == Disk::kFull && now < state.passed_over_until) nodes.push_back(node);
+  return nodes;
+}
+
 bool NodeTable::are_all_suspect(Time now) const {
   return std::ranges::all_of(members_,
                              [&](const auto& member) { return is_suspect(member.first, now); });
 }
 
 bool NodeTable::take_pause(NodeId node) { return std::exchange(states_[node].was_paused, false); }
+
+bool NodeTable::take_freed_disk(NodeId node) {
+  Disk& disk = states_[node].disk;
+  if (disk != Disk::kFreed) return false;
+  disk = Disk::kUnknown;
+  return true;
+}
 
 void NodeTable::pass_over(const std::set<NodeId>& nodes, Time now) {
   for (const NodeId node : nodes) states_[node].passed_over_until = now + kPassedOverFor;

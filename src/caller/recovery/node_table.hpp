@@ -26,24 +26,31 @@ class NodeTable {
   void note_pause(NodeId node) { states_[node].was_paused = true; }
   // They are suspect for a while, unless they are half of all: the rest couldn't do their work.
   void note_full_disks(const std::set<NodeId>& nodes, Time now);
+  // That ends at once for such a disk.
+  void note_room(NodeId node);
 
   bool is_suspect(NodeId node, Time now) const;
   std::vector<NodeId> useless() const;
   // The unanswering nodes that it is time to ask whether they are back.
   std::vector<NodeId> to_probe(Time now) const;
+  // Those that are passed over and have said that their disks are full.
+  std::vector<NodeId> with_full_disks(Time now) const;
 
  private:
   friend class Machine;
 
+  enum class Disk : std::uint8_t { kUnknown, kFull, kFreed };
   struct State {
     std::optional<Time> probe_from;  // Set while it doesn't answer.
     Time passed_over_until = Time::min();
+    Disk disk = Disk::kUnknown;
     bool is_useless = false;
     bool was_paused = false;  // Since that last explained a silence.
   };
 
   bool are_all_suspect(Time now) const;
   bool take_pause(NodeId node);
+  bool take_freed_disk(NodeId node);
   void pass_over(const std::set<NodeId>& nodes, Time now);
   void stop_passing_over();
   std::size_t most_passed_over() const;
