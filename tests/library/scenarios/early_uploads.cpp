@@ -1,5 +1,9 @@
 // Blocks that go to their replicas, and not to the spill file, before their step is saved. The
 // nodes have 2 MiB each for blocks.
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
 #include <regex>
 
 #include "scenario.hpp"
@@ -25,6 +29,15 @@ Index blobs_held() {
 
 bool comes_to_hold(Index blobs) {
   return testing::eventually([&] { return blobs_held() == blobs; });
+}
+
+std::vector<std::string> threads_of(pid_t process) {
+  std::vector<std::string> names;
+  std::error_code has_ended;
+  for (const auto& thread :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task", has_ended))
+    names.push_back(testing::read_text(thread.path() / "comm"));
+  return names;
 }
 
 class EarlyUploads : public ::testing::Test {
@@ -88,35 +101,69 @@ TEST_F(EarlyUploads, GiveWayToLaterWritesAllTheSame) {
   EXPECT_EQ(count_wrong(2, 5), 0);
 }
 
-// If a node has seemed silent, the last step may start from a snapshot that keeps the second
-// version, and rightly see that. It then shows nothing of uploads, so this goes on until one
-// doesn't.
+// A replay would note other workers. Threads called tarn-save are those of low priority.
+TEST_F(EarlyUploads, AreSavedAtFullPrioritySoThatAKillReplaysOnlyTheNextStep) {
+  const Array<Index, 1> writers = fresh<Index>("writers", spread(64));
+  const Saving first = step_async([&] {
+    fill<5>(1);
+    forall(writers.domain(), [=](Index i) { writers(i) = getpid(); });
+  });
+  std::vector<Index> written_by;
+  step([&] {
+    forall(kSquare, [a = a](Index i, Index j) { a(i, j) = a(i, j) + 1; });
+    from_outside([&] {
+      ASSERT_TRUE(testing::eventually([&] { return writers(0) != 0; }));
+      written_by = writers.get();
+    });
+    const auto worker = static_cast<pid_t>(written_by.at(0));
+    EXPECT_THAT(threads_of(worker), ::testing::Not(::testing::Contains("tarn-save\n")));
+    ASSERT_GT(worker, 0);
+    kill(worker, SIGKILL);
+    EXPECT_EQ(count_wrong(2), 0);
+  });
+  first.wait();
+  EXPECT_EQ(writers.get(), written_by);
+  EXPECT_EQ(count_wrong(2), 0);
+  remove_now("writers");
+}
+
+// A lock keeps the second step unsaved until the third has begun, so that no snapshot keeps the
+// second version. Only a node that comes back makes a step wait for the save, and so for the lock.
 TEST_F(EarlyUploads, ThatOthersHaveReplacedSendTheNextStepToANewSnapshot) {
-  Index seen = 2;
+  step([&] { fill<4>(1); });
+  std::promise<void> is_locked;
+  std::promise<void> has_begun;
+  std::future<bool> has_waited_for_save;
+  const auto hold_lock = [&] {
+    std::future_status beginning{};
+    step(exclusive(a), [&] {
+      is_locked.set_value();
+      beginning = has_begun.get_future().wait_for(std::chrono::seconds(10));
+    });
+    return beginning == std::future_status::timeout;
+  };
+  step_async([&] {
+    fill<4>(2);
+    has_waited_for_save = std::async(std::launch::async, hold_lock);
+    is_locked.get_future().wait();
+  });
+  Index version = 3;
   const auto read_after_another_write = [&] {
+    has_begun.set_value();
+    if (has_waited_for_save.get()) version = 2;
     from_outside([&] {
       ASSERT_TRUE(testing::eventually([&] { return a(0, 0) == 2; }));
       fill<4>(3);
     });
-    // The snapshot keeps the first version.
+    // The snapshot keeps one older version.
     EXPECT_TRUE(testing::eventually([] { return blobs_held() <= 2 * kCopies; }));
-    const auto [least, most] =
-        reduce(kSquare, std::tuple(min, max),
-               [a = a](Index i, Index j) -> Index { return a(i, j) - (i * kSide + j); });
-    EXPECT_EQ(least, most);
-    seen = least;
+    EXPECT_EQ(count_wrong(version), 0);
   };
-  for (int run = 0; run < 10 && seen == 2; ++run) {
-    seen = 0;
-    step([&] { fill<4>(1); });
-    step_async([&] { fill<4>(2); });
-    try {
-      step_async(read_after_another_write).wait();
-    } catch (const Conflict&) {
-      EXPECT_EQ(seen, 2);
-    }
+  try {
+    step_async(read_after_another_write).wait();
+  } catch (const Conflict&) {
+    EXPECT_EQ(version, 2);
   }
-  EXPECT_EQ(seen, 3);
 }
 
 }  // namespace
