@@ -1,6 +1,6 @@
 # A node passes `--memory`
 
-**Found by** the benchmarks, and the review of 0.2.0. `stress/memory_cap_is_passed` checks the first form. `stress/tiny_blocks_pass_memory_cap` shows the second, and is expected to fail.
+**Found by** the benchmarks, and the review of 0.2.0. `stress/memory_cap_is_passed` checks the first form. `stress/tiny_blocks_pass_memory_cap` checks the second.
 
 ## When programs start beside one that has filled it: fixed
 
@@ -20,8 +20,21 @@
 - **Tests:** `node.MemoryShares.DoNotGrowByBeingExceeded` and `LeaveSeveralNewcomersRoomToOvershoot`.
 - **Wrong guess:** that the case added up figures of different moments. Reading each twice gave the same peaks.
 
-## In a save of very many tiny blocks: open
+## In a save of very many tiny blocks: fixed
 
 - **Showed:** as 365 MiB for 256, with 87,000 blocks of 1 KiB on each node.
 - **Cause:** the worker took about 2.3 KiB for each block before the save and 2.9 at its end, and the node grew from 4 to over 80 MiB. Neither could give that back, so no division of the memory would help.
-- **Tried:** nothing. A lower limit on blocks would refuse loops that are saved today. In the case itself the node takes 33 MiB and the worker 51, for 22,000 blocks. The worker would have to keep under half as much for each.
+- **Fix:** the steps below. Each figure is the peak of a node and its worker in the case, in MiB of 64, with the earlier steps in place. From the third on, the program lingers after its save,
+  which the case did not use to do. That had hidden the node's last 10 MiB.
+
+  | change | peak |
+  |---|---|
+  | none | 78 |
+  | small blocks are aligned by hand, as glibc's aligned allocation can't reuse its own gaps; a block's rare fields are kept apart | 71 |
+  | a dense block has no lists, and mutexes of 4 bytes; the node's heap is tuned as the worker's is | 69 to 72 |
+  | no huge pages under 96 MiB; the worker leaves 512 bytes a block for the commit | 64 to 65 |
+  | the node keeps no table for a block with no patch; spare buffers are held to their limit exactly | 60 to 62 |
+  | the worker trims its heap as such a workspace ends | 60 to 61 |
+  | the cache notes no saved block that has left memory | 57 to 60 |
+  | it also trims after the save, and very many blocks are sure of only a twelfth of the allowance | 55 to 58 in 12 runs |
+- **What is left:** a node keeps about 400 bytes for each block that it holds, and can't page them. The case is near the most blocks that fit: they take 26 MiB of the node's half.

@@ -22,6 +22,8 @@ constexpr std::size_t kLeastArenaBytes = std::size_t{32} << 20;
 constexpr std::size_t kMostArenaBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostSpareBytes = std::size_t{64} << 20;
 constexpr std::size_t kMemoryPerSpareByte = 32;
+// In less, the unused ends of a few huge pages would be a tenth of all.
+constexpr std::size_t kLeastMemoryForHugePages = std::size_t{96} << 20;
 constexpr std::size_t kMostTrimmedBytes = std::size_t{256} << 20;  // An event loop waits for it.
 
 std::size_t in_huge_pages(std::size_t size) {
@@ -50,7 +52,9 @@ class Pool {
     free_.add(extent);
     spare_.add(extent);
     spare_bytes_ = spare_.bytes();
-    if (spare_.bytes() > most_spare_bytes_) release_huge_pages();
+    if (spare_.bytes() <= most_spare_bytes_) return;
+    if (has_huge_pages_) return release_huge_pages();
+    while (spare_.bytes() > most_spare_bytes_) release(spare_.best_fit(1));
   }
 
   void release_beyond(std::size_t kept_bytes) {
@@ -79,6 +83,11 @@ class Pool {
     most_spare_bytes_ = bytes;
   }
 
+  void do_without_huge_pages() {
+    const std::lock_guard lock(mutex_);
+    has_huge_pages_ = false;
+  }
+
   std::size_t spare_bytes() const { return spare_bytes_; }
 
  private:
@@ -90,7 +99,7 @@ class Pool {
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (pages == MAP_FAILED) throw std::bad_alloc();
     const Extent arena{in_huge_pages(reinterpret_cast<std::uintptr_t>(pages)), size};
-    madvise(start_of(arena), size, MADV_HUGEPAGE);
+    madvise(start_of(arena), size, has_huge_pages_ ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
     free_.add(arena);
     mapped_bytes_ += size;
   }
@@ -127,6 +136,7 @@ class Pool {
   std::size_t mapped_bytes_ = 0;
   std::size_t least_spare_bytes_ = 0;  // Since the last trim.
   std::size_t most_spare_bytes_ = kMostSpareBytes;
+  bool has_huge_pages_ = true;
 };
 
 // Never destroyed, as a buffer may be released while the process exits.
@@ -182,6 +192,7 @@ void limit_spare_buffers(std::size_t bytes) { pool().limit_spare(bytes); }
 
 void fit_buffer_pool(std::uint64_t memory_bytes) {
   if (memory_bytes == 0) return;
+  if (memory_bytes < kLeastMemoryForHugePages) pool().do_without_huge_pages();
   limit_spare_buffers(
       std::clamp(memory_bytes / kMemoryPerSpareByte, kHugePageBytes, kMostSpareBytes));
 }

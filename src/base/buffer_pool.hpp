@@ -29,7 +29,8 @@ std::shared_ptr<std::byte> take_buffer(std::size_t size, std::size_t page_start 
 std::size_t spare_buffer_bytes();
 // Whenever more than this is spare, whole huge pages go back to the system. It is 64 MiB at first.
 void limit_spare_buffers(std::size_t bytes);
-// Sets a limit that is small beside `memory_bytes`, unless that is 0.
+// Sets a limit that is small beside `memory_bytes`, unless that is 0. Very little gets no huge
+// pages.
 void fit_buffer_pool(std::uint64_t memory_bytes);
 // Gives spare memory back to the system, until at most `kept_bytes` are left.
 void release_spare_buffers(std::size_t kept_bytes);

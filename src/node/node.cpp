@@ -13,6 +13,7 @@
 #include "backup/service.hpp"
 #include "base/await.hpp"
 #include "base/buffer_pool.hpp"
+#include "base/os/heap.hpp"
 #include "net/config/order.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/sockets.hpp"
@@ -415,6 +416,7 @@ Status run_node(const NodeOptions& options) {
   if (options.own_cores) keep_to_own_cores(*cluster, options.id);
   os::allow_many_files();
   fit_buffer_pool(cluster->memory_bytes);
+  os::fit_heap(cluster->memory_bytes, cluster->threads);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on file sizes then reads as a full disk.
   // Never destroyed, as threads may still be at work for it while the process ends.

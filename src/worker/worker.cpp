@@ -1,12 +1,13 @@
 #include "worker/worker.hpp"
 
 #include <absl/strings/escaping.h>
-#include <malloc.h>
 
 #include <csignal>
 #include <cstdlib>
 
 #include "base/await.hpp"
+#include "base/buffer_pool.hpp"
+#include "base/os/heap.hpp"
 #include "net/sockets.hpp"
 #include "node/disk_shortage.hpp"
 #include "node/worker_protocol.hpp"
@@ -22,20 +23,9 @@
 namespace tarn::worker {
 namespace {
 
-// Lists come and go by the megabyte, and keeping their pages saves faulting them in again. But each
-// arena keeps its own, which malloc_trim() can't take back, so a small memory gets few arenas.
-void tune_heap(const node::WorkerSetup& setup) {
-  constexpr std::uint64_t kMiB = 1 << 20;
-  const std::uint64_t memory = setup.memory_bytes != 0 ? setup.memory_bytes : ~std::uint64_t{0};
-  const auto arenas = std::clamp<std::uint64_t>(memory / (128 * kMiB), 1, 2 * setup.threads + 8);
-  mallopt(M_ARENA_MAX, static_cast<int>(arenas));
-  mallopt(M_MMAP_THRESHOLD, static_cast<int>(std::clamp(memory / 64, kMiB, 32 * kMiB)));
-  mallopt(M_TRIM_THRESHOLD,
-          static_cast<int>(std::clamp(memory / 16 / arenas, 2 * kMiB, 128 * kMiB)));
-}
-
 [[noreturn]] void serve(const node::WorkerSetup& setup) {
-  tune_heap(setup);
+  fit_buffer_pool(setup.memory_bytes);
+  os::fit_heap(setup.memory_bytes, setup.threads);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
   mathematics_fingerprint();      // It writes signgam, which may soon be among the watched globals.
   statics::hook_own_modules();

@@ -33,14 +33,18 @@ void PatchLog::write(const Cell& cell) {
 }
 
 void PatchLog::append(const Cell& cell) {
-  if (!cells_) cells_ = std::make_shared<std::vector<Cell>>();
-  newest_[cell.offset] = static_cast<std::uint32_t>(cells_->size());
+  if (!cells_) {
+    cells_ = std::make_shared<std::vector<Cell>>();
+    newest_ = std::make_unique<Positions>();
+  }
+  (*newest_)[cell.offset] = static_cast<std::uint32_t>(cells_->size());
   cells_->push_back(cell);
 }
 
 std::optional<Bits> PatchLog::find(std::uint32_t offset) const {
-  const auto position = newest_.find(offset);
-  if (position == newest_.end()) return std::nullopt;
+  if (!newest_) return std::nullopt;
+  const auto position = newest_->find(offset);
+  if (position == newest_->end()) return std::nullopt;
   return (*cells_)[position->second].value;
 }
 
@@ -48,7 +52,7 @@ std::vector<Cell> PatchLog::written_after(LogIndex index) const {
   std::vector<Cell> cells;
   for (std::size_t position = 0; cells_ && position < cells_->size(); ++position) {
     const Cell& cell = (*cells_)[position];
-    if (cell.index > index && newest_.at(cell.offset) == position) cells.push_back(cell);
+    if (cell.index > index && newest_->at(cell.offset) == position) cells.push_back(cell);
   }
   return cells;
 }

@@ -44,16 +44,18 @@ class PatchLog {
   void write(const Cell& cell);
 
   std::optional<Bits> find(std::uint32_t offset) const;
-  std::size_t elements() const { return newest_.size(); }
+  std::size_t elements() const { return newest_ ? newest_->size() : 0; }
   PatchView view() const { return PatchView(cells_); }
   // Each element's newest cell, if that was written after `index`, in the order of writing.
   std::vector<Cell> written_after(LogIndex index) const;
 
  private:
+  using Positions = absl::flat_hash_map<std::uint32_t, std::uint32_t>;  // In `cells_`, by offset.
+
   void append(const Cell& cell);
 
   std::shared_ptr<std::vector<Cell>> cells_;
-  absl::flat_hash_map<std::uint32_t, std::uint32_t> newest_;  // Positions in `cells_`, by offset.
+  std::unique_ptr<Positions> newest_;  // Both are null for a block with no patch, as most are.
 };
 
 }  // namespace tarn::blocks

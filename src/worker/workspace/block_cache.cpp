@@ -75,6 +75,7 @@ Buffer BlockCache::read_at_once(const OpenArray& array, BlockNumber block, LogIn
 
 void BlockCache::remember(ArrayId array, BlockNumber block, const blocks::Stamp& stamp,
                           const Page& contents) {
+  if (contents.hold_at_once().empty()) return;  // Its entry would displace one that is of use.
   keep({array, block}, {stamp, std::nullopt, contents.loose()});
 }
 

@@ -65,13 +65,13 @@ Draft::Draft(const OpenArray& array, BlockNumber block, Pager& pager,
              std::shared_ptr<Upload> upload)
     : array_(array),
       pager_(pager),
-      extents_(array.layout.indices_of(block).count),
-      size_(detail::Lattice{.count = extents_}.size()),
+      block_(block),
+      size_(array.layout.indices_of(block).size()),
       upload_(std::move(upload)) {}
 
 Draft::Draft(const OpenArray& array, BlockNumber block, Pager& pager, ElementType type)
     : Draft(array, block, pager, nullptr) {
-  shape_.type = type;
+  type_ = type;
 }
 
 Result<DenseWrites> Draft::open() {
@@ -85,7 +85,8 @@ Result<DenseWrites> Draft::open() {
   const DenseWrites dense(*values,
                           {{std::make_shared<Opening>(shared_from_this(), *marks), marks->data()},
                            marks->bytes().size()});
-  if (was_complete) dense.mark({array_.spec.layout.block, {.count = extents_}});
+  if (was_complete)
+    dense.mark({array_.spec.layout.block, {.count = array_.layout.indices_of(block_).count}});
   return dense;
 }
 
@@ -117,7 +118,8 @@ std::size_t Draft::count_written() {
 }
 
 Result<BlockMemory> Draft::hold_values() {
-  return hold_or_make(values_, pager_, shape_, size_ != array_.shape.elements());
+  return hold_or_make(values_, pager_, codec::BlockShape{type_, array_.shape.extents},
+                      size_ != array_.shape.elements());
 }
 
 // The marks are counted while they are still in cache, and the next block reuses their memory.

@@ -6,6 +6,7 @@
 #include "base/layout/overlap.hpp"
 #include "worker/workspace/array.hpp"
 #include "worker/workspace/pager.hpp"
+#include "worker/workspace/small_mutex.hpp"
 
 namespace tarn::workspace {
 
@@ -65,17 +66,17 @@ class Draft : public std::enable_shared_from_this<Draft> {
   void close(const BlockMemory& marks);
 
   const OpenArray& array_;
-  codec::BlockShape shape_ = array_.shape;
   Pager& pager_;
-  const Point4 extents_;  // Without padding.
-  const std::size_t size_;
+  const BlockNumber block_;
+  ElementType type_ = array_.shape.type;
+  const std::uint32_t size_;  // Without padding.
 
-  std::mutex mutex_;
+  SmallMutex mutex_;
   std::shared_ptr<Upload> upload_;
   Page values_;
   Page marks_;  // Empty if nothing is written, or everything.
-  std::size_t openings_ = 0;
-  std::size_t written_ = 0;  // As of when it was last closed.
+  std::uint32_t openings_ = 0;
+  std::uint32_t written_ = 0;  // As of when it was last closed.
 };
 
 }  // namespace tarn::workspace

@@ -23,17 +23,27 @@ std::byte* map_pages(std::size_t size, int protection) {
   return static_cast<std::byte*>(pages);
 }
 
-std::shared_ptr<std::byte> take_counted(std::size_t size) {
-  const bool is_small = size < kPageBytes;
-  const std::size_t taken = is_small ? size : in_whole_pages(size);
-  auto* memory = is_small
-                     ? static_cast<std::byte*>(operator new (size, std::align_val_t{kCacheLine}))
-                     : take_pages(taken);
+// Not by aligned `new`: glibc can't fit that into the gap which another of its size has left, so
+// the heap would grow as blocks come and go.
+std::shared_ptr<std::byte> take_from_heap(std::size_t size) {
+  const std::size_t taken = size + kCacheLine;
+  auto* memory = new std::byte[taken];
   bytes_in_use += taken;
-  return {memory, [is_small, taken](std::byte* start) {
+  return {memory + -reinterpret_cast<std::uintptr_t>(memory) % kCacheLine,
+          [memory, taken](std::byte*) {
             bytes_in_use -= taken;
-            is_small ? operator delete (start, std::align_val_t{kCacheLine})
-                     : give_back_pages(start, taken);
+            delete[] memory;
+          }};
+}
+
+std::shared_ptr<std::byte> take_counted(std::size_t size) {
+  if (size < kPageBytes) return take_from_heap(size);
+  const std::size_t taken = in_whole_pages(size);
+  std::byte* memory = take_pages(taken);
+  bytes_in_use += taken;
+  return {memory, [taken](std::byte* start) {
+            bytes_in_use -= taken;
+            give_back_pages(start, taken);
           }};
 }
 

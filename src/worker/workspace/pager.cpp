@@ -21,6 +21,8 @@ constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
 // A thread holds a few blocks, while others are being read and decoded, or encoded and written.
 constexpr std::size_t kBytesPerThread = std::size_t{16} << 20;
 constexpr std::size_t kMostBytesUploadedAtOnce = std::size_t{32} << 20;
+// A commit takes a node about this much for each block, sooner than its workers could give way.
+constexpr std::size_t kBytesToCommit = 512;
 constexpr std::size_t kMostAskedAhead = 16;
 constexpr Duration kUpkeepInterval = 20ms;
 constexpr int kUpkeepsBeforeDozing = 10;
@@ -40,6 +42,17 @@ Pager::Pager(const Options& options)
 }
 
 Pager::~Pager() { threads_.clear(); }
+
+Pager::Sharer::~Sharer() {
+  --pager_.sharers_;
+  pager_.give_back_unused();
+}
+
+void Pager::give_back_unused() {
+  if (const Lock lock(mutex_); other_bytes_ <= allowance_ / 2) return;
+  release_spare_buffers(0);
+  malloc_trim(0);
+}
 
 Pager::Fresh Pager::allocate(std::size_t size) { return take(BlockMemory(size), std::nullopt); }
 
@@ -362,9 +375,13 @@ void Pager::upkeep(Lock& lock) {
 }
 
 // Blocks always have a quarter, or a body that hoards would bring its loop to a standstill.
+// Where they are very many, their frames count for up to two thirds of that.
 void Pager::work_out_room() {
   const std::size_t allowance = allowance_;
-  room_ = allowance - std::min(other_bytes_ + allowance / 16, allowance / 4 * 3);
+  const std::size_t frames = droppable_.size() + unwritten_.size() + others_.size();
+  const std::size_t least = allowance / 4 - std::min(frames * sizeof(Frame), allowance / 6);
+  const std::size_t rest = other_bytes_ + allowance / 16 + frames * kBytesToCommit;
+  room_ = allowance - std::min(rest, allowance - least);
 }
 
 Page Page::loose() const {

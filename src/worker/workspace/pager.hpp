@@ -48,21 +48,25 @@ class Pager {
   // disk does. Not for the loop's thread.
   Status make_room(std::size_t bytes);
 
+  // Returns freed memory to the system now, if little is left for blocks. The node needs it to
+  // apply a commit.
+  void give_back_unused();
+
   void heed(std::shared_ptr<SpillForecast> forecast) { spill_.heed(std::move(forecast)); }
 
   std::size_t allowance() const { return allowance_; }
   // Each workspace has one. What can't leave memory is bounded by parts of an equal share.
   class Sharer {
    public:
-    explicit Sharer(Pager& pager) : count_(pager.sharers_) {
-      ++count_;
+    explicit Sharer(Pager& pager) : pager_(pager) {
+      ++pager.sharers_;
       if (pager.is_dozing_) pager.rouse();
     }
     Sharer(const Sharer&) = delete;
-    ~Sharer() { --count_; }
+    ~Sharer();
 
    private:
-    std::atomic<std::size_t>& count_;
+    Pager& pager_;
   };
   std::size_t sharers() const { return std::max<std::size_t>(sharers_, 1); }
   // How many loops its memory lets work at once. It is their shares that count for a launch.
@@ -100,11 +104,11 @@ class Pager {
     std::optional<BlockMemory> memory;
     std::optional<SpillFile::Entry> spilled;  // Only while it equals the contents.
     std::shared_ptr<Upload> upload;           // Where it goes in place of the spill file.
-    bool is_uploaded = false;  // Whether that has been sent, and equals the contents.
     std::uint32_t keepers = 0;
     std::uint32_t lenders = 0;  // Keepers, until the disk is full.
     std::uint32_t watchers = 0;
     std::uint32_t holders = 0;
+    bool is_uploaded = false;  // Whether `upload` has been sent, and equals the contents.
     bool is_given_up = false;  // By its lenders.
     bool moving = false;       // To or from the disk.
     std::uint64_t used_at = 0;

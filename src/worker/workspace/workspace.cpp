@@ -308,7 +308,7 @@ std::shared_ptr<Upload> Workspace::plan_upload(const BlockKey& key, Block& block
 Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t launch,
                                bool at_once) {
   if (Status status = unpack_overlays(key, block, at_once); !status.ok()) return status;
-  while (block.fault.ok()) {
+  while (!block.fault) {
     decltype(block.pending) oldest;
     Buffer beneath;
     {
@@ -323,10 +323,11 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
     auto& [turn, writes] = oldest.front();
     listed_bytes_ -= writes.listed_bytes();
     if (std::exchange(block.is_changed, true)) record_bytes_ -= kRecordPartBytes;
-    block.fault = apply(key, block, turn.step, writes, std::move(beneath));
+    if (Status status = apply(key, block, turn.step, writes, std::move(beneath)); !status.ok())
+      block.fault = std::make_unique<Status>(std::move(status));
     recount(key, block);
   }
-  return block.fault;
+  return block.fault ? *block.fault : Status{};
 }
 
 Result<Buffer> Workspace::beneath_overlay(const BlockKey& key, const Block& block) {
@@ -509,7 +510,7 @@ Status Workspace::pack_overlays() {
     Overlays overlays;
     overlays.push_back(std::exchange(held.overlay, {}));
     for (auto& [step, edit] : held.unsaved) overlays.push_back(std::exchange(edit.overlay, {}));
-    held.packed_overlays = packer.put(wire::encode(overlays));
+    held.packed_overlays = std::make_unique<WriteSet::Packed>(packer.put(wire::encode(overlays)));
     recount(key, held);
   }
   return {};

@@ -83,25 +83,30 @@ class Workspace : public Snapshot {
   Result<Edit> take_change(const BlockKey& key, std::uint32_t step, std::uint32_t launch,
                            const blocks::Stamp& stamp);
   // No more of the step's changes will be taken.
-  void end_save(std::uint32_t step) { patches_.forget(step); }
+  void end_save(std::uint32_t step) {
+    patches_.forget(step);
+    pager_.give_back_unused();
+  }
 
  private:
+  // It can't leave memory, so what few blocks need is kept apart.
   struct Block {
-    std::mutex contents_mutex;  // Held while waiting for the disk or the store.
-    Page contents;              // Empty while it is still the snapshot's.
-    bool is_private = false;    // No edit or cache has `contents`, so they may be changed in place.
-    Overlay overlay;            // On top of `contents`.
+    SmallMutex contents_mutex;              // Held while waiting for the disk or the store.
+    Page contents;                          // Empty while it is still the snapshot's.
+    Overlay overlay;                        // On top of `contents`.
     std::map<std::uint32_t, Edit> unsaved;  // By step.
     // The overlays of both, if they have left memory. apply_before() brings them back.
-    std::optional<WriteSet::Packed> packed_overlays;
-    Status fault;  // Set if writes were lost because the contents beneath them could not be read.
-    bool is_changed = false;        // Whether any writes have been applied.
+    std::unique_ptr<WriteSet::Packed> packed_overlays;
+    // Set if writes were lost because the contents beneath them could not be read.
+    std::unique_ptr<Status> fault;
+    bool is_private = false;  // No edit or cache has `contents`, so they may be changed in place.
+    bool is_changed = false;  // Whether any writes have been applied.
     std::size_t overlay_bytes = 0;  // Its part of overlay_bytes_.
     std::size_t saved_bytes = 0;
 
-    std::mutex pending_mutex;
+    SmallMutex pending_mutex;
+    bool is_written = false;  // Whether any writes have ever been pending.
     std::list<std::pair<Turn, WriteSet>> pending;
-    bool is_written = false;  // Whether there have ever been any.
     // That of the body which wrote it last, until it is known whether `last_step` does so again.
     WritingHabit* last_writer = nullptr;
     std::uint32_t last_step = 0;

@@ -34,56 +34,63 @@ const std::shared_ptr<Draft>& WriteSet::own_terms() {
   return own_terms_;
 }
 
+WriteSet::Scattered& WriteSet::scattered() {
+  if (!scattered_) scattered_ = std::make_unique<Scattered>(Scattered{Increments(array_->shape)});
+  return *scattered_;
+}
+
 std::size_t WriteSet::listed_bytes() const {
   constexpr std::size_t kAssignmentBytes = sizeof(std::uint32_t) + sizeof(Bits) + sizeof(Index);
   constexpr std::size_t kBatchBytes = 160;
-  return assignments_.size() * kBatchBytes + assignment_count_ * kAssignmentBytes +
-         increments_.count() * 2 * sizeof(Bits);
+  if (!scattered_) return 0;
+  return assignments().size() * kBatchBytes + scattered_->assignment_count * kAssignmentBytes +
+         scattered_->increments.count() * 2 * sizeof(Bits);
 }
 
 void WriteSet::add(Assignments assignments, TermList increments) {
-  assignment_count_ += assignments.offsets.size();
-  if (!assignments.offsets.empty()) assignments_.push_back(std::move(assignments));
-  if (assignment_count_ > 2 * array_->shape.elements()) keep_only_winners();
-  increments_.add(std::move(increments));
+  Scattered& all = scattered();
+  all.assignment_count += assignments.offsets.size();
+  if (!assignments.offsets.empty()) all.assignments.push_back(std::move(assignments));
+  if (all.assignment_count > 2 * array_->shape.elements()) keep_only_winners();
+  all.increments.add(std::move(increments));
 }
 
 void WriteSet::keep_only_winners() {
   constexpr Index kNone = std::numeric_limits<Index>::min();
   std::vector<std::pair<Index, Bits>> latest(array_->shape.elements(), {kNone, 0});
-  for (const Assignments& batch : std::exchange(assignments_, {})) {
+  for (const Assignments& batch : std::exchange(scattered().assignments, {})) {
     for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
       if (batch.iterations[k] >= latest[batch.offsets[k]].first)
         latest[batch.offsets[k]] = {batch.iterations[k], batch.values[k]};
     }
   }
-  Assignments& winners = assignments_.emplace_back();
+  Assignments& winners = scattered().assignments.emplace_back();
   for (std::uint32_t offset = 0; offset < latest.size(); ++offset) {
     if (latest[offset].first == kNone) continue;
     winners.offsets.push_back(offset);
     winners.iterations.push_back(latest[offset].first);
     winners.values.push_back(latest[offset].second);
   }
-  assignment_count_ = winners.offsets.size();
+  scattered().assignment_count = winners.offsets.size();
 }
 
 WriteSet::Lists WriteSet::take_lists() {
-  assignment_count_ = 0;
-  return {std::exchange(assignments_, {}), increments_.take()};
+  scattered().assignment_count = 0;
+  return {std::exchange(scattered().assignments, {}), scattered().increments.take()};
 }
 
 Payload WriteSet::pack() { return wire::encode(take_lists()); }
 
 // What was packed came first, and among an iteration's assignments the last wins.
 Status WriteSet::unpack() {
-  if (packed_.empty()) return {};
+  if (!is_packed()) return {};
   const auto add_all = [this](Lists lists) {
     for (Assignments& batch : lists.assignments) add(std::move(batch), {});
     add({}, std::move(lists.increments));
   };
   Lists newest = take_lists();
-  for (const Packed& packed : packed_) packed.page.ask_ahead();
-  for (const Packed& packed : std::exchange(packed_, {})) {
+  for (const Packed& packed : scattered().packed) packed.page.ask_ahead();
+  for (const Packed& packed : std::exchange(scattered().packed, {})) {
     const Result<Buffer> bytes = packed.page.hold();
     if (!bytes.ok()) return bytes.status();
     std::optional<Lists> lists = wire::decode<Lists>(bytes->slice(packed.offset, packed.size));
@@ -95,13 +102,13 @@ Status WriteSet::unpack() {
 }
 
 bool WriteSet::is_only_a_complete_draft() const {
-  return packed_.empty() && listed_bytes() == 0 && !own_terms_ && draft_ && draft_->is_complete();
+  return !is_packed() && listed_bytes() == 0 && !own_terms_ && draft_ && draft_->is_complete();
 }
 
 bool WriteSet::surely_covers_block() const {
   if (!draft_) return covers_block(nullptr);
   if (draft_->is_complete()) return true;
-  if (assignments_.empty() || pager_->is_paging()) return false;
+  if (assignments().empty() || pager_->is_paging()) return false;
   const Result<DenseWrites> dense = draft_->open();
   return dense.ok() && covers_block(&*dense);
 }
@@ -110,9 +117,10 @@ bool WriteSet::surely_covers_block() const {
 bool WriteSet::covers_block(const DenseWrites* dense) const {
   const auto size = static_cast<std::size_t>(array_->layout.indices_of(block_).size());
   std::size_t covered = dense != nullptr ? draft_->count_written() : 0;
-  if (covered == size || covered + assignment_count_ < size) return covered == size;
+  if (covered == size || !scattered_ || covered + scattered_->assignment_count < size)
+    return covered == size;
   std::vector<bool> seen(array_->shape.elements());
-  for (const Assignments& batch : assignments_) {
+  for (const Assignments& batch : assignments()) {
     for (const std::uint32_t offset : batch.offsets) {
       if (!seen[offset] && (dense == nullptr || !dense->is_marked(offset))) ++covered;
       seen[offset] = true;
@@ -134,15 +142,14 @@ Result<Edit> WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_elemen
   }
   const DenseWrites* dense = opened ? &*opened : nullptr;
   const bool covered = covers_block(dense);
-  const std::size_t count = assignment_count_ + increments_.count() +
-                            (draft_ ? draft_->count_written() : 0) +
+  const std::size_t count = count_listed() + (draft_ ? draft_->count_written() : 0) +
                             (terms ? own_terms_->count_written() : 0);
   const bool is_few = !covered && count <= overlay_limit(*array_);
   if (terms) {
     // All of an element's terms must be summed before it is rounded.
-    TermList list = increments_.take();
+    TermList list = scattered().increments.take();
     is_few ? list_own_terms(*array_, *terms, list) : list_own_terms_beside(*array_, *terms, list);
-    increments_.add(std::move(list));
+    scattered().increments.add(std::move(list));
   }
   if (is_few) return resolve_few(dense, old_element);
   return resolve_many(dense, terms ? &*terms : nullptr, covered, old_block);
@@ -151,7 +158,7 @@ Result<Edit> WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_elemen
 template <class Latest, class Store>
 void WriteSet::play_assignments(const DenseWrites* dense, Latest& latest, Store store) const {
   const layout::Layout& layout = array_->layout;
-  for (const Assignments& batch : assignments_) {
+  for (const Assignments& batch : assignments()) {
     for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
       const std::uint32_t offset = batch.offsets[k];
       Index& winner = latest[offset];
@@ -178,7 +185,7 @@ Edit WriteSet::resolve_few(const DenseWrites* dense,
     edit.uses_old = true;
     return old_element(offset);
   };
-  increments_.apply(load, store);
+  scattered().increments.apply(load, store);
   return edit;
 }
 
@@ -190,21 +197,22 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, const DenseWrites*
   if (!memory.ok()) return memory.status();
   std::byte* block = memory->data();
   const auto store = [&](std::uint32_t offset, Bits value) { array.store(block, offset, value); };
-  if (terms != nullptr && dense == nullptr && assignments_.empty()) {
+  if (terms != nullptr && dense == nullptr && assignments().empty()) {
     add_own_terms(array, *std::exchange(terms, nullptr), old_block().data(), block);
   } else if (!covered) {
     const Buffer old = old_block();
     dense != nullptr ? dense->fill_unmarked(array, old.data())
                      : void(std::copy_n(old.data(), old.size(), block));
   }
-  if (!assignments_.empty()) {
+  if (!assignments().empty()) {
     const BlockMemory winners(array.shape.elements() * sizeof(Index));
     std::ranges::fill(winners.bytes(), std::byte{0});
     auto* latest = reinterpret_cast<Index*>(winners.data());
     play_assignments(dense, latest, store);
   }
   if (terms != nullptr) add_own_terms(array, *terms, block, block);
-  increments_.apply([&](std::uint32_t offset) { return array.load(block, offset); }, store);
+  scattered().increments.apply([&](std::uint32_t offset) { return array.load(block, offset); },
+                               store);
   draft_->finish();
   return Edit{.whole = draft_->values(), .uses_old = !covered};
 }

@@ -54,11 +54,7 @@ class WriteSet {
 
   WriteSet(const OpenArray& array, BlockNumber block, Pager& pager,
            std::shared_ptr<Upload> upload = nullptr)
-      : array_(&array),
-        block_(block),
-        pager_(&pager),
-        upload_(std::move(upload)),
-        increments_(array.shape) {}
+      : array_(&array), block_(block), pager_(&pager), upload_(std::move(upload)) {}
 
   // For boxes, and elements that were assigned by the iteration of the same index.
   const std::shared_ptr<Draft>& draft();
@@ -69,9 +65,9 @@ class WriteSet {
   // The memory that add() has taken, and that pack() frees.
   std::size_t listed_bytes() const;
   Payload pack();
-  void add(Packed packed) { packed_.push_back(std::move(packed)); }
+  void add(Packed packed) { scattered().packed.push_back(std::move(packed)); }
 
-  bool is_packed() const { return !packed_.empty(); }
+  bool is_packed() const { return scattered_ && !scattered_->packed.empty(); }
 
   // Whether every element is assigned. It doesn't read the disk, and so may miss that they are.
   bool surely_covers_block() const;
@@ -79,8 +75,7 @@ class WriteSet {
   bool is_only_a_complete_draft() const;
   // Whether it is just a list in memory, of no more than this many writes.
   bool is_only_a_list(std::size_t most) const {
-    return !draft_ && !own_terms_ && packed_.empty() &&
-           assignment_count_ + increments_.count() <= most;
+    return !draft_ && !own_terms_ && !is_packed() && count_listed() <= most;
   }
 
   // Uses up the writes, and may wait for the disk. `old_element` and `old_block` give the contents
@@ -95,6 +90,21 @@ class WriteSet {
     TARN_FIELDS(assignments, increments)
   };
 
+  // A block that is written densely has none of this.
+  struct Scattered {
+    Increments increments;
+    std::vector<Assignments> assignments;
+    std::size_t assignment_count = 0;
+    std::vector<Packed> packed;
+  };
+
+  Scattered& scattered();
+  std::span<const Assignments> assignments() const {
+    return scattered_ ? scattered_->assignments : std::span<const Assignments>();
+  }
+  std::size_t count_listed() const {
+    return scattered_ ? scattered_->assignment_count + scattered_->increments.count() : 0;
+  }
   Lists take_lists();
   Status unpack();
   void keep_only_winners();
@@ -113,10 +123,7 @@ class WriteSet {
   std::shared_ptr<Upload> upload_;  // Until the draft has it.
   std::shared_ptr<Draft> draft_;
   std::shared_ptr<Draft> own_terms_;
-  std::vector<Assignments> assignments_;
-  std::size_t assignment_count_ = 0;
-  Increments increments_;
-  std::vector<Packed> packed_;
+  std::unique_ptr<Scattered> scattered_;
 };
 
 // Up to this many changed elements, a block is kept and saved as an overlay.

@@ -1,21 +1,21 @@
 """A node and its workers keep within --memory in a save of very many tiny blocks.
 
 Promise: docs/operate/commands.md, --memory is "the memory that each node and its programs share".
-Cause: what the worker and the node keep for each block that is being saved can't leave memory, and is not counted.
+The program lingers, as the nodes apply the commit only after it has been told of it.
 """
-
-# Open bug: expected to fail.
 
 from _shared import peak_while
 from rig import Cluster, program, verdict
 
 tiles = program(
     r"""
+#include <unistd.h>
 #include <tarn/tarn.hpp>
 int main() {
   const auto map = tarn::Domain{4096, 4096}.distributed(tarn::Distribution::block, {16, 16});
   const auto mask = tarn::create<float>("mask", map);
   tarn::forall(map, [=](tarn::Index y, tarn::Index x) { mask(y, x) = y > x; });
+  sleep(1);
 }
 """,
     name="tiles",
