@@ -105,6 +105,16 @@ TEST(Plans, FollowEveryChangeWithANodeDown) {
   expect_passed(run(command_for_plans(cluster)));
 }
 
+TEST(Streams, ChangeNoAnswer) {
+  const LocalCluster cluster(5, {"--threads", "1"});
+  expect_passed(run(command_for_plans(cluster, {"streams"})));
+}
+
+TEST(Streams, ChangeNoAnswerOnSeveralThreads) {
+  const LocalCluster cluster(3, {"--threads", "3"});
+  expect_passed(run(command_for_plans(cluster, {"streams"})));
+}
+
 class KilledNode : public ::testing::TestWithParam<int> {};
 
 void expect_passed_after_killing(const LocalCluster& cluster, int node, const Command& command,

@@ -200,8 +200,11 @@ void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& d
   Ways ways{what,    program,
             kernels, plan_axes(domain, reduced, into, results),
             packed,  loops::layout_for(program, domain)};
-  library::Deferral* const deferral = library::Deferral::open();
-  if (deferral == nullptr) return run_best_way(ways, results);
+  library::Deferral* const deferral = library::Deferral::asked_for();
+  if (deferral == nullptr) {
+    library::await_deferred();
+    return run_best_way(ways, results);
+  }
   deferral->add_loop({.run =
                           [=, &kernels, axes = std::vector(reduced.begin(), reduced.end())] {
                             run_along(source, kernels, domain, axes, into, results, packed);

@@ -1,5 +1,7 @@
 #include "caller/library/deferral.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "caller/library/crew.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/report.hpp"
@@ -14,6 +16,7 @@ namespace {
 constexpr std::size_t kMostWaitingBytes = std::size_t{64} << 20;
 // Each takes an equal part of the workers' memory.
 constexpr std::size_t kLongestConvoy = 8;
+constexpr std::size_t kMostLoopsInStream = 256;
 
 constinit thread_local const Deferral::Entry* running_entry = nullptr;
 
@@ -40,6 +43,13 @@ bool can_stand_for(const EarlierState& later, const EarlierState& earlier) {
          globals::can_stand_for(later.statics, earlier.statics, earlier.free_places);
 }
 
+void keep_outcome(loops::Operation& member, worker::Outcome& kept) {
+  member.conclude = [&kept, own_part = member.conclude](worker::Outcome& outcome) {
+    if (own_part) own_part(outcome);
+    kept = outcome;
+  };
+}
+
 }  // namespace
 
 // A closure that calls exit() leaves its deferral behind.
@@ -48,7 +58,8 @@ Deferral* Deferral::open() {
 }
 
 const Deferral::Entry* Deferral::running() {
-  return running_entry != nullptr && own != nullptr && !own->program_.serial_kernels.has_all()
+  return running_entry != nullptr && own != nullptr && !own->entries_.empty() &&
+                 running_entry == &own->entries_.front() && !own->program_.serial_kernels.has_all()
              ? running_entry
              : nullptr;
 }
@@ -59,7 +70,7 @@ void Deferral::pass_on(const globals::PendingWrites& statics) {
 }
 
 void Deferral::note(const worker::Outcome& outcome) {
-  if (running_entry->loop)
+  if (running_entry->loop && own->is_asked_for_)
     own->program_.past_uses.note(running_entry->key, loops::Uses::in(outcome));
 }
 
@@ -75,19 +86,58 @@ void Deferral::add_loop(Entry entry, bool at_once) {
     // What a new body turns out to need must be captured before the program can change it.
     at_once |= globals::has_left_some_out() && !program_.past_uses.has_run(*entry.kernel);
     entry.state->is_present = at_once;
-    const auto latest = std::find_if(entries_.rbegin(), entries_.rend(), [](const Entry& earlier) {
-      return earlier.state.has_value();
-    });
-    if (latest != entries_.rend() && latest->state->statics == entry.state->statics) {
-      entry.state->statics = latest->state->statics;
-    } else {
-      entry.bytes += entry.state->statics.size();
-    }
+    if (entry.loop && !program_.serial_kernels.has(*entry.kernel))
+      entry.loop->proof = program_.proofs.find(*entry.loop, entry.state->statics,
+                                               entry.state->settings, program_.arrays);
+    share_statics(entry);
     entry.bytes += std::span(entry.state->free_places).size_bytes();
   }
   errno = error_number;
   add(std::move(entry));
   if (at_once) run_all();
+}
+
+// A body may follow a pointer only for some values, and then its block must have been captured.
+bool Deferral::add_if_proved(const loops::Operation& loop, const decltype(Entry::take)& take) {
+  const Crew::Turn turn;
+  const bool is_reduction = static_cast<bool>(loop.conclude);
+  if (failure_ || (is_reduction && entries_.empty()) || globals::has_left_blocks_out() ||
+      !program_.proofs.has_any(loop.job.kernel) || program_.serial_kernels.has(loop.job.kernel))
+    return false;
+  const absl::Cleanup restore = [&] { errno = loop.job.ambient.thread.error_number; };
+  errno = loop.job.ambient.thread.error_number;
+  Entry entry{.kernel = loop.job.kernel,
+              .bytes = loop.job.packed.size(),
+              .state = EarlierState::capture(),
+              .is_only_for_stream = is_reduction};
+  const auto proof =
+      program_.proofs.find(loop, entry.state->statics, entry.state->settings, program_.arrays);
+  if (!proof || globals::has_left_blocks_out()) return false;
+  entry.loop.emplace(loop).proof = proof;
+  share_statics(entry);
+  bool has_run = false;
+  if (is_reduction) {
+    entry.take = [&](std::vector<worker::Partial> partials) {
+      has_run = true;
+      take(std::move(partials));
+    };
+  }
+  if (!entry.state->statics.empty()) ambient::note_parallel_loop(0);
+  expected_ += proof->takes.load();
+  add(std::move(entry));
+  if (is_reduction || expected_ > loops::kLongestStream || entries_.size() == kMostLoopsInStream)
+    run_all();
+  return has_run || !is_reduction;
+}
+
+void Deferral::share_statics(Entry& entry) const {
+  const auto latest = std::find_if(entries_.rbegin(), entries_.rend(),
+                                   [](const Entry& earlier) { return earlier.state.has_value(); });
+  if (latest != entries_.rend() && latest->state->statics == entry.state->statics) {
+    entry.state->statics = latest->state->statics;
+  } else {
+    entry.bytes += entry.state->statics.size();
+  }
 }
 
 void Deferral::add_write(std::function<void()> write, std::size_t bytes) {
@@ -108,6 +158,11 @@ void Deferral::add(Entry entry) {
   error_number_ = errno;
   try {
     while (!entries_.empty()) {
+      if (const std::size_t count = next_stream(); count > (is_asked_for_ ? 1 : 0)) {
+        if (run_stream(count)) continue;
+        for (std::size_t k = 0; k < count; ++k) run_alone();
+        continue;
+      }
       loops::Operation convoy = next_convoy();
       const std::size_t count = std::get<loops::Operation::Convoy>(convoy.kind).loops.size();
       if (count > 1 && run_together(std::move(convoy))) continue;
@@ -118,6 +173,7 @@ void Deferral::add(Entry entry) {
     entries_.clear();
   }
   bytes_ = 0;
+  expected_ = {};
   errno = error_number_;
 }
 
@@ -138,7 +194,7 @@ void Deferral::note_end() {
 
 void Deferral::run_alone() {
   Entry& entry = entries_.front();
-  {
+  if (!entry.is_only_for_stream) {
     const AsAtCall as_at_call(entry);
     errno = error_number_;
     if (entry.loop) {
@@ -153,6 +209,61 @@ void Deferral::run_alone() {
   }
   if (entry.kernel) program_.past_uses.note_run(*entry.kernel);
   entries_.pop_front();
+}
+
+// How many of the first entries can form one.
+std::size_t Deferral::next_stream() const {
+  std::size_t count = 0;
+  for (const Entry& entry : entries_) {
+    if (!entry.loop || !entry.loop->proof ||
+        entry.loop->proof->surroundings != entries_.front().loop->proof->surroundings)
+      break;
+    if (++count == kMostLoopsInStream || entry.loop->conclude) break;
+  }
+  return count;
+}
+
+// False if they are to run one by one, as for a convoy.
+bool Deferral::run_stream(std::size_t count) {
+  const Entry& last = entries_[count - 1];
+  loops::Operation stream{.kind = loops::Operation::Stream{},
+                          .job = last.loop->job,
+                          .what = last.loop->what,
+                          .is_deferred = true};
+  stream.job.globals = last.state->statics;
+  stream.job.ambient = last.state->settings;
+  auto& members = std::get<loops::Operation::Stream>(stream.kind).loops;
+  members.reserve(count);
+  std::vector<worker::Outcome> outcomes(count);
+  for (std::size_t k = 0; k < count; ++k)
+    keep_outcome(members.emplace_back(*entries_[k].loop), outcomes[k]);
+  members.back().ends_step = last.ends_step;
+  stream.conclude = [&](worker::Outcome& all) { all.failure = outcomes.back().failure; };
+
+  // The program's own writes come first, and what they read stands even if the stream fails.
+  check(entries_.front().loop->what, step_.flush());
+  blocks::BlockSets dependencies = step_.dependencies();
+  const Result<worker::Outcome> result = [&] {
+    const ShownLoop shown(program_, last.loop->what);
+    return step_.run(std::move(stream));
+  }();
+  if (result.code() == Code::kNoMajority) raise(entries_.front().loop->what, result.status());
+  if (!result.ok() || result->failure) {
+    step_.restore_dependencies(std::move(dependencies));
+    return false;
+  }
+  if (is_asked_for_ && !last.state->statics.empty()) ambient::note_parallel_loop(0);
+  for (worker::Outcome& outcome : outcomes) {
+    const Entry& entry = entries_.front();
+    note_loop(entry.loop->what, Duration(static_cast<Duration::rep>(outcome.traffic.ran_ns)),
+              outcome);
+    if (entry.take) {
+      const AsAtCall as_at_call(entry);
+      entry.take(std::move(outcome.partials));
+    }
+    entries_.pop_front();
+  }
+  return true;
 }
 
 // Of as many of the first entries as seem not to depend on one another.
@@ -194,12 +305,7 @@ loops::Operation Deferral::next_convoy() {
 bool Deferral::run_together(loops::Operation convoy) {
   auto& members = std::get<loops::Operation::Convoy>(convoy.kind).loops;
   std::vector<worker::Outcome> outcomes(members.size());
-  for (std::size_t k = 0; k < members.size(); ++k) {
-    members[k].conclude = [&outcomes, k, own_part = members[k].conclude](worker::Outcome& outcome) {
-      if (own_part) own_part(outcome);
-      outcomes[k] = outcome;
-    };
-  }
+  for (std::size_t k = 0; k < members.size(); ++k) keep_outcome(members[k], outcomes[k]);
   const std::string what = convoy.what;
   blocks::BlockSets dependencies = step_.dependencies();
   const Time start = program_.connection->loop().now();

@@ -1,7 +1,8 @@
-// The loops and writes that a deferred step has yet to run.
+// The loops and writes that a step has yet to run. A deferred step puts off all that it can, and
+// any other only the loops that have proofs.
 //
-// A loop keeps the program's state as it was at its call. They all run at the next wait, in order
-// or in convoys, on the thread that waits.
+// A loop keeps the program's state as it was at its call. They all run at the next wait, in order,
+// in streams or in convoys, on the thread that waits.
 #pragma once
 
 #include <cfenv>
@@ -26,6 +27,7 @@ class Deferral {
 
     std::optional<EarlierState> state;  // Of a loop, unless the program has not moved on since.
     bool ends_step = false;
+    bool is_only_for_stream = false;  // If that fails, its caller runs it.
     femode_t modes{};
     loops::PastUses::Key key;
   };
@@ -41,10 +43,13 @@ class Deferral {
     Deferral* const outer_;
   };
 
-  Deferral(loops::Program& program, loops::OpenStep& step) : program_(program), step_(step) {}
+  Deferral(loops::Program& program, loops::OpenStep& step, bool is_asked_for)
+      : program_(program), step_(step), is_asked_for_(is_asked_for) {}
 
-  // The calling thread's. Null unless it is in a deferred step, and outside that step's entries.
+  // The calling thread's. Null unless it is in a step, and outside that step's entries.
   static Deferral* open();
+  // The same, but only in a deferred step.
+  static Deferral* asked_for() { return own != nullptr && own->is_asked_for_ ? open() : nullptr; }
   // The entry that this thread is running, unless all loops are serial anyway.
   static const Entry* running();
   // For a loop that is running: what it has written to statics must reach those that are waiting.
@@ -53,6 +58,8 @@ class Deferral {
 
   // These don't throw. With `at_once` it is run before the program's state can change.
   void add_loop(Entry entry, bool at_once = false);
+  // For any other step. False if the caller must run the loop itself, after the others.
+  bool add_if_proved(const loops::Operation& loop, const decltype(Entry::take)& take);
   void add_write(std::function<void()> write, std::size_t bytes = 0);
   bool is_settled() const { return entries_.empty() && !failure_; }
   void run_all();
@@ -65,6 +72,9 @@ class Deferral {
 
  private:
   void add(Entry entry);
+  void share_statics(Entry& entry) const;
+  std::size_t next_stream() const;
+  bool run_stream(std::size_t count);
   loops::Operation next_convoy();
   bool run_together(loops::Operation convoy);
   void run_alone();
@@ -73,8 +83,10 @@ class Deferral {
 
   loops::Program& program_;
   loops::OpenStep& step_;
+  const bool is_asked_for_;
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
+  Duration expected_{};   // For the loops that were put off unasked.
   int error_number_ = 0;  // The program's errno, while entries run.
   std::exception_ptr failure_;
 };

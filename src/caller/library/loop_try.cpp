@@ -34,6 +34,7 @@ Status LoopTry::run(Task task) {
   const auto next_try = [&](recovery::Next next, Outcome& outcome) {
     return revise(task, next, outcome) ? std::optional(draft_->operation()) : std::nullopt;
   };
+  const Time began = program_.connection->loop().now();
   const Status drafted = draft(task.operation);
   Result<Outcome> result = drafted.ok() ? step_.run(draft_->operation(), next_try) : drafted;
   const bool is_rehearsal = form_->job.is_rehearsal;
@@ -42,6 +43,9 @@ Status LoopTry::run(Task task) {
     return run_here(task, *form_, result.status().message);
   if (!result.ok()) return result.status();
   draft_->restore_output(*result);
+  if (may_run_here_)
+    program_.proofs.note_run(draft_->operation(), *result,
+                             program_.connection->loop().now() - began, program_.arrays);
   const bool is_other_form = is_rehearsal && !task.operation.can_be_serial();
   return keep(draft_->operation(), std::move(*result), is_other_form ? Sequel{} : task.sequel);
 }

@@ -48,19 +48,23 @@ void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
   if (layout.size() == 0) return take({});
   loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
-  library::Deferral* const deferral = library::Deferral::open();
-  if (deferral == nullptr)
-    return take(first_of(library::open_step() != nullptr
-                             ? run(what, program, {}, {operation})
-                             : run_alone(what, program, operation, layout)));
   operation.what = what;
+  auto take_first = [take = std::move(take)](std::vector<worker::Partial> partials) {
+    take(first_of(std::move(partials)));
+  };
+  library::Deferral* const deferral = library::Deferral::open();
+  if (library::Deferral::asked_for() == nullptr) {
+    if (deferral != nullptr && deferral->add_if_proved(operation, std::cref(take_first))) return;
+    return take_first(library::open_step() != nullptr
+                          ? run(what, program, {}, {operation})
+                          : run_alone(what, program, operation, layout));
+  }
   // A user's operator runs in the program too, and must find the state of this call there.
-  deferral->add_loop(
-      {.kernel = operation.job.kernel,
-       .bytes = operation.job.packed.size(),
-       .loop = std::move(operation),
-       .take = [take = std::move(take)](auto partials) { take(first_of(std::move(partials))); }},
-      is_awaited || kernel.ordered);
+  deferral->add_loop({.kernel = operation.job.kernel,
+                      .bytes = operation.job.packed.size(),
+                      .loop = std::move(operation),
+                      .take = std::move(take_first)},
+                     is_awaited || kernel.ordered);
 }
 
 }  // namespace

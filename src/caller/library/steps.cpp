@@ -76,12 +76,11 @@ Status save(loops::Program& program, const Begun& ran) {
 
 void call(const std::function<void()>& closure, loops::Program& program, loops::OpenStep& step,
           const StepOptions& options, bool is_outermost) {
-  std::optional<Deferral> deferral;
-  const Deferral::Scope scope(options.is_deferred ? &deferral.emplace(program, step) : nullptr);
+  Deferral deferral(program, step, options.is_deferred);
+  const Deferral::Scope scope(&deferral);
   closure();
-  if (!deferral) return;
-  if (is_outermost) deferral->note_end();
-  deferral->wait();
+  if (is_outermost) deferral.note_end();
+  deferral.wait();
 }
 
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,

@@ -34,13 +34,6 @@ worker::Loop place_by_slices(WorkerGroup& workers, const Operation::Loop& given,
   return loop;
 }
 
-std::optional<worker::SavePlan> plan_save(WorkerGroup& workers, const worker::Loop& loop,
-                                          bool ends_step) {
-  const std::optional<CallId> transaction =
-      workers.transactions().open(layout::Layout(loop.layout).groups());
-  return transaction ? std::optional(worker::SavePlan{*transaction, ends_step}) : std::nullopt;
-}
-
 Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
   const std::vector<Operation>& members = std::get<Operation::Convoy>(operation.kind).loops;
   std::set<NodeId> runners;
@@ -49,7 +42,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
     const auto& given = std::get<Operation::Loop>(member.kind);
     worker::Loop& loop = loops.emplace_back(place_by_slices(workers, given, runners));
     loop.scanned = given.scanned;
-    loop.save = plan_save(workers, loop, operation.ends_step);
+    loop.save = workers.plan_save(loop.layout, operation.ends_step);
   }
   return workers.take_turn(runners, step, [&](const worker::StartLaunch& common) {
     std::vector messages(members.size(), common);
@@ -66,7 +59,12 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
 }
 
 Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
-                    bool serial, bool in_segments) {
+                    bool serial, bool in_segments, std::optional<std::uint32_t> pattern = {}) {
+  if (std::holds_alternative<Operation::Stream>(operation.kind)) {
+    return workers.streams().run(operation, step, [&](const Operation& loop, auto number) {
+      return run_in_turn(workers, loop, step, false, false, number);
+    });
+  }
   if (std::holds_alternative<Operation::Convoy>(operation.kind))
     return run_convoy(workers, operation, step);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
@@ -84,10 +82,10 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   std::set<NodeId> runners;
   worker::Loop loop = serial ? place(workers, given, !in_segments, runners)
                              : place_by_slices(workers, given, runners);
-  const std::optional<worker::SavePlan> save = plan_save(workers, loop, operation.ends_step);
+  const std::optional<worker::SavePlan> save = workers.plan_save(loop.layout, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;
-    return workers.launch(std::move(loop), runners, operation.job, step, serial);
+    return workers.launch(std::move(loop), runners, operation.job, step, serial, pattern);
   }
   Outcome outcome;
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;

@@ -13,6 +13,7 @@
 #include "caller/loops/homes.hpp"
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
+#include "caller/loops/streams.hpp"
 
 namespace tarn::loops {
 
@@ -22,7 +23,8 @@ class WorkerGroup {
  public:
   // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
   WorkerGroup(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-              const std::vector<NodeId>& leaders, Duration least_patience);
+              const std::vector<NodeId>& leaders, Duration least_patience,
+              Streams::Failures& stream_failures);
   WorkerGroup(const WorkerGroup&) = delete;
   ~WorkerGroup();
 
@@ -47,7 +49,11 @@ class WorkerGroup {
   const workspace::Snapshot& snapshot() const { return snapshot_; }
   placement::Holders& holders() { return holders_; }
   EarlyTransactions& transactions() { return transactions_; }
+  Streams& streams() { return streams_; }
   Incarnations incarnations() const;
+  // All that got the latest launch.
+  const std::set<NodeId>& latest_nodes() const { return latest_nodes_; }
+  std::optional<worker::SavePlan> plan_save(const catalog::LayoutSpec& loop, bool ends_step);
   // The home of that slice, or else the group's own.
   NodeId node_for(GroupId group, layout::Slices slice = 0) const;
   NodeId node_for(const layout::Layout& layout, BlockNumber block) const;
@@ -57,16 +63,19 @@ class WorkerGroup {
   }
   // Whether it holds something that a stand-in would lack.
   bool needs(NodeId node) const { return needed_.contains(node); }
+  bool has_stand_ins() const { return !stand_ins_.empty(); }
   void find_stand_in(NodeId silent, worker::StartLaunch& message);
   void note_writes(const worker::Outcome& outcome);
 
   // Starts the workers that aren't running.
   worker::Outcome enrol(const std::set<NodeId>& nodes);
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
-                         const worker::Job& job, std::uint32_t step, bool serial = false);
-  // Gives `run` the next launch's message, without its kind or job.
+                         const worker::Job& job, std::uint32_t step, bool serial = false,
+                         std::optional<std::uint32_t> pattern = {});
+  // Gives `run` the next launch's message, without its kind or job. A stream takes several turns.
   worker::Outcome take_turn(const std::set<NodeId>& runners, std::uint32_t step,
-                            absl::FunctionRef<worker::Outcome(worker::StartLaunch)> run);
+                            absl::FunctionRef<worker::Outcome(worker::StartLaunch)> run,
+                            std::uint32_t turns = 1);
   // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
   // is filled in.
   template <class Reply>
@@ -112,6 +121,8 @@ class WorkerGroup {
   std::set<ArrayId> written_;  // By the last launch.
   std::set<NodeId> needed_;    // Homes that have been written to, and stand-ins.
   std::vector<worker::StandIn> stand_ins_;
+  std::set<NodeId> latest_nodes_;
+  Streams streams_;
 
   mutable std::mutex mutex_;
   Incarnations incarnations_;

@@ -30,7 +30,8 @@ constexpr std::size_t kUsualTextBytes = std::size_t{64} << 10;
 std::atomic<bool> has_room_for_text = false;  // Once the large room has not helped.
 std::atomic<bool> sends_unseen = false;       // Nor has that.
 
-constinit thread_local bool left_some_out = false;
+constinit thread_local bool left_libraries_out = false;
+constinit thread_local bool left_blocks_out = false;
 
 std::atomic<Tables> shared_tables = Tables::kLarge;
 
@@ -51,9 +52,9 @@ class Capture {
  public:
   Buffer run(std::span<const Range> roots) {
     std::vector<Snapshot::Part> stretches = changed_stretches(origin_.parts);
-    left_some_out = false;
+    left_libraries_out = left_blocks_out = false;
     for (const SystemLibrary& library : system_libraries()) {
-      left_some_out |= !library.travels;
+      left_libraries_out |= !library.travels;
       if (!library.travels) continue;
       changes_.libraries.emplace_back(library.object.file_name());
       std::ranges::copy(changed_stretches(library.loaded.parts()), std::back_inserter(stretches));
@@ -175,7 +176,7 @@ class Capture {
   // Whole pages travel, so that whatever a worker can read of main's blocks is right.
   void copy_mains(const Range& block) {
     if (block.size() > std::min(room_for_mains_.each, room_for_mains_.all)) {
-      left_some_out = true;
+      left_blocks_out = true;
       return;
     }
     room_for_mains_.all -= block.size();
@@ -216,7 +217,9 @@ class Capture {
 
 Buffer capture(std::span<const Range> roots) { return Capture().run(roots); }
 
-bool has_left_some_out() { return left_some_out; }
+bool has_left_some_out() { return left_libraries_out || left_blocks_out; }
+
+bool has_left_blocks_out() { return left_blocks_out; }
 
 std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const Range> roots) {
   const std::optional<Changes> changes = wire::decode<Changes>(refused);

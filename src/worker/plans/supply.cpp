@@ -63,6 +63,7 @@ class Supplier {
     if (!block.copy) {
       block.copy = supply_.copies.size();
       supply_.copies.push_back(part.key);
+      supply_.homes_of_copies.insert(*home_of(part.key));
     }
     return {kCopy, *block.copy};
   }
@@ -85,7 +86,7 @@ class Supplier {
   }
 
   Supply::Origin add_to_halo(const PiecePlan::Source& part) {
-    std::vector<std::uint32_t>& numbers = supply_.neighbours[*home_of(part.key)];
+    std::vector<std::uint32_t>& numbers = supply_.neighbours[*home_of(part.key)].halos;
     auto number = std::ranges::find(numbers, part.key.first,
                                     [&](std::uint32_t known) { return supply_.halos[known].slot; });
     if (number == numbers.end()) {
@@ -124,6 +125,11 @@ Supply::Supply(const PiecePlans& plans, const Launch& launch)
     for (const PiecePlan::Source& part : plan->sources)
       piece.is_all_here &=
           piece.origins.emplace_back(supplier.origin_of(part)).kind == Origin::Kind::kHome;
+  }
+  for (auto& [node, neighbour] : neighbours) {
+    for (const std::uint32_t number : neighbour.halos)
+      neighbour.parts.emplace_back(halos[number].slot,
+                                   Buffer::copy_of(std::as_bytes(std::span(halos[number].parts))));
   }
 }
 

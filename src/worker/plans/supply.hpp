@@ -39,6 +39,10 @@ struct Supply {
     std::vector<FetchParts::Part> parts;
     std::size_t bytes = 0;
   };
+  struct Neighbour {
+    std::vector<std::uint32_t> halos;   // Their numbers,
+    decltype(FetchHalos::parts) parts;  // and how to ask for them.
+  };
 
   Supply(const PiecePlans& plans, const Launch& launch);
   // Whether the launch has the same homes, and starts the same blocks here.
@@ -46,9 +50,10 @@ struct Supply {
 
   absl::flat_hash_map<PieceKey, Supplied> pieces;
   std::vector<Halo> halos;
-  std::map<NodeId, std::vector<std::uint32_t>> neighbours;  // With the numbers of their halos.
+  std::map<NodeId, Neighbour> neighbours;
   // Blocks of which most is read. A copy may serve later launches too.
   std::vector<workspace::BlockKey> copies;
+  std::set<NodeId> homes_of_copies;
 
   std::vector<BlockNumber> started;  // In order.
   absl::flat_hash_map<workspace::BlockKey, std::optional<NodeId>> homes;

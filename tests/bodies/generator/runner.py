@@ -31,6 +31,7 @@ PATHS = {
     "lent iterations": r" [1-9]\d* lent iterations",
     "ran in stages": r" iterations ran in stages",
     "ran by a plan": r" iterations ran with remembered addresses",
+    "ran in streams": r" runs were in streams",
     "ran serially": r"serially",
     "shipped calls": r" [1-9]\d* shipped to the owner",
 }
