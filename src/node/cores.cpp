@@ -1,8 +1,8 @@
 #include "node/cores.hpp"
 
-#include <algorithm>
+#include <unistd.h>
 
-#include "base/os/process.hpp"
+#include <algorithm>
 
 namespace tarn::node {
 
@@ -15,10 +15,13 @@ std::span<const int> share_of(std::span<const int> cores, std::size_t rank, std:
 
 // The kernel tends to run a thread where its waker ran. Workers wake each other all the time, so
 // left alone they pile up on some cores while others have none.
-void keep_to_own_cores(const config::Cluster& cluster, NodeId self) {
-  const auto rank =
-      std::ranges::find(cluster.nodes, self, &config::Node::id) - cluster.nodes.begin();
-  os::keep_to_cores(share_of(os::allowed_cores(), rank, cluster.nodes.size(), cluster.threads));
+void CoreShare::keep_among(const std::vector<config::Node>& nodes, NodeId self,
+                           std::size_t threads) {
+  const auto rank = std::ranges::find(nodes, self, &config::Node::id) - nodes.begin();
+  const std::span<const int> share = share_of(all_, rank, nodes.size(), threads);
+  if (std::ranges::equal(share, own_)) return;
+  own_.assign(share.begin(), share.end());
+  for (const pid_t thread : os::threads_under(::getpid())) os::keep_to_cores(own_, thread);
 }
 
 }  // namespace tarn::node

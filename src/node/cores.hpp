@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <span>
 
+#include "base/os/process.hpp"
 #include "net/config/cluster.hpp"
 
 namespace tarn::node {
@@ -12,7 +13,15 @@ namespace tarn::node {
 std::span<const int> share_of(std::span<const int> cores, std::size_t rank, std::size_t nodes,
                               std::size_t threads);
 
-// Holds the calling thread, and all that it starts, to this node's share of its present cores.
-void keep_to_own_cores(const config::Cluster& cluster, NodeId self);
+// Keeps a node to its share of the cores with which its process started.
+class CoreShare {
+ public:
+  // If the share has changed, it moves all threads of this process and of its descendants there.
+  void keep_among(const std::vector<config::Node>& nodes, NodeId self, std::size_t threads);
+
+ private:
+  const std::vector<int> all_ = os::allowed_cores();
+  std::vector<int> own_ = all_;
+};
 
 }  // namespace tarn::node

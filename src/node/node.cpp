@@ -78,6 +78,7 @@ class Node {
       : options_(std::move(options)), cluster_(std::move(cluster)) {}
 
   Status run() {
+    if (options_.own_cores) cores_.keep_among(cluster_.nodes, options_.id, cluster_.threads);
     adopt_orphans(loop_);
     // Before any worker can use up the account's tasks.
     loop_.start_threads(options_.own_cores ? kFirstThreadsOfLocalNode : kOffloadThreads);
@@ -268,6 +269,7 @@ class Node {
     for (const config::Node& listed : cluster_.nodes) {
       if (listed.id > nodes.back().id) nodes.push_back(listed);
     }
+    if (options_.own_cores) cores_.keep_among(nodes, options_.id, cluster_.threads);
     transport_->set_nodes(std::move(nodes));
     check_keys();
     if (!supervisor_) return;
@@ -383,6 +385,7 @@ class Node {
 
   NodeOptions options_;
   config::Cluster cluster_;
+  CoreShare cores_;
   std::optional<replication::FoundingId> adopted_;
   Status confinement_ = check_confinement();
   catalog::ClusterMap first_map_;
@@ -413,7 +416,6 @@ Status run_node(const NodeOptions& options) {
   cluster->threads = options.threads.value_or(cluster->threads);
   cluster->memory_bytes = options.memory_bytes.value_or(cluster->memory_bytes);
   cluster->disk_bytes = options.disk_bytes.value_or(cluster->disk_bytes);
-  if (options.own_cores) keep_to_own_cores(*cluster, options.id);
   os::allow_many_files();
   fit_buffer_pool(cluster->memory_bytes);
   os::fit_heap(cluster->memory_bytes, cluster->threads);

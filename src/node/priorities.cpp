@@ -1,12 +1,11 @@
 #include "node/priorities.hpp"
 
-#include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
+
+#include "base/os/process.hpp"
 
 namespace tarn::node {
 
@@ -17,14 +16,8 @@ int niceness_of(ProgramClass program_class) {
 
 void make_nicer(pid_t process, int by) {
   const int least = std::min(::getpriority(PRIO_PROCESS, ::getpid()) + by, PRIO_MAX - 1);
-  std::error_code gone;
-  std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), gone);
-  for (; thread != end(thread); thread.increment(gone)) {
-    const id_t id = std::stoul(thread->path().filename());
-    if (::getpriority(PRIO_PROCESS, id) < least) ::setpriority(PRIO_PROCESS, id, least);
-    std::ifstream children(thread->path() / "children");
-    for (pid_t child = 0; children >> child;) make_nicer(child, by);
-  }
+  for (const id_t thread : os::threads_under(process))
+    if (::getpriority(PRIO_PROCESS, thread) < least) ::setpriority(PRIO_PROCESS, thread, least);
 }
 
 }  // namespace tarn::node

@@ -39,5 +39,20 @@ TEST(Cores, ALocalNodeSharesItsOwnWithItsWorkerAlone) {
   EXPECT_EQ(CPU_COUNT(&common), 0);
 }
 
+TEST(Cores, AreDividedAgainWhenANodeIsAdded) {
+  const testing::LocalCluster cluster(3, {"--threads", "1"});
+  ASSERT_EQ(cluster.tarn({"add"}).exit_code, 0);
+  const std::vector<int> all = os::allowed_cores();
+  for (int node = 0; node < 4; ++node) {
+    cpu_set_t share;
+    CPU_ZERO(&share);
+    for (const int core : share_of(all, node, 4, 1)) CPU_SET(core, &share);
+    EXPECT_TRUE(testing::eventually([&] {
+      const cpu_set_t cores = cores_of(cluster.pid(node));
+      return CPU_EQUAL(&cores, &share);
+    })) << node;
+  }
+}
+
 }  // namespace
 }  // namespace tarn::node

@@ -115,11 +115,24 @@ std::vector<int> allowed_cores() {
   return cores;
 }
 
-void keep_to_cores(std::span<const int> cores) {
+void keep_to_cores(std::span<const int> cores, pid_t thread) {
   cpu_set_t allowed;
   CPU_ZERO(&allowed);
   for (const int core : cores) CPU_SET(core, &allowed);
-  ::sched_setaffinity(0, sizeof allowed, &allowed);  // If this fails, only time is lost.
+  ::sched_setaffinity(thread, sizeof allowed, &allowed);  // If this fails, only time is lost.
+}
+
+std::vector<pid_t> threads_under(pid_t process) {
+  std::vector<pid_t> threads;
+  std::error_code gone;
+  std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), gone);
+  for (; thread != end(thread); thread.increment(gone)) {
+    threads.push_back(std::stoi(thread->path().filename()));
+    std::ifstream children(thread->path() / "children");
+    for (pid_t child = 0; children >> child;)
+      std::ranges::copy(threads_under(child), std::back_inserter(threads));
+  }
+  return threads;
 }
 
 std::uint32_t available_cores() {

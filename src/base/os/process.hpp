@@ -62,7 +62,10 @@ Path install_prefix();
 // The cores on which the calling thread may run. It can give some up, for itself and for the
 // threads and processes that it starts.
 std::vector<int> allowed_cores();
-void keep_to_cores(std::span<const int> cores);
+void keep_to_cores(std::span<const int> cores, pid_t thread = 0);
+
+// The threads of a process and of all its descendants.
+std::vector<pid_t> threads_under(pid_t process);
 
 // The cores and the bytes of memory that this process may use.
 std::uint32_t available_cores();
