@@ -202,6 +202,22 @@ std::map<NodeId, Slowness> Judge::verdicts() const {
   return slow;
 }
 
+std::map<NodeId, double> Judge::sizes(const std::vector<NodeId>& members) const {
+  if (2 * reports_.size() <= members.size()) return health_.sizes;
+  std::vector<double> threads;
+  threads.reserve(reports_.size());
+  for (const auto& [node, report] : reports_) threads.push_back(report.measurements.threads);
+  const double usual = median_of(std::move(threads));
+  std::map<NodeId, double> sizes;
+  for (const NodeId node : members) {
+    const auto report = reports_.find(node);
+    const double size = report != reports_.end() ? report->second.measurements.threads / usual
+                                                 : health_.size_of(node);
+    if (size != 1) sizes[node] = size;
+  }
+  return sizes;
+}
+
 void Judge::review(const std::vector<NodeId>& members, Time now) {
   const auto has_left = [&](NodeId node) { return !std::ranges::binary_search(members, node); };
   std::erase_if(reports_, [&](const auto& entry) { return has_left(entry.first); });
@@ -235,7 +251,9 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   while (2 * slow.size() >= std::max<std::size_t>(members.size(), 1))
     slow.erase(
         std::ranges::max_element(slow, {}, [](const auto& entry) { return entry.second.speed; }));
-  if (slow == health_.slow) return;
+  std::map<NodeId, double> unusual = sizes(members);
+  if (slow == health_.slow && unusual == health_.sizes) return;
+  health_.sizes = std::move(unusual);
   health_.slow = std::move(slow);
   health_.version = {term_, health_.version.second + 1};
 }

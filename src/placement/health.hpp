@@ -47,8 +47,9 @@ struct Measurements {
   bool disk_in_doubt = false;
   bool is_stopping = false;
   bool workers_use_disk = false;
+  std::uint32_t threads = 1;
   TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs,
-              link_in_doubt, disk_in_doubt, is_stopping, workers_use_disk)
+              link_in_doubt, disk_in_doubt, is_stopping, workers_use_disk, threads)
 };
 
 struct Slowness {
@@ -68,7 +69,10 @@ struct Health {
   // Rises with each change: the term of the catalog's leader that judged, and a count.
   std::pair<std::uint64_t, std::uint64_t> version;
   std::map<NodeId, Slowness> slow;
-  TARN_FIELDS(version, slow)
+  std::map<NodeId, double> sizes;  // Threads over the median node's, unless that is 1.
+  TARN_FIELDS(version, slow, sizes)
+
+  double size_of(NodeId node) const { return sizes.contains(node) ? sizes.at(node) : 1; }
 
   // Such a node gets no copies of blobs, and leads no group.
   bool is_set_aside(NodeId node) const;
@@ -140,6 +144,7 @@ class Judge {
   Rates fresh_processors(Time now) const;
   void note_needed_disks();
   std::map<NodeId, Slowness> verdicts() const;
+  std::map<NodeId, double> sizes(const std::vector<NodeId>& members) const;
 
   Health health_;
   std::uint64_t term_;

@@ -1,6 +1,7 @@
 #include "placement/slices.hpp"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -15,35 +16,62 @@ namespace {
 constexpr double kExcessStep = 1.0 / 32;
 constexpr int kMostExcessSteps = 64;
 
-// In groups, at full speed.
+// Cutting groups costs something too, so a calm cluster puts up with this.
+constexpr double kEvenEnough = 1.1;
+
+// Each node's part of some groups, at full speed. The usual node's is at least one.
 class Dues {
  public:
-  void add(const std::vector<NodeId>& replicas) { ++firsts_[replicas.front()]; }
-  int of(NodeId node) const { return firsts_.contains(node) ? firsts_.at(node) : 1; }
+  Dues(std::span<const std::vector<NodeId>> replicas, const SizeOf& size_of) : size_of_(size_of) {
+    absl::flat_hash_set<NodeId> firsts;
+    for (const std::vector<NodeId>& nodes : replicas)
+      if (firsts.insert(nodes.front()).second) sizes_ += size_of(nodes.front());
+  }
+  double of(NodeId node, std::size_t groups) const {
+    return std::max(static_cast<double>(groups) / sizes_, 1.0) * size_of_(node);
+  }
 
  private:
-  absl::flat_hash_map<NodeId, int> firsts_;
+  const SizeOf& size_of_;
+  double sizes_ = 0;
 };
+
+// Layouts are planned for that, and are then even, though they may fill a share's groups unequally.
+bool has_each_one_share(std::span<const NodeId> homes) {
+  absl::flat_hash_set<NodeId> owners;
+  for (std::size_t group = 0; group + 1 < homes.size(); group += 2)
+    if (homes[group] != homes[group + 1] || !owners.insert(homes[group]).second) return false;
+  return true;
+}
+
+bool is_even_enough(std::span<const NodeId> homes, const Dues& dues) {
+  absl::flat_hash_map<NodeId, int> loads;
+  return std::ranges::all_of(homes, [&](NodeId home) {
+    return ++loads[home] <= kEvenEnough * dues.of(home, homes.size());
+  });
+}
 
 class Spreader {
  public:
   Spreader(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
-           std::span<const std::size_t> groups, int slices, const SpeedOf& speed_of)
-      : seats_(homes.size()) {
-    Dues dues;
-    for (const std::size_t group : groups) dues.add(replicas[group]);
-    absl::flat_hash_map<NodeId, std::size_t> places;
-    for (const NodeId home : homes) {
-      if (!places.try_emplace(home, nodes_.size()).second) continue;
-      const double speed = speed_of(home);
-      nodes_.push_back({.id = home,
-                        .due = slices * dues.of(home) * speed,
-                        .may_take = !Slowness{.speed = speed}.is_set_aside()});
+           const SpeedOf& speed_of)
+      : homes_(homes), replicas_(replicas), seats_(homes.size()) {
+    for (const NodeId home : homes)
+      if (places_.try_emplace(home, nodes_.size()).second)
+        nodes_.push_back({.id = home, .speed = speed_of(home)});
+  }
+
+  // From now on only these move. Earlier ones still count towards the loads.
+  void add(std::span<const std::size_t> groups, int slices, const Dues& dues) {
+    added_ += groups.size();
+    for (Node& node : nodes_) {
+      node.due = slices * dues.of(node.id, added_) * node.speed;
+      node.groups.clear();
     }
     for (const std::size_t group : groups) {
-      add_seat(group, places.at(homes[group]), slices);
-      for (const NodeId node : replicas[group])
-        if (node != homes[group] && places.contains(node)) add_seat(group, places.at(node), 0);
+      add_seat(group, places_.at(homes_[group]), slices);
+      for (const NodeId node : replicas_[group])
+        if (node != homes_[group] && places_.contains(node)) add_seat(group, places_.at(node), 0);
     }
   }
 
@@ -83,8 +111,8 @@ class Spreader {
   using Seats = absl::InlinedVector<Seat, 3>;
   struct Node {
     NodeId id{};
+    double speed = 1;
     double due = 0;
-    bool may_take = false;
     int held = 0;
     absl::InlinedVector<std::size_t, 6> groups;
     // In a search: the seats between which a slice would come to it.
@@ -129,7 +157,7 @@ class Spreader {
       if (from.held == 0) continue;
       for (Seat& to : seats_[group]) {
         Node& node = nodes_[to.node];
-        if (!node.may_take) continue;
+        if (Slowness{.speed = node.speed}.is_set_aside()) continue;
         if (!std::exchange(node.is_reached, true)) {
           queue.push_back(to.node);
         } else if (node.from == nullptr || node.from->node != giver || node.to->held >= to.held) {
@@ -141,6 +169,10 @@ class Spreader {
     }
   }
 
+  std::span<const NodeId> homes_;
+  std::span<const std::vector<NodeId>> replicas_;
+  std::size_t added_ = 0;
+  absl::flat_hash_map<NodeId, std::size_t> places_;  // In nodes_.
   std::vector<Node> nodes_;
   std::vector<Seats> seats_;  // By group.
 };
@@ -148,40 +180,47 @@ class Spreader {
 }  // namespace
 
 SlicedHomes spread(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
-                   std::span<const std::size_t> fullest, int slices, const SpeedOf& speed_of) {
+                   std::span<const std::size_t> fullest, int slices, const SpeedOf& speed_of,
+                   const SizeOf& size_of) {
   SlicedHomes sliced{slices, {homes.begin(), homes.end()}};
   const auto is_settled = [&](NodeId home, const std::vector<NodeId>& nodes) {
     return home == nodes.front() && speed_of(home) == 1;
   };
-  if (std::ranges::equal(homes, replicas, is_settled)) return sliced;
+  const bool is_calm = std::ranges::equal(homes, replicas, is_settled);
+  if (is_calm && has_each_one_share(homes)) return sliced;
+  const Dues dues(replicas, size_of);
+  std::vector<NodeId> homes_of_fullest(fullest.size());
+  std::ranges::transform(fullest, homes_of_fullest.begin(),
+                         [&](std::size_t k) { return homes[k]; });
+  if (is_calm && is_even_enough(homes, dues) && is_even_enough(homes_of_fullest, dues))
+    return sliced;
 
   std::vector<std::size_t> others;
   for (std::size_t group = 0; group < homes.size(); ++group)
     if (!std::ranges::binary_search(fullest, group)) others.push_back(group);
+  Spreader spreader(homes, replicas, speed_of);
   for (const auto groups : {fullest, std::span<const std::size_t>(others)}) {
     if (groups.empty()) continue;
-    Spreader spreader(homes, replicas, groups, slices, speed_of);
+    spreader.add(groups, slices, dues);
     for (int steps = 1; steps <= kMostExcessSteps; ++steps)
       if (spreader.level(1 + steps * kExcessStep)) break;
-    spreader.write_to(sliced);
   }
-  std::ranges::stable_sort(sliced.guests, {}, &Guest::group);
+  spreader.write_to(sliced);
   return sliced;
 }
 
 double time_on(const SlicedHomes& sliced, std::span<const std::vector<NodeId>> replicas,
-               const SpeedOf& speed_of) {
+               const SpeedOf& speed_of, const SizeOf& size_of) {
   absl::flat_hash_map<NodeId, int> loads;
   for (const NodeId home : sliced.homes) loads[home] += sliced.slices;
   for (const auto& [group, node, first, end] : sliced.guests) {
     loads[node] += end - first;
     loads[sliced.homes[group]] -= end - first;
   }
-  Dues dues;
-  for (const std::vector<NodeId>& nodes : replicas) dues.add(nodes);
+  const Dues dues(replicas, size_of);
   double longest = 0;
   for (const auto& [node, held] : loads) {
-    const double due = sliced.slices * dues.of(node) * speed_of(node);
+    const double due = sliced.slices * dues.of(node, replicas.size()) * speed_of(node);
     longest = std::max(longest, due > 0 ? held / due : std::numeric_limits<double>::infinity());
   }
   return longest;

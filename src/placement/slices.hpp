@@ -1,5 +1,6 @@
-// Spreads the work of a lost or slow node over many others. Its neighbours take slices of its
-// groups, and pass slices of their own on, so every block stays on a node that has a replica of it.
+// Spreads the work of a node that is lost, is slow or leads too much over many others. Its
+// neighbours take slices of its groups, and pass slices of their own on, so every block stays on a
+// node that has a replica of it.
 #pragma once
 
 #include "placement/homes.hpp"
@@ -22,14 +23,19 @@ struct SlicedHomes {
   std::vector<Guest> guests;  // In order of group.
 };
 
-// Evens out `homes`, among the nodes that it names. A node's due is the groups whose first replica
-// it is, times its speed. Nothing moves unless some node has more than that.
-// Some arrays leave groups empty. So `fullest`, which are in order, are evened out by themselves.
-SlicedHomes spread(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
-                   std::span<const std::size_t> fullest, int slices, const SpeedOf& speed_of);
+// A node's threads, where the usual node has 1.
+using SizeOf = std::function<double(NodeId)>;
+inline double usual_size(NodeId /*node*/) { return 1; }
 
-// How long the slowest node would take, where a calm cluster takes 1.
+// Evens out `homes`, among the nodes that it names. A node's due is its part of the groups by size,
+// times its speed. Nothing moves unless some node has more than that.
+// Some arrays leave groups empty. So `fullest`, which are in order, are evened out first.
+SlicedHomes spread(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
+                   std::span<const std::size_t> fullest, int slices, const SpeedOf& speed_of,
+                   const SizeOf& size_of = usual_size);
+
+// How long the slowest node would take, where a calm and even cluster takes 1.
 double time_on(const SlicedHomes& sliced, std::span<const std::vector<NodeId>> replicas,
-               const SpeedOf& speed_of);
+               const SpeedOf& speed_of, const SizeOf& size_of = usual_size);
 
 }  // namespace tarn::placement

@@ -57,6 +57,17 @@ TEST_F(Judged, ASlowLinkIsSetAsideAtOnceAndTakenBackWithinTenSecondsEachTime) {
   }
 }
 
+TEST_F(Judged, ANodeWithMoreThreadsKeepsItsSizeUnderANewJudge) {
+  nodes[kVictim].threads = 2;
+  run_for(1s);
+  EXPECT_THAT(judge.health().sizes, ElementsAre(std::pair(kVictim, 2)));
+  judge = Judge(judge.health(), 2, {});
+  nodes.erase(kVictim);
+  run_for(1s);
+  EXPECT_EQ(judge.health().size_of(kVictim), 2);
+  EXPECT_EQ(changes(), 1);
+}
+
 TEST_F(Judged, ALinkThatIsSetAsideIsJudgedAgainOnlyIfItHardlyWorks) {
   for (const double speed : {0.2, 0.1}) {
     set_link(kVictim, speed);

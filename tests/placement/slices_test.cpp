@@ -4,13 +4,14 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 
 namespace tarn::placement {
 namespace {
 
 class SlicedRing {
  public:
-  explicit SlicedRing(std::uint32_t nodes) : speeds(nodes, 1) {
+  explicit SlicedRing(std::uint32_t nodes) : speeds(nodes, 1), sizes(nodes, 1) {
     for (std::uint32_t k = 0; k < nodes; ++k) {
       const NodeId next{(k + 1) % nodes};
       const NodeId last{(k + 2) % nodes};
@@ -20,15 +21,29 @@ class SlicedRing {
     }
   }
 
+  void add_group(std::vector<NodeId> replicas) {
+    leaders.push_back(replicas.front());
+    replicas_.push_back(std::move(replicas));
+  }
+  void swap_groups(std::size_t one, std::size_t other) {
+    std::swap(leaders[one], leaders[other]);
+    std::swap(replicas_[one], replicas_[other]);
+  }
+
   SlicedHomes whole() const { return {1, choose_homes(leaders, replicas_, members_, speed_of_)}; }
-  SlicedHomes sliced() const { return spread(whole().homes, replicas_, fullest, 16, speed_of_); }
-  double time(const SlicedHomes& homes) const { return time_on(homes, replicas_, speed_of_); }
+  SlicedHomes sliced() const {
+    return spread(whole().homes, replicas_, fullest, 16, speed_of_, size_of_);
+  }
+  double time(const SlicedHomes& homes) const {
+    return time_on(homes, replicas_, speed_of_, size_of_);
+  }
   bool can_host(std::size_t group, NodeId node) const {
     return node == whole().homes[group] ||
            (speed_of_(node) > 0.3 && std::ranges::count(replicas_[group], node) > 0);
   }
 
   std::vector<double> speeds;
+  std::vector<double> sizes;
   std::vector<NodeId> leaders;
   std::vector<std::size_t> fullest;
 
@@ -36,6 +51,7 @@ class SlicedRing {
   std::vector<NodeId> members_;
   std::vector<std::vector<NodeId>> replicas_;
   SpeedOf speed_of_ = [this](NodeId node) { return speeds.at(number(node)); };
+  SizeOf size_of_ = [this](NodeId node) { return sizes.at(number(node)); };
 };
 
 TEST(Slices, DoNotMoveInACalmCluster) {
@@ -75,6 +91,34 @@ TEST(Slices, SpreadAnArrayThatIsInEveryOtherGroup) {
     EXPECT_EQ(held[2], 8);
     EXPECT_EQ(std::ranges::max(held), 17);
   }
+}
+
+TEST(Slices, EvenOutACalmClusterThatHasLostANodeForGood) {
+  SlicedRing ring(48);
+  ring.add_group({NodeId{5}, NodeId{6}, NodeId{7}});
+  ring.add_group({NodeId{30}, NodeId{7}, NodeId{6}});
+  EXPECT_GT(ring.time(ring.whole()), 1.45);
+  EXPECT_LT(ring.time(ring.sliced()), 1.04);
+}
+
+TEST(Slices, LeaveMoreToANodeWithMoreThreads) {
+  SlicedRing ring(12);
+  ring.add_group({NodeId{5}, NodeId{6}, NodeId{7}});
+  ring.sizes[5] = 1.5;
+  EXPECT_EQ(ring.sliced().homes, ring.leaders);
+  EXPECT_TRUE(ring.sliced().guests.empty());
+}
+
+TEST(Slices, EvenOutAnArrayWhoseSharesAreScattered) {
+  SlicedRing ring(12);
+  ring.swap_groups(1, 4);
+  for (std::size_t group = 0; group < 24; group += 2) ring.fullest.push_back(group);
+  const SlicedHomes sliced = ring.sliced();
+  std::set<NodeId> homes;
+  for (const std::size_t group : ring.fullest) homes.insert(sliced.homes[group]);
+  EXPECT_EQ(homes.size(), 12U);
+  for (const Guest& guest : sliced.guests) EXPECT_EQ(guest.group % 2, 1U);
+  EXPECT_LT(ring.time(sliced), 1.04);
 }
 
 TEST(Slices, GoOnlyToUsefulReplicasAndNeverDoHarm) {

@@ -22,6 +22,10 @@ placement::SpeedOf speeds_in(const Program& program) {
   };
 }
 
+placement::SizeOf sizes_in(const Program& program) {
+  return [health = program.health.view()](NodeId node) { return health->size_of(node); };
+}
+
 std::vector<NodeId> homes_for(const std::vector<NodeId>& leaders, const catalog::ClusterMap& map,
                               Program& program) {
   const exact::OwnArithmetic own_arithmetic;
@@ -62,7 +66,7 @@ placement::SlicedHomes sliced(std::span<const NodeId> nodes, const ChosenHomes& 
   if (like.fullest.empty()) return {.homes = {homes.begin(), homes.end()}};
   const exact::OwnArithmetic own_arithmetic;
   return placement::spread(homes, std::span(map.groups).subspan(first, count), like.fullest,
-                           layout::kSlices, speeds_in(program));
+                           layout::kSlices, speeds_in(program), sizes_in(program));
 }
 
 // A workspace of one group, as a single call has, can be at home anywhere.
@@ -119,10 +123,11 @@ bool can_improve_on(const ChosenHomes& present, Program& program, const catalog:
   const placement::SlicedHomes next =
       sliced(homes_for(leaders, map, program), present, map, program);
   if (next.homes == now.homes && next.guests == now.guests) return false;
-  const placement::SpeedOf speed_of = speeds_in(program);
-  const auto replicas = std::span(map.groups).subspan(present.tier.first);
-  return count(next) > count(now) ||
-         placement::time_on(next, replicas, speed_of) < placement::time_on(now, replicas, speed_of);
+  const auto time_on = [&](const placement::SlicedHomes& homes) {
+    return placement::time_on(homes, std::span(map.groups).subspan(present.tier.first),
+                              speeds_in(program), sizes_in(program));
+  };
+  return count(next) > count(now) || time_on(next) < time_on(now);
 }
 
 // A call that fetches runs on the caller's machine, where there is a node on it.

@@ -148,6 +148,7 @@ class ProcessorMeter {
   void tick(Time now);
   // Over the last half second, or since the tick before if that was longer ago.
   std::optional<placement::ProcessorUse> use() const;
+  std::uint32_t threads() const { return threads_; }
 
  private:
   struct Sample {

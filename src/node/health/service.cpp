@@ -89,7 +89,8 @@ placement::Measurements Service::measurements() const {
           link_.is_in_doubt(),
           disk_.is_in_doubt(),
           is_stopping_,
-          disk_.is_used_by_workers()};
+          disk_.is_used_by_workers(),
+          is_on_one_machine_ ? 1 : processors_.threads()};
 }
 
 void Service::tick() {
