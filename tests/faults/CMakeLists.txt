@@ -9,3 +9,6 @@ add_dependencies(tarn_faults fault-caller fault-check fault-copier fault-grower)
 
 add_subdirectory(programs)
 add_subdirectory(runs)
+if(TARN_PYTHON)
+  add_subdirectory(graphs)
+endif()

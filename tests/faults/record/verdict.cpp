@@ -17,23 +17,6 @@ bool meets_outage(const Record& record, const Operation& operation) {
   });
 }
 
-bool is_due_to_outage(const Record& record, const Attempt& attempt) {
-  constexpr Instant kAftermath = 3'000'000'000;
-  const Operation& operation = attempt.operation;
-  const auto says = [&](std::string_view words) {
-    return attempt.error.find(words) != std::string::npos;
-  };
-  const bool lacks_majority = operation.outcome == Outcome::kUnknown ||
-                              says("needs 2 of its replicas") || says("has no leader") ||
-                              says("no replica of group") || says("the network is cut in two");
-  return !attempt.conflict && std::ranges::any_of(record.outages, [&](const Outage& outage) {
-    return operation.began <= outage.to && outage.from <= operation.ended &&
-           operation.ended <= outage.to + kAftermath &&
-           (lacks_majority || (outage.disks_full &&
-                               (says("full") || says("No space left") || says("File too large"))));
-  });
-}
-
 // Locks last for three seconds without a renewal, and renewals may be up to a second apart.
 bool rightly_lost_locks(const Record& record, const Attempt& attempt) {
   constexpr Instant kLongEnough = 2'000'000'000;
@@ -114,6 +97,23 @@ struct Tally {
 };
 
 }  // namespace
+
+bool is_due_to_outage(const Record& record, const Attempt& attempt) {
+  constexpr Instant kAftermath = 3'000'000'000;
+  const Operation& operation = attempt.operation;
+  const auto says = [&](std::string_view words) {
+    return attempt.error.find(words) != std::string::npos;
+  };
+  const bool lacks_majority = operation.outcome == Outcome::kUnknown ||
+                              says("needs 2 of its replicas") || says("has no leader") ||
+                              says("no replica of group") || says("the network is cut in two");
+  return !attempt.conflict && std::ranges::any_of(record.outages, [&](const Outage& outage) {
+    return operation.began <= outage.to && outage.from <= operation.ended &&
+           operation.ended <= outage.to + kAftermath &&
+           (lacks_majority || (outage.disks_full &&
+                               (says("full") || says("No space left") || says("File too large"))));
+  });
+}
 
 std::vector<std::string> find_violations(const Record& record) {
   if (!record.audited) return {"the record does not end with an audit"};

@@ -19,4 +19,7 @@ std::vector<std::string> find_violations(const Record& record);
 // A table of each kind of operation, with its outcomes and its longest wait outside an outage.
 std::string summarise(const Record& record);
 
+// Whether an outage explains the attempt's error.
+bool is_due_to_outage(const Record& record, const Attempt& attempt);
+
 }  // namespace tarn::faults
