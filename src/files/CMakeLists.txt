@@ -13,11 +13,11 @@ list(TRANSFORM conventions PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 add_library(tarn_conventions STATIC ${conventions})
 target_link_libraries(tarn_conventions PUBLIC tarn_labels PRIVATE PkgConfig::udunits)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp netcdf/*.cpp zarr/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp netcdf/*.cpp nodes/*.cpp zarr/*.cpp)
 list(REMOVE_ITEM sources ${conventions})
 add_library(tarn_files SHARED ${sources})
 target_link_libraries(tarn_files PUBLIC tarn_dynamic
-                      PRIVATE tarn_conventions absl::hash PkgConfig::formats BZip2::BZip2
+                      PRIVATE tarn_conventions PkgConfig::xxhash PkgConfig::formats BZip2::BZip2
                               nlohmann_json::nlohmann_json)
 target_link_options(tarn_files PRIVATE LINKER:--no-undefined)
 set_source_files_properties(decoder.cpp PROPERTIES COMPILE_OPTIONS -O3)

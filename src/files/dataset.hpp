@@ -30,6 +30,7 @@ struct DefaultFill {
   Values value;
   // What the format's conventions take it for.
   enum class Means : std::uint8_t { unknown, missing, data } means = Means::unknown;
+  TARN_FIELDS(value, means)
 };
 
 // A variable as it is stored, before any decoding. Its name is its path, as in "group/name".
@@ -44,6 +45,9 @@ struct Stored : Variable {
   bool has_implied_fill = false;   // Its _FillValue may be only a library's default.
   bool has_missing_times = false;  // It was found to hold kNotATime.
   bool is_exported = false;        // By Tarn, which leaves nothing out.
+  TARN_FIELDS(name, type, dimensions, extents, attributes, chunk, holds, dimension_ids,
+              default_fill, written, has_typed_limits, has_implied_fill, has_missing_times,
+              is_exported)
 };
 
 // The elements of a variable of text, such as the names of stations.
@@ -102,20 +106,19 @@ class Writer {
   // For a main variable, after close().
   virtual void add_attribute(const std::string& variable, const std::string& key,
                              const std::string& text) = 0;
-
- protected:
-  // Calls `visit(position in the grid, region, bytes)` for each chunk, padded at the edge.
-  template <class Visit>
-  static void for_each_chunk(const Region& region, const Values& values, const Shape& extents,
-                             const Visit& visit) {
-    dynamic::for_each_cell(region, extents, [&](const Shape& position, const Region& cell) {
-      Values chunk = Values::zeros(values.type, dynamic::count_of(extents));
-      dynamic::copy_shared(values.bytes.data(), region, dynamic::strides_of(region.extents),
-                           chunk.bytes.data(), cell, size_of(values.type));
-      visit(position, cell, chunk.bytes);
-    });
-  }
 };
+
+// Calls `visit(position in the grid, region, bytes)` for each chunk, padded at the edge.
+template <class Visit>
+void for_each_chunk(const Region& region, const Values& values, const Shape& extents,
+                    const Visit& visit) {
+  dynamic::for_each_cell(region, extents, [&](const Shape& position, const Region& cell) {
+    Values chunk = Values::zeros(values.type, dynamic::count_of(extents));
+    dynamic::copy_shared(values.bytes.data(), region, dynamic::strides_of(region.extents),
+                         chunk.bytes.data(), cell, size_of(values.type));
+    visit(position, cell, chunk.bytes);
+  });
+}
 
 std::unique_ptr<Reader> open_netcdf(const Path& file);
 // A folder, or a zip file. An export may lack chunks only if it `is_blanked`.

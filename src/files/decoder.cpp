@@ -26,6 +26,10 @@ Values as_floats(const Values& stored, ElementType type, const Convert& convert)
       number, name_of(type));
 }
 
+void add_evidence(std::set<Number>& values, Number value) {
+  if (values.size() < kMostEvidence) values.insert(value);
+}
+
 }  // namespace
 
 Variable Decoder::describe(const Stored& variable) const {
@@ -74,9 +78,6 @@ void Decoder::ask_about(Number stored) const {
 template <class Raw, class Decoded>
 void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) const {
   const std::lock_guard lock(evidence_->mutex);
-  const auto add = [](std::set<Number>& values, Number value) {
-    if (values.size() < kMostEvidence) values.insert(value);
-  };
   for (std::size_t k = 0; k < stored.size(); ++k) {
     if (std::isnan(decoded[k]) || (k > 0 && stored[k] == stored[k - 1])) continue;
     if constexpr (std::is_integral_v<Raw>) {
@@ -88,7 +89,7 @@ void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) 
     if (encoding_.ranges == Encoding::Ranges::settled) continue;
     const bool as_stored = !encoding_.stored_range.excludes(stored[k]);
     if (as_stored && encoding_.has_untyped_limits) continue;
-    if (as_stored) add(evidence_->within_stored, stored[k]);
+    if (as_stored) add_evidence(evidence_->within_stored, stored[k]);
     if (as_stored != encoding_.unpacked_range.excludes(decoded[k])) continue;
     if (encoding_.ranges == Encoding::Ranges::either) ask_about(stored[k]);
     // No value is blanked on a guess.
@@ -96,9 +97,22 @@ void Decoder::weigh_limits(std::span<const Raw> stored, const Decoded* decoded) 
       if (encoding_.is_flag(stored[k])) continue;
       ask_about(stored[k]);
     }
-    if (!as_stored) add(evidence_->only_within_unpacked, stored[k]);
+    if (!as_stored) add_evidence(evidence_->only_within_unpacked, stored[k]);
     evidence_->disputed = stored[k];
   }
+}
+
+Decoder::Evidence Decoder::evidence() const {
+  const std::lock_guard lock(evidence_->mutex);
+  return {evidence_->within_stored, evidence_->only_within_unpacked, evidence_->disputed};
+}
+
+void Decoder::weigh(const Evidence& more) const {
+  const std::lock_guard lock(evidence_->mutex);
+  for (const Number value : more.within_stored) add_evidence(evidence_->within_stored, value);
+  for (const Number value : more.only_within_unpacked)
+    add_evidence(evidence_->only_within_unpacked, value);
+  if (more.disputed) evidence_->disputed = more.disputed;
 }
 
 // Stored limits shut out a few codes, such as those for land. Unpacked ones, taken as stored, would

@@ -11,6 +11,15 @@ namespace tarn::files {
 // For one variable of one file.
 class Decoder {
  public:
+  // The first different stored values of two sorts.
+  struct Evidence {
+    std::set<Number> within_stored;
+    std::set<Number> only_within_unpacked;
+    std::optional<Number> disputed;  // One that only one reading excludes.
+    TARN_FIELDS(within_stored, only_within_unpacked, disputed)
+  };
+
+  Decoder() = default;
   // Throws if an attribute that decoding needs is not a number.
   explicit Decoder(const Stored& variable, const Readings& readings = {})
       : name_(variable.name),
@@ -27,14 +36,13 @@ class Decoder {
   Values decode(Values stored, const Region& region) const;
   // For when every value has been decoded. Throws if they speak against the reading of the limits.
   void check_whole() const;
+  // For values that are decoded in one process, and checked in another.
+  Evidence evidence() const;
+  void weigh(const Evidence& more) const;
 
  private:
-  // The first different stored values of two sorts.
-  struct Evidence {
+  struct Gathered : Evidence {
     std::mutex mutex;
-    std::set<Number> within_stored;
-    std::set<Number> only_within_unpacked;
-    std::optional<Number> disputed;  // One that only one reading excludes.
   };
 
   Values decode(Values stored) const;
@@ -49,7 +57,7 @@ class Decoder {
   std::string name_;
   std::optional<Shape> written_;
   Encoding encoding_;
-  std::shared_ptr<Evidence> evidence_ = std::make_shared<Evidence>();
+  std::shared_ptr<Gathered> evidence_ = std::make_shared<Gathered>();  // Copies share it.
 };
 
 // `values` in another type. Throws unless it holds each of them exactly.

@@ -165,6 +165,11 @@ Draft::Draft(const fs::path& destination, bool is_folder, bool overwrite)
   drafts().folders.insert(folder_);
 }
 
+void Draft::hide_only_by_name() {
+  name_ = dynamic::unique_token();
+  fs::permissions(folder_, fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add);
+}
+
 Draft::~Draft() {
   std::error_code ignored;
   // HDF5 holds on to a file that it could not write, which would keep the disk full.

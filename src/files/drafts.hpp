@@ -31,7 +31,9 @@ class Draft {
   ~Draft();
 
   // Nothing is there yet.
-  std::filesystem::path path() const { return folder_ / "draft"; }
+  std::filesystem::path path() const { return folder_ / name_; }
+  // Gives it a path that nobody can guess, and that any account can follow. Call it before path().
+  void hide_only_by_name();
 
   // It takes the owner, group and permissions of what it replaces. `last_look` is called when only
   // the renaming is left, and may throw. After any fault but a LateFault, the destination is as it
@@ -49,6 +51,7 @@ class Draft {
 
   std::filesystem::path destination_;
   std::filesystem::path folder_;  // Beside the destination.
+  std::string name_ = "draft";
   bool is_folder_;
   bool overwrite_;
   std::string token_;

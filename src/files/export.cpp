@@ -8,7 +8,9 @@
 #include "files/drafts.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
+#include "files/nodes/exporting.hpp"
 #include "files/tiles.hpp"
+#include "files/transfers.hpp"
 #include "files/unstacked_array.hpp"
 #include "tarn/files.hpp"
 
@@ -46,11 +48,10 @@ std::vector<labels::Labelled> catch_still(const std::vector<std::string>& names,
   });
 }
 
-// This thread reads tiles, and others write them. Returns the number of elements.
-Index copy_out(library::Instant& instant, const std::vector<dynamic::Array>& arrays,
-               const files::Contents& contents, files::Writer& writer, const Progress& progress) {
-  Index total = 0;
-  for (const dynamic::Array& array : arrays) total += dynamic::count_of(array.extents());
+// This thread reads tiles, and others write them.
+void copy_out(library::Instant& instant, const std::vector<dynamic::Array>& arrays,
+              const files::Contents& contents, files::Writer& writer, Index total,
+              const Progress& progress) {
   std::deque<std::future<void>> writes;
   Index done = 0;
   const auto copy = [&](const dynamic::Array& source, const files::Contents::Main& variable) {
@@ -68,7 +69,6 @@ Index copy_out(library::Instant& instant, const std::vector<dynamic::Array>& arr
   };
   for (std::size_t k = 0; k < arrays.size(); ++k) copy(arrays[k], contents.variables[k]);
   for (std::future<void>& write : writes) write.get();
-  return total;
 }
 
 // Whole blocks, joined until a chunk is worth a file of its own.
@@ -125,8 +125,9 @@ files::Contents contents_for(const std::vector<dynamic::Array>& arrays,
   return contents;
 }
 
-void write_arrays(const std::vector<std::string>& names, const fs::path& file,
-                  const ExportOptions& options) {
+// False if the nodes were given up, and nothing was written.
+bool write_arrays(const std::vector<std::string>& names, const fs::path& file,
+                  const ExportOptions& options, files::Nodes& nodes) {
   const bool is_zarr = file.extension() == ".zarr";
   if (!is_zarr && file.extension() != ".nc" && file.extension() != ".nc4")
     fail("its name must end in .nc or .zarr");
@@ -135,7 +136,7 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   const int compression = options.compression.value_or(is_zarr ? 1 : 0);
   if (compression < 0 || compression > 9) fail("the level of compression must be from 0 to 9");
   if (names.empty()) fail("no array was given");
-  const Draft draft(file, is_zarr, options.overwrite);
+  Draft draft(file, is_zarr, options.overwrite);
   std::vector<dynamic::Array> arrays;
   std::vector<labels::Field> fields;
   const auto backup = library::program("an export").connection->begin_backup();
@@ -149,10 +150,24 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
   contents.compression = compression;
+  Index total = 0;
+  for (const dynamic::Array& array : arrays) {
+    const Index count = dynamic::count_of(array.extents());
+    total += count;
+    if (is_zarr) nodes.expect(0, count * static_cast<Index>(size_of(array.type())));
+  }
+  const bool is_for_nodes = nodes.are_in_use();
+  if (is_for_nodes && !is_zarr) fail("the nodes write only Zarr, as a NetCDF file has one writer");
+  if (is_for_nodes) draft.hide_only_by_name();
   const auto writer = is_zarr ? files::create_zarr(draft.path(), contents, options.zarr_version)
                               : files::create_netcdf(draft.path(), contents);
-  const Index total = copy_out(*instant, arrays, contents, *writer, options.progress);
-  if (instant->may_move() && !std::ranges::equal(records, look_up(names), are_same))
+  if (!is_for_nodes) {
+    copy_out(*instant, arrays, contents, *writer, total, options.progress);
+  } else if (!files::export_chunks(nodes, records, contents, draft.path(), options)) {
+    return false;
+  }
+  if ((is_for_nodes || instant->may_move()) &&
+      !std::ranges::equal(records, look_up(names), are_same))
     throw Conflict("an array was extended or edited");
   instant.reset();
   writer->close();
@@ -161,19 +176,38 @@ void write_arrays(const std::vector<std::string>& names, const fs::path& file,
     const Index all = std::max<Index>(total, 1);  // A caller may divide by it.
     if (options.progress) options.progress(all, all);
   });
+  return true;
+}
+
+// Only this process can keep to one snapshot while the arrays change.
+void write_wherever_possible(const std::vector<std::string>& names, const fs::path& file,
+                             const ExportOptions& options, files::Nodes& nodes) {
+  try {
+    if (write_arrays(names, file, options, nodes)) return;
+  } catch (const Conflict&) {
+    if (!nodes.are_in_use()) throw;
+    nodes.give_up("the nodes can't export an array while it changes. They can export a tag of it");
+  }
+  write_arrays(names, file, options, nodes);
 }
 
 }  // namespace
 
 void export_arrays(const std::vector<std::string>& names, const fs::path& file,
                    const ExportOptions& options) {
+  files::export_arrays(names, file, options, files::Nodes());
+}
+
+void files::export_arrays(const std::vector<std::string>& names, const Path& file,
+                          const ExportOptions& options, Nodes nodes) {
   const auto message = [&](std::string_view cause, const char* state = ". Nothing was written") {
     return fmt::format("cannot export \"{}\" to {}: {}{}", fmt::join(names, R"(", ")"),
                        file.string(), cause, state);
   };
   library::finish_saves();
   try {
-    write_arrays(names, fs::absolute(file.has_filename() ? file : file.parent_path()), options);
+    write_wherever_possible(names, fs::absolute(file.has_filename() ? file : file.parent_path()),
+                            options, nodes);
   } catch (const Conflict&) {
     throw Conflict(message("another program changed an array meanwhile"));
   } catch (const files::LateFault& error) {

@@ -8,48 +8,72 @@
 #include "files/labels/stacking.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
+#include "files/nodes/importing.hpp"
 #include "files/sequel.hpp"
 #include "files/series.hpp"
 #include "files/tiles.hpp"
 #include "files/time_axis.hpp"
+#include "files/transfers.hpp"
 #include "files/unstacked_array.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn {
 namespace {
 
-// Each thread reads, decodes and saves one tile at a time. The first fault stops them all.
+// Each thread copies one tile at a time. The first fault stops them all.
+void copy_each(std::span<const dynamic::Region> tiles, std::size_t at_once,
+               const std::function<void(const dynamic::Region&)>& copy) {
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    try {
+      for (std::size_t k = next++; k < tiles.size(); k = next++) copy(tiles[k]);
+    } catch (...) {
+      next = tiles.size();
+      throw;
+    }
+  };
+  std::vector<std::future<void>> threads(std::min(at_once, tiles.size()));
+  for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
+  for (std::future<void>& thread : threads) thread.get();
+}
+
+Index elements_in(std::span<const dynamic::Region> tiles) {
+  Index count = 0;
+  for (const dynamic::Region& tile : tiles) count += dynamic::count_of(tile.extents);
+  return count;
+}
+
 void copy_in(const files::Series& series, const labels::Field& field, const dynamic::Array& target,
-             const Progress& progress) {
+             const Progress& progress, files::Nodes& nodes) {
   const files::UnstackedArray array(target, series.field().variable.extents);
   const files::Tiling tiling =
       files::plan_tiles(array.extents(), array.block(), series.chunk(), size_of(target.type()));
   const Index total = dynamic::count_of(array.extents());
-  std::atomic<std::size_t> next = 0;
   std::mutex mutex;
   Index done = 0;
-  const auto work = [&] {
-    try {
-      for (std::size_t k = next++; k < tiling.tiles.size(); k = next++) {
-        const dynamic::Region& tile = tiling.tiles[k];
-        array.put(tile, series.read(tile, field));
-        const std::lock_guard lock(mutex);
-        done += dynamic::count_of(tile.extents);
-        if (progress) progress(done, total);
-      }
-    } catch (...) {
-      next = tiling.tiles.size();
-      throw;
-    }
+  const auto count = [&](Index more) {
+    const std::lock_guard lock(mutex);
+    done += more;
+    if (progress) progress(done, total);
   };
-  std::vector<std::future<void>> threads(std::min(tiling.at_once, tiling.tiles.size()));
-  for (std::future<void>& thread : threads) thread = std::async(std::launch::async, work);
-  for (std::future<void>& thread : threads) thread.get();
+  const auto copy_here = [&](const dynamic::Region& tile) {
+    array.put(tile, series.excerpt(tile, field).read());
+    count(dynamic::count_of(tile.extents));
+  };
+  nodes.expect(0, total * static_cast<Index>(size_of(target.type())));
+  std::span rest(tiling.tiles);
+  while (!rest.empty() && nodes.are_in_use()) {
+    const std::span batch = files::Nodes::take_batch(rest);
+    const std::vector left = files::import_tiles(nodes, series, field, array, batch);
+    count(elements_in(batch) - elements_in(left));
+    copy_each(left, tiling.at_once, copy_here);
+  }
+  copy_each(rest, tiling.at_once, copy_here);
   series.check_whole();
 }
 
 Imported add_to(labels::NewArrays& arrays, const files::Series& series, const std::string& name,
-                bool growing, const Progress& progress) {
+                bool growing, const Progress& progress, files::Nodes& nodes) {
   labels::Field field = series.field();
   if (growing) files::prepare_to_grow(field);
   const labels::Variable main = labels::stacked(field.variable);
@@ -60,15 +84,15 @@ Imported add_to(labels::NewArrays& arrays, const files::Series& series, const st
                                                  Distribution::block,
                                                  dynamic::growing_block(main.extents))
                         : files::create_as_noted(hidden, main, stored, series.layout()),
-                progress);
+                progress, nodes);
       });
   return {made.description(), series.warnings()};
 }
 
 Imported make(const files::Series& series, const std::string& name, bool growing,
-              const Progress& progress) {
+              const Progress& progress, files::Nodes& nodes) {
   labels::NewArrays arrays;
-  Imported made = add_to(arrays, series, name, growing, progress);
+  Imported made = add_to(arrays, series, name, growing, progress, nodes);
   arrays.publish();
   return made;
 }
@@ -133,7 +157,7 @@ Imported append(const files::Series& series, const labels::Labelled& array,
         files::plan_tiles(extents, longer.block(), series.chunk(), size_of(longer.type()));
     Index done = 0;
     for (dynamic::Region tile : tiling.tiles) {
-      const labels::Values values = series.read(tile, target.value());
+      const labels::Values values = series.excerpt(tile, target.value()).read();
       files::check_fits_mask(target.value().variable, values);
       tile.first.front() += first;
       longer.put(tile, values.bytes);
@@ -148,9 +172,9 @@ Imported append(const files::Series& series, const labels::Labelled& array,
 
 // To a program that appends, another that makes the array first is a rival like any other.
 Imported make_to_grow(const files::Series& series, const std::string& name,
-                      const Progress& progress) {
+                      const Progress& progress, files::Nodes& nodes) {
   try {
-    return make(series, name, /*growing=*/true, progress);
+    return make(series, name, /*growing=*/true, progress, nodes);
   } catch (const OutcomeUnknown&) {
     throw;
   } catch (const Error&) {
@@ -178,26 +202,33 @@ auto all_or_nothing(const std::string& name, const Work& work) {
 
 }  // namespace
 
-Imported import_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
-                      const std::string& name, const Progress& progress, const Readings& readings) {
+Imported files::Import::one(const std::string& variable) {
   return all_or_nothing(name, [&] {
-    return make({files, variable, readings}, name, /*growing=*/false, progress);
+    return make({paths, variable, readings, nodes}, name, /*growing=*/false, progress, nodes);
   });
 }
 
-std::vector<Imported> import_variables(const std::vector<std::filesystem::path>& files,
-                                       const std::string& prefix, const Progress& progress,
-                                       const Readings& readings) {
-  return all_or_nothing(prefix, [&] {
-    files::Warnings left_out;
-    const std::vector<std::string> variables = data_variables(files, readings, left_out);
+Imported files::Import::appended(const std::string& variable) {
+  return all_or_nothing(name, [&] {
+    const Series series(paths, variable, readings, nodes, /*is_to_grow=*/true);
+    const std::optional<library::Record> record = library::find_record(name);
+    return record ? tarn::append(series, labels::labelled(*record), progress)
+                  : make_to_grow(series, name, progress, nodes);
+  });
+}
+
+std::vector<Imported> files::Import::all() {
+  return all_or_nothing(name, [&] {
+    Warnings left_out;
+    const std::vector<std::string> variables = data_variables(paths, readings, left_out);
     labels::NewArrays arrays;
     std::vector<Imported> all;
     for (const std::string& variable : variables) {
       const auto of_all = [&](Index done, Index total) {
         if (progress) progress(std::ssize(all) * total + done, std::ssize(variables) * total);
       };
-      all.push_back(add_to(arrays, {files, variable, readings}, prefix + variable, false, of_all));
+      all.push_back(add_to(arrays, {paths, variable, readings, nodes}, name + variable, false,
+                           of_all, nodes));
     }
     arrays.publish();
     std::ranges::copy(left_out.texts(), std::back_inserter(all.back().warnings));
@@ -205,14 +236,20 @@ std::vector<Imported> import_variables(const std::vector<std::filesystem::path>&
   });
 }
 
+Imported import_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
+                      const std::string& name, const Progress& progress, const Readings& readings) {
+  return files::Import{files, name, progress, readings}.one(variable);
+}
+
+std::vector<Imported> import_variables(const std::vector<std::filesystem::path>& files,
+                                       const std::string& prefix, const Progress& progress,
+                                       const Readings& readings) {
+  return files::Import{files, prefix, progress, readings}.all();
+}
+
 Imported append_files(const std::vector<std::filesystem::path>& files, const std::string& variable,
                       const std::string& name, const Progress& progress, const Readings& readings) {
-  return all_or_nothing(name, [&] {
-    const files::Series series(files, variable, readings, /*is_to_grow=*/true);
-    const std::optional<library::Record> record = library::find_record(name);
-    return record ? append(series, labels::labelled(*record), progress)
-                  : make_to_grow(series, name, progress);
-  });
+  return files::Import{files, name, progress, readings}.appended(variable);
 }
 
 }  // namespace tarn

@@ -4,6 +4,7 @@
 #include "files/joining.hpp"
 #include "files/labels/references.hpp"
 #include "files/meaning.hpp"
+#include "files/nodes/importing.hpp"
 #include "files/time_axis.hpp"
 
 namespace tarn::files {
@@ -151,7 +152,7 @@ class Joiner {
 }  // namespace
 
 Series::Series(std::vector<Path> paths, const std::string& variable, const Readings& readings,
-               bool is_to_grow) {
+               Nodes& nodes, bool is_to_grow) {
   if (paths.empty()) fail("no file was given");
   std::ranges::sort(paths);  // So that not even a message depends on their order.
   auto [first, described] = Source::open(paths.front(), variable, readings, warnings_);
@@ -163,30 +164,44 @@ Series::Series(std::vector<Path> paths, const std::string& variable, const Readi
     return;
   }
   Joiner joiner(required_time_axis(first, described.field));
+  const std::size_t bytes_each = wire::encode_flat(described).size();
   joiner.add(std::move(first), std::move(described));
-  for (const Path& path : std::span(paths).subspan(1)) {
-    auto [source, more] = Source::open(path, variable, readings, warnings_);
-    source.find_times(more.field);
-    joiner.add(std::move(source), std::move(more));
-  }
+  open_each(nodes, std::span(paths).subspan(1), variable, readings, bytes_each, warnings_,
+            [&](Source source, Described more) {
+              source.find_times(more.field);
+              joiner.add(std::move(source), std::move(more));
+            });
   time_axis_ = joiner.axis();
   field_ = std::move(joiner).join(sources_, scales_, warnings_);
+  for (const Source& source : std::span(sources_).first(sources_.size() - 1))
+    starts_.push_back(starts_.back() + source.extents()[time_axis_]);
 }
 
-Values Series::read(const Region& region, const Field& target) const {
-  const ElementType type = target.variable.type;
-  const TimeScale scale = TimeScale::of(target, target.variable);
-  Values values{type};
-  Index start = 0;
-  for (std::size_t k = 0; k < sources_.size(); ++k) {
-    const Source& source = sources_[k];
-    Region held = dynamic::whole(source.extents());
-    held.first[time_axis_] = std::exchange(start, start + held.extents[time_axis_]);
+Excerpt Series::excerpt(const Region& region, const Field& target) const {
+  Excerpt excerpt{region, target.variable.type, TimeScale::of(target, target.variable)};
+  const Index first = region.first[time_axis_];
+  for (std::size_t k = std::ranges::upper_bound(starts_, first) - starts_.begin() - 1;
+       k < sources_.size() && starts_[k] < first + region.extents[time_axis_]; ++k) {
+    Region held = dynamic::whole(sources_[k].extents());
+    held.first[time_axis_] = starts_[k];
     const Region shared = dynamic::intersection(held, region);
     if (shared.extents[time_axis_] == 0) continue;
     Region local = shared;
-    local.first[time_axis_] -= held.first[time_axis_];
-    Values piece = converted(source.read(local), scales_[k], scale, type);
+    local.first[time_axis_] -= starts_[k];
+    excerpt.pieces.push_back({sources_[k], scales_[k], local, shared});
+  }
+  return excerpt;
+}
+
+void Series::weigh(const Region& region, const std::vector<Decoder::Evidence>& evidence) const {
+  for (std::size_t k = 0; const Excerpt::Piece& piece : excerpt(region, field_).pieces)
+    piece.source.decoder().weigh(evidence.at(k++));
+}
+
+Values Excerpt::read() const {
+  Values values{type};
+  for (const auto& [source, own_scale, local, shared] : pieces) {
+    Values piece = converted(source.read(local), own_scale, scale, type);
     if (shared.extents == region.extents) return piece;
     if (values.bytes.empty()) values = Values::zeros(type, dynamic::count_of(region.extents));
     dynamic::copy_shared(piece.bytes.data(), shared, dynamic::strides_of(shared.extents),

@@ -6,12 +6,33 @@
 
 namespace tarn::files {
 
+class Nodes;
+
+// All that it takes to read one region of a series.
+struct Excerpt {
+  struct Piece {
+    Source source;
+    TimeScale scale;
+    Region in_file;
+    Region in_series;
+    TARN_FIELDS(source, scale, in_file, in_series)
+  };
+
+  Region region;
+  ElementType type{};
+  TimeScale scale;
+  std::vector<Piece> pieces;
+  TARN_FIELDS(region, type, scale, pieces)
+
+  Values read() const;
+};
+
 class Series {
  public:
   // Puts the files in the order of their times. Throws if two overlap, or differ in anything but
   // their times, packing and type. A single file needs no time, unless it is to grow.
   Series(std::vector<Path> paths, const std::string& variable, const Readings& readings,
-         bool is_to_grow = false);
+         Nodes& nodes, bool is_to_grow = false);
 
   const Field& field() const { return field_; }
   const std::vector<std::string>& warnings() const { return warnings_.texts(); }
@@ -20,7 +41,9 @@ class Series {
 
   // The values in the type of the target's variable, and in its units if they are times. Any thread
   // may call this.
-  Values read(const Region& region, const Field& target) const;
+  Excerpt excerpt(const Region& region, const Field& target) const;
+  // Takes what another process found in each piece of an excerpt.
+  void weigh(const Region& region, const std::vector<Decoder::Evidence>& evidence) const;
   // Throws for what only shows once every value has been read.
   void check_whole() const {
     for (const Source& source : sources_) source.check_whole();
@@ -31,6 +54,7 @@ class Series {
   Warnings warnings_;
   std::vector<Source> sources_;
   std::vector<TimeScale> scales_;  // Of each source's variable.
+  std::vector<Index> starts_{0};   // Of each source along time.
   std::size_t time_axis_ = 0;
 };
 

@@ -1,8 +1,8 @@
 #include "files/source.hpp"
 
-#include <absl/hash/hash.h>
 #include <absl/strings/strip.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include "files/backup_note.hpp"
 #include "files/drafts.hpp"
@@ -27,27 +27,6 @@ auto with_reader(const Path& path, const Readings& readings, Work work) {
   });
 }
 
-std::uint64_t stamp_of(const Path& file) {
-  struct stat status {};
-  if (::stat(file.c_str(), &status) != 0) return 0;
-  return absl::HashOf(status.st_ino, status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-}
-
-// Changes when the file is replaced or written, or in a store any file of this variable is.
-std::uint64_t stamp_of(const Path& path, const std::string& variable) {
-  namespace fs = std::filesystem;
-  std::uint64_t stamp = stamp_of(path);
-  std::error_code error;  // What can't be listed is left to the reader.
-  const Path folder = fs::is_directory(path / variable, error) ? path / variable : path;
-  if (!fs::exists(folder / ".zarray", error) && !fs::exists(folder / "zarr.json", error))
-    return stamp;
-  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
-                                         error);
-  for (; entry != fs::recursive_directory_iterator(); entry.increment(error))
-    stamp += stamp_of(entry->path());
-  return stamp;
-}
-
 [[noreturn]] void changed() { fail("it changed while it was being read"); }
 
 // No attribute tells whether xarray wrote a missing time, and integers stay integers unless it did.
@@ -64,6 +43,29 @@ void declare_missing_times(const Reader& reader, Stored& stored) {
 
 }  // namespace
 
+std::uint64_t stamp_of(const Path& file) {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) != 0) return 0;
+  const std::array<std::int64_t, 4> facts{static_cast<std::int64_t>(status.st_ino), status.st_size,
+                                          status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+  return XXH3_64bits(facts.data(), sizeof facts);
+}
+
+std::uint64_t stamp_of(const Path& path, const std::string& variable) {
+  namespace fs = std::filesystem;
+  std::uint64_t stamp = stamp_of(path);
+  std::error_code error;  // What can't be listed is left to the reader.
+  const Path own = path / Path(variable).relative_path();
+  const Path folder = fs::is_directory(own, error) ? own : path;
+  if (!fs::exists(folder / ".zarray", error) && !fs::exists(folder / "zarr.json", error))
+    return stamp;
+  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
+                                         error);
+  for (; entry != fs::recursive_directory_iterator(); entry.increment(error))
+    stamp += stamp_of(entry->path());
+  return stamp;
+}
+
 std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings) {
   if (std::filesystem::is_directory(path) || zarr::is_zip(path))
     return open_zarr(path, readings.is_blanked);
@@ -71,13 +73,17 @@ std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings) 
   return open_netcdf(path);
 }
 
-Source::Source(Path path, Stored stored, const Readings& readings)
-    : path_(std::move(path)),
+Source::Source(const Path& path, Stored stored, const Readings& readings)
+    : path_(path),
       readings_(readings),
       stored_(std::move(stored)),
       decoder_(stored_, readings),
-      layout_(labels::text_of(stored_.attributes, kLayoutKey)) {
-  stored_.attributes.clear();
+      layout_(labels::text_of(stored_.attributes, kLayoutKey)) {}
+
+void Source::read_from(wire::Reader& reader) {
+  auto all = fields();
+  reader.get(all);
+  if (reader.ok()) decoder_ = Decoder(stored_, readings_);
 }
 
 std::pair<Source, Described> Source::open(const Path& given, const std::string& variable,
@@ -91,6 +97,7 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
         given.string(), path.string());
   const std::string name(absl::StripPrefix(variable, "/"));
   const std::uint64_t stamp = stamp_of(path, name);
+  const std::uint64_t own_stamp = stamp_of(path);
   return with_reader(path, readings, [&](const Reader& reader) {
     std::optional<Stored> stored = reader.find(name);
     if (!stored)
@@ -100,6 +107,7 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
     if (readings.fill != Readings::Fill::data) declare_missing_times(reader, *stored);
     Source source(path, *stored, readings);
     source.stamp_ = stamp;
+    source.own_stamp_ = own_stamp;
     if (std::optional<Field> noted = field_as_noted(reader, *stored, warnings)) {
       noted->variable.type = source.type();
       return std::pair(std::move(source), Described{std::move(*noted)});
@@ -111,7 +119,7 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
 }
 
 void Source::find_times(Field& field) {
-  if (!in_context(path_.string(), [&] { return find_times_in_other_forms(field); })) return;
+  if (!in_context(path_, [&] { return find_times_in_other_forms(field); })) return;
   extents_.insert(extents_.begin(), 1);
   if (!chunk_.empty()) chunk_.insert(chunk_.begin(), 1);
   layout_.clear();
@@ -128,7 +136,7 @@ Values Source::read(Region region) const {
 }
 
 void Source::check_whole() const {
-  in_context(path_.string(), [&] {
+  in_context(path_, [&] {
     if (stamp_of(path_, stored_.name) != stamp_) changed();
     decoder_.check_whole();
   });

@@ -18,6 +18,7 @@ void blank_missing_times(Label& label);
 struct TimeScale {
   std::string units;
   std::string calendar;
+  TARN_FIELDS(units, calendar)
 
   static TimeScale of(const Field& field, const Variable& variable);
   bool operator==(const TimeScale&) const = default;

@@ -10,20 +10,25 @@ Shape UnstackedArray::block() const {
 
 Values UnstackedArray::get(library::Instant& instant, const Region& region) const {
   Values values = Values::zeros(array_.type(), dynamic::count_of(region.extents));
-  for_each_box(region, [&](const Region& box, std::size_t offset, std::size_t size) {
-    instant.get(array_.slot(), {dynamic::widened(box.first, 0), dynamic::widened(box.extents, 1)},
-                std::span(values.bytes).subspan(offset, size));
-  });
+  std::span rest(values.bytes);
+  for (const Region& box : boxes_of(region)) {
+    const std::size_t size = dynamic::count_of(box.extents) * size_of(array_.type());
+    instant.get(array_.slot(), dynamic::box_of(box), rest.first(size));
+    rest = rest.subspan(size);
+  }
   return values;
 }
 
 void UnstackedArray::put(const Region& region, const Values& values) const {
-  for_each_box(region, [&](const Region& box, std::size_t offset, std::size_t size) {
-    array_.put(box, std::span(values.bytes).subspan(offset, size));
-  });
+  std::span rest(values.bytes);
+  for (const Region& box : boxes_of(region)) {
+    const std::size_t size = dynamic::count_of(box.extents) * size_of(array_.type());
+    array_.put(box, rest.first(size));
+    rest = rest.subspan(size);
+  }
 }
 
-void UnstackedArray::for_each_box(const Region& region, const Visit& visit) const {
+std::vector<Region> UnstackedArray::boxes_of(const Region& region) const {
   const auto extra = std::ssize(extents_) - array_.rank();
   const auto split = [extra](const Shape& shape) {
     return std::pair(Shape(shape.begin(), shape.begin() + extra),
@@ -31,16 +36,12 @@ void UnstackedArray::for_each_box(const Region& region, const Visit& visit) cons
   };
   const auto first = split(region.first);
   const auto extents = split(region.extents);
-  const std::size_t row_size =
-      dynamic::count_of({extents.second.begin() + 1, extents.second.end()}) *
-      size_of(array_.type());
   // Runs of rows that follow each other in the array are taken together.
   Region box{first.second, extents.second};
   box.extents[0] = 0;
-  std::size_t offset = 0;
+  std::vector<Region> boxes;
   const auto flush = [&] {
-    const std::size_t size = box.extents[0] * row_size;
-    if (size > 0) visit(box, std::exchange(offset, offset + size), size);
+    if (dynamic::count_of(box.extents) > 0) boxes.push_back(box);
     box.extents[0] = 0;
   };
   const auto add_run = [&](const Shape& index, const Region& /*cell*/) {
@@ -56,6 +57,7 @@ void UnstackedArray::for_each_box(const Region& region, const Visit& visit) cons
   };
   dynamic::for_each_cell({first.first, extents.first}, Shape(extra, 1), add_run);
   flush();
+  return boxes;
 }
 
 }  // namespace tarn::files

@@ -15,16 +15,15 @@ class UnstackedArray {
 
   const Shape& extents() const { return extents_; }
   Shape block() const;
+  const dynamic::Array& stacked() const { return array_; }
+  // Those of the array. Together and in this order, they hold the region.
+  std::vector<Region> boxes_of(const Region& region) const;
 
   // The array is one of the instant's.
   Values get(library::Instant& instant, const Region& region) const;
   void put(const Region& region, const Values& values) const;
 
  private:
-  // Gives the boxes of the array that make up a region, and where each one's bytes lie in it.
-  using Visit = std::function<void(const Region& box, std::size_t offset, std::size_t size)>;
-  void for_each_box(const Region& region, const Visit& visit) const;
-
   dynamic::Array array_;
   Shape extents_;
 };

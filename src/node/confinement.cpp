@@ -4,6 +4,7 @@
 #include <linux/capability.h>
 #include <linux/filter.h>
 #include <linux/landlock.h>
+#include <linux/openat2.h>
 #include <sched.h>
 #include <seccomp.h>
 #include <sys/ioctl.h>
@@ -216,6 +217,18 @@ void allow_reading(const os::Descriptor& ruleset, const os::Path& path,
   }
 }
 
+void allow_filling(const os::Descriptor& ruleset, const os::Path& folder,
+                   const std::vector<os::Path>& hidden) {
+  const auto meets = [&](const os::Path& secret) {
+    return is_above(folder, secret) || is_above(secret, folder);
+  };
+  if (std::ranges::any_of(hidden, meets)) return;
+  const open_how how{.flags = O_PATH | O_DIRECTORY, .resolve = RESOLVE_NO_SYMLINKS};
+  const os::Descriptor held(
+      static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, folder.c_str(), &how, sizeof how)));
+  add_rule(ruleset, held, LANDLOCK_ACCESS_FS_WRITE_FILE);
+}
+
 }  // namespace
 
 std::vector<os::Path> without_links(std::vector<os::Path> paths) {
@@ -307,6 +320,7 @@ Status restrict_files(const FileRules& rules) {
   if (!ruleset) return os::system_fault(errno, "make Landlock rules");
   for (const os::Path& path : rules.readable) allow_reading(ruleset, path, rules.hidden);
   for (const os::Path& path : rules.writable) allow_path(ruleset, path, kWrite);
+  for (const os::Path& path : rules.fillable) allow_filling(ruleset, path, rules.hidden);
   if (struct stat facts{}; ::fstat(rules.loader.get(), &facts) == 0 && S_ISREG(facts.st_mode))
     add_rule(ruleset, rules.loader, kRead & kForFiles);
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;

@@ -14,6 +14,8 @@ struct FileRules {
   // Excepted from every readable path above them.
   std::vector<os::Path> hidden;
   std::vector<os::Path> writable;
+  // Files that are there already may be written. A path that has a link gives no right.
+  std::vector<os::Path> fillable;
   os::Descriptor loader;  // If it is a plain file, it is readable too.
 };
 

@@ -113,12 +113,7 @@ void start_interpreter(const std::string& command, bool confines,
     os::send_descriptor(kKeeperSocket, one.get(), std::as_bytes(std::span(&pid, 1)));
 }
 
-[[noreturn]] void keep_interpreters(bool confines) {
-  ::close_range(3, kKeeperSocket - 1, 0);
-  ::close_range(kKeeperSocket + 1, ~0U, 0);
-  ::setpgid(0, 0);  // It must outlive a signal to its node's group.
-  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-  ::prctl(PR_SET_NAME, "tarn-keeper");
+[[noreturn]] void keep_interpreters(bool confines, const std::optional<std::string>& only_command) {
   std::vector<KeptInterpreter> all;
   while (true) {
     std::vector<pollfd> waits{{kKeeperSocket, POLLIN, 0}};
@@ -135,25 +130,58 @@ void start_interpreter(const std::string& command, bool confines,
     const ssize_t size = ::recv(kKeeperSocket, command.data(), command.size(), 0);
     if (size <= 0) break;
     command.resize(size);
-    start_interpreter(command, confines, all);
+    start_interpreter(only_command.value_or(command), confines, all);
   }
   std::ranges::for_each(all, end_interpreter);
   ::_exit(0);
 }
 
-}  // namespace
-
-Status start_keeper(bool confines) {
+// `keep` never returns.
+Status fork_keeper(int socket, int other_kept, const std::function<void()>& keep) {
   std::array<int, 2> pair{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, pair.data()) != 0)
     return os::system_fault(errno, "make a keeper's socket");
   const os::Descriptor workers(pair[0]);
   const os::Descriptor keepers(pair[1]);
   const pid_t pid = ::fork();
-  if (pid < 0 || ::dup2((pid == 0 ? keepers : workers).get(), kKeeperSocket) < 0)
-    return os::system_fault(errno, "start a keeper of interpreters");
-  if (pid == 0) keep_interpreters(confines);
-  return {};
+  if (pid < 0 ||
+      ::dup2((pid == 0 ? keepers : workers).get(), pid == 0 ? kKeeperSocket : socket) < 0)
+    return os::system_fault(errno, "start a keeper");
+  if (pid != 0) return {};
+  for (int one = STDERR_FILENO + 1; one < kKeeperSocket; ++one)
+    if (one != other_kept || one == pair[0]) ::close(one);
+  ::close_range(kKeeperSocket + 1, ~0U, 0);
+  ::setpgid(0, 0);                // It must outlive a signal to its node's group.
+  std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files also binds shared memory.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  ::prctl(PR_SET_NAME, "tarn-keeper");
+  keep();
+  ::_exit(1);
+}
+
+}  // namespace
+
+Status start_keeper(bool confines) {
+  return fork_keeper(kKeeperSocket, -1, [&] { keep_interpreters(confines, {}); });
+}
+
+Status start_file_keeper(bool confines, const os::Path& prefix, int lender,
+                         const std::function<Status()>& wall_in) {
+  return fork_keeper(kFileKeeperSocket, lender, [&] {
+    if (char first = 0; ::recv(kKeeperSocket, &first, 1, MSG_PEEK) <= 0) return;
+    if (const Status walled = wall_in(); !walled.ok())
+      return fmt::print(stderr, "{}\n", walled.message);
+    if (::chdir("/") != 0) return;  // A user's code can write in the worker's folder.
+    const std::string program = prefix / "bin/tarn-files";
+    const std::vector<std::string> words{
+        "LD_LIBRARY_PATH=" + (prefix / "lib").string(), "NCRCENV_IGNORE=1",
+        // Fresh pages cost as much as decoding does.
+        "MALLOC_MMAP_THRESHOLD_=268435456", "MALLOC_TRIM_THRESHOLD_=268435456", "", program,
+        program, std::string(kFileCommand)};
+    std::string command;
+    for (const std::string& word : words) command += word + '\0';
+    keep_interpreters(confines, command);
+  });
 }
 
 }  // namespace tarn::node

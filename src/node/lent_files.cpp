@@ -53,7 +53,9 @@ std::string loader_named_by(const os::Descriptor& program) {
 LentFiles::LentFiles(Loan loan)
     : trees_(without_links(std::move(loan.trees))),
       hidden_(without_links(std::move(loan.hidden))),
-      is_trusted_(loan.is_trusted) {}
+      is_trusted_(loan.is_trusted) {
+  trees_.insert(trees_.end(), loan.literal_trees.begin(), loan.literal_trees.end());
+}
 
 // It judges the file that it holds, and then opens that very one, whatever has become of the path.
 os::Descriptor LentFiles::open(int folder, const char* path, int flags) const {

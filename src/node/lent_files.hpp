@@ -10,8 +10,9 @@ namespace tarn::node {
 
 struct Loan {
   std::vector<os::Path> trees;
-  std::vector<os::Path> hidden;  // Each is excepted from the trees above it.
-  bool is_trusted = false;       // It includes what this account keeps from others.
+  std::vector<os::Path> hidden;         // Each is excepted from the trees above it.
+  bool is_trusted = false;              // It includes what this account keeps from others.
+  std::vector<os::Path> literal_trees;  // No link in their own paths is followed.
 };
 
 // Every function may wait for the disk.

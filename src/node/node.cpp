@@ -297,7 +297,9 @@ class Node {
                                 .has_backups = std::filesystem::exists(backups_mark(), error),
                                 .prefix = os::install_prefix(),
                                 .readable = options_.readable,
-                                .hidden = std::move(hidden)};
+                                .hidden = std::move(hidden),
+                                .user_reads = options_.user_reads,
+                                .user_writes = options_.user_writes};
     supervisor_.emplace(
         loop_, *transport_, options_.id, folder, last_leftover_, options,
         [this](const std::string& user) { return key_of(user); },

@@ -20,10 +20,12 @@ struct NodeOptions {
   std::optional<std::uint64_t> disk_bytes;
   bool own_cores = false;  // All the cluster's nodes are on this machine, and divide its cores.
   bool one_user = false;   // See WorkerOptions.
-  std::vector<os::Path> readable;  // For workers, beyond the system's own files.
-  std::string metrics;             // If set, the HOST:PORT at which to serve them.
-  os::Path pid_file;               // If set, it is locked for as long as the node lives.
-  os::Path idle_file;              // If set, see IdleExit.
+  std::vector<os::Path> readable;       // For workers, beyond the system's own files.
+  std::vector<std::string> user_reads;  // See WorkerOptions.
+  std::vector<std::string> user_writes;
+  std::string metrics;  // If set, the HOST:PORT at which to serve them.
+  os::Path pid_file;    // If set, it is locked for as long as the node lives.
+  os::Path idle_file;   // If set, see IdleExit.
 };
 
 // Serves until SIGTERM or SIGINT, and then ends the process: to a node's data, stopping is the same

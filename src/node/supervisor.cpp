@@ -341,7 +341,8 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
                      worker->memory.allowance,
                      worker->addresses,
                      worker->demand.load == Load::kHeavy ? niceness_of(worker->demand.program_class)
-                                                         : kNicenessOfLightLoad},
+                                                         : kNicenessOfLightLoad,
+                     worker->owner.user},
                     [this, worker, scratch, kills = oom_kills()](const Ending& ending) {
                       process_ended(worker, ending, oom_kills() > kills);
                       clean_up(scratch);

@@ -8,6 +8,7 @@
 
 #include "node/confinement.hpp"
 #include "node/lender.hpp"
+#include "node/user_folders.hpp"
 
 namespace tarn::node {
 namespace {
@@ -95,8 +96,13 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
     return fault(Code::kDenied, "node {} runs only the operator's programs, as {}",
                  number(worker.address.node), confinable.message);
   }
-  if (worker.executable == options.prefix / "bin/tarn-worker")
-    launch.arguments.emplace_back("--keeper");
+  const bool has_keepers = worker.executable == options.prefix / "bin/tarn-worker";
+  std::vector<os::Path> own_folders = folders_of(worker.user, options.user_writes);
+  if (has_keepers) {
+    launch.arguments.insert(launch.arguments.end(), {"--keepers", options.prefix});
+    for (const os::Path& folder : own_folders)
+      launch.arguments.insert(launch.arguments.end(), {"--fill", folder});
+  }
   launch.arguments.push_back(os::absolute(worker.executable));
 
   auto sockets = net::make_worker_sockets();
@@ -112,6 +118,15 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
     if (!lender.ok()) return lender.status();
     static_assert(kLenderSocket == kHandoverSocket + 1);
     launch.descriptors.push_back(lender->get());
+  }
+  Result<os::Descriptor> file_lender = os::Descriptor();
+  if (has_lender(options, worker) && has_keepers) {
+    std::ranges::copy(folders_of(worker.user, options.user_reads), std::back_inserter(own_folders));
+    file_lender = start_lender(
+        {lent_trees(options, worker), options.hidden, worker.trusted, std::move(own_folders)});
+    if (!file_lender.ok()) return file_lender.status();
+    static_assert(kFileLenderSocket == kLenderSocket + 1);
+    launch.descriptors.push_back(file_lender->get());
   }
 
   const auto pid = start_child(loop, std::move(launch), std::move(on_end));

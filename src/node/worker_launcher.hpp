@@ -22,6 +22,9 @@ struct WorkerOptions {
   os::Path prefix;                 // Has bin/tarn-confine, bin/tarn-worker and lib/libtarn.so.
   std::vector<os::Path> readable;  // Beyond the system's programs and libraries.
   std::vector<os::Path> hidden;    // The cluster's data and keys.
+  // Rules for file processes, as in user_folders.hpp.
+  std::vector<std::string> user_reads;
+  std::vector<std::string> user_writes;
 };
 
 struct WorkerLaunch {
@@ -32,6 +35,7 @@ struct WorkerLaunch {
   std::uint64_t allowance_bytes = 0;
   std::string addresses;  // As in StartWorker.
   int niceness = 0;       // Above its node's.
+  std::string user;
 };
 
 struct StartedWorker {

@@ -120,6 +120,7 @@ void Rig::start_node(int node) {
                           node_folder(node) += ".log"}};
   if (options_.metrics)
     start.arguments.push_back(fmt::format("--metrics={}:{}", metrics_host(), metrics_port(node)));
+  if (options_.exports) start.arguments.push_back("--user-writes=" + shared_folder().string());
   nodes_[node] = std::make_unique<Process>(start);
 }
 

@@ -21,6 +21,7 @@ struct RigOptions {
   int scale = 1;         // Of the callers' models.
   int machines = 1;      // The founders are said to be on so many, in runs of neighbours.
   bool metrics = false;  // Whether nodes serve them.
+  bool exports = false;  // Whether nodes may write in the shared folder.
   bool classes = false;  // Whether callers take each class in turn.
 };
 
@@ -44,6 +45,9 @@ class Rig {
   std::uint64_t seed() const { return options_.seed; }
   Proxy& proxy() { return proxy_; }
   std::filesystem::path record_folder() const { return options_.folder / "record"; }
+  std::filesystem::path shared_folder() const {
+    return weakly_canonical(options_.folder / "shared");
+  }
   std::filesystem::path node_folder(int node) const;
 
   void start_node(int node);

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -154,6 +155,23 @@ def test_a_long_graph_keeps_its_legs_unless_its_input_changes(
         values = saving.result().values
     assert (values[0] < moment) == (event == "kill")
     assert values[1] == (event == "write") and not values[2:].any()
+
+
+@pytest.mark.parametrize("count, said", [(1, "45"), (3, "cannot start Python on a node: File too")])
+def test_a_node_that_cannot_start_python_is_left_out(cluster: Path, count: int, said: str) -> None:
+    script = """
+import dask.array, tarn
+try:
+    print(dask.array.arange(10, chunks=1).sum().compute(scheduler=tarn.scheduler))
+except tarn.Error as error:
+    print(error)
+"""
+    with contextlib.ExitStack() as stack:
+        for node in family_of(cluster)[0][:count]:
+            usual = resource.prlimit(node, resource.RLIMIT_FSIZE)
+            stack.callback(resource.prlimit, node, resource.RLIMIT_FSIZE, usual)
+            resource.prlimit(node, resource.RLIMIT_FSIZE, (8 << 30, usual[1]))
+        assert said in run(sys.executable, "-c", script)
 
 
 def test_an_interrupt_ends_the_tasks_and_the_next_call_runs(cluster: Path) -> None:

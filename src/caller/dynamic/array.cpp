@@ -15,13 +15,10 @@
 #include "tarn/step.hpp"
 
 namespace tarn::dynamic {
-namespace {
 
 Box<kMaxRank> box_of(const Region& region) {
   return {widened(region.first, 0), widened(region.extents, 1)};
 }
-
-}  // namespace
 
 detail::AnyDomain domain_of(const Shape& extents, Distribution distribution, const Shape& block) {
   if (!block.empty() && block.size() != extents.size())

@@ -59,6 +59,7 @@ Shape growing_block(const Shape& extents);
 
 // `shape`, with `fill` for the leading axes that it lacks.
 Point<kMaxRank> widened(const Shape& shape, Index fill);
+Box<kMaxRank> box_of(const Region& region);
 
 // Runs `work` as a step, and again if need be, but never inside another. It may write only hidden
 // arrays of its own.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/wire.hpp"
 #include "tarn/types.hpp"
 
 namespace tarn::dynamic {
@@ -15,6 +16,7 @@ using Shape = std::vector<Index>;
 struct Region {
   Shape first;
   Shape extents;
+  TARN_FIELDS(first, extents)
 };
 
 inline Region whole(const Shape& extents) { return {Shape(extents.size()), extents}; }

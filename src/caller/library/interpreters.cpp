@@ -32,34 +32,41 @@ constexpr std::size_t kSharedBytesKept = std::size_t{128} << 20;
 constexpr std::size_t kLastWordsKept = 2000;
 constexpr int kForkWasKilled = 128 + SIGKILL;
 
-[[noreturn]] void end_with_interpreter() {
-  constexpr std::string_view kWhy = "its Python was killed, perhaps for want of memory\n";
-  ::syscall(SYS_write, STDERR_FILENO, kWhy.data(), kWhy.size());
+[[noreturn]] void end_with(const char* interpreter) {
+  const std::string why =
+      fmt::format("its {} was killed, perhaps for want of memory\n", interpreter);
+  ::syscall(SYS_write, STDERR_FILENO, why.data(), why.size());
   ::syscall(SYS_exit_group, 1);
   std::abort();
+}
+
+// The step is replayed without this node, as if its disk were full.
+[[noreturn]] void leave_to_other_nodes(int error, std::string_view action) {
+  worker::ThreadScheduler::current().launch().give_up(
+      {Code::kCannotSpill, os::system_fault(error, action).message});
+  throw LaunchIsOver();
 }
 
 }  // namespace
 
 class Interpreter::Process {
  public:
-  explicit Process(const std::string& command) {
+  explicit Process(const std::string& command) : is_for_files_(command == node::kFileCommand) {
+    const int keeper = is_for_files_ ? node::kFileKeeperSocket : node::kKeeperSocket;
     static std::mutex turn;
     const std::lock_guard lock(turn);
-    if (::send(node::kKeeperSocket, command.data(), command.size(), MSG_NOSIGNAL) < 0)
-      end_with_interpreter();
+    if (::send(keeper, command.data(), command.size(), MSG_NOSIGNAL) < 0) end_with(name());
     for (os::Descriptor& end : ends_) {
       const auto note = std::as_writable_bytes(std::span(&pid_, 1));
       ssize_t size = 0;
-      do size = os::receive_descriptor(node::kKeeperSocket, end, note);
+      do size = os::receive_descriptor(keeper, end, note);
       while (size < 0 && errno == EINTR);
-      if (size <= 0) end_with_interpreter();
-      if (!end) throw Error(os::system_fault(pid_, "start Python on a node").message);
+      if (size <= 0) end_with(name());
+      if (!end) leave_to_other_nodes(pid_, fmt::format("start {} on a node", name()));
     }
     void* memory = ::mmap(nullptr, node::kSharedBytes, PROT_READ | PROT_WRITE, MAP_SHARED,
                           ends_[node::kSharedMemory].get(), 0);
-    if (memory == MAP_FAILED)
-      throw Error(os::system_fault(errno, "share memory with Python on a node").message);
+    if (memory == MAP_FAILED) leave_to_other_nodes(errno, "share memory with a process on a node");
     shared_ = {static_cast<std::byte*>(memory), node::kSharedBytes};
   }
   Process(const Process&) = delete;
@@ -95,6 +102,8 @@ class Interpreter::Process {
   }
 
  private:
+  const char* name() const { return is_for_files_ ? "tarn-files" : "Python"; }
+
   void await(std::int16_t event) {
     std::array<pollfd, 3> waits{{{ends_[node::kRequestSocket].get(), event, 0},
                                  {ends_[node::kOutputPipe].get(), POLLIN, 0},
@@ -139,11 +148,11 @@ class Interpreter::Process {
         ::recv(ends_[node::kLeash].get(), &status, sizeof status, MSG_WAITALL) == sizeof status;
     if (!is_known || (WIFEXITED(status) && WEXITSTATUS(status) == kForkWasKilled) ||
         (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM)))
-      end_with_interpreter();
+      end_with(name());
     while (pass_on_output()) continue;
     const std::string words(absl::StripAsciiWhitespace(last_words_));
-    if (has_spoken_)
-      throw Error(fmt::format("Python {} on a node: {}", os::describe_end(status), words));
+    if (has_spoken_ || is_for_files_)
+      throw Error(fmt::format("{} {} on a node: {}", name(), os::describe_end(status), words));
     throw Error(
         fmt::format("a node could not start your Python ({}). It must be at the same path on every "
                     "node, and on a shared cluster within a folder that the operator gives to "
@@ -151,6 +160,7 @@ class Interpreter::Process {
                     words));
   }
 
+  const bool is_for_files_;
   std::array<os::Descriptor, node::kInterpreterEnds> ends_;
   pid_t pid_ = 0;
   std::span<std::byte> shared_;
@@ -196,7 +206,7 @@ Interpreter::Interpreter(const std::string& command) {
   lock.unlock();
   try {
     if (!process_) process_ = std::make_unique<Process>(command);
-  } catch (const Error&) {
+  } catch (const LaunchIsOver&) {
     pool.end_use(nullptr);
     throw;
   }

@@ -1,5 +1,5 @@
-// The processes beside the stock worker that run a program's own Python. They are for iterations
-// within run_apart(), and each call may throw LaunchIsOver.
+// The processes beside the stock worker that run a program's own Python, or tarn-files. They are
+// for iterations within run_apart(), and each call may throw LaunchIsOver.
 #pragma once
 
 #include <memory>

@@ -6,8 +6,10 @@
 #include <span>
 
 #include "base/os/output.hpp"
+#include "files/nodes/tasks.hpp"
 #include "files/programs/commands.hpp"
 #include "files/programs/printable.hpp"
+#include "node/keeper.hpp"
 
 namespace {
 
@@ -64,6 +66,7 @@ int main(int argc, char** argv) {
     take_literally(command);
   }
   try {
+    if (argc == 2 && argv[1] == tarn::node::kFileCommand) files::serve_worker();
     app.parse(literal_arguments(std::span(argv, argc).subspan(1)));
     tarn::os::finish_output();
     return EXIT_SUCCESS;

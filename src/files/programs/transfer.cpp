@@ -9,10 +9,12 @@
 #include <csignal>
 #include <thread>
 
+#include "caller/library/transient_arrays.hpp"
 #include "files/drafts.hpp"
 #include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
 #include "files/programs/printable.hpp"
+#include "files/transfers.hpp"
 #include "tarn/error.hpp"
 #include "tarn/files.hpp"
 
@@ -22,6 +24,7 @@ namespace {
 constexpr auto kTimeToStop = std::chrono::seconds(3);
 
 std::atomic<int> interrupted = 0;  // By this signal.
+std::atomic<bool> loops_must_stop = false;
 
 // A copy that is waiting for the cluster can't notice that it has been interrupted.
 void end_if_stalled() {
@@ -37,11 +40,15 @@ class Meter {
  public:
   explicit Meter(const std::string& label) : label_(printable(label)) {
     struct sigaction action {};
-    action.sa_handler = [](int number) { interrupted = number; };
+    action.sa_handler = [](int number) {
+      interrupted = number;
+      loops_must_stop = true;
+    };
     action.sa_flags = SA_RESETHAND | SA_RESTART;
     for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
     // A terminal that closes sends this. Under nohup it is ignored, and must stay so.
     if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
+    library::heed_interruption(loops_must_stop);
     std::thread(end_if_stalled).detach();
   }
   Meter(const Meter&) = delete;
@@ -68,12 +75,14 @@ struct ImportArguments {
   std::string array;
   Readings readings;
   bool append = false;
+  Nodes::Use use = Nodes::Use::kIfAble;
 };
 
 struct ExportArguments {
   std::vector<std::string> names;  // Of the arrays, and then of the file.
   std::vector<std::string> chunks;
   ExportOptions options;
+  Nodes::Use use = Nodes::Use::kIfAble;
 };
 
 template <class Choice>
@@ -82,6 +91,17 @@ void add_choice(CLI::App& command, const char* option, Choice& chosen,
   const auto choose = [&chosen, choices](const std::string& word) { chosen = choices.at(word); };
   command.add_option_function<std::string>(option, choose, description)
       ->check(CLI::IsMember(choices));
+}
+
+void add_choice_of_site(CLI::App& command, Nodes::Use& use) {
+  add_choice(command, "--on", use, {{"nodes", Nodes::Use::kAlways}, {"here", Nodes::Use::kNever}},
+             "Where to do it [default: on the nodes, if it is large and they can]");
+}
+
+Nodes nodes_for(const char* command, Nodes::Use use) {
+  return Nodes(use, [command](const std::string& text) {
+    fmt::print(stderr, "tarn {}: {}\n", command, printable(text));
+  });
 }
 
 std::map<std::string, Index> chunk_lengths(const std::vector<std::string>& words) {
@@ -96,14 +116,15 @@ std::map<std::string, Index> chunk_lengths(const std::vector<std::string>& words
 
 std::vector<Imported> run_import(const ImportArguments& given) {
   const Meter meter("Importing " + given.array);
+  Import job{given.files, given.array, meter.progress(), given.readings,
+             nodes_for("import", given.use)};
   if (!given.variable.empty())
-    return {(given.append ? append_files : import_files)(given.files, given.variable, given.array,
-                                                         meter.progress(), given.readings)};
+    return {given.append ? job.appended(given.variable) : job.one(given.variable)};
   if (given.append || !given.array.ends_with('/'))
     throw Error(
         "--var is required, unless all variables go into new arrays under a prefix, as with --as "
         "era5/");
-  return import_variables(given.files, given.array, meter.progress(), given.readings);
+  return job.all();
 }
 
 // A name that ends in a slash, or in /@TAG, stands for the arrays directly under it.
@@ -142,6 +163,7 @@ void define_import(CLI::App& command) {
   add_choice(command, "--limits", given->readings.limits,
              {{"stored", Readings::Limits::stored}, {"unpacked", Readings::Limits::unpacked}},
              "The units of a packed variable's valid range, where it could be in either");
+  add_choice_of_site(command, given->use);
   command.callback([given] {
     for (const auto& [array, warnings] : run_import(*given)) {
       for (const std::string& warning : warnings)
@@ -175,13 +197,15 @@ void define_export(CLI::App& command) {
   command.add_flag("--overwrite", given->options.overwrite, "Replace the file if it exists");
   command.add_option("--zarr-version", given->options.zarr_version, "2 or 3")
       ->capture_default_str();
+  add_choice_of_site(command, given->use);
   command.callback([given] {
     const std::string file = given->names.back();
     given->names.pop_back();
     given->options.chunks = chunk_lengths(given->chunks);
     const Meter meter("Writing " + file);
     given->options.progress = meter.progress();
-    export_arrays(with_prefixes_listed(given->names), file, given->options);
+    export_arrays(with_prefixes_listed(given->names), file, given->options,
+                  nodes_for("export", given->use));
   });
 }
 

@@ -1,3 +1,4 @@
+#include "files/zarr/chunks.hpp"
 #include "files/zarr/codecs.hpp"
 
 namespace tarn::files {
@@ -81,8 +82,8 @@ class ZarrWriter : public Writer {
 
   void write(const Contents::Main& variable, const Region& region, const Values& values) override {
     for_each_chunk(region, values, variable.chunk,
-                   [&](const Shape& position, const Region& /*cell*/, const zarr::Data& bytes) {
-                     write_chunk(variable.name, position, bytes);
+                   [&](const Shape& position, const Region& /*cell*/, zarr::Data& bytes) {
+                     write_chunk(variable.name, position, std::move(bytes));
                    });
   }
   void close() override {}
@@ -135,11 +136,9 @@ class ZarrWriter : public Writer {
                      {{"zarr_consolidated_format", 1}, {"metadata", consolidated_}});
   }
 
-  void write_chunk(const std::string& name, const Shape& position, const zarr::Data& bytes) const {
-    const Path file =
-        root_ / name / zarr::key_of(position, version_ == 2 ? "." : "/", version_ == 3);
-    if (level_ == 0) return zarr::write_file(file, bytes);
-    zarr::write_file(file, zarr::compress_zstd(bytes, level_));
+  void write_chunk(const std::string& name, const Shape& position, zarr::Data bytes) const {
+    zarr::write_file(zarr::chunk_file(root_ / name, position, version_),
+                     zarr::encoded_chunk(std::move(bytes), level_));
   }
 
   Path root_;
@@ -150,6 +149,14 @@ class ZarrWriter : public Writer {
 };
 
 }  // namespace
+
+Path zarr::chunk_file(const Path& variable, const Shape& position, int version) {
+  return variable / key_of(position, version == 2 ? "." : "/", version == 3);
+}
+
+zarr::Data zarr::encoded_chunk(Data values, int compression) {
+  return compression == 0 ? std::move(values) : compress_zstd(values, compression);
+}
 
 std::unique_ptr<Writer> create_zarr(const Path& folder, const Contents& contents, int version) {
   return std::make_unique<ZarrWriter>(folder, contents, version);

@@ -34,10 +34,10 @@ void yield_to_node(int nicer_by) {
 }
 
 Status confine_files(FileRules rules, const std::vector<os::Path>& lent, bool is_trusted,
-                     const os::Path& executable) {
+                     const os::Path& executable, int lender) {
   if (!lent.empty()) {
     rules.loader = LentFiles({lent, rules.hidden, is_trusted}).open_loader_of(executable);
-    const Result<bool> lends = refer_opens(os::Descriptor(kLenderSocket));
+    const Result<bool> lends = refer_opens(os::Descriptor(lender));
     if (!lends.ok()) return lends.status();
     if (is_trusted && !*lends)
       rules.readable.insert(rules.readable.end(), lent.begin(), lent.end());
@@ -56,7 +56,8 @@ int run(int argc, char** argv) {
   std::vector<os::Path> lent;
   bool is_trusted = false;
   bool unconfined = false;
-  bool has_keeper = false;
+  os::Path prefix;
+  std::vector<os::Path> fillable;
   std::string executable;
   app.add_option("--parent", parent, "The node's process ID")->required();
   app.add_option("--nice", nicer_by, "By how much to lower its priority");
@@ -69,15 +70,28 @@ int run(int argc, char** argv) {
   // is off because a body could then read the node's store and key. A node turns it on only on such
   // a kernel, for the operator of a one-user cluster. See journal/worker-confinement.md.
   app.add_flag("--unconfined", unconfined, "Set up no walls");
-  app.add_flag("--keeper", has_keeper, "Let it have interpreters");
+  app.add_option("--keepers", prefix, "Let it have interpreters, and this prefix's tarn-files");
+  app.add_option("--fill", fillable, "A folder for that to write in")->allow_extra_args(false);
   app.add_option("executable", executable, "The worker's program")->required();
   CLI11_PARSE(app, argc, argv);
 
   if (!os::die_with(parent)) return 1;
   yield_to_node(nicer_by);
-  Status status =
-      unconfined ? Status{} : confine_files(std::move(rules), lent, is_trusted, executable);
-  if (status.ok() && has_keeper) status = start_keeper(!unconfined);
+  const auto wall_in = [&](const os::Path& program, int lender) {
+    return unconfined ? Status{}
+                      : confine_files(std::move(rules), lent, is_trusted, program, lender);
+  };
+  const auto wall_in_file_keeper = [&] {
+    const os::Path program = rules.readable.emplace_back(prefix / "bin/tarn-files");
+    rules.fillable = fillable;
+    return wall_in(program, kFileLenderSocket);
+  };
+  Status status;
+  if (!prefix.empty())
+    status = start_file_keeper(!unconfined, prefix, kFileLenderSocket, wall_in_file_keeper);
+  if (!prefix.empty() && !lent.empty()) ::close(kFileLenderSocket);
+  if (status.ok()) status = wall_in(executable, kLenderSocket);
+  if (status.ok() && !prefix.empty()) status = start_keeper(!unconfined);
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
   if (status.ok() && !unconfined) status = restrict_system_calls();
   if (status.ok()) status = os::become({executable});

@@ -7,9 +7,11 @@
 #include <CLI/CLI.hpp>
 
 #include "base/version/version.hpp"
+#include "node/confinement.hpp"
 #include "node/node.hpp"
 #include "node/number_option.hpp"
 #include "node/size_option.hpp"
+#include "node/user_folders.hpp"
 
 namespace tarn::node {
 namespace {
@@ -36,6 +38,10 @@ void describe(CLI::App& app, NodeOptions& options, std::string& log_file) {
                   "The most block data that this node may store");
   app.add_option("--allow-read", options.readable, "A folder of libraries that workers may read")
       ->check(CLI::ExistingPath);
+  for (CLI::Option* rules :
+       {app.add_option("--user-reads", options.user_reads, "A shared folder to import from"),
+        app.add_option("--user-writes", options.user_writes, "One to export to as well")})
+    rules->type_name("[USER=]FOLDER")->check(flaw_in_folder_rule);
   // It lets the operator's bodies load libraries and read files from anywhere, for 0.8 ms more at a
   // worker's start. It is off because on a shared machine those files may be other people's. Turn
   // it on where one person owns the cluster, as `tarn up` does. See journal/worker-confinement.md.
@@ -68,6 +74,14 @@ Status start_log(const std::string& file) {
   return {};
 }
 
+void warn_of_links(const std::vector<std::string>& rules) {
+  for (const os::Path& folder : folders_of("", rules)) {
+    if (const os::Path real = without_links({folder}).front(); real != folder)
+      spdlog::warn("no import or export can use {}, as its path has a link. It leads to {}",
+                   folder.string(), real.string());
+  }
+}
+
 int run(int argc, char** argv) {
   CLI::App app("Run one node in the foreground, until SIGTERM or SIGINT", "tarn node");
   NodeOptions options;
@@ -76,6 +90,8 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   Status status = start_log(log_file);
+  warn_of_links(options.user_reads);
+  warn_of_links(options.user_writes);
   if (status.ok()) status = run_node(options);
   fmt::print(stderr, "tarn node: {}\n", status.message);
   std::_Exit(1);

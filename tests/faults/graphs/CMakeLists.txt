@@ -1,4 +1,4 @@
-tarn_test(graph_faults tarn_faults)
+tarn_test(graph_faults tarn_faults absl::strings)
 target_compile_definitions(graph_faults_test PRIVATE
   TARN_PYTHON="${Python_EXECUTABLE}" TARN_PYTHON_PATH="${PROJECT_BINARY_DIR}/lib/python"
   TARN_GRAPHS_CALLER="${CMAKE_CURRENT_SOURCE_DIR}/caller.py")

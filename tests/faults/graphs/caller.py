@@ -1,13 +1,18 @@
-"""Repeats some Dask graphs until SIGTERM. Each must give the bits that it gave before any fault.
+"""Repeats graphs, imports and exports until SIGTERM. Each must give the bits that it gave at first.
 
+Its arguments are the command `tarn`, and a folder that the nodes may write.
 It prints an empty line after each, and for each error when the call began and ended, and its text.
 """
 
 import itertools
 import random
+import shutil
 import signal
+import subprocess
+import sys
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeVar
 
 import numpy as np
@@ -73,17 +78,61 @@ def anomalies() -> xr.DataArray:
     return (doubled - doubled.max("time")).chunk({"time": -1, "y": 4}).T
 
 
+def on_nodes(*words: object) -> None:
+    command = [sys.argv[1], *map(str, words), "--on", "nodes"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode in (0, 1), done
+    if "may still" in done.stderr:
+        raise tarn.OutcomeUnknown(done.stderr, "")
+    if done.returncode:
+        raise tarn.Error(done.stderr)
+
+
+def imported(files: list[Path]) -> Any:
+    absent: list[str] = []
+
+    def load() -> str:
+        absent.append(name := f"imports/{time.monotonic_ns()}")
+        try:
+            on_nodes("import", *files, "--var", "v", "--as", name)
+        except tarn.OutcomeUnknown:
+            absent.pop()
+            raise
+        return absent.pop()
+
+    last = insist(load)
+    values = insist(lambda: tarn.open(last)[...])
+    for name in insist(lambda: tarn.names("imports/")):
+        assert name not in absent and np.array_equal(insist(lambda: tarn.open(name)[...]), values)
+        insist(lambda: tarn.remove(name))
+    return values
+
+
+def exported(store: Path) -> Any:
+    insist(lambda: on_nodes("export", "graphs/input", store, "--chunks", "time=4"))
+    values = xr.load_dataset(store, engine="zarr").input.values
+    shutil.rmtree(store)
+    return values
+
+
 def main() -> None:
     stops: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: stops.append(number))
     tarn.save(xr.DataArray(VALUES, dims=("time", "y", "x")), "graphs/input")
+    files = [Path(sys.argv[2], f"{k}.nc") for k in range(12)]
+    for file, days in zip(files, np.split(np.arange(len(VALUES)), len(files))):
+        times = "time", days, {"units": "days since 2000-01-01"}
+        xr.DataArray(VALUES[days], {"time": times}, ("time", "y", "x"), "v").to_netcdf(file)
     jobs: list[Callable[[], Any]] = [
         lambda: saved(anomalies),
         lambda: saved(wayward),
         lambda: insist(lambda: wayward().std("time").values),
+        lambda: imported(files),
+        lambda: exported(Path(sys.argv[2], "out.zarr")),
     ]
     calm = [job() for job in jobs]
     assert np.array_equal(calm[0], 2 * (VALUES - VALUES.max(0)).T)
+    assert np.array_equal(calm[-1], VALUES) and np.array_equal(calm[-2], VALUES)
     for job, expected in itertools.cycle(zip(jobs, calm)):
         assert job().tobytes() == expected.tobytes()
         print(flush=True)

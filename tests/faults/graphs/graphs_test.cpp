@@ -1,4 +1,5 @@
-// A Python program runs Dask graphs beside the usual callers, amid every kind of fault.
+// A Python program runs Dask graphs, imports and exports on the nodes, amid every kind of fault.
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -13,8 +14,11 @@ namespace tarn::faults {
 namespace {
 
 void expect_progress(const testing::Process& caller) {
-  const auto rounds = [&] { return caller.out().size(); };
-  const std::size_t before = rounds();
+  const auto rounds = [&] {
+    const std::vector<std::string> lines = absl::StrSplit(caller.out(), '\n');
+    return std::count(lines.begin(), lines.end() - 1, "");
+  };
+  const auto before = rounds();
   const auto gets_on = [&] { return rounds() > before || !testing::is_running(caller.pid()); };
   ASSERT_TRUE(testing::eventually(gets_on, std::chrono::minutes(4))) << caller.err();
   ASSERT_TRUE(testing::is_running(caller.pid())) << caller.err();
@@ -34,8 +38,10 @@ void expect_outages_to_explain(const std::string& errors, const Record& record) 
 
 TEST(Graphs, GiveTheSameBitsAmidFaultsOfEveryKind) {
   const testing::Scratch scratch;
-  Rig rig({.folder = scratch.path() / "rig", .nodes = 4});
-  testing::Command command = rig.command({TARN_PYTHON, "-B", TARN_GRAPHS_CALLER});
+  Rig rig({.folder = scratch.path() / "rig", .nodes = 4, .exports = true});
+  create_directory(rig.shared_folder());
+  testing::Command command = rig.command(
+      {TARN_PYTHON, "-B", TARN_GRAPHS_CALLER, testing::built("tarn"), rig.shared_folder()});
   command.environment["PYTHONPATH"] = TARN_PYTHON_PATH;
   testing::Process caller(command);
   ASSERT_NO_FATAL_FAILURE(expect_progress(caller));

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "caller/dynamic/graphs/request.hpp"
 #include "caller/library/body_boxes.hpp"
 #include "caller/library/interpreters.hpp"
 #include "tarn/loops.hpp"
@@ -12,16 +13,6 @@ namespace tarn::dynamic {
 namespace {
 
 using detail::unpack;
-
-// As in python/tarn/_graphs/interpreter.py. All but the first two are answered with one Index.
-struct Request {
-  enum class Kind : Index { kDone, kFailed, kRead, kWrite, kMeasure, kTake, kKeep };
-  Kind kind = Kind::kDone;
-  Index subject = 0;  // An array or a value.
-  Index offset = 0;   // In the shared memory.
-  Index size = 0;
-  Box<kMaxRank> box;
-};
 
 Order order_in(const std::string& packed) {
   const auto* in = reinterpret_cast<const std::byte*>(packed.data());
