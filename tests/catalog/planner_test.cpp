@@ -182,8 +182,13 @@ double dearest_loss(const ClusterMap& map) {
 }
 
 TEST(Planner, SpreadsAClusterThatHasGrownOverAllItsNodes) {
-  for (const std::vector<int>& sizes :
-       {std::vector{12}, {48}, {4, 5, 6, 7, 8, 9, 10, 11, 12}, {12, 48, 100, 400}, {400}}) {
+  for (const std::vector<int>& sizes : {std::vector{12},
+                                        {16},
+                                        {48},
+                                        {12, 24, 30, 42, 48},
+                                        {4, 5, 6, 7, 8, 9, 10, 11, 12},
+                                        {12, 48, 100, 400},
+                                        {400}}) {
     Roster roster = roster_of(std::vector(3, 1));
     int nodes = 3;
     for (const int size : sizes) {
@@ -201,7 +206,7 @@ TEST(Planner, SpreadsAClusterThatHasGrownOverAllItsNodes) {
       EXPECT_EQ(leads.size(), nodes);
       EXPECT_THAT(leads, Each(Pair(testing::_, AllOf(Ge(std::floor(mean)), Le(1.25 * mean)))));
       EXPECT_THAT(replicas, Each(Pair(testing::_, Le(std::ceil(3 * mean)))));
-      if (nodes >= 12 && nodes <= 100) {
+      if (nodes >= 12) {
         EXPECT_LT(dearest_loss(roster.map()), 1.1);
       }
     }
@@ -209,6 +214,19 @@ TEST(Planner, SpreadsAClusterThatHasGrownOverAllItsNodes) {
       EXPECT_LT(fatal_pairs(roster.map()), 0.03);
     }
   }
+}
+
+TEST(Planner, KeepsFewFatalPairsInAClusterThatHasGrownOverRacks) {
+  Roster roster = roster_of(std::vector(3, 1), 10);
+  int nodes = 3;
+  for (const int size : {12, 48, 100, 200, 300, 400}) {
+    for (; nodes < size; ++nodes) ASSERT_TRUE(roster.change({member_on(nodes, nodes, 10)}).ok());
+    split_if_due(roster);
+    const auto moves = settle(roster);
+    printf("XX %d %zu %.3f %.3f\n", size, moves, fatal_pairs(roster.map()),
+           dearest_loss(roster.map()));
+  }
+  EXPECT_LT(fatal_pairs(roster.map()), 0.03);
 }
 
 TEST(Planner, MovesNoGroupWhileItSplits) {

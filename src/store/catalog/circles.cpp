@@ -7,8 +7,15 @@
 namespace tarn::catalog {
 namespace {
 
-// One of so many costs the others a sixteenth more.
-constexpr std::size_t kWideEnough = 17;
+// A lost node's work is to be shared in so many.
+constexpr std::size_t kParts = 16;
+
+// How a search came to a node.
+struct Link {
+  NodeId node{};
+  std::size_t from = 0;
+  GroupId group{};
+};
 
 }  // namespace
 
@@ -18,8 +25,9 @@ Circles::Circles(const std::vector<Group>& groups) {
 }
 
 std::vector<NodeId> Circles::narrow_circle_of(NodeId node) const {
-  const std::vector<NodeId>& circle = circles_.at(node).narrowest;
-  return circle.size() < std::min(kWideEnough, led_.size()) ? circle : std::vector<NodeId>{};
+  const Circle& circle = circles_.at(node);
+  return circle.takers.size() < std::min(kParts + 1, led_.size()) ? circle.enclosed
+                                                                  : std::vector<NodeId>{};
 }
 
 bool Circles::change_if_wider(Group one, Group other) {
@@ -29,11 +37,11 @@ bool Circles::change_if_wider(Group one, Group other) {
   std::size_t before = 0;
   std::size_t after = 0;
   for (const auto& [node, circle] : circles_) {
-    if (!std::ranges::binary_search(circle.seen, one.second.front()) &&
-        !std::ranges::binary_search(circle.seen, other.second.front()))
+    if (!std::ranges::binary_search(circle.takers, one.second.front()) &&
+        !std::ranges::binary_search(circle.takers, other.second.front()))
       continue;
-    before += circle.width;
-    after += changed.emplace_back(node, measure(node)).second.width;
+    before += circle.takers.size();
+    after += changed.emplace_back(node, measure(node)).second.takers.size();
   }
   if (after <= before) {
     exchange(one);
@@ -48,40 +56,40 @@ void Circles::exchange(Group& group) {
   std::swap(group, *std::ranges::find(led_.at(group.second.front()), group.first, &Group::first));
 }
 
+// Each node that joins the circle takes one part, by the shortest chain of groups that can still
+// carry one.
 Circles::Circle Circles::measure(NodeId node) const {
-  std::vector<GroupId> ways;
-  const std::vector<NodeId> whole = reach(node, std::nullopt, &ways);
-  Circle circle{whole, whole.size(), whole};
-  if (led_.at(node).size() == 1) ways.clear();
-  for (const GroupId way : ways) {
-    std::vector<NodeId> rest = reach(node, way, nullptr);
-    for (const NodeId other : rest)
-      if (!contains(circle.seen, other)) circle.seen.push_back(other);
-    if (rest.size() < circle.narrowest.size()) circle.narrowest = std::move(rest);
-  }
-  circle.width += circle.narrowest.size();
-  std::ranges::sort(circle.seen);
-  return circle;
-}
-
-// `ways` gets the groups by which it first came to some node.
-std::vector<NodeId> Circles::reach(NodeId node, std::optional<GroupId> without,
-                                   std::vector<GroupId>* ways) const {
-  std::vector<NodeId> nodes{node};
-  nodes.reserve(kWideEnough);
-  for (std::size_t next = 0; next < nodes.size(); ++next) {
-    const auto found = led_.find(nodes[next]);
-    if (found == led_.end()) continue;
-    for (const auto& [group, replicas] : found->second) {
-      for (const NodeId follower : replicas) {
-        if (group == without || contains(nodes, follower)) continue;
-        nodes.push_back(follower);
-        if (ways != nullptr && (ways->empty() || ways->back() != group)) ways->push_back(group);
-        if (nodes.size() == kWideEnough) return nodes;
+  const std::size_t parts_in_group = (kParts - 1) / led_.at(node).size() + 1;
+  absl::flat_hash_map<GroupId, std::size_t> carried;
+  Circle circle{.takers = {node}};
+  std::vector<Link> links{{node}};
+  for (std::size_t next = 0; next < links.size() && circle.takers.size() <= kParts;) {
+    const NodeId reached = links[next].node;
+    if (!contains(circle.takers, reached)) {
+      circle.takers.push_back(reached);
+      bool is_full = false;
+      for (std::size_t link = next; link > 0; link = links[link].from)
+        is_full |= ++carried[links[link].group] == parts_in_group;
+      if (is_full) {
+        links.resize(1);
+        next = 0;
+        continue;
       }
     }
+    if (const auto led = led_.find(reached); led != led_.end()) {
+      for (const auto& [group, replicas] : led->second) {
+        for (const NodeId follower : replicas) {
+          if (std::ranges::count(links, follower, &Link::node) == 0 &&
+              carried[group] < parts_in_group)
+            links.push_back({follower, next, group});
+        }
+      }
+    }
+    ++next;
   }
-  return nodes;
+  for (const Link& link : links) circle.enclosed.push_back(link.node);
+  std::ranges::sort(circle.takers);
+  return circle;
 }
 
 }  // namespace tarn::catalog

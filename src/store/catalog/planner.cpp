@@ -355,15 +355,14 @@ class Planner {
     return offers;
   }
 
-  // Takes from the fullest node that can give. For choice the taker shares groups with the others
-  // already, so that no more pairs of losses can stop a group; or they are on the move too.
+  // Of the groups that are most akin to the taker, it takes from the fullest node that can give.
   bool give_replica_to(NodeId taker, const std::vector<Offer>& offers) {
     std::optional<std::tuple<std::ptrdiff_t, double, bool, double, GroupId, NodeId>> best;
     for (const auto [group, giver] : offers) {
       const Replicas& replicas = wanted(group);
       if (fullness(taker, 1) >= fullness(giver) || !may_swap(replicas, giver, taker)) continue;
       const double gain = giver == replicas.front() ? busyness(giver) - busyness(taker, 1) : 0;
-      const std::tuple merit{peers_among(taker, without(replicas, giver)),
+      const std::tuple merit{kinship(group, giver, taker),
                              fullness(giver),
                              planned_.contains(group),
                              gain,
@@ -375,6 +374,25 @@ class Planner {
     const GroupId group = std::get<GroupId>(*best);
     move(group, replaced(wanted(group), std::get<NodeId>(*best), taker));
     return true;
+  }
+
+  // First, a share's two groups stay together, as layouts expect. Next, the taker shares groups
+  // with the others already, so that no more pairs of losses can stop a group. But nodes that share
+  // over half of their groups have too few ways to pass work on.
+  std::ptrdiff_t kinship(GroupId group, NodeId giver, NodeId taker) const {
+    constexpr int kSibling = 5;
+    constexpr int kPeer = 2;
+    constexpr int kTooClose = -4;
+    const Replicas& sibling = wanted(GroupId{number(group) ^ 1});
+    std::ptrdiff_t sum =
+        (contains(sibling, taker) ? kSibling : 0) + (contains(sibling, giver) ? 0 : kSibling);
+    const auto half = static_cast<int>(kReplicas * map_.last_tier().count / usable_.size() / 2);
+    for (const NodeId other : wanted(group)) {
+      const auto found = shared_.find({taker, other});
+      if (other != giver && found != shared_.end() && found->second > 0)
+        sum += found->second < half ? kPeer : kTooClose;
+    }
+    return sum;
   }
 
   bool may_swap(const Replicas& replicas, NodeId giver, NodeId taker) const {
@@ -431,7 +449,8 @@ class Planner {
     int fruitless = 0;
     for (const auto& [group, replicas] : groups) {
       const Replicas circle = circles.narrow_circle_of(replicas.front());
-      if (circle.empty() || !may_trade(group)) continue;
+      const auto is_inside = [&](NodeId node) { return contains(circle, node); };
+      if (!std::ranges::all_of(replicas, is_inside) || !may_trade(group)) continue;
       if (!trade_out_of(circle, group, circles)) ++fruitless;
       if (fruitless == kMostFruitlessSearches || planned_.size() >= 2 * kMostTradesAtOnce) return;
     }
