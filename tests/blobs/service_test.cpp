@@ -305,6 +305,32 @@ TEST(Repair, AnAdoptedBlobThatPeersDeleteIsGivenUpWhileAMemberIsDead) {
   EXPECT_TRUE(cluster.completes(kD));
 }
 
+TEST(Repair, GivesWayToProgramsThatOnlyRead) {
+  const auto time_to_refill = [](bool is_read) {
+    Cluster cluster;
+    std::vector<BlobId> ids;
+    for (int i = 0; i < 4000; ++i) {
+      EXPECT_TRUE(cluster.upload(kA, i).ok());
+      ids.push_back(sample_key(i).id);
+    }
+    cluster.world.run_for(1s);
+    cluster.cut_power(kC);
+    cluster.nodes[kC].disk->wipe();
+    cluster.start(kC);
+    cluster[kC].set_references(kGroup, ids);
+    const auto missing = [&] { return cluster[kC].missing(kGroup); };
+    cluster.world.run_for(cluster.options.repair_delay);
+    const Duration began = cluster.world.now();
+    for (; missing() > 0; cluster.world.run_for(10ms))
+      for (int k = 0; is_read && k < 100; ++k)
+        cluster[kC].get(kGroup, ids.front(), [](const auto&) {});
+    return cluster.world.now() - began;
+  };
+  const Duration idle = time_to_refill(false), read = time_to_refill(true);
+  printf("XX %ld %ld\n", idle.count(), read.count());
+  EXPECT_GT(read, 3 * idle);
+}
+
 TEST(Repair, RefillsAnEmptyDiskAtItsRate) {
   Cluster cluster({.repair_bytes_per_second = 10 * kSize});
   std::vector<BlobId> ids;

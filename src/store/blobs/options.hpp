@@ -21,7 +21,7 @@ struct ServiceOptions {
   Duration stall_after = std::chrono::seconds(1);
   // How long a missing blob is given to arrive by itself, and the time between attempts to copy it.
   Duration repair_delay = std::chrono::seconds(2);
-  // Copying takes half of a node's time, or a quarter while programs write to it. This caps it too.
+  // Copying takes 75% of a node's time, or 25% while programs use its disk. This caps it too.
   std::uint64_t repair_bytes_per_second = UINT64_MAX;
   // The scrub reads every blob, rests, and starts again. Each rest is about twice the last, up to
   // 16 times `scrub_rest`.

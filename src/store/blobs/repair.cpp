@@ -5,7 +5,9 @@
 namespace tarn::blobs {
 namespace {
 
-constexpr int kConcurrentCopies = 8;
+// More copies at once share each sync of the disk, but make programs wait longer for it.
+constexpr std::uint64_t kConcurrentCopies = 8;
+constexpr std::uint64_t kConcurrentCopiesIfIdle = 32;
 // What the throttle charges for a tiny blob, and for a failure.
 constexpr std::uint64_t kLeastCost = std::uint64_t{16} << 10;
 constexpr std::uint64_t kFailureCost = std::uint64_t{512} << 10;
@@ -51,7 +53,11 @@ void Repair::advance_soon() {
 
 void Repair::advance() {
   const Time now = replica_.scheduler().now();
-  while (!wanted_.empty() && copying_ < kConcurrentCopies) {
+  const std::uint64_t most_copies = now < in_use_until_ || largest_ == 0
+                                        ? kConcurrentCopies
+                                        : std::clamp(replica_.options.lag_bytes / largest_,
+                                                     kConcurrentCopies, kConcurrentCopiesIfIdle);
+  while (!wanted_.empty() && copying_ < most_copies) {
     const Wanted next = wanted_.front();
     if (!references_.is_missing(next.key)) {
       wanted_.pop_front();
@@ -73,7 +79,6 @@ void Repair::advance() {
 
 void Repair::copy(const BlobKey& key) {
   if (copying_++ == 0) working_since_ = replica_.scheduler().now();
-  if (!written_before_spell_) written_before_spell_ = replica_.store.counters().bytes_written;
   fetcher_.fetch(key, [this, key](Result<Blob> blob, int unheard) {
     // An upload that may still be named in the log is on two voters, so one of them has answered.
     if (!blob.ok() && unheard <= 1) {
@@ -92,7 +97,10 @@ void Repair::copy(const BlobKey& key) {
 
 void Repair::finish_copy(const BlobKey& key, std::uint64_t bytes, bool succeeded) {
   --copying_;
-  if (succeeded) ++blobs_copied_in_;
+  if (succeeded) {
+    ++blobs_copied_in_;
+    largest_ = std::max(largest_, bytes);
+  }
   const std::uint64_t rate = replica_.options.repair_bytes_per_second;
   rested_ = std::max(rested_, replica_.scheduler().now()) +
             time_for(bytes, succeeded ? rate : std::min(rate, kFailuresPerSecond * kFailureCost));
@@ -100,9 +108,8 @@ void Repair::finish_copy(const BlobKey& key, std::uint64_t bytes, bool succeeded
   if (references_.is_missing(key)) want(key);
   advance();
   if (copying_ == 0 && wanted_.empty()) {
-    written_before_spell_.reset();
     worked_ = {};
-    bytes_in_spell_ = 0;
+    bytes_in_spell_ = bytes_used_ = largest_ = 0;
   }
 }
 
@@ -113,11 +120,9 @@ void Repair::rest_after_a_spell(std::uint64_t bytes_copied) {
   bytes_in_spell_ += bytes_copied;
   if (now > working_since_) worked_ += now - std::exchange(working_since_, now);
   if (worked_ < kSpell) return;
-  const std::uint64_t written = replica_.store.counters().bytes_written;
-  // Copies that are being committed are in one count and not yet in the other.
-  if (written - *std::exchange(written_before_spell_, written) > bytes_in_spell_ / 4 * 5)
-    in_use_until_ = now + kInUseFor;
-  const Duration rest = std::min(worked_, kLongestSpellRestedFor) * (now < in_use_until_ ? 3 : 1);
+  if (std::exchange(bytes_used_, 0) > bytes_in_spell_ / 8) in_use_until_ = now + kInUseFor;
+  const Duration spell = std::min(worked_, kLongestSpellRestedFor);
+  const Duration rest = now < in_use_until_ ? spell * 3 : spell / 3;
   rested_ = std::max(rested_, now + rest);
   working_since_ = rested_;
   worked_ = {};

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <set>
 
 #include "store/blobs/fetcher.hpp"
@@ -22,6 +21,10 @@ class Repair {
   void hurry(const BlobKey& key);
   // See Collect. No throttle applies, as saves may be waiting.
   void collect(const BlobKey& key, Done<> done);
+  // Programs have read or written so much here. Copying gives way if they use the node much.
+  void note_use(std::uint64_t bytes) {
+    if (copying_ > 0 || !wanted_.empty()) bytes_used_ += bytes;
+  }
   // See Service::owe.
   void owe(const BlobKey& key);
 
@@ -61,13 +64,14 @@ class Repair {
   Fetcher& fetcher_;
   std::deque<Wanted> wanted_;
   std::set<BlobKey> collecting_;
-  int copying_ = 0;
-  Time rested_;               // The throttle lets no copy start before this.
-  Time timer_ = Time::max();  // When the earliest timer is due.
+  std::uint64_t copying_ = 0;
+  std::uint64_t largest_ = 0;  // Of the blobs that it has copied since it last had none to copy.
+  Time rested_;                // The throttle lets no copy start before this.
+  Time timer_ = Time::max();   // When the earliest timer is due.
   Time working_since_;
   Duration worked_{};  // In this spell.
   std::uint64_t bytes_in_spell_ = 0;
-  std::optional<std::uint64_t> written_before_spell_;  // By the store, for anybody.
+  std::uint64_t bytes_used_ = 0;  // By programs, since the last spell.
   Time in_use_until_ = Time::min();
   bool advance_posted_ = false;
   std::uint64_t blobs_copied_in_ = 0;

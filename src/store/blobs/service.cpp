@@ -64,6 +64,7 @@ struct Service::Parts {
 void Service::Parts::serve_peers() {
   serve_nodes<Copy>(replica.transport, [this](NodeId sender, Copy copy, Done<Copy::Reply> done) {
     const Sequel sequel = overtaking.sequel_of(sender, copy);
+    repair.note_use(copy.blob.bytes.size());
     replica.keep_upload(copy.key, std::move(copy.blob), std::move(done), sequel);
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
@@ -143,6 +144,7 @@ Status Service::start() {
   parts_->capacity = parts_->store.capacity();
   net::Transport& transport = parts_->replica.transport;
   net::serve<Upload>(transport, [this](const net::Caller&, Upload upload, Done<> done) {
+    parts_->repair.note_use(upload.blob.bytes.size());
     parts_->uploads.start(std::move(upload), std::move(done));
   });
   net::serve<ReadBack>(transport, [this](const net::Caller&, ReadBack request, Done<Buffer> done) {
@@ -196,7 +198,8 @@ void Service::find_lost(GroupId group, std::vector<BlobId> blobs, Done<std::vect
 }
 
 void Service::get(GroupId group, BlobId blob, Done<Buffer> done) {
-  parts_->reads.get({group, blob}, [done = std::move(done)](const Result<Blob>& found) {
+  parts_->reads.get({group, blob}, [this, done = std::move(done)](const Result<Blob>& found) {
+    if (found.ok()) parts_->repair.note_use(found->bytes.size());
     found.ok() ? done(found->bytes) : done(found.status());
   });
 }
