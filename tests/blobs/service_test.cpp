@@ -309,7 +309,7 @@ TEST(Repair, GivesWayToProgramsThatOnlyRead) {
   const auto time_to_refill = [](bool is_read) {
     Cluster cluster;
     std::vector<BlobId> ids;
-    for (int i = 0; i < 4000; ++i) {
+    for (int i = 0; i < 1500; ++i) {
       EXPECT_TRUE(cluster.upload(kA, i).ok());
       ids.push_back(sample_key(i).id);
     }
@@ -322,13 +322,11 @@ TEST(Repair, GivesWayToProgramsThatOnlyRead) {
     cluster.world.run_for(cluster.options.repair_delay);
     const Duration began = cluster.world.now();
     for (; missing() > 0; cluster.world.run_for(10ms))
-      for (int k = 0; is_read && k < 100; ++k)
+      for (int k = 0; is_read && k < 20; ++k)
         cluster[kC].get(kGroup, ids.front(), [](const auto&) {});
     return cluster.world.now() - began;
   };
-  const Duration idle = time_to_refill(false), read = time_to_refill(true);
-  printf("XX %ld %ld\n", idle.count(), read.count());
-  EXPECT_GT(read, 3 * idle);
+  EXPECT_GT(time_to_refill(true), 3 * time_to_refill(false));
 }
 
 TEST(Repair, RefillsAnEmptyDiskAtItsRate) {

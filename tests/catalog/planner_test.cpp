@@ -222,9 +222,7 @@ TEST(Planner, KeepsFewFatalPairsInAClusterThatHasGrownOverRacks) {
   for (const int size : {12, 48, 100, 200, 300, 400}) {
     for (; nodes < size; ++nodes) ASSERT_TRUE(roster.change({member_on(nodes, nodes, 10)}).ok());
     split_if_due(roster);
-    const auto moves = settle(roster);
-    printf("XX %d %zu %.3f %.3f\n", size, moves, fatal_pairs(roster.map()),
-           dearest_loss(roster.map()));
+    settle(roster);
   }
   EXPECT_LT(fatal_pairs(roster.map()), 0.03);
 }

@@ -376,16 +376,18 @@ class Planner {
     return true;
   }
 
-  // First, a share's two groups stay together, as layouts expect. Next, the taker shares groups
-  // with the others already, so that no more pairs of losses can stop a group. But nodes that share
-  // over half of their groups have too few ways to pass work on.
+  // If a node leads about two groups, they should be one share, as layouts expect. Next, the taker
+  // shares groups with the others already, so that no more pairs of losses can stop a group. But
+  // nodes that share over half of their groups have too few ways to pass work on.
   std::ptrdiff_t kinship(GroupId group, NodeId giver, NodeId taker) const {
     constexpr int kSibling = 5;
     constexpr int kPeer = 2;
     constexpr int kTooClose = -4;
-    const Replicas& sibling = wanted(GroupId{number(group) ^ 1});
-    std::ptrdiff_t sum =
-        (contains(sibling, taker) ? kSibling : 0) + (contains(sibling, giver) ? 0 : kSibling);
+    std::ptrdiff_t sum = 0;
+    if (map_.last_tier().count / usable_.size() <= kGroupsPerShare) {
+      const Replicas& sibling = wanted(GroupId{number(group) ^ 1});
+      sum = (contains(sibling, taker) ? kSibling : 0) + (contains(sibling, giver) ? 0 : kSibling);
+    }
     const auto half = static_cast<int>(kReplicas * map_.last_tier().count / usable_.size() / 2);
     for (const NodeId other : wanted(group)) {
       const auto found = shared_.find({taker, other});
