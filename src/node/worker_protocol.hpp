@@ -111,7 +111,8 @@ struct SetAllowance {
   static constexpr net::Lane kLane = net::Lane::kControl;
   std::uint64_t bytes = 0;
   double pace = 1;
-  TARN_FIELDS(bytes, pace)
+  bool may_poll = true;
+  TARN_FIELDS(bytes, pace, may_poll)
   using Reply = Nothing;
 };
 
