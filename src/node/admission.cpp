@@ -61,18 +61,7 @@ void set_paces(const std::vector<Claim>& claims, const Positions& admitted, doub
     grants[k].weight = grants[k].pace = each_user / programs[claims[k].user];
 }
 
-// Twenty programs that start together would otherwise have the cores for a second.
-void pace_new_loads(const std::vector<Claim>& claims, std::vector<Grant>& grants) {
-  const auto is_untried = [](const Claim& claim) {
-    return claim.is_new && claim.demand.load == Load::kLight &&
-           claim.demand.program_class != ProgramClass::kReserved;
-  };
-  const auto count = static_cast<double>(std::ranges::count_if(claims, is_untried));
-  for (std::size_t k = 0; k < claims.size(); ++k)
-    if (is_untried(claims[k])) grants[k].pace = std::min(kFewestAtOnce / count, 1.0);
-}
-
-// Light loads have only their class's part of the memory. Gives what they
+// Light loads are never paced, but have only their class's part of the memory. Gives what they
 // hold.
 std::uint64_t weigh_light_loads(const std::vector<Claim>& claims, std::vector<Grant>& grants) {
   ProgramClass top = ProgramClass::kBackground;
@@ -101,7 +90,6 @@ std::vector<Grant> admit(const std::vector<Claim>& claims, std::uint64_t memory_
                          double at_once) {
   std::vector<Grant> grants(claims.size());
   std::uint64_t room = memory_bytes - std::min(weigh_light_loads(claims, grants), memory_bytes / 4);
-  pace_new_loads(claims, grants);
   std::map<ProgramClass, Positions, std::greater<>> classes;
   for (std::size_t k = 0; k < claims.size(); ++k)
     if (claims[k].demand.load == Load::kHeavy) classes[claims[k].demand.program_class].push_back(k);

@@ -18,7 +18,6 @@ struct Claim {
   std::string_view user;
   Demand demand;
   std::uint64_t need = 0;  // Of memory: what it wants if its load is heavy, or else what it has.
-  bool is_new = false;     // It has not yet had the time to show a heavy load.
 };
 
 struct Grant {

@@ -15,7 +15,4 @@ int niceness_of(ProgramClass program_class);
 // Makes all threads of a process and of its descendants at least so much nicer than this process.
 void make_nicer(pid_t process, int by);
 
-void lengthen_slices(pid_t process);
-bool trial(char letter);
-
 }  // namespace tarn::node

@@ -307,21 +307,8 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
       },
       [this, worker, executable = std::move(executable), scratch, made] {
         if (!is_current(worker)) return clean_up(scratch);
-        if (!made->ok()) return fail_to_start(worker, *made);
-        if (worker->demand.program_class == ProgramClass::kReserved || !trial('g'))
-          return spawn(worker, executable, scratch);
-        unspawned_.emplace_back([=, this] { spawn(worker, executable, scratch); });
-        spawn_next();
+        made->ok() ? spawn(worker, executable, scratch) : fail_to_start(worker, *made);
       });
-}
-
-// A start keeps a core busy, so a crowd of them would leave the node none.
-void Supervisor::spawn_next() {
-  while (!unspawned_.empty() && starting_.size() < options_.threads) {
-    const Task task = std::move(unspawned_.front());
-    unspawned_.pop_front();
-    task();
-  }
 }
 
 void Supervisor::fail_to_start(const WorkerHandle& worker, Status fault) {
@@ -369,8 +356,6 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
   worker->scratch_as_told = os::absolute(scratch);
   worker->executable = std::move(executable);
   transport_.attach_worker(worker->program, worker->owner.user, std::move(started->sockets));
-  starting_.insert(worker);
-  ping(worker);
   if (const double pace = std::exchange(worker->pace, 1); pace < 1)
     tell(worker, worker->memory.allowance, pace);
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
@@ -406,7 +391,6 @@ void Supervisor::tick() {
       watch_idle(worker);
       continue;
     }
-    ++worker->age_ticks;
     ping(worker);
     review_priority(*worker, kTick);
     if (options_.memory_bytes != 0) worker->memory.look(os::family_memory(worker->pid));
@@ -425,8 +409,6 @@ void Supervisor::tick() {
   share_out();
   if (!std::ranges::all_of(workers_, [](const auto& item) { return item.second->is_idle(); }))
     pulse_.tick(watch_);
-  starting_.clear();
-  spawn_next();
   ticking_ = false;
   schedule_tick();
 }
@@ -503,10 +485,9 @@ void Supervisor::ping(const WorkerHandle& worker) {
     return;
   }
   transport_.call({{self_, worker->program}, net::kPing}, {.patience = Duration::max()},
-                  [this, worker](const Result<Buffer>&) {
+                  [worker](const Result<Buffer>&) {
                     worker->is_pinged = false;
                     worker->idle_ticks = 0;
-                    if (starting_.erase(worker) > 0) loop_.post([this] { spawn_next(); });
                   });
 }
 

@@ -4,7 +4,6 @@
 #include <deque>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -77,7 +76,6 @@ class Supervisor {
     std::vector<Done<>> waiting;   // For it to start.
     ExecutableCache::Executable executable;
     pid_t pid = 0;  // 0 unless the process exists.
-    int age_ticks = 0;
     int silent_ticks = 0;
     MemoryUse memory;
     os::Path scratch;
@@ -108,7 +106,6 @@ class Supervisor {
   std::vector<WorkerHandle> all() const;
 
   void launch(const WorkerHandle& worker, ExecutableCache::Executable executable);
-  void spawn_next();
   void spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
              const os::Path& scratch);
   void fail_to_start(const WorkerHandle& worker, Status fault);
@@ -152,9 +149,7 @@ class Supervisor {
   // The most recent, newest first. Other programs' endings don't push a cancellation out.
   std::deque<std::pair<ProgramId, Status>> endings_;
   std::deque<std::pair<ProgramId, Status>> cancellations_;
-  std::deque<Task> unspawned_;
-  std::set<WorkerHandle> starting_;  // Until they first answer, or the next tick.
-  std::uint64_t own_memory_ = 0;     // The node's recent peak.
+  std::uint64_t own_memory_ = 0;                        // The node's recent peak.
   std::chrono::steady_clock::time_point spares_until_;  // See free_deleted_files().
   double at_once_ = kFewestAtOnce;
   double own_seconds_at_review_ = 0;

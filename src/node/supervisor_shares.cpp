@@ -19,7 +19,6 @@ constexpr std::uint64_t kMemoryPerSecondOfTurn = 20'000'000;
 constexpr std::uint64_t kShortestTurnS = 5;
 constexpr std::uint64_t kLongestTurnS = 300;
 constexpr double kWeightOfWait = 4;
-constexpr int kTicksOfNewLoad = 5;
 constexpr int kBusyTicksOfHeavyLoad = 4;
 constexpr std::uint64_t kLeastWorthPreempting = std::uint64_t{16} << 20;
 
@@ -61,9 +60,6 @@ void Supervisor::review_priority(Worker& worker, Duration tick) {
       worker.seconds_in_tick > Seconds(tick).count() / 3 ? worker.busy_ticks + 1 : 0;
   const bool is_heavy =
       worker.demand.load == Load::kHeavy || worker.busy_ticks >= kBusyTicksOfHeavyLoad;
-  if (trial('s') && is_heavy && worker.pace < 1 && worker.age_ticks % 8 == 0)
-    lengthen_slices(worker.pid);
-  if (trial('u') && worker.times_lowered == 0 && worker.seconds_in_tick < 0.025) return;
   if (worker.times_lowered != 1 && (worker.times_lowered != 0 || !is_heavy)) return;
   ++worker.times_lowered;
   make_nicer(worker.pid, niceness_of(worker.demand.program_class));
@@ -103,8 +99,7 @@ void Supervisor::share_out() {
     worker->need = worker->demand.load == Load::kHeavy
                        ? std::max(use.wanted(), worker->need - fading)
                        : use.resident;
-    claims.push_back({worker->program, worker->owner.user, worker->demand, worker->need,
-                      worker->age_ticks < kTicksOfNewLoad && trial('n')});
+    claims.push_back({worker->program, worker->owner.user, worker->demand, worker->need});
     wanted += use.wanted();
   }
   if (room != 0)
@@ -161,9 +156,8 @@ void Supervisor::tell(const WorkerHandle& worker, std::uint64_t allowance, doubl
   worker->memory.allowance = allowance;
   worker->pace = pace;
   if (worker->pid == 0) return;
-  transport_.call(net::request({self_, worker->program},
-                               SetAllowance{allowance, pace, !trial('p') || workers_.size() < 4}),
-                  {}, [worker](const Result<Buffer>& reply) {
+  transport_.call(net::request({self_, worker->program}, SetAllowance{allowance, pace}), {},
+                  [worker](const Result<Buffer>& reply) {
                     if (!reply.ok()) worker->pace = -1;  // It is told again.
                   });
 }

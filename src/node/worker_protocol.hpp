@@ -111,8 +111,7 @@ struct SetAllowance {
   static constexpr net::Lane kLane = net::Lane::kControl;
   std::uint64_t bytes = 0;
   double pace = 1;
-  bool may_poll = true;
-  TARN_FIELDS(bytes, pace, may_poll)
+  TARN_FIELDS(bytes, pace)
   using Reply = Nothing;
 };
 

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 
 #include "base/os/process.hpp"
 
@@ -19,20 +18,14 @@ constexpr Duration kAbsenceInCrowd = std::chrono::milliseconds(20);
 constexpr int kPausePerAbsence = 8;
 constexpr Duration kLongestPauseOfOffers = std::chrono::seconds(5);
 
-std::atomic<bool> is_node_crowded = false;
-
 }  // namespace
-
-void Courtesy::set_crowded(bool is_crowded) { is_node_crowded = is_crowded; }
 
 void Courtesy::offer_core() {
   const Time offered = std::chrono::steady_clock::now();
   if (offered < next_) return;
   ::sched_yield();
   const Time back = std::chrono::steady_clock::now();
-  const bool pauses = back - offered > (is_node_crowded          ? std::chrono::milliseconds(250)
-                                        : share_ == Share::kKept ? kLongAbsence
-                                                                 : kAbsenceInCrowd);
+  const bool pauses = back - offered > (share_ == Share::kKept ? kLongAbsence : kAbsenceInCrowd);
   next_ = back + (pauses ? std::min(kPausePerAbsence * (back - offered), kLongestPauseOfOffers)
                          : kBetweenOffers);
 }

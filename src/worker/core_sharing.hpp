@@ -18,8 +18,6 @@ class Courtesy {
   enum class Share : std::uint8_t { kKept, kGivenUp };
   explicit Courtesy(Share share) : share_(share) {}
 
-  static void set_crowded(bool is_crowded);
-
   // Between pieces of work. It is cheap to call often.
   void offer_core();
 

@@ -22,11 +22,9 @@ class IdlePoll {
   // None if they are not the worker's own.
   std::size_t own_cores() const { return pollers_.size(); }
 
-  void allow(bool is_allowed) { is_allowed_ = is_allowed; }
-
   // A thread has run out of work, and more may come soon.
   void begin() {
-    if (pollers_.empty() || !is_allowed_) return;
+    if (pollers_.empty()) return;
     last_begun_ = std::chrono::steady_clock::now().time_since_epoch().count();
     last_begun_.notify_all();
   }
@@ -38,7 +36,6 @@ class IdlePoll {
   void poll(const std::stop_token& stop, int core, std::size_t cores) const;
 
   std::atomic<Duration::rep> last_begun_ = 0;
-  std::atomic<bool> is_allowed_ = true;
   std::vector<clockid_t> clocks_;
   std::vector<std::jthread> pollers_;
 };

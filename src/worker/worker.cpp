@@ -13,7 +13,6 @@
 #include "node/worker_protocol.hpp"
 #include "process_state/ambient/nans.hpp"
 #include "process_state/install.hpp"
-#include "worker/core_sharing.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/team.hpp"
@@ -54,8 +53,6 @@ namespace {
         if (caller.role != net::Caller::Role::kNode)
           return done(fault(Code::kDenied, "only a node can set a worker's allowance"));
         pager.set_allowance(message.bytes);
-        host.idle_poll.allow(message.may_poll);
-        Courtesy::set_crowded(!message.may_poll && message.pace < 1);
         host.pace.set(message.pace);
         done(Nothing{});
       });
