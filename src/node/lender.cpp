@@ -110,12 +110,16 @@ class Lender : public std::enable_shared_from_this<Lender> {
 
  private:
   static constexpr int kMostThreads = 16;
+  static constexpr int kSpareThreadLastsMs = 500;
 
-  // Nothing once the worker has ended.
+  // Nothing once the worker has ended, or this thread is no longer needed.
   std::optional<seccomp_notif> take_notice() {
     const std::lock_guard turn(mutex_);
     pollfd ready{.fd = listener_.get(), .events = POLLIN};
-    while (::poll(&ready, 1, -1) < 0 || (ready.revents & POLLHUP) == 0) {
+    while (true) {
+      const int events = ::poll(&ready, 1, threads_ > 1 ? kSpareThreadLastsMs : -1);
+      const bool is_spare = events == 0 && threads_ - busy_ > 1;
+      if (is_spare || (events > 0 && (ready.revents & POLLHUP) != 0)) break;
       seccomp_notif notice{};
       if ((ready.revents & POLLIN) == 0 ||
           ::ioctl(ready.fd, SECCOMP_IOCTL_NOTIF_RECV, &notice) != 0)
@@ -123,6 +127,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
       if (++busy_ == threads_ && threads_ < kMostThreads) add_thread();
       return notice;
     }
+    --threads_;
     return std::nullopt;
   }
 

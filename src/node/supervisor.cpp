@@ -21,6 +21,7 @@ namespace {
 
 // Silence is counted in ticks, not read from a clock, so that the node's own pauses don't count.
 constexpr Duration kTick = std::chrono::milliseconds(250);
+constexpr Duration kLongestPauseInTick = std::chrono::milliseconds(5);
 constexpr std::size_t kLeastLapseSeconds = 3;
 // Among more nodes a keep-alive passes through more relays, any of which may pause.
 constexpr std::size_t kNodesPerLapseSecond = 100;
@@ -160,7 +161,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
                                       .demand = message.demand,
                                       .waiting = {std::move(done)}});
   workers_[message.program] = worker;
-  schedule_tick();
+  schedule_tick(kTick);
   if (!message.digest) {
     return launch(worker, std::make_shared<os::Path>(options_.prefix / "bin/tarn-worker"));
   }
@@ -379,38 +380,48 @@ void Supervisor::process_ended(const WorkerHandle& worker, const Ending& ending,
   end(worker, reason);
 }
 
-void Supervisor::schedule_tick() {
+void Supervisor::schedule_tick(Duration delay) {
   if (workers_.empty() || std::exchange(ticking_, true)) return;
-  loop_.after(kTick, [this] { tick(); });
+  loop_.after(delay, [this] { tick(all(), kTick); });
 }
 
-void Supervisor::tick() {
-  for (const WorkerHandle& worker : all()) {
-    if (worker->pid == 0) continue;
+// It pauses between workers, since a look at forty in a row would hold every call up for 25 ms.
+void Supervisor::tick(std::vector<WorkerHandle> unseen, Duration left) {
+  while (!unseen.empty()) {
+    const WorkerHandle worker = std::move(unseen.back());
+    unseen.pop_back();
+    if (worker->pid == 0 || !is_current(worker)) continue;
     if (worker->is_idle()) {
       watch_idle(worker);
       continue;
     }
-    ping(worker);
-    review_priority(*worker, kTick);
-    if (options_.memory_bytes != 0) worker->memory.look(os::family_memory(worker->pid));
-    const std::size_t lapse = std::max(kLeastLapseSeconds, cluster_size_ / kNodesPerLapseSecond);
-    if (++worker->silent_ticks * kTick > std::chrono::seconds(lapse)) {
-      end(worker, no_worker(*worker,
-                            fmt::format("was stopped, as its program was silent for {} s", lapse)));
-    } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
-      end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
-    } else {
-      if (worker->pace > kSlowPace || has_run(*worker)) enforce_limits(worker);
-      free_deleted_files(worker);
-    }
+    watch_busy(worker);
+    if (unseen.empty()) break;
+    const Duration pause = std::min(kLongestPauseInTick, left / (std::ssize(unseen) + 1));
+    return loop_.after(pause, [=, this] { tick(unseen, left - pause); });
   }
   review_at_once(kTick);
   share_out();
   if (!std::ranges::all_of(workers_, [](const auto& item) { return item.second->is_idle(); }))
     pulse_.tick(watch_);
   ticking_ = false;
-  schedule_tick();
+  schedule_tick(left);
+}
+
+void Supervisor::watch_busy(const WorkerHandle& worker) {
+  ping(worker);
+  review_priority(*worker, kTick);
+  if (options_.memory_bytes != 0) worker->memory.look(os::family_memory(worker->pid));
+  const std::size_t lapse = std::max(kLeastLapseSeconds, cluster_size_ / kNodesPerLapseSecond);
+  if (++worker->silent_ticks * kTick > std::chrono::seconds(lapse)) {
+    end(worker,
+        no_worker(*worker, fmt::format("was stopped, as its program was silent for {} s", lapse)));
+  } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
+    end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
+  } else {
+    if (worker->pace > kSlowPace || has_run(*worker)) enforce_limits(worker);
+    free_deleted_files(worker);
+  }
 }
 
 void Supervisor::watch_idle(const WorkerHandle& worker) {

@@ -13,7 +13,6 @@
 #include "node/disk_pulse.hpp"
 #include "node/disk_shortage.hpp"
 #include "node/executable_cache.hpp"
-#include "node/health/counters.hpp"
 #include "node/memory_shares.hpp"
 #include "node/pinned_files.hpp"
 #include "node/worker_launcher.hpp"
@@ -111,13 +110,14 @@ class Supervisor {
   void fail_to_start(const WorkerHandle& worker, Status fault);
   void clean_up(const os::Path& scratch);
   void process_ended(const WorkerHandle& worker, const Ending& ending, bool memory_ran_out);
-  void tick();
+  void tick(std::vector<WorkerHandle> unseen, Duration left);
+  void watch_busy(const WorkerHandle& worker);
   void watch_idle(const WorkerHandle& worker);
   static bool has_run(Worker& worker);
   void ping(const WorkerHandle& worker);
   void enforce_limits(const WorkerHandle& worker);
   void free_deleted_files(const WorkerHandle& worker);
-  void schedule_tick();
+  void schedule_tick(Duration delay);
 
   // These are in supervisor_shares.cpp.
   static void review_priority(Worker& worker, Duration tick);
@@ -153,7 +153,7 @@ class Supervisor {
   std::chrono::steady_clock::time_point spares_until_;  // See free_deleted_files().
   double at_once_ = kFewestAtOnce;
   double own_seconds_at_review_ = 0;
-  health::CoreWaits waits_at_review_;
+  Duration waited_at_review_{};
   bool ticking_ = false;
   std::size_t cluster_size_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "node/priorities.hpp"
 #include "node/supervisor.hpp"
@@ -21,6 +22,14 @@ constexpr std::uint64_t kLongestTurnS = 300;
 constexpr double kWeightOfWait = 4;
 constexpr int kBusyTicksOfHeavyLoad = 4;
 constexpr std::uint64_t kLeastWorthPreempting = std::uint64_t{16} << 20;
+
+// Of the calling thread, so far.
+Duration own_wait_for_cores() {
+  std::int64_t running_ns = 0;
+  std::int64_t waiting_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> waiting_ns;
+  return std::chrono::nanoseconds(waiting_ns);
+}
 
 }  // namespace
 
@@ -79,8 +88,8 @@ void Supervisor::review_at_once(Duration tick) {
   double wanted =
       (own_seconds - std::exchange(own_seconds_at_review_, own_seconds)) / options_.threads;
   for (const WorkerHandle& worker : heavy) wanted += worker->seconds_in_tick / options_.threads;
-  wanted += kWeightOfWait * Seconds(health::longest_wait_since(waits_at_review_)).count();
-  waits_at_review_ = health::core_waits();
+  const Duration waited = own_wait_for_cores();
+  wanted += kWeightOfWait * Seconds(waited - std::exchange(waited_at_review_, waited)).count();
   at_once_ = next_at_once(at_once_, wanted / Seconds(tick).count(), heavy.size());
 }
 

@@ -5,7 +5,6 @@
 
 #include <fstream>
 #include <map>
-#include <sstream>
 #include <thread>
 
 #include "base/os/process.hpp"
@@ -30,9 +29,8 @@ constexpr std::uint64_t kBytesPerStatBlock = 512;
 void read_status(pid_t worker, WorkerUse& use) {
   std::ifstream status(fmt::format("/proc/{}/status", worker));
   for (std::string line; std::getline(status, line);) {
-    std::string key;
-    std::uint64_t value = 0;
-    std::istringstream(line) >> key >> value;
+    const std::string_view key = std::string_view(line).substr(0, line.find(':') + 1);
+    const std::uint64_t value = std::strtoull(line.c_str() + key.size(), nullptr, 10);
     if (key == "RssAnon:" || key == "RssShmem:" || key == "VmSwap:")
       use.memory_bytes += value << 10;
     if (key == "Threads:") use.threads = value;
