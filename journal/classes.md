@@ -77,7 +77,42 @@ A reserved run beside 19 took 1.27 times its time alone before, and 1.31 after, 
 | only this: the node tells workers not to poll beside another heavy load | 25; 321 |
 | that, with the first two | 28; 336 |
 
-All were removed, as the one good figure did not come again. Up to 22 pollers wait for one core at a time, so polling is still the first suspect, to be measured on an idle machine.
+All were removed, as the one good figure did not come again. Up to 22 pollers wait for one core at a time, so polling stayed the first suspect, wrongly.
+
+## The node's own rounds
+
+Six clusters ran `bench-users peak` side by side on an idle machine, three times, with folders in memory. Each row adds to the one above, and gives the medians.
+
+| p99 in ms | reads; writes; small loops, beside 20 programs | reads, while those start |
+|---|---|---|
+| as it was | 38; 45; 184 | 334 |
+| workers start one at a time, and new programs are paced among themselves | 37; 44; 167 | 403 |
+| a worker gets nicer only after real use of the processor | 35; 44; 153 | 196 |
+| no polling beside three other workers | 38; 45; 176 | 363 |
+| longer slices for paced workers, so that others pre-empt them | 36; 44; 165 | 685 |
+| heavy workers at niceness 16 | 39; 47; 144 | 387 |
+
+All were removed, and so was offering the core more often, which was worse in one run. The clue was that reads had a p99 of 6 ms with no program running. A trace of one core's switches showed that the node's loop was
+busy for 25 ms, four times a second. It looked at all its 40 workers in a row, and read the scheduler's figures twice for each of its threads, most of which were idle ones that lend files.
+
+It now pauses between workers, and reads only its loop's own wait. Spare lending threads end. These were measured only together. Three runs on an idle machine gave 7 ms for reads, 12 to 13 for writes and 54 to 87 for small loops,
+where an earlier run had given 26, 35 and 118. Reads still have a p99 of 190 to 650 ms while 20 programs start at once, and the cause of that is not known.
+
+## The night
+
+In `bench-users night`, the nodes, programs and clients shared four cores of a busy machine. The run took 40 s alone, and 179 s besides the outage. Its lines were right and no client had an error, but the 19 other programs saved no cycle.
+
+| part | seconds |
+|---|---|
+| the first cycle | 35 |
+| a node is lost and rebuilt | 40 |
+| from the return of power to the next line | 46 |
+| the rest, after the caller is killed | 57 |
+
+After the outage the clients make up for two minutes of calls, and those go first in any class. In a sample from an earlier run, the reserved workers then had a third of the processor time that nodes and workers used.
+A node also has only 40 MiB for 40 workers. `--scale` makes the night larger beside the same clients, but no such run has been finished.
+
+The outage itself kept the four cores busy, since every waiting call tried again each 50 ms, and checked for spare descriptors each time. Pauses now grow to 300 ms, and the check is made four times a second. The gain was not measured.
 
 ## What is left
 

@@ -49,12 +49,12 @@ The two `forall` kernels and `shallow_water` are of 6ba28f31.
 | **Many users** | | | |
 | Reserved beside 19 runs, time over alone | 1.25 | 1.11 | Met by the median. The worst of three was 1.78 |
 | The same with memory short | 1.5 | 1.32 | Met by the median. The worst was 1.59 |
-| Beside 19 and 100 idle programs | 1.05 | 1.06; 1.01 | The first is missed by less than the runs' spread |
+| Beside 19 and 100 idle programs | 1.05 | 1.01; 1.01 | Met by the medians, though runs spread by far more. The first is of nine runs with folders in memory. Three runs on a disk gave 1.06 |
 | 500 idle programs, share of a core | 1% | 0.9% | Met |
 | 20 programs in short memory, together over in turn | 1.3 | 1.26 | Met |
-| 200 clients beside 20 programs: p99 of a read, a write and a small loop | 25; 25; 100 ms | 26; 35; 118 ms | Missed, and by far while the programs start. Polling workers that crowd a core are the suspect: [classes](classes.md#small-loops-in-a-crowd) |
-| The longest call when a node is killed | 2 s | 1.7 s | Met |
-| A night of faults, time over alone | 2 | not measured | [Earlier](figures-before-0.4.0.md#users) 3.5, before [a cure](classes.md#small-loops-that-waited-for-minutes) |
+| 200 clients beside 20 programs: p99 of a read, a write and a small loop | 25; 25; 100 ms | 7; 12; 84 ms | Met in each of three runs, but missed by far while all 20 programs start: [classes](classes.md#the-nodes-own-rounds) |
+| The longest call when a node is killed | 2 s | 1.4 s | Met |
+| A night of faults, time over alone | 2 | 4.5, on four cores of a busy machine | Missed, with right lines: [where the time goes](classes.md#the-night) |
 | **Ordinary loops, as speed on eight cores over plain C++ on one** | | | |
 | `shallow_water`, as `forall` and as stencils | 3.5 | 0.70; 0.73 | Missed. Each sweep is a launch and an exchange of halos: [plans](plans.md) |
 | `mesh_tracer`; `flood_front` | 2.5; 0.5 | 1.3; 0.13 | Missed. Each dependent read waits for another node: [the exchange](exchange.md) |
@@ -78,7 +78,7 @@ The two `forall` kernels and `shallow_water` are of 6ba28f31.
 | **Copies and backups** | | | |
 | Copying or tagging 225,000 blocks a node; the longest stall | 2 s; 0.2 s | 0.15 s; 0.048 s | Met, with no blob written |
 | A first backup, rate over the disk's | 70% | 82% of writing, 141% of copying | Met |
-| Its rate with more nodes | grows | not measured | |
+| Its rate with more nodes | grows | 2.7, 3.8, 5.1 and 5.5 thousand MiB/s on 3, 6, 12 and 24 | Met on one machine, with a core for each node and folders in memory. Separate disks were not measured |
 | The next backup, after 1% has changed | 2% | 1.01% | Met |
 | A reserved nightly run beside backups, time over alone | 1.25 | 1.02 | Met |
 | **Quick to change** | | | |
