@@ -60,7 +60,9 @@ Figure read_only_loop(Size size) {
 Figure loop_in_step(Size size) {
   const auto a = tiny(size);
   Figure figure;
-  tarn::step([&] { figure = percentiles(1, kRepeats, [&](int) { raise_all(a); }); });
+  // The inner step waits for a loop that would be put off.
+  const auto raise_now = [&](int) { tarn::step([&] { raise_all(a); }); };
+  tarn::step([&] { figure = percentiles(1, kRepeats, raise_now); });
   require_all(a, kRepeats);
   return needing(1, 0, figure);
 }

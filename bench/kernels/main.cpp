@@ -1,4 +1,5 @@
 // Times everyday loops and operations, each beside a hand-written loop or a physical limit.
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <chrono>
@@ -20,6 +21,8 @@ std::string text_of(const Figure& figure) {
   if (figure.p99 > 0) text += "~" + number(figure.p99);
   return figure.limit > 0 ? fmt::format("{} ({})", text, number(figure.limit)) : text;
 }
+
+bool is_in_unsaved_step = false;
 
 bool report(const Case& each) {
   try {
@@ -77,6 +80,7 @@ void require(bool is_right, const char* what) {
 double seconds_for(const std::function<void()>& action) {
   const auto start = std::chrono::steady_clock::now();
   action();
+  if (is_in_unsaved_step) tarn::step([] {});  // Runs the loops that were put off.
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
 }
 
@@ -99,6 +103,8 @@ void on_every_core(const std::function<void(int)>& action) {
 
 void unsaved(const std::function<void()>& closure) {
   struct Abandoned : std::exception {};
+  is_in_unsaved_step = true;
+  const absl::Cleanup at_end = [] { is_in_unsaved_step = false; };
   try {
     tarn::step([&] {
       closure();

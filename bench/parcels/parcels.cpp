@@ -55,7 +55,7 @@ double seconds_in_unsaved_step(auto work, auto is_right) {
   double seconds = 0;
   try {
     tarn::step([&] {
-      seconds = seconds_of(work);
+      seconds = seconds_of([&] { tarn::step(work); });
       require(is_right());
       throw Unsaved{};
     });

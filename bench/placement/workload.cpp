@@ -134,8 +134,9 @@ double time_loop(Index count, Answer answer, Expected right_answer) {
                                             {std::clamp<Index>(count / 1024, 1, 1 << 17)}));
   double seconds = 0;
   tarn::step([&] {
-    seconds = seconds_of(
-        [&] { tarn::forall(results.domain(), [=](Index k) { results(k) = answer(k); }); });
+    seconds = seconds_of([&] {
+      tarn::step([&] { tarn::forall(results.domain(), [=](Index k) { results(k) = answer(k); }); });
+    });
   });
   require(tarn::reduce(results.domain(), tarn::sum, [=](Index k) {
             return Index{Word{results(k)} == right_answer(k)};
