@@ -8,6 +8,7 @@
 #include "caller/library/steps.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "process_state/globals/globals.hpp"
+#include "process_state/globals/heap.hpp"
 #include "process_state/globals/stand_for.hpp"
 
 namespace tarn::library {
@@ -106,6 +107,7 @@ bool Deferral::add_if_proved(const loops::Operation& loop, const decltype(Entry:
     return false;
   const absl::Cleanup restore = [&] { errno = loop.job.ambient.thread.error_number; };
   errno = loop.job.ambient.thread.error_number;
+  std::optional<globals::heap::Untracked> untracked(std::in_place);
   Entry entry{.kernel = loop.job.kernel,
               .bytes = loop.job.packed.size(),
               .state = EarlierState::capture(),
@@ -124,6 +126,7 @@ bool Deferral::add_if_proved(const loops::Operation& loop, const decltype(Entry:
   }
   if (!entry.state->statics.empty()) ambient::note_parallel_loop(0);
   expected_ += proof->takes.load();
+  untracked.reset();
   add(std::move(entry));
   if (is_reduction || expected_ > loops::kLongestStream || entries_.size() == kMostLoopsInStream)
     run_all();
@@ -225,6 +228,7 @@ std::size_t Deferral::next_stream() const {
 
 // False if they are to run one by one, as for a convoy.
 bool Deferral::run_stream(std::size_t count) {
+  std::optional<globals::heap::Untracked> untracked(std::in_place);
   const Entry& last = entries_[count - 1];
   loops::Operation stream{.kind = loops::Operation::Stream{},
                           .job = last.loop->job,
@@ -239,6 +243,7 @@ bool Deferral::run_stream(std::size_t count) {
     keep_outcome(members.emplace_back(*entries_[k].loop), outcomes[k]);
   members.back().ends_step = last.ends_step;
   stream.conclude = [&](worker::Outcome& all) { all.failure = outcomes.back().failure; };
+  untracked.reset();
 
   // The program's own writes come first, and what they read stands even if the stream fails.
   check(entries_.front().loop->what, step_.flush());

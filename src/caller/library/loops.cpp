@@ -4,6 +4,7 @@
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "process_state/globals/heap.hpp"
 #include "tarn/later.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
@@ -38,17 +39,22 @@ std::vector<std::byte> first_of(std::vector<worker::Partial> partials) {
   return partials.empty() ? std::vector<std::byte>{} : std::move(partials.front().bytes);
 }
 
+std::string name_of_loop(const char* verb, SourceLine source) {
+  const globals::heap::Untracked untracked;
+  return fmt::format("{} at {}:{}", verb, source.file, source.line);
+}
+
 // In a deferred step, `take` may be called after this has returned, unless it `is_awaited`.
 void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const AnyDomain& domain,
                 std::vector<std::byte> packed, bool is_awaited,
                 std::function<void(std::vector<std::byte>)> take) {
-  const std::string what = fmt::format("{} at {}:{}", verb, source.file, source.line);
+  const std::string what = name_of_loop(verb, source);
   loops::Program& program = library::program(what);
   library::finish_saves_unless_in_step();
   const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
   if (layout.size() == 0) return take({});
   loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
-  operation.what = what;
+  operation.what = name_of_loop(verb, source);
   auto take_first = [take = std::move(take)](std::vector<worker::Partial> partials) {
     take(first_of(std::move(partials)));
   };

@@ -35,6 +35,7 @@ class SealedHeap {
   std::array<Range, 32> chunks_;  // Each is at least twice the one before.
   std::size_t count_ = 0;
   Address next_ = 0;
+  bool is_sealed_ = false;
 };
 
 }  // namespace tarn::globals
