@@ -57,4 +57,4 @@ These runs of 6ba28f31 had 24 cores: `./run bench scale network --machines 20 --
 | one namespace cut off after 10 s | **No verdict.** It was stopped at a limit of 200 s, and on a new cluster at one of 400 s |
 
 Five minutes into the second run, nodes took 87% of the cores and workers 2%, and 351 moves of groups had begun. The busiest functions chose relays: `Peers::rank_of` and `Grid::steps`.
-So looking for ways to the 50 absent nodes, and rebuilding their replicas, seem to leave the run no processor time. The fault test was not run at this size.
+[The causes and their fixes](thousand-nodes.md) have an entry of their own.

@@ -44,7 +44,8 @@ The two `forall` kernels and `shallow_water` are of 6ba28f31.
 | A rebuild's rate over the disk's, and its cost to the nightly run | 50%; 25% | 16%, or 326 MiB/s; 43% | Missed. Six nodes shared one disk, and the idle rebuild lasted only 1.8 s: [moves](splits.md#moves) |
 | A rack's rebuild, by estimate | 20 minutes | not measured | [Moves](splits.md#moves) |
 | Restarting all nodes, cost to a running job | 25% | 88% | Missed, with a restart every 1.7 s beside runs of a second: [handovers](handovers.md) |
-| 1,000 idle nodes, cost over 0.3.0 | 1 | not measured | [One short run](starting-together.md#1000-nodes-with-040) suggests a miss |
+| 1,000 idle nodes, cost over 0.3.0 | 1 | not measured | Probably missed: [1.14 among 400](thousand-nodes.md#idle-nodes), in one pair of runs |
+| On 1,000 nodes, the nightly run with a namespace cut off, and two minutes of the fault test | right | right in 190 s; no violation | Met in [one run each](thousand-nodes.md), on a busy machine |
 | A tiny saved loop on one node and on 16, time over 0.3.0 | 1 | 1.10; 0.94 | Level, within the runs' spread. That cluster had not split |
 | **Many users** | | | |
 | Reserved beside 19 runs, time over alone | 1.25 | 1.11 | Met by the median. The worst of three was 1.78 |
