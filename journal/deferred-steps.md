@@ -44,7 +44,7 @@ With 60 MiB a node, three cycles read 13 fields and not 16. Each member then has
 
 ## Not done
 
-Stencils and reductions along axes are deferred, but run alone. Dependent loops still take a round trip each.
+Stencils and reductions along axes are deferred, but run alone. Dependent loops still take a round trip each, unless they form a [stream](streams.md).
 
 ## A static that the closure reaches first
 

@@ -5,7 +5,7 @@ give the commands, hardware and ranges. "Not measured" means not with the final 
 
 The last fixes were made while these runs went on. The nightly run and the kernels are of fad271d7, and separate machines of eed3e004. Users, blocks, backups and most programs are of 3617b5a8.
 Four times memory, the slow machine, nine nodes' backups and the comparison with the baseline are of 472e7a80. Sixteen times memory, growth, the grid and five programs are of bc99281c.
-The two `forall` kernels and `shallow_water` are of 6ba28f31.
+The wrapped `forall` kernel and the stencils of `shallow_water` are of 6ba28f31.
 
 | Subject | Target | Figure | Verdict, limit and what was tried |
 |---|---|---|---|
@@ -14,7 +14,7 @@ The two `forall` kernels and `shallow_water` are of 6ba28f31.
 | Large, speed over MPI | 2 | 3.1 | Met, on a disk of 1.1 to 1.7 GB/s that holds MPI back |
 | Three nodes of ten threads, time over 30 of one | 1.1 | 0.94 | Met |
 | Uniform gather, million a second a core | 20 | 10 | Missed. A hand-written local loop reaches only 22: [staged bodies](staged-bodies.md) |
-| Kernels slower than with 0.3.0 | none | `forall-fixed` runs at 90, against 123 | Probably missed, as its best run gave 158 and the machines differed: [plans](plans.md#workers-inspect-together) |
+| Kernels slower than with 0.3.0 | none | `forall-fixed` runs at 86, against 119 | Missed. Its ten timed launches include its one inspection: [streams](streams.md#two-programs-that-are-slower-than-with-030) |
 | **Separate machines** | | | |
 | Speed over MPI on 8 and on 32 | 3 | 2.9; 3.7 | Just missed on 8, where links limit half of each cycle, and met on 32. Disks wrote 0.2 to 0.6 GB/s: [the runs](separate-machines.md) |
 | Links busy, where they are the limit | 85% | not measured | [Saves' own connections](saves-lane.md) |
@@ -57,10 +57,10 @@ The two `forall` kernels and `shallow_water` are of 6ba28f31.
 | The longest call when a node is killed | 2 s | 1.4 s | Met |
 | A night of faults, time over alone | 2 | 4.5, on four cores of a busy machine | Missed, with right lines: [where the time goes](classes.md#the-night) |
 | **Ordinary loops, as speed on eight cores over plain C++ on one** | | | |
-| `shallow_water`, as `forall` and as stencils | 3.5 | 0.70; 0.73 | Missed. Each sweep is a launch and an exchange of halos: [plans](plans.md) |
+| `shallow_water`, as `forall` and as stencils | 3.5 | 2.2, but 0.9 in a second run; 0.73 | Missed. Saves and the first launches remain, and stencils are not streamed: [streams](streams.md) |
 | `mesh_tracer`; `flood_front` | 2.5; 0.5 | 1.3; 0.13 | Missed. Each dependent read waits for another node: [the exchange](exchange.md) |
 | `row_digests`; `observations`; `climatology` | 2.5 | 1.6; 1.6; 0.8 | Missed. Their limits are saves, results that cross between nodes, and files: [ordinary programs](ordinary-programs.md) |
-| `cg` | 0.7 | 0.16 | Missed. It makes 735 launches: [lean launches](lean-launches.md#a-tiny-launch) |
+| `cg` | 0.7 | 0.27 | Missed. It waits for 490 reductions, and its main loop is not vectorised: [streams](streams.md#what-is-left) |
 | `regrid` | 0.5 | 0.07 | Missed. Its weights lie on other nodes than their rows: [ordinary programs](ordinary-programs.md) |
 | `work_list`; `sparse_edits` | 0.06 | 0.02; 0.02 | Missed. They make 1,200 and 500 launches: [the floors](small-operations.md#the-floors) |
 | A program of long chains of reads | 6 | not measured | [Long chains](exchange.md#long-chains) |
