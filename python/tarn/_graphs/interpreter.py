@@ -8,6 +8,7 @@ import base64
 import bisect
 import collections
 import contextlib
+import ctypes
 import gc
 import hashlib
 import importlib
@@ -39,6 +40,7 @@ STATELESS = frozenset(
     scipy tarn tlz toolz xarray""".split()
 )
 MOST_CACHED_BYTES = 64 << 20
+C_LIBRARY = ctypes.CDLL(None)
 
 Box = tuple[Sequence[int], Sequence[int]]
 
@@ -305,6 +307,7 @@ class Fork:
         if self.pipe is not None:
             return
         self._catch_up()
+        C_LIBRARY.malloc_trim(0)  # The copy would duplicate each free page that it used.
         reading, writing = os.pipe()
         with warnings.catch_warnings(action="ignore"):
             child = os.fork()
@@ -358,13 +361,11 @@ class Fork:
 
     @staticmethod
     def _forbid_forks() -> None:
-        import ctypes
-
         if code := os.pread(FILTER, 4096, 0):
             set_seccomp, filtering = 22, ctypes.c_ulong(2)
             text = ctypes.create_string_buffer(code)
             program = struct.pack("HP", len(code) // 8, ctypes.addressof(text))
-            if ctypes.CDLL(None).prctl(set_seccomp, filtering, program) != 0:
+            if C_LIBRARY.prctl(set_seccomp, filtering, program) != 0:
                 raise OSError("an interpreter could not confine its fork")
 
 

@@ -29,6 +29,9 @@ constexpr auto kBetweenLooks = std::chrono::milliseconds(20);
 // Python with xarray, a few chunks, and the blocks that they come from.
 constexpr std::size_t kMemoryForInterpreter = std::size_t{512} << 20;
 constexpr std::size_t kSharedBytesKept = std::size_t{128} << 20;
+// NumPy makes its temporaries sooner than blocks can leave, so room is made for them beforehand.
+constexpr std::size_t kCopiesExpected = 7;
+constexpr std::size_t kMostBytesExpected = std::size_t{256} << 20;
 constexpr std::size_t kLastWordsKept = 2000;
 constexpr int kForkWasKilled = 128 + SIGKILL;
 
@@ -77,6 +80,14 @@ class Interpreter::Process {
 
   std::span<std::byte> shared() const { return shared_; }
 
+  // Its bundle has values of this size at once.
+  void expect(std::size_t bytes) {
+    const std::size_t more = std::min(kCopiesExpected * bytes, kMostBytesExpected);
+    if (bare_bytes_ == 0) bare_bytes_ = os::private_memory(pid_);
+    expected_bytes_ = std::max(expected_bytes_, bare_bytes_ + more);
+    count_as(counted_bytes_);
+  }
+
   bool has_ended() const {
     pollfd leash{ends_[node::kLeash].get(), POLLIN, 0};
     return ::poll(&leash, 1, 0) > 0;
@@ -96,6 +107,7 @@ class Interpreter::Process {
   void rest() {
     while (pass_on_output()) continue;
     last_words_.clear();
+    expected_bytes_ = 0;
     ::fallocate(ends_[node::kSharedMemory].get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                 kSharedBytesKept, node::kSharedBytes - kSharedBytesKept);
     count_memory();
@@ -139,6 +151,11 @@ class Interpreter::Process {
     ::fstat(ends_[node::kSharedMemory].get(), &memory);
     const std::size_t bytes = std::max(os::private_memory(pid_), os::descendants_of(pid_).bytes) +
                               memory.st_blocks * S_BLKSIZE;
+    count_as(bytes);
+  }
+
+  void count_as(std::size_t measured) {
+    const std::size_t bytes = std::max(measured, expected_bytes_);
     workspace::interpreters_bytes += bytes - std::exchange(counted_bytes_, bytes);
   }
 
@@ -167,6 +184,8 @@ class Interpreter::Process {
   bool has_spoken_ = false;
   diagnostics::Output printed_;  // Until it has spoken, as an error may quote that instead.
   std::string last_words_;
+  std::size_t bare_bytes_ = 0;  // Before its first values.
+  std::size_t expected_bytes_ = 0;
   std::size_t counted_bytes_ = 0;
   std::chrono::steady_clock::time_point counted_at_;
 };
@@ -232,6 +251,7 @@ std::span<std::byte> Interpreter::shared(Index offset, Index size) const {
   const std::span<std::byte> all = process_->shared();
   if (offset < 0 || size < 0 || size > std::ssize(all) - offset)
     throw Error("an interpreter named memory that it doesn't share");
+  if (size > 0) process_->expect(offset + size);
   return all.subspan(offset, size);
 }
 

@@ -374,12 +374,13 @@ void Pager::upkeep(Lock& lock) {
   lock.lock();
 }
 
-// Blocks always have a quarter, or a body that hoards would bring its loop to a standstill.
-// Where they are very many, their frames count for up to two thirds of that.
+// Blocks always have a quarter of what interpreters leave, or a body that hoards would bring its
+// loop to a standstill. Where they are very many, their frames count for up to two thirds of that.
 void Pager::work_out_room() {
   const std::size_t allowance = allowance_;
   const std::size_t frames = droppable_.size() + unwritten_.size() + others_.size();
-  const std::size_t least = allowance / 4 - std::min(frames * sizeof(Frame), allowance / 6);
+  const std::size_t own = allowance - std::min(interpreters_bytes.load(), allowance / 4 * 3);
+  const std::size_t least = own / 4 - std::min(frames * sizeof(Frame), own / 6);
   const std::size_t rest = other_bytes_ + allowance / 16 + frames * kBytesToCommit;
   room_ = allowance - std::min(rest, allowance - least);
 }
