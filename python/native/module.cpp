@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "base/os/process.hpp"
+#include "caller/dynamic/copy.hpp"
 #include "caller/dynamic/loops.hpp"
 #include "files/additions.hpp"
 #include "files/agreement.hpp"
@@ -158,7 +159,9 @@ void define_writes(const Scope& type) {
     const labels::NewElements more = exactly(given);
     Meanings meanings;
     for (const auto& [name, all] : described) meanings.emplace_back(name, attributes_from(all));
-    return call(kWrites, [=, known = self, memory = Memory(in, false)] {
+    const auto stored =
+        is_a<Handle>(in) ? std::optional(from_python<Handle>(in).array) : std::nullopt;
+    return call(kWrites, [=, known = self, memory = stored ? Memory() : Memory(in, false)] {
       // Its attributes may have changed, and must stay so. If it has been renamed, the catalog
       // checks what the handle knows.
       const library::Record& held = known.record;
@@ -172,7 +175,8 @@ void define_writes(const Scope& type) {
       const auto fill = [&](const dynamic::Array& longer, Index first) {
         dynamic::Region box = dynamic::whole(extents);
         box.first.front() = first;
-        write_box(longer, box, memory.bytes());
+        stored ? dynamic::copy_into(longer, box.first, *stored)
+               : write_box(longer, box, memory.bytes());
         stop_if_abandoned();
       };
       return labels::extend(now, extents.at(0), more, fill);

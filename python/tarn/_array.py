@@ -16,6 +16,7 @@ from tarn._coordinates import Coordinate
 from tarn._description import Description
 from tarn._digests import check_digests
 from tarn._errors import Error
+from tarn._fitting import fitted
 from tarn._selection import Selection
 from tarn._sources import unmasked
 from tarn._stored_times import as_stored
@@ -260,17 +261,7 @@ class Array(Description):
             return self._exact_integers(value)
         if given.dtype.kind not in "biuf":
             raise TypeError(f"{self.name!r} holds {self.dtype}, and can't take {given.dtype}")
-        if np.can_cast(given.dtype, self.dtype):
-            return given.astype(self.dtype, copy=False)
-        with np.errstate(invalid="ignore", over="ignore"):
-            converted = given.astype(self.dtype)
-        if self.dtype.kind == "f":
-            fits = not np.isfinite(given[np.isinf(converted)]).any()
-        else:
-            fits = np.array_equal(converted, given)
-        if not fits:
-            raise ValueError(f"{self.name!r} holds {self.dtype}, which would change these values")
-        return converted
+        return fitted(given, self.dtype, self.name)
 
     def _exact_times(self, times: NDArray[Any]) -> NDArray[Any]:
         counts = as_stored(times, self.attrs, self.name)

@@ -86,7 +86,10 @@ def load(data: Labelled) -> Labelled:
 
 
 def save(
-    data: Labelled, name: str, mode: Literal["w-", "w"] = "w-", append_dim: Hashable | None = None
+    data: Labelled,
+    name: str,
+    mode: Literal["w-", "w", "a"] = "w-",
+    append_dim: Hashable | None = None,
 ) -> Labelled:
     """Computes a DataArray into a new array, with its coordinates and attributes, and opens that.
 
@@ -95,9 +98,10 @@ def save(
     then replaces the old one, which `data` may read. Raises Conflict if that grows or loses its
     name meanwhile. With `append_dim`, it adds to the end of the array, or makes one that can grow.
     """
-    if mode not in ("w-", "w"):
+    if mode not in ("w-", "w") and (mode != "a" or append_dim is None):
         raise ValueError(
-            f'the mode is "w-" to make a new array or "w" to replace one, not {mode!r}'
+            f'the mode is "w-" to make a new array or "w" to replace one, not {mode!r}. '
+            'Give "a" only with append_dim'
         )
     if isinstance(data, xr.DataArray):
         key: Hashable = name.rpartition("/")[2]

@@ -3,10 +3,18 @@
 from collections.abc import Hashable
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
+from tarn._appending import additions
 from tarn._array import Array
-from tarn._stored_times import as_stored
+from tarn._digests import check_digests
+from tarn._fitting import fitted
+from tarn._lazy import is_dasks
+from tarn._staging import hidden_arrays
+from tarn._stored_times import as_stored, scale_in
+from tarn._undecoded import check_decoded
+from tarn._xarray import ENCODING
 
 
 def _in_stored_units(variable: xr.Variable, attributes: Any, name: str) -> Any:
@@ -23,6 +31,24 @@ def _in_stored_units(variable: xr.Variable, attributes: Any, name: str) -> Any:
     return xr.DataArray(variable)
 
 
+def _can_stream(array: Array, values: xr.DataArray) -> bool:
+    """Times, and values that may not be decoded, are judged by their elements."""
+    is_plain = not scale_in(values.attrs) and values.attrs.keys().isdisjoint(ENCODING)
+    has_numbers = values.dtype.kind in "biuf" and values.size > 0
+    return is_dasks(values.data) and is_plain and has_numbers and {*values.dims} == {*array.dims}
+
+
+def _stream(array: Array, values: xr.DataArray, coords: dict[str, Any]) -> Array:
+    """The chunks go to a hidden array, which the nodes copy as they extend this one."""
+    outline = values.copy(deep=False, data=np.broadcast_to(np.zeros((), array.dtype), values.shape))
+    check_decoded(array, outline, outline.data)
+    _, more, meanings = additions(array, outline, outline.data, coords)
+    check_digests(array._handle, outline)
+    chunks = values.data.map_blocks(fitted, array.dtype, array.name, dtype=array.dtype)
+    with hidden_arrays([chunks]) as (hidden,):
+        return Array(array._handle.append(values.shape, hidden._handle, more, meanings))
+
+
 def append_to(array: Array, dataset: xr.Dataset, key: Hashable, dim: Hashable) -> Array:
     """The dataset's other variables are the labels of `key`."""
     if array.dims[0] != dim:
@@ -35,4 +61,6 @@ def append_to(array: Array, dataset: xr.Dataset, key: Hashable, dim: Hashable) -
             meaning = {**next(bounded, own).attributes, **own.attributes}
             given = dataset.variables[name].to_base_variable().transpose(*own.dims)
             coords[str(name)] = _in_stored_units(given, meaning, str(name))
+    if _can_stream(array, dataset[key]):
+        return _stream(array, dataset[key].transpose(*array.dims), coords)
     return array.append(dataset[key].compute(), coords)

@@ -65,7 +65,7 @@ class Handle:
     def append(
         self,
         extents: _Shape,
-        values: _Buffer,
+        values: _Buffer | Handle,
         coords: dict[str, list[float] | list[str]],
         meanings: list[tuple[str, Attributes]],
         /,

@@ -62,17 +62,24 @@ def add_computed(
 
 
 @contextlib.contextmanager
-def staged(arrays: Sequence[Any]) -> Iterator[list[Any]]:
+def hidden_arrays(arrays: Sequence[Any]) -> Iterator[list[Array]]:
     """Computes them from one snapshot into hidden arrays, which last until the end of the block."""
     made = _native.Unpublished()
     try:
-        stored = map(lazy, add_computed(made, [_new_array(one) for one in arrays if one.size]))
+        yield add_computed(made, list(map(_new_array, arrays)))
+    finally:
+        made.discard()
+
+
+@contextlib.contextmanager
+def staged(arrays: Sequence[Any]) -> Iterator[list[Any]]:
+    """The same, but gives values that have their shapes and types."""
+    with hidden_arrays([one for one in arrays if one.size]) as hidden:
+        stored = map(lazy, hidden)
         yield [
             next(stored).reshape(one.shape).standing_for(one.dtype) if one.size else one
             for one in arrays
         ]
-    finally:
-        made.discard()
 
 
 def _new_array(values: Any) -> tuple[Any, ...]:

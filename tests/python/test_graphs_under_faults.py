@@ -222,3 +222,18 @@ except tarn.Error as error:
     key = f"TARN_CLUSTER={tmp_path / 'ann/cluster.toml'}"
     said = run("env", key, sys.executable, "-c", script)
     assert said == "False\n" if sys.prefix == "/usr" else "--allow-read" in said
+
+
+def test_a_notebook_shows_progress() -> None:
+    script = """
+import dask, tarn, time
+dask.delayed(time.sleep)(100).compute(scheduler=tarn.scheduler)
+"""
+    command, kernel = [sys.executable, "-c", script], {"JPY_PARENT_PID": str(os.getpid())}
+    with subprocess.Popen(
+        command, env=os.environ | kernel, stderr=subprocess.PIPE, text=True
+    ) as one:
+        try:
+            assert any("s, the computation at <string>:3" in line for line in one.stderr or [])
+        finally:
+            one.kill()

@@ -34,7 +34,7 @@ def test_a_save_that_fails_replaces_nothing() -> None:
     with pytest.raises(tarn.Error):
         tarn.save((old + 1).astype(int), name, mode="w")
     with pytest.raises(ValueError, match="mode"):
-        tarn.save(old + 1, name, mode="a")  # type: ignore[arg-type]
+        tarn.save(old + 1, name, mode="a")
     assert old.a.values.tolist() == tarn.open(f"{name}/a")[:].tolist() == [1, 2]
 
 

@@ -76,9 +76,24 @@ def test_appends(calendar: str, chunks: Any) -> None:
     whole.time.encoding.clear()
     given = whole.chunk(chunks) if chunks else whole
     for part in given[:2], given[2:3], given[3:]:
-        saved = tarn.save(part, name, append_dim="time")
+        saved = tarn.save(part, name, "a", append_dim="time")
     assert saved.equals(whole) and tarn.open_dataarray(name).equals(whole)
     with pytest.raises(tarn.Error, match="out of order"):
         tarn.save(given[3:], name, append_dim="time")
     with pytest.raises(ValueError, match="first"):
         tarn.save(given, new_name(), append_dim="x")
+
+
+def test_an_append_of_chunks_need_not_fit_in_python(monkeypatch: pytest.MonkeyPatch) -> None:
+    values = np.random.default_rng(0).integers(1000, size=(70, 200, 300), dtype="i2")
+    whole = xr.DataArray(values, {"time": range(70), "x": range(300)}, ("time", "y", "x"))
+    later = tarn.save(whole, new_name())[3:].chunk({"time": 20}).astype(float).T
+    tarn.save(whole[:3], name := new_name(), append_dim="time")
+    with monkeypatch.context() as patch:
+        patch.setattr("tarn._native.available_memory", lambda: 1 << 20)
+        with pytest.raises(ValueError, match="would change these values"):
+            tarn.save(later.where(later.time < 69), name, append_dim="time")
+        with pytest.raises(ValueError, match="'x'"):
+            tarn.save(later[::-1], name, append_dim="time")
+        saved = tarn.save(later, name, append_dim="time")
+    assert saved.dtype == "i2" and saved.equals(whole)

@@ -16,7 +16,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from tarn import _native
+from tarn import _fitting, _native
 from tarn._array import Array
 from tarn._graphs import interpreter
 from tarn._graphs.boxes import Read, Write
@@ -70,7 +70,7 @@ def common() -> bytes:
 def own_modules_by_value() -> Iterator[None]:
     """The nodes import what is installed. Other modules travel with the tasks."""
     installed, registered = _installed(), cloudpickle.list_registry_pickle_by_value()
-    modules = [times]
+    modules = [times, _fitting]
     for name, module in list(sys.modules.items()):
         file = str(vars(module).get("__file__")) if type(module) is types.ModuleType else ""
         is_own = file.endswith(".py") and not file.startswith(installed)

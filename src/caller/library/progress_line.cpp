@@ -15,9 +15,16 @@ constexpr Duration kDelay = 2s;
 constexpr Duration kInterval = 500ms;
 constexpr std::size_t kUsualColumns = 80;
 
+// Jupyter names itself to the kernels that it starts, and shows their standard error in the cell.
+bool is_in_notebook() {
+  const char* parent = std::getenv("JPY_PARENT_PID");
+  return parent != nullptr && parent == std::to_string(::getppid());
+}
+
 bool is_wanted() {
   const char* setting = std::getenv("TARN_PROGRESS");
-  return ::isatty(STDERR_FILENO) != 0 && (setting == nullptr || std::string_view(setting) != "0");
+  if (setting != nullptr && std::string_view(setting) == "0") return false;
+  return ::isatty(STDERR_FILENO) != 0 || is_in_notebook();
 }
 
 // Not through stdio, whose lock one of the program's threads may hold.
@@ -26,7 +33,9 @@ void replace_line(std::string text) {
   ::ioctl(STDERR_FILENO, TIOCGWINSZ, &size);
   // A line that wrapped could not be erased.
   text.resize(std::min(text.size(), (size.ws_col == 0 ? kUsualColumns : size.ws_col) - 1));
-  const std::string line = fmt::format("\r{}\033[K", text);
+  const std::string line = ::isatty(STDERR_FILENO) != 0
+                               ? fmt::format("\r{}\033[K", text)
+                               : fmt::format("\r{:{}}\r", text, kUsualColumns - 1);
   [[maybe_unused]] const auto written = ::write(STDERR_FILENO, line.data(), line.size());
 }
 
