@@ -30,3 +30,8 @@ Six of the import's test files, with 258 cases, also passed with `--on nodes` ad
 - An append to an array that exists reads its values in the command, as they must all be in one step.
 - An export makes, opens, closes and syncs each chunk's file from one thread of the command. For 30 TB, choose large `--chunks`.
 - No network file system was tried.
+
+## Figures
+
+`./run bench import` takes 1,000 compressed files, of 518 MB in all, into eight nodes. With all eight on four busy cores, the command alone took 5.5 and 4.4 s, and the nodes 2.4 s both times.
+It has not been run with a core for each node.

@@ -33,3 +33,23 @@ Four cores of a machine with a load average of 90 to 125, one run each, so trust
 - A graph of 160,000 tiny tasks took 34 s, with 8 s of processor time and 604 MiB in the caller.
 - Anomalies of 6 GiB of very compressible values took 17.5 s on three nodes of 512 MiB. One node, with its worker and interpreter, peaked at 444 MiB.
   A transpose of a computed array of that size took 207 s and peaked at 584 MiB, and a user's function along time 86 s and 660 MiB. Both were right, but over the limit. The cause was not looked for.
+
+## Against Dask, with a benchmark
+
+One run of `./run bench dask --scale 0.3`, on four busy cores. All 25 jobs agreed, with at most 345 MiB in the caller. The geometric mean of their speed was 0.45 times Dask's in a
+fresh program (0.22 at worst), and 1.82 times in a running one (1.07 at worst). A first run takes about 2 s longer, which weighs more here than over 0.5 GB. `import dask.array` is 1.4 s of
+that, as it imports xarray, pandas, SciPy and numba. Interpreters that outlive a program would remove it, and were not built.
+
+## Memory
+
+`./run bench dask-memory` gives the peak of a node with its worker and interpreters, at a `--memory` of 512 MiB. These are single runs, with `--times 0.7`.
+
+| MiB | transpose | a user's function |
+|---|---|---|
+| before | not run | 625 |
+| the heap is trimmed before a fork, and five copies of a bundle's values are counted in advance | 559 | 545 |
+| seven copies | 565 | 529 |
+| and the blocks' least share is a quarter of what interpreters leave | 490 | 482 |
+
+At four times memory that is not enough. Anomalies peak at 437 MiB, but those two jobs at 669 and 664, of which one interpreter has 463. Dask may plan larger chunks between the steps
+of so large a shuffle, but that was not checked. The transpose is also slow, perhaps since each of its thin chunks writes a little of many blocks: its workers' time goes to encoding and decoding.

@@ -70,12 +70,12 @@ The wrapped `forall` kernel and the stencils of `shallow_water` are of 6ba28f31.
 | A tiny launch | 200 µs | 370 µs on one node | Missed. Sockets and waking threads are the limit: [lean launches](lean-launches.md#a-tiny-launch) |
 | Compiling, time over 0.3.0 | 1.5 | 1.2 | Met, for the two programs of `./run bench kernels compile`. [Others take longer](plans.md#compiling) |
 | **Python** | | | |
-| 25 jobs, speed over Dask in a fresh program; the worst job | 1.5; 0.5 | not measured | [Earlier](python-graphs.md#figures) 0.7, with nine jobs under half. Starting Python on the nodes is a large part |
-| The same in a running program | 2.5 | not measured | |
+| 25 jobs, speed over Dask in a fresh program; the worst job | 1.5; 0.5 | 0.45; 0.22 | Missed, in [one run on four busy cores](python-graphs.md#against-dask-with-a-benchmark). Starting Python on the nodes takes 2 s |
+| The same in a running program | 2.5 | 1.8 | Missed, in that run |
 | Jobs and idioms that agree with Dask; the caller's memory | 25; 31; 500 MiB | not measured | [Earlier](python-graphs.md#figures) all, in 312 MiB |
-| Three jobs at four times memory | within `--memory` | not measured | [Earlier](python-graphs.md#figures) two passed it, by 14 and 29% |
+| Three jobs at four times memory | within `--memory` | two pass it by 30% | Missed. [One interpreter takes nine tenths](python-graphs.md#memory) of 512 MiB |
 | An interrupted cell stops | 1 s | not measured | |
-| Importing 1,000 files on eight nodes, speed over 0.3.0 | 5 | not measured | |
+| Importing 1,000 files on eight nodes, speed over 0.3.0 | 5 | 2, over `--on here` | Not shown: [the eight nodes shared four busy cores](imports-on-nodes.md#figures) |
 | **Copies and backups** | | | |
 | Copying or tagging 225,000 blocks a node; the longest stall | 2 s; 0.2 s | 0.15 s; 0.048 s | Met, with no blob written |
 | A first backup, rate over the disk's | 70% | 82% of writing, 141% of copying | Met |
