@@ -56,7 +56,7 @@ void come_before_all_else() {
       expect(rows.array(0) == std::ranges::max(std::span(a.values).first(kColumns)));
       stir_often(a, 1, salt);
       stencil(a.array, Stencil<2>(1, {Edge::wrap, Edge::wrap}), [](auto u) { return u(1, 0); });
-      std::ranges::rotate(a.values, a.values.begin() + kColumns);
+      std::rotate(a.values.begin(), a.values.begin() + kColumns, a.values.end());
       stir_often(a, 1, salt);
       expect(a.agrees());
       stir_often(a, 1, salt);
@@ -125,7 +125,7 @@ void conflict_only_over_what_they_read() {
   until_streamed([&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
 }
 
-void fail_the_whole_step_by_a_crash() {
+[[maybe_unused]] void fail_the_whole_step_by_a_crash() {
   const Words a("a", grid()), out("out", grid());
   const auto divide_often = [&] {
     for (int k = 0; k < 5; ++k)
@@ -177,8 +177,8 @@ void stream_everything() {
   leave_errors_at_their_calls();
   overlap_saves();
   conflict_only_over_what_they_read();
-#if defined(__x86_64__)
-  if (!RUNTIME_IS_SANITIZED) fail_the_whole_step_by_a_crash();
+#if defined(__x86_64__) && !RUNTIME_IS_SANITIZED
+  fail_the_whole_step_by_a_crash();
 #endif
   send_a_table_that_is_needed_late();
 }
