@@ -148,3 +148,8 @@ As 32 machines miss 85%, we did not go on to 128.
 
 Where do the seconds go that 32 machines take beyond 8? The same 32 run both sizes with a trace of every census and reply, and a sample of each machine's cores and link ten times a second.
 They then try, in turn, the settings of connections that the trace suggests. Namespaces on shared cores can't answer, as they have neither 128 cores nor uneven machines.
+
+## Question 10
+
+Which of these shorten a cycle on 32 machines: longer runs in the layout, routes that are more even or that spare the machines which were last, more censuses, or a convoy that scouts first?
+Each gains only where machines are uneven and have their own links. One build has them all as settings, and runs them in turn.
