@@ -153,3 +153,7 @@ They then try, in turn, the settings of connections that the trace suggests. Nam
 
 Which of these shorten a cycle on 32 machines: longer runs in the layout, routes that are more even or that spare the machines which were last, more censuses, or a convoy that scouts first?
 Each gains only where machines are uneven and have their own links. One build has them all as settings, and runs them in turn.
+
+## Question 11
+
+The speed of that set drifted by more than any setting gained. Do scouting first and sparing the last machines still gain as they were then built, when each run stands beside one without them, five times over?
