@@ -157,3 +157,7 @@ Each gains only where machines are uneven and have their own links. One build ha
 ## Question 11
 
 The speed of that set drifted by more than any setting gained. Do scouting first and sparing the last machines still gain as they were then built, when each run stands beside one without them, five times over?
+
+## Question 12
+
+What are the release's figures? That same set runs Tarn, 9c2dd48 and MPI in turn, on 8 and on 32. Sixteen of it then show what one slow disk and one slow link cost, which need devices of each machine's own.
