@@ -79,7 +79,6 @@ Planner::Planner(Loop loop, Holders& holders, std::uint64_t seed)
 // A worker wakes only when work is delivered to it, and its sender stays busy until then. So if all
 // are idle, and none has delivered any since the last census, none will wake again.
 std::optional<Plan> Planner::answer(const Census& census, double taken_ns) {
-  note_finishes(census, taken_ns);
   std::uint64_t delivered = 0;
   double held_ns = 0;
   for (const WorkerLoad& load : census.workers) {
@@ -130,17 +129,6 @@ Planner::Loads Planner::loads_in(const Census& census) const {
   for (const WorkerLoad& load : census.workers)
     if (const auto position = position_of(load.node)) loads[*position] = load;
   return loads;
-}
-
-// One that is busy with nothing left waits for others, and ran out at some time since it was asked.
-void Planner::note_finishes(const Census& census, double taken_ns) {
-  for (const WorkerLoad& load : census.workers) {
-    const bool has_work = load.iterations_left > 0 || load.records > 0;
-    if (has_work) working_.insert(load.node);
-    if (!has_work && working_.erase(load.node) > 0)
-      finishes_.ns[load.node] = age_ns_ + (load.is_busy ? load.held_ns / 2 : load.held_ns);
-  }
-  age_ns_ += taken_ns;
 }
 
 // A fixed fraction says where calls run, and leaves reads to the model.
@@ -222,7 +210,6 @@ void Planner::add_routes(Plan& plan, const Loads& loads) {
   std::map<BlockGroup, Work> of_groups;
   double sampled = 0;
   double mean_ns = 0;
-  double mean_link_ns = 0;
   const auto count = static_cast<double>(nodes.size());
   for (const auto& [block, demand] : forecast_) {
     std::optional<Work> more = work_for(block, demand, demand.owner, loads);
@@ -231,7 +218,6 @@ void Planner::add_routes(Plan& plan, const Loads& loads) {
     owner.busy_ns += more->units * owner.unit_ns;
     owner.link_ns += more->units * more->unit_bytes * owner.ns_per_byte;
     mean_ns += more->units * owner.unit_ns / count;
-    mean_link_ns += more->units * more->unit_bytes * owner.ns_per_byte / count;
     sampled += demand.iterations / std::max(demand.per_sampled, 1.0F);
     if (is_chance_find(block, demand)) {
       more->holders.clear();
@@ -243,12 +229,6 @@ void Planner::add_routes(Plan& plan, const Loads& loads) {
       work.push_back(std::move(*more));
       blocks.push_back(block);
     }
-  }
-  finishes_.routed_ns = mean_ns;
-  for (std::size_t k = 0; k < nodes.size(); ++k) {
-    const double lag = loop_.lags.of(loop_.nodes[k]);
-    nodes[k].busy_ns += lag * mean_ns;
-    nodes[k].link_ns += lag * mean_link_ns;
   }
   std::vector<BlockGroup> groups;
   const double by_chance_ns = mean_ns * (1 + kTellingDeviations / std::sqrt(sampled / count));

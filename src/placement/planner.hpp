@@ -10,7 +10,6 @@
 
 #include "placement/balance.hpp"
 #include "placement/census.hpp"
-#include "placement/lags.hpp"
 #include "placement/policy.hpp"
 
 namespace tarn::placement {
@@ -37,7 +36,6 @@ class Planner {
   struct Loop {
     Policy policy;
     std::vector<NodeId> nodes;  // In order.
-    Lags lags;
   };
 
   // How long workers that are busy wait before they give their first census.
@@ -51,15 +49,12 @@ class Planner {
   void lose(NodeId node);
 
   const Decisions& decisions() const { return decisions_; }
-  // Empty for a loop that has swept the disks, whose workers wait for one another.
-  Finishes finishes() const { return decisions_.sweeps == 0 ? finishes_ : Finishes{}; }
 
  private:
   using Loads = std::vector<WorkerLoad>;  // One for each node.
 
   std::optional<std::size_t> position_of(NodeId node) const;
   Loads loads_in(const Census& census) const;
-  void note_finishes(const Census& census, double taken_ns);
   bool may_shift(const BlockRef& block) const;
   std::vector<Capacity> capacities(const Loads& loads, bool calls) const;
   std::optional<Work> work_for(const BlockRef& block, const Demand& demand, NodeId node,
@@ -79,9 +74,6 @@ class Planner {
   std::minstd_rand random_;
   Decisions decisions_;
   Demands forecast_;
-  Finishes finishes_;
-  std::set<NodeId> working_;  // As of the last census.
-  double age_ns_ = 0;
   std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last census.
   double overhead_ns_ = 0;                      // Of a wave.
 };

@@ -42,11 +42,7 @@ struct Host {
 
   // What the loop's thread has measured in earlier launches.
   placement::Links links;
-  struct RecordTime {
-    double ns = 0;
-    double timed_ns = 0;  // What that rests on. It fades.
-  };
-  std::map<const detail::Kernel*, RecordTime> record_times;
+  std::map<const detail::Kernel*, float> record_ns;
   std::map<const detail::Kernel*, workspace::WritingHabit> habits;
 };
 

@@ -14,7 +14,7 @@ constexpr std::uint32_t kPlannedBlockBytes = 1 << 20;
 class Planning : public ::testing::Test {
  protected:
   void start(std::uint32_t nodes, const char* policy = "adaptive") {
-    Planner::Loop loop{*parse_policy(policy), {}, lags};
+    Planner::Loop loop{*parse_policy(policy)};
     census = {};
     for (std::uint32_t node = 0; node < nodes; ++node) {
       loop.nodes.push_back(NodeId{node});
@@ -54,26 +54,6 @@ class Planning : public ::testing::Test {
     return counts;
   }
 
-  // Eight nodes work on a hot loop for `each_ns`, and the last one for twice as long if it is late.
-  std::vector<double> run_and_learn(float each_ns, bool is_late) {
-    start_afresh(8);
-    forecast(1e5);
-    set(&WorkerLoad::record_ns, 100);
-    for (WorkerLoad& load : census.workers) load.records = 1;
-    std::vector<double> counts = shares(plan());
-    census.forecast.clear();
-    set(&WorkerLoad::held_ns, each_ns);
-    if (is_late) census.workers.back().held_ns *= 2;
-    for (WorkerLoad& load : census.workers) {
-      load.records = 0;
-      load.is_busy = false;
-    }
-    EXPECT_FALSE(planner->answer(census, 0));
-    lags.learn(planner->finishes());
-    return counts;
-  }
-
-  Lags lags;
   Holders holders;
   std::optional<Planner> planner;
   Census census;
@@ -180,18 +160,6 @@ TEST_F(Planning, ASlowNodeIsGivenLess) {
   const std::vector<double> counts = shares(plan());
   EXPECT_LT(counts[5], counts[7] / 4);
   EXPECT_LT(counts[6], counts[7] / 2);
-}
-
-TEST_F(Planning, ANodeThatWasLastIsGivenLessUntilItKeepsUp) {
-  const double even = run_and_learn(1e9, true).back();
-  EXPECT_LT(run_and_learn(1e9, false).back(), 0.6 * even);
-  for (int run = 0; run < 30; ++run) run_and_learn(1e9, false);
-  EXPECT_GT(run_and_learn(1e9, false).back(), 0.9 * even);
-}
-
-TEST_F(Planning, BeingLastInAShortRunChangesNothing) {
-  const std::vector<double> first = run_and_learn(1e7, true);
-  EXPECT_EQ(run_and_learn(1e7, true), first);
 }
 
 TEST_F(Planning, ALaterLoopUsesTheSameCopiesUntilTheArrayIsWritten) {

@@ -7,7 +7,6 @@
 #include "caller/loops/closings.hpp"
 #include "caller/loops/connection.hpp"
 #include "caller/loops/convoy.hpp"
-#include "caller/loops/convoy_lags.hpp"
 #include "caller/loops/footprints.hpp"
 #include "caller/loops/health_watch.hpp"
 #include "caller/loops/proofs.hpp"
@@ -57,7 +56,6 @@ struct Program {
   SerialKernels serial_kernels;
   Footprints footprints;
   PastUses past_uses;
-  ConvoyLags convoy_lags;
   Proofs proofs;
   Closings closings{*connection};
   std::atomic<Time> garbage_gone_at{};

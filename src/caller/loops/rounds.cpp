@@ -81,9 +81,7 @@ void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& messag
 // What its members' threads share.
 struct Convoy {
   SweepGate gate;
-  const placement::Lags lags;
   std::mutex planning;  // Their planners know one another's copies.
-  placement::Finishes finishes;
 };
 
 class Rounds {
@@ -91,9 +89,8 @@ class Rounds {
   Rounds(WorkerGroup& workers, worker::StartLaunch message, Convoy* convoy = nullptr)
       : workers_(workers), message_(std::move(message)), convoy_(convoy) {
     if (std::holds_alternative<worker::SingleCall>(message_.kind)) return;
-    planner_.emplace(placement::Planner(
-        {message_.policy, message_.nodes, convoy != nullptr ? convoy->lags : placement::Lags{}},
-        workers.holders(), began_.time_since_epoch().count()));
+    planner_.emplace(placement::Planner({message_.policy, message_.nodes}, workers.holders(),
+                                        began_.time_since_epoch().count()));
   }
 
   Outcome run() {
@@ -168,7 +165,6 @@ class Rounds {
         convoy_ != nullptr ? std::unique_lock(convoy_->planning) : std::unique_lock<std::mutex>();
     plan_ = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
                                 : std::nullopt;
-    if (convoy_ != nullptr && !plan_) convoy_->finishes.add(planner.finishes());
     planning = {};
     outcome.traffic.decisions = planner.decisions();
     round.has_failure = outcome.failure.has_value();
@@ -197,9 +193,7 @@ Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
 
 std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {
   forget_stale_copies(workers, messages.front());
-  const worker::CodeAddress first = messages.front().job.kernel;
-  ConvoyLags& lags = workers.program().convoy_lags;
-  Convoy convoy{SweepGate(messages.size()), lags.of(first)};
+  Convoy convoy{SweepGate(messages.size())};
   std::vector<Outcome> outcomes(messages.size());
   const auto run = [&](std::size_t k) {
     const exact::OwnArithmetic own_arithmetic;
@@ -216,8 +210,6 @@ std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartL
   }
   run(0);
   threads.clear();
-  const exact::OwnArithmetic own_arithmetic;
-  if (!convoy.gate.has_failed()) lags.learn(first, convoy.finishes);
   return outcomes;
 }
 

@@ -27,28 +27,19 @@ std::size_t convoy_size(Convoy parts) {
          parts.begin();
 }
 
-// Other workers wait for the records that it makes. A loop that has not begun may have some too.
-bool makes_work_for_others(ThreadScheduler& member) {
-  const Pieces* pieces = member.launch().pieces();
-  return member.scout().is_active() ||
-         (pieces != nullptr && pieces->started() == 0 && pieces->left() > 0);
-}
-
 // A member gets the thread only if those behind it have nothing to do. So their passes over the
-// disk keep together, and in memory later loops only fill the earlier ones' waits. But all scout
-// first.
+// disk keep together, and in memory later loops only fill the earlier ones' waits.
 bool advance_convoy(Convoy convoy, bool must_wait) {
   if (convoy.size() == 1 && convoy.front()->launch().message().members == 1)
     return convoy.front()->advance(must_wait);
-  absl::InlinedVector<std::tuple<BlockNumber, bool, std::size_t>, 8> order;
+  absl::InlinedVector<std::pair<BlockNumber, std::size_t>, 8> order;
   for (std::size_t k = 0; k < convoy.size(); ++k)
-    order.emplace_back(convoy[k]->launch().place(), !makes_work_for_others(*convoy[k]), k);
+    order.emplace_back(convoy[k]->launch().place(), k);
   std::ranges::sort(order);
   return std::ranges::any_of(order, [&](auto next) {
-    ThreadScheduler& member = *convoy[std::get<2>(next)];
-    Launch& launch = member.launch();
+    Launch& launch = convoy[next.second]->launch();
     const Time began = launch.host().loop.now();
-    const bool has_worked = member.advance(must_wait);
+    const bool has_worked = convoy[next.second]->advance(must_wait);
     launch.note_turn(launch.host().loop.now() - began);
     return has_worked;
   });

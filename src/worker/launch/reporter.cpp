@@ -78,7 +78,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
   const exchange::BlockQueues& queues = exchange.queues();
   time_iterations();
   time_records();
-  const auto measured = host.record_times.find(&launch_.kernel());
+  const auto measured = host.record_ns.find(&launch_.kernel());
   placement::WorkerLoad load{
       .node = host.self.node,
       .threads = launch_.threads(),
@@ -93,8 +93,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .iteration_cpu_ns = iteration_cpu_ns_,
       .iteration_bytes = iteration_bytes_,
       .records = static_cast<std::int64_t>(queues.iterations()),
-      .record_ns =
-          measured != host.record_times.end() ? static_cast<float>(measured->second.ns) : 0,
+      .record_ns = measured != host.record_ns.end() ? measured->second : 0,
       .part_bytes = exchange.part_bytes,
       .ns_per_byte = static_cast<float>(host.links.ns_per_byte())};
   if (load.is_paced || load.records == 0) return load;
@@ -136,17 +135,14 @@ void Reporter::time_iterations() {
   }
 }
 
-// Timings count by their length, or a loop's last few records would decide the next one's routes.
 void Reporter::time_records() {
   const Mark now{launch_.exchange().records_run,
                  static_cast<double>(launch_.exchange().records_ns)};
   if (now.count == records_.count || now.ns - records_.ns < kShortestTimedNs) return;
-  const double timed_ns = now.ns - records_.ns;
-  const double latest =
-      timed_ns / launch_.threads() / static_cast<double>(now.count - records_.count);
-  Host::RecordTime& known = launch_.host().record_times[&launch_.kernel()];
-  known.timed_ns = known.timed_ns / 2 + timed_ns;
-  known.ns += (latest - known.ns) * timed_ns / known.timed_ns;
+  const auto latest = static_cast<float>((now.ns - records_.ns) / launch_.threads() /
+                                         static_cast<double>(now.count - records_.count));
+  float& known = launch_.host().record_ns[&launch_.kernel()];
+  known = known == 0 ? latest : (known + latest) / 2;
   records_ = now;
 }
 
