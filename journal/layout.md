@@ -40,8 +40,8 @@ Every run printed the same lines.
 | two large cycles, 256² | 6.52, 6.67, 8.37 | 1.61, 1.72, 2.06 |
 
 On one machine, small runs cost the sweeps 10 to 20% and repay little, since copying hot blocks is cheap there. So with
-under 32 nodes a run is at least 1,024². With more it is 512², on the strength of the first table alone: that was not
-timed on separate machines.
+under 32 nodes a run is at least 1,024². With more it is 512², on the strength of the first table. Longer
+runs [did no better on 32 machines](separate-machines.md#question-10).
 
 ## Ordinary programs
 

@@ -149,14 +149,52 @@ As 32 machines miss 85%, we did not go on to 128.
 Where do the seconds go that 32 machines take beyond 8? The same 32 run both sizes with a trace of every census and reply, and a sample of each machine's cores and link ten times a second.
 They then try, in turn, the settings of connections that the trace suggests. Namespaces on shared cores can't answer, as they have neither 128 cores nor uneven machines.
 
+**Most of it is the wait for a few machines whose cores are full.** With 1a6de313, 8 took 11.8, 11.3 and 11.6 s, and 32 took 16.4, 14.3 and 17.1, which is 70%. Links carried 176 to 614 MB/s, and that alone took 2 to 3 of the four cores.
+
+| for each cycle | on 8 | on 32 | why |
+|---|---|---|---|
+| the stencil | 0.45 to 0.73 s | 0.74 to 1.5 s | runs are 512² from 32 nodes up, so halos double. In one pass half the machines had ended after 0.6 s, and the last after 1.24 |
+| the convoy, beside the field's save | 1.7 to 2.2 s | 2.1 to 2.7 s | the median machine uses 3.1 to 3.2 cores for 1.5 s, and then waits about 0.5 s for two to four others |
+| a node that was taken back | | 1.5 s, once in three runs | the next step waited for the save, and then for that node |
+
+A machine sends 2.1 GB in a run, at 250 to 320 MB/s during a convoy. Over the whole run that is about half of its link's rate on 8, and a third on 32. Of a machine's core-seconds on 32, bodies took 10.8, its tunnel 5.0,
+the node 4.1, the kernel's workers 3.1, the worker's loop 2.9 and encoding 1.9. No step was replayed. CUBIC in place of BBR gave 18.3, 16.4 and 14.7 s.
+
 ## Question 10
 
 Which of these shorten a cycle on 32 machines: longer runs in the layout, routes that are more even or that spare the machines which were last, more censuses, or a convoy that scouts first?
 Each gains only where machines are uneven and have their own links. One build has them all as settings, and runs them in turn.
 
+Runs with no setting took 26.0 s early on and 18.1 later, so times say little. One machine was set aside throughout. The table also gives each convoy's last machine over its mean one, for two seeds.
+
+| setting | seconds | last over mean | GiB copied |
+|---|---|---|---|
+| none | 26.0, 18.1 | 1.46, 1.29 | 1.9, 1.8 |
+| runs of 724² | 21.9, 17.7 | 1.35, 1.29 | 2.5, 2.5 |
+| runs of 1,024² | 22.9, 17.9 | 1.39, 1.30 | 2.7, 2.9 |
+| all members scout first | 21.8, 17.8 | 1.38, 1.28 | 2.2, 1.9 |
+| all run their own iterations first | 21.9, 17.2 | 1.44, 1.22 | 1.9, 1.8 |
+| more even routes | 18.8, 18.7 | 1.32, 1.25 | 2.3, 1.7 |
+| those, and sparing the last machines | 16.9, 22.4 | 1.23, 1.25 | 2.3, 2.0 |
+| those, scouting first, and a census every 0.1 s | 16.1, 28.3 | 1.16, 1.34 | 3.3, 3.0 |
+| all those, with runs of 1,024² | 17.1, 21.9 | 1.23, 1.34 | 3.9, 4.8 |
+
+Longer runs spend on copies of hot blocks what they save on halos. The trace showed two flaws. A slow machine may scout a later member only near the convoy's end, while all others wait for its records.
+And a worker's time for a record can be 16 times too high, probably as a loop's last short timing counts for half.
+
 ## Question 11
 
 The speed of that set drifted by more than any setting gained. Do scouting first and sparing the last machines still gain as they were then built, when each run stands beside one without them, five times over?
+
+**No gain was shown, so they were removed.** The commit "Let a convoy scout first, and route less to the machines that were last" has them, and also weighs timings by their length.
+
+| seconds, by seed | 2 | 3 | 4 | 5 | 1 | median convoy after the first |
+|---|---|---|---|---|---|---|
+| with them | 19.0 | 18.9 | 26.3 | 24.4 | 19.7 | 2.62 |
+| without | 18.7 | 22.1 | 21.9 | 29.6 | 25.0 | 2.66 |
+
+Other machines were last in each cycle. Three were set aside at different times, and the convoys don't explain the long runs, so changes of homes probably do. What is left to try is a change of homes
+that needs no new workspace, and a stencil whose tiles can move.
 
 ## Question 12
 
