@@ -1,0 +1,72 @@
+"""A backup whose command was suspended takes a pruned number, so `tarn restore` gives older values and `--prune` deletes it.
+
+Promise: docs/operate/backups.md, "`tarn restore` loads the newest backup", and `--prune COUNT` "deletes all but the newest COUNT".
+What happens: backup 1 was interrupted, so the next `tarn backup` spends its first 4 s waiting for a pulse, and is suspended then.
+Other commands take backups 2 and 3, and prune 2. The array is set to 4. The first command is resumed, and saves the fours with
+success, as "backup 2". `tarn restore` then gives threes, and `--prune 1` deletes the only backup that has the fours.
+Expected: the resumed backup fails, or it counts as the newest. It fails if backup 2 has not been pruned (the control).
+How often: always (4 of 4).
+Cause (read): take_backup (cli/backup/taking.cpp) picks the number from its survey. Folder::begin (backup/folder.cpp) takes it if
+data/N is free, which it is again after a prune, and doesn't check that no higher number exists.
+"""
+
+# Open bug: expected to fail.
+
+import signal
+import time
+
+from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
+
+cluster = Cluster(3)
+
+
+def python(source: str) -> str:
+    return must("/usr/bin/python3", "-c", f"import tarn\n{source}", env=cluster.env).strip()
+
+
+def tarn(*words: object) -> str:
+    return must(TARN, *words, env=cluster.env)
+
+
+def attempt(name: str, prunes: bool) -> tuple[bool, str]:
+    folder = SCRATCH / name
+    interrupted = cluster.start(TARN, "backup", folder)
+    while interrupted.poll() is None and not (folder / "data/000001").exists():
+        pass
+    interrupted.kill()
+    if interrupted.wait() == 0:
+        undecided("the first backup ended before it could be killed")
+    time.sleep(1)
+    late = cluster.start(TARN, "backup", folder)
+    time.sleep(2)
+    if late.poll() is not None:
+        undecided("the second backup ended before it could be suspended")
+    late.send_signal(signal.SIGSTOP)
+    for day in 2, 3:
+        python(f"tarn.open('rain')[...] = {day}")
+        tarn("backup", folder)
+    if prunes:
+        tarn("backup", folder, "--prune", 1)
+    python("tarn.open('rain')[...] = 4")
+    late.send_signal(signal.SIGCONT)
+    said = "".join(late.communicate()).strip()
+    print(said, tarn("backup", folder, "--list"), sep="\n")
+    if late.returncode:
+        return True, f"the resumed backup failed: {said}"
+    tarn("restore", folder, "rain", "--as", f"{name}-before")
+    tarn("backup", folder, "--prune", 1)
+    tarn("restore", folder, "rain", "--as", f"{name}-after")
+    before, after = (
+        float(python(f"print(tarn.open('{name}-{when}').mean())")) for when in ("before", "after")
+    )
+    return (
+        before == after == 4,
+        f"the newest backup, of fours, said '{said[:40]}...'. A restore gave {before}, and after a prune {after}",
+    )
+
+
+python("tarn.create('rain', (2000, 512), block=(1, 512))[...] = 1")
+right, saw = attempt("control", prunes=False)
+if not right:
+    undecided(f"the control failed: {saw}")
+verdict(*attempt("pruned", prunes=True))

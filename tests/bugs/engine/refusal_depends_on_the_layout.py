@@ -1,0 +1,48 @@
+"""The same loop over the same values succeeds with one shape of blocks, and fails with another.
+
+Promise: docs/guarantees.md, "Shipping or fetching never changes the output ... The results have the same bits with any layout and any
+number of nodes". docs/program/arrays.md: another layout "changes the speed, but never a result".
+What happens: a body calls `rand()` for one early element, and counts a later one in a global. A serial loop "may use anything that `main`
+may", but a parallel one is refused for `rand()`. So the outcome is that of whichever of the two iterations a worker happens to meet.
+Expected: one outcome, whether a result or an error, for every layout.
+How often: always (3 of 3).
+Cause: read. run_operation in src/caller/loops/run_operation.cpp takes Code::kNeedsSerial from any iteration, even one after a failure,
+while a worker that has met the failure skips the later iterations that would have asked for it.
+"""
+
+# Open bug: expected to fail.
+
+from _bodies import account, program
+from rig import Cluster, undecided, verdict
+
+SOURCE = r"""
+long clipped = 0;
+void test(const std::string& block) {
+  auto wind = fresh<double>("wind", Domain{100000}.distributed(tarn::Distribution::block, {std::stol(block)}));
+  wind(10) = NAN;
+  wind(90000) = 500;
+  try {
+    tarn::forall(wind.domain(), [=](Index k) {
+      if (std::isnan(wind(k))) wind(k) = GUESS;
+      if (wind(k) > 100) wind(k) = 100, ++clipped;
+    });
+    std::printf("saved %g and %g", +wind(10), +wind(90000));
+  } catch (const tarn::Error&) { std::printf("an error"); }
+}
+"""
+cluster = Cluster(3)
+
+
+def outcomes(guess: str) -> dict[int, str]:
+    built = program(SOURCE, f"-DGUESS={guess}")
+    runs = {block: cluster.run(built, block) for block in (100, 1000, 30000, 100000)}
+    return {
+        block: account(done) if done.returncode else done.stdout for block, done in runs.items()
+    }
+
+
+control = outcomes("3")
+if set(control.values()) != {"saved 3 and 100"}:
+    undecided(f"without rand(): {control}")
+seen = outcomes("std::rand()%10")
+verdict(len(set(seen.values())) == 1, f"by the size of blocks: {seen}")

@@ -1,0 +1,74 @@
+"""After the loss of ONE disk, groups never serve again if another of their nodes was down when they split.
+
+Promise: docs/guarantees.md, a saved write "survives the loss of any one machine or disk", and "A node with an empty, old or
+damaged disk catches up by itself ... If two restart together, the block waits for all three".
+What happens: a fourth node is added, and node 1 crashes as the groups split. Its disk is whole. While its replicas are being
+rebuilt, node 2 loses its disk. Both are started again. Every node now runs, and node 0 has every write, yet some groups never
+get a leader. `tarn recover --yes` refuses. Only `--accept-loss` is left, which puts the arrays in doubt.
+Expected: the groups resume by themselves, as they do if node 1 crashes just after the split.
+How often: 3 of 3 runs.
+Cause (read): a voter that has missed a split gets its children only from its replica of the parent
+(`NodeHost::bear_children_of` in store/replication/host.cpp). `Planner::evacuate` takes the retired parents from it at once,
+as they have no blocks, while it stays a voter of the children for as long as those take to copy. It then reports them as
+damaged, so `Survey::best_of_all_suffices` sees two damaged voters of three.
+"""
+
+# Open bug: expected to fail.
+
+import os
+import time
+
+from _nodes import (
+    client,
+    kill,
+    lose_disk,
+    prepare,
+    replicas,
+    set_repair_after,
+    start,
+    status,
+    until,
+)
+from _racks import syncs_of_a_hard_disk
+from rig import TARN, Cluster, must, undecided, verdict
+
+PARENTS = range(6)
+SLOW = syncs_of_a_hard_disk()  # So that a rebuild takes some seconds.
+
+
+def resumes(misses_split: bool) -> tuple[bool, str]:
+    cluster = Cluster(3)
+    prepare(cluster, "tarn.create('rain', (8 << 17,), 'int64', block=(512,))[...] = values(8)")
+    os.environ |= SLOW
+    set_repair_after(cluster, 2)
+    must(TARN, "add", "--dir", cluster.dir)
+    del os.environ["LD_PRELOAD"]
+    logs = list(cluster.dir.glob("node-*/node.log"))
+    sign = "splitting each" if misses_split else "moving group"
+    if not until(lambda: any(sign in log.read_text() for log in logs), 30, 0.0005):
+        undecided("no split began")
+    kill(cluster, 1)
+
+    def are_parents_gone() -> bool:
+        now = replicas(cluster)
+        return bool(now) and all(1 not in now[group] for group in PARENTS)
+
+    until(are_parents_gone, 15)
+    time.sleep(0.5)
+    lose_disk(cluster, 2)
+    start(cluster, 1, 2)
+    until(lambda: status(cluster)["serving"], 30)
+    stopped = [group["id"] for group in status(cluster)["groups"] if group["leader"] is None]
+    print(cluster.tarn("status").stdout, cluster.tarn("recover", "--yes").stderr)
+    said = client(cluster, "print(check('rain', 8))", env={"TARN_WAIT": "5" if stopped else "30"})
+    cluster.down()
+    return (
+        not stopped and said == "whole",
+        f"with every node running, groups {stopped} have no leader after 30 s. A read: {said}",
+    )
+
+
+right, saw = resumes(misses_split=False)
+if not right:
+    undecided(f"the control failed: {saw}")
+verdict(*resumes(misses_split=True))

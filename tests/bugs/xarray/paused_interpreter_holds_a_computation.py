@@ -1,0 +1,80 @@
+"""If a worker's Python interpreter is paused on one node, a Dask computation waits for as long as it stays so.
+
+Promise: docs/guarantees.md, "a paused worker ... does not hold up a call for as long as the fault lasts". docs/operate/monitoring.md,
+"A worker has stalled, as under a debugger": Tarn "runs that program without the worker".
+What happens: the Python processes that run the tasks on one node of three are stopped, as by a debugger. A computation of 3 s doesn't end.
+Expected: it goes on without that node, as it does if their tarn-worker is stopped too (the control).
+How often: 2 of 2 runs.
+Cause (inferred from the control): only the tarn-worker process is watched for stalls. It answers pings while its iteration waits for the
+interpreter, and the keeper (src/node/keeper.cpp) reports an interpreter's end, but not that it has stopped.
+"""
+
+# Open bug: expected to fail.
+
+import contextlib
+import os
+import select
+import signal
+import time
+
+from rig import Cluster, children, undecided, verdict
+
+SOURCE = """
+import time, tarn
+def slow(block):
+    time.sleep(0.3 * (block.size > 1))
+    return block
+rain = tarn.open_dataarray("rain", chunks={"time": 1})
+rain.sum().compute()
+print("ready", flush=True)
+print(rain.data.map_blocks(slow, dtype=float).sum().compute(), flush=True)
+"""
+LIMIT = 40
+
+cluster = Cluster(3, "--threads", 1, "--memory", "1G")
+cluster.python(
+    "import tarn\ntarn.create('rain', (30, 100), dims=('time', 'x'), block=(1, 100))[...] = 1"
+)
+
+
+def descendants(pid: int) -> list[int]:
+    return [p for child in children(pid) for p in (child, *descendants(child))]
+
+
+def send(number: int, name: str = "") -> int:
+    count = 0
+    for pid in descendants(cluster.pid(2)):
+        with contextlib.suppress(OSError):
+            if name in os.path.basename(os.readlink(f"/proc/{pid}/exe")):
+                os.kill(pid, number)
+                count += 1
+    return count
+
+
+def seconds_with_paused(name: str) -> float:
+    child = cluster.start("/usr/bin/python3", "-c", SOURCE)
+    if child.stdout.readline() != "ready\n":
+        undecided(child.stderr.read()[-300:])
+    time.sleep(1)
+    begin = time.monotonic()
+    if not send(signal.SIGSTOP, name):
+        undecided("node 2 runs no such process")
+    select.select([child.stdout], [], [], LIMIT)
+    took = time.monotonic() - begin
+    send(signal.SIGCONT)
+    said, errors = child.communicate()
+    if said != "3000.0\n":
+        verdict(False, f"the computation gave {said} {errors[-200:]}") if name else undecided(
+            errors[-300:]
+        )
+    return took
+
+
+if (control := seconds_with_paused("")) > LIMIT / 2:
+    undecided(f"with the whole worker paused it took {control:.1f} s")
+took = seconds_with_paused("python")
+verdict(
+    took < LIMIT,
+    f"with the whole worker paused it ended after {control:.1f} s; with only its interpreter paused, "
+    + (f"after {took:.1f} s" if took < LIMIT else f"it had not ended after {LIMIT} s"),
+)
