@@ -13,7 +13,7 @@
 namespace tarn::blocks {
 
 // Of entries and of saved states.
-inline constexpr std::uint8_t kFormatVersion = 5;
+inline constexpr std::uint8_t kFormatVersion = 6;
 // All from this one on are read. Each lacks the records with a later kSinceFormat. This one
 // also lacks lists at the end: one of a Decide or CommitAlone, and two of a state.
 inline constexpr std::uint8_t kOlderFormatVersion = 2;

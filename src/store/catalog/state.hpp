@@ -10,7 +10,7 @@
 namespace tarn::catalog {
 
 // Starts each log entry and snapshot.
-inline constexpr std::uint32_t kFormatVersion = 5;
+inline constexpr std::uint32_t kFormatVersion = 6;
 inline constexpr std::uint32_t kOldestFormatVersion = 2;  // That is still read.
 
 namespace entry {
