@@ -158,7 +158,10 @@ class Save : public std::enable_shared_from_this<Save> {
     block.status = change.status();
     if (!change.ok()) return;
     block.uses_old = change->uses_old;
+    TARN_CHECK(change->whole.empty() ||
+               (change->overlay.empty() && change->whole.size() == array.shape.bytes()));
     for (const auto& [offset, value] : change->overlay) {
+      TARN_CHECK(offset < array.shape.elements());
       block.patch.offsets.push_back(offset);
       block.patch.values.push_back(value);
     }

@@ -62,7 +62,7 @@ PlannedRunner::Turn PlannedRunner::advance() {
   if ((!is_on_ && waiting_.empty()) || cursor.has_rest()) return Turn::kNone;
   if (launch_.has_failed() || (launch_.is_paging() && !launch_.is_streamed())) is_on_ = false;
   if (!take_piece()) {
-    close_drafts();
+    drafts_.clear();
     return waiting_.empty() ? Turn::kNone : Turn::kWaits;
   }
   if (is_on_) {
@@ -70,7 +70,7 @@ PlannedRunner::Turn PlannedRunner::advance() {
     if (!is_on_) planned_->plan().give_up();
   }
   if (piece_ || !is_on_) {
-    close_drafts();
+    drafts_.clear();
     if (launch_.is_streamed()) launch_.give_up(left_its_plan());
   }
   if (piece_) cursor.put_back(*std::exchange(piece_, std::nullopt));
@@ -182,10 +182,7 @@ bool PlannedRunner::run_piece(const Supply::Supplied& supplied) {
     const InRuntime in_runtime;
     values_ = space_for_values(launch_.kernel(), piece_->iterations.count);
   }
-  // A stream fails unless every piece runs, so a block that they fill needs no marks.
-  const bool is_whole = supplied.fills_blocks && launch_.is_streamed();
-  if (!(is_whole ? open_whole_targets(plan) : open_targets(plan)) || !locate_sources(supplied))
-    return false;
+  if (!open_targets(plan) || !locate_sources(supplied)) return false;
   const PiecePlan::Read* reads = plan.reads.data();
   const std::uint32_t* writes = plan.writes.data();
   for (const PiecePlan::Box& box : plan.boxes) {
@@ -201,7 +198,6 @@ bool PlannedRunner::run_piece(const Supply::Supplied& supplied) {
 bool PlannedRunner::open_targets(const PiecePlan& plan) {
   const InRuntime in_runtime;
   targets_.clear();
-  whole_drafts_.clear();
   // The last piece's stay open until now, as closing a draft counts all its block's marks.
   const std::size_t earlier = drafts_.size();
   for (const PiecePlan::Target& target : plan.targets) {
@@ -217,32 +213,6 @@ bool PlannedRunner::open_targets(const PiecePlan& plan) {
   }
   drafts_.erase(drafts_.begin(), drafts_.begin() + static_cast<std::ptrdiff_t>(earlier));
   return true;
-}
-
-bool PlannedRunner::open_whole_targets(const PiecePlan& plan) {
-  const InRuntime in_runtime;
-  const auto key_for = [&](const PiecePlan::Target& target) {
-    return workspace::BlockKey{target.slot, *piece_->block};
-  };
-  if (drafts_.empty() && std::ranges::equal(plan.targets, whole_drafts_, {}, key_for,
-                                            [](const auto& open) { return open.first; }))
-    return true;
-  close_drafts();
-  targets_.clear();
-  for (const PiecePlan::Target& target : plan.targets) {
-    Result<workspace::BlockMemory> draft = launch_.writes().whole_writes(key_for(target));
-    if (!draft.ok()) return false;
-    const workspace::OpenArray& array = launch_.array(target.slot);
-    const auto size = static_cast<Index>(array.element_size);
-    targets_.push_back({draft->data(), size, size * array.spec.layout.block[kMaxRank - 1]});
-    whole_drafts_.emplace_back(key_for(target), std::move(*draft));
-  }
-  return true;
-}
-
-void PlannedRunner::close_drafts() {
-  drafts_.clear();
-  whole_drafts_.clear();
 }
 
 bool PlannedRunner::locate_sources(const Supply::Supplied& supplied) {

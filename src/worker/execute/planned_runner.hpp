@@ -40,7 +40,6 @@ class PlannedRunner {
   };
 
   bool take_piece();
-  void close_drafts();
   const Supply::Supplied* find(const Piece& piece) const;
   bool call(detail::staged::Stages::Run stage, const void* state, std::byte* results);
   void inspect();
@@ -48,7 +47,6 @@ class PlannedRunner {
   bool run_piece(const Supply::Supplied& supplied);
   bool locate_sources(const Supply::Supplied& supplied);
   bool open_targets(const PiecePlan& plan);
-  bool open_whole_targets(const PiecePlan& plan);
   bool run_box(const PiecePlan& plan, const PiecePlan::Box& box, const PiecePlan::Read* reads,
                const std::uint32_t* writes);
   void end_piece(const PiecePlan& plan);
@@ -65,7 +63,6 @@ class PlannedRunner {
   // For the running piece. A fiber that fails runs no destructor, so nothing is kept on its stack.
   std::vector<Located> sources_, targets_;
   std::vector<workspace::DenseWrites> drafts_;
-  std::vector<std::pair<workspace::BlockKey, workspace::BlockMemory>> whole_drafts_;
   std::vector<std::vector<std::byte>> spread_;  // By read.
   MutableBuffer values_{0};
 };

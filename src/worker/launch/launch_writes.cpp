@@ -50,18 +50,12 @@ void LaunchWrites::note_written(const BlockKey& key) {
 
 Result<std::shared_ptr<workspace::Draft>> LaunchWrites::draft(const BlockKey& key) {
   note_written(key);
-  return launch_.workspace().draft(key, launch_.message().turn, save_);
+  return launch_.or_give_up(launch_.workspace().draft(key, launch_.message().turn, save_));
 }
 
 Result<workspace::DenseWrites> LaunchWrites::dense_writes(const BlockKey& key) {
   const auto found = draft(key);
-  return launch_.or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());
-}
-
-Result<workspace::BlockMemory> LaunchWrites::whole_writes(const BlockKey& key) {
-  const auto found = draft(key);
-  return launch_.or_give_up<workspace::BlockMemory>(found.ok() ? (*found)->open_whole()
-                                                               : found.status());
+  return found.ok() ? launch_.or_give_up((*found)->open()) : found.status();
 }
 
 Result<workspace::DenseWrites> LaunchWrites::own_terms(const BlockKey& key) {

@@ -24,11 +24,10 @@ class LaunchWrites {
   // Likewise, if its blocks may be uploaded before the save.
   void expect(const SavePlan& plan);
 
-  // Space for this launch's own elements of a block of this home. It is held as by
-  // LaunchBlocks::hold().
+  // Space for this launch's own elements of a block of this home.
+  Result<std::shared_ptr<workspace::Draft>> draft(const workspace::BlockKey& key);
+  // The same, opened. It is held as by LaunchBlocks::hold().
   Result<workspace::DenseWrites> dense_writes(const workspace::BlockKey& key);
-  // The same without marks, for a launch that writes every element of the block, or fails.
-  Result<workspace::BlockMemory> whole_writes(const workspace::BlockKey& key);
   // Like dense_writes(), for the terms that iterations add to their own elements.
   Result<workspace::DenseWrites> own_terms(const workspace::BlockKey& key);
   // Takes other writes to a block of this home. It too may wait.
@@ -39,7 +38,6 @@ class LaunchWrites {
 
  private:
   void note_written(const workspace::BlockKey& key);
-  Result<std::shared_ptr<workspace::Draft>> draft(const workspace::BlockKey& key);
 
   Launch& launch_;
   std::atomic<std::uint64_t> written_slots_ = 0;  // On this worker. Some share a bit.

@@ -66,8 +66,6 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
       if (tile.region.first[tile.wave_axis] != band) of_band.clear();
       band = tile.region.first[tile.wave_axis];
       tiles_.push_back(tile);
-      if (loop.save)
-        for (const BlockNumber block : swept.layout.blocks_in(tile.region)) ++tiles_left_[block];
       halos_.push_back(halos_of(tile, of_band));
     }
   }
@@ -186,12 +184,16 @@ Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   });
   if (launch_.is_over()) return Result::kGivenUp;
 
+  std::vector<std::pair<std::shared_ptr<workspace::Draft>, detail::Lattice>> filled;
   for (const Slot slot : std::span(pass_.arrays).first(pass_.swept)) {
     const workspace::OpenArray& swept = *launch_.blocks().view(slot)->array;
     HeldBlocks& output = held.emplace_back(swept);
     for (const BlockNumber block : swept.layout.blocks_in(tile.region)) {
-      const auto memory = launch_.writes().whole_writes({slot, block});
+      const auto draft = launch_.writes().draft({slot, block});
+      if (!draft.ok()) return Result::kGivenUp;
+      const auto memory = launch_.or_give_up((*draft)->open_unmarked());
       if (!memory.ok()) return Result::kGivenUp;
+      filled.emplace_back(*draft, layout::overlap_of(swept.layout, block, tile.region).in_block);
       // It is frozen only to be held. Nothing reads it before the next launch.
       output.add(block, memory->freeze());
     }
@@ -206,20 +208,8 @@ Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
                                                     std::span(blocks).last(pass_.swept), allocate);
   if (!error) return Result::kBeyondRadius;
   latest = std::max(latest, *error);
-  if (!tiles_left_.empty()) finish_blocks(tile);
+  for (const auto& [draft, box] : filled) draft->note_filled(box);
   return Result::kSwept;
-}
-
-void Sweeps::finish_blocks(const Tile& tile) {
-  std::vector<BlockNumber> blocks =
-      launch_.array(pass_.arrays.front()).layout.blocks_in(tile.region);
-  {
-    const std::lock_guard lock(mutex_);
-    std::erase_if(blocks, [this](BlockNumber block) { return --tiles_left_.at(block) > 0; });
-  }
-  for (const Slot slot : std::span(pass_.arrays).first(pass_.swept))
-    for (const BlockNumber block : blocks)
-      launch_.workspace().finish_draft({slot, block}, launch_.message().turn.launch);
 }
 
 }  // namespace tarn::worker

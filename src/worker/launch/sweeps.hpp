@@ -53,7 +53,6 @@ class Sweeps {
   void release_tiles();
   bool may_sweep();
   void ask_ahead(std::size_t tile) const;
-  void finish_blocks(const stencil_form::Tile& tile);
 
   Launch& launch_;
   const stencil_form::Pass pass_;
@@ -65,8 +64,6 @@ class Sweeps {
   std::size_t most_threads_ = 0;
   std::mutex mutex_;
   std::set<std::thread::id> threads_;  // That sweep. Under the mutex.
-  // That write each block, if blocks may be uploaded as they are finished. Under the mutex.
-  absl::flat_hash_map<BlockNumber, int> tiles_left_;
 
   // Counts of tiles, from the first: each is at most the one before.
   std::atomic<std::size_t> asked_ = 0;

@@ -41,12 +41,15 @@ std::uint32_t add_source(std::vector<PiecePlan::Source>& sources, const PiecePla
   return found - sources.begin();
 }
 
-void join_runs(PiecePlan::Target& target) {
+// The runs will be marked as written, so each must be of iterations of its own.
+void join_runs(PiecePlan::Target& target, Index block_elements) {
   std::ranges::sort(target.runs);
+  std::uint32_t end = 0;
   for (const auto& [offset, count] : std::exchange(target.runs, {})) {
-    if (target.runs.empty() || target.runs.back().first + target.runs.back().second != offset)
-      target.runs.emplace_back(offset, 0);
+    TARN_CHECK(offset >= end && offset + count <= block_elements);
+    if (target.runs.empty() || offset != end) target.runs.emplace_back(offset, 0);
     target.runs.back().second += count;
+    end = offset + count;
   }
 }
 
@@ -195,8 +198,13 @@ void PiecePlanner::add_box(PiecePlan& plan, const Box& box) const {
 std::shared_ptr<const PiecePlan> PiecePlanner::finish() {
   end_row();
   PiecePlan plan;
-  for (const Box& box : boxes_) add_box(plan, box);
-  for (PiecePlan::Target& target : plan.targets) join_runs(target);
+  Index iterations = 0;
+  for (const Box& box : boxes_) {
+    add_box(plan, box);
+    iterations += box.rows * box.count;
+  }
+  TARN_CHECK(iterations == piece_.iterations.count);
+  for (PiecePlan::Target& target : plan.targets) join_runs(target, loop_.block_elements());
   for (PiecePlan::Read& read : plan.reads) {
     const PiecePlan::Source& part = plan.sources[read.source];
     const Point4 at =

@@ -108,21 +108,6 @@ class Supplier {
   absl::flat_hash_map<workspace::BlockKey, Block> blocks_;
 };
 
-void find_whole_targets(Supply& supply, const layout::Layout& layout) {
-  absl::flat_hash_map<workspace::BlockKey, Index> assigned;
-  for (const auto& [key, piece] : supply.pieces) {
-    if (!piece.plan) continue;
-    for (const PiecePlan::Target& target : piece.plan->targets) {
-      for (const auto& [offset, count] : target.runs)
-        assigned[{target.slot, std::get<0>(key)}] += target.adds ? 0 : count;
-    }
-  }
-  absl::flat_hash_set<BlockNumber> partial;
-  for (const auto& [key, count] : assigned)
-    if (count != layout.indices_of(key.second).size()) partial.insert(key.second);
-  for (auto& [key, piece] : supply.pieces) piece.fills_blocks = !partial.contains(std::get<0>(key));
-}
-
 }  // namespace
 
 Supply::Supply(const PiecePlans& plans, const Launch& launch)
@@ -141,7 +126,6 @@ Supply::Supply(const PiecePlans& plans, const Launch& launch)
       piece.is_all_here &=
           piece.origins.emplace_back(supplier.origin_of(part)).kind == Origin::Kind::kHome;
   }
-  find_whole_targets(*this, launch.pieces()->layout());
   for (auto& [node, neighbour] : neighbours) {
     for (const std::uint32_t number : neighbour.halos)
       neighbour.parts.emplace_back(halos[number].slot,

@@ -32,7 +32,6 @@ struct Supply {
     std::shared_ptr<const PiecePlan> plan;  // If null, the piece runs without one.
     std::vector<Origin> origins;            // By source.
     bool is_all_here = true;
-    bool fills_blocks = true;  // Its block's pieces assign all of every block that they write.
   };
   // What one neighbour has of one array.
   struct Halo {

@@ -17,6 +17,15 @@ std::size_t count_marks(Bytes marks) {
   return count + std::ranges::count(marks.subspan(next), std::byte{1});
 }
 
+Index count_shared(const detail::Lattice& one, const detail::Lattice& other) {
+  Index count = 1;
+  for (int a = 0; a < kMaxRank; ++a) {
+    const Index end = std::min(one.first[a] + one.count[a], other.first[a] + other.count[a]);
+    count *= std::max<Index>(end - std::max(one.first[a], other.first[a]), 0);
+  }
+  return count;
+}
+
 // `form` is a size or a shape.
 Result<BlockMemory> hold_or_make(Page& page, Pager& pager, const auto& form, bool zeroed) {
   if (!page.empty()) return page.hold_to_write();
@@ -76,6 +85,7 @@ Draft::Draft(const OpenArray& array, BlockNumber block, Pager& pager, ElementTyp
 
 Result<DenseWrites> Draft::open() {
   const std::lock_guard lock(mutex_);
+  TARN_CHECK(!is_unmarked_ || written_ == size_);
   const Result<BlockMemory> values = hold_values();
   if (!values.ok()) return values.status();
   const bool was_complete = marks_.empty() && written_ == size_;
@@ -90,11 +100,22 @@ Result<DenseWrites> Draft::open() {
   return dense;
 }
 
-Result<BlockMemory> Draft::open_whole() {
+Result<BlockMemory> Draft::open_unmarked() {
   const std::lock_guard lock(mutex_);
-  TARN_CHECK(marks_.empty());
-  written_ = size_;
+  TARN_CHECK(marks_.empty() && written_ < size_);
+  is_unmarked_ = true;
   return hold_values();
+}
+
+void Draft::note_filled(const detail::Lattice& box) {
+  const std::lock_guard lock(mutex_);
+  TARN_CHECK(is_unmarked_ && written_ < size_);
+  TARN_CHECK(count_shared(box, {.count = array_.layout.indices_of(block_).count}) == box.size());
+  for (const detail::Lattice& earlier : filled_) TARN_CHECK(count_shared(box, earlier) == 0);
+  written_ += box.size();
+  if (written_ < size_) return filled_.push_back(box);
+  filled_ = std::vector<detail::Lattice>();
+  allow_upload();
 }
 
 Status Draft::put(const BoxWrite& box) {
@@ -109,7 +130,7 @@ Status Draft::put(const BoxWrite& box) {
 
 void Draft::finish() {
   const std::lock_guard lock(mutex_);
-  if (upload_) values_.plan_upload(std::exchange(upload_, nullptr));
+  allow_upload();
 }
 
 std::size_t Draft::count_written() {
@@ -122,6 +143,10 @@ Result<BlockMemory> Draft::hold_values() {
                       size_ != array_.shape.elements());
 }
 
+void Draft::allow_upload() {
+  if (upload_) values_.plan_upload(std::exchange(upload_, nullptr));
+}
+
 // The marks are counted while they are still in cache, and the next block reuses their memory.
 void Draft::close(const BlockMemory& marks) {
   const std::lock_guard lock(mutex_);
@@ -129,7 +154,7 @@ void Draft::close(const BlockMemory& marks) {
   written_ = count_marks(marks.bytes());
   if (written_ != size_) return;
   marks_ = {};
-  if (upload_) values_.plan_upload(std::exchange(upload_, nullptr));
+  allow_upload();
 }
 
 }  // namespace tarn::workspace

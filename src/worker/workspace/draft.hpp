@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <vector>
 
 #include "base/layout/overlap.hpp"
 #include "worker/workspace/array.hpp"
@@ -48,10 +49,13 @@ class Draft : public std::enable_shared_from_this<Draft> {
   Draft(const OpenArray& array, BlockNumber block, Pager& pager, ElementType type);
 
   Result<DenseWrites> open();
-  // For a writer that sees to every element, and so needs no marks.
-  Result<BlockMemory> open_whole();
   Status put(const BoxWrite& box);
-  // Says that every element has its value. Marks say so by themselves.
+  // For writers that see to every element between them, and so need no marks. Each then notes the
+  // box that it has filled, in the block's coordinates. It is a bug if two boxes overlap, or if the
+  // draft is used before they cover it.
+  Result<BlockMemory> open_unmarked();
+  void note_filled(const detail::Lattice& box);
+  // Says that the elements without marks have been given their values too.
   void finish();
 
   // These are for when the writing has ended.
@@ -62,8 +66,10 @@ class Draft : public std::enable_shared_from_this<Draft> {
  private:
   struct Opening;
 
-  Result<BlockMemory> hold_values();  // Needs the mutex.
   void close(const BlockMemory& marks);
+  // These need the mutex.
+  Result<BlockMemory> hold_values();
+  void allow_upload();
 
   const OpenArray& array_;
   Pager& pager_;
@@ -74,7 +80,9 @@ class Draft : public std::enable_shared_from_this<Draft> {
   SmallMutex mutex_;
   std::shared_ptr<Upload> upload_;
   Page values_;
-  Page marks_;  // Empty if nothing is written, or everything.
+  Page marks_;                           // Empty if nothing is written, or everything.
+  std::vector<detail::Lattice> filled_;  // Until they cover it.
+  bool is_unmarked_ = false;
   std::uint32_t openings_ = 0;
   std::uint32_t written_ = 0;  // As of when it was last closed.
 };

@@ -117,13 +117,6 @@ Result<std::shared_ptr<Draft>> Workspace::own_terms(const BlockKey& key, Turn tu
   return write_set(key, **held, turn, save).own_terms();
 }
 
-void Workspace::finish_draft(const BlockKey& key, std::uint32_t launch) {
-  Block& held = block(key);
-  const std::lock_guard lock(held.pending_mutex);
-  if (!held.pending.empty() && held.pending.back().first.launch == launch)
-    held.pending.back().second.draft()->finish();
-}
-
 Status Workspace::add_writes(BlockWrites writes, Turn turn,
                              const std::optional<ExpectedSave>& save) {
   const BlockKey key{writes.slot, writes.block};

@@ -65,8 +65,6 @@ class Workspace : public Snapshot {
   // The same for their increments.
   Result<std::shared_ptr<Draft>> own_terms(const BlockKey& key, Turn turn,
                                            const std::optional<ExpectedSave>& save);
-  // Draft::finish(), for a draft that the launch has made.
-  void finish_draft(const BlockKey& key, std::uint32_t launch);
   Status add_writes(BlockWrites writes, Turn turn, const std::optional<ExpectedSave>& save);
   // Whether add_writes() would neither wait nor take long just now, so that the loop may call it.
   bool takes_writes_at_once(const BlockKey& key, std::uint32_t launch);

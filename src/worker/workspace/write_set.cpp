@@ -193,7 +193,7 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, const DenseWrites*
                                     bool covered, absl::FunctionRef<Buffer()> old_block) {
   const OpenArray& array = *array_;
   const Result<BlockMemory> memory =
-      dense != nullptr ? draft_->values().hold_to_write() : draft()->open_whole();
+      dense != nullptr ? draft_->values().hold_to_write() : draft()->open_unmarked();
   if (!memory.ok()) return memory.status();
   std::byte* block = memory->data();
   const auto store = [&](std::uint32_t offset, Bits value) { array.store(block, offset, value); };
@@ -213,7 +213,8 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, const DenseWrites*
   if (terms != nullptr) add_own_terms(array, *terms, block, block);
   scattered().increments.apply([&](std::uint32_t offset) { return array.load(block, offset); },
                                store);
-  draft_->finish();
+  dense != nullptr ? draft_->finish()
+                   : draft_->note_filled({.count = array.layout.indices_of(block_).count});
   return Edit{.whole = draft_->values(), .uses_old = !covered};
 }
 

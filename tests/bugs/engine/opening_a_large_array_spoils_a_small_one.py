@@ -1,15 +1,4 @@
-"""With no fault at all, creating a large array makes a repeated loop destroy the level of a small array that it doesn't write.
-
-Promise: docs/guarantees.md, "An acknowledged write is saved" and "A read gives the latest saved value".
-What happens: an array has two levels in each block. Level 0 is a fixed forcing, and a repeated loop advances level 1. The program then creates
-an array that is larger than --memory, and never touches it. After the next steps, level 0 holds other values. There is no error.
-Expected: level 0 is unchanged, and level 1 has gained the forcing once for each loop.
-How often: 6 of 6 runs.
-Cause (read, and the trigger shown): with a large array open, Launch::choose_threads uses fewer threads, and so planned pieces get another size.
-find_whole_targets in src/worker/plans/supply.cpp adds up the old pieces and the new, and takes two halves for the whole block.
-"""
-
-# Open bug: expected to fail.
+"""A repeated loop leaves the level that it doesn't write as it was, when a large array changes the number of its threads."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -1,19 +1,4 @@
-"""After one node of three is killed, a repeated loop that assigns half of each block destroys the other half.
-
-Promise: docs/guarantees.md, "Killing, pausing, cutting off or restarting a node may cost time, but never changes an
-answer", and promises 1 and 4.
-What happens: a program relaxes even and odd rows in turn, `if (y % 2 == colour) a(y, x) = ...`, in steps. A node is killed
-between two steps. A later step returns normally, and has saved wrong values in whole blocks.
-Expected: the values of a plain loop.
-How often: 3 of 4 runs on a busy machine, 1 of 3 on one core, and none of 11 on idle cores. So `right` proves little.
-Cause (read, and the trigger predicted from it): src/worker/plans/supply.cpp, find_whole_targets, calls a block filled if the
-runs of all the plan's pieces add up to its size. With two threads or more, the size of a piece follows the worker's share
-of the loop (planned_launch.cpp, iterations_in_planned_piece). When that share changes, LoopPlan::pieces_ keeps the old
-pieces beside the new ones, so each run counts twice. In a stream, PlannedRunner::run_piece then opens the block with
-whole_writes, which has no marks and doesn't start from the old values.
-"""
-
-# Open bug: expected to fail.
+"""A loop that relaxes even and odd rows in turn gives a plain loop's values after a node is killed."""
 
 import signal
 

@@ -1,18 +1,4 @@
-"""After a node is killed, a repeated loop that assigns half of each block overwrites the other half with rubbish, and that is saved.
-
-Promise: docs/guarantees.md, "Killing, pausing, cutting off or restarting a node may cost time, but never changes an answer", and
-"An acknowledged write is saved".
-What happens: an array is filled with sevens. Steps then repeat `if (x < kWidth / 2) a(y, x) = a(y, (x + 1) % (kWidth / 2)) + 1`.
-One node of three is killed between two steps. After the next steps, the eastern half, which no loop writes, holds other values,
-for every program. There is no error.
-Expected: the eastern half still holds sevens.
-How often: only on a busy machine: 1 of 3 runs on one core, and none of 12 on more. So `right` proves little.
-Cause (read, and the trigger shown): find_whole_targets in src/worker/plans/supply.cpp adds up the assigned elements of all the pieces in
-a LoopPlan. The plan keeps its old pieces when iterations_in_planned_piece changes, as when a worker gets more blocks or fewer threads. So
-pieces overlap, and two halves count as the whole block. PlannedRunner::open_whole_targets then takes uninitialised memory for the block.
-"""
-
-# Open bug: expected to fail.
+"""A repeated loop that assigns half of each block leaves the other half as it was, after a node is killed."""
 
 import signal
 
