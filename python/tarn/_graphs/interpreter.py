@@ -234,7 +234,7 @@ class Graph:
         self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
         if not common:
             return
-        sys.path[:], installed, expected, folder, self.seed, filters = pickle.loads(common)
+        _, sys.path[:], installed, expected, folder, self.seed, filters = pickle.loads(common)
         if (found := packages(installed)) != expected:
             raise ImportError(
                 f"a node's Python differs from yours. It lacks {sorted(expected - found)}, and has "

@@ -9,6 +9,7 @@ import pickle
 import random
 import sys
 import types
+import uuid
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -58,12 +59,13 @@ def _installed() -> tuple[str, ...]:
 
 
 def common() -> bytes:
-    """As `interpreter.Graph` reads it."""
+    """As `interpreter.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = _installed()
     paths = [os.path.abspath(path) for path in sys.path]
     filters = [one for one in warnings.filters if one[2].__module__ == "builtins"]
     expected = interpreter.packages(installed)
-    return pickle.dumps((paths, installed, expected, os.getcwd(), random.getrandbits(64), filters))
+    job, seed = uuid.uuid4().bytes, random.getrandbits(64)
+    return pickle.dumps((job, paths, installed, expected, os.getcwd(), seed, filters))
 
 
 @contextlib.contextmanager

@@ -1,17 +1,4 @@
-"""After `random.seed(1)`, a Dask computation runs the functions of the computation before it, and saves their result.
-
-Promise: docs/program/dask.md, "Call `random.seed(1)` before a computation to make it repeatable", and "Whatever works
-with Dask then works here". docs/guarantees.md, promise 4.
-What happens: a script seeds before each of three saves, which apply x + 1, x * 10 and -x to an array of fives. All three
-arrays hold 6. There is no error.
-Expected: 6, 50 and -5, as without the seed, and as with Dask's own scheduler.
-How often: always (5 of 5 runs), with Debian's Dask and the newest.
-Cause (read, and shown by the control): python/tarn/_graphs/interpreter.py, `serve` keeps its `Graph`, whose `functions`
-and `arrays` are cached by their number in the job, for as long as `common` has the same bytes. All that tells two jobs apart
-in `packing.common` is `random.getrandbits(64)`.
-"""
-
-# Open bug: expected to fail.
+"""Dask computations that each follow `random.seed(1)` run their own functions."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict
