@@ -79,11 +79,11 @@ class Saving {
 
 // Like step(), but returns when the closure does, while the save goes on.
 //
-// This thread's next step starts at once from the unsaved state, and fails if this one does. Steps
-// that overlap like this share the first one's snapshot, so a change by another program since then
-// is a conflict. Anything else that the thread does with arrays waits for the saves first, and
-// throws if one failed and wait() has not said so. If the thread or the program ends instead, it
-// waits too, the fault is printed, and the program's exit code becomes 1.
+// This thread's next step_async starts at once from the unsaved state, unless somebody else has
+// written an open array meanwhile. It fails if this one does. Anything else that the thread does
+// with arrays waits for the saves first, and throws if one failed and wait() has not said so. If
+// the thread or the program ends instead, it waits too, the fault is printed, and the program's
+// exit code becomes 1.
 Saving step_async(const StepOptions& options, const std::function<void()>& closure);
 inline Saving step_async(const std::function<void()>& closure) { return step_async({}, closure); }
 

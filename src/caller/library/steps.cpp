@@ -49,8 +49,10 @@ std::set<ArrayId> locked_by(loops::Program& program, const StepOptions& options)
 Begun begin_step(loops::Program& program, const StepOptions& options, const loops::Step& step) {
   std::shared_ptr<loops::Chain> chain =
       has_stepping_thread_ended ? nullptr : this_thread.chain.lock();
-  if (chain && options.locked.empty() && may_overlap()) {
-    if (const auto follower = chain->begin(step); follower.ok()) return {chain, *follower};
+  if (chain && step.overlapped && options.locked.empty() && may_overlap()) {
+    const auto follower = chain->begin(step);
+    if (follower.ok() || follower.code() == Code::kNoMajority)
+      return {chain, checked(kStep, follower)};
   }
   chain = nullptr;
   finish_saves();
@@ -94,6 +96,8 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     current_step = nullptr;
     return begun.chain->abandon(*begun.step);
   };
+  // Then what it throws is true only if the earlier steps are saved.
+  const auto may_rest_on_unsaved = [&] { return begun.chain->has_read_unsaved(*begun.step); };
   const Crew::OpenMark mark;
   current_step = &open;
   current_begun = &begun;
@@ -108,13 +112,14 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
       naming = named->naming_for(begun.chain->savepoint(*begun.step).written.arrays_written);
   } catch (const Error& error) {
     // The earlier step's own error says more, such as that its outcome is unknown.
-    if (give_up()) finish_saves();
+    if (give_up() || (!begun.step->has_met_fault && may_rest_on_unsaved())) finish_saves();
     const bool is_own_conflict =
         dynamic_cast<const Conflict*>(&error) != nullptr && failures_told() == told_before;
     if (is_own_conflict && is_saved_by_now(program, options.name)) return {};
     throw;
   } catch (...) {
     give_up();
+    if (may_rest_on_unsaved()) finish_saves();
     throw;
   }
   if (!naming) {

@@ -15,7 +15,12 @@ Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive, bool ma
 Result<std::shared_ptr<Step>> Chain::begin(Step step) {
   Lock lock = runner_.lock();
   welcome_back(lock);
+  if (Status status = check_is_current(lock); !status.ok()) return status;
   if (!steps_.broken.ok()) return steps_.broken;
+  for (const std::shared_ptr<Step>& earlier : steps_.all) {
+    const auto& written = earlier->log.effects().arrays_written;
+    step.unsaved_beneath.insert(written.begin(), written.end());
+  }
   step.number = steps_begun_++;
   step.follows = !footing_.is_stale() || !steps_.all.empty();
   runner_.set_lasting(!step.rerunnable);  // To one that is, a lost snapshot costs only time.
@@ -23,6 +28,20 @@ Result<std::shared_ptr<Step>> Chain::begin(Step step) {
     if (Status status = runner_.renew_basis(lock); !status.ok()) return status;
   }
   return steps_.all.emplace_back(std::make_shared<Step>(std::move(step)));
+}
+
+// A step may share an older snapshot only if a new one would show nothing more.
+Status Chain::check_is_current(Lock& lock) {
+  if (footing_.is_stale() || !steps_.broken.ok()) return {};
+  StepLog all;
+  all.note_all_read(footing_.basis().arrays.live);
+  store::Unchanged claim = footing_.basis().claim(all.effects().read);
+  if (saving_ != CallId{}) claim.own.push_back(saving_);
+  lock.unlock();
+  const Result<Nothing> holds = program_.connection->ask(
+      [&](store::Client& store, auto done) { store.validate(std::move(claim), std::move(done)); });
+  lock = runner_.lock();
+  return holds.status();
 }
 
 // A node that was passed over can have its groups again only in a new workspace, which needs no
@@ -72,6 +91,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
     failed.status = admit();
     return failed.status.ok();
   });
+  step.has_met_fault = !outcome.status.ok() && outcome.status.code != Code::kBodyFailed;
   if (!outcome.status.ok()) return outcome.status;
   if (outcome.failure) return outcome;
   step.log.append(std::move(operation), outcome, spent);
@@ -107,9 +127,11 @@ Outcome Chain::fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, cons
   cover_new_arrays(step);
   ++uses_;
   const absl::Cleanup used = [this] { ++uses_ended_, --uses_; };
-  return runner_.run(lock, step, [&](WorkerGroup& worker_group) {
+  Outcome outcome = runner_.run(lock, step, [&](WorkerGroup& worker_group) {
     return fetch_boxes(worker_group, slot, boxes, take);
   });
+  step.has_met_fault = !outcome.status.ok();
+  return outcome;
 }
 
 // An operation may use any array that was open when it began. Those that other threads open later
@@ -138,6 +160,11 @@ blocks::BlockSets Chain::dependencies(const Step& step) {
   return step.log.effects().read;
 }
 
+bool Chain::has_read_unsaved(const Step& step) {
+  const Lock lock = runner_.lock_to_drop();
+  return step.has_read_unsaved();
+}
+
 void Chain::restore_dependencies(Step& step, blocks::BlockSets earlier) {
   const Lock lock = runner_.lock_to_drop();
   step.log.set_reads(std::move(earlier));
@@ -145,22 +172,26 @@ void Chain::restore_dependencies(Step& step, blocks::BlockSets earlier) {
 
 Status Chain::save(Step& step) {
   Lock lock = runner_.lock();
-  CallId committed;
+  const auto note_transaction = [this](const CallId& id) {
+    const Lock relock = runner_.lock_to_drop();
+    saving_ = id;
+  };
   const auto attempt = [&](WorkerGroup& worker_group) {
     Lock relock = runner_.lock();
     const Basis basis = footing_.basis();
     const std::uint32_t after = step.after;
     relock.unlock();
-    return commit(program_, worker_group, basis, step, after, committed);
+    return commit(program_, worker_group, basis, step, after, note_transaction);
   };
   Status status = step.fate;
-  if (!step.log.empty() || !step.name.empty() || step.follows) {
+  if (!step.log.empty() || !step.name.empty() || step.has_read_unsaved()) {
     status = runner_.run(lock, step, attempt).status;
   } else if (runner_.workspace()) {
     runner_.workspace()->transactions().take(step);  // It has uploaded nothing.
   }
   if (!status.ok()) runner_.doom_from(step, status);
-  if (committed != CallId{}) footing_.basis().own.push_back(committed);
+  if (const CallId committed = std::exchange(saving_, {}); status.ok() && committed != CallId{})
+    footing_.basis().own.push_back(committed);
   steps_.all.pop_front();
   runner_.wake_waiters();
   // The chain may last much longer, while a later step's closure runs. But a rerunnable step that

@@ -17,7 +17,8 @@ class Chain {
   // that the user may only read do for a few seconds.
   Chain(Program& program, Reach reach, std::set<ArrayId> exclusive = {}, bool may_be_brief = false);
 
-  // Takes the snapshot, if there is none yet.
+  // Takes the snapshot, if there is none yet. kConflict if another has written any of its arrays
+  // since.
   Result<std::shared_ptr<Step>> begin(Step step);
 
   // kLimit if the step can't keep this many more bytes for a replay.
@@ -39,6 +40,7 @@ class Chain {
   // As in OpenStep.
   blocks::BlockSets dependencies(const Step& step);
   void restore_dependencies(Step& step, blocks::BlockSets earlier);
+  bool has_read_unsaved(const Step& step);
 
   // Each ends a step: the oldest, and the newest. If a step isn't saved, no later one is.
   Status save(Step& step);
@@ -54,6 +56,7 @@ class Chain {
   using Lock = Runner::Lock;
 
   worker::Outcome fetch(Lock& lock, Step& step, Slot slot, const Boxes& boxes, const TakeBox& take);
+  Status check_is_current(Lock& lock);
   void welcome_back(Lock& lock);
   void cover_new_arrays(const Step& step);
 
@@ -62,6 +65,7 @@ class Chain {
   UnsavedSteps steps_;
   Runner runner_{program_, footing_, steps_};
   std::uint32_t steps_begun_ = 0;
+  CallId saving_;  // The latest transaction of the save that is going on.
   std::atomic<int> uses_ = 0;
   std::atomic<std::uint64_t> uses_ended_ = 0;
 };

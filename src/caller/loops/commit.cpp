@@ -3,7 +3,8 @@
 namespace tarn::loops {
 
 worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis& basis,
-                       const Step& step, std::uint32_t after, CallId& committed) {
+                       const Step& step, std::uint32_t after,
+                       absl::FunctionRef<void(const CallId&)> note_transaction) {
   const worker::Outcome& effects = step.log.effects();
   Connection& connection = *program.connection;
   const auto early = worker_group.transactions().take(step);
@@ -22,6 +23,7 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
           ? early->transaction
           : *connection.ask<store::Transaction>(
                 [&](store::Client& store, auto done) { done(store.begin(home, step.name)); });
+  note_transaction(transaction.id);
   worker::SaveStep::Reply saved{.depends_on = effects.read};
   worker::Outcome outcome =
       worker_group.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
@@ -52,7 +54,6 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
     }));
   }
   if (!outcome.status.ok()) return outcome;
-  committed = transaction.id;
   program.note_garbage();
   return outcome;
 }

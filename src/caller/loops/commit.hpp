@@ -7,8 +7,9 @@
 
 namespace tarn::loops {
 
-// `after` is above the step's launches. Sets `committed` if it has written anything.
+// `after` is above the step's launches. If it has written anything, it notes its transaction first.
 worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis& basis,
-                       const Step& step, std::uint32_t after, CallId& committed);
+                       const Step& step, std::uint32_t after,
+                       absl::FunctionRef<void(const CallId&)> note_transaction);
 
 }  // namespace tarn::loops

@@ -90,4 +90,9 @@ void StepLog::roll_back(Savepoint savepoint) {
   effects_ = std::move(savepoint.written);
 }
 
+bool Step::has_read_unsaved() const {
+  return std::ranges::any_of(unsaved_beneath,
+                             [this](ArrayId array) { return log.effects().read.contains(array); });
+}
+
 }  // namespace tarn::loops

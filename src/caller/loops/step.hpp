@@ -62,10 +62,14 @@ struct Step {
 
   // Its chain keeps the rest.
   std::uint32_t number = 0;
-  bool follows = false;  // The snapshot is older than it.
+  bool follows = false;               // The snapshot is older than it.
+  std::set<ArrayId> unsaved_beneath;  // Written by earlier steps that were unsaved as it began.
+  bool has_met_fault = false;         // Its latest operation failed, and no body was to blame.
   StepLog log;
   std::uint32_t after = 0;  // Above its launches, in the present workspace.
   Status fate;              // Why it can't be saved.
+
+  bool has_read_unsaved() const;
 };
 
 }  // namespace tarn::loops

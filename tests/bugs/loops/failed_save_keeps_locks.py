@@ -6,21 +6,30 @@ SOURCE = r"""
 #include <tarn/tarn.hpp>
 #include <unistd.h>
 #include <cstdio>
+#include <future>
 #include <string>
 #include <thread>
 using tarn::Index;
 int main(int, char** arguments) {
   const std::string kind = arguments[1];
   auto state = tarn::create<double>(kind, tarn::Domain{4'000'000});
+  // The rival's lock keeps the first step unsaved until the second has begun.
+  std::promise<void> locked, begun;
+  const std::jthread rival([&] {
+    tarn::step(tarn::exclusive(state), [&] {
+      locked.set_value(), begun.get_future().wait();
+      if (kind == "conflict") state(0) = 5;
+    });
+  });
+  locked.get_future().wait();
   tarn::step_async([&] {
     tarn::forall(state.domain(), [=](Index k) { state(k) = state(k) + tarn::Random(1, k).uniform(); });
-    if (kind == "conflict") std::thread([&] { state(0) = 5; }).join();
   });
   try {
-    tarn::step([&] {
-      sleep(3);
+    tarn::step_async([&] {
+      begun.set_value(), sleep(3);
       std::thread([&] { state(1) = 7; }).join();
-    });
+    }).wait();
   } catch (const tarn::Conflict&) {
   }
   std::puts("ended");

@@ -7,6 +7,7 @@ from rig import Cluster, program, verdict
 
 job = program(
     r"""
+#include <future>
 #include <iostream>
 #include <thread>
 #include <tarn/tarn.hpp>
@@ -32,7 +33,12 @@ int main() {
   tell([&] { return tarn::step(tarn::named("own"), [&] { add(), rival("other"); }); });
   // The failure of an earlier step is not hidden by the skip of the one in which it is thrown.
   tell([&] {
-    const tarn::Saving lost = tarn::step_async([&] { add(), rival("third"); });
+    std::promise<tarn::Saving> saving;
+    const std::jthread other([&](const std::stop_token& stop) {
+      saving.set_value(tarn::step_async([&] { add(), rival("third"); }));
+      while (!stop.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    });
+    const tarn::Saving lost = saving.get_future().get();
     return tarn::step(tarn::named("fourth"), [&] { rival("fourth"), lost.wait(); });
   });
   std::cout << " " << a(63);

@@ -109,7 +109,7 @@ TEST_F(EarlyUploads, AreSavedAtFullPrioritySoThatAKillReplaysOnlyTheNextStep) {
     forall(writers.domain(), [=](Index i) { writers(i) = getpid(); });
   });
   std::vector<Index> written_by;
-  step([&] {
+  step_async([&] {
     forall(kSquare, [a = a](Index i, Index j) { a(i, j) = a(i, j) + 1; });
     from_outside([&] {
       ASSERT_TRUE(testing::eventually([&] { return writers(0) != 0; }));
@@ -120,7 +120,7 @@ TEST_F(EarlyUploads, AreSavedAtFullPrioritySoThatAKillReplaysOnlyTheNextStep) {
     ASSERT_GT(worker, 0);
     kill(worker, SIGKILL);
     EXPECT_EQ(count_wrong(2), 0);
-  });
+  }).wait();
   first.wait();
   EXPECT_EQ(writers.get(), written_by);
   EXPECT_EQ(count_wrong(2), 0);

@@ -106,14 +106,14 @@ void expect_ride_through(const std::function<void(int)>& strike,
   int runs = 0;
   victim = a.domain().owner(16);
   step_async([&] { add_quickly(a); });
-  step([&] {
+  step_async([&] {
     ++runs;
     add_quickly(a);
     for (Index i = 0; i < kSize; ++i) a(i) = a(i) + 1;
     add_quickly(a);
     strike(victim);
     add_quickly(a);
-  });
+  }).wait();
   EXPECT_EQ(runs, 1);
   EXPECT_THAT(a.get(), Each(7));
   mend(victim);

@@ -389,10 +389,42 @@ TEST(OverlappedSteps, FailWithTheOneBefore) {
     begun.set_value();
     add_to_all(b, 1);
   };
-  EXPECT_THROW(step(second), Conflict);
+  EXPECT_THROW(step_async(second).wait(), Conflict);
   EXPECT_THROW(first.wait(), Conflict);
   EXPECT_EQ(Index(a(0)), 50);
   EXPECT_THAT(b.get(), Each(0));
+}
+
+TEST(OverlappedSteps, ThrowNothingThatRestsOnAFailedSave) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  std::promise<void> locked, has_read;
+  const std::jthread other([&] {
+    step(exclusive(a), [&] {
+      locked.set_value();
+      has_read.get_future().wait();
+      a(0) = 50;
+    });
+  });
+  locked.get_future().wait();
+  step_async([&] { a(0) = a(0) + 1; });
+  const auto second = [&] {
+    const Index seen = a(0);
+    has_read.set_value();
+    if (seen == 1) throw std::logic_error("a value that was never saved");
+  };
+  EXPECT_THROW(step_async(second), Conflict);
+}
+
+TEST(OverlappedSteps, ReadWhatWasSavedBeforeTheirCall) {
+  const Line a = fresh<Index>("a", spread(kSize));
+  const Line ready = fresh<Index>("ready", Domain{1});
+  for (Index round = 1; round <= 5; ++round) {
+    step_async([&] {
+      add_to_all(a, 1);
+      from_outside([&] { ready(0) = round; });
+    });
+    EXPECT_TRUE(step_async([&] { EXPECT_EQ(Index(ready(0)), round); }).wait());
+  }
 }
 
 Saving conflicting_save(const Line& a) {
