@@ -145,7 +145,7 @@ TEST_F(Calls, AStateOfFormatThreeIsRead) {
   succeed(Decide{kHome, call(1), 0, true, "a", {}, {{ArrayId{50}, "u"}}});
   const Buffer saved = state.save();
   const std::size_t later =
-      wire::encode_flat(std::tuple(Eras{}, Doubts{}, Family{}, Clones{})).size();
+      wire::encode_flat(std::tuple(Eras{}, Doubts{}, Family{}, Clones{}, Heirs{})).size();
   ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 4 * kEmptyList + later)).ok());
   EXPECT_EQ(state.save(), saved);
 }

@@ -47,7 +47,7 @@ TEST_F(History, AStateInFormat2Opens) {
   std::string old(present.text());
   old[0] = 2;
   old.resize(old.size() - wire::encode_flat(std::tuple(NameHistory{}, Eras{}, Receipts{}, Doubts{},
-                                                       Family{}, Clones{}))
+                                                       Family{}, Clones{}, Heirs{}))
                               .size());
   succeed(put(call(2), 0, 6));
   ASSERT_TRUE(state.restore(9, Buffer::copy_of(old)).ok());

@@ -198,6 +198,58 @@ TEST_F(GoingBack, AForgottenArraysBlocksAreFreed) {
   EXPECT_EQ(add(caller, forgotten, kElsewhere, 1).code(), Code::kNotFound);
 }
 
+class LostUndeletes : public StoreTest {
+ protected:
+  static constexpr GroupId kBesideCatalog{0};
+  static constexpr GroupId kApart{6};
+
+  // The first node misses two removals and undeletes, and the others then lose their disks.
+  void go_back(const std::vector<NodeId>& nodes) {
+    const Caller caller = connect("");
+    const ArrayId array = create(caller, "a");
+    for (const GroupId group : {kBesideCatalog, kApart})
+      ASSERT_THAT(fill(caller, array, group, 7), IsOk());
+    world.run_for(2s);
+    crash(nodes[0]);
+    for (int round = 0; round < 2; ++round) {
+      ASSERT_THAT(run(caller, &Client::remove, "a"), Gives(true));
+      ASSERT_THAT(run(caller, &Client::undelete, catalog::Undelete{"a"}), IsOk());
+    }
+    for (const NodeId node : {nodes[1], nodes[2]}) {
+      crash(node);
+      disk(node).wipe();
+    }
+    for (const NodeId node : nodes) start_node(node);
+    world.run_for(2s);
+    for (const auto& [node, server] : servers)
+      net::call(caller.process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
+    world.run_for(20s);
+    EXPECT_EQ(get(caller, array, kApart).code(), Code::kNotFound);
+  }
+
+  void expect_whole() {
+    accept_arrays();
+    const Caller caller = connect("");
+    const auto array = run(caller, &Client::open, "a");
+    ASSERT_THAT(array, IsOk());
+    for (const GroupId group : {kBesideCatalog, kApart})
+      EXPECT_THAT(get(caller, array->id, group), Gives(7));
+  }
+};
+
+TEST_F(LostUndeletes, AreMadeAgainByAGroup) {
+  found({0, 1, 2, 3, 4, 5});
+  go_back(first.groups[number(kApart)]);
+  expect_whole();
+}
+
+TEST_F(LostUndeletes, CanBeRepeatedIfTheCatalogHasLostThem) {
+  found({0, 1, 2, 3, 4, 5});
+  go_back(first.catalog);
+  ASSERT_THAT(run(connect(""), &Client::undelete, catalog::Undelete{"a"}), IsOk());
+  expect_whole();
+}
+
 class LostRemovals : public GoingBack {
  protected:
   // Node 5 misses two writes and two removals, and is then all that is left of its group.
@@ -214,7 +266,7 @@ class LostRemovals : public GoingBack {
     for (const ArrayId array : {stale, unseen})
       EXPECT_THAT(add(caller, array, kElsewhere, 1), IsOk());
     for (const char* name : {"stale", "unseen"})
-      EXPECT_THAT(run(caller, &Client::remove, name), Gives(true));
+      EXPECT_THAT(run(caller, &Client::remove_now, name), Gives(true));
     world.run_for(2s);
     for (const NodeId node : {NodeId{3}, NodeId{4}}) {
       crash(node);

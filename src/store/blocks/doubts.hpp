@@ -6,6 +6,7 @@
 #include <set>
 #include <string_view>
 
+#include "store/blocks/heirs.hpp"
 #include "store/blocks/protocol.hpp"
 
 namespace tarn::blocks {
@@ -29,7 +30,8 @@ struct Doubts {
   // In the state, the index of the last such entry. In an entry, what that was before the catalog
   // was asked. Unless the two agree the entry may be the older, and gives kBusy.
   LogIndex as_of = 0;
-  TARN_FIELDS(arrays, losses, as_of)
+  Heirs heirs;  // Only in an entry. A group that has lost one of these removals repeats it.
+  TARN_FIELDS(arrays, losses, as_of, heirs)
 
   bool lacks(const Loss& loss) const { return loss.casts_doubt() && !losses.contains(loss); }
 };

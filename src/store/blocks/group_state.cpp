@@ -270,7 +270,9 @@ Outcome GroupState::on(const DropArray& entry) {
     versions_.note_whole(*heir, applied_);
     transactions_.redirect_prepared(entry.array, *heir);
     receipts_.hand_on(entry.array, *heir);
+    heirs_.add(entry.array, *heir);
   }
+  heirs_.forget(entry.array);
   dropped_.add(number(entry.array));
   versions_.drop(entry.array);
   locks_.drop(entry.array);
@@ -314,6 +316,9 @@ Outcome GroupState::on(const EndHour& entry) {
 
 Outcome GroupState::on(Doubts entry) {
   if (entry.as_of != doubts_.as_of) return busy();
+  for (const auto& [array, heir] : std::exchange(entry.heirs.latest, {})) {
+    if (!is_dropped(array)) on(DropArray{.array = array, .heir = {heir}});
+  }
   doubts_ = std::move(entry);
   doubts_.as_of = applied_;
   return {};
@@ -387,21 +392,21 @@ Buffer GroupState::save(const Versions::Wanted& wanted) const {
   const auto superseded = wanted ? versions_.save_superseded(wanted) : std::vector<Versions::Old>();
   return encode_versioned(std::tie(versions, transactions_.save(), locks_, calls_, unresolved_,
                                    dropped_, superseded, written_under_, history_, eras_, receipts_,
-                                   doubts_, family_, versions_.clones()));
+                                   doubts_, family_, versions_.clones(), heirs_));
 }
 
 Result<std::vector<BlobId>> GroupState::restore(LogIndex place, const Buffer& saved) {
   auto parts = decode_versioned<
       std::tuple<Versions::Saved, Transactions::Saved, Locks, CallRecords, decltype(unresolved_),
                  RangeSet, std::vector<Versions::Old>, decltype(written_under_), NameHistory, Eras,
-                 Receipts, Doubts, Family, Clones>>(saved);
+                 Receipts, Doubts, Family, Clones, Heirs>>(saved);
   if (!parts.ok()) return parts.status();
   Versions::Saved versions;
   Transactions::Saved transactions;
   std::vector<Versions::Old> superseded;
   Clones clones;
   std::tie(versions, transactions, locks_, calls_, unresolved_, dropped_, superseded,
-           written_under_, history_, eras_, receipts_, doubts_, family_, clones) =
+           written_under_, history_, eras_, receipts_, doubts_, family_, clones, heirs_) =
       std::move(*parts);
   versions_.restore(std::move(clones));
   std::vector<BlobId> blobs;

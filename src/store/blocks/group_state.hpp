@@ -66,6 +66,7 @@ class GroupState {
   const Eras& eras() const { return eras_; }
   const Doubts& doubts() const { return doubts_; }
   const Family& family() const { return family_; }
+  const Heirs& heirs() const { return heirs_; }
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }
   const RangeSet& dropped() const { return dropped_; }
@@ -133,6 +134,7 @@ class GroupState {
   Receipts receipts_;
   Doubts doubts_;
   Family family_;
+  Heirs heirs_;
 };
 
 }  // namespace tarn::blocks

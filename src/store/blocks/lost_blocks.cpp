@@ -77,7 +77,8 @@ void answer(Replica& replica, GiveUpLost /*request*/, Done<GiveUpLost::Reply> do
 void answer(Replica& replica, ListHoldings /*request*/, Done<Holdings> done) {
   replica.read({}, [&replica, done = std::move(done)](const Status& leads) {
     if (!leads.ok()) return done(leads);
-    Holdings holdings{replica.state().versions().ends(), replica.state().dropped()};
+    Holdings holdings{replica.state().versions().ends(), replica.state().dropped(),
+                      replica.state().heirs()};
     for (const auto& [id, prepared] : replica.state().transactions().prepared()) {
       for (const auto& [array, blocks] : prepared.footprint.writes) {
         if (!blocks.empty())

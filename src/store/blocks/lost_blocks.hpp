@@ -29,7 +29,8 @@ struct Holdings {
   // For each array, the number after that of its last block which has been or may yet be written.
   std::map<ArrayId, BlockNumber> ends;
   RangeSet dropped;  // The IDs of arrays.
-  TARN_FIELDS(ends, dropped)
+  Heirs heirs;
+  TARN_FIELDS(ends, dropped, heirs)
 };
 
 // From a node to a group's leader. Linearizable.

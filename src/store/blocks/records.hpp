@@ -57,21 +57,30 @@ struct ElementOp {
 };
 
 // A block's stamp is the call that last changed it, or CallId{} if none has. Equal stamps mean
-// equal contents.
+// equal contents, if they were given after the same losses. A call that a loss has undone may be
+// applied again, to other contents.
 using Stamp = CallId;
+// Stands for all the losses that a group knows of. It is 0 if there are none.
+enum class LossDigest : std::uint64_t {};
 
 struct BlockWanted {
   BlockNumber block = 0;
   std::optional<Stamp> held;  // The version that the reader has already.
-  TARN_FIELDS(block, held)
+  LossDigest losses{};        // That came with it.
+  TARN_FIELDS(block, held, losses)
 };
 
-// Unless `stamp` is the one held, the contents are `encoded` (zeros if empty) and then `patch`.
+// Unless it is the version held, the contents are `encoded` (zeros if empty) and then `patch`.
 struct BlockContents {
   Stamp stamp;
   Buffer encoded;
   Patch patch;
-  TARN_FIELDS(stamp, encoded, patch)
+  LossDigest losses{};
+  TARN_FIELDS(stamp, encoded, patch, losses)
+
+  bool is_held_by(const BlockWanted& reader) const {
+    return reader.held == stamp && reader.losses == losses;
+  }
 };
 
 // The arrays that a named transaction wrote, with the names that they had then.

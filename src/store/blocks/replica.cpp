@@ -10,7 +10,8 @@ namespace {
 bool lets_go(const Entry& entry) {
   return std::holds_alternative<Resolve>(entry) || std::holds_alternative<Decide>(entry) ||
          std::holds_alternative<Unlock>(entry) || std::holds_alternative<Settle>(entry) ||
-         std::holds_alternative<DropArray>(entry) || std::holds_alternative<Split>(entry);
+         std::holds_alternative<DropArray>(entry) || std::holds_alternative<Split>(entry) ||
+         std::holds_alternative<Doubts>(entry);
 }
 
 Result<Bits> value_of(const Result<Outcome>& outcome) {

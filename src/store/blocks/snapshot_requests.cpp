@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "store/blocks/requests.hpp"
+#include "store/storage/checksum.hpp"
 
 namespace tarn::blocks {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 constexpr Duration kPatienceWithLag = std::chrono::milliseconds(200);
 constexpr std::size_t kBytesPerBlock = 48;
 constexpr std::size_t kBytesPerPatchedElement = 12;
+
+LossDigest digest_of(const std::set<Loss>& losses) {
+  return LossDigest{losses.empty() ? 0 : storage::checksum_of(wire::encode_flat(losses).bytes())};
+}
 
 // Gathers the reply to one Read.
 class BlockReader : public std::enable_shared_from_this<BlockReader> {
@@ -36,12 +41,14 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
   // A blob's size isn't known here, so the decoded size stands in for it.
   Status choose_versions() {
     if (Status can = check_readable(*replica_, request_.array, request_.at); !can.ok()) return can;
+    const LossDigest losses = digest_of(replica_->state().doubts().losses);
     for (std::size_t i = 0; i < request_.wanted.size() && bytes_ < kReadReplyBytes; ++i) {
       const auto version = replica_->state().versions().at(key_at(i), request_.at);
       if (!version) return snapshot_lost(i);
-      BlockContents& contents = reply_.emplace_back(BlockContents{version->stamp});
+      BlockContents& contents =
+          reply_.emplace_back(BlockContents{.stamp = version->stamp, .losses = losses});
       bytes_ += kBytesPerBlock;
-      if (request_.wanted[i].held == version->stamp) continue;
+      if (contents.is_held_by(request_.wanted[i])) continue;
       contents.patch = version->patch.copy();
       bytes_ += contents.patch.offsets.size() * kBytesPerPatchedElement;
       if (!version->blob) continue;

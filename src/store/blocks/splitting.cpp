@@ -74,6 +74,7 @@ Outcome GroupState::on(const Split& entry) {
     child.eras_ = eras_;
     child.receipts_ = receipts_;
     child.doubts_ = doubts_;
+    child.heirs_ = heirs_;
     child.family_.forebears = family_.forebears;
     child.family_.forebears[entry.group] = applied_;
     family_.births.push_back({GroupId{entry.children.first + k}, eras_.place_of(applied_),

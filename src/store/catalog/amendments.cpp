@@ -63,6 +63,8 @@ std::map<ArrayId, LayoutSpec> Directory::layouts_of(const std::set<ArrayId>& arr
   }
   for (const ArrayId array : arrays) {
     if (const auto heir = heir_of(array)) layouts[array] = find(*heir)->layout;
+    if (const auto heir = removals_.heirs.latest.find(array); heir != removals_.heirs.latest.end())
+      layouts[array] = find(heir->second)->layout;
   }
   return layouts;
 }
@@ -103,12 +105,29 @@ void Directory::take_stock(std::uint64_t epoch, const std::map<ArrayId, BlockNum
   }
 }
 
-void Directory::finish_removals(const RangeSet& dropped) {
-  std::vector<std::string> names;
+void Directory::finish_removals(const RangeSet& dropped, const std::map<ArrayId, ArrayId>& heirs,
+                                std::uint32_t deleted_s) {
+  std::map<std::string, ArrayId> arrays;
   for (const auto& [name, entry] : entries_) {
-    if (dropped.contains(number(entry.array.id))) names.push_back(name);
+    if (dropped.contains(number(entry.array.id))) arrays[name] = entry.array.id;
   }
-  for (const std::string& name : names) remove(name, {});
+  for (const auto& [name, array] : arrays) {
+    const auto heir = heirs.find(array);
+    if (heir == heirs.end() || grants_.contains(heir->second) || !entries_.contains(name)) {
+      remove(name, {});
+      continue;
+    }
+    runs_.recall(heir->second);
+    // Each group may have got to another of the array's IDs.
+    for (const auto& [earlier, latest] : heirs) {
+      if (latest != heir->second) continue;
+      runs_.recall(earlier);
+      dropping_.insert(earlier);
+      deleted_.heirs[earlier] = latest;
+      removals_.heirs.add(earlier, latest);
+    }
+    keep_as(heir->second, name, {.now_s = now_s(), .deleted_s = deleted_s});
+  }
 }
 
 void Directory::amend(const Amend& amend, const Origin& origin) {

@@ -23,15 +23,23 @@ const ArrayInfo& Directory::array_of(const Deletion& deletion) const {
 Outcome Directory::remove_or_keep(const std::string& name, const Origin& origin) {
   if (origin.deleted_s == 0 || is_hidden(name) || !check_owned(name, origin).ok())
     return remove(name, origin);
+  return keep_as(next_id(), name, origin);
+}
+
+Outcome Directory::keep_as(ArrayId id, const std::string& name, const Origin& origin) {
   ArrayInfo heir = entries_.at(name).array;
+  // A catalog that has gone back may have missed both an undelete and a second removal.
+  const auto earlier = std::ranges::find(deleted_.arrays, heir.id, &Deletion::array);
+  const std::string known_as = earlier != deleted_.arrays.end() ? earlier->name : name;
+  removals_.heirs.add(heir.id, id);
   Outcome removed = remove(name, origin);
-  heir.id = deleted_.heirs[removed.array] = next_id();
+  heir.id = deleted_.heirs[removed.array] = id;
   heir.name = name_of_deleted(heir.id);
   heir.standing.deleted_s = origin.deleted_s;
   grants_[heir.id] = {};
   if (doubted_.marks.contains(removed.array)) doubt({heir.id});
   deleted_.arrays.push_back(
-      {heir.id, name, heir.owner, origin.user, weight_of(heir) + name.size()});
+      {heir.id, known_as, heir.owner, origin.user, weight_of(heir) + known_as.size()});
   insert(std::move(heir), origin);
   bound_deleted();
   return removed;

@@ -71,10 +71,20 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   const ArrayId id = extract(name).id;
   forget_copy_with(id);
   dropping_.insert(id);
+  if (!is_hidden(name)) removals_.names[id] = name;
+  removals_.heirs.forget(id);
   later_.former_names.forget(id);
   later_.claims.erase(id);
   std::erase_if(later_.replaced, [&](const Replaced& old) { return old.array == id; });
   return {.array = id};
+}
+
+std::vector<ArrayId> Directory::vacating(
+    const std::function<bool(std::string_view)>& includes) const {
+  std::vector<ArrayId> arrays;
+  for (const auto& [array, name] : removals_.names)
+    if (includes(name)) arrays.push_back(array);
+  return arrays;
 }
 
 Outcome Directory::rename(const std::string& from, const std::string& to, const Origin& origin) {

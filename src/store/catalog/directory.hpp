@@ -145,8 +145,10 @@ class Directory {
 
   // See TakeStock.
   void take_stock(std::uint64_t epoch, const std::map<ArrayId, BlockNumber>& holdings);
-  // Removes the arrays with these IDs, if it has gone back to before their removal.
-  void finish_removals(const RangeSet& dropped);
+  // Removes the arrays with these IDs, if it has gone back to before their removal. Those with
+  // heirs are kept as deleted arrays.
+  void finish_removals(const RangeSet& dropped, const std::map<ArrayId, ArrayId>& heirs,
+                       std::uint32_t deleted_s);
   std::uint64_t stock_epoch() const { return later_.stock_epoch; }
 
   // Puts in doubt every array that the group may have had a part in, once for each loss.
@@ -163,6 +165,9 @@ class Directory {
 
   // The arrays that have been removed, and that some group may still hold.
   const std::set<ArrayId>& dropping() const { return dropping_; }
+  // Those among them whose names were among these. Their handles may still work, so nobody may be
+  // told yet that the names are gone.
+  std::vector<ArrayId> vacating(const std::function<bool(std::string_view)>& includes) const;
   // Those among them that an array which is still there used to have, the earliest first.
   const std::vector<Replaced>& replaced() const { return later_.replaced; }
   void mark_dropped(ArrayId array) {
@@ -171,6 +176,7 @@ class Directory {
     grants_.erase(array);
     doubted_.marks.erase(array);
     deleted_.heirs.erase(array);
+    removals_.names.erase(array);
   }
 
   // Refuses an edit that would leave an array naming coordinates that are not there, or give the
@@ -187,7 +193,7 @@ class Directory {
   void sweep_as_format_3(std::uint32_t now_s);
 
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_, copies_,
-              deleted_)
+              deleted_, removals_)
 
  private:
   static constexpr std::uint64_t kIdsAhead = 1 << 16;
@@ -230,6 +236,14 @@ class Directory {
     TARN_FIELDS(arrays, heirs, released_coordinates)
   };
 
+  struct Removals {
+    static constexpr std::uint32_t kSinceFormat = 6;
+
+    std::map<ArrayId, std::string> names;  // Of the users' arrays that are being dropped.
+    blocks::Heirs heirs;
+    TARN_FIELDS(names, heirs)
+  };
+
   // As they are to be, but with their originals' IDs.
   Result<std::vector<ArrayInfo>> copies_for(const StartCopy& start, const std::string& user) const;
   void outdate_copies_of(const ArrayInfo& array);
@@ -238,6 +252,7 @@ class Directory {
   Status check_changeable(const std::string& name) const;
 
   Outcome remove_or_keep(const std::string& name, const Origin& origin);
+  Outcome keep_as(ArrayId id, const std::string& name, const Origin& origin);
   void bound_deleted();
   const ArrayInfo& array_of(const Deletion& deletion) const;
   std::map<std::string, Deletion> chosen_by(const Undelete& undelete,
@@ -281,6 +296,7 @@ class Directory {
   Doubted doubted_;
   Copies copies_;
   Deleted deleted_;
+  Removals removals_;
 };
 
 }  // namespace tarn::catalog

@@ -101,6 +101,7 @@ blocks::Doubts Directory::doubts() const {
   for (const auto& [array, grant] : grants_) present.add(number(array));
   blocks::Doubts doubts{runs_.through(last_id_).without(present), doubted_.losses};
   for (const auto& [array, mark] : doubted_.marks) doubts.arrays.add(number(array));
+  doubts.heirs = removals_.heirs;
   return doubts;
 }
 

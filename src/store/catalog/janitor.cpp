@@ -83,6 +83,17 @@ void Janitor::finish_removal(ArrayId array, Done<> done) {
   });
 }
 
+void Janitor::await_removals(const std::vector<ArrayId>& arrays,
+                             const std::function<void(const Status&)>& then) {
+  const auto one_done = gather(arrays.size() + 1, then);
+  for (const ArrayId array : arrays) {
+    drop_everywhere(array);
+    waiting_[array].emplace_back(
+        [one_done](const Result<Nothing>& dropped) { one_done(dropped.status()); });
+  }
+  one_done({});
+}
+
 void Janitor::take_stock(Done<> done) {
   if (!replica_.leading()) return replica_.confirm(std::move(done));
   std::vector<std::pair<GroupId, net::Request>> requests;
@@ -91,23 +102,29 @@ void Janitor::take_stock(Done<> done) {
       requests.emplace_back(group, net::request({}, blocks::ListHoldings{group}));
   }
   const auto stock = std::make_shared<entry::Stock>(entry::Stock{replica_.state().epoch()});
-  const auto one_done =
-      gather(requests.size(), [this, stock, done, asked = requests.size()](const Status& heard) {
+  stock->kept.deleted_s = std::max(scheduler_.unix_seconds(), 1U);
+  const auto heirs = std::make_shared<std::set<std::pair<ArrayId, ArrayId>>>();
+  const auto one_done = gather(
+      requests.size(), [this, stock, done, heirs, asked = requests.size()](const Status& heard) {
         if (!heard.ok()) return done(Status{Code::kBusy, heard.message});
         if (asked != replica_.state().map().groups.size()) return take_stock(done);
+        for (const auto& [array, heir] : *heirs)
+          if (!stock->dropped.contains(number(heir))) stock->kept.heirs[array] = heir;
         replica_.propose(*stock, [this, done](const Result<Outcome>& logged) {
           if (logged.ok()) take_up();
           done(result_of(logged.status()));
         });
       });
-  router_.call_each(std::move(requests), [stock, one_done](std::size_t, Result<Buffer> reply) {
-    const auto held = net::parse<blocks::Holdings>(std::move(reply));
-    if (!held.ok()) return one_done(held.status());
-    for (const auto& [array, end] : held->ends)
-      stock->holdings[array] = std::max(stock->holdings[array], end);
-    stock->dropped.add(held->dropped);
-    one_done({});
-  });
+  router_.call_each(std::move(requests),
+                    [stock, heirs, one_done](std::size_t, Result<Buffer> reply) {
+                      const auto held = net::parse<blocks::Holdings>(std::move(reply));
+                      if (!held.ok()) return one_done(held.status());
+                      for (const auto& [array, end] : held->ends)
+                        stock->holdings[array] = std::max(stock->holdings[array], end);
+                      stock->dropped.add(held->dropped);
+                      heirs->insert(held->heirs.latest.begin(), held->heirs.latest.end());
+                      one_done({});
+                    });
 }
 
 // An accepted loss can take the catalog back to what its slowest replica has saved. So of each

@@ -6,6 +6,7 @@
 
 #include "store/blocks/router.hpp"
 #include "store/catalog/arbiter.hpp"
+#include "store/catalog/gather.hpp"
 #include "store/catalog/replica.hpp"
 
 namespace tarn::catalog {
@@ -17,6 +18,22 @@ class Janitor {
 
   // Does what a FinishRemoval message asks.
   void finish_removal(ArrayId array, Done<> done);
+
+  // Gives a callback that passes its result on only once every group has dropped these arrays,
+  // which are being dropped now. It gives kNoMajority if one has not within a few seconds.
+  template <class T>
+  Done<T> after_removals(std::vector<ArrayId> arrays, Done<T> done) {
+    if (arrays.empty()) return done;
+    const auto result = std::make_shared<std::optional<Result<T>>>();
+    const auto one_done = gather(2, [result, done = std::move(done)](const Status& dropped) {
+      dropped.ok() ? done(std::move(**result)) : done(Status{Code::kNoMajority, dropped.message});
+    });
+    await_removals(arrays, one_done);
+    return [result, one_done](Result<T> given) {
+      *result = std::move(given);
+      one_done({});
+    };
+  }
 
   // Does what a TakeStock message asks.
   void take_stock(Done<> done);
@@ -50,6 +67,8 @@ class Janitor {
   // Sends the message to every data group. `done` gets kBusy if any fails.
   template <class Message>
   void tell_groups(Message message, std::function<void(const Status&)> done);
+  void await_removals(const std::vector<ArrayId>& arrays,
+                      const std::function<void(const Status&)>& then);
   std::set<ArrayId> coordinates_to_spare();
   void drop_everywhere(ArrayId array);
   void report(ArrayId array, const Status& status);

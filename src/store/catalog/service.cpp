@@ -55,6 +55,29 @@ Status check_names_given(const Edit& edit) {
   return {};
 }
 
+// Whether the edit's outcome may show that no array, or another one, has this name.
+bool tells_of(const Edit& edit, std::string_view name) {
+  const auto names = [name]<class Kind>(const Kind& one) {
+    if constexpr (std::is_same_v<Kind, Create>) {
+      return one.array.name == name;
+    } else if constexpr (std::is_same_v<Kind, Rename>) {
+      return one.from == name || one.to == name;
+    } else if constexpr (std::is_same_v<Kind, Publish>) {
+      return std::ranges::count(one.renames, name, &Rename::to) > 0;
+    } else if constexpr (requires { one.name; }) {
+      return one.name == name;
+    } else {
+      return !std::is_same_v<Kind, ChangeMembers> && !std::is_same_v<Kind, ChangeUser> &&
+             !std::is_same_v<Kind, Amend>;
+    }
+  };
+  return std::visit(names, edit);
+}
+
+auto names_under(std::string_view prefix) {
+  return [prefix](std::string_view name) { return name.starts_with(prefix); };
+}
+
 Result<blocks::ReadLayouts::Reply> read_layouts(const State& state,
                                                 const blocks::ReadLayouts& request) {
   const ClusterMap& map = state.map();
@@ -128,6 +151,12 @@ struct Service::Parts {
         });
   }
 
+  // Holds a reply back until no handle works of the arrays that have lost such names so far.
+  template <class T>
+  Done<T> once_vacated(const std::function<bool(std::string_view)>& includes, Done<T> done) {
+    return janitor.after_removals(replica.state().directory().vacating(includes), std::move(done));
+  }
+
   void serve_reads() {
     net::serve<GetMap>(transport, [this](const net::Caller&, GetMap request, auto done) {
       GetMap::Reply reply{.now_s = transport.scheduler().unix_seconds()};
@@ -140,7 +169,8 @@ struct Service::Parts {
       done(replica.state().map());
     });
     serve_confirmed<Open>(
-        [this](const std::string& user, const Open& open, const Done<ArrayInfo>& done) {
+        [this](const std::string& user, const Open& open, const Done<ArrayInfo>& reply) {
+          const auto done = once_vacated([&](auto name) { return name == open.name; }, reply);
           Result<ArrayInfo> array = replica.state().directory().open(open.name, user);
           if (!array.ok()) return done(array);
           arbiter.bring_up_to_date(std::move(*array), done);
@@ -153,14 +183,16 @@ struct Service::Parts {
     });
     serve_confirmed<ListDeleted>(
         [this](const std::string& user, const ListDeleted& list, const auto& done) {
-          done(replica.state().directory().list_deleted(list.prefix, user));
+          once_vacated(names_under(list.prefix),
+                       done)(replica.state().directory().list_deleted(list.prefix, user));
         });
     serve_confirmed<NamesOf>(
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
         });
     serve_confirmed<List>(
-        [this](const std::string& user, const List& list, const Done<List::Reply>& done) {
+        [this](const std::string& user, const List& list, const Done<List::Reply>& reply) {
+          const auto done = once_vacated(names_under(list.prefix), reply);
           List::Reply part = replica.state().directory().list(list, user);
           std::vector<ArrayInfo> found = std::exchange(part.arrays, {});
           arbiter.bring_all_up_to_date(
@@ -244,7 +276,15 @@ struct Service::Parts {
       if (std::holds_alternative<ChangeMembers>(edit) && steward) steward->wake();
       const bool changes_rights =
           std::holds_alternative<Share>(edit) || std::holds_alternative<ChangeUser>(edit);
-      changes_rights && outcome->status.ok() ? announce(*outcome, done) : done(outcome);
+      std::vector<ArrayId> arrays =
+          replica.state().directory().vacating([&](auto name) { return tells_of(edit, name); });
+      // The caller finishes its own removals.
+      std::erase_if(arrays, [&, publish = std::get_if<Publish>(&edit)](ArrayId array) {
+        return array == outcome->array ||
+               (publish != nullptr && publish->replacing.lengths.contains(array));
+      });
+      const auto reply = janitor.after_removals(std::move(arrays), done);
+      changes_rights && outcome->status.ok() ? announce(*outcome, reply) : reply(outcome);
     });
   }
 

@@ -74,7 +74,7 @@ Outcome State::on(const entry::Outrun& outrun) {
 }
 
 Outcome State::on(const entry::Stock& stock) {
-  directory_.finish_removals(stock.dropped);
+  directory_.finish_removals(stock.dropped, stock.kept.heirs, stock.kept.deleted_s);
   directory_.take_stock(stock.epoch, stock.holdings);
   return {};
 }

@@ -101,7 +101,14 @@ struct Stock {
   std::uint64_t epoch = 0;
   std::map<ArrayId, BlockNumber> holdings;
   RangeSet dropped;  // The arrays that any of them has dropped.
-  TARN_FIELDS(epoch, holdings, dropped)
+  // Those of them whose blocks are kept, and the time by the wall clock.
+  struct Kept {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::map<ArrayId, ArrayId> heirs;
+    std::uint32_t deleted_s = 0;
+    TARN_FIELDS(heirs, deleted_s)
+  } kept;
+  TARN_FIELDS(epoch, holdings, dropped, kept)
 };
 
 // Removes those of these that are still ageing, as no program is left to use them.

@@ -216,12 +216,15 @@ void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done
   }
   Duration pause = kPauseForSpace;
   const net::Method method = call.request.method;
+  // The catalog says kNoMajority of a data group that its answer waits for.
+  const bool is_busy = reply.code() == Code::kBusy ||
+                       (reply.code() == Code::kNoMajority && call.group == kCatalogGroup);
   if ((method == blocks::Element::kMethod || method == blocks::Lock::kMethod) &&
       reply.status().reason == Reason::kNoRoomToWait) {
     // These wait their turn however long, so they wait here if they can't there.
     pause = kPauseForRoomToWait;
     call.busy_until = scheduler().now() + options_.deadline;
-  } else if (reply.code() == Code::kBusy && scheduler().now() < call.busy_until) {
+  } else if (is_busy && scheduler().now() < call.busy_until) {
     pause = pause_after(++call.refusals);
   } else if (reply.code() != Code::kNoSpace || method == catalog::MakeRoom::kMethod) {
     return done(std::move(reply));

@@ -46,24 +46,25 @@ Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIn
   const Buffer held = known ? known->contents.hold_at_once() : Buffer();
   if (!held.empty() && known->current_at == at) return held;
 
-  const blocks::BlockWanted wanted{block,
-                                   held.empty() ? std::nullopt : std::optional(known->stamp)};
+  const auto wanted = held.empty() ? blocks::BlockWanted{block}
+                                   : blocks::BlockWanted{block, known->stamp, known->losses};
   const auto stored = await<std::vector<blocks::BlockContents>>(
       loop_, [&](auto done) { store_.read_in(array.layout, at, array.spec.id, wanted, done); });
   if (!stored.ok()) return stored.status();
   const blocks::BlockContents& contents = stored->front();
-  if (wanted.held == contents.stamp) {
-    keep(key, {contents.stamp, at, known->contents});
+  last_losses_ = contents.losses;
+  if (contents.is_held_by(wanted)) {
+    keep(key, {contents.stamp, contents.losses, at, known->contents});
     return held;
   }
   if (contents.encoded.empty() && contents.patch.offsets.empty()) {
-    keep(key, {contents.stamp, at, Page::zeros(size)});
+    keep(key, {contents.stamp, contents.losses, at, Page::zeros(size)});
     return zero_block(size);
   }
   if (Status status = pager_.make_room(size); !status.ok()) return status;
   const Pager::Fresh fresh = pager_.allocate(size);
   if (Status status = decode(array, contents, fresh.memory); !status.ok()) return status;
-  keep(key, {contents.stamp, at, fresh.page.loose()});
+  keep(key, {contents.stamp, contents.losses, at, fresh.page.loose()});
   return fresh.memory.freeze();
 }
 
@@ -76,7 +77,10 @@ Buffer BlockCache::read_at_once(const OpenArray& array, BlockNumber block, LogIn
 void BlockCache::remember(ArrayId array, BlockNumber block, const blocks::Stamp& stamp,
                           const Page& contents) {
   if (contents.hold_at_once().empty()) return;  // Its entry would displace one that is of use.
-  keep({array, block}, {stamp, std::nullopt, contents.loose()});
+  // The contents may rest on the version that they replace.
+  const std::optional<Version> old = find({array, block});
+  keep({array, block},
+       {stamp, old ? old->losses : last_losses_.load(), std::nullopt, contents.loose()});
 }
 
 void BlockCache::forget(ArrayId array, BlockNumber block) {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -44,6 +45,7 @@ class BlockCache {
   using Key = std::pair<ArrayId, BlockNumber>;
   struct Version {
     blocks::Stamp stamp;
+    blocks::LossDigest losses{};
     std::optional<LogIndex> current_at;
     Page contents;
   };
@@ -60,6 +62,7 @@ class BlockCache {
   Uploader uploader_{loop_, store_};
   PatchRoom patch_room_;
 
+  std::atomic<blocks::LossDigest> last_losses_{};
   std::mutex mutex_;
   Order order_;
   absl::flat_hash_map<Key, Order::iterator> versions_;

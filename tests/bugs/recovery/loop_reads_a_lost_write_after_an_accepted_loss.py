@@ -1,19 +1,4 @@
-"""After an accepted loss, a running program's loops go on reading a value that the array no longer has.
-
-Promise: docs/guarantees.md, "A read gives the latest saved value". docs/operate/failures.md, after a lost write "The block has
-its earlier contents, or zeros".
-What happens: a program sets an element to 7, and is suspended during its next call, which writes another element of the block.
-A second program's loop reads the block. A node is added, and the block moves off the node that read it. Its three disks are lost,
-and the loss and the array are accepted, so the element is 0. The first program is resumed, and its call is retried and saved. The
-added node is drained. Now the second program reads the element as 0, but each of its loops reads it as 7.
-Expected: 0 in both ways, as when the suspended program is killed instead (the control), or an error.
-How often: always (7 of 7).
-Cause (read): "Equal stamps mean equal contents" (Stamp in store/blocks/records.hpp) fails after a loss, as a stamp is only the
-call that last changed the block. The retried call gives its stamp to other contents. So the replica sends nothing
-(snapshot_requests.cpp), and BlockCache::read (worker/workspace/block_cache.cpp) keeps the lost block on a node that stayed up.
-"""
-
-# Open bug: expected to fail.
+"""After an accepted loss, a running program's loops read no value that the array has lost, even if a lost call is retried."""
 
 import random
 import signal

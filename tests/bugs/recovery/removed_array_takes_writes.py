@@ -1,18 +1,7 @@
-"""If a program is killed while it removes an array, others' handles go on reading and writing it after it is gone.
+"""Once anybody has seen that a name is gone, handles of the old array fail, even if its remover was killed.
 
-Promise: docs/guarantees.md, "Creating, removing, renaming and listing arrays are linearizable too", and "An acknowledged write
-is saved".
-What happens: a program is killed during `tarn.remove("count")`. Another sees that the array is gone, and makes a new one of that
-name. Its handle of the OLD array then still gives the old values, and a write through it is acknowledged. Seconds later the
-same handle fails, and the write is in no array that has a name. So the removal took effect both before and after that write.
-No node fails. Syncs take 0.3 s, which only makes the moment easier to meet.
-Expected: once anybody has seen the name gone, the old handle fails, as it does if the remover lives.
-How often: 3 of 3 runs.
-Cause (read): `Service::Parts::apply` in store/catalog/service.cpp frees the name, and leaves it to the caller's FinishRemoval
-to tell the groups. Otherwise they hear at the steward's next round, up to 5 s later. Open, List and Create don't wait for that.
+Syncs take 0.3 s, which only makes the moment easier to meet.
 """
-
-# Open bug: expected to fail.
 
 import os
 
