@@ -5,10 +5,11 @@ pkg_check_modules(formats REQUIRED IMPORTED_TARGET netcdf hdf5 blosc libzstd lib
                   liblzma libzip)
 pkg_check_modules(udunits REQUIRED IMPORTED_TARGET udunits)
 find_package(BZip2 REQUIRED)
+find_library(hdf5_hl hdf5_hl HINTS ${formats_LIBRARY_DIRS} REQUIRED)
 
 # What attributes mean. Python's appends go by these rules too, and need no file format.
-set(conventions additions.cpp agreement.cpp calendar.cpp digest.cpp meaning.cpp time_axis.cpp
-                time_scales.cpp units.cpp)
+set(conventions additions.cpp agreement.cpp calendar.cpp digest.cpp meaning.cpp rounding.cpp
+                time_axis.cpp time_scales.cpp units.cpp)
 list(TRANSFORM conventions PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 add_library(tarn_conventions STATIC ${conventions})
 target_link_libraries(tarn_conventions PUBLIC tarn_labels PRIVATE PkgConfig::udunits)
@@ -18,7 +19,7 @@ list(REMOVE_ITEM sources ${conventions})
 add_library(tarn_files SHARED ${sources})
 target_link_libraries(tarn_files PUBLIC tarn_dynamic
                       PRIVATE tarn_conventions PkgConfig::xxhash PkgConfig::formats BZip2::BZip2
-                              nlohmann_json::nlohmann_json)
+                              ${hdf5_hl} nlohmann_json::nlohmann_json)
 target_link_options(tarn_files PRIVATE LINKER:--no-undefined)
 set_source_files_properties(decoder.cpp PROPERTIES COMPILE_OPTIONS -O3)
 

@@ -8,6 +8,7 @@
 #include "files/digest.hpp"
 #include "files/labels/references.hpp"
 #include "files/meaning.hpp"
+#include "files/rounding.hpp"
 #include "files/time_scales.hpp"
 #include "files/units.hpp"
 
@@ -24,34 +25,6 @@ std::string shape_text(const Variable& variable, const std::string& time) {
 
 bool have_same_elements(const Label& a, const Label& b) {
   return a.text == b.text && have_same_values(a.values, b.values);
-}
-
-// The least distance between two different numbers.
-Number finest_step(std::vector<Number> numbers) {
-  std::erase_if(numbers, [](Number one) { return !std::isfinite(one); });
-  std::ranges::sort(numbers);
-  Number least = INFINITY;
-  for (std::size_t k = 1; k < numbers.size(); ++k)
-    if (numbers[k] > numbers[k - 1]) least = std::min(least, numbers[k] - numbers[k - 1]);
-  return least;
-}
-
-// Two programs that work out one grid may round it differently. Whole numbers are exact.
-bool differ_only_by_rounding(const Label& a, const Label& b) {
-  if (a.text || b.text || !is_float(a.values.type) || !is_float(b.values.type)) return false;
-  const std::vector<Number> ours = a.values.numbers();
-  const std::vector<Number> theirs = b.values.numbers();
-  Number largest = 0;
-  for (const Number one : ours)
-    if (std::isfinite(one)) largest = std::max(largest, std::abs(one));
-  const bool has_singles =
-      a.values.type == ElementType::float32 || b.values.type == ElementType::float32;
-  Number allowed = largest * (has_singles ? 0x1p-22 : 0x1p-40);
-  if (a.variable.extents.size() == 1) allowed = std::min(allowed, finest_step(ours) / 1000);
-  return std::ranges::equal(ours, theirs, [&](Number x, Number y) {
-    const bool are_whole = x == std::trunc(x) && y == std::trunc(y);
-    return x == y || (std::isnan(x) && std::isnan(y)) || (!are_whole && std::abs(x - y) <= allowed);
-  });
 }
 
 // As in ", by up to 0.25".
@@ -153,6 +126,7 @@ void Agreement::compare(const Described& one, const Described& other) {
   if (has_origin(scale.units) && !calendars_agree(scale.calendar, other_scale.calendar))
     require_same("calendars", scale.calendar, other_scale.calendar);
   require_same_meaning(a.variable, b.variable);
+  require_same_placing(a, b);
   for (const std::string& name : a.variable.dimensions) {
     if (a.labels.contains(name) != b.labels.contains(name) ||
         one.unread.contains(name) != other.unread.contains(name))

@@ -98,7 +98,10 @@ void make_restorable(const Path& file, const Contents& contents, Writer& writer)
       check_restores(file, variable);
     } catch (const Error&) {
       const Note note = note_of(variable.original, variable.dimensions);
-      const std::string checksum = checksum_of(*open_reader(file), variable.name, note);
+      std::string checksum;
+      with_reader(file, {}, nullptr, [&](const Reader& reader) {
+        checksum = checksum_of(reader, variable.name, note);
+      });
       writer.add_attribute(
           variable.name, kNoteKey,
           fmt::format("{} {} {}", kVersion, checksum, absl::Base64Escape(bytes_of(note))));
@@ -108,8 +111,8 @@ void make_restorable(const Path& file, const Contents& contents, Writer& writer)
   }
 }
 
-std::optional<Field> field_as_noted(const Reader& reader, const Stored& variable,
-                                    Warnings& warnings) {
+std::optional<Described> described_as_noted(const Reader& reader, const Stored& variable,
+                                            Warnings& warnings) {
   if (!variable.attributes.contains(kNoteKey)) return std::nullopt;
   const std::vector<std::string> words =
       absl::StrSplit(labels::text_of(variable.attributes, kNoteKey), ' ');
@@ -131,9 +134,12 @@ std::optional<Field> field_as_noted(const Reader& reader, const Stored& variable
                note->attributes},
               {},
               note->file_attributes};
-  for (const auto& [path, label] : note->labels)
-    field.labels[label.name] = read_label(reader, path, label);
-  return field;
+  Described described{std::move(field)};
+  for (const auto& [path, label] : note->labels) {
+    described.field.labels[label.name] = read_label(reader, path, label);
+    described.paths[label.name] = path;
+  }
+  return described;
 }
 
 }  // namespace tarn::files

@@ -4,8 +4,7 @@
 // while the file's own metadata is as it was exported.
 #pragma once
 
-#include "files/dataset.hpp"
-#include "files/warnings.hpp"
+#include "files/label_reader.hpp"
 
 namespace tarn::files {
 
@@ -14,7 +13,7 @@ namespace tarn::files {
 void make_restorable(const Path& file, const Contents& contents, Writer& writer);
 
 // The field that a variable's note describes. None if it has no note, or one that no longer counts.
-std::optional<Field> field_as_noted(const Reader& reader, const Stored& variable,
-                                    Warnings& warnings);
+std::optional<Described> described_as_noted(const Reader& reader, const Stored& variable,
+                                            Warnings& warnings);
 
 }  // namespace tarn::files

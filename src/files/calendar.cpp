@@ -79,6 +79,20 @@ std::string in_usual_form(std::string units) {
   return units;
 }
 
+// The parts are the unit, year, month, day, hour, minute, second, and the zone's sign, hours and
+// minutes. Dates in other orders, such as 31-01-2020 and 31-01-20, can be cut into those too.
+bool has_one_reading(const std::smatch& parts) {
+  const auto number = [&](int k) { return parts[k].matched ? std::stoi(parts[k]) : 0; };
+  const bool is_first_day = number(2) <= 1 && number(3) == 1 && number(4) == 1;
+  const bool may_end_in_year =
+      parts.length(2) <= 2 && parts.length(4) == 2 && number(2) > 0 && !is_first_day;
+  const bool may_hold_month = number(2) > 9999 && !parts[3].matched;
+  const bool zone_may_be_date = parts[8].matched && parts[8] == "-" && !parts[5].matched &&
+                                absl::ascii_isdigit(parts[8].first[-1]);
+  return !may_end_in_year && !may_hold_month && !zone_may_be_date && number(5) <= 24 &&
+         number(6) < 60 && number(7) <= 60 && number(9) <= 14 && number(10) < 60;
+}
+
 }  // namespace
 
 std::string calendar_of(const TypedAttributes& attributes) {
@@ -168,7 +182,7 @@ TimeUnits::TimeUnits(const std::string& text, std::string calendar)
   const std::string lower =
       text.size() > kLongest ? "" : in_usual_form(absl::AsciiStrToLower(text));
   std::smatch parts;
-  if (!std::regex_match(lower, parts, kForm))
+  if (!std::regex_match(lower, parts, kForm) || !has_one_reading(parts))
     fail(R"(the time units "{}" are not of the form "days since 1850-01-01 00:00:00")", text);
   const auto part = [&](int k) { return parts[k].matched ? std::stold(parts[k]) : 0; };
   const auto ordinal = [&](int k) { return parts[k].matched ? std::stoi(parts[k]) : 1; };

@@ -45,10 +45,16 @@ struct Stored : Variable {
   bool has_implied_fill = false;   // Its _FillValue may be only a library's default.
   bool has_missing_times = false;  // It was found to hold kNotATime.
   bool is_exported = false;        // By Tarn, which leaves nothing out.
+  bool has_missing_gaps = false;   // It was found to have gaps, and the user calls them missing.
+  bool may_omit_zeros = false;     // Some writers of the format leave a gap where all cells are 0.
   TARN_FIELDS(name, type, dimensions, extents, attributes, chunk, holds, dimension_ids,
               default_fill, written, has_typed_limits, has_implied_fill, has_missing_times,
-              is_exported)
+              is_exported, has_missing_gaps, may_omit_zeros)
 };
+
+// A mark for each cell of a region: kGap if the file stores nothing for it. Empty if none is.
+using Gaps = std::vector<std::uint8_t>;
+inline constexpr std::uint8_t kGap = 1;
 
 // The elements of a variable of text, such as the names of stations.
 constexpr Index kMostTextElements = Index{1} << 26;  // In one read.
@@ -64,11 +70,16 @@ class Reader {
   virtual ~Reader() = default;
 
   virtual std::vector<std::string> names() const = 0;
+  // What the file has beside those, and why each can't be read, as in "has a type that...".
+  virtual std::map<std::string, std::string> passed_over() const = 0;
   // Of a group that holds a variable. The root is "".
   virtual TypedAttributes attributes(const std::string& group) const = 0;
   virtual std::optional<Stored> find(const std::string& name) const = 0;
   // In row-major order, and in this machine's byte order.
   virtual Values read(const Stored& variable, const Region& region) const = 0;
+  // Where read() gives only what the format's library would make up. Ask before this reader has
+  // read the variable, as HDF5 then counts what it has made up as stored.
+  virtual Gaps gaps(const Stored& variable, const Region& region) const = 0;
   // For a variable that is not numbers. The last axis of one of characters runs along each line,
   // unless `is_one_letter_each`.
   virtual Text read_text(const Stored& variable, bool is_one_letter_each) const = 0;
@@ -120,9 +131,13 @@ void for_each_chunk(const Region& region, const Values& values, const Shape& ext
   });
 }
 
-std::unique_ptr<Reader> open_netcdf(const Path& file);
+class Stamps;
+
+// Given `stamps`, a reader notes there what else it reads than the path itself.
+std::unique_ptr<Reader> open_netcdf(const Path& file, Stamps* stamps = nullptr);
 // A folder, or a zip file. An export may lack chunks only if it `is_blanked`.
-std::unique_ptr<Reader> open_zarr(const Path& path, bool is_blanked = false);
+std::unique_ptr<Reader> open_zarr(const Path& path, bool is_blanked = false,
+                                  Stamps* stamps = nullptr);
 std::unique_ptr<Writer> create_netcdf(const Path& file, const Contents& contents);
 std::unique_ptr<Writer> create_zarr(const Path& folder, const Contents& contents, int version);
 

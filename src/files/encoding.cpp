@@ -35,11 +35,17 @@ ElementType float_type_for(const Variable& variable) {
 void read_missing(const Stored& variable, Readings::Fill chosen, Encoding& encoding) {
   std::vector<Number>& missing = encoding.missing;
   const bool is_data = chosen == Readings::Fill::data;
+  // A fill value of 0 is Zarr's default. For floats, xarray's would be NaN.
+  const bool doubts_zero = variable.has_implied_fill &&
+                           variable.attributes.contains("_FillValue") &&
+                           chosen == Readings::Fill::unknown && is_float(variable.type);
   if (is_float(variable.type) && !variable.attributes.contains("_FillValue") && !is_data)
     missing.push_back(NC_FILL_DOUBLE);
   if (variable.has_missing_times) missing.push_back(kNotATime);
   for (const char* name : {"_FillValue", "missing_value"}) {
-    if (is_data && variable.has_implied_fill && name == std::string_view("_FillValue")) continue;
+    if (((is_data && variable.has_implied_fill) || doubts_zero) &&
+        name == std::string_view("_FillValue"))
+      continue;
     const Values given = values_of(variable, name).value_or(Values{});
     for (Number number : encoding.as_stored(given, variable.type)) {
       // One that no stored integer equals may be given as it reads once unpacked.
@@ -51,6 +57,8 @@ void read_missing(const Stored& variable, Readings::Fill chosen, Encoding& encod
         missing.push_back(number);
     }
   }
+  if (doubts_zero && std::ranges::count(missing, 0) == 0 && !encoding.stored_range.excludes(0))
+    encoding.ambiguous_fill = 0;
 }
 
 void read_default_fill(const Stored& variable, Readings::Fill chosen, Encoding& encoding) {
@@ -121,6 +129,7 @@ Encoding encoding_of(const Stored& variable, const Readings& readings) {
   read_default_fill(variable, readings.fill, encoding);
   const Range all = range_of(encoding.stored_type);
   const bool needs_floats = encoding.is_packed() || !encoding.missing.empty() || variable.written ||
+                            variable.has_missing_gaps ||
                             encoding.stored_range.excludes(all.least) ||
                             encoding.stored_range.excludes(all.most);
   encoding.type = needs_floats ? float_type_for(variable) : encoding.stored_type;

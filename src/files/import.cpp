@@ -12,9 +12,9 @@
 #include "files/sequel.hpp"
 #include "files/series.hpp"
 #include "files/tiles.hpp"
-#include "files/time_axis.hpp"
 #include "files/transfers.hpp"
 #include "files/unstacked_array.hpp"
+#include "files/variables.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn {
@@ -95,46 +95,6 @@ Imported make(const files::Series& series, const std::string& name, bool growing
   Imported made = add_to(arrays, series, name, growing, progress, nodes);
   arrays.publish();
   return made;
-}
-
-// Those of numbers that are no other's coordinates. Of several files, they must also have times.
-std::vector<std::string> data_variables(const std::vector<files::Path>& paths,
-                                        const Readings& readings, files::Warnings& left_out) {
-  if (paths.empty()) labels::fail("no file was given");
-  const files::Path& path = *std::ranges::min_element(paths);
-  std::map<std::string, std::string> obstacles;
-  std::set<std::string> kept_with_others;
-  files::in_context(path.string(), [&] {
-    const std::unique_ptr<files::Reader> reader = files::open_reader(path, readings);
-    for (const std::string& name : reader->names()) {
-      const std::optional<files::Stored> stored = reader->find(name);
-      if (!stored) continue;
-      obstacles[name] = !stored->holds.empty()    ? "holds " + stored->holds
-                        : stored->extents.empty() ? "is a single value"
-                                                  : "";
-      if (stored->dimensions == std::vector{name}) kept_with_others.insert(name);
-    }
-  });
-  for (auto& [name, obstacle] : obstacles) {
-    if (!obstacle.empty() || kept_with_others.contains(name)) continue;
-    files::Warnings told_later;
-    auto [source, described] = files::Source::open(path, name, readings, told_later);
-    for (const auto& [label, values] : described.field.labels) kept_with_others.insert(label);
-    source.find_times(described.field);
-    if (paths.size() > 1 && !files::time_axis_of(described.field))
-      obstacle = "has no times to be joined along. Import it from one file";
-  }
-  std::vector<std::string> names;
-  for (const auto& [name, obstacle] : obstacles) {
-    if (kept_with_others.contains(name)) continue;
-    if (obstacle.empty()) {
-      names.push_back(name);
-    } else {
-      left_out.add("\"{}\" was not imported, as it {}", name, obstacle);
-    }
-  }
-  if (names.empty()) labels::fail("{} has no variable that can be imported", path.string());
-  return names;
 }
 
 // The values are put in the one step that extends the array, so by this thread alone.
@@ -219,17 +179,20 @@ Imported files::Import::appended(const std::string& variable) {
 
 std::vector<Imported> files::Import::all() {
   return all_or_nothing(name, [&] {
-    Warnings left_out;
-    const std::vector<std::string> variables = data_variables(paths, readings, left_out);
+    Stamps stamps;
+    for (const Path& path : paths) stamps.note(path);
     labels::NewArrays arrays;
     std::vector<Imported> all;
-    for (const std::string& variable : variables) {
+    const auto add = [&](const std::string& variable, const Series& series, std::size_t expected) {
+      const auto count = static_cast<Index>(std::max(expected, all.size() + 1));
       const auto of_all = [&](Index done, Index total) {
-        if (progress) progress(std::ssize(all) * total + done, std::ssize(variables) * total);
+        if (progress) progress(std::ssize(all) * total + done, count * total);
       };
-      all.push_back(add_to(arrays, {paths, variable, readings, nodes}, name + variable, false,
-                           of_all, nodes));
-    }
+      stamps.merge(series.stamps());
+      all.push_back(add_to(arrays, series, name + variable, false, of_all, nodes));
+    };
+    const Warnings left_out = for_each_variable(paths, readings, nodes, add);
+    stamps.check();
     arrays.publish();
     std::ranges::copy(left_out.texts(), std::back_inserter(all.back().warnings));
     return all;

@@ -4,8 +4,10 @@
 #include "files/calendar.hpp"
 #include "files/decoder.hpp"
 #include "files/digest.hpp"
+#include "files/gaps.hpp"
 #include "files/labels/references.hpp"
 #include "files/limits.hpp"
+#include "files/meaning.hpp"
 #include "files/tiles.hpp"
 #include "files/time_axis.hpp"
 #include "files/time_scales.hpp"
@@ -84,7 +86,7 @@ void settle_default_fill(Stored& stored, ElementType type, bool is_axis, Reading
   const bool may_be_real =
       range_of(type).least == 0 || type != stored.type || (is_axis && size_of(type) == 2);
   if (chosen != Readings::Fill::unknown ||
-      (fill->means == DefaultFill::Means::missing && may_be_real)) {
+      (fill->means == DefaultFill::Means::missing ? may_be_real : !is_axis)) {
     stored.default_fill = fill;
   } else if (fill->means == DefaultFill::Means::missing) {
     stored.attributes.try_emplace("_FillValue", fill->value);
@@ -170,6 +172,10 @@ class LabelReader {
     for (const std::string& dimension : main_.dimensions) read_axis(dimension);
     follow_references(main_.name, variable, {});
     field.variable = std::move(variable);
+    if (main_.attributes.contains(kGdalProjectionKey))
+      field.variable.attributes.try_emplace("crs", main_.attributes.at(kGdalProjectionKey));
+    take_units_if_bounds(field.variable);
+    if (!time_axis_of(field)) read_times_of_wrf();
     for (auto& [name, label] : field.labels) {
       if (label.values.type == ElementType::int64 &&
           are_time_units(TimeScale::of(field, label.variable).units))
@@ -206,7 +212,7 @@ class LabelReader {
   // Whether it has another dimension of the same name as one of the field's.
   bool has_namesake_of(const Stored& variable, const std::string& name) const {
     for (std::size_t axis = 0; axis < variable.dimensions.size(); ++axis) {
-      if (variable.dimensions[axis] == name &&
+      if (variable.dimensions[axis] == name && dimensions_.contains(name) &&
           dimension_of(variable, axis).id != dimensions_.at(name).id)
         return true;
     }
@@ -227,6 +233,34 @@ class LabelReader {
         continue;
       keep(*stored, "", {.by_limits = false});
       return;
+    }
+  }
+
+  // WRF gives its dates in a variable that no attribute names.
+  void read_times_of_wrf() {
+    const std::optional<Stored> times = reader_.find(Path(main_.name).replace_filename("Times"));
+    if (times && !times->holds.empty() && !times->dimensions.empty() &&
+        times->dimensions.front() == main_.dimensions.front())
+      keep(*times, "coordinates", {});
+  }
+
+  // Bounds that are imported by themselves no longer have a coordinate to give them their units.
+  void take_units_if_bounds(Variable& variable) const {
+    std::set<std::string> paths = {main_.name.substr(0, main_.name.rfind('_'))};
+    for (const auto& [name, path] : result_.paths) paths.insert(path);
+    for (const std::string& path : paths) {
+      const std::optional<Stored> owner =
+          main_.extents.back() == 2 ? reader_.find(path) : std::nullopt;
+      if (!owner || !are_time_units(labels::text_of(owner->attributes, "units"))) continue;
+      for (const char* key : {"bounds", "climatology"}) {
+        if (std::ranges::count(paths_for(path, labels::text_of(owner->attributes, key)),
+                               main_.name) == 0)
+          continue;
+        inherit_time_units(*owner, variable);
+        for (const char* shared : {"units", "calendar", "month_lengths", "leap_year", "leap_month"})
+          if (owner->attributes.contains(shared))
+            variable.attributes.try_emplace(shared, owner->attributes.at(shared));
+      }
     }
   }
 
@@ -325,6 +359,9 @@ class LabelReader {
     add_dimensions(stored);
     follow_references(stored.name, label.variable, masking);
     result_.field.labels.emplace(name, std::move(label));
+    result_.paths[name] = stored.name;
+    // Its values count the cells of a grid, whose coordinates say where they are (CF 8.2).
+    for (const std::string& axis : labels::words_of(stored.attributes, "compress")) read_axis(axis);
     return name;
   }
 
@@ -369,10 +406,22 @@ class LabelReader {
   }
 
   Label read_numbers(const Stored& stored, const std::string& key, Masking& masking) const {
-    Values values = reader_.read(stored, dynamic::whole(stored.extents));
+    const Region all = dynamic::whole(stored.extents);
+    const Gaps gaps = reader_.gaps(stored, all);
+    Values values = reader_.read(stored, all);
     // Many Zarr stores have a fill value of 0 throughout, and an axis that passes through 0.
     if (key.empty()) masking.by_zero = !is_monotonic(values.numbers());
-    return decoded(stored, std::move(values), masking, readings_);
+    Label label = decoded(stored, std::move(values), masking, readings_);
+    if (key == "grid_mapping" || defines_projection(stored))
+      return label;  // Its value means nothing.
+    // A variable that was declared, and never given any value, holds no zeros.
+    const bool is_unwritten =
+        !stored.may_omit_zeros && std::ranges::count(gaps, kGap) == dynamic::count_of(all.extents);
+    const bool is_settled = readings_.fill != Readings::Fill::unknown || !is_unwritten;
+    label.values = with_gaps_settled(std::move(label.values), gaps, stored.name,
+                                     is_settled ? readings_.fill : Readings::Fill::missing);
+    label.variable.type = label.values.type;
+    return label;
   }
 
   const Reader& reader_;

@@ -14,7 +14,8 @@ struct Described {
   Field field;
   // The dimensions of each label that is neither numbers nor text that can be read.
   std::map<std::string, std::vector<std::string>> unread;
-  TARN_FIELDS(field, unread)
+  std::map<std::string, std::string> paths;  // Where the file has each label.
+  TARN_FIELDS(field, unread, paths)
 };
 
 // Gives `decoded`, which describes `main`, its labels and its file's attributes. All of them move

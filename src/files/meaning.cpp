@@ -61,22 +61,27 @@ bool have_same_values(const Values& a, const Values& b) {
 TypedAttributes meaning_of(const Variable& variable) {
   TypedAttributes meaning;
   for (const char* key :
-       {"standard_name", "positive", "flag_values", "flag_masks", "flag_meanings", "compress"}) {
+       {"standard_name", "positive", "flag_values", "flag_masks", "flag_meanings", "compress",
+        "crs", "proj:code", "proj:epsg", "proj:transform", "spatial:transform"}) {
     if (variable.attributes.contains(key) && text_of(variable.attributes, key) != "unknown")
       meaning[key] = variable.attributes.at(key);
   }
   return meaning;
 }
 
+bool defines_projection(const Variable& variable) {
+  return variable.attributes.contains("grid_mapping_name") ||
+         (variable.extents.empty() && !wkt_of(variable).empty());
+}
+
 bool is_mapping(const Field& field, const std::string& name) {
   const Variable& label = field.labels.at(name).variable;
-  if (label.attributes.contains("grid_mapping_name")) return true;
   const std::vector<std::string> named =
       labels::references_in(field.variable.attributes, "grid_mapping");
   // The attribute's long form names coordinates too.
   const bool is_named =
       named == std::vector{name} || (label.extents.empty() && std::ranges::count(named, name) > 0);
-  return is_named || (label.extents.empty() && !wkt_of(label).empty());
+  return is_named || defines_projection(label);
 }
 
 void require_same(const std::string& what, const std::string& a, const std::string& b) {
@@ -87,6 +92,21 @@ void require_same_meaning(const Variable& a, const Variable& b) {
   const TypedAttributes other = meaning_of(b);
   for (const auto& [key, value] : meaning_of(a))
     if (other.contains(key)) require_same_attribute(a, b, key);
+}
+
+void require_same_placing(const Field& a, const Field& b) {
+  std::vector<const char*> keys = {"proj:code", "proj:epsg", "proj:transform", "spatial:transform"};
+  // A nest that moves has coordinates for each time.
+  if (a.file_attributes.contains("MAP_PROJ") && !a.variable.attributes.contains("coordinates"))
+    keys.insert(keys.end(), {"MAP_PROJ", "TRUELAT1", "TRUELAT2", "STAND_LON", "POLE_LAT",
+                             "POLE_LON", "CEN_LAT", "CEN_LON", "DX", "DY"});
+  for (const char* key : keys) {
+    if (!a.file_attributes.contains(key) || !b.file_attributes.contains(key)) continue;
+    const auto only_that = [&](const Field& field) {
+      return Variable{.name = "attributes", .attributes = {{key, field.file_attributes.at(key)}}};
+    };
+    require_same_attribute(only_that(a), only_that(b), key);
+  }
 }
 
 // Each library words the same projection's WKT differently, so that is compared only where nothing

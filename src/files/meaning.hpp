@@ -5,6 +5,15 @@
 
 namespace tarn::files {
 
+// The attribute in which GDAL gives a Zarr array's projection. It is kept as "crs".
+inline constexpr const char* kGdalProjectionKey = "_CRS";
+
+// Whether it has the attributes of a grid mapping.
+bool defines_projection(const Variable& variable);
+
+// Throws if both files' own attributes place the grid, as WRF's do, and in different ways.
+void require_same_placing(const Field& a, const Field& b);
+
 // One file may hold as doubles what another holds as floats.
 bool have_same_values(const Values& a, const Values& b);
 

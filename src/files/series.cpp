@@ -16,7 +16,8 @@ using labels::text_of;
 struct Part {
   Source source;
   Field field;
-  std::string time;  // What the file itself calls that dimension.
+  std::string time;                          // What the file itself calls that dimension.
+  std::map<std::string, std::string> paths;  // Of its labels, by the names that the file gives.
 };
 
 TimeAxis required_time_axis(const Source& source, const Field& field) {
@@ -59,11 +60,12 @@ class Joiner {
         bytes_[name] += std::ssize(label.values.bytes);
       if (!changes || bytes_[name] > kMostLabelBytes) label = {label.variable};
     }
-    parts_.push_back({std::move(source), std::move(field), own_time});
+    parts_.push_back({std::move(source), std::move(field), own_time, std::move(described.paths)});
   }
 
   // Gives the joined field, and the sources and their scales in order.
-  Field join(std::vector<Source>& sources, std::vector<TimeScale>& scales, Warnings& warnings) && {
+  Field join(std::vector<Source>& sources, std::vector<TimeScale>& scales, Series::Kept& kept,
+             Warnings& warnings) && {
     for (const std::string& name : agreement_.unshared())
       if (drop(name))
         warnings.add("the coordinate \"{}\" was not kept, as the files differ in it", name);
@@ -94,6 +96,9 @@ class Joiner {
       field.variable.extents[axis_] += part.source.extents()[axis_];
       merge_attributes(field, part.field, /*is_array=*/false, warnings);
       scales.push_back(TimeScale::of(part.field, part.field.variable));
+      for (const auto& [name, path] : part.paths)
+        if (field.labels.contains(name == part.time ? time_ : name))
+          kept.emplace_back(part.source.path(), path);
       sources.push_back(std::move(part.source));
     }
     choose_scale(field.variable, sources, scales);
@@ -155,10 +160,14 @@ Series::Series(std::vector<Path> paths, const std::string& variable, const Readi
                Nodes& nodes, bool is_to_grow) {
   if (paths.empty()) fail("no file was given");
   std::ranges::sort(paths);  // So that not even a message depends on their order.
+  for (const Path& path : paths)
+    if (std::error_code ignored; !std::filesystem::is_directory(path, ignored))
+      at_start_.note(path);
   auto [first, described] = Source::open(paths.front(), variable, readings, warnings_);
   if (paths.size() > 1 || is_to_grow) first.find_times(described.field);
   if (paths.size() == 1) {
     field_ = std::move(described.field);
+    for (const auto& [name, path] : described.paths) kept_.emplace_back(first.path(), path);
     sources_.push_back(std::move(first));
     scales_.push_back(TimeScale::of(field_, field_.variable));
     return;
@@ -172,9 +181,15 @@ Series::Series(std::vector<Path> paths, const std::string& variable, const Readi
               joiner.add(std::move(source), std::move(more));
             });
   time_axis_ = joiner.axis();
-  field_ = std::move(joiner).join(sources_, scales_, warnings_);
+  field_ = std::move(joiner).join(sources_, scales_, kept_, warnings_);
   for (const Source& source : std::span(sources_).first(sources_.size() - 1))
     starts_.push_back(starts_.back() + source.extents()[time_axis_]);
+}
+
+Stamps Series::stamps() const {
+  Stamps all = at_start_;
+  for (const Source& source : sources_) all.merge(source.stamps());
+  return all;
 }
 
 Excerpt Series::excerpt(const Region& region, const Field& target) const {

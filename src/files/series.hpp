@@ -44,13 +44,21 @@ class Series {
   Excerpt excerpt(const Region& region, const Field& target) const;
   // Takes what another process found in each piece of an excerpt.
   void weigh(const Region& region, const std::vector<Decoder::Evidence>& evidence) const;
-  // Throws for what only shows once every value has been read.
+  // Throws for what only shows once every value has been read, such as that a file has changed.
   void check_whole() const {
+    stamps().check();
     for (const Source& source : sources_) source.check_whole();
   }
+  Stamps stamps() const;
+
+  // Each file, with the path of each of its variables that is in one of the labels.
+  using Kept = std::vector<std::pair<Path, std::string>>;
+  const Kept& kept() const { return kept_; }
 
  private:
   Field field_;
+  Kept kept_;
+  Stamps at_start_;  // What is read of a store is known only once it is open.
   Warnings warnings_;
   std::vector<Source> sources_;
   std::vector<TimeScale> scales_;  // Of each source's variable.

@@ -1,11 +1,11 @@
 #include "files/source.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/strip.h>
-#include <sys/stat.h>
-#include <xxhash.h>
 
 #include "files/backup_note.hpp"
 #include "files/drafts.hpp"
+#include "files/gaps.hpp"
 #include "files/given_times.hpp"
 #include "files/layout_note.hpp"
 #include "files/tiles.hpp"
@@ -15,19 +15,14 @@
 namespace tarn::files {
 namespace {
 
-// Returns `work(reader)`.
-template <class Work>
-auto with_reader(const Path& path, const Readings& readings, Work work) {
-  return in_context(path.string(), [&] {
-    try {
-      return work(*open_reader(path, readings));
-    } catch (const std::filesystem::filesystem_error& error) {
-      fail("{}", error.what());
-    }
-  });
-}
+thread_local const char* path_being_read = nullptr;
 
-[[noreturn]] void changed() { fail("it changed while it was being read"); }
+std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings, Stamps* stamps) {
+  if (std::filesystem::is_directory(path)) return open_zarr(path, readings.is_blanked, stamps);
+  if (!std::filesystem::is_regular_file(path)) fail("there is no such file");
+  if (stamps != nullptr) stamps->note(path);
+  return zarr::is_zip(path) ? open_zarr(path, readings.is_blanked) : open_netcdf(path, stamps);
+}
 
 // No attribute tells whether xarray wrote a missing time, and integers stay integers unless it did.
 void declare_missing_times(const Reader& reader, Stored& stored) {
@@ -43,35 +38,20 @@ void declare_missing_times(const Reader& reader, Stored& stored) {
 
 }  // namespace
 
-std::uint64_t stamp_of(const Path& file) {
-  struct stat status {};
-  if (::stat(file.c_str(), &status) != 0) return 0;
-  const std::array<std::int64_t, 4> facts{static_cast<std::int64_t>(status.st_ino), status.st_size,
-                                          status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
-  return XXH3_64bits(facts.data(), sizeof facts);
+void with_reader(const Path& path, const Readings& readings, Stamps* stamps,
+                 const std::function<void(const Reader&)>& work) {
+  path_being_read = path.c_str();
+  const absl::Cleanup at_end = [] { path_being_read = nullptr; };
+  in_context(path.string(), [&] {
+    try {
+      work(*open_reader(path, readings, stamps));
+    } catch (const std::filesystem::filesystem_error& error) {
+      fail("{}", error.what());
+    }
+  });
 }
 
-std::uint64_t stamp_of(const Path& path, const std::string& variable) {
-  namespace fs = std::filesystem;
-  std::uint64_t stamp = stamp_of(path);
-  std::error_code error;  // What can't be listed is left to the reader.
-  const Path own = path / Path(variable).relative_path();
-  const Path folder = fs::is_directory(own, error) ? own : path;
-  if (!fs::exists(folder / ".zarray", error) && !fs::exists(folder / "zarr.json", error))
-    return stamp;
-  fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied,
-                                         error);
-  for (; entry != fs::recursive_directory_iterator(); entry.increment(error))
-    stamp += stamp_of(entry->path());
-  return stamp;
-}
-
-std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings) {
-  if (std::filesystem::is_directory(path) || zarr::is_zip(path))
-    return open_zarr(path, readings.is_blanked);
-  if (!std::filesystem::is_regular_file(path)) fail("there is no such file");
-  return open_netcdf(path);
-}
+const char* file_being_read() { return path_being_read; }
 
 Source::Source(const Path& path, Stored stored, const Readings& readings)
     : path_(path),
@@ -96,26 +76,27 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
         "{}",
         given.string(), path.string());
   const std::string name(absl::StripPrefix(variable, "/"));
-  const std::uint64_t stamp = stamp_of(path, name);
-  const std::uint64_t own_stamp = stamp_of(path);
-  return with_reader(path, readings, [&](const Reader& reader) {
+  Stamps stamps;
+  Source source;
+  Described described;
+  with_reader(path, readings, &stamps, [&](const Reader& reader) {
     std::optional<Stored> stored = reader.find(name);
     if (!stored)
       fail("it has no variable \"{}\". It has: {}", variable, fmt::join(reader.names(), ", "));
     if (!stored->holds.empty()) fail("\"{}\" holds {}", variable, stored->holds);
     if (stored->extents.empty()) fail("\"{}\" is a single value, with no dimensions", variable);
+    stored->has_missing_gaps =
+        readings.fill == Readings::Fill::missing && has_gaps(reader, *stored);
     if (readings.fill != Readings::Fill::data) declare_missing_times(reader, *stored);
-    Source source(path, *stored, readings);
-    source.stamp_ = stamp;
-    source.own_stamp_ = own_stamp;
-    if (std::optional<Field> noted = field_as_noted(reader, *stored, warnings)) {
-      noted->variable.type = source.type();
-      return std::pair(std::move(source), Described{std::move(*noted)});
-    }
-    Described described =
-        read_labels(reader, *stored, source.decoder_.describe(*stored), readings, warnings);
-    return std::pair(std::move(source), std::move(described));
+    source = Source(path, *stored, readings);
+    std::optional<Described> noted = described_as_noted(reader, *stored, warnings);
+    described =
+        noted ? std::move(*noted)
+              : read_labels(reader, *stored, source.decoder_.describe(*stored), readings, warnings);
+    described.field.variable.type = source.type();
   });
+  source.stamps_ = std::move(stamps);
+  return {std::move(source), std::move(described)};
 }
 
 void Source::find_times(Field& field) {
@@ -128,18 +109,21 @@ void Source::find_times(Field& field) {
 Values Source::read(Region region) const {
   for (Shape* part : {&region.first, &region.extents})
     part->erase(part->begin(), part->end() - std::ssize(stored_.extents));
-  return with_reader(path_, readings_, [&](const Reader& reader) {
+  Values values;
+  with_reader(path_, readings_, nullptr, [&](const Reader& reader) {
     const std::optional<Stored> now = reader.find(stored_.name);
+    const auto changed = [] { fail("it changed while it was being read"); };
     if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();
-    return decoder_.decode(reader.read(*now, region), region);
+    const Gaps gaps = reader.gaps(*now, region);
+    values = with_gaps_settled(decoder_.decode(reader.read(*now, region), region), gaps, now->name,
+                               readings_.fill);
+    if (values.type != type()) changed();
   });
+  return values;
 }
 
 void Source::check_whole() const {
-  in_context(path_, [&] {
-    if (stamp_of(path_, stored_.name) != stamp_) changed();
-    decoder_.check_whole();
-  });
+  in_context(path_, [&] { decoder_.check_whole(); });
 }
 
 }  // namespace tarn::files

@@ -3,16 +3,17 @@
 
 #include "files/decoder.hpp"
 #include "files/label_reader.hpp"
+#include "files/stamps.hpp"
 
 namespace tarn::files {
 
-// Of whichever format the file has.
-std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings = {});
+// Calls `work` with a reader of whichever format the file has. Its faults name the file. All that
+// it reads is noted in `stamps`, unless that is null.
+void with_reader(const Path& path, const Readings& readings, Stamps* stamps,
+                 const std::function<void(const Reader&)>& work);
 
-// Changes when the file is replaced or written. Machines that share the file agree on it.
-std::uint64_t stamp_of(const Path& file);
-// The same, and in a store also when any file of this variable is.
-std::uint64_t stamp_of(const Path& path, const std::string& variable);
+// The path for which this thread is in with_reader(), or null. A signal's handler may call this.
+const char* file_being_read();
 
 // It holds no file open, so there can be thousands. Its faults name the file.
 class Source {
@@ -32,18 +33,16 @@ class Source {
   // What an export recorded of its array's layout, or nothing.
   const std::string& layout() const { return layout_; }
   const Decoder& decoder() const { return decoder_; }
-  // From before it was opened: that of its variable, and that of the path alone.
-  std::uint64_t stamp() const { return stamp_; }
-  std::uint64_t own_stamp() const { return own_stamp_; }
+  // Of all the files that it and its labels are read from.
+  const Stamps& stamps() const { return stamps_; }
 
   // Any thread may call this.
   Values read(Region region) const;
-  // For when every value has been read. Throws if the file has changed since it was opened, or if
-  // the values leave its limits in doubt.
+  // For when every value has been read. Throws if they leave its limits in doubt.
   void check_whole() const;
 
   TARN_FIELDS(path_, readings_.fill, readings_.limits, readings_.is_blanked, stored_, extents_,
-              chunk_, layout_, stamp_, own_stamp_)
+              chunk_, layout_, stamps_)
   void read_from(wire::Reader& reader);
 
  private:
@@ -56,8 +55,7 @@ class Source {
   Shape chunk_ = stored_.chunk;
   Decoder decoder_;
   std::string layout_;
-  std::uint64_t stamp_ = 0;
-  std::uint64_t own_stamp_ = 0;
+  Stamps stamps_;
 };
 
 }  // namespace tarn::files

@@ -62,14 +62,20 @@ Cancelled cancelled_in(const std::string& units) {
   return {};
 }
 
-// UDUNITS takes a fraction by mass and one by volume both for 1, and so it does a solid angle.
+// Whether they count radians, and whether steradians.
+std::pair<bool, bool> angles_in(const std::string& units) {
+  std::pair<bool, bool> angles;
+  for (const std::string& word : words_in(absl::AsciiStrToLower(units))) {
+    const bool is_solid = word.ends_with("sr") || absl::StrContains(word, "steradian");
+    angles.first |= !is_solid && (word.ends_with("rad") || absl::StrContains(word, "radian"));
+    angles.second |= is_solid;
+  }
+  return angles;
+}
+
+// UDUNITS takes a fraction by mass and one by volume both for 1, and so it does an angle.
 bool are_of_one_kind(const std::string& a, const std::string& b) {
-  const auto has_solid_angle = [](const std::string& units) {
-    return std::ranges::any_of(words_in(units), [](const std::string& word) {
-      return word == "sr" || word.starts_with("steradian");
-    });
-  };
-  if (has_solid_angle(a) != has_solid_angle(b)) return false;
+  if (angles_in(a) != angles_in(b)) return false;
   const Cancelled x = cancelled_in(a);
   const Cancelled y = cancelled_in(b);
   if (x.unit.empty() || y.unit.empty()) return !x.is_repeated && !y.is_repeated;

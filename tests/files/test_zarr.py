@@ -63,9 +63,26 @@ def test_version_2_from_xarray(tmp_path: Path) -> None:
     np.testing.assert_array_equal(values_in(tmp_path / "in.zarr"), values)
 
 
-def test_an_absent_chunk_with_no_fill_value_holds_zeros(tmp_path: Path) -> None:
-    zarr.open_group(tmp_path / "in.zarr").create("v", shape=2, dtype="f4", fill_value=None)
-    assert list(values_in(tmp_path / "in.zarr")) == [0, 0]
+@pytest.mark.parametrize("kind", ["f4", "i4"])
+def test_an_absent_chunk_with_no_fill_value_is_in_doubt(tmp_path: Path, kind: str) -> None:
+    store = tmp_path / "in.zarr"
+    zarr.open_group(store).create("v", shape=3, chunks=2, dtype=kind, fill_value=None)[:2] = 0, 7
+    assert "--fill data" in refused(store)
+    assert list(through(store, options="--fill data")[0].v) == [0, 7, 0]
+    np.testing.assert_array_equal(through(store, options="--fill missing")[0].v, [0, 7, np.nan])
+
+
+@pytest.mark.parametrize("fill", [0, np.nan])
+def test_copied_attributes_make_no_export(tmp_path: Path, fill: float) -> None:
+    zarr.open_group(tmp_path / "in.zarr").array("v", [1.0, 2.0], fill_value=None)
+    run(TARN, "export", imported(tmp_path / "in.zarr"), tmp_path / "export.zarr")
+    old = zarr.open_array(tmp_path / "export.zarr/v")
+    new = zarr.open_group(tmp_path / "new.zarr").full("v", fill, shape=2, chunks=old.chunks)
+    new.attrs.update(old.attrs)
+    # With the names of its dimensions, a fill value of 0 may be xarray's mark or Zarr's default.
+    assert fill != 0 or "--fill data" in refused(tmp_path / "new.zarr")
+    result, _ = through(tmp_path / "new.zarr", options="--fill data")
+    np.testing.assert_array_equal(result.v, [fill, fill])
 
 
 def test_refusals(tmp_path: Path) -> None:

@@ -5,7 +5,7 @@ find_package(BZip2 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp ${PROJECT_SOURCE_DIR}/src/files/zarr/*.cpp)
 foreach(name files/calendar files/netcdf/classic_length files/decoder caller/dynamic/shape
              files/encoding files/limits files/units files/labels/variable
-             worker/protocol)
+             files/stamps worker/protocol)
   list(APPEND sources ${PROJECT_SOURCE_DIR}/src/${name}.cpp)
 endforeach()
 # Alone, this is linked only where it is needed.

@@ -5,6 +5,7 @@
 #include <netcdf.h>
 
 #include <array>
+#include <functional>
 #include <mutex>
 
 #include "files/dataset.hpp"
@@ -26,6 +27,18 @@ class Lock {
 inline constexpr std::array<nc_type, 10> kTypes = {NC_BYTE,  NC_UBYTE, NC_SHORT, NC_USHORT,
                                                    NC_INT,   NC_UINT,  NC_INT64, NC_UINT64,
                                                    NC_FLOAT, NC_DOUBLE};
+
+// NetCDF's, for a variable without a _FillValue.
+inline Values default_fill(ElementType type) {
+  constexpr std::array<Number, 10> kFills = {
+      NC_FILL_BYTE, NC_FILL_UBYTE, NC_FILL_SHORT,  NC_FILL_USHORT, NC_FILL_INT,
+      NC_FILL_UINT, NC_FILL_INT64, NC_FILL_UINT64, NC_FILL_FLOAT,  NC_FILL_DOUBLE};
+  return Values::of(type, {kFills.at(static_cast<std::size_t>(type))});
+}
+
+// An export gives this to integers among which is the default fill. It is HDF5's comment on the
+// dataset, and no attribute, so that it doesn't pass to variables that are made from this one.
+inline constexpr const char* kAllData = "Tarn: every value is data";
 
 inline void check(int code) {
   if (code != NC_NOERR) fail("{}", nc_strerror(code));
@@ -49,8 +62,10 @@ void note_failed_close();
 struct Hdf5Id {
   hid_t id;
 
-  explicit Hdf5Id(hid_t opened) : id(opened) {
-    if (id < 0) fail("HDF5 cannot open it, or one of its variables");
+  explicit Hdf5Id(hid_t opened,
+                  std::string_view fault = "HDF5 cannot open it, or one of its variables")
+      : id(opened) {
+    if (id < 0) fail("{}", fault);
   }
   Hdf5Id(const Hdf5Id&) = delete;
   Hdf5Id& operator=(const Hdf5Id&) = delete;
@@ -63,9 +78,38 @@ struct Hdf5Id {
   }
 };
 
-// A variable that has a dimension's name, but is not its coordinate, is stored under another.
+inline constexpr const char* kCannotOpen = "it is truncated or damaged, or is still being written";
+
+// Gives what one of HDF5's functions returned, unless that is a failure.
+template <class Result>
+Result checked(Result result) {
+  if (result < 0) fail("HDF5 cannot tell how one of its variables is stored");
+  return result;
+}
+
+// Calls one of HDF5's functions that take a buffer and its size, and give a text's length.
+template <class Get>
+std::string text_from(const Get& get) {
+  std::string text(checked(get(nullptr, 0)), '\0');
+  if (!text.empty()) checked(get(text.data(), text.size() + 1));
+  return text;
+}
+
+inline Path file_of(hid_t object) { return text_from(std::bind_front(H5Fget_name, object)); }
+
+using Sizes = std::array<hsize_t, H5S_MAX_RANK>;
+
+inline Shape extents_of(hid_t space) {
+  Sizes sizes{};
+  const int rank = checked(H5Sget_simple_extent_dims(space, sizes.data(), nullptr));
+  return {sizes.begin(), sizes.begin() + rank};
+}
+
+// A variable that has a dimension's name, but is not its coordinate, is stored with this before it.
+inline constexpr const char* kNotACoordinate = "_nc4_non_coord_";
+
 inline Hdf5Id open_dataset(const Hdf5Id& file, const Path& name) {
-  const Path renamed = name.parent_path() / ("_nc4_non_coord_" + name.filename().string());
+  const Path renamed = name.parent_path() / (kNotACoordinate + name.filename().string());
   const bool is_renamed = H5Lexists(file.id, renamed.c_str(), H5P_DEFAULT) > 0;
   return Hdf5Id(H5Dopen2(file.id, (is_renamed ? renamed : name).c_str(), H5P_DEFAULT));
 }

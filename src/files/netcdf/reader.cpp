@@ -1,5 +1,5 @@
 #include "files/netcdf/classic_length.hpp"
-#include "files/netcdf/file.hpp"
+#include "files/netcdf/storage.hpp"
 
 // It needs netcdf.h first.
 #include <netcdf_filter.h>
@@ -8,7 +8,7 @@ namespace tarn::files {
 namespace {
 
 using netcdf::check;
-using netcdf::Hdf5Id;
+using netcdf::Storage;
 using Name = std::array<char, NC_MAX_NAME + 1>;
 
 std::optional<ElementType> element_type(nc_type type) {
@@ -90,18 +90,61 @@ void read_axes(Address address, Stored& variable) {
   }
 }
 
-// NetCDF's default, in the order of ElementType.
-constexpr std::array<Number, 10> kDefaultFills = {
-    NC_FILL_BYTE, NC_FILL_UBYTE, NC_FILL_SHORT,  NC_FILL_USHORT, NC_FILL_INT,
-    NC_FILL_UINT, NC_FILL_INT64, NC_FILL_UINT64, NC_FILL_FLOAT,  NC_FILL_DOUBLE};
-
 // What stands for a cell that was never written.
 Values fill_of(const Variable& variable) {
   const auto given = variable.attributes.find("_FillValue");
   const auto* values =
       given == variable.attributes.end() ? nullptr : std::get_if<Values>(&given->second);
   if (values != nullptr && values->type == variable.type && values->size() == 1) return *values;
-  return Values::of(variable.type, {kDefaultFills.at(static_cast<std::size_t>(variable.type))});
+  return netcdf::default_fill(variable.type);
+}
+
+// No-fill mode only says that cells were not filled beforehand. Masked ones still get the default.
+std::optional<DefaultFill> default_fill_of(const Stored& variable,
+                                           const std::optional<Storage>& storage) {
+  const Values usual = fill_of(variable);
+  const std::optional<Values> chosen = storage ? storage->fill(variable.type) : usual;
+  if (chosen && chosen->bytes != usual.bytes) {
+    const Number number = chosen->numbers().front();
+    if (number != 0 && !std::isnan(number)) return DefaultFill{*chosen};
+  }
+  if (is_float(variable.type) || variable.attributes.contains("_FillValue")) return std::nullopt;
+  const bool is_plain_hdf5 = storage && !chosen && storage->is_filled();
+  const bool is_data = size_of(variable.type) == 1 ||  // Any byte is valid.
+                       is_plain_hdf5 || (storage && storage->has_comment(netcdf::kAllData));
+  return DefaultFill{usual, is_data ? DefaultFill::Means::data : DefaultFill::Means::missing};
+}
+
+Values filled_with(const Values& fill, const Region& region) {
+  Values values = Values::zeros(fill.type, dynamic::count_of(region.extents));
+  with_element_type(fill.type, [&]<class T>(T) {
+    std::fill_n(reinterpret_cast<T*>(values.bytes.data()), values.size(), fill.elements<T>()[0]);
+  });
+  return values;
+}
+
+// The rest of the region is empty lines.
+labels::Strings read_strings(Address address, const Region& region, const Region& written) {
+  std::vector<char*> pointers(dynamic::count_of(written.extents));
+  labels::Strings lines(dynamic::count_of(region.extents));
+  if (pointers.empty()) return lines;
+  check(nc_get_vara_string(address.group, address.id, netcdf::sizes_of(written.first).data(),
+                           netcdf::sizes_of(written.extents).data(), pointers.data()));
+  const Shape strides = dynamic::strides_of(region.extents);
+  for (Index k = 0; std::string & line : take_strings(pointers)) {
+    Index place = 0;
+    for (Index axis = std::ssize(strides) - 1, rest = k++; axis >= 0;
+         rest /= written.extents[axis--])
+      place += rest % written.extents[axis] * strides[axis];
+    lines[place] = std::move(line);
+  }
+  return lines;
+}
+
+nc_type type_at(Address address) {
+  nc_type type = NC_NAT;
+  check(nc_inq_vartype(address.group, address.id, &type));
+  return type;
 }
 
 // Each line is padded.
@@ -130,32 +173,33 @@ int open_with_fixed_cache(const Path& path, int& id) {
   return code;
 }
 
+// netcdf-c cuts a dataset to the length of its dimension scales. Empty if that loses nothing.
+std::string excess_of(const Stored& variable) {
+  for (std::size_t axis = 0; variable.written && axis < variable.extents.size(); ++axis) {
+    if (const Index own = (*variable.written)[axis]; own > variable.extents[axis])
+      return fmt::format("{} values along {}, whose dimension scale has only {}", own,
+                         variable.dimensions[axis], variable.extents[axis]);
+  }
+  return {};
+}
+
 // In NetCDF-4 a variable may end before an unlimited dimension does. netcdf-c does not tell where,
 // and misplaces values in a read that goes further, unless only the first dimension is short.
-Shape written_extents(const Path& path, Address address, const Stored& variable) {
-  int format = 0;
-  int storage = NC_CONTIGUOUS;
-  check(nc_inq_format_extended(address.group, &format, nullptr));
-  check(nc_inq_var_chunking(address.group, address.id, &storage, nullptr));
-  if (format != NC_FORMATX_NC_HDF5 || storage != NC_CHUNKED) return variable.extents;
-  const Hdf5Id file(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
-  const Hdf5Id dataset = netcdf::open_dataset(file, variable.name);
-  const Hdf5Id space(H5Dget_space(dataset.id));
-  std::array<hsize_t, H5S_MAX_RANK> sizes{};
-  const int rank = H5Sget_simple_extent_dims(space.id, sizes.data(), nullptr);
-  if (rank != std::ssize(variable.extents)) fail("the shape of \"{}\" is damaged", variable.name);
-  return {sizes.begin(), sizes.begin() + rank};
+Region written_part(const Stored& variable, const Region& region) {
+  return dynamic::intersection(region, dynamic::whole(variable.written.value_or(variable.extents)));
 }
 
 class NetcdfReader : public Reader {
  public:
   // netcdf-c would take some relative paths for addresses on the network.
-  explicit NetcdfReader(const Path& path) : path_(std::filesystem::canonical(path)) {
+  NetcdfReader(const Path& path, Stamps* stamps)
+      : path_(std::filesystem::canonical(path)), stamps_(stamps) {
     check_classic_length(path);
     const netcdf::Lock lock;
     netcdf::register_filters();
+    if (H5Fis_hdf5(path_.c_str()) > 0) datasets_ = netcdf::datasets_in(path_);
     const int code = open_with_fixed_cache(path_, file_.id);
-    if (code == NC_EHDFERR) fail("it is truncated or damaged, or is still being written");
+    if (code == NC_EHDFERR) fail("{}", netcdf::kCannotOpen);
     if (code == NC_ENOTNC) fail("it is not a NetCDF file, or is truncated at its very start");
     check(code);
     add_variables(file_.id, "");
@@ -166,6 +210,13 @@ class NetcdfReader : public Reader {
     names.reserve(addresses_.size());
     for (const auto& [name, address] : addresses_) names.push_back(name);
     return names;
+  }
+
+  std::map<std::string, std::string> passed_over() const override {
+    std::map<std::string, std::string> all;
+    for (const std::string& name : datasets_)
+      if (!addresses_.contains(name)) all[name] = "has a type that NetCDF lacks";
+    return all;
   }
 
   TypedAttributes attributes(const std::string& group) const override {
@@ -192,35 +243,48 @@ class NetcdfReader : public Reader {
     variable.chunk = chunk_of(found->second, variable.extents);
     if (!element) variable.holds = "text or records, not numbers";
     if (type == NC_CHAR) variable.attributes.erase("_FillValue");
-    if (!element) return variable;
-    if (Shape written = written_extents(path_, found->second, variable);
-        written != variable.extents)
-      variable.written = std::move(written);
-    if (is_float(*element) || variable.attributes.contains("_FillValue")) return variable;
-    int is_unfilled = 0;
-    check(nc_inq_var_fill(group, id, &is_unfilled, nullptr));
-    const bool is_data = is_unfilled != 0 || size_of(*element) == 1;  // Any byte is valid.
-    variable.default_fill = DefaultFill{
-        fill_of(variable), is_data ? DefaultFill::Means::data : DefaultFill::Means::missing};
+    if (!element && type != NC_CHAR && type != NC_STRING) return variable;
+    const std::optional<Storage> storage = storage_of(variable);
+    if (storage) {
+      if (stamps_ != nullptr) storage->note_files(*stamps_);
+      if (storage->extents().size() != variable.extents.size())
+        fail("the shape of \"{}\" is damaged", name);
+      if (storage->extents() != variable.extents) variable.written = storage->extents();
+      if (!excess_of(variable).empty()) variable.holds = excess_of(variable);
+    }
+    if (element_type(type)) variable.default_fill = default_fill_of(variable, storage);
     return variable;
   }
 
   Values read(const Stored& variable, const Region& region) const override {
     const Address address = addresses_.at(variable.name);
     const netcdf::Lock lock;
-    const Region written =
-        dynamic::intersection(region, dynamic::whole(written_extents(path_, address, variable)));
-    Values part = read_written(address, variable, written);
+    const std::optional<Storage> storage = storage_of(variable);
+    const Region written = written_part(variable, region);
+    const Values zero = Values::zeros(variable.type, 1);
+    const bool is_text = type_at(address) == NC_CHAR;
+    const Values fill = is_text ? zero : fill_of(variable);
+    // In no-fill mode, a read leaves alone the cells of chunks that were never written.
+    const bool has_own_fill = !is_text && storage && storage->is_filled();
+    Values part =
+        filled_with(has_own_fill ? storage->fill(variable.type).value_or(zero) : fill, written);
+    if (storage && storage->is_virtual()) {
+      storage->read(written, part);
+    } else if (!part.bytes.empty()) {
+      read_written(address, variable, written, part);
+    }
     if (written.extents == region.extents) return part;
-    Values values = Values::zeros(variable.type, dynamic::count_of(region.extents));
-    const Values fill =
-        variable.holds.empty() ? fill_of(variable) : Values::zeros(variable.type, 1);
-    dynamic::copy_shared(fill.bytes.data(), region, Shape(region.extents.size()),
-                         values.bytes.data(), region, size_of(values.type));
+    Values values = filled_with(fill, region);
     if (!part.bytes.empty())
       dynamic::copy_shared(part.bytes.data(), written, dynamic::strides_of(written.extents),
                            values.bytes.data(), region, size_of(values.type));
     return values;
+  }
+
+  Gaps gaps(const Stored& variable, const Region& region) const override {
+    const netcdf::Lock lock;
+    const std::optional<Storage> storage = storage_of(variable);
+    return storage ? storage->gaps(region) : Gaps();
   }
 
   Text read_text(const Stored& variable, bool is_one_letter_each) const override {
@@ -232,16 +296,13 @@ class NetcdfReader : public Reader {
     const Address address = addresses_.at(variable.name);
     Text text{variable.dimensions};
     nc_type type = NC_NAT;
-    if (dynamic::count_of(region.extents) > kMostTextElements) return text;
+    if (dynamic::count_of(region.extents) > kMostTextElements || !excess_of(variable).empty())
+      return text;
     {
       const netcdf::Lock lock;
-      check(nc_inq_vartype(address.group, address.id, &type));
-      if (type == NC_STRING) {
-        std::vector<char*> lines(dynamic::count_of(region.extents));
-        check(nc_get_vara_string(address.group, address.id, netcdf::sizes_of(region.first).data(),
-                                 netcdf::sizes_of(region.extents).data(), lines.data()));
-        text.lines = take_strings(lines);
-      }
+      type = type_at(address);
+      if (type == NC_STRING)
+        text.lines = read_strings(address, region, written_part(variable, region));
     }
     if (type == NC_CHAR) {
       Shape extents = region.extents;
@@ -254,9 +315,16 @@ class NetcdfReader : public Reader {
   }
 
  private:
-  static Values read_written(Address address, const Stored& variable, const Region& region) {
-    Values values = Values::zeros(variable.type, dynamic::count_of(region.extents));
-    if (values.bytes.empty()) return values;
+  // None in the classic formats.
+  std::optional<Storage> storage_of(const Stored& variable) const {
+    int format = 0;
+    check(nc_inq_format_extended(file_.id, &format, nullptr));
+    if (format != NC_FORMATX_NC_HDF5) return std::nullopt;
+    return std::optional<Storage>(std::in_place, path_, variable.name);
+  }
+
+  static void read_written(Address address, const Stored& variable, const Region& region,
+                           Values& values) {
     const auto [group, id] = address;
     const int code = nc_get_vara(group, id, netcdf::sizes_of(region.first).data(),
                                  netcdf::sizes_of(region.extents).data(), values.bytes.data());
@@ -270,7 +338,6 @@ class NetcdfReader : public Reader {
     }
     if (code == NC_EHDFERR) fail("the values of \"{}\" are truncated or damaged", variable.name);
     check(code);
-    return values;
   }
 
   void add_variables(int group, const std::string& prefix) {
@@ -297,6 +364,8 @@ class NetcdfReader : public Reader {
   }
 
   Path path_;
+  Stamps* stamps_;
+  std::vector<std::string> datasets_;
   netcdf::File file_;
   std::map<std::string, int> groups_;
   std::map<std::string, Address> addresses_;
@@ -304,8 +373,8 @@ class NetcdfReader : public Reader {
 
 }  // namespace
 
-std::unique_ptr<Reader> open_netcdf(const Path& file) {
-  return std::make_unique<NetcdfReader>(file);
+std::unique_ptr<Reader> open_netcdf(const Path& file, Stamps* stamps) {
+  return std::make_unique<NetcdfReader>(file, stamps);
 }
 
 }  // namespace tarn::files

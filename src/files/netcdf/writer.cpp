@@ -1,6 +1,7 @@
 #include <absl/strings/ascii.h>
 
 #include <limits>
+#include <set>
 
 #include "files/netcdf/file.hpp"
 #include "files/zarr/codecs.hpp"
@@ -36,6 +37,14 @@ std::string other_name(std::string name, const TypedAttributes& taken) {
   return name;
 }
 
+bool has_default_fill(const Values& values) {
+  if (is_float(values.type) || size_of(values.type) == 1) return false;
+  const Values fill = netcdf::default_fill(values.type);
+  return with_element_type(values.type, [&]<class T>(T) {
+    return std::ranges::count(values.elements<T>(), fill.elements<T>().front()) > 0;
+  });
+}
+
 class NetcdfWriter : public Writer {
  public:
   NetcdfWriter(const Path& path, const Contents& contents)
@@ -58,14 +67,15 @@ class NetcdfWriter : public Writer {
     check_write(nc_enddef(file_.id));
     for (const auto& [name, label] : contents.labels) {
       if (dynamic::count_of(label.variable.extents) == 0) continue;
+      if (!label.text && has_default_fill(label.values))
+        with_fill_as_data_.insert(netcdf::name_as_stored(file_.id, name));
       check_write(label.text
                       ? nc_put_var_string(file_.id, ids_.at(name), pointers_to(*label.text).data())
                       : nc_put_var(file_.id, ids_.at(name), label.values.bytes.data()));
     }
     if (level_ == 0) return;
     // netcdf-c would compress under the lock, on one core. HDF5 takes chunks that are ready.
-    check_write(file_.close());
-    hdf5_.emplace(H5Fopen(path_.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+    reopen_with_hdf5();
   }
   NetcdfWriter(const NetcdfWriter&) = delete;
   NetcdfWriter& operator=(const NetcdfWriter&) = delete;
@@ -75,6 +85,10 @@ class NetcdfWriter : public Writer {
   }
 
   void write(const Contents::Main& variable, const Region& region, const Values& values) override {
+    if (has_default_fill(values)) {
+      const netcdf::Lock lock;
+      with_fill_as_data_.insert(names_.at(variable.name));
+    }
     if (level_ > 0) return write_compressed(variable, region, values);
     const netcdf::Lock lock;
     check_write(nc_put_vara(file_.id, ids_.at(variable.name), netcdf::sizes_of(region.first).data(),
@@ -83,7 +97,10 @@ class NetcdfWriter : public Writer {
 
   void close() override {
     const netcdf::Lock lock;
-    if (!hdf5_) return check_write(file_.close());
+    if (!hdf5_ && with_fill_as_data_.empty()) return check_write(file_.close());
+    if (!hdf5_) reopen_with_hdf5();
+    for (const std::string& name : with_fill_as_data_)
+      check_written(H5Oset_comment(netcdf::open_dataset(*hdf5_, name).id, netcdf::kAllData));
     check_written(H5Fflush(hdf5_->id, H5F_SCOPE_GLOBAL));
     check_written(hdf5_->close());
   }
@@ -99,6 +116,11 @@ class NetcdfWriter : public Writer {
   }
 
  private:
+  void reopen_with_hdf5() {
+    check_write(file_.close());
+    hdf5_.emplace(H5Fopen(path_.c_str(), H5F_ACC_RDWR, H5P_DEFAULT));
+  }
+
   void write_compressed(const Contents::Main& variable, const Region& region,
                         const Values& values) const {
     for_each_chunk(
@@ -171,6 +193,7 @@ class NetcdfWriter : public Writer {
   std::map<std::string, int> dimensions_;
   std::map<std::string, int> ids_;
   std::map<std::string, std::string> names_;  // Of the main variables, as stored.
+  std::set<std::string> with_fill_as_data_;
 };
 
 }  // namespace

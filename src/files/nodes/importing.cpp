@@ -29,12 +29,18 @@ void open_each(Nodes& nodes, std::span<const Path> paths, const std::string& var
     };
     auto answers = nodes.run<OpenFiles>((count + each - 1) / each, [&](std::size_t k) {
       OpenFiles task{{}, variable, readings};
-      for (const Path& path : paths_of(k)) task.files.emplace_back(path, stamp_of(path, variable));
+      for (const Path& path : paths_of(k)) task.files.emplace_back(path, stamp_of(path));
       return task;
     });
     for (std::size_t k = 0; std::optional<OpenFiles::Answer> & answer : answers) {
       if (!answer) open_here(paths_of(k));
       for (OpenFiles::Opened& one : std::move(answer).value_or(OpenFiles::Answer())) {
+        // A node may have found other sources for a virtual dataset than this machine would.
+        if (const Path path = one.source.path();
+            one.source.stamps().size() > 1 && !std::filesystem::is_directory(path)) {
+          open_here({&path, 1});
+          continue;
+        }
         for (const std::string& text : one.warnings) warnings.add("{}", text);
         take(std::move(one.source), std::move(one.described));
       }

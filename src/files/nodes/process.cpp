@@ -79,10 +79,6 @@ class WorkerLink {
       ::mmap(nullptr, node::kSharedBytes, PROT_READ | PROT_WRITE, MAP_SHARED, node::kOwnMemory, 0));
 };
 
-void expect_stamp(const Path& file, std::uint64_t found, std::uint64_t expected) {
-  if (found != expected) fail("{}: it has changed, or is another file on a node", file.string());
-}
-
 // It never empties the file, as a lost node may get here after another has written the same bytes.
 void fill_file(const std::string& path, Bytes contents) {
   const std::unique_ptr<FILE, int (*)(FILE*)> file(
@@ -100,7 +96,7 @@ OpenFiles::Answer carry_out(const OpenFiles& task, const WorkerLink& /*worker*/)
   for (const auto& [file, stamp] : task.files) {
     Warnings warnings;
     auto [source, described] = Source::open(file, task.variable, task.readings, warnings);
-    expect_stamp(file, source.stamp(), stamp);
+    if (stamp_of(file) != stamp) fail("{}: it has changed, or is another file on a node", file);
     all.push_back({std::move(source), std::move(described), warnings.texts()});
   }
   return all;
@@ -111,7 +107,8 @@ ImportTile::Answer carry_out(const ImportTile& task, const WorkerLink& worker) {
   ImportTile::Answer evidence;
   for (const Excerpt::Piece& piece : task.excerpt.pieces) {
     const Source& source = piece.source;
-    expect_stamp(source.path(), stamp_of(source.path()), source.own_stamp());
+    in_context("a file has changed, or is another file on a node",
+               [&] { source.stamps().check_briefly(); });
     evidence.push_back(source.decoder().evidence());
   }
   worker.put(values, task.boxes);

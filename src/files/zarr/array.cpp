@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "files/limits.hpp"
+#include "files/meaning.hpp"
 #include "files/zarr/exports.hpp"
 
 namespace tarn::files::zarr {
@@ -57,7 +58,6 @@ Shape shape_of(const Json& lengths) {
 }
 
 Values fill_of(const Json& fill, ElementType type) {
-  // With no fill value, zarr-python leaves out chunks of zeros.
   if (fill.is_null()) return Values::zeros(type, 1);
   if (fill.is_boolean()) return Values::of(type, {fill.get<bool>() ? 1.0L : 0.0L});
   if (fill.is_number()) {
@@ -134,6 +134,11 @@ Array array_of(const std::string& name, const std::string& type, const Json& sha
   array.variable.attributes = attributes_of(attributes);
   array.variable.chunk = shape_of(chunk);
   give_limits_their_types(array.variable, attributes);
+  // GDAL gives a projection in up to three ways, of which these are the plainest.
+  const Json projection = attributes.value(kGdalProjectionKey, Json());
+  for (const char* way : {"wkt", "url"})
+    if (projection.contains(way) && projection.at(way).is_string())
+      array.variable.attributes[kGdalProjectionKey] = projection.at(way).get<std::string>();
   // Masks and durations get the marks that xarray gives them in NetCDF.
   if (is_mask) array.variable.attributes["dtype"] = "bool";
   if (!time_units) return array;
@@ -156,6 +161,8 @@ void read_layout(Array& array, const std::function<void()>& read) {
 
 void set_fill(Array& array, const Json& fill) {
   array.fill = fill_of(array.variable.holds.empty() ? fill : Json(), array.variable.type);
+  if (fill.is_string()) array.text_fill = fill;
+  array.variable.may_omit_zeros = fill.is_null();  // As zarr-python 3 does.
   const Number number = array.fill.numbers().front();
   if (number != 0 && !std::isnan(number) && !fill.is_boolean())
     array.variable.default_fill = DefaultFill{array.fill};
@@ -180,8 +187,10 @@ Array read_version_2(const Json& metadata, const Json& attributes, const std::st
   if (type.substr(1) == "b1" && fill.is_number()) fill = fill != 0;
   set_fill(array, fill);
   if (!array.variable.holds.empty()) array.text = text_type_named(type.substr(1));
-  // For xarray, fill_value marks missing values. Elsewhere a 0 is only the library's default.
-  if (!fill.is_null() && !fill.is_boolean() && (!names.is_null() || fill != 0)) {
+  if (std::string bytes; type[1] == 'S' && absl::Base64Unescape(array.text_fill, &bytes))
+    array.text_fill = bytes.erase(bytes.find_last_not_of('\0') + 1);
+  // For xarray, fill_value marks missing values. Elsewhere it may as well be the commonest value.
+  if (!fill.is_null() && !fill.is_boolean() && (!names.is_null() || fill == "NaN")) {
     const bool is_implied = array.variable.attributes.try_emplace("_FillValue", array.fill).second;
     array.variable.has_implied_fill = is_implied && fill == 0;
   }

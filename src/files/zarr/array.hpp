@@ -27,7 +27,8 @@ struct TextType {
 
 struct Array {
   Stored variable;
-  Values fill;  // What a chunk that has no file holds.
+  Values fill;            // What a chunk that has no file holds.
+  std::string text_fill;  // The same, in an array of text.
   bool needs_every_chunk = false;
   Pipeline pipeline;
   std::optional<Shards> shards;

@@ -38,6 +38,14 @@ bool has_own_fill(const Json& metadata) {
                                                           : Json(0));
 }
 
+bool has_own_codecs(const Json& metadata) {
+  const Json& codecs = metadata.at("codecs");
+  const Json::json_pointer checksum("/1/configuration/checksum");
+  return codecs.size() == 1
+             ? !codecs.contains(Json::json_pointer("/0/configuration/codecs"))
+             : codecs.size() == 2 && codecs.contains(checksum) && codecs.at(checksum) == true;
+}
+
 // zarr-python, which is what consolidates metadata, always adds storage_transformers.
 bool has_own_keys(const Json& metadata, bool is_3) {
   using Keys = std::set<std::string>;
@@ -58,7 +66,11 @@ bool is_exported(const Store& store, const Path& folder, const Json& metadata,
   if (attributes.contains(kWholeKey)) {
     const Json& chunk =
         metadata.at(Json::json_pointer(is_3 ? "/chunk_grid/configuration/chunk_shape" : "/chunks"));
-    return attributes.at(kWholeKey) == Json::array({metadata.at("shape"), chunk}).dump();
+    // Another array may have a copy of the attributes. Editing those rewrites zarr.json, but not
+    // .zarray.
+    return attributes.at(kWholeKey) == Json::array({metadata.at("shape"), chunk}).dump() &&
+           (is_3 ? has_own_fill(metadata) && has_own_codecs(metadata)
+                 : has_own_style(store, folder / ".zarray"));
   }
   if (!has_own_keys(metadata, is_3)) return false;
   if (!is_3) return has_own_style(store, folder / ".zarray");

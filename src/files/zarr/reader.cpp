@@ -1,5 +1,6 @@
 #include <cstring>
 
+#include "files/stamps.hpp"
 #include "files/zarr/exports.hpp"
 #include "files/zarr/text.hpp"
 
@@ -93,10 +94,13 @@ class RegionReader {
 
 class ZarrReader : public Reader {
  public:
-  ZarrReader(const Path& path, bool is_blanked)
-      : root_(std::filesystem::canonical(path)),
+  ZarrReader(const Path& path, bool is_blanked, Stamps* stamps)
+      : given_(path),
+        opened_(std::filesystem::canonical(path)),
+        root_(opened_),
         store_(zarr::open_store(root_)),
-        is_blanked_(is_blanked) {
+        is_blanked_(is_blanked),
+        stamps_(stamps) {
     // A zip file may hold the store's files, or its folder.
     if (zarr::is_zip(root_) && !is_node(root_)) {
       const std::vector<Path> nodes = nodes_in(root_);
@@ -114,24 +118,18 @@ class ZarrReader : public Reader {
     root_ = is_node(root_.parent_path()) ? root_.parent_path() : Path();
   }
 
-  std::vector<std::string> names() const override {
-    if (only_name_) return {*only_name_};
-    std::vector<std::string> names;
-    for (std::vector<Path> groups{root_}; !groups.empty(); groups.erase(groups.begin())) {
-      for (const Path& node : nodes_in(groups.front())) {
-        if (zarr::is_array(*store_, node)) {
-          names.push_back(node.lexically_relative(root_));
-        } else if (!std::filesystem::is_symlink(node)) {
-          groups.push_back(node);
-        }
-      }
-    }
-    std::ranges::sort(names);
-    return names;
+  std::vector<std::string> names() const override { return contents().arrays; }
+
+  std::map<std::string, std::string> passed_over() const override {
+    std::map<std::string, std::string> all;
+    for (const std::string& name : contents().links)
+      all[name] = "is a link to a group. Import that by its own path";
+    return all;
   }
 
   TypedAttributes attributes(const std::string& group) const override {
     if (root_.empty()) return {};
+    for (const char* file : {"zarr.json", ".zattrs"}) note(root_ / group / file);
     if (group.empty()) check_not_lost(".zattrs");
     const Json metadata = zarr::read_json(*store_, root_ / group / "zarr.json");
     return zarr::attributes_of(metadata.is_null()
@@ -144,6 +142,8 @@ class ZarrReader : public Reader {
     const bool is_inside = !name.empty() && path.is_relative() &&
                            std::find(path.begin(), path.end(), "..") == path.end();
     if (name != only_name_ && (root_.empty() || !is_inside)) return std::nullopt;
+    if (zarr::is_array(*store_, folder_of(name))) note(folder_of(name));
+    for (const char* file : {"zarr.json", ".zarray"}) note(folder_of(name) / file);
     if (!root_.empty() && !store_->contains(folder_of(name) / "zarr.json")) {
       for (const char* file : {"zarr.json", ".zarray", ".zattrs"})
         check_not_lost((folder_of(name) / file).lexically_relative(root_));
@@ -160,6 +160,20 @@ class ZarrReader : public Reader {
     return RegionReader(*store_, array, region).read(folder);
   }
 
+  // An absent chunk holds the array's fill value, if it has one.
+  Gaps gaps(const Stored& variable, const Region& region) const override {
+    if (!variable.may_omit_zeros || (variable.is_exported && is_blanked_)) return {};
+    const zarr::Array array = array_to_read(variable.name);
+    Gaps gaps(dynamic::count_of(region.extents));
+    dynamic::for_each_cell(region, variable.chunk, [&](const Shape& position, const Region& cell) {
+      if (zarr::chunk_file(*store_, folder_of(variable.name), array, position)) return;
+      dynamic::copy_shared(reinterpret_cast<const std::byte*>(&kGap), cell,
+                           Shape(cell.extents.size()), reinterpret_cast<std::byte*>(gaps.data()),
+                           region, 1);
+    });
+    return gaps;
+  }
+
   Text read_text(const Stored& variable, bool /*is_one_letter_each*/) const override {
     const Path folder = folder_of(variable.name);
     const zarr::Array array = array_to_read(variable.name);
@@ -172,6 +186,34 @@ class ZarrReader : public Reader {
   }
 
  private:
+  struct Listing {
+    std::vector<std::string> arrays;
+    std::vector<std::string> links;  // To groups. They might lead in a circle.
+  };
+
+  Listing contents() const {
+    if (only_name_) return {{*only_name_}};
+    Listing all;
+    for (std::vector<Path> groups{root_}; !groups.empty(); groups.erase(groups.begin())) {
+      for (const Path& node : nodes_in(groups.front())) {
+        if (zarr::is_array(*store_, node)) {
+          all.arrays.push_back(node.lexically_relative(root_));
+        } else if (std::filesystem::is_symlink(node)) {
+          all.links.push_back(node.lexically_relative(root_));
+        } else {
+          groups.push_back(node);
+        }
+      }
+    }
+    std::ranges::sort(all.arrays);
+    return all;
+  }
+
+  // By way of the path that was given, as a link in that may come to lead elsewhere.
+  void note(const Path& path) const {
+    if (stamps_ != nullptr) stamps_->note(given_ / path.lexically_relative(opened_));
+  }
+
   zarr::Array array_to_read(const std::string& name) const {
     zarr::Array array = zarr::read_array(*store_, folder_of(name), name);
     array.needs_every_chunk = array.variable.is_exported && !is_blanked_;
@@ -204,17 +246,20 @@ class ZarrReader : public Reader {
     return name == only_name_ ? only_folder_ : root_ / name;
   }
 
-  Path root_;  // Empty for an array that is in no group.
+  Path given_;
+  Path opened_;  // The same, with no links.
+  Path root_;    // Empty for an array that is in no group.
   std::unique_ptr<zarr::Store> store_;
   bool is_blanked_;
+  Stamps* stamps_;
   Path only_folder_;
   std::optional<std::string> only_name_;  // If a single array was opened.
 };
 
 }  // namespace
 
-std::unique_ptr<Reader> open_zarr(const Path& path, bool is_blanked) {
-  return std::make_unique<ZarrReader>(path, is_blanked);
+std::unique_ptr<Reader> open_zarr(const Path& path, bool is_blanked, Stamps* stamps) {
+  return std::make_unique<ZarrReader>(path, is_blanked, stamps);
 }
 
 }  // namespace tarn::files

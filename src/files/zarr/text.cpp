@@ -67,7 +67,7 @@ Text read_text(const Store& store, const Path& folder, const Array& array) {
     return text;
   const TextType& type = *array.text;
   text.is_utf8 = type.width == 0 || type.is_utf32;
-  std::vector<std::string> lines(dynamic::count_of(all.extents));
+  std::vector<std::string> lines(dynamic::count_of(all.extents), array.text_fill);
   dynamic::for_each_cell(all, variable.chunk, [&](const Shape& position, const Region& cell) {
     const std::optional<Path> file = chunk_file(store, folder, array, position);
     if (!file) return;

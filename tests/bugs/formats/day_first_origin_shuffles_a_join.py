@@ -1,16 +1,4 @@
-"""Files whose time units give the day first, as in "hours since 31-01-2020", are joined in the wrong order, years apart.
-
-Promise: docs/program/files.md, "Several files are joined in the order of their times."
-What happens: three daily files count hours since 31-01-2020, 01-02-2020 and 02-02-2020. The import exits 0 with no
-warning. 31 January comes last, 30 years after 1 February, and 2 February is a year after 1 February.
-Likewise "days since 01-01-2000" and "days since 01-01-2001" are taken to be one minute apart.
-Expected: a refusal of the units' form, as for "31/01/2020", or the values in order, 12 hours apart.
-How often: always (3 of 3).
-Cause (read): kForm in TimeUnits::TimeUnits (src/files/calendar.cpp) lets a zone follow a date that has no day. So
-"31-01-2020" is January of the year 31, in the zone -20:20.
-"""
-
-# Open bug: expected to fail.
+"""Files whose time units give the day first, as in "hours since 31-01-2020", are refused or joined in order."""
 
 from _small_files import evaluated, is_refused, netcdf, said, values_of
 from rig import Cluster, undecided, verdict

@@ -1,14 +1,4 @@
-"""`tarn import` dies of a segmentation fault, with no message, on a valid HDF5 file whose dimension scale has no values.
-
-Promise: docs/reference/files.md lists what Tarn reads and what it refuses. A crash is neither.
-What happens: the scale has a null dataspace, which is HDF5's way to name a dimension that has no coordinate.
-Expected: the values, or an error that names the file.
-How often: always (3 of 3).
-Cause (not traced): netcdf-c is known to crash while opening such a file, and NetcdfReader's constructor
-(src/files/netcdf/reader.cpp) calls nc_open with no check first.
-"""
-
-# Open bug: expected to fail.
+"""An HDF5 file whose dimension scale has no values is imported, or refused with a message."""
 
 import h5py
 from _small_files import is_refused, said, values_of

@@ -1,15 +1,4 @@
-"""Zarr stores that give their projection in GDAL's way are joined though they are in different UTM zones.
-
-Promise: docs/reference/files.md, "The import fails ... if the files differ in ... the grid mapping". The same page
-excuses the loss of the attribute ("Attributes that ... start with _ ... are dropped").
-What happens: two tiles have the same eastings, and the attribute _CRS with EPSG 32632 and 32633. The join exits 0 with
-no warning, and makes one series of places 400 km apart. The array has no projection.
-Expected: a refusal.
-How often: always (3 of 3).
-Cause (read): without_encoding (src/files/encoding.cpp) drops _CRS before Agreement::compare sees it.
-"""
-
-# Open bug: expected to fail.
+"""Zarr stores that give their projection in GDAL's way don't join if they are in different UTM zones."""
 
 import zarr
 from _small_files import DAYS

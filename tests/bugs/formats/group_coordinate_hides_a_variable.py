@@ -1,15 +1,4 @@
-"""`tarn import FILE --as PREFIX/` silently leaves out a variable that has the name of a coordinate in some group.
-
-Promise: docs/program/files.md, "Loads all the data variables, and warns of any that it leaves out."
-What happens: a station's file has the series pressure(time), and a group sonde whose profiles lie along a coordinate
-of their own that is also called pressure. The import exits 0 with no warning, and the series is in no array.
-Expected: the array PREFIX/pressure, as when the group's coordinate has another name.
-How often: always (3 of 3).
-Cause (read): data_variables in src/files/import.cpp puts labels into kept_with_others by their last names, and then
-compares those with whole paths.
-"""
-
-# Open bug: expected to fail.
+"""`tarn import FILE --as PREFIX/` keeps a variable that has the name of a coordinate in some group."""
 
 import netCDF4
 from _small_files import DAYS, listed, netcdf, values_of

@@ -1,16 +1,4 @@
-"""An import doesn't notice that a Zarr store's coordinate changed while it ran, and gives new values the old times.
-
-Promise: docs/reference/files.md, "An import also fails if its file changes while it is read."
-What happens: a store of the latest 100 days is updated in place, first its values and then its times. The import
-starts between the two, and the times are written while it reads the values. It exits 0 with no warning, and every
-value has the wrong day. The same change to a chunk of the variable itself is refused.
-Expected: an error and no array, or the values with their own times.
-How often: always. The pause only fixes the moment.
-Cause (read): stamp_of(path, variable) in src/files/source.cpp covers only the variable's own folder, and not those of
-the coordinates, bounds and other variables that are imported with it.
-"""
-
-# Open bug: expected to fail.
+"""An import notices that a Zarr store's coordinate has changed while it ran."""
 
 import numpy as np
 import xarray as xr
@@ -30,7 +18,7 @@ store = zarr.open_group(str(STORE))
 
 
 def attempt(name, change):
-    return import_while(cluster, (STORE, "--var", "day", "--as", name), "/day/0.", change)
+    return import_while(cluster, (STORE, "--var", "day", "--as", name), STORE / "day/0.0.0", change)
 
 
 code, words = attempt(

@@ -1,16 +1,4 @@
-"""`tarn import STORE --as PREFIX/` takes one variable from before a store is updated and another from after it.
-
-Promise: docs/reference/files.md, "An import also fails if its file changes while it is read."
-What happens: a Zarr store holds east, height and north. While the import reads height, a model writes its next run
-of east and north into the store (xarray's mode="r+"). The import exits 0 with no warning, with run 1 of east and
-run 2 of north: a state that the store never had, since east was written first.
-Expected: an error and no arrays, or both from one run.
-How often: always. The pause only fixes the moment.
-Cause (read): files::Import::all in src/files/import.cpp makes a Series for each variable in turn, and each takes its
-own stamps and checks them when that variable ends. Nothing compares the files from the first variable to the last.
-"""
-
-# Open bug: expected to fail.
+"""`tarn import STORE --as PREFIX/` takes all its variables from one state of the store, or fails."""
 
 import numpy as np
 import xarray as xr
@@ -38,10 +26,14 @@ def runs_in(prefix):
 
 height = ("t", "j", "i"), np.random.default_rng(0).random((100, 300, 300))
 xr.Dataset({"east": field(1), "height": height, "north": field(1)}).to_zarr(STORE)
-code, words = import_while(cluster, (STORE, "--as", "control/"), "/height/0.", lambda: None)
+code, words = import_while(
+    cluster, (STORE, "--as", "control/"), STORE / "height/0.0.0", lambda: None
+)
 if code or runs_in("control/") != ["1.0", "1.0"]:
     undecided(f"the control failed: {words}")
-code, words = import_while(cluster, (STORE, "--as", "wind/"), "/height/0.", lambda: write(2))
+code, words = import_while(
+    cluster, (STORE, "--as", "wind/"), STORE / "height/0.0.0", lambda: write(2)
+)
 runs = runs_in("wind/")
 verdict(
     not runs if code else len(set(runs)) == 1,

@@ -1,15 +1,4 @@
-"""`tarn import FILE... --as PREFIX/` silently leaves out every variable that the first file by name lacks.
-
-Promise: docs/program/files.md, "Loads all the data variables, and warns of any that it leaves out", and
-docs/reference/files.md, "A variable that only some files have is dropped with a warning".
-What happens: a product gains the variable snow in its second year. The import of all three years exits 0 and prints
-nothing of snow, which is in no array. If instead a later file lacks it, the whole import fails.
-Expected: snow is imported, or the import names it in a warning or an error.
-How often: always (3 of 3).
-Cause (read): data_variables in src/files/import.cpp lists the variables of min_element(paths) alone.
-"""
-
-# Open bug: expected to fail.
+"""`tarn import FILE... --as PREFIX/` imports or names a variable that the first file lacks."""
 
 from _small_files import DAYS, listed, netcdf, said
 from rig import Cluster, undecided, verdict

@@ -1,15 +1,4 @@
-"""`tarn import FILE... --as PREFIX/` silently loses a variable that a hybrid level's formula names, such as PS.
-
-Promise: docs/program/files.md, "Loads all the data variables, and warns of any that it leaves out."
-What happens: two files hold the surface fields PS and TS, and the model's usual static lev, hyam and hybm, with
-lev:formula_terms = "a: hyam b: hybm ps: PS", as CAM's files of surface fields do. The import exits 0, and warns only
-that hyam has no times. PS is neither an array nor a coordinate of one, and is never mentioned.
-Expected: the array PREFIX/PS, as without formula_terms, or at least a warning that names it.
-How often: always (3 of 3).
-Cause (read): data_variables in src/files/import.cpp counts PS as kept with hyam, and then leaves hyam out.
-"""
-
-# Open bug: expected to fail.
+"""`tarn import FILE... --as PREFIX/` imports or names a variable that only a hybrid level's formula names."""
 
 from _small_files import DAYS, listed, netcdf, said
 from rig import Cluster, undecided, verdict

@@ -1,9 +1,4 @@
-"""WRF's files that give their times only as the text `Times`, as met_em files do, can't be joined.
-
-Another instance of field/join_refuses_single_times. Always at 9c2dd481. Like https://github.com/NCAR/wrf-python/issues/11
-"""
-
-# Open bug: expected to fail.
+"""WRF's files join even if they give their times only as the text `Times`, as met_em files do."""
 
 from _field import check
 

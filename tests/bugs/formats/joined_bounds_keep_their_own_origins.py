@@ -1,16 +1,4 @@
-"""Time bounds that are imported as an array of their own are joined without converting each file's origin.
-
-Promise: docs/reference/files.md, files "may differ in packing, type, format, time units", and times "are converted".
-What happens: two yearly files count days since 2001 and since 2002. As CF advises, time_bnds has no units of its own.
-`tarn import ... --var time_bnds` exits 0 with no warning. Its coordinate time is [15, 380], but the bounds are
-[[0, 31], [0, 31]], so the second January is put in the first year. As a coordinate of tas, the same bounds are right.
-Expected: [[0, 31], [365, 396]], or a refusal.
-How often: always (3 of 3).
-Cause (read): LabelReader (src/files/label_reader.cpp) drops time's reference to the main variable, so
-units_and_calendar (calendar.cpp) finds no parent, and Series converts nothing.
-"""
-
-# Open bug: expected to fail.
+"""Time bounds that are imported as an array of their own are converted from each file's origin."""
 
 from _small_files import evaluated, is_refused, netcdf, said, values_of
 from rig import Cluster, undecided, verdict

@@ -1,16 +1,4 @@
-"""A Zarr store that lacks a chunk, and has no fill value, is imported with zeros there, which count as data.
-
-Promise: docs/program/files.md, an import "turns missing values into NaN".
-docs/reference/files.md excuses it: "A chunk that has no file holds `fill_value`, or zeros if that is null". Zarr 2 says that such a
-chunk's contents are undefined. xarray by default gives an integer variable a null fill, and writes all its chunks.
-What happens: one chunk of a store of counts is missing, as after an interrupted copy. The import exits 0 and says nothing. `tarn
-stats` shows no missing values, a minimum of 0 and a lower mean.
-Expected: an error that names the chunk, or missing values, which a variable of floats gets.
-How often: 3 of 3 runs.
-Cause (from the manual): the reader in files/zarr/ fills a chunk that has no file with zeros when `fill_value` is null, as zarr-python does.
-"""
-
-# Open bug: expected to fail.
+"""A chunk that a Zarr store lacks doesn't become data if the store has no fill value."""
 
 import json
 

@@ -1,16 +1,4 @@
-"""An import in the command itself takes zeros for the part of a virtual dataset whose source file is gone.
-
-Promise: docs/program/files.md, "An imported array ... appears whole or not at all", and "turns missing values into NaN".
-What happens: all.nc maps two yearly files, and one has been moved away. The import exits 0 with no warning, and that
-year is 0 K. The same happens with every file in place if there are more sources than descriptors (1,500 sources
-under `ulimit -n 1024` gave a mean of 189 for 280s), and with a dataset in external storage whose raw file is truncated.
-Expected: an error and no array, or NaN.
-How often: always (3 of 3).
-Cause (read): HDF5 gives the fill value for what it can't open. NetcdfReader (src/files/netcdf/reader.cpp) never asks
-whether a variable's storage is virtual or external. Keeping such files from the nodes would not cure this.
-"""
-
-# Open bug: expected to fail.
+"""The part of a virtual dataset whose source file is gone doesn't become data."""
 
 import math
 import os

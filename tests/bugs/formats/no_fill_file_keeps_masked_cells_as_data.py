@@ -1,17 +1,4 @@
-"""In a NetCDF-4 file that was written in no-fill mode, masked cells of packed or plain integers are imported as data.
-
-Promise: docs/reference/files.md, "So does the default for packed integers of over 8 bits, such as -32767" (become NaN),
-and the import "fails and names the option" for "NetCDF's default fill in other integers of over 8 bits".
-What happens: netCDF4-python writes [281, masked, 283] packed as int16, with filling off, and reads it back masked.
-Tarn's import exits 0 with no warning, and gives [281, -47.67, 283]. A count [1, masked, 3] gives [1, -2147483647, 3].
-The same bytes in a file with filling on give NaN, and a request for --fill.
-Expected: the same from both files.
-How often: always (3 of 3).
-Cause (read): NetcdfReader::find in src/files/netcdf/reader.cpp takes nc_inq_var_fill's no_fill to mean that the default
-fill is data. It only says that cells were not filled beforehand. (Tarn's own exports need another mark.)
-"""
-
-# Open bug: expected to fail.
+"""Masked cells of integers don't become data in a NetCDF-4 file that was written in no-fill mode."""
 
 import math
 

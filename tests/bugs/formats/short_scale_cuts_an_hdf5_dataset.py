@@ -1,15 +1,4 @@
-"""An HDF5 dataset that is longer than its dimension scale is silently cut to the scale's length.
-
-Promise: docs/program/files.md, "An imported array ... appears whole or not at all".
-What happens: a file written with h5py has five readings, and a time scale of three attached to them. The import exits
-0 with no warning, and the array has three readings.
-Expected: all five, without that coordinate, or a refusal.
-How often: always (3 of 3).
-Cause (read): netcdf-c gives a variable its scale's length. written_extents in src/files/netcdf/reader.cpp asks HDF5
-for the true shape only of chunked variables, and NetcdfReader::find and read only allow for one that is shorter.
-"""
-
-# Open bug: expected to fail.
+"""An HDF5 dataset that is longer than its dimension scale is not cut to the scale's length."""
 
 import h5py
 import numpy as np

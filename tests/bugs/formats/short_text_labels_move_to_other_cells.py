@@ -1,16 +1,4 @@
-"""A coordinate of strings that ends before its unlimited dimension does is imported with its labels on the wrong cells.
-
-Promise: docs/program/files.md, an import "keeps the coordinates and attributes".
-What happens: level(station, time) has three times, and its coordinate sensor(station, time), of NetCDF-4 strings, has
-been written for two. The import exits 0 with no warning. Station A's third reading gets station B's first label, and
-B's labels move up by one. The same file with numbers for the labels is right.
-Expected: [[A0, A1, ""], [B0, B1, ""]].
-How often: always (3 of 3).
-Cause (read): netcdf-c misplaces values in a read past a variable's end. NetcdfReader::read (src/files/netcdf/reader.cpp)
-avoids that with written_extents, but read_lines does not for NC_STRING.
-"""
-
-# Open bug: expected to fail.
+"""A coordinate of strings that ends before its unlimited dimension does keeps each label on its own cell."""
 
 import netCDF4
 import numpy as np

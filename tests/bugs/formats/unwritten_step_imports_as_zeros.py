@@ -1,17 +1,4 @@
-"""A time step that was never written to a NetCDF-4 file in no-fill mode is imported as zeros, which count as data.
-
-Promise: docs/program/files.md, "An import ... turns missing values into NaN". For the other ways in which a cell can
-be unwritten (a default fill, or a variable that ends early), the import gives NaN or asks for --fill.
-What happens: a model writes with filling off (nc_set_fill(NC_NOFILL), the usual speed-up), and skips the temperature
-of its second step. The file holds no chunk for it. The import exits 0 with no warning, and that step is 0 K, also with
---fill missing. The mean of 280 and 282 becomes 187.3. Had the last step been skipped, it would be NaN.
-Expected: NaN, or a refusal. The zeros are nowhere in the file.
-How often: always (3 of 3).
-Cause (read): HDF5 leaves the buffer alone for an absent chunk when the fill time is "never". NetcdfReader::read_written
-(src/files/netcdf/reader.cpp) hands it Values::zeros, not the variable's fill value.
-"""
-
-# Open bug: expected to fail.
+"""A time step that was never written to a NetCDF-4 file in no-fill mode is missing."""
 
 import math
 

@@ -1,17 +1,4 @@
-"""Every real zero becomes NaN when a Zarr 3 array that has a copy of an exported array's attributes is imported.
-
-Promise: docs/reference/files.md, "In Zarr 2, fill_value also marks missing values ... In Zarr 3, only the attributes do."
-What happens: rain is exported to Zarr 3. A script makes a new array of it in millimetres, with the same shape, chunks
-and attributes: zarr.create_array(..., attributes=dict(old.attrs)), whose fill_value is 0 by default. xarray reads
-[0, 0, 6000, 2000]. Tarn's import exits 0 with no warning, and gives [NaN, NaN, 6000, 2000], even with --fill data.
-The mean rainfall doubles. (Shown with zarr 3.3. The case writes the same store by hand, so as to need no Zarr 3.)
-Expected: the zeros.
-How often: always (3 of 3).
-Cause (read): is_exported (src/files/zarr/exports.cpp) trusts the copied attribute _NC_tarn_all_chunks, and read_array
-(src/files/zarr/array.cpp) then makes the array's fill_value its _FillValue, though an export's is always NaN.
-"""
-
-# Open bug: expected to fail.
+"""A Zarr 3 array that has a copy of an exported array's attributes keeps its zeros."""
 
 import json
 from pathlib import Path

@@ -1,16 +1,4 @@
-"""A Zarr coordinate of text is imported with empty strings wherever a whole chunk holds its fill_value.
-
-Promise: docs/reference/files.md, "A chunk that has no file holds fill_value".
-What happens: the coordinate quality has the fill_value "good", and holds good, good, bad, good in chunks of two. Zarr
-writes no file for the first chunk (the default since zarr-python 3). The import exits 0 with no warning, and the labels
-are "", "", bad, good, so a selection of the good values loses two of three. Zarr 2 and 3, fixed and variable length.
-Expected: the four labels.
-How often: always (3 of 3).
-Cause (read): read_text in src/files/zarr/text.cpp skips an absent chunk, and set_fill (src/files/zarr/array.cpp) drops
-the fill_value of text.
-"""
-
-# Open bug: expected to fail.
+"""In a Zarr coordinate of text, a chunk that has no file holds the fill_value."""
 
 import zarr
 from _small_files import evaluated, said

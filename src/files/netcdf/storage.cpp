@@ -1,0 +1,174 @@
+#include "files/netcdf/storage.hpp"
+
+#include <absl/strings/str_replace.h>
+
+#include <hdf5_hl.h>
+
+#include <climits>
+
+#include "files/stamps.hpp"
+
+namespace tarn::files::netcdf {
+namespace {
+
+// In the order of ElementType.
+hid_t memory_type(ElementType type) {
+  return std::array{H5T_NATIVE_INT8,  H5T_NATIVE_UINT8,  H5T_NATIVE_INT16, H5T_NATIVE_UINT16,
+                    H5T_NATIVE_INT32, H5T_NATIVE_UINT32, H5T_NATIVE_INT64, H5T_NATIVE_UINT64,
+                    H5T_NATIVE_FLOAT, H5T_NATIVE_DOUBLE}
+      .at(static_cast<std::size_t>(type));
+}
+
+Sizes hdf5_sizes(const Shape& shape) {
+  Sizes sizes{};
+  std::ranges::copy(shape, sizes.begin());
+  return sizes;
+}
+
+void select_box(hid_t space, const Region& box) {
+  if (box.extents.empty()) return;
+  checked(H5Sselect_hyperslab(space, H5S_SELECT_SET, hdf5_sizes(box.first).data(), nullptr,
+                              hdf5_sizes(box.extents).data(), nullptr));
+}
+
+void set_marks(Gaps& gaps, hid_t places, std::uint8_t mark) {
+  checked(H5Dfill(&mark, H5T_NATIVE_UINT8, gaps.data(), H5T_NATIVE_UINT8, places));
+}
+
+// Takes off the marks of those cells that the dataset stores.
+void unmark_stored(const Cells& cells, Gaps& gaps) {
+  const Hdf5Id settings(H5Dget_create_plist(cells.dataset));
+  if (H5Pget_layout(settings.id) != H5D_CHUNKED) {
+    if (H5Dget_storage_size(cells.dataset) > 0 || H5Pget_external_count(settings.id) > 0)
+      set_marks(gaps, cells.in_memory, 0);
+    return;
+  }
+  set_marks(gaps, cells.in_memory, 0);
+  Sizes chunk{};
+  Sizes first{};
+  Sizes last{};
+  const int rank = checked(H5Pget_chunk(settings.id, H5S_MAX_RANK, chunk.data()));
+  checked(H5Sget_select_bounds(cells.in_file, first.data(), last.data()));
+  Region bounds{{first.begin(), first.begin() + rank}, {last.begin(), last.begin() + rank}};
+  for (int axis = 0; axis < rank; ++axis) bounds.extents[axis] += 1 - bounds.first[axis];
+  const Hdf5Id absent(H5Scopy(cells.in_file));
+  const auto mark_if_absent = [&](const Shape& /*position*/, const Region& cell) {
+    hsize_t size = 0;
+    // It fails for a chunk that was never written.
+    H5Dget_chunk_storage_size(cells.dataset, hdf5_sizes(cell.first).data(), &size);
+    if (size > 0) return;
+    select_box(absent.id, dynamic::intersection(cell, bounds));
+    const Hdf5Id places(H5Sselect_project_intersection(cells.in_file, cells.in_memory, absent.id));
+    set_marks(gaps, places.id, kGap);
+  };
+  dynamic::for_each_cell(bounds, Shape(chunk.begin(), chunk.begin() + rank), mark_if_absent);
+}
+
+// HDF5 gives zeros for what lies beyond the end of such a file.
+void note_external_files(hid_t dataset, Stamps& stamps) {
+  const Hdf5Id settings(H5Dget_create_plist(dataset));
+  const int count = checked(H5Pget_external_count(settings.id));
+  if (count == 0) return;
+  const Hdf5Id access(H5Dget_access_plist(dataset));
+  const Path folder = text_from(std::bind_front(H5Pget_efile_prefix, access.id));
+  hsize_t left = H5Sget_simple_extent_npoints(Hdf5Id(H5Dget_space(dataset)).id) *
+                 H5Tget_size(Hdf5Id(H5Dget_type(dataset)).id);
+  for (int k = 0; k < count && left > 0; ++k) {
+    std::array<char, PATH_MAX + 1> name{};
+    off_t offset = 0;
+    hsize_t size = 0;
+    checked(H5Pget_external(settings.id, k, PATH_MAX, name.data(), &offset, &size));
+    const Path file = folder / name.data();
+    stamps.note(file);
+    size = std::min(size, left);
+    if (std::filesystem::file_size(file) < offset + size)
+      fail("{}, which holds its values, is truncated", file.string());
+    left -= size;
+  }
+}
+
+}  // namespace
+
+Storage::Storage(const Path& file, const std::string& variable)
+    : file_(H5Fopen(file.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT)),
+      dataset_(open_dataset(file_, variable)),
+      settings_(H5Dget_create_plist(dataset_.id)) {}
+
+bool Storage::is_filled() const {
+  H5D_fill_time_t time{};
+  checked(H5Pget_fill_time(settings_.id, &time));
+  return time != H5D_FILL_TIME_NEVER;
+}
+
+std::optional<Values> Storage::fill(ElementType type) const {
+  H5D_fill_value_t kind{};
+  checked(H5Pfill_value_defined(settings_.id, &kind));
+  if (kind != H5D_FILL_VALUE_USER_DEFINED) return std::nullopt;
+  Values fill = Values::zeros(type, 1);
+  checked(H5Pget_fill_value(settings_.id, memory_type(type), fill.bytes.data()));
+  return fill;
+}
+
+bool Storage::has_comment(std::string_view comment) const {
+  return text_from(std::bind_front(H5Oget_comment, dataset_.id)) == comment;
+}
+
+void Storage::note_files(Stamps& stamps) const {
+  // A link may lead to another file.
+  if (file_of(dataset_.id) != file_of(file_.id)) stamps.note(file_of(dataset_.id));
+  for_each_part(dynamic::whole(extents()), &stamps,
+                [&](const Cells& cells) { note_external_files(cells.dataset, stamps); });
+}
+
+Gaps Storage::gaps(const Region& region) const {
+  Gaps gaps(dynamic::count_of(region.extents), kGap);
+  for_each_part(region, nullptr, [&](const Cells& cells) { unmark_stored(cells, gaps); });
+  return gaps;
+}
+
+void Storage::read(const Region& region, Values& values) const {
+  const Hdf5Id own_type(H5Dget_type(dataset_.id));
+  const bool is_letters = H5Tget_class(own_type.id) == H5T_STRING && H5Tget_size(own_type.id) == 1;
+  for_each_part(region, nullptr, [&](const Cells& cells) {
+    if (H5Dread(cells.dataset, is_letters ? own_type.id : memory_type(values.type), cells.in_memory,
+                cells.in_file, H5P_DEFAULT, values.bytes.data()) < 0)
+      fail("its values are truncated or damaged, or need a filter that HDF5_PLUGIN_PATH lacks");
+  });
+}
+
+void Storage::for_each_part(const Region& region, Stamps* stamps,
+                            const std::function<void(const Cells&)>& visit) const {
+  const Hdf5Id in_file(H5Dget_space(dataset_.id));
+  Region part = dynamic::intersection(region, dynamic::whole(extents_of(in_file.id)));
+  if (dynamic::count_of(part.extents) == 0) return;
+  select_box(in_file.id, part);
+  const Hdf5Id in_memory(H5Screate_simple(static_cast<int>(region.extents.size()),
+                                          hdf5_sizes(region.extents).data(), nullptr));
+  std::ranges::transform(part.first, region.first, part.first.begin(), std::minus());
+  select_box(in_memory.id, part);
+  for_each_stored_part({dataset_.id, in_file.id, in_memory.id}, stamps, visit);
+}
+
+std::vector<std::string> datasets_in(const Path& file) {
+  const Hdf5Id root(H5Fopen(file.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT), kCannotOpen);
+  std::vector<std::string> links;
+  const auto add = [](hid_t /*group*/, const char* name, const H5L_info_t* /*link*/, void* all) {
+    static_cast<std::vector<std::string>*>(all)->emplace_back(name);
+    return 0;
+  };
+  if (H5Lvisit(root.id, H5_INDEX_NAME, H5_ITER_NATIVE, add, &links) < 0) fail("{}", kCannotOpen);
+  std::vector<std::string> paths;
+  for (const std::string& link : links) {
+    const Hdf5Id object(H5Oopen(root.id, link.c_str(), H5P_DEFAULT),
+                        fmt::format("its \"{}\" is damaged, or is a link to nothing", link));
+    if (H5Iget_type(object.id) != H5I_DATASET) continue;
+    if (H5DSis_scale(object.id) <= 0) {
+      paths.push_back(absl::StrReplaceAll(link, {{kNotACoordinate, ""}}));
+    } else if (extents_of(Hdf5Id(H5Dget_space(object.id)).id).empty()) {
+      fail("its dimension scale \"{}\" has no shape, which NetCDF doesn't allow", link);
+    }
+  }
+  return paths;
+}
+
+}  // namespace tarn::files::netcdf
