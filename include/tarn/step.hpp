@@ -69,7 +69,8 @@ class Saving {
   explicit Saving(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
   // Waits for the save and those before it, and returns or throws what step() would have, which
-  // may be an earlier step's failure. Any thread may call it.
+  // may be an earlier step's failure. An OutcomeUnknown is always this step's own. Any thread may
+  // call it.
   bool wait() const;
   bool is_done() const;
 

@@ -44,11 +44,14 @@ TEST_F(Elements, AFailedExchangeChangesNothing) {
   Element exchange{kHome, call(2), 0, op(ElementOp::Kind::kCompareExchange, 0, 9)};
   EXPECT_EQ(value_of(exchange), 5U);
   EXPECT_EQ(state.versions().last_changed(kArray), written);
+  EXPECT_EQ(value_of(Settle{kHome, call(2)}), 0U);
+  EXPECT_EQ(value_of(exchange), 5U);
 
   exchange.call = call(3);
   exchange.op.expected = 5;
   EXPECT_EQ(value_of(exchange), 5U);
   EXPECT_EQ(element(0), 9U);
+  EXPECT_EQ(value_of(Settle{kHome, call(3)}), 1U);
 }
 
 TEST_F(Elements, AValueFromASupersededBlobIsNotUsed) {

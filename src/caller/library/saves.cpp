@@ -38,14 +38,17 @@ using Saves = std::vector<std::shared_ptr<Save>>;
 
 thread_local std::uint64_t news_taken = 0;
 
-// The first failure that is news. It speaks for the later ones too, which it has caused.
-Status take_news(const Saves& saves) {
+// The first failure that is news. It speaks for the later ones too, which it has caused. Only the
+// `asked` save's outcome stays unknown, as settling another's would not answer for the call that
+// throws it.
+Status take_news(const Saves& saves, const Save* asked = nullptr) {
   Status news;
   if (!saves.empty()) saves.back()->status.wait();
   for (const std::shared_ptr<Save>& save : saves) {
     if (!save->has_failed() || save->told.exchange(true) || !news.ok()) continue;
     news = save->status.get();
     ++news_taken;
+    if (news.code == Code::kOutcomeUnknown && save.get() != asked) news.code = Code::kNoMajority;
     if (save != saves.back()) news.message += ". The steps that began on top of it wrote nothing";
   }
   return news;
@@ -210,8 +213,9 @@ bool abandon_all_saves() {
 
 bool Saving::wait() const {
   if (!state_) return false;
-  library::check(library::kStep, library::take_news(state_->saves));
-  return !state_->was_skipped && library::was_saved(state_->saves.back()->status.get());
+  const library::Save* own = state_->was_skipped ? nullptr : state_->saves.back().get();
+  library::check(library::kStep, library::take_news(state_->saves, own));
+  return own != nullptr && library::was_saved(own->status.get());
 }
 
 bool Saving::is_done() const {

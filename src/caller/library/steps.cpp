@@ -80,7 +80,11 @@ void call(const std::function<void()>& closure, loops::Program& program, loops::
           const StepOptions& options, bool is_outermost) {
   Deferral deferral(program, step, options.is_deferred);
   const Deferral::Scope scope(&deferral);
-  closure();
+  try {
+    closure();
+  } catch (const OutcomeUnknown& inner) {  // Settling that would not answer for the step.
+    throw Error(fmt::format("a step has written nothing, because within it {}", inner.what()));
+  }
   if (is_outermost) deferral.note_end();
   deferral.wait();
 }

@@ -19,6 +19,7 @@ enum class Fate : std::uint8_t {
   kNameTaken = 3,
   kNameRuledOut = 4,
   kForgotten = 5,  // Never stored. The call may have had any other fate.
+  kUnmatched = 6,  // An exchange found another value, and so wrote nothing.
 };
 
 struct Record {

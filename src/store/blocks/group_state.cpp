@@ -10,6 +10,7 @@ namespace {
 Status status_of(Fate fate) {
   switch (fate) {
     case Fate::kApplied:
+    case Fate::kUnmatched:
       return {};
     case Fate::kArrayDropped:
       return {Code::kNotFound, "the array has been removed. Nothing was written"};
@@ -62,10 +63,11 @@ Outcome GroupState::on(const ElementWrite& entry) {
     if (blob != nullptr && (!entry.stored || entry.stored->blob != *blob)) return busy();
     old = blob != nullptr ? entry.stored->value : std::get<Bits>(element);
   }
-  if (const auto value = value_after(op, old)) {
+  const std::optional<Bits> value = value_after(op, old);
+  if (value) {
     versions_.patch(key, op.shape, {{op.offset}, {*value}}, {applied_, call});
   }
-  calls_.close(call, {Fate::kApplied, old});
+  calls_.close(call, {value ? Fate::kApplied : Fate::kUnmatched, old});
   return {{}, old};
 }
 

@@ -1,17 +1,4 @@
-"""A step throws OutcomeUnknown, and `settle` says "applied", but none of the step's writes was saved.
-
-Promise: docs/guarantees.md, "After an `OutcomeUnknown`, `settle` answers either 'applied' or 'not applied, and never
-will be'". docs/program/steps.md allows a step to create, rename or share an array.
-What happens: a step adds 1 to an array, and then creates the day's output array and fills it. The cluster stands still
-for longer than TARN_WAIT just then. `tarn::step` throws OutcomeUnknown, the program follows the manual's recipe, is told
-yes, and so doesn't repeat the step. Both arrays hold zeros. In the control the output array was made beforehand.
-Expected: a plain Error or a no, after which the step is repeated. `tarn::extend` does that for its function.
-How often: 3 of 3 runs.
-Cause (read): run_closure in src/caller/library/steps.cpp gives the step up, and rethrows the OutcomeUnknown of `create`
-with that call's ID. records.hpp has the rule that it breaks: "the ID in an OutcomeUnknown must stand for the whole write".
-"""
-
-# Open bug: expected to fail.
+"""An OutcomeUnknown that a step throws is its own, and never that of a call within it, such as `create`."""
 
 from _standstill import through_a_standstill
 from rig import Cluster, program, undecided, verdict

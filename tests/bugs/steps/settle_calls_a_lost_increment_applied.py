@@ -1,20 +1,4 @@
-"""The manual's own recipe for OutcomeUnknown loses increments: `settle` says "applied" of a `+=` that changed nothing.
-
-Promise: docs/guarantees.md, "A call takes effect exactly once", and "After an `OutcomeUnknown`, `settle` answers either
-'applied' or 'not applied, and never will be'". docs/program/errors.md has the recipe that this program follows.
-What happens: eight threads do `total(0) += 0.1` on an array of floats. The cluster stands still for longer than
-TARN_WAIT. Each thread that gets OutcomeUnknown settles its ID, and repeats the increment only if the answer is no.
-Most are told yes, but their increments are not in the total, and never will be. By reading, `*=` and `/=` are alike. The
-control adds `0.1f`, and is exact.
-Expected: the total holds all the increments that returned or were settled as applied.
-How often: 3 of 3 runs, and 1 of 1 with the default TARN_WAIT and a pause of 40 s.
-Cause (read): Element::update (include/tarn/element.hpp), and in_store (src/caller/library/elements.cpp) under other
-floating-point modes, make such an operation of a read and a loop of compare_exchange, and let the OutcomeUnknown of one
-turn of that loop escape. GroupState::on(ElementWrite) records Fate::kApplied even if the comparison failed, and Settle
-reports that.
-"""
-
-# Open bug: expected to fail.
+"""The recipe for OutcomeUnknown counts each increment once, also if that is made of exchanges that rivals can defeat."""
 
 import signal
 import time

@@ -126,8 +126,6 @@ bool perform_chain(Actor& actor, std::span<Attempt> attempts,
     actor.begin(attempt);
     try {
       saves.push_back(step_async(options_for(attempt), [&] { accesses[k] = closure(k); }));
-    } catch (const OutcomeUnknown& earlier) {
-      refusal = std::make_exception_ptr(Error(earlier.what()));  // About an earlier step.
     } catch (const Error&) {
       refusal = std::current_exception();
     }

@@ -61,15 +61,23 @@ TEST(OverlappedSteps, AreCoveredByTheWaitOfOneThatIsSkipped) {
   EXPECT_FALSE(skipped.wait());
 }
 
-TEST(OverlappedSteps, DoNotHideAnUnknownOutcomeBehindALaterError) {
+TEST(OverlappedSteps, TellOfAnUnknownOutcomeButThrowItOnlyForItsOwnStep) {
   const Line a = fresh<Index>("a", spread(100));
-  const Status unknown{.code = Code::kOutcomeUnknown, .subject = "first"};
+  const Status unknown{
+      .code = Code::kOutcomeUnknown, .message = "settle call first", .subject = "first"};
   const Status later{Code::kInvalid, "it has an error of its own"};
   for (const bool waits : {true, false}) {
-    save_ending_in(unknown);
+    const Saving first = save_ending_in(unknown);
     const Saving last = save_ending_in(later);
     try {
       waits ? void(last.wait()) : void(a(0) = 1);
+      ADD_FAILURE() << "nothing was thrown";
+    } catch (const Error& error) {
+      EXPECT_EQ(dynamic_cast<const OutcomeUnknown*>(&error), nullptr);
+      EXPECT_THAT(error.what(), HasSubstr("settle call first"));
+    }
+    try {
+      first.wait();
       ADD_FAILURE() << "nothing was thrown";
     } catch (const OutcomeUnknown& error) {
       EXPECT_EQ(error.id(), "first");
