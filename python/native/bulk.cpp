@@ -1,8 +1,11 @@
 #include "native/bulk.hpp"
 
 #include <cstring>
+#include <map>
 
+#include "caller/dynamic/loops.hpp"
 #include "native/calls.hpp"
+#include "tarn/detail/kernel.hpp"
 #include "tarn/step.hpp"
 
 namespace tarn::python {
@@ -57,8 +60,8 @@ std::vector<Run> runs_of(const Shape& indices, Index block, Index most_blocks) {
 }
 
 // Reads the box around one run of each axis, and picks out the wanted elements.
-void read_runs(const dynamic::Array& array, const std::vector<Run>& runs, const Shape& strides,
-               std::byte* values) {
+void read_runs(const dynamic::Array& array, const Get& get, const std::vector<Run>& runs,
+               const Shape& strides, std::byte* values) {
   const std::size_t size = size_of(array.type());
   Region box;
   for (const Run& run : runs) {
@@ -66,7 +69,7 @@ void read_runs(const dynamic::Array& array, const std::vector<Run>& runs, const 
     box.extents.push_back(run.extent());
   }
   std::vector<std::byte> all(dynamic::count_of(box.extents) * size);
-  array.get(box, all);
+  read_box(array, get, box, all);
   const auto pick = [&](const auto& again, std::size_t axis, Index from, Index to) -> void {
     Index position = runs[axis].position;
     for (const Index index : runs[axis].indices) {
@@ -84,7 +87,41 @@ void read_runs(const dynamic::Array& array, const std::vector<Run>& runs, const 
 
 }  // namespace
 
-void read_outer(const dynamic::Array& array, const std::vector<Shape>& indices,
+void read_box(const dynamic::Array& array, const Get& get, const Region& box,
+              std::span<std::byte> values) {
+  get ? get(dynamic::box_of(box), values) : array.get(box, values);
+}
+
+void read_places(const dynamic::Array& array, const Get& get, const std::vector<Index>& places,
+                 std::span<std::byte> values) {
+  if (!get) return dynamic::gather(array, places, values);
+  const std::size_t size = size_of(array.type());
+  if (values.size() != places.size() * size) throw Error("each place must have one value");
+  const detail::AnyDomain& domain = array.erased().domain;
+  const detail::Lattice all{.count = domain.extents};
+  std::map<Point<kMaxRank>, std::vector<std::size_t>> by_block;
+  for (std::size_t k = 0; k < places.size(); ++k) {
+    Point<kMaxRank> first = all.at(places[k]);
+    for (int a = 0; a < kMaxRank; ++a) first[a] -= first[a] % domain.block[a];
+    by_block[first].push_back(k);
+  }
+  for (const auto& [first, wanted] : by_block) {
+    Box<kMaxRank> box{first, domain.block};
+    for (int a = 0; a < kMaxRank; ++a)
+      box.extents[a] = std::min(box.extents[a], domain.extents[a] - first[a]);
+    std::vector<std::byte> block(detail::Lattice{.count = box.extents}.size() * size);
+    get(box, block);
+    for (const std::size_t k : wanted) {
+      const Point<kMaxRank> at = all.at(places[k]);
+      Index offset = 0;
+      for (int a = 0; a < kMaxRank; ++a) offset = offset * box.extents[a] + at[a] - first[a];
+      std::memcpy(&values[k * size], &block[offset * size], size);
+    }
+    stop_if_abandoned();
+  }
+}
+
+void read_outer(const dynamic::Array& array, const Get& get, const std::vector<Shape>& indices,
                 std::span<std::byte> values) {
   Shape counts;
   for (const Shape& axis : indices) counts.push_back(std::ssize(axis));
@@ -107,13 +144,13 @@ void read_outer(const dynamic::Array& array, const std::vector<Shape>& indices,
     std::vector<Run> chosen;
     for (std::size_t axis = 0; axis < runs.size(); ++axis)
       chosen.push_back(runs[axis][position[axis]]);
-    read_runs(array, chosen, dynamic::strides_of(counts), values.data());
+    read_runs(array, get, chosen, dynamic::strides_of(counts), values.data());
     stop_if_abandoned();
   };
   const auto read_all = [&] {
     dynamic::for_each_cell(dynamic::whole(run_counts), Shape(runs.size(), 1), read_chosen);
   };
-  dynamic::count_of(run_counts) == 1 ? read_all() : dynamic::in_one_snapshot(read_all);
+  get || dynamic::count_of(run_counts) == 1 ? read_all() : dynamic::in_one_snapshot(read_all);
 }
 
 void write_box(const dynamic::Array& array, const Region& box, std::span<const std::byte> values) {

@@ -4,6 +4,7 @@
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
 #include "files/labels/new_array.hpp"
+#include "native/bulk.hpp"
 #include "native/handle.hpp"
 
 namespace tarn::python {
@@ -15,6 +16,10 @@ std::vector<dynamic::Expression> expressions_of(const std::vector<Formula>& form
   std::vector<dynamic::Expression> expressions;
   std::ranges::transform(formulas, std::back_inserter(expressions), &Formula::expression);
   return expressions;
+}
+
+Formula made_from(const std::vector<Formula>& inputs, dynamic::Expression expression) {
+  return {std::move(expression), std::make_shared<Sources>(sources_of(inputs))};
 }
 
 // An offset, strides, and then nothing, a table, or a divisor and a modulus.
@@ -41,13 +46,12 @@ using NewArray =
 struct Draft {
   std::string name;
   labels::Field field;
-  std::optional<std::size_t> result;            // Which of the expressions has its values,
+  std::optional<std::size_t> result;            // Which of the formulas has its values,
   std::map<std::string, std::size_t> computed;  // and those of each label that is computed.
 };
 
-// Adds to `expressions`.
-Draft draft_of(const NewArray& given, bool is_filled,
-               std::vector<dynamic::Expression>& expressions) {
+// Adds to `formulas`.
+Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& formulas) {
   const auto& [name, formula, shape, dimensions, attributes, all_labels, file_attributes] = given;
   Draft draft{name,
               {{name.substr(name.rfind('/') + 1), formula.expression->type, dimensions, shape,
@@ -55,8 +59,8 @@ Draft draft_of(const NewArray& given, bool is_filled,
                {},
                attributes_from(file_attributes)}};
   if (!is_filled) {
-    draft.result = expressions.size();
-    expressions.push_back(formula.expression);
+    draft.result = formulas.size();
+    formulas.push_back(formula);
   }
   for (const auto& [label_name, parts] : all_labels) {
     const auto& [axes, extents, values, own] = parts;
@@ -64,9 +68,10 @@ Draft draft_of(const NewArray& given, bool is_filled,
     if (values.is_list()) {
       label.text = from_python<labels::Strings>(values);
     } else if (is_a<Formula>(values)) {
-      draft.computed[label_name] = expressions.size();
-      expressions.push_back(from_python<Formula>(values).expression);
-      label.values = labels::Values::zeros(expressions.back()->type, dynamic::count_of(extents));
+      draft.computed[label_name] = formulas.size();
+      formulas.push_back(from_python<Formula>(values));
+      label.values =
+          labels::Values::zeros(formulas.back().expression->type, dynamic::count_of(extents));
     } else {
       label.values = values_from(values);
     }
@@ -78,9 +83,10 @@ Draft draft_of(const NewArray& given, bool is_filled,
 // New arrays that others can't see yet.
 class Unpublished {
  public:
-  void replace(const Names& names, const std::vector<Formula>& inputs) {
-    run(Effect::kWrites, [held = held(), names, expressions = expressions_of(inputs)] {
-      held->arrays.replace(names, std::bind_front(dynamic::any_reads, std::cref(expressions)));
+  void replace(const Names& names, const SharedReadSet& reads) {
+    run(Effect::kWrites, [held = held(), names, reads] {
+      const std::lock_guard lock(held->mutex);
+      held->arrays.replace(names, *reads.set);
     });
   }
 
@@ -88,48 +94,62 @@ class Unpublished {
   Handle reserve(const std::string& name, const std::string& type, const Shape& extents,
                  bool grows) {
     const Shape block = grows ? dynamic::growing_block(extents) : Shape();
+    reserved_.insert(name);
     return call(Effect::kWrites, [=, held = held(), element = type_named(type)] {
+      const std::lock_guard lock(held->mutex);
       const library::Opened made = library::preparing([&] {
         return library::create(held->reserved[name].text(), element,
                                dynamic::domain_of(extents, Distribution::block, block), {});
       });
+      held->unseen.emplace_back(made.record.id);
       return Handle{{made.record}, {made.handle, element}};
     });
   }
 
   std::vector<Handle> add(const std::vector<NewArray>& arrays) {
-    std::vector<dynamic::Expression> expressions;
+    std::vector<Formula> formulas;
     std::vector<Draft> drafts;
     drafts.reserve(arrays.size());
     for (const NewArray& array : arrays)
-      drafts.push_back(draft_of(array, held()->reserved.contains(std::get<0>(array)), expressions));
-    return call(Effect::kWrites,
-                [held = held(), expressions, drafts = std::move(drafts)]() mutable {
-                  std::optional<dynamic::Results> results;
-                  library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
-                  std::vector<Handle> handles;
-                  for (Draft& draft : drafts) {
-                    for (const auto& [label, which] : draft.computed)
-                      results->read(which, draft.field.labels.at(label).values.bytes);
-                    handles.push_back(held->add(draft, *results));
-                    stop_if_abandoned();
-                  }
-                  return handles;
-                });
+      drafts.push_back(draft_of(array, reserved_.contains(std::get<0>(array)), formulas));
+    const auto handles = std::make_shared<std::vector<Handle>>();
+    auto compute = [handles, held = held(), expressions = expressions_of(formulas),
+                    drafts = std::move(drafts)]() mutable {
+      std::optional<dynamic::Results> results;
+      library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
+      const std::lock_guard lock(held->mutex);
+      if (held->has_ended) refuse();
+      for (Draft& draft : drafts) {
+        for (const auto& [label, which] : draft.computed)
+          results->read(which, draft.field.labels.at(label).values.bytes);
+        handles->push_back(held->add(draft, *results));
+        held->unseen.emplace_back(handles->back().record.id);
+        stop_if_abandoned();
+      }
+    };
+    run_reading(sources_of(formulas), std::move(compute), Effect::kWrites);
+    return std::move(*handles);
   }
 
-  // Either way they are let go of on the call's thread, since that may take time.
-  void end(bool publishes) {
-    if (!held_ && !publishes) return;
+  // Publishes them, if it is given the reads. Either way they are let go of on the call's thread,
+  // since that may take time.
+  void end(const std::shared_ptr<ReadSet>& reads) {
+    if (!held_ && !reads) return;
     held();
-    run(Effect::kWrites, [publishes, held = std::move(held_)]() mutable {
+    run(Effect::kWrites, [reads, held = std::move(held_)]() mutable {
       const std::shared_ptr<Held> ending = std::move(held);
-      if (publishes) ending->arrays.publish();
+      const std::lock_guard lock(ending->mutex);
+      ending->has_ended = true;
+      ending->unseen.clear();
+      if (reads) ending->arrays.publish(*reads);
     });
   }
 
  private:
   struct Held {
+    std::mutex mutex;  // Threads may share a step.
+    bool has_ended = false;
+    std::deque<Unseen> unseen;
     labels::NewArrays arrays;
     std::map<std::string, dynamic::PendingName> reserved;
 
@@ -145,19 +165,24 @@ class Unpublished {
     }
   };
 
+  [[noreturn]] static void refuse() {
+    throw Error("the step can save nothing more, as it has ended or one of its saves failed");
+  }
+
   const std::shared_ptr<Held>& held() const {
-    if (!held_) throw Error("the step has saved nothing, as one of its saves failed");
+    if (!held_) refuse();
     return held_;
   }
 
   std::shared_ptr<Held> held_ = std::make_shared<Held>();
+  std::set<std::string> reserved_;
 };
 
 // The array and the box of it that hold the values in their order, if they are just that.
 std::optional<std::tuple<Formula, Shape, Shape>> stored_box(const Formula& self) {
   const auto box = dynamic::box_of(*self.expression);
   if (!box) return std::nullopt;
-  return std::tuple(Formula{dynamic::expression_of(box->first)}, box->second.first,
+  return std::tuple(Formula{dynamic::expression_of(box->first), self.sources}, box->second.first,
                     box->second.extents);
 }
 
@@ -165,10 +190,28 @@ void read(const std::vector<std::pair<Formula, Object>>& wanted) {
   std::vector<Memory> memories;
   std::vector<dynamic::Reading> readings;
   readings.reserve(wanted.size());
-  for (const auto& [formula, out] : wanted)
+  Sources sources;
+  for (const auto& [formula, out] : wanted) {
     readings.push_back({formula.expression, memories.emplace_back(out, true).bytes()});
-  run(Effect::kReads,
-      [readings, memories] { dynamic::compute_values(readings, stop_if_abandoned); });
+    sources.add(*formula.sources);
+  }
+  run_reading(std::move(sources),
+              [readings, memories] { dynamic::compute_values(readings, stop_if_abandoned); });
+}
+
+void read_chunk(const Formula& formula, const Object& out) {
+  const auto box = dynamic::box_of(*formula.expression);
+  if (!box || formula.sources->arrays.size() != 1 || dynamic::count_of(box->second.extents) == 0)
+    return read({{formula, out}});
+  run_getting(*formula.sources, [box = *box, memory = Memory(out, true)](const Get& get) {
+    read_box(box.first, get, box.second, memory.bytes());
+  });
+}
+
+Formula resting_on(const Formula& self, const SharedReadSet& reads) {
+  const auto sources = std::make_shared<Sources>(*self.sources);
+  sources->earlier.insert(reads.set->reads());
+  return {self.expression, sources};
 }
 
 void define_enums(const Scope& module) {
@@ -198,6 +241,12 @@ void define_enums(const Scope& module) {
 
 }  // namespace
 
+Sources sources_of(const std::vector<Formula>& formulas) {
+  Sources all;
+  for (const Formula& formula : formulas) all.add(*formula.sources);
+  return all;
+}
+
 void define_expressions(const Scope& module) {
   define_enums(module);
   module.value("operations", dynamic::operation_names());
@@ -205,13 +254,19 @@ void define_expressions(const Scope& module) {
   module.add_class<Formula>("tarn._native.Expression")
       .property("shape", [](const Formula& self) { return self.expression->extents; })
       .property("strides", [](const Formula& self) { return self.expression->strides; })
+      .property("has_earlier_reads",
+                [](const Formula& self) { return !self.sources->earlier.empty(); })
+      .def("resting_on", resting_on)
       .def("stored_box", stored_box)
       .def("laid_out",
            [](const Formula& self, const Shape& strides) {
-             return Formula{dynamic::laid_out(self.expression, strides)};
+             return Formula{dynamic::laid_out(self.expression, strides), self.sources};
            })
       .def("of_array",
-           [](const Handle& handle) { return Formula{dynamic::expression_of(handle.array)}; })
+           [](const Handle& handle) {
+             return Formula{dynamic::expression_of(handle.array),
+                            std::make_shared<Sources>(sources_of(handle))};
+           })
       .def("of_values",
            [](const std::string& type, const Shape& extents, const Object& values) {
              return Formula{
@@ -220,31 +275,36 @@ void define_expressions(const Scope& module) {
       .def(
           "apply",
           [](const std::string& name, const std::string& type, const std::vector<Formula>& inputs) {
-            return Formula{dynamic::apply(name, type_named(type), expressions_of(inputs))};
+            return made_from(inputs,
+                             dynamic::apply(name, type_named(type), expressions_of(inputs)));
           })
-      .def("join", [](const std::vector<Formula>& inputs,
-                      int axis) { return Formula{dynamic::join(expressions_of(inputs), axis)}; })
+      .def("join",
+           [](const std::vector<Formula>& inputs, int axis) {
+             return made_from(inputs, dynamic::join(expressions_of(inputs), axis));
+           })
       .def("view",
            [](const Formula& self, const Shape& extents, const std::vector<AxisMap>& given) {
              std::vector<dynamic::AxisMap> maps;
              std::ranges::transform(given, std::back_inserter(maps), axis_map_of);
-             return Formula{dynamic::view(self.expression, extents, std::move(maps))};
+             return Formula{dynamic::view(self.expression, extents, std::move(maps)), self.sources};
            })
       .def("reduce", [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold,
                         bool skips_nan, double parameter, dynamic::Between between,
                         const std::string& type, bool is_old, dynamic::Adding adding) {
         return Formula{dynamic::reduction(self.expression, axes,
                                           {fold, skips_nan, parameter, between, is_old, adding},
-                                          type_named(type))};
+                                          type_named(type)),
+                       self.sources};
       });
   module.def("read", read);
+  module.def("read_chunk", read_chunk);
   module.add_class<Unpublished>("tarn._native.Unpublished")
       .def("__new__", [](const Object& /*type*/) { return Unpublished(); })
       .def("replace", &Unpublished::replace)
       .def("reserve", &Unpublished::reserve)
       .def("add", &Unpublished::add)
-      .def("publish", [](Unpublished& self) { self.end(true); })
-      .def("discard", [](Unpublished& self) { self.end(false); });
+      .def("publish", [](Unpublished& self, const SharedReadSet& reads) { self.end(reads.set); })
+      .def("discard", [](Unpublished& self) { self.end(nullptr); });
 }
 
 }  // namespace tarn::python

@@ -43,13 +43,14 @@ struct SharedJob {
     job->wanted = std::move(wanted);
     job->targets = std::move(targets);
     // It writes only to hidden arrays, so no later call need wait for it once it is abandoned.
-    std::vector<std::string> values = call(Effect::kReads, [job = job] {
+    const auto values = std::make_shared<std::vector<std::string>>();
+    run_reading(sources_of(arrays), [values, job = job] {
       // What tasks print goes to C's stream, which Python flushes only as it exits.
       const absl::Cleanup show_output = [] { std::fflush(stdout); };
-      return library::preparing([&] { return dynamic::run_graph(*job, stop_if_abandoned); });
+      *values = library::preparing([&] { return dynamic::run_graph(*job, stop_if_abandoned); });
     });
     std::vector<Object> results;
-    for (std::string& value : values) {
+    for (std::string& value : *values) {
       const std::string last_copy = std::move(value);
       results.push_back(
           Object::owning(PyByteArray_FromStringAndSize(last_copy.data(), std::ssize(last_copy))));

@@ -16,7 +16,8 @@
 #include "native/calls.hpp"
 #include "native/expressions.hpp"
 #include "native/graphs.hpp"
-#include "native/handle.hpp"
+#include "native/transactions.hpp"
+#include "store/catalog/selection.hpp"
 
 namespace tarn::python {
 namespace {
@@ -56,9 +57,9 @@ Object dict_of(const labels::TypedAttributes& attributes) {
 
 // Calls `operation(element, values)`, which may change the values.
 template <class Operation>
-auto element_method(Effect effect, Operation operation) {
+auto element_method(Operation operation) {
   return [=](const Handle& handle, const Shape& index, const Object& values) {
-    run(effect, [=, array = handle.array, memory = Memory(values, true)] {
+    run_writing(handle, [=, array = handle.array, memory = Memory(values, true)] {
       array.visit([&]<class T>(const Array<T, kMaxRank>& typed) {
         if (memory.bytes().size() != 2 * sizeof(T)) throw Error("an element takes two values");
         operation(typed[dynamic::widened(index, 0)], reinterpret_cast<T*>(memory.bytes().data()));
@@ -69,45 +70,53 @@ auto element_method(Effect effect, Operation operation) {
 
 void define_elements(const Scope& type) {
   // NOLINTBEGIN(bugprone-move-forwarding-reference): an element is always an rvalue.
-  type.def("read",
-           element_method(kReads, [](auto&& at, auto* values) { *values = std::move(at); }));
-  type.def("write",
-           element_method(kWrites, [](auto&& at, auto* values) { std::move(at) = *values; }));
-  type.def("fetch_add", element_method(kWrites, [](auto&& at, auto* values) {
+  type.def("write", element_method([](auto&& at, auto* values) { std::move(at) = *values; }));
+  type.def("fetch_add", element_method([](auto&& at, auto* values) {
              *values = std::move(at).fetch_add(*values);
            }));
-  type.def("compare_exchange", element_method(kWrites, [](auto&& at, auto* values) {
+  type.def("compare_exchange", element_method([](auto&& at, auto* values) {
              std::move(at).compare_exchange(values[0], values[1]);
            }));
   // NOLINTEND(bugprone-move-forwarding-reference)
 }
 
 void define_reads(const Scope& type) {
+  type.def("read", [](const Handle& self, const Shape& index, const Object& out) {
+    run_getting(
+        sources_of(self), [=, array = self.array, memory = Memory(out, true)](const Get& get) {
+          if (get) return read_box(array, get, {index, Shape(index.size(), 1)}, memory.bytes());
+          array.visit([&]<class T>(const Array<T, kMaxRank>& typed) {
+            if (memory.bytes().size() != sizeof(T)) throw Error("an element has one value");
+            *reinterpret_cast<T*>(memory.bytes().data()) = typed[dynamic::widened(index, 0)];
+          });
+        });
+  });
   type.def("read_box", [](const Handle& self, Shape first, Shape extents, const Object& out) {
-    run(kReads, [=, array = self.array, memory = Memory(out, true)] {
-      array.get({first, extents}, memory.bytes());
-    });
+    run_getting(sources_of(self),
+                [=, array = self.array, memory = Memory(out, true)](const Get& get) {
+                  read_box(array, get, {first, extents}, memory.bytes());
+                });
   });
   type.def(
       "read_outer", [](const Handle& self, const std::vector<Object>& axes, const Object& out) {
         std::vector<Shape> indices;
         indices.reserve(axes.size());
         for (const Object& axis : axes) indices.push_back(copy_of<Index>(axis));
-        run(kReads, [indices = std::move(indices), array = self.array, memory = Memory(out, true)] {
-          read_outer(array, indices, memory.bytes());
-        });
+        run_getting(sources_of(self),
+                    [indices = std::move(indices), array = self.array, memory = Memory(out, true)](
+                        const Get& get) { read_outer(array, get, indices, memory.bytes()); });
       });
   type.def("gather", [](const Handle& self, const Object& places, const Object& out) {
-    run(kReads, [wanted = copy_of<Index>(places), array = self.array, memory = Memory(out, true)] {
-      dynamic::gather(array, wanted, memory.bytes());
-    });
+    run_getting(sources_of(self),
+                [wanted = copy_of<Index>(places), array = self.array, memory = Memory(out, true)](
+                    const Get& get) { read_places(array, get, wanted, memory.bytes()); });
   });
   type.def("result_type", [](const Handle& self, dynamic::Reduction reduction) {
     return name_of(dynamic::result_type(reduction, self.array.type()));
   });
   type.def("reduce", [](const Handle& self, dynamic::Reduction reduction,
                         const std::vector<int>& axes, const Object& out) {
-    run(kReads, [=, array = self.array, memory = Memory(out, true)] {
+    run_reading(sources_of(self), [=, array = self.array, memory = Memory(out, true)] {
       dynamic::reduce_axes(array, reduction, axes, memory.bytes());
     });
   });
@@ -149,13 +158,15 @@ void check_additions(const labels::Labelled& array, const labels::NewElements& m
 
 void define_writes(const Scope& type) {
   type.def("write_box", [](const Handle& self, Shape first, Shape extents, const Object& in) {
-    run(kWrites, [=, array = self.array, memory = Memory(in, false)] {
+    run_writing(self, [=, array = self.array, memory = Memory(in, false)] {
       write_box(array, {first, extents}, memory.bytes());
     });
   });
   type.def("append", [](const Handle& self, const Shape& extents, const Object& in,
                         const NewElements& given,
-                        const std::vector<std::pair<std::string, GivenAttributes>>& described) {
+                        const std::vector<std::pair<std::string, GivenAttributes>>& described,
+                        const std::optional<SharedReadSet>& reads) {
+    reads ? reads->set->note_target(self.record) : allow_change();
     const labels::NewElements more = exactly(given);
     Meanings meanings;
     for (const auto& [name, all] : described) meanings.emplace_back(name, attributes_from(all));
@@ -173,6 +184,7 @@ void define_writes(const Scope& type) {
                        "appended. Open it again");
       check_additions(now, more, meanings);
       const auto fill = [&](const dynamic::Array& longer, Index first) {
+        if (reads) reads->set->guard_open_step();
         dynamic::Region box = dynamic::whole(extents);
         box.first.front() = first;
         stored ? dynamic::copy_into(longer, box.first, *stored)
@@ -183,13 +195,14 @@ void define_writes(const Scope& type) {
     });
   });
   type.def("fill", [](const Handle& self, Shape first, Shape extents, const Object& in) {
-    run(kWrites, [=, array = self.array, value = copy_of<std::byte>(in)] {
+    run_writing(self, [=, array = self.array, value = copy_of<std::byte>(in)] {
       dynamic::fill(array, {first, extents}, value);
     });
   });
   type.def("scatter", [](const Handle& self, const Object& places, const Object& in) {
-    run(kWrites, [wanted = copy_of<Index>(places), array = self.array,
-                  values = copy_of<std::byte>(in)] { dynamic::scatter(array, wanted, values); });
+    run_writing(self,
+                [wanted = copy_of<Index>(places), array = self.array,
+                 values = copy_of<std::byte>(in)] { dynamic::scatter(array, wanted, values); });
   });
 }
 
@@ -257,10 +270,36 @@ void define_handle(const Scope& module) {
   define_writes(type);
 }
 
+void note_name(const ReadSet::All& sets, const std::string& name,
+               const std::optional<library::Record>& record) {
+  for (const auto& set : sets) set->note_name(name, record);
+}
+
+// A program may go on from the error that there is no such array.
+Handle open_noting(const std::string& name) {
+  return call(kReads, [name, sets = catalog_readers()] {
+    if (!sets.empty()) note_name(sets, name, library::find_record(name));
+    Handle opened = labels::open(name);
+    note_name(sets, name, opened.record);
+    return opened;
+  });
+}
+
+std::vector<Description> list_noting(const std::string& prefix) {
+  return call(kReads, [prefix, sets = catalog_readers()] {
+    std::vector<Description> arrays = list(prefix);
+    std::vector<std::string> names;
+    std::ranges::transform(arrays, std::back_inserter(names), &Description::name);
+    for (const auto& set : sets) set->note_listing(prefix, names);
+    return arrays;
+  });
+}
+
 void define_names(const Scope& module) {
   module.def("create", [](const std::string& name, const std::string& type, const Shape& extents,
                           Attributes attributes, Distribution distribution, const Shape& block,
                           const std::optional<Handle>& like) {
+    allow_change();
     if (like) {
       Attributes models = like->record.attributes;
       models.erase("dtype");  // With it, xarray would take the new array's numbers for booleans.
@@ -273,9 +312,7 @@ void define_names(const Scope& module) {
       return labels::create(attributes, model ? &*model : nullptr, make);
     });
   });
-  module.def("open", [](const std::string& name) {
-    return call(kReads, [=] { return labels::open(name); });
-  });
+  module.def("open", open_noting);
   module.def("reopen", [](const std::string& name, Index least_length) {
     return call(kReads, [=] { return labels::reopen(name, least_length); });
   });
@@ -283,19 +320,29 @@ void define_names(const Scope& module) {
     return call(kReads, [=] { return library::name_now(ArrayId{id}); });
   });
   module.def("exists", [](const std::string& name) {
-    return call(kReads, [=] { return labels::find(name).has_value(); });
+    return call(kReads, [name, sets = catalog_readers()] {
+      const std::optional<library::Record> record = library::find_record(name);
+      note_name(sets, name, record);
+      return record.has_value();
+    });
   });
   module.def("names", [](const std::string& prefix) {
     std::vector<std::string> names;
-    for (const Description& array : call(kReads, [=] { return list(prefix); }))
+    for (const Description& array : list_noting(prefix))
       if (!labels::is_stored_field(array.name)) names.push_back(array.name);
     return names;
   });
   module.def("remove", [](const std::string& name, bool now) {
+    allow_change();
     return call(kWrites, [=] { return labels::remove_with_field(name, now); });
   });
   module.def("selected", [](const std::string& prefix) {
-    return call(kReads, [=] { return labels::selected_by(prefix); });
+    const catalog::Selection selection(prefix);
+    std::vector<std::string> names;
+    if (!selection.is_prefix()) return names;
+    for (const Description& array : list_noting(std::string(selection.stem())))
+      if (selection.includes(array.name, array.is_tag)) names.push_back(array.name);
+    return names;
   });
   module.def("deleted", [](const std::string& prefix) {
     std::vector<std::string> names;
@@ -304,15 +351,19 @@ void define_names(const Scope& module) {
     return names;
   });
   module.def("copy", [](const std::string& from, const std::string& to) {
+    allow_change();
     run(kWrites, [=] { tarn::copy(from, to); });
   });
   module.def("create_tag", [](const std::string& from, const std::string& tag) {
+    allow_change();
     run(kWrites, [=] { create_tag(from, tag); });
   });
   module.def("undelete", [](const std::string& name, const std::optional<std::string>& to) {
+    allow_change();
     run(kWrites, [=] { undelete(name, to); });
   });
   module.def("rename", [](const std::string& from, const std::string& to) {
+    allow_change();
     run(kWrites, [=] { rename(from, to); });
   });
   module.def("settle",
@@ -345,6 +396,7 @@ void define_module(const Scope& module) {
     return XXH3_64bits(memory.bytes().data(), memory.bytes().size());
   });
   module.def("available_memory", os::available_memory);
+  define_transactions(module);
   define_handle(module);
   define_names(module);
   define_expressions(module);

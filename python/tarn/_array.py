@@ -2,6 +2,7 @@
 
 import functools
 import operator
+import sys
 import uuid
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any, Literal, NoReturn, TypeAlias
@@ -17,9 +18,11 @@ from tarn._description import Description
 from tarn._digests import check_digests
 from tarn._errors import Error
 from tarn._fitting import fitted
+from tarn._local_schedulers import wrap_local_schedulers
 from tarn._selection import Selection
 from tarn._sources import unmasked
 from tarn._stored_times import as_stored
+from tarn._transactions import as_chunk, as_programs_own
 from tarn._undecoded import check_decoded
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
@@ -101,6 +104,7 @@ class Array(Description):
 
     def __dask_tokenize__(self) -> str:
         """Its values may change at any time, so Dask must take no two uses of it for one."""
+        wrap_local_schedulers()
         return uuid.uuid4().hex
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
@@ -109,6 +113,13 @@ class Array(Description):
         return np.asarray(self[...], dtype)
 
     def __getitem__(self, key: object) -> Any:
+        is_chunk = str(sys._getframe(1).f_globals.get("__name__")).startswith("dask.")
+        if is_chunk:  # `from_array` reads an empty one as it makes its graph.
+            wrap_local_schedulers()
+        with as_chunk() if is_chunk else as_programs_own():
+            return self._read(key)
+
+    def _read(self, key: object) -> Any:
         selection = self._selection(key)
         if selection.is_sparse:
             places = selection.places()
@@ -117,9 +128,7 @@ class Array(Description):
             return values
         values = np.empty(selection.extents, self.dtype)
         if values.size == 1:
-            pair = np.zeros(2, self.dtype)
-            self._handle.read(selection.first, pair)
-            values[...] = pair[0]
+            self._handle.read(selection.first, values)
         elif values.size > 1 and selection.is_box:
             self._handle.read_box(selection.first, selection.extents, values)
         elif values.size > 1:
@@ -157,11 +166,17 @@ class Array(Description):
 
         `coords` has the new values of each coordinate along that axis, in its own units.
         """
+        return self._append(values, coords or {}, None)
+
+    def _append(
+        self, values: ArrayLike, coords: Mapping[str, ArrayLike], reads: _native.ReadSet | None
+    ) -> "Array":
         given = self._converted(values)
         check_decoded(self, values, given)
-        given, more, meanings = additions(self, values, given, coords or {})
+        given, more, meanings = additions(self, values, given, coords)
         check_digests(self._handle, values)
-        return Array(self._handle.append(given.shape, np.ascontiguousarray(given), more, meanings))
+        given = np.ascontiguousarray(given)
+        return Array(self._handle.append(given.shape, given, more, meanings, reads))
 
     def fetch_add(self, index: Index, increment: float) -> Any:
         """Adds to one element, atomically, and returns what it held. Integers wrap."""

@@ -7,6 +7,7 @@ from typing import Any
 import xarray as xr
 
 from tarn._lazy import LazyArray
+from tarn._local_schedulers import wrap_local_schedulers
 
 
 def _by_axis(variable: xr.Variable, chunks: Any) -> dict[int, Any]:
@@ -26,7 +27,9 @@ def wrap_chunk() -> None:
     @functools.wraps(chunk)
     def wrapper(self: xr.Variable, chunks: Any = {}, *arguments: Any, **options: Any) -> Any:
         if not isinstance(self._data, LazyArray):
-            return chunk(self, chunks, *arguments, **options)
+            result = chunk(self, chunks, *arguments, **options)
+            wrap_local_schedulers()  # It may be a variable of the engine's.
+            return result
         from tarn._graphs import chunked
 
         sizes = chunks or {dim: size for dim, size in options.items() if dim in self.dims}

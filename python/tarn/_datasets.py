@@ -10,6 +10,7 @@ import tarn
 from tarn import _native
 from tarn._attributes import native_attributes, native_numbers
 from tarn._chunking import wrap_chunk
+from tarn._early_reads import wrap_operations
 from tarn._foreign_code import wrap_foreign_calls
 from tarn._growing import append_to
 from tarn._indexers import wrap_indexing
@@ -17,7 +18,6 @@ from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._near_times import wrap_alignment
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
-from tarn._steps import is_in_step, publishing
 from tarn._time_variables import (
     check_exact,
     checked,
@@ -26,6 +26,7 @@ from tarn._time_variables import (
     keep_on_cluster,
 )
 from tarn._together import wrap_xarray
+from tarn._transactions import own_step, saved_alone
 from tarn._xarray import ENCODING, UNLISTED, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
@@ -38,6 +39,7 @@ wrap_foreign_calls()
 wrap_variables()
 wrap_alignment()
 wrap_chunk()
+wrap_operations()
 
 
 def open_dataset(name: str, chunks: Any = None, **options: Any) -> xr.Dataset:
@@ -95,8 +97,8 @@ def save(
 
     A Dataset's variables are computed together, and saved under the prefix `name`. Others see all
     that is saved or nothing. Raises Error if a name is taken, unless `mode` is "w". The new array
-    then replaces the old one, which `data` may read. Raises Conflict if that grows or loses its
-    name meanwhile. With `append_dim`, it adds to the end of the array, or makes one that can grow.
+    then replaces the old one, which `data` may read. Raises Conflict if another program changes
+    that meanwhile. With `append_dim`, it adds to the end of the array, or makes one that can grow.
     """
     if mode not in ("w-", "w") and (mode != "a" or append_dim is None):
         raise ValueError(
@@ -131,21 +133,39 @@ def _save(
         except (OverflowError, ValueError):  # xarray can't decode such units as "months since".
             return wanted(_dataset_of(arrays, decode_times=False))
 
-    if append_dim is not None:
-        if len(members) > 1 or is_in_step():
-            raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")
-        ((name, (dataset, key)),) = members.items()
-        if mode != "w" and _native.exists(name):
-            return opened([append_to(tarn.open(name), dataset, key, append_dim)])
-        members = {name: (_ready_to_grow(dataset, key, append_dim), key)}
-    arrays = [_new_array(dataset, key, name) for name, (dataset, key) in members.items()]
-    for name in members:
-        if mode != "w" and _native.exists(name):
-            raise tarn.Error(
-                f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
-            )
-    with publishing() as made:
-        return opened(add_computed(made, arrays, mode == "w", append_dim is not None))
+    def add(made: _native.Unpublished, reads: _native.ReadSet) -> Labelled:
+        for name in members:
+            if mode != "w" and _native.exists(name):
+                raise tarn.Error(
+                    f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
+                )
+        grows = append_dim is not None
+        arrays = [
+            _new_array(_ready_to_grow(dataset, key, append_dim) if grows else dataset, key, name)
+            for name, (dataset, key) in members.items()
+        ]
+        try:
+            if mode == "w":
+                made.replace(list(members), reads)
+            return opened(add_computed(made, arrays, grows))
+        except BaseException:
+            made.discard()  # It may hold a part of this save, so a step can't go on.
+            raise
+
+    def save_alone(reads: _native.ReadSet) -> Labelled | tarn.Array:
+        (name, (dataset, key)), *_ = members.items()
+        if append_dim is not None and mode != "w" and _native.exists(name):
+            return append_to(tarn.open(name), dataset, key, append_dim, reads)
+        made = _native.Unpublished()
+        result = add(made, reads)
+        made.publish(reads)
+        return result
+
+    step = own_step()
+    if append_dim is not None and (len(members) > 1 or step):
+        raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")
+    result = add(step.made, step.reads) if step else saved_alone(save_alone)
+    return opened([result]) if isinstance(result, tarn.Array) else result
 
 
 def _ready_to_grow(dataset: xr.Dataset, key: Hashable, dim: Hashable) -> xr.Dataset:

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from tarn._early_reads import reading_early
 from tarn._lazy import LazyArray, is_implemented
 from tarn._together import settled
 
@@ -69,7 +70,7 @@ def wrap_foreign_calls() -> None:
     """Objects that have no values on the cluster behave as before."""
     module = sys.modules[xr.apply_ufunc.__module__]
     for name in APPLIERS:
-        setattr(module, name, _applying(getattr(module, name)))
+        setattr(module, name, reading_early(_applying(getattr(module, name))))
     windows = type(xr.DataArray([0], dims="x").rolling(x=1))
     for name in vars(windows).keys() & ROLLERS:
         setattr(windows, name, _rolling(getattr(windows, name)))

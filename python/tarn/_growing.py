@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from tarn import _native
 from tarn._appending import additions
 from tarn._array import Array
 from tarn._digests import check_digests
@@ -38,7 +39,9 @@ def _can_stream(array: Array, values: xr.DataArray) -> bool:
     return is_dasks(values.data) and is_plain and has_numbers and {*values.dims} == {*array.dims}
 
 
-def _stream(array: Array, values: xr.DataArray, coords: dict[str, Any]) -> Array:
+def _stream(
+    array: Array, values: xr.DataArray, coords: dict[str, Any], reads: _native.ReadSet
+) -> Array:
     """The chunks go to a hidden array, which the nodes copy as they extend this one."""
     outline = values.copy(deep=False, data=np.broadcast_to(np.zeros((), array.dtype), values.shape))
     check_decoded(array, outline, outline.data)
@@ -46,10 +49,12 @@ def _stream(array: Array, values: xr.DataArray, coords: dict[str, Any]) -> Array
     check_digests(array._handle, outline)
     chunks = values.data.map_blocks(fitted, array.dtype, array.name, dtype=array.dtype)
     with hidden_arrays([chunks]) as (hidden,):
-        return Array(array._handle.append(values.shape, hidden._handle, more, meanings))
+        return Array(array._handle.append(values.shape, hidden._handle, more, meanings, reads))
 
 
-def append_to(array: Array, dataset: xr.Dataset, key: Hashable, dim: Hashable) -> Array:
+def append_to(
+    array: Array, dataset: xr.Dataset, key: Hashable, dim: Hashable, reads: _native.ReadSet
+) -> Array:
     """The dataset's other variables are the labels of `key`."""
     if array.dims[0] != dim:
         raise ValueError(f"{array.name!r} can grow only along {array.dims[0]!r}, its first axis")
@@ -62,5 +67,5 @@ def append_to(array: Array, dataset: xr.Dataset, key: Hashable, dim: Hashable) -
             given = dataset.variables[name].to_base_variable().transpose(*own.dims)
             coords[str(name)] = _in_stored_units(given, meaning, str(name))
     if _can_stream(array, dataset[key]):
-        return _stream(array, dataset[key].transpose(*array.dims), coords)
-    return array.append(dataset[key].compute(), coords)
+        return _stream(array, dataset[key].transpose(*array.dims), coords, reads)
+    return array._append(dataset[key].compute(), coords, reads)

@@ -24,29 +24,20 @@ def stacked(shape: Sequence[int]) -> tuple[int, ...]:
 def add_computed(
     made: _native.Unpublished,
     arrays: Sequence[tuple[Any, ...]],
-    replaces: bool = False,
     grows: bool = False,
 ) -> list[Array]:
     """Each is as `_native.NewArray`, but its values are a LazyArray or one of Dask's arrays."""
     check_lent_copies()
     chunked = {name: values for name, values, *_ in arrays if is_dasks(values)}
-    inputs = [values for name, values, *_ in arrays if name not in chunked]
-    if chunked:
-        from tarn._graphs import Filling
-
-        filling = Filling(list(chunked.values()))
-        inputs += filling.inputs
-    if replaces:
-        for *_, labels, _ in arrays:
-            inputs += [one for _, _, one, _ in labels.values() if isinstance(one, LazyArray)]
-        made.replace([name for name, *_ in arrays], [one.expression for one in inputs])
     filled = {
         name: Array(made.reserve(name, stored_type(values.dtype), stacked(values.shape), grows))
         for name, values, *_ in arrays
         if grows or name in chunked
     }
     if chunked:
-        filling.fill([filled[name] for name in chunked])
+        from tarn._graphs import Filling
+
+        Filling(list(chunked.values())).fill([filled[name] for name in chunked])
     for name, values, *_ in arrays:
         if grows and name not in chunked:
             filled[name][...] = values.read()

@@ -9,8 +9,10 @@ from typing import Any
 import xarray as xr
 
 from tarn import _native
+from tarn._errors import Conflict
 from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, read_together
 from tarn._staging import staged, wrap_writer
+from tarn._transactions import at_one_instant, begin_output
 
 # With these, xarray reads the variables one after another. It has no hook to read them together.
 METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_numpy")
@@ -60,9 +62,23 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
                 f"these values would take {needed >> 20} MiB in Python, which may use "
                 f"{memory >> 20}. Keep them on the cluster with tarn.save(), or load a part"
             )
-        if computed:
-            _read_into(computed)
-        return method(self, *arguments, **options)
+        unread = [(one, one._data) for one in _variables_of(self)]
+
+        def unload() -> None:
+            for variable, data in unread:
+                variable._data = data
+
+        def load() -> Any:
+            unload()
+            if computed:
+                _read_into(computed)
+            return method(self, *arguments, **options)
+
+        try:
+            return at_one_instant(load)
+        except Conflict:
+            unload()
+            raise
 
     return wrapper
 
@@ -125,14 +141,19 @@ def _held(data: Any) -> Iterator[Any]:
 def _method_on_one_snapshot(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def wrapper(self: Any, *arguments: Any, **options: Any) -> Any:
+        return at_one_instant(functools.partial(call, self, *arguments, **options))
+
+    def call(self: Any, /, *arguments: Any, **options: Any) -> Any:
         name = method.__name__
-        writes_now = name in ("to_netcdf", "to_zarr") and options.get("compute", True)
-        with _chunks_held([self], writes_now) as (data,):
-            if name == "to_zarr":
-                with _held(data) as held:
-                    return method(held, *arguments, **options)
+        if name not in ("to_netcdf", "to_zarr"):
             is_outline = name == "to_dict" and False in (*arguments[:1], options.get("data"))
-            return method(data if is_outline else settled([data])[0], *arguments, **options)
+            return method(self if is_outline else settled([self])[0], *arguments, **options)
+        with _chunks_held([self], options.get("compute", True)) as (data,):
+            with _held(data) if name == "to_zarr" else contextlib.nullcontext(
+                settled([data])[0]
+            ) as held:
+                begin_output()
+                return method(held, *arguments, **options)
 
     return wrapper
 
@@ -151,8 +172,15 @@ def wrap_xarray() -> None:
 
     @functools.wraps(save)
     def save_mfdataset(datasets: Iterable[Any], *arguments: Any, **options: Any) -> Any:
-        with _chunks_held(list(datasets), options.get("compute", True)) as held:
-            return save(settled(held), *arguments, **options)
+        given = list(datasets)
+
+        def call() -> Any:
+            with _chunks_held(given, options.get("compute", True)) as held:
+                ready = settled(held)
+                begin_output()
+                return save(ready, *arguments, **options)
+
+        return at_one_instant(call)
 
     save_mfdataset.__module__ = xr.__name__  # It is pickled by that name.
     xr.save_mfdataset = save_mfdataset

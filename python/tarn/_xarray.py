@@ -17,6 +17,7 @@ from tarn import _native
 from tarn._attributes import attributes_of, numbers_of
 from tarn._lazy import MOST_IMPLICIT_BYTES
 from tarn._stored_times import refuse_missing_dates
+from tarn._transactions import as_chunk, is_computing
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
@@ -44,7 +45,8 @@ class FileLikeArray(BackendArray):
         self.is_for_cftime = False
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        values = self._read(key)
+        with as_chunk():
+            values = self._read(key)
         if self.is_for_cftime and np.isnan(values).any():
             refuse_missing_dates(self.array.name)
         if values.nbytes > MOST_IMPLICIT_BYTES:
@@ -64,7 +66,7 @@ class FileLikeArray(BackendArray):
             parts = _within(parts[0], self.shape[0]), *parts[1:]
         if isinstance(key, indexing.VectorizedIndexer):
             if all(isinstance(part, np.ndarray) for part in parts):
-                return np.asarray(self.array[parts])
+                return np.asarray(self.array._read(parts))
             support = indexing.IndexingSupport.OUTER
             return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_outer)
         return self._read_outer(parts)
@@ -80,13 +82,13 @@ class FileLikeArray(BackendArray):
     def _read_outer(self, parts: tuple[Any, ...]) -> NDArray[Any]:
         """Each part indexes its own axis, where NumPy would broadcast arrays together."""
         if not any(isinstance(part, np.ndarray) for part in parts):
-            return np.asarray(self.array[parts])
+            return np.asarray(self.array._read(parts))
         axes = [
             np.arange(*part.indices(extent)) if isinstance(part, slice) else np.atleast_1d(part)
             for part, extent in zip(parts, (len(self.array), *self.array.shape[1:]), strict=True)
         ]
         dropped = tuple(axis for axis, part in enumerate(parts) if np.isscalar(part))
-        return np.asarray(self.array[np.ix_(*axes)]).squeeze(dropped)
+        return np.asarray(self.array._read(np.ix_(*axes))).squeeze(dropped)
 
 
 def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
@@ -180,6 +182,23 @@ class VariableWithOwnKeys(xr.Variable):
         return super().chunk(*arguments, **options)
 
 
+class CachedOnRequest(indexing.MemoryCachedArray):
+    """Keeps the values that the program takes, which it may edit. Those that an operation reads
+    would be out of date beside the next one's other operands.
+    """
+
+    __slots__ = ()
+
+    def _cache(self) -> Any:
+        return indexing.MemoryCachedArray(self.array) if is_computing() else super()
+
+    def __array__(self, *arguments: Any, **options: Any) -> Any:
+        return self._cache().__array__(*arguments, **options)
+
+    def get_duck_array(self) -> Any:
+        return self._cache().get_duck_array()
+
+
 def _close() -> None:
     """There is nothing to close, but open_mfdataset needs a function for it."""
 
@@ -193,6 +212,8 @@ class DatasetBeingOpened(xr.Dataset):
         for variable in self.variables.values():
             if isinstance(variable, VariableWithOwnKeys):
                 cast(Any, variable).__class__ = xr.Variable
+                if isinstance(variable._data, indexing.MemoryCachedArray):
+                    variable._data = CachedOnRequest(variable._data.array)
         cast(Any, self).__class__ = xr.Dataset
         self.set_close(close or _close)
 
@@ -214,6 +235,8 @@ class TarnBackend(BackendEntrypoint):
         use_cftime: Any = None,
         decode_timedelta: Any = None,
     ) -> xr.Dataset:
+        import tarn._datasets  # noqa: F401  # It has xarray read variables together.
+
         dataset = merged(
             members_of(str(filename_or_obj)),
             drop_variables=drop_variables,

@@ -1,5 +1,6 @@
 """`tarn.save(..., mode="w")` leaves the old arrays or the new ones, and never neither or some."""
 
+import contextvars
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -95,9 +96,12 @@ def test_an_append_during_the_save_is_kept(monkeypatch: pytest.MonkeyPatch, tmp_
 def test_a_write_during_the_save_is_kept(monkeypatch: pytest.MonkeyPatch) -> None:
     old, save = tarn.save(xr.DataArray([1.0, 2]), name := new_name()), _native.Unpublished.add
 
+    def swap() -> None:
+        tarn.open(name)[:] = tarn.open(name)[::-1]
+
     def save_and_swap(*arguments: Any) -> Any:
         made = save(*arguments)
-        tarn.open(name)[:] = tarn.open(name)[::-1]
+        contextvars.Context().run(swap)  # As another program, whose reads are not the save's.
         return made
 
     monkeypatch.setattr(_native.Unpublished, "add", save_and_swap)

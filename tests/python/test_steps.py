@@ -1,5 +1,7 @@
 """Several results as one, and appends by `tarn.save`."""
 
+import subprocess
+import sys
 from typing import Any
 
 import numpy as np
@@ -60,7 +62,7 @@ def test_a_write_to_any_array_that_a_step_replaces_is_kept() -> None:
     def both() -> None:
         for name in names:
             tarn.save(tarn.open_dataarray(name) + 1, name, mode="w")
-        tarn.open(names[0])[0] = 7
+        subprocess.run([sys.executable, "-c", f"import tarn; tarn.open({names[0]!r})[0] = 7"])
 
     with pytest.raises(tarn.Conflict):
         tarn.step(both)

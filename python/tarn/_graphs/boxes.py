@@ -12,9 +12,13 @@ from typing import Any, NoReturn
 import dask.array
 import numpy as np
 
+from tarn import _native
+from tarn._graphs import interpreter
 from tarn._graphs.interpreter import Box
 from tarn._lazy import LazyArray, times
 from tarn._lazy.array import stored_type
+from tarn._lent_copies import check_lent_copies
+from tarn._transactions import as_chunk
 
 PREFIX = "tarn-read-"
 CHUNK_BYTES = 32 << 20
@@ -76,7 +80,11 @@ class Read:
 
     def __call__(self) -> Any:
         """For Dask's own schedulers."""
-        return self.source[slices_of(self.first, self.extents)].read()
+        part = self.source[slices_of(self.first, self.extents)]
+        check_lent_copies()
+        with as_chunk():
+            _native.read_chunk(part.expression, values := np.empty(part.shape, part.dtype))
+        return values
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(
@@ -162,3 +170,9 @@ def chunked(values: LazyArray, sizes: Mapping[int, Any] | None = None) -> Any:
     if times.are_times(values):
         return array.map_blocks(times.from_microseconds, values.dtype, dtype=values.dtype)
     return array.astype(object if values.of_objects else values.dtype)
+
+
+def reading_too(array: Any, nothing: LazyArray) -> Any:
+    """The same Dask array, each of whose chunks also needs these values, of which there are none."""
+    read, axes = chunked(nothing).to_delayed(optimize_graph=False)[0], tuple(range(array.ndim))
+    return dask.array.blockwise(interpreter.first, axes, array, axes, read, None, meta=array._meta)

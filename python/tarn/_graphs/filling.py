@@ -14,7 +14,7 @@ from tarn._graphs.boxes import Placement, Shape, Write, cells_of
 from tarn._graphs.running import run
 from tarn._graphs.scheduling import reads_cluster, scheduler
 from tarn._graphs.tasks import Graph, Task, listed
-from tarn._lazy import LazyArray, lazy
+from tarn._lazy import lazy
 
 
 class _Target:
@@ -51,11 +51,6 @@ class Filling:
             graph = dask.highlevelgraph.HighLevelGraph.merge(*(one.dask for one in arrays))
             graph = dask.utils.ensure_dict(dask.array.Array.__dask_optimize__(graph, keys))
             self._tasks, self._chunks = listed(Graph(graph), keys)
-
-    @property
-    def inputs(self) -> list[LazyArray]:
-        reads = (task.function for task in self._tasks if task.is_read)
-        return list({id(read.source): read.source for read in reads}.values())
 
     def fill(self, targets: Sequence[Array]) -> None:
         pairs = list(zip(self._arrays, targets))

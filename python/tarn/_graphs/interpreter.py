@@ -213,6 +213,10 @@ def call_with_inputs(function: Callable[..., Any], values: dict[Any, Any]) -> An
     return function(*values.values())
 
 
+def first(chunk: Any, _: Any) -> Any:
+    return chunk
+
+
 def part(number: int) -> Any:
     """Something that many bundles use. Each gets its own copy of an array."""
     if number in graph.functions:

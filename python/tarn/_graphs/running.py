@@ -34,9 +34,11 @@ class _Arrays(contextlib.ExitStack):
         self._reads = reads
 
     def locate(self, task: Read | Write) -> tuple[int, list[interpreter.Box]]:
+        values = task.source if isinstance(task, Read) else task.target
+        if not values.size:
+            values.read()  # It may stand for earlier reads.
         if 0 in task.extents:
             return 0, []
-        values = task.source if isinstance(task, Read) else task.target
         if id(values) not in self._known:
             self._add(values, *self._needed_of(values))
         ends = [a + n for a, n in zip(task.first, task.extents)]

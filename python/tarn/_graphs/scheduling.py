@@ -12,6 +12,8 @@ from dask.highlevelgraph import MaterializedLayer
 from tarn._graphs.boxes import PREFIX
 from tarn._graphs.running import run
 from tarn._graphs.tasks import Graph, Task, listed, name_of
+from tarn._local_schedulers import wrap_local_schedulers
+from tarn._transactions import at_one_instant
 
 
 def _has_task_named(prefix: str, graph: Mapping[Hashable, Any]) -> bool:
@@ -43,7 +45,7 @@ def scheduler(graph: Any, keys: Any, **options: Any) -> Any:
         key: nodes.task(key) for key in flat if name_of(key).startswith("finalize-")
     }
     needed = [need for key in flat for need in (own[key].needs if key in own else [key])]
-    values = dict(zip(needed, run(*listed(nodes, needed))))
+    values = dict(zip(needed, at_one_instant(functools.partial(run, *listed(nodes, needed)))))
     for key in own:
         values[key] = own[key].runner(values)
 
@@ -76,6 +78,7 @@ def _keeping_reads_apart(optimize: Callable[..., Any]) -> Callable[..., Any]:
 
 def wrap_dask() -> None:
     """Graphs that read nothing of the cluster's run as before."""
+    wrap_local_schedulers()
     usual = dask.array.Array.__dask_scheduler__
     choose = staticmethod(_choosing(usual))
     # Dask computes collections together only if they have the same scheduler.

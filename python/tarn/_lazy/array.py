@@ -19,6 +19,7 @@ from tarn._lent_copies import check_lent_copies, lend
 from tarn._native import Expression
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
+from tarn._transactions import as_programs_own, at_one_instant
 
 MOST_IMPLICIT_BYTES = 128 << 20
 INTEGER_LIMIT = 2**53  # Every value is computed as a double.
@@ -233,7 +234,9 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
             raise TypeError(f"numpy.{function.__name__} does not run on the cluster. {HOW_TO_READ}")
         options = {key: one for key, one in options.items() if one is not None or key == "axis"}
         try:
-            result = _FUNCTIONS[function](*arguments, **options)
+            result = at_one_instant(
+                lambda: _FUNCTIONS[function](*arguments, **options), _resting_on
+            )
         except times.TooFine:
             return times.in_python(function, *arguments, **options)
         is_copy = result is self and function is not np.broadcast_to  # Though nothing changed.
@@ -289,6 +292,13 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
         return apply(name, dtype, *inputs)
 
     def __getitem__(self, key: object) -> "LazyArray":
+        return at_one_instant(lambda: self._selected(key), LazyArray.resting_on)
+
+    def resting_on(self, reads: _native.ReadSet) -> "LazyArray":
+        """The same values, which can be computed only while what was read is unchanged."""
+        return self._view(lambda expression: expression.resting_on(reads))
+
+    def _selected(self, key: object) -> "LazyArray":
         selection = Selection(key, self.shape)
         view = self.viewed(*views.indexed(self.shape, selection))
         sources = selection.result_axes()
@@ -357,6 +367,10 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     ravel, round, squeeze = map(_method, (np.ravel, np.around, np.squeeze))
 
 
+def _resting_on(result: Any, reads: _native.ReadSet) -> Any:
+    return result.resting_on(reads) if isinstance(result, LazyArray) else result
+
+
 def is_dasks(value: Any) -> bool:
     return hasattr(value, "__dask_graph__") and not hasattr(value, "dims")
 
@@ -377,7 +391,11 @@ def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
     check_lent_copies()
     types = [float if times.are_times(one) else one.dtype.newbyteorder("=") for one in arrays]
     results = [np.empty(array.shape, cast(Any, dtype)) for array, dtype in zip(arrays, types)]
-    _native.read([(array.expression, out) for array, out in zip(arrays, results)])
+    wanted = [(array.expression, out) for array, out in zip(arrays, results)]
+    if any(array.expression.has_earlier_reads for array in arrays):
+        at_one_instant(lambda: _native.read(wanted))
+    else:
+        _native.read(wanted)
     return [_as_type(out, array.dtype) for array, out in zip(arrays, results)]
 
 
@@ -409,7 +427,8 @@ def samples_of(type_of: Callable[..., np.dtype[Any]], *values: Any) -> list[Any]
             ends = [value.dtype.type(end) for end in (limits.min, 0, limits.max)]
             types = {type_of(*samples[:k], end, *samples[k + 1 :]) for end in ends}
             matters = len(types) > 1 and any(one.kind in "iu" for one in types)
-            samples[k] = value.read() if matters else ends[1]
+            with as_programs_own():  # The result checks that the value still fits.
+                samples[k] = value.read() if matters else ends[1]
     return samples
 
 

@@ -79,7 +79,10 @@ def in_python(function: Callable[..., Any], *arguments: Any, **options: Any) -> 
             return type(value)(map(read, value))
         return np.asarray(value) if _is_lazy(value) else value
 
-    return function(*read(arguments), **{key: read(one) for key, one in options.items()})
+    from tarn._transactions import at_one_instant  # The rest of this module travels with tasks.
+
+    given, named = at_one_instant(lambda: read((arguments, list(options.values()))))
+    return function(*given, **dict(zip(options, named)))
 
 
 def converted(array: Any, dtype: np.dtype[Any]) -> Any:

@@ -1,13 +1,14 @@
 #include <cstring>
 
 #include "caller/dynamic/loops.hpp"
+#include "tarn/collect.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/step.hpp"
 
 namespace tarn::dynamic {
 namespace {
 
-// Up to here, one call is quicker than a loop that needs an array for its results.
+// Up to here, one call is quicker than a loop.
 constexpr std::size_t kMostPlacesInCall = 256;
 // Every worker of a loop is sent all of its arguments.
 constexpr std::size_t kMostPlacesInLoop = std::size_t{1} << 20;
@@ -53,15 +54,13 @@ void gather(const Array& array, const std::vector<Index>& places, std::span<std:
       std::memcpy(values.data(), on(at(source, places[0]), read_all, places).data(), values.size());
       return;
     }
-    const PendingName name;
-    const auto found = create<T>(name.text(), Domain(places.size()));
     in_batches(places, in_one_snapshot, [&](Index first, const std::vector<Index>& some) {
-      const auto read = [=](Index k, const std::vector<Index>& wanted) {
-        found(first + k) = at(source, wanted[k]);
+      const auto read = [=](Index k, const std::vector<Index>& wanted) -> T {
+        return at(source, wanted[k]);
       };
-      forall(Domain(some.size()), read, some);
+      const std::vector<T> found = collect(Domain(some.size()), read, some);
+      std::memcpy(&values[first * sizeof(T)], found.data(), found.size() * sizeof(T));
     });
-    found.get({{}, found.domain().extents()}, {reinterpret_cast<T*>(values.data()), places.size()});
   });
 }
 

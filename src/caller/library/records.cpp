@@ -167,7 +167,7 @@ void check_new_name(std::string_view what, const std::string& name) {
 
 Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays) {
   if (arrays.empty()) return nullptr;
-  constexpr std::string_view kWhat = "replacing an array";
+  constexpr std::string_view kWhat = "reading an array";
   loops::Program& running = program(kWhat);
   finish_saves();
   loops::Reach reach;
@@ -180,30 +180,23 @@ Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays) {
   return std::make_shared<store::Unchanged>(now.claim(std::move(all)));
 }
 
-bool is_still_true(const Unwritten& claim) {
-  if (!claim) return true;
-  const Status status =
-      program("a computation")
-          .connection
-          ->ask([&](store::Client& store, auto done) { store.validate(*claim, std::move(done)); })
-          .status();
-  return status.ok();
+Status validate(const Unwritten& claim) {
+  if (!claim) return {};
+  return program("a computation")
+      .connection
+      ->ask([&](store::Client& store, auto done) { store.validate(*claim, std::move(done)); })
+      .status();
 }
 
-Unwritten both(const Unwritten& earlier, const Unwritten& later) {
-  if (!earlier || !later) return earlier ? earlier : later;
-  const auto all = std::make_shared<store::Unchanged>(*earlier);
-  all->since.insert(later->since.begin(), later->since.end());
-  all->blocks.insert(later->blocks.begin(), later->blocks.end());
-  return all;
-}
+bool is_still_true(const Unwritten& claim) { return validate(claim).ok(); }
 
 void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
-             const std::vector<Record>& replaced, const Unwritten& inputs) {
+             const std::vector<Record>& replaced, const Unwritten& inputs,
+             const catalog::Premises& premises) {
   constexpr std::string_view kWhat = "naming a new array";
   loops::Program& running = program(kWhat);
   finish_saves();
-  catalog::Publish edit;
+  catalog::Publish edit{.terms = {premises, true}};
   for (const auto& [pending, name] : pending_and_final) {
     check_new_name(kWhat, name);
     edit.renames.push_back({pending, name});

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "store/catalog/premises.hpp"
 #include "store/catalog/records.hpp"
 #include "tarn/error.hpp"
 #include "tarn/extend.hpp"
@@ -55,15 +56,16 @@ std::string hidden_name(std::string_view prefix);
 // The claim that nobody has written to these arrays since this call.
 using Unwritten = std::shared_ptr<const store::Unchanged>;
 Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays);
+// kConflict if somebody has.
+Status validate(const Unwritten& claim);
 // False also if the cluster can't tell.
 bool is_still_true(const Unwritten& claim);
-// Both claims, the later as if it had been made with the earlier.
-Unwritten both(const Unwritten& earlier, const Unwritten& later);
 // Gives each pending array its name, all or none. The arrays in `replaced` have some of those
 // names, and are removed at the same moment. Throws Conflict if one has since lost its name, or
-// grown, or if `inputs` is given and untrue.
+// grown, or if `inputs` or `premises` are untrue.
 void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
-             const std::vector<Record>& replaced, const Unwritten& inputs);
+             const std::vector<Record>& replaced, const Unwritten& inputs,
+             const catalog::Premises& premises);
 
 // An array of bytes, whole. These leave no handle behind, and are no part of the caller's step.
 void create_bytes(const std::string& name, std::string_view bytes);

@@ -33,8 +33,13 @@ class OpenStep {
   // Passes the buffered writes to the chain.
   Status flush();
 
+  // Later hooks are called first.
   void before_commit(std::function<Status(store::Commit&)> hook) {
-    step_.before_commit = std::move(hook);
+    step_.before_commit = [hook = std::move(hook),
+                           earlier = std::move(step_.before_commit)](store::Commit& commit) {
+      const Status status = hook(commit);
+      return status.ok() && earlier ? earlier(commit) : status;
+    };
   }
   // Arrays that are opened from now on can't be used, and don't move it to a new snapshot.
   void use_no_later_arrays() { step_.has_all_arrays = true; }

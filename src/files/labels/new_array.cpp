@@ -4,24 +4,20 @@
 
 namespace tarn::labels {
 
-void NewArrays::replace(const std::vector<std::string>& names,
-                        const std::function<bool(const dynamic::Array&)>& is_input) {
-  std::vector<detail::Slot> inputs;
+void NewArrays::replace(const std::vector<std::string>& names, library::ReadSet& reads) {
   for (const std::string& name : names) {
     const std::optional<library::Record> old = library::find_record(name);
+    reads.note_name(name, old);
     if (!old) continue;
+    reads.note_target(*old);
     replaced_.push_back(*old);
     const std::optional<library::Opened> seen = library::already_open(*old);
-    if (!seen) continue;
-    if (seen->record.layout != old->layout)
+    if (seen && seen->record.layout != old->layout)
       throw Conflict(
           fmt::format("\"{}\" was not replaced, as another program has appended to it since it was "
                       "opened. Open it again",
                       name));
-    if (const dynamic::Array array(seen->handle, old->type); is_input(array))
-      inputs.push_back(array.slot());
   }
-  inputs_ = library::both(inputs_, library::unwritten_from_now(inputs));
 }
 
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
@@ -40,10 +36,16 @@ Opened NewArrays::add(const std::string& name, const Field& field, const Make& m
   return {{made.record, draft.packed.bytes()}, {made.handle, made.record.type}};
 }
 
-void NewArrays::publish() {
+void NewArrays::publish(library::ReadSet& reads) {
+  if (drafts_.empty()) return reads.confirm();
+  const auto [inputs, premises] = reads.conditions();
+  publish(inputs, premises);
+}
+
+void NewArrays::publish(const library::Unwritten& inputs, const catalog::Premises& premises) {
   std::vector<std::pair<std::string, std::string>> names;
   for (const Draft& draft : drafts_) names.emplace_back(draft.hidden.text(), draft.name);
-  library::publish(names, replaced_, inputs_);
+  library::publish(names, replaced_, inputs, premises);
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();
     draft.packed.keep();

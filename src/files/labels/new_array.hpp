@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "caller/library/read_set.hpp"
 #include "files/labels/stored.hpp"
 
 namespace tarn::labels {
@@ -12,10 +13,8 @@ namespace tarn::labels {
 class NewArrays {
  public:
   // Lets new arrays take the places of any that have these names now. Throws Conflict if one has
-  // grown since this program opened it. Those that the new ones are then made from must not be
-  // written to until they are published.
-  void replace(const std::vector<std::string>& names,
-               const std::function<bool(const dynamic::Array&)>& is_input);
+  // grown since this program opened it.
+  void replace(const std::vector<std::string>& names, library::ReadSet& reads);
 
   // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
   // `name`. It never throws OutcomeUnknown, since nobody can see what it has done.
@@ -23,7 +22,9 @@ class NewArrays {
   Opened add(const std::string& name, const Field& field, const Make& make);
 
   // Gives all of them their names. Throws OutcomeUnknown if they may yet take those.
-  void publish();
+  void publish(const library::Unwritten& inputs = {}, const catalog::Premises& premises = {});
+  // The same, but throws Conflict unless all that was read is unchanged at that moment.
+  void publish(library::ReadSet& reads);
 
  private:
   struct Draft {
@@ -36,7 +37,6 @@ class NewArrays {
   };
 
   std::deque<Draft> drafts_;
-  library::Unwritten inputs_;
   std::vector<library::Record> replaced_;
 };
 

@@ -174,6 +174,9 @@ std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const Origin
   } else if (const auto* publish = std::get_if<Publish>(&edit)) {
     for (const auto& [array, length] : publish->replacing.lengths)
       if (claim_on(array) != nullptr) return array;
+    for (const auto& [name, seen] : publish->terms.premises.names)
+      if (const auto array = open(name, origin.user); array.ok() && claim_on(array->id) != nullptr)
+        return array->id;
   } else if (const auto* start = std::get_if<StartCopy>(&edit)) {
     for (const auto& [array, claim] : later_.claims) {
       if (Selection(start->from).includes(find(array)->name, false) &&

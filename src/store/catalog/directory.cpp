@@ -120,9 +120,18 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
                   "an array that it would replace has been extended, replaced, renamed or removed "
                   "meanwhile, so nothing was saved. Open it again")};
   }
+  if (Status status = check(publish.terms.premises, origin.user); !status.ok()) return {status};
   for (const auto& [from, to] : publish.renames) {
-    if (entries_.contains(to))
-      grants_.at(entries_.at(from).array.id).inherit(grants_.at(remove_or_keep(to, origin).array));
+    if (entries_.contains(to)) {
+      ArrayInfo& successor = entries_.at(from).array;
+      Grant& grant = grants_.at(successor.id);
+      if (publish.terms.keeps_owners) {
+        ArrayInfo owned = successor;
+        grant.owner = owned.owner = entries_.at(to).array.owner;
+        replace(successor, std::move(owned));
+      }
+      grant.inherit(grants_.at(remove_or_keep(to, origin).array));
+    }
     rename(from, to, origin);
   }
   return {};

@@ -105,6 +105,7 @@ class Directory {
   // The amendment must have passed check().
   void amend(const Amend& amend, const Origin& origin);
   Status check(const Amend& amend, const Origin& origin) const;
+  Status check(const Premises& premises, const std::string& user) const;
   // Ends the array's claim, if it is still this transaction's.
   void conclude(ArrayId array, const CallId& transaction, bool committed);
   const std::map<ArrayId, Claim>& claims() const { return later_.claims; }

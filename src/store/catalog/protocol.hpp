@@ -12,6 +12,7 @@
 #include "base/range_set.hpp"
 #include "net/transport.hpp"
 #include "store/catalog/grant.hpp"
+#include "store/catalog/premises.hpp"
 #include "store/replication/host.hpp"
 
 namespace tarn::catalog {
@@ -229,9 +230,17 @@ struct Publish {
     std::map<ArrayId, Index> lengths;
     TARN_FIELDS(lengths)
   };
+  struct Terms {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    Premises premises;  // kConflict unless they hold.
+    // A successor goes to the old array's owner, whatever their quota. Format 5 gave them a share.
+    bool keeps_owners = false;
+    TARN_FIELDS(premises, keeps_owners)
+  };
   std::vector<Rename> renames;
   Replacing replacing;
-  TARN_FIELDS(renames, replacing)
+  Terms terms;
+  TARN_FIELDS(renames, replacing, terms)
 };
 
 // Ends the doubt about an array and its coordinates. Only its owner, or the operator, may.

@@ -30,7 +30,8 @@ Status not_held(const Status& refusal) {
       code != Code::kGaveWay)
     return refusal;
   return fault(Code::kConflict,
-               "the old array was not replaced, as another program has {} meanwhile. Open it again",
+               "nothing was saved, as an array was read for it, and another program has {} "
+               "meanwhile. Open it again",
                code == Code::kNotFound ? "replaced or removed it" : "written to it");
 }
 

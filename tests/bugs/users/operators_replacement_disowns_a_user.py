@@ -1,17 +1,5 @@
-"""When the operator replaces a user's array with `mode="w"`, the user stops owning it, and can't end its shares or extend it.
-
-Promise: docs/reference/xarray.md, "Only an array's owner or the operator may replace it, and whoever could use the old array
-can use the new one". docs/operate/users.md, the owner "may share, rename or remove it".
-What happens: Ann owns a growing array, and lets Bob write it. The operator corrects it with `tarn.save(..., mode="w")`.
-It now belongs to the operator, with no word to anybody, and leaves Ann's quota. Bob's share is carried over, but Ann's
-`tarn share --stop` is refused, so he goes on writing. Her daily append is refused too. No command gives the array back.
-Expected: Ann can do with the new array what she could with the old, as after the operator's `tarn restore` or `undelete`.
-How often: always.
-Cause (read): Directory::publish in src/store/catalog/directory.cpp keeps the new array's creator as its owner, and
-Grant::inherit in grant.hpp gives the old owner only a share.
+"""A user still owns an array that the operator has replaced, and can end its shares and extend it.
 """
-
-# Open bug: expected to fail.
 
 from _shared_cluster import Shared
 from rig import undecided, verdict

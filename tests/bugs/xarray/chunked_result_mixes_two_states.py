@@ -1,16 +1,6 @@
-"""A Dask computation with an operand that was computed before `.chunk()` reads the stored array at two instants.
-
-Promise: docs/program/dask.md, "A computation that reads the cluster's arrays runs there, and sees them as they were at
-one instant." docs/program/xarray.md, "Each computation starts again from the stored arrays, as they are at one instant."
-What happens: another program gives all elements one value in each write, so every anomaly is 0 at every instant.
-`tarn.save(tas.chunk() - tas.mean("time"), ...)` saves anomalies that are not 0.
-Expected: zeros, as when the mean is taken of the chunks, or a Conflict.
-How often: a third or more of the saves beside a busy writer (3 of 3 runs).
-Cause (read): python/tarn/_graphs/running.py, `_Arrays._add` computes each operand that is not a stored box into a hidden
-array by `staged([part])`, each from a snapshot of its own. `job.run` then takes another, and nothing compares them.
+"""A Dask computation with an operand that has no chunks is of one instant, and ends beside a busy
+writer.
 """
-
-# Open bug: expected to fail.
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,16 +1,4 @@
-"""A Dataset in which only some variables have chunks is saved, and loaded, from two instants.
-
-Promise: docs/program/xarray.md, "Each computation starts again from the stored arrays, as they are at one instant", and
-the help of `tarn.save`, "A Dataset's variables are computed together".
-What happens: another program gives all elements one value in each write. One `tarn.save` of a Dataset of the minimum (with
-chunks) and the maximum (without) over time saves two different numbers. `.compute()` gives a minimum above the maximum.
-Expected: equal values, as when both variables have chunks, or neither has.
-How often: nearly every call beside a busy writer (3 of 3 runs).
-Cause (read): python/tarn/_staging.py, `add_computed` runs `filling.fill` and then `made.add`, each with its own snapshot.
-python/tarn/_together.py, `_loading` likewise calls `_read_into` and then Dask.
-"""
-
-# Open bug: expected to fail.
+"""A Dataset in which only some variables have chunks is saved, and loaded, from one instant."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,16 +1,4 @@
-"""One `xr.load_dataset(prefix, engine="tarn")` gives variables of different instants: it has a write, but not an earlier one.
-
-Promise: docs/guarantees.md, promise 2, "A read gives the latest saved value", at one instant. docs/reference/python.md excuses it:
-"Each read sees its own snapshot".
-What happens: another program writes k to u, then to v, then to w, so u >= v >= w always holds. One call gives a Dataset in which
-it doesn't. `tarn.open_dataset(prefix).load()` is right.
-Expected: a state that the arrays had, or a Conflict.
-How often: 3 of 3 runs.
-Cause (inferred): the backend's arrays in python/tarn/_xarray.py each read by themselves, and the wrapper of `load` in
-python/tarn/_together.py gathers only lazy arrays.
-"""
-
-# Open bug: expected to fail.
+"""One `xr.load_dataset(prefix, engine="tarn")` gives variables of one instant."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

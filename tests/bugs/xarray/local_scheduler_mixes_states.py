@@ -1,16 +1,4 @@
-"""A Dask computation that runs in the program reads each chunk at another instant, so where it runs changes its answer.
-
-Promise: docs/program/xarray.md, "Each computation starts again from the stored arrays, as they are at one instant".
-docs/guarantees.md, promise 4. docs/program/dask.md says that `scheduler="threads"`, `dask.array.store` and writes with
-`compute=False` work in your program, and not that they lose the instant.
-What happens: another program gives all elements one value in each write. Each of those three gives an array that holds
-several values, which the stored one never did.
-Expected: one value, as `.compute()` gives, or a Conflict.
-How often: nearly every call beside a busy writer (3 of 3 runs).
-Cause (read): `Read.__call__` in python/tarn/_graphs/boxes.py takes a snapshot for each chunk.
-"""
-
-# Open bug: expected to fail.
+"""A Dask computation that runs in the program reads all its chunks at one instant."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,15 +1,4 @@
-"""`a[mask]` and `a[rows, columns]` fail on a full cluster, and for a user at their quota, once they pick over 256 points.
-
-Promise: docs/guarantees.md, with two full disks "writes fail, but you can still read". docs/program/python.md: `a[key]` reads, and
-"The key may be any NumPy index". docs/operate/users.md: a quota refuses "a new array, an import or new attributes".
-What happens: the reader gets the whole array with `a[...]`, and 256 points of its diagonal. For a tenth of it, by a mask, it gets an error about
-creating or writing an array that it never asked for.
-Expected: the values.
-How often: 3 of 3 runs.
-Cause (read): `gather` in caller/dynamic/points.cpp saves the points in a hidden, replicated array, and then reads that.
-"""
-
-# Open bug: expected to fail.
+"""`a[mask]` reads any number of points on a full cluster, and for a user at their quota."""
 
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 

@@ -1,15 +1,5 @@
-"""A named Python step that uses `Array.append` or `fetch_add` takes effect twice when its job is killed and run again.
-
-Promise: docs/guarantees.md, promise 3, and docs/program/xarray.md, "A step with a name is saved at most once". That page excuses it:
-"A step refuses `append_dim=`, and writes through a `tarn.Array` are not part of it".
-What happens: a night's step appends a map, counts it, and saves the mean. The job is killed just before the function returns.
-The map and the count are there without the mean. The job runs again under the same name, and the array has that night twice.
-Expected: one map and a count of one, or a refusal that writes nothing, as `append_dim=` gets.
-How often: 3 of 3 runs.
-Cause (read): `Array.append`, `fetch_add`, `compare_exchange` and `__setitem__` in python/tarn/_array.py don't ask `is_in_step`.
+"""A named Python step that appends and counts takes effect once, or is refused and writes nothing.
 """
-
-# Open bug: expected to fail.
 
 from rig import Cluster, undecided, verdict
 

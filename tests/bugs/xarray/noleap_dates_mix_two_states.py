@@ -1,16 +1,4 @@
-"""One expression over an array of dates in the `noleap` calendar, or in nanoseconds, reads the array at two instants.
-
-Promise: docs/program/xarray.md, each computation sees the arrays "as they are at one instant". docs/guarantees.md, promise 2.
-docs/reference/xarray.md excuses it: such times are computed "outside the computation's snapshot".
-What happens: an array holds each season's start and end. Another program moves both in one write, so the season always lasts 90
-days. `season[1] - season[0]` gives other lengths. In the standard calendar it is right.
-Expected: 90 days, or a Conflict.
-How often: 3 of 3 runs.
-Cause (read): `keep_on_cluster` in python/tarn/_time_variables.py leaves these variables to xarray's backend, which reads each
-operand by itself.
-"""
-
-# Open bug: expected to fail.
+"""One expression over dates in the `noleap` calendar, or in nanoseconds, is of one instant."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

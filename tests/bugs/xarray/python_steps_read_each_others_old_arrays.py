@@ -1,15 +1,6 @@
-"""Two Python steps each compute from the array that the other replaces, and both are saved.
-
-Promise: docs/guarantees.md, promise 2, "steps are strictly serializable". docs/program/steps.md, steps "behave as if they
-ran one at a time".
-What happens: a and b are 0. One step saves a = b + 1, and another program's saves b = a + 1 before the first returns. All
-of it is computed on the cluster. Both succeed, and a = b = 1. One snapshot for each step would not cure this.
-Expected: 1 and 2 in either order, after a Conflict and a second try.
-How often: always (3 of 3 runs).
-Cause (read): `NewArrays::replace` in src/files/labels/new_array.cpp claims only inputs that the same save replaces.
+"""Two Python steps that each compute from the array that the other replaces take effect in some
+order.
 """
-
-# Open bug: expected to fail.
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

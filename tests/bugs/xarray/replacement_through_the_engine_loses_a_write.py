@@ -1,17 +1,6 @@
-"""Replacing an array by a formula of itself loses another program's write, if the formula is computed in the program.
-
-Promise: docs/reference/xarray.md, the save raises Conflict "if it computes from the old array while another program writes
-to that". docs/guarantees.md, promises 1 and 2.
-What happens: a step replaces tas by tas + 0. After that save and before the step ends, another program sets an element to
-1000, and that returns. The step succeeds and the element is 1, if tas was opened with engine="tarn" and chunks, or given to
-`dask.array.from_array`. In both, no value is read before the save begins. So it is with `xr.apply_ufunc` without chunks.
-Expected: Conflict and 1000, as when tas comes from `tarn.open_dataarray`.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/_staging.py, `add_computed` finds the inputs by looking for `LazyArray`s in the result. A read
-through `Array.__getitem__` or `read_together` leaves no trace there.
+"""A step that replaces an array by a formula of itself keeps another program's write, also if the
+formula is computed in the program.
 """
-
-# Open bug: expected to fail.
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

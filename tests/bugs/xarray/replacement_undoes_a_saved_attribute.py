@@ -1,15 +1,4 @@
-"""Replacing an array by a formula of itself silently undoes another program's `tarn set`.
-
-Promise: docs/reference/xarray.md, the save raises Conflict "if it computes from the old array while another program writes
-to that". docs/guarantees.md, "An acknowledged write is saved" and "steps are strictly serializable".
-What happens: a step replaces pr by `pr.clip(0)`, which keeps its attributes. After that save and before the step ends,
-`tarn set` corrects pr's units, and exits 0. The step succeeds, and the units are the wrong ones again.
-Expected: the corrected units, after a Conflict and a second try.
-How often: always (3 of 3 runs).
-Cause (read): `catalog::Publish::Replacing` holds only the old array's ID and length, and not its attributes or coordinates.
-"""
-
-# Open bug: expected to fail.
+"""Replacing an array by a formula of itself doesn't undo another program's `tarn set`."""
 
 from _user_script import script
 from rig import TARN, Cluster, undecided, verdict

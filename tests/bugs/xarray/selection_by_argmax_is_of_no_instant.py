@@ -1,16 +1,4 @@
-"""`a.isel(time=a.argmax("time"))` gives values that were the maximum at no instant, if another program is writing.
-
-Promise: docs/program/xarray.md, "An operation only records what to compute", and each computation sees the arrays "as they are at
-one instant". docs/guarantees.md, promise 2. docs/reference/xarray.md excuses it: a computed indexer "is read at once".
-What happens: each write of another program moves a peak of 100 to another time, so the maximum is always 100. The one expression
-above, and `a.sel(time=a.idxmax("time"))`, often give 0.
-Expected: 100, as `a.max("time")` gives, or a Conflict.
-How often: 3 of 3 runs.
-Cause (read): `_known` in python/tarn/_indexers.py reads the places in one snapshot. The selection doesn't remember that, and reads
-the values in another.
-"""
-
-# Open bug: expected to fail.
+"""Beside a writer, a selection by `argmax` or `idxmax` gives the maximum, or raises Conflict."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,16 +1,4 @@
-"""A Python step that replaces two arrays, each computed from itself, always raises a false Conflict.
-
-Promise: docs/program/xarray.md, "Several results as one": "Everything that the function passes to `tarn.save` appears
-when it returns". docs/reference/xarray.md gives Conflict only if another program writes, grows, renames or replaces.
-What happens: with no other program on the cluster, a step converts tasmin and tasmax from kelvin. It raises Conflict,
-"another program has written to it meanwhile. Open it again", however often it is tried.
-Expected: both hold 27, as when the step converts one array.
-How often: always (3 of 3 runs, 3 tries each).
-Cause (read, not shown): src/caller/library/records.cpp, `both` merges the two saves' claims, but `since.insert` keeps the
-earlier index of each group. The second array is so judged against a snapshot that did not cover it.
-"""
-
-# Open bug: expected to fail.
+"""With no rival, a Python step that replaces two arrays, each from itself, doesn't conflict."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,18 +1,6 @@
-"""A step that replaces an array by way of a saved intermediate result silently drops another program's saved write.
-
-Promise: docs/reference/xarray.md, the save raises Conflict "if it computes from the old array while another program writes
-to that". docs/guarantees.md, promise 2: "steps are strictly serializable". docs/program/xarray.md advises the
-intermediate: "Save a result that you will use again".
-What happens: one step saves `celsius = tas - 273` and replaces tas by `celsius.round()`. Before the step ends, and after both
-of its saves, another program sets tas[0, 0, 0] = 1000, and that returns. The step succeeds, and the element is 27.
-No order of the step and the write gives that.
-Expected: Conflict and 1000, as when tas is replaced by `(tas - 273).round()`. Or 727.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/_staging.py, `add_computed` gives `made.replace` only this save's own inputs, so
-`Unpublished::replace` (python/native/expressions.cpp) does not guard an array that the step has read in an earlier save.
+"""A step that replaces an array by way of a saved intermediate result keeps another program's
+write.
 """
-
-# Open bug: expected to fail.
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,13 +1,4 @@
-"""A tag or copy inside a Python step is not refused: it keeps the old values, and stays even if the step fails.
-
-Promise: docs/program/copies.md, "Copying, tagging and undeleting ... can't be used inside a step."
-What happens: a step saves version 2 of an array and tags it "v2". Both succeed, and tas@v2 holds version 1 for good.
-Expected: an error, as the page says, or a tag of version 2.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/__init__.py, `create_tag`, `copy` and `undelete` don't ask `_steps.is_in_step`.
-"""
-
-# Open bug: expected to fail.
+"""A tag in a Python step has the step's values, or is refused."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

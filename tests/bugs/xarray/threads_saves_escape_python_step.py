@@ -1,16 +1,4 @@
-"""Saves that a step's function makes through a thread pool are no part of the step, so a named step takes effect twice.
-
-Promise: docs/program/xarray.md, "Everything that the function passes to `tarn.save` appears when it returns, and nothing
-does if it or any save raises", and "A step with a name is saved at most once". docs/reference/python.md allows threads.
-What happens: a named step converts an array from kelvin in a ThreadPoolExecutor, waits for it, and then raises because
-another input is missing. The array has been replaced all the same. When the step is run again, 273 is subtracted twice.
-Expected: nothing changes in the failed run, and the second run gives 27. To refuse such a save would do too.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/_steps.py keeps the open step in a ContextVar, which a new thread does not inherit, so
-`publishing` there publishes at once.
-"""
-
-# Open bug: expected to fail.
+"""Saves that a step makes through a thread pool are part of it, or are refused."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -61,8 +61,9 @@ class Plan {
         stage();
       }
     };
-    // A single loop that conflicts is run again by itself.
-    stages_.size() <= 1 ? run_all() : in_one_snapshot(run_all);
+    // A loop on its own would lock its arrays after a conflict, and the caller may hold those
+    // locks.
+    stages_.size() <= 1 && !has_loop_ ? run_all() : in_one_snapshot(run_all);
     for (const auto& [array, values] : results_) array.get(whole(array.extents()), values);
   }
 
@@ -87,6 +88,7 @@ class Plan {
     const Array target = model ? Array::create(name, ready->type, values->extents, {},
                                                model->distribution(), model->block())
                                : Array::create(name, ready->type, values->extents);
+    has_loop_ |= ready->values.size() <= 1;
     stages_.emplace_back([=, cost = weights_.at(ready).cost] {
       ready->values.size() > 1 ? put(*ready, target) : run_loop(with_sharing(values), cost, target);
     });
@@ -158,6 +160,7 @@ class Plan {
   std::map<Expression, Expression> stored_;
   std::map<Expression, Weight> weights_;  // Of those that are prepared.
   std::vector<std::function<void()>> stages_;
+  bool has_loop_ = false;
   std::vector<std::pair<Array, std::span<std::byte>>> results_;
   std::deque<PendingName> names_;
 };
@@ -203,13 +206,6 @@ void Results::hand_over(std::size_t which, const std::string& name,
                         const Attributes& attributes) const {
   rename(names_[which].text(), name);
   set_attributes(name, {attributes.begin(), attributes.end()});
-}
-
-bool any_reads(const std::vector<Expression>& expressions, const Array& array) {
-  for (const Expression& expression : expressions)
-    for (const Expression& node : nodes_of(expression))
-      if (node->kind == kArray && node->array.slot() == array.slot()) return true;
-  return false;
 }
 
 void compute_values(const std::vector<Reading>& readings, const Checkpoint& checkpoint) {

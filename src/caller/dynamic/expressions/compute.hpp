@@ -30,8 +30,6 @@ class Results {
 // The box that holds the values in their order, if they are just that.
 std::optional<std::pair<Array, Region>> box_of(const Node& node);
 
-bool any_reads(const std::vector<Expression>& expressions, const Array& array);
-
 struct Reading {
   Expression expression;
   std::span<std::byte> values;  // In row-major order.

@@ -1,0 +1,75 @@
+"""Some of xarray's operations read values at once, such as a mask or the places of a selection.
+
+Each reads them at one instant, and what it leaves to be computed depends on their being unchanged.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import xarray as xr
+
+from tarn import _native
+from tarn._lazy import LazyArray, lazy
+from tarn._together import chunked_in, computed_in
+from tarn._transactions import at_one_instant
+
+OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals curvefit diff differentiate
+    drop_isel drop_sel dropna equals groupby groupby_bins identical integrate interp interp_like
+    interpolate_na isel pad polyfit quantile query reduce reindex reindex_like roll sel shift sortby
+    stack to_array to_dataarray to_stacked_array where""".split()
+GROUPED = "_obj", "_original_obj"  # Where a GroupBy has its values.
+
+
+def _resting_on(result: Any, reads: _native.ReadSet) -> Any:
+    if isinstance(result, tuple):
+        return tuple(_resting_on(one, reads) for one in result)
+    if isinstance(result, LazyArray):
+        return result.resting_on(reads)
+    if type(result).__module__ == "xarray.core.groupby":
+        for name in filter(functools.partial(hasattr, result), GROUPED):
+            setattr(result, name, _resting_on(getattr(result, name), reads))
+    if not computed_in(result) and not chunked_in(result):
+        return result
+    result = result.copy(deep=False)  # It may share its variables with an operand.
+    for variable in computed_in(result):
+        variable.data = variable.data.resting_on(reads)
+    for variable in chunked_in(result):
+        from tarn._graphs import reading_too
+
+        variable.data = reading_too(variable.data, lazy([]).resting_on(reads))
+    return result
+
+
+def reading_early(operation: Callable[..., Any], may_repeat: bool = True) -> Callable[..., Any]:
+    @functools.wraps(operation)
+    def wrapper(*arguments: Any, **options: Any) -> Any:
+        work = functools.partial(operation, *arguments, **options)
+        return at_one_instant(work, _resting_on, may_repeat)
+
+    return wrapper
+
+
+def _completed(method: Callable[..., Any]) -> Callable[..., Any]:
+    """It has read the places, and only their mask is left. So it can end beside a busy writer."""
+
+    @functools.wraps(method)
+    def wrapper(*arguments: Any, **options: Any) -> Any:
+        result = method(*arguments, **options)
+        if isinstance(result.variable._data, LazyArray):
+            result.data = lazy(result.data.read())
+        return result
+
+    return wrapper
+
+
+def wrap_operations() -> None:
+    """Objects that have no values on the cluster behave as before."""
+    for name in "idxmax", "idxmin":
+        setattr(xr.DataArray, name, _completed(getattr(xr.DataArray, name)))
+    for kind in xr.Dataset, xr.DataArray, xr.Variable:
+        for name in *OPERATIONS, "idxmax", "idxmin":
+            if hasattr(kind, name) and (kind, name) != (xr.Dataset, "__getitem__"):
+                setattr(kind, name, reading_early(getattr(kind, name)))
+    concat = vars(xr.Variable)["concat"].__func__  # It may be given an iterator.
+    setattr(xr.Variable, "concat", classmethod(reading_early(concat, may_repeat=False)))

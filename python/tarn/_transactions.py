@@ -1,0 +1,223 @@
+"""Which steps and computations are under way, and so must hear of each read.
+
+The binding asks here before it reads or changes anything. docs/internals/python-transactions.md has
+the design.
+"""
+
+import contextlib
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import TypeVar
+
+from tarn import _native
+from tarn._errors import Conflict, Error, OutcomeUnknown
+
+T = TypeVar("T")
+MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
+PATIENCE_SECONDS, GLANCE_SECONDS = 5, 0.05
+
+
+class Step:
+    def __init__(self) -> None:
+        self.reads = _native.ReadSet(False)
+        self.made = _native.Unpublished()
+        self.has_ended = threading.Event()
+        self.is_saved = False
+        self._thread = threading.get_ident()
+        self._has_refused = False
+
+    def wait(self) -> None:
+        """For a thread that has no step. Nothing shows whether it works for this one, but if it
+        does, this one waits for it, and does so outside Tarn's calls.
+        """
+        left = PATIENCE_SECONDS / GLANCE_SECONDS
+        while not self._has_refused and not self.has_ended.wait(GLANCE_SECONDS):
+            frame = sys._current_frames().get(self._thread)
+            left -= not (frame and str(frame.f_globals.get("__name__")).startswith("tarn."))
+            self._has_refused |= left <= 0
+        if not self.is_saved:
+            raise Error(
+                "nothing was changed, as another thread was in a step, which this change could not "
+                "be a part of. Call tarn.save from the step's own thread, or give this thread a "
+                "tarn.step of its own"
+            )
+
+
+class Computation:
+    """One call of the program's, whose result must be of one instant."""
+
+    def __init__(self, saves: bool, may_repeat: bool) -> None:
+        self.reads = _native.ReadSet(not saves)
+        self.saves = saves
+        self.may_repeat = may_repeat
+        self.has_read = False
+
+
+_open_steps: set[Step] = set()
+_step = ContextVar[Step | None]("tarn's step", default=None)
+_computation = ContextVar[Computation | None]("tarn's computation", default=None)
+# In a task that Dask runs in this process: the computation that the graph's chunks are read for.
+_graph = ContextVar[Computation | None]("tarn's graph", default=None)
+
+
+@contextlib.contextmanager
+def _setting(variable: ContextVar[T], value: T) -> Iterator[None]:
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        variable.reset(token)
+
+
+def is_computing() -> bool:
+    return _computation.get() is not None
+
+
+def own_step() -> Step | None:
+    return _step.get()
+
+
+@contextlib.contextmanager
+def new_step() -> Iterator[Step]:
+    step = Step()
+    try:
+        _open_steps.add(step)
+        with _setting(_step, step), _setting(_computation, None), _explained(step.reads):
+            yield step
+    finally:
+        _open_steps.discard(step)
+        step.has_ended.set()
+        step.made.discard()
+
+
+def _sets_with(computation: Computation | None) -> list[_native.ReadSet]:
+    """A thread that has no step may be working for any."""
+    own = _step.get()
+    sets = [step.reads for step in ([own] if own else list(_open_steps))]
+    if computation is None:
+        return sets
+    computation.has_read = True
+    return [computation.reads, *sets]
+
+
+def _open_save() -> Computation | None:
+    computation = _computation.get()
+    return computation if computation and computation.saves else None
+
+
+def readers() -> list[_native.ReadSet]:
+    return _sets_with(_computation.get())
+
+
+def catalog_readers() -> list[_native.ReadSet]:
+    return _sets_with(_open_save())
+
+
+def allow_change() -> None:
+    if _step.get():
+        raise Error(
+            "nothing was changed, as a step can make its changes only with tarn.save. Make this "
+            "one before or after the step, or save the changed values, as from where()"
+        )
+    for computation in _computation.get(), _graph.get():
+        if computation:
+            computation.may_repeat = False
+    for step in list(_open_steps):
+        step.wait()
+
+
+@contextlib.contextmanager
+def _explained(reads: _native.ReadSet) -> Iterator[None]:
+    """An array that another program replaces can no longer be read, which is a conflict too."""
+    try:
+        yield
+    except (Conflict, OutcomeUnknown):
+        raise
+    except Error as error:
+        try:
+            reads.explain_failure()
+        except Conflict as conflict:
+            raise Conflict(f"{conflict} ({error})") from None
+        raise
+
+
+def _run(computation: Computation, work: Callable[[], T]) -> T:
+    first, tries = computation.reads, 1
+    token = _computation.set(computation)
+    try:
+        while True:
+            try:
+                return work()
+            except Conflict:
+                is_worth_it = computation.may_repeat and computation.has_read and tries < MOST_TRIES
+                if not is_worth_it or not (reads := computation.reads.for_next_try()):
+                    raise
+                computation.reads, tries = reads, tries + 1
+    finally:
+        _computation.reset(token)
+        first.end()
+
+
+def at_one_instant(
+    work: Callable[[], T],
+    resting_on: Callable[[T, _native.ReadSet], T] | None = None,
+    may_repeat: bool = True,
+) -> T:
+    """Raises Conflict unless all that `work` reads is of one instant. If it may, it first tries
+    again with the arrays locked.
+
+    `resting_on` makes what is still to be computed in a result depend on those reads.
+    """
+    if _computation.get():
+        return work()
+    computation = Computation(False, may_repeat and not _step.get())
+
+    def confirmed() -> T:
+        result = work()
+        if not computation.has_read:
+            return result
+        computation.reads.confirm()
+        return resting_on(result, computation.reads) if resting_on else result
+
+    return _run(computation, confirmed)
+
+
+def saved_alone(work: Callable[[_native.ReadSet], T]) -> T:
+    """Like `at_one_instant`, for a save outside a step, which must itself depend on the reads."""
+    allow_change()
+    computation = Computation(True, True)
+
+    def explained() -> T:
+        with _explained(computation.reads):
+            return work(computation.reads)
+
+    return _run(computation, explained)
+
+
+def begin_output() -> None:
+    """What the computation does from here on can't be undone, or done again."""
+    computation = _computation.get()
+    assert computation is not None
+    if computation.has_read:
+        computation.reads.confirm()
+        computation.reads.unlock()
+    computation.may_repeat = False
+
+
+def as_programs_own() -> contextlib.AbstractContextManager[None]:
+    """For a read that only a step or a save depends on."""
+    return _setting(_computation, _open_save())
+
+
+@contextlib.contextmanager
+def as_task() -> Iterator[None]:
+    """What a task's own code does with the cluster is as if the program did it."""
+    with _setting(_graph, _computation.get()), as_programs_own():
+        yield
+
+
+def as_chunk() -> contextlib.AbstractContextManager[None]:
+    """In a task, for the read of one of its graph's chunks."""
+    return _setting(_computation, _computation.get() or _graph.get())

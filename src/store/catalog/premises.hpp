@@ -1,0 +1,32 @@
+// What a caller has seen of the catalog, in a form that an edit can be made to depend on.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/status.hpp"
+#include "store/catalog/records.hpp"
+
+namespace tarn::catalog {
+
+using Fingerprint = std::uint64_t;
+// Of a name that no array has which the user may read.
+inline constexpr Fingerprint kNoArray = 0;
+
+// Of its ID, length and attributes.
+Fingerprint fingerprint_of(const ArrayInfo& array);
+// Of the names in a listing, but for hidden ones.
+Fingerprint fingerprint_of(const std::vector<std::string>& names);
+
+struct Premises {
+  std::map<std::string, Fingerprint> names;
+  std::map<std::string, Fingerprint> listings;  // By prefix.
+  TARN_FIELDS(names, listings)
+};
+
+// The kConflict for one that no longer holds.
+Status name_has_changed(const std::string& name);
+Status listing_has_changed(const std::string& prefix);
+
+}  // namespace tarn::catalog
