@@ -1,5 +1,7 @@
 # Serial loops run in the program
 
+Since [a later decision](serial-loops-on-a-worker.md), only those do whose bodies need it.
+
 ## The problem
 
 A loop whose body writes a static ran on one worker, which had to pass for `main`'s process and then hand its changes back. Each fix

@@ -24,7 +24,10 @@ struct Failure {
   bool crashed = false;  // The worker can't be trusted any more.
   Reason reason = Reason::kNone;
   bool is_overrun = false;  // It has not failed, but lower ones are to run without it.
-  TARN_FIELDS(iteration, cause, crashed, reason, is_overrun)
+  // The program may have memory there, or a larger stack.
+  std::uint64_t bad_address = 0;
+  bool has_overflowed = false;
+  TARN_FIELDS(iteration, cause, crashed, reason, is_overrun, bad_address, has_overflowed)
 };
 
 // An iteration that has kept its thread for long. It may be waiting for a lower one to set a

@@ -81,7 +81,6 @@ void warm_up(Launch& launch, ambient::Ambient& ambient, Index first,
 }
 
 void conclude(const Launch& launch, const ambient::Left& left, Outcome& outcome) {
-  if (left.has_unseen_state || left.has_used_files) outcome.status = undivided();
   outcome.segments = {{own_first, own_entry, fingerprint(outcome.statics, left.state)}};
   const auto is_later = [&](const auto& runner) { return runner.second > launch.host().self.node; };
   if (std::ranges::none_of(std::get<Loop>(launch.message().kind).runners, is_later)) return;

@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 
+#include "process_state/ambient/deputy.hpp"
 #include "process_state/collect.hpp"
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/linking.hpp"
@@ -16,6 +17,10 @@ namespace {
 
 globals::Access access_for(const StartLaunch& message) {
   return message.serial ? globals::Access::kWrite : globals::Access::kRead;
+}
+
+bool is_deputy_in(const StartLaunch& message) {
+  return message.serial && !message.job.is_rehearsal;
 }
 
 void check_libraries(Launch& launch) {
@@ -110,6 +115,8 @@ bool statics::are_set_up(const StartLaunch& message) {
 
 Status statics::set_up(const StartLaunch& message) {
   diagnostics::take_output();  // A rehearsal's iterations will print it again.
+  diagnostics::keep_long_output(is_deputy_in(message));
+  ambient::deputy::appoint(is_deputy_in(message) ? &message.job.ambient : nullptr);
   return process_state::install(message.job.ambient, message.job.globals, access_for(message));
 }
 
@@ -149,14 +156,18 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
                       "itself. Put each next to what it is for"};
     return;
   }
-  if (!segments::divide(message)) return;
+  if (!message.serial) return;
   auto result = process_state::collect();
   outcome.status = result.status();
   if (!result.ok()) return;
   if (std::optional<process_state::Collected>& collected = *result) {
     outcome.thread = collected->left.state;
     outcome.statics = std::move(collected->statics);
-    segments::conclude(launch, collected->left, outcome);
+    const bool is_divided = segments::divide(message);
+    if (collected->left.has_unseen_state || collected->left.has_used_files ||
+        (!is_divided && ambient::deputy::has_used_own_process()))
+      outcome.status = {Code::kNeedsSerial};
+    if (is_divided) segments::conclude(launch, collected->left, outcome);
   }
 }
 

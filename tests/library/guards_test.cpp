@@ -126,8 +126,8 @@ TEST(Statics, AnInitialisersOtherWritesAreSeenOnlyByLaterIterations) {
   EXPECT_EQ(run_statics("side_effect", "calls"), "400\n");
 }
 
-TEST(Statics, ALoopThatFailsLeavesThemAsAPlainLoopDoes) {
-  EXPECT_EQ(run_statics("failure", "calls"), "500 500000\n");
+TEST(Statics, ALoopThatFailsLeavesThemAsTheyWere) {
+  EXPECT_EQ(run_statics("failure", "calls"), "0 0\n");
 }
 
 TEST(Statics, AStencilMayInitialiseAConstant) { EXPECT_EQ(run_statics("stencil"), "2\n"); }

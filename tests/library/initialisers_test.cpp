@@ -46,8 +46,8 @@ TEST(Initialisers, LeaveTheirDestructorsToTheProgram) {
   EXPECT_EQ(output_in_parallel("destructors"), "last: 4\n");
 }
 
-TEST(Statics, KeepWhatAFailedLoopDidThoughItsArraysDoNot) {
-  EXPECT_EQ(outcome_of("failures").out, "5 0 15000 3 3 30000 6 210\n");
+TEST(Statics, KeepOnlyTheConstantsOfAFailedLoop) {
+  EXPECT_EQ(outcome_of("failures").out, "5 0 0 0 3 15000 3 210\n");
 }
 
 TEST(Statics, LoseNoUpdateToAnotherThreadsLoop) {

@@ -5,6 +5,7 @@
 
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
+#include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "tarn/array.hpp"
@@ -29,6 +30,11 @@ std::pair<loops::Arrays::Pointer, loops::Reach> reach_of(const char* what, detai
   for (const BlockNumber block : array->layout.blocks_in(box))
     groups.insert(placed->layout.group_of(block));
   return {array, {slot, std::move(groups)}};
+}
+
+void admit_box(const std::string& what, const loops::KnownArray& array, bool writes) {
+  if (library::open_step() == nullptr)
+    library::check(what, library::StaticsTurn::admit_access(library::program(what), array, writes));
 }
 
 }  // namespace
@@ -87,7 +93,9 @@ std::size_t count_to_hold(Slot slot, const Box<kMaxRank>& box) {
 void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values) {
   const auto reach = reach_of("Array::get", slot, box, values.size());
   if (values.empty()) return;
-  library::in_step(fmt::format("reading from \"{}\"", reach.first->spec.name), reach.second,
+  const std::string what = fmt::format("reading from \"{}\"", reach.first->spec.name);
+  admit_box(what, *reach.first, false);
+  library::in_step(what, reach.second,
                    [&](loops::OpenStep& step) { return step.get(*reach.first, box, values); });
 }
 
@@ -99,7 +107,9 @@ void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values)
     return deferral->add_write(
         [=, copy = std::vector(values.begin(), values.end())] { put(slot, box, copy); },
         values.size());
-  library::in_step(fmt::format("writing to \"{}\"", reach.first->spec.name), reach.second,
+  const std::string what = fmt::format("writing to \"{}\"", reach.first->spec.name);
+  admit_box(what, *reach.first, true);
+  library::in_step(what, reach.second,
                    [&](loops::OpenStep& step) { return step.put(*reach.first, box, values); });
 }
 

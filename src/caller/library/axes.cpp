@@ -85,7 +85,7 @@ struct Ways {
   AxisPlan plan;
   const std::vector<std::byte>& rest;
   Result<catalog::LayoutSpec> indices;  // Of a loop over the domain.
-  bool has_run_here = false;            // Then no other way may follow.
+  bool has_run_serially = false;        // Then no other way may follow.
 
   bool must_be_serial() const {
     return Lattice{.count = plan.extents}.size() > 0 &&
@@ -98,7 +98,7 @@ struct Ways {
       operation.serial_substitute = worker::address_of(kernels.serial);
     } else {
       // It keeps its totals in its own state, which no segment's fingerprint covers.
-      program.serial_kernels.keep_whole(operation.job.kernel);
+      program.serial_kernels.rule_out(operation.job.kernel, loops::SerialWay::kInSegments);
     }
     return operation;
   }
@@ -109,7 +109,7 @@ struct Ways {
     const layout::Layout iterations(std::get<loops::Operation::Loop>(operation.kind).layout);
     if (iterations.size() > 0)
       library::run(what, program, {},
-                   {operation, sequel, [this] { return serial(); }, &has_run_here});
+                   {operation, sequel, [this] { return serial(); }, &has_run_serially});
   }
 
   // A loop with a block for each of the domain's, on the same node.
@@ -128,7 +128,7 @@ struct Ways {
   }
 
   // Throws the error of the lowest index at which the body fails, if there is one. If the body has
-  // to run in the program for that, it makes the reduction.
+  // to run serially for that, it makes the reduction.
   void find_failure() {
     bool passed = false;
     loops::Operation search = loop(*indices, kernels.indices);
@@ -139,7 +139,7 @@ struct Ways {
     try {
       run(search);
     } catch (const Error&) {
-      if (has_run_here || (!passed && !must_be_serial())) throw;
+      if (has_run_serially || (!passed && !must_be_serial())) throw;
     }
   }
 };
@@ -156,7 +156,7 @@ std::exception_ptr attempt(const Ways& ways, absl::FunctionRef<void()> way) {
   } catch (const library::NoMajority&) {
     throw;
   } catch (const Error&) {
-    if (ways.has_run_here) throw;
+    if (ways.has_run_serially) throw;
     return std::current_exception();
   }
 }
@@ -183,7 +183,7 @@ void run_best_way(Ways& ways, const AnyDomain& results) {
         attempt(ways, [&] { ways.run(ways.loop(by_results, ways.kernels.results)); });
     if (!error) return;
     if (has_indices && !ways.must_be_serial()) ways.find_failure();
-    if (ways.has_run_here) return;
+    if (ways.has_run_serially) return;
     if (!ways.must_be_serial()) std::rethrow_exception(error);
   }
   ways.run(ways.serial());

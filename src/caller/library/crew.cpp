@@ -23,15 +23,18 @@ void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
   // No thread knows what the others have written, so each read must ask.
   detail::context.written = ~std::uint64_t{0};
   detail::context.attention = true;
-  fork([&, firsts = detail::context, nans = detail::seen_nans] {
+  fork([&, firsts = detail::context, nans = detail::seen_nans, viewer = loops::Arrays::viewer()] {
     Member member{step, turns};
     Member* const outer = std::exchange(own, &member);
     LocalLoop* const outer_loop = std::exchange(LocalLoop::current, loop);
     const detail::Context outer_context = std::exchange(detail::context, firsts);
     const detail::SeenNans outer_nans = std::exchange(detail::seen_nans, nans);
+    const auto outer_viewer = loops::Arrays::acting_for;
+    if (step != nullptr) loops::Arrays::acting_for = viewer;
     const Deferral::Scope scope(deferral);
     region();
     openmp::finish_tasks();
+    loops::Arrays::acting_for = outer_viewer;
     detail::seen_nans = outer_nans;
     detail::context = outer_context;
     LocalLoop::current = outer_loop;

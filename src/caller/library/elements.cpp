@@ -3,6 +3,7 @@
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
 #include "caller/library/local_loop.hpp"
+#include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "caller/loops/sums.hpp"
@@ -30,6 +31,9 @@ Result<Bits> in_step(loops::OpenStep& step, const loops::Arrays::Pointer& array,
 
 Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
                       blocks::ElementOp op) {
+  if (Status status = library::StaticsTurn::admit_access(program, array, op.kind != Kind::kRead);
+      !status.ok())
+    return status;
   const auto ask = [&] {
     return program.connection->ask<Bits>([&](store::Client& store, auto done) {
       store.element_in(array.layout, op, std::move(done));

@@ -106,10 +106,12 @@ bool JobDraft::send() {
 
 bool JobDraft::send_more_memory(worker::Outcome& outcome) {
   if (variables_.add_memory()) return send();
-  if (!openmp::has_had_team()) return false;
   const worker::CodeAddress kernel = operation_.serial_substitute.value_or(operation_.job.kernel);
-  program_.serial_kernels.add(kernel, kUsesTeamsMemory);
-  program_.serial_kernels.keep_whole(kernel);
+  if (!operation_.is_serial && !program_.serial_kernels.has(operation_.job.kernel)) {
+    if (!openmp::has_had_team()) return false;
+    program_.serial_kernels.add(kernel, kUsesTeamsMemory);
+  }
+  program_.serial_kernels.rule_out(kernel, loops::SerialWay::kOnOneWorker);
   if (operation_.can_be_serial()) outcome.status = {Code::kRunsInCaller};
   return false;
 }

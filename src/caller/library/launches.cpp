@@ -40,11 +40,17 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
   };
   try {
     in_step(what, reach, try_in, [&](recovery::Next next) {
+      if (!latest->take_back())
+        throw Error(what +
+                    " failed: it had to run again, but another thread had changed a variable that "
+                    "its body writes. It has written no array. Guard the variable with a mutex");
       latest.reset();  // The next try waits for locks, whose holder may be waiting for its turn.
       takes_turn = next == recovery::Next::kRunInTurn;
     });
-  } catch (const Error&) {
-    if (latest) latest->hand_over();
+  } catch (const Error& error) {
+    if (!latest) throw;
+    if (dynamic_cast<const OutcomeUnknown*>(&error) == nullptr) latest->take_back();
+    latest->hand_over();
     throw;
   }
   note_loop(what, program.connection->loop().now() - start, latest->total(), 1,

@@ -1,5 +1,7 @@
 #include "caller/library/local_loop.hpp"
 
+#include "caller/library/crash_guard.hpp"
+#include "caller/library/own_locks.hpp"
 #include "process_state/ambient/ambient.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "process_state/ambient/nans.hpp"
@@ -59,7 +61,8 @@ Result<worker::Outcome> LocalLoop::run(const loops::Program& program, loops::Ope
                                        const loops::Operation& operation, int& error_number) {
   if (Status status = step.flush(); !status.ok()) return status;
   LocalLoop loop(program, step, **worker::kernel_at(operation.job.kernel));
-  loop.run_body(operation, error_number);
+  // Whoever has asked for every loop to run here wants to see a crash as it is.
+  loop.run_body(operation, !program.serial_kernels.has_all(), error_number);
   worker::Outcome& outcome = loop.outcome_;
   if (!outcome.status.ok()) return outcome.status;
   if (outcome.failure) return std::move(outcome);
@@ -71,7 +74,7 @@ Result<worker::Outcome> LocalLoop::run(const loops::Program& program, loops::Ope
   return std::move(outcome);
 }
 
-void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
+void LocalLoop::run_body(const loops::Operation& operation, bool is_guarded, int& error_number) {
   // With no place for its own elements, every write comes here.
   const workspace::BlockTable<std::uintptr_t> no_blocks(arrays_.most_blocks + 1);
   own_tables_.resize(arrays_.slots);
@@ -85,6 +88,21 @@ void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
   const ambient::LoopInCaller running;
   const openmp::OwnTasks tasks;
   current = this;
+  const auto run_all = [&] { run_iterations(operation, error_number); };
+  if (!is_guarded) {
+    run_all();
+  } else if (std::optional<std::string> crash = CrashGuard::run(run_all)) {
+    fail(std::move(*crash));
+  }
+  StaticsTurn::slots_written_by_iteration = 0;
+  if (std::optional<std::string> cause = ambient::take_thread_refusal()) fail(std::move(*cause));
+  current = nullptr;
+  ambient::held = {};
+  context = {};
+  detail::seen_nans = detail::SeenNans::kAsTheyAre;
+}
+
+void LocalLoop::run_iterations(const loops::Operation& operation, int& error_number) {
   errno = error_number;
   try {
     if (const auto* loop = std::get_if<loops::Operation::Loop>(&operation.kind)) {
@@ -98,11 +116,6 @@ void LocalLoop::run_body(const loops::Operation& operation, int& error_number) {
     fail_with_current_exception();
   }
   error_number = errno;
-  if (std::optional<std::string> cause = ambient::take_thread_refusal()) fail(std::move(*cause));
-  current = nullptr;
-  ambient::held = {};
-  context = {};
-  detail::seen_nans = detail::SeenNans::kAsTheyAre;
 }
 
 void LocalLoop::run_chunks(const Buffer& packed) {
@@ -139,6 +152,7 @@ Index LocalLoop::iteration() const {
 }
 
 void LocalLoop::end_iteration() {
+  const CrashGuard::Off off;
   const ambient::Kept kept;
   if (ambient::has_thread_refusal()) [[unlikely]]
     fail(ambient::take_thread_refusal().value_or(""));
@@ -151,6 +165,7 @@ void LocalLoop::pass_on_writes() {
   for (const auto& entry : own_writes_.entries())
     writes_.add(array_in(entry.slot), entry, iteration());
   own_writes_.clear();
+  StaticsTurn::slots_written_by_iteration.store(0, std::memory_order_relaxed);
   if (!writes_.is_full(memory_bytes_)) return;
   outcome_.status = kept_->add(writes_.take());
   if (!outcome_.status.ok()) refuse(outcome_.status.message);
@@ -173,6 +188,7 @@ layout::Place LocalLoop::locate(Slot slot, const Point4& index) {
 // fails is therefore skipped, and the loop fails once the iteration ends.
 template <class Access>
 auto LocalLoop::in_turn(Access access) -> decltype(access()) {
+  const CrashGuard::Off off;
   const Crew::Turn turn;
   if (Crew::member() == outer_member_ || skipped_accesses_ == kMostSkippedAccesses) return access();
   try {
@@ -232,7 +248,10 @@ Bits LocalLoop::read(const loops::KnownArray& array, layout::Place place) {
 }
 
 void LocalLoop::note_write(Slot slot) {
-  context.written |= std::uint64_t{1} << slot % 64;
+  const std::uint64_t bit = std::uint64_t{1} << slot % 64;
+  auto& shown = StaticsTurn::slots_written_by_iteration;
+  shown.store(shown.load(std::memory_order_relaxed) | bit, std::memory_order_relaxed);
+  context.written |= bit;
   context.attention = true;
 }
 

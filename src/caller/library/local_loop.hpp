@@ -45,7 +45,8 @@ class LocalLoop {
  private:
   LocalLoop(const loops::Program& program, loops::OpenStep& step, const detail::Kernel& kernel);
 
-  void run_body(const loops::Operation& operation, int& error_number);
+  void run_body(const loops::Operation& operation, bool is_guarded, int& error_number);
+  void run_iterations(const loops::Operation& operation, int& error_number);
   void run_chunks(const Buffer& packed);
   template <class Access>
   auto in_turn(Access access) -> decltype(access());

@@ -14,7 +14,7 @@ using worker::Outcome;
 
 constinit std::atomic<std::uint64_t> loops_that_changed_statics = 0;
 
-Status failure_of(const Operation& operation, worker::Failure failure) {
+Status failure_of(const Operation& operation, worker::Failure failure, bool has_changed_variables) {
   std::string where;
   if (const auto* loop = std::get_if<Operation::Loop>(&operation.kind)) {
     const detail::Point4 index =
@@ -22,8 +22,12 @@ Status failure_of(const Operation& operation, worker::Failure failure) {
     where = fmt::format("at index {}, ", layout::Layout(loop->layout).text_of(index));
   }
   const std::string backtrace = diagnostics::take_backtrace(failure.cause);
-  return fault(Code::kBodyFailed, failure.reason, "{}{}. It has written nothing{}", where,
-               failure.cause, backtrace);
+  return fault(Code::kBodyFailed, failure.reason, "{}{}. It has written nothing{}{}", where,
+               failure.cause,
+               has_changed_variables
+                   ? " to arrays, but it ran in the program, so its changes to variables remain"
+                   : "",
+               backtrace);
 }
 
 }  // namespace
@@ -37,16 +41,16 @@ Status LoopTry::run(Task task) {
   const Time began = program_.connection->loop().now();
   const Status drafted = draft(task.operation);
   Result<Outcome> result = drafted.ok() ? step_.run(draft_->operation(), next_try) : drafted;
-  const bool is_rehearsal = form_->job.is_rehearsal;
-  if (result.code() == Code::kRunsInCaller) return run_here(task, *form_, "");
-  if (is_rehearsal && result.status().reason == Reason::kCannotRehearse)
-    return run_here(task, *form_, result.status().message);
+  if (result.code() == Code::kRunsInCaller) return run_here(task, *form_);
   if (!result.ok()) return result.status();
   draft_->restore_output(*result);
   if (may_run_here_)
     program_.proofs.note_run(draft_->operation(), *result,
                              program_.connection->loop().now() - began, program_.arrays);
-  const bool is_other_form = is_rehearsal && !task.operation.can_be_serial();
+  const bool is_other_form = form_->job.kernel != task.operation.job.kernel;
+  if (task.has_run_serially != nullptr &&
+      (form_->is_serial || program_.serial_kernels.has(form_->job.kernel)))
+    *task.has_run_serially = true;
   return keep(draft_->operation(), std::move(*result), is_other_form ? Sequel{} : task.sequel);
 }
 
@@ -64,8 +68,9 @@ Status LoopTry::draft(Operation operation) {
   form_->ends_step |= deferred_ != nullptr && deferred_->ends_step && !form_->has_sequel;
   if (const auto why = deferred_ ? program_.serial_kernels.reason_for(job.kernel) : std::nullopt)
     return loops::refuse_deferred(*why);
-  if (program_.serial_kernels.has(job.kernel)) {
-    if (!program_.serial_kernels.may_divide(*form_)) return {Code::kRunsInCaller};
+  if (form_->is_serial || program_.serial_kernels.has(job.kernel)) {
+    if (program_.serial_kernels.way_for(*form_) == loops::SerialWay::kInProgram)
+      return {Code::kRunsInCaller};
     take_turn();
   }
   if (has_run_here_) {
@@ -86,7 +91,9 @@ bool LoopTry::revise(const Task& task, recovery::Next next, Outcome& outcome) {
     if (outcome.status.ok()) outcome.status = draft(given);
   } else if (next == recovery::Next::kRehearse && is_rehearsal) {
     // Without that reason it was heard at second hand.
-    if (outcome.status.reason != Reason::kCannotRehearse) outcome.status = draft(given);
+    outcome.status = outcome.status.reason == Reason::kCannotRehearse
+                         ? draft_serial(*form_, outcome.status.message)
+                         : draft(given);
   } else if (next == recovery::Next::kRehearse && (given.can_be_serial() || task.serial_form)) {
     outcome.status = draft_rehearsal(task);
   } else {
@@ -99,10 +106,19 @@ Status LoopTry::draft_rehearsal(const Task& task) {
   ++rehearsals_;
   // Another thread's loop may have initialised it.
   if (!has_latest_statics()) return draft(task.operation);
-  if (std::holds_alternative<Operation::Call>(task.operation.kind)) return {Code::kRunsInCaller};
+  if (std::holds_alternative<Operation::Call>(task.operation.kind))
+    return draft_serial(task.operation, "");
   Operation serial = task.operation.can_be_serial() ? task.operation : task.serial_form();
   serial.job.is_rehearsal = true;
   return draft(std::move(serial));
+}
+
+Status LoopTry::draft_serial(Operation operation, const std::string& why) {
+  if (deferred_ != nullptr) return loops::refuse_deferred(why);
+  if (!why.empty()) program_.serial_kernels.announce_this_time(what_, why);
+  operation.is_serial = true;
+  operation.job.is_rehearsal = false;
+  return draft(std::move(operation));
 }
 
 Status LoopTry::add_statics(const Buffer& written) {
@@ -120,24 +136,21 @@ Status LoopTry::outdated(Status status) const {
   return status;
 }
 
-Status LoopTry::run_here(const Task& task, Operation operation, const std::string& why_this_time) {
+Status LoopTry::run_here(const Task& task, Operation operation) {
   if (deferred_ != nullptr)
     return loops::refuse_deferred(
-        program_.serial_kernels.reason_for(operation.job.kernel).value_or(why_this_time));
+        program_.serial_kernels.reason_for(operation.job.kernel).value_or(""));
   if (!may_run_here_) return {Code::kRunsInCaller};
+  const Result<loops::OpenStep::Mark> mark = step_.mark();
+  if (!mark.ok()) return mark.status();
   take_turn();
   if (Status status = prepare(); !status.ok()) return status;
-  if (why_this_time.empty()) {
-    program_.serial_kernels.announce(operation, false);
-  } else {
-    fmt::print(stderr, "tarn: {} runs serially, on one thread, this time: {}\n", what_,
-               why_this_time);
-  }
+  program_.serial_kernels.announce(operation, false);
   hand_over();
   has_run_here_ = true;
-  if (task.has_run_here != nullptr) *task.has_run_here = true;
+  if (task.has_run_serially != nullptr) *task.has_run_serially = true;
   Result<Outcome> outcome = Outcome{};
-  turn_.run_body(step_.chain(),
+  turn_.run_body(step_.chain(), mark->savepoint.written.arrays_written,
                  [&] { outcome = LocalLoop::run(program_, step_, operation, *error_number_); });
   ++loops_that_changed_statics;
   if (!outcome.ok()) return outcome.status();
@@ -147,12 +160,14 @@ Status LoopTry::run_here(const Task& task, Operation operation, const std::strin
 
 Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& sequel) {
   total_.output.add(std::exchange(outcome.output, {}));
-  if (outcome.failure) return failure_of(operation, std::move(*outcome.failure));
+  if (outcome.failure)
+    return failure_of(operation, std::move(*outcome.failure),
+                      has_run_here_ && !program_.serial_kernels.has_all());
   if (const Buffer written = std::exchange(outcome.statics, {}); !written.empty()) {
     if (!has_latest_statics())
       return outdated(fault(Code::kBusy, "another thread's loop has changed statics"));
     if (Status status = add_statics(written); !status.ok()) return status;
-    divided_ = operation.job.kernel;
+    serial_kernel_ = operation.job.kernel;
   }
   if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
   has_run_in_parallel_ |= !operation.job.globals.empty() && !outcome.thread;
@@ -182,7 +197,13 @@ Status LoopTry::prepare() {
     statics_.reset();
     return {};
   }
-  Status status = statics_->prepare();
+  // Two changes to different bytes of a word may well be to one number.
+  Status status =
+      serial_kernel_ && statics_->are_outdated()
+          ? fault(Code::kBusy, "another thread has changed a variable that its body writes")
+          : statics_->prepare();
+  // During the save, another thread could change them unnoticed. A constant can wait.
+  if (status.ok() && serial_kernel_) status = statics_->make();
   is_prepared_ = status.ok();
   if (!is_prepared_) {
     statics_.reset();
@@ -190,19 +211,36 @@ Status LoopTry::prepare() {
   }
   if (status.code != Code::kBusy) return status;
   // Only the program itself can share a variable with that thread.
-  if (divided_) program_.serial_kernels.keep_whole(*divided_);
+  if (serial_kernel_)
+    program_.serial_kernels.rule_out(*serial_kernel_, loops::SerialWay::kOnOneWorker);
   return outdated(std::move(status));
+}
+
+bool LoopTry::take_back() {
+  total_.thread.reset();
+  // A constant that a rehearsal has found may stay, as nothing can tell when it was initialised.
+  if (!serial_kernel_ || !statics_) return true;
+  if (is_prepared_ && !statics_->take_back(ambient::has_callers_threads())) return false;
+  if (std::exchange(is_prepared_, false)) ++loops_that_changed_statics;
+  statics_.reset();
+  return true;
+}
+
+LoopTry::~LoopTry() {
+  if (is_prepared_ && serial_kernel_) make_statics();
+}
+
+void LoopTry::make_statics() {
+  if (deferred_ != nullptr) Deferral::pass_on(*statics_);
+  if (statics_->make().ok()) statics_->make_final();
+  statics_.reset();
+  is_prepared_ = false;
+  ++loops_that_changed_statics;
 }
 
 void LoopTry::hand_over() {
   diagnostics::print(std::exchange(total_.output, {}), what_);
-  if (statics_ && prepare().ok()) {
-    if (deferred_ != nullptr) Deferral::pass_on(*statics_);
-    statics_->make();
-    statics_.reset();
-    is_prepared_ = false;
-    ++loops_that_changed_statics;
-  }
+  if (statics_ && prepare().ok()) make_statics();
   if (const int number = std::exchange(total_.math_error, {}).number) error_number_ = number;
   if (const auto left = std::exchange(total_.thread, std::nullopt)) {
     left->install();

@@ -1,7 +1,7 @@
 // One try of a loop, which may take several operations.
 //
 // What bodies do on workers to static variables and to their thread's state is seen by its later
-// operations. The program gets that, and what they print, only from hand_over(). So a try can be
+// operations. The program gets that, and what they print, only at the end. So a try can be
 // dropped and made again, until a body has run in the program itself.
 #pragma once
 
@@ -23,7 +23,7 @@ struct Task {
   // For an operation that can't be serial: makes one that can, and has the same effect. That is
   // rehearsed if the body reaches a static's initialiser, and may end up taking its place.
   std::function<loops::Operation()> serial_form;
-  bool* has_run_here = nullptr;  // Is set if either runs in the program.
+  bool* has_run_serially = nullptr;  // Is set if either does.
 };
 
 class LoopTry {
@@ -32,6 +32,8 @@ class LoopTry {
   LoopTry(const std::string& what, loops::Program& program, loops::OpenStep& step,
           bool may_run_here)
       : what_(what), program_(program), step_(step), may_run_here_(may_run_here) {}
+  LoopTry(const LoopTry&) = delete;
+  ~LoopTry();
 
   // After a fault it has written nothing. That is kInitialises if it needed a serial form, and
   // kRunsInCaller if it may not.
@@ -43,22 +45,28 @@ class LoopTry {
 
   // Waits until no other thread's loop may change statics, and keeps it so while this lives.
   void take_turn();
-  // Before the save. Nothing can fail in hand_over() then. This and run() give kStaticsChanged if
-  // they have failed only because of another thread, and another try may be made.
+  // Before the save. Nothing can fail in hand_over() then. This and run()
+  // give kStaticsChanged if they have failed only because of another thread, and another try may be
+  // made.
   Status prepare();
 
   // The sum of its operations' outcomes.
   worker::Outcome& total() { return total_; }
+  // For a try that is not saved: leaves the program's variables as they were. False if another
+  // thread has changed one of them since prepare(), and then they stay.
+  bool take_back();
   // For the last try, whether or not it was saved.
   void hand_over();
 
  private:
   Status draft(loops::Operation operation);
   Status draft_rehearsal(const Task& task);
+  Status draft_serial(loops::Operation operation, const std::string& why);
   bool revise(const Task& task, recovery::Next next, worker::Outcome& outcome);
   Status add_statics(const Buffer& written);
   Status outdated(Status status) const;
-  Status run_here(const Task& task, loops::Operation operation, const std::string& why_this_time);
+  Status run_here(const Task& task, loops::Operation operation);
+  void make_statics();
   Status keep(const loops::Operation& operation, worker::Outcome outcome, const Sequel& sequel);
   bool has_latest_statics();
   bool has_earlier_state() const;
@@ -71,7 +79,7 @@ class LoopTry {
   StaticsTurn turn_;
   std::optional<globals::PendingWrites> statics_;
   std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
-  std::optional<worker::CodeAddress> divided_;  // The kernel that has run in segments.
+  std::optional<worker::CodeAddress> serial_kernel_;  // That has changed statics on workers.
   bool is_prepared_ = false;
   bool has_run_here_ = false;
   bool has_run_in_parallel_ = false;

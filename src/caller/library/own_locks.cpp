@@ -23,12 +23,18 @@ constexpr std::chrono::seconds kLongestIdle{30};
 constexpr std::chrono::minutes kLongestBusy{10};
 constexpr int kIdlePerPoll = 100;  // In time.
 
-bool sleeps_without_limit(const std::filesystem::path& task) {
+// The futex on which it sleeps with no time limit, or null.
+const void* awaited_futex(const std::filesystem::path& task) {
   std::ifstream file(task / "syscall");
   long call = 0;
-  std::string address, operation, value, time_limit;
+  void* address = nullptr;
+  std::string operation, value, time_limit;
   file >> call >> address >> operation >> value >> time_limit;
-  return call == SYS_futex && time_limit == "0x0";
+  return call == SYS_futex && time_limit == "0x0" ? address : nullptr;
+}
+
+bool sleeps_without_limit(const std::filesystem::path& task) {
+  return awaited_futex(task) != nullptr;
 }
 
 // Tarn's own threads block even the signals that do nothing.
@@ -127,6 +133,17 @@ LockHolder::Look LockHolder::look_again(const Look& before) const {
   return seen;
 }
 
+bool LockHolder::awaits_work() const {
+  const void* const futex = awaited_futex(fmt::format("/proc/self/task/{}", thread_));
+  if (futex == nullptr) return false;
+  // It need not be a mutex, and may be gone by now, so it is not read directly.
+  pthread_mutex_t mutex{};
+  std::ifstream("/proc/self/mem")
+      .seekg(reinterpret_cast<std::streamoff>(futex))
+      .read(reinterpret_cast<char*>(&mutex), sizeof mutex);
+  return mutex.__data.__owner != ::gettid();
+}
+
 StaticsTurn::~StaticsTurn() {
   if (!is_held()) return;
   StaticsTurns& turns = statics_turns();
@@ -158,15 +175,48 @@ void StaticsTurn::take(loops::Program& program) {
   turns.note_change();
 }
 
-void StaticsTurn::run_body(const loops::Chain& chain, absl::FunctionRef<void()> body) {
+void StaticsTurn::run_body(const loops::Chain& chain, std::set<ArrayId> unsaved,
+                           absl::FunctionRef<void()> body) {
   const auto change = [](auto make) {
     const std::lock_guard lock(statics_turns().mutex);
     make();
     statics_turns().note_change();
   };
-  change([&] { body_.emplace(chain); });
+  change([&] {
+    body_.emplace(chain);
+    unsaved_ = std::move(unsaved);
+    verdicts_.clear();
+  });
   const absl::Cleanup at_end = [&] { change([&] { body_.reset(); }); };
   body();
+}
+
+Status StaticsTurn::admit_access(loops::Program& program, const loops::KnownArray& array,
+                                 bool writes) {
+  if (!ambient::LoopInCaller::is_running()) [[likely]]
+    return {};
+  StaticsTurns& turns = statics_turns();
+  std::unique_lock lock(turns.mutex);
+  const StaticsTurn* const turn = turns.holder;
+  if (turn == nullptr || !turn->body_) return {};
+  if (!writes && !turn->unsaved_.contains(array.spec.id) &&
+      (slots_written_by_iteration >> array.spec.slot % 64 & 1) == 0)
+    return {};
+  if (const auto known = turn->verdicts_.find(::gettid()); known != turn->verdicts_.end())
+    return known->second;
+  const auto has_changed = [&, before = turns.changes] { return turns.changes != before; };
+  if (outwait(*turn->body_, program,
+              [&] { return turns.changed.wait_for(lock, kLongSleep, has_changed); }))
+    return {};
+  Status& verdict = turn->verdicts_[::gettid()];
+  if (turn->body_->awaits_work())
+    verdict = fault(Code::kInvalid,
+                    "the body of a serial loop seems to be waiting for this thread, whose access "
+                    "would be no part "
+                    "of that loop. Only the body's own thread can use arrays for it. If the access "
+                    "has nothing to do with the "
+                    "loop, make it in a tarn::step");
+  return verdict;
 }
 
 ExclusiveMark::ExclusiveMark(const loops::Chain& chain, std::set<ArrayId> arrays)

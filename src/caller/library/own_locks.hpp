@@ -33,6 +33,9 @@ class LockHolder {
   };
   Look look() const;
   Look look_again(const Look& before) const;
+  // Whether it sleeps until another thread has done something, other than to unlock a mutex that
+  // the calling thread holds.
+  bool awaits_work() const;
 
  private:
   const loops::Chain& chain_;
@@ -52,11 +55,22 @@ class StaticsTurn {
   // A body that runs in the program, and seems to wait for the calling thread, loses its turn. The
   // two then share their variables as any threads do.
   void take(loops::Program& program);
-  void run_body(const loops::Chain& chain, absl::FunctionRef<void()> body);
+  // `unsaved` are the arrays that its step has written.
+  void run_body(const loops::Chain& chain, std::set<ArrayId> unsaved,
+                absl::FunctionRef<void()> body);
+
+  // Before a thread that is in no step uses an array. If a body that is running in the program
+  // would not get the same from that access, it waits for the loop to end. It fails if the body is
+  // waiting for this thread, as the access may then be the body's.
+  static Status admit_access(loops::Program& program, const loops::KnownArray& array, bool writes);
+  // As in detail::Context::written.
+  static constinit inline std::atomic<std::uint64_t> slots_written_by_iteration = 0;
 
  private:
   bool was_taken_ = false;
   std::optional<LockHolder> body_;
+  std::set<ArrayId> unsaved_;
+  mutable std::map<pid_t, Status> verdicts_;  // On the threads that it has been seen to wait for.
 };
 
 // It lives while the closure of an exclusive step runs.

@@ -32,6 +32,11 @@ class Arrays {
  public:
   using Pointer = std::shared_ptr<const KnownArray>;
 
+  // The thread whose private handles the calling one sees. That is itself, unless it acts for
+  // another.
+  static inline thread_local std::optional<std::thread::id> acting_for;
+  static std::thread::id viewer() { return acting_for.value_or(std::this_thread::get_id()); }
+
   // An array that has grown gets a new slot, and loses its old one. If it is known to be longer,
   // `info` may be out of date, and this gives what is known, unless that is `mistaken`.
   Pointer add(const catalog::ArrayInfo& info, const Pointer& mistaken = nullptr) {
@@ -50,7 +55,7 @@ class Arrays {
     const std::lock_guard lock(mutex_);
     const std::shared_ptr<KnownArray> array = make(info);
     array->stored_length = 0;
-    return private_[{std::this_thread::get_id(), info.id}] = array;
+    return private_[{viewer(), info.id}] = array;
   }
 
   // A handle that nobody can find, for Reach::fixed.
@@ -63,7 +68,7 @@ class Arrays {
   Pointer end_private(const Pointer& array, bool keep) {
     const std::lock_guard lock(mutex_);
     const ArrayId id = array->spec.id;
-    if (private_.erase({std::this_thread::get_id(), id}) == 0 || !keep) return array;
+    if (private_.erase({viewer(), id}) == 0 || !keep) return array;
     if (Pointer known = with_id(id)) {
       if (known->spec.layout == array->spec.layout) return known;
       if (known->spec.layout.length() > array->spec.layout.length()) return array;
@@ -87,7 +92,7 @@ class Arrays {
     const auto found = live_.find(slot);
     if (found != live_.end()) return own(found->second->spec.id) ? nullptr : found->second;
     for (const auto& [key, array] : private_)
-      if (array->spec.slot == slot && key.first == std::this_thread::get_id()) return array;
+      if (array->spec.slot == slot && key.first == viewer()) return array;
     return nullptr;
   }
 
@@ -153,14 +158,14 @@ class Arrays {
   }
 
   Pointer own(ArrayId id) const {
-    const auto found = private_.find({std::this_thread::get_id(), id});
+    const auto found = private_.find({viewer(), id});
     return found == private_.end() ? nullptr : found->second;
   }
 
   std::map<Slot, Pointer> visible() const {
     std::map<Slot, Pointer> arrays = live_;
     for (const auto& [key, array] : private_) {
-      if (key.first != std::this_thread::get_id()) continue;
+      if (key.first != viewer()) continue;
       if (const Pointer hidden = with_id(key.second)) arrays.erase(hidden->spec.slot);
       arrays[array->spec.slot] = array;
     }

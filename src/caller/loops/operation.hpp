@@ -64,6 +64,7 @@ struct Operation {
   ambient::UsedFiles files;            // That its first run used, likewise.
   std::shared_ptr<const Proof> proof;  // In a stream.
   bool is_replay = false;
+  bool is_serial = false;    // This time, though its kernel may not be.
   bool is_deferred = false;  // Then it fails where it would become serial.
   bool has_sequel = false;   // It is not the last part of its loop.
   // No later operation of its step writes its blocks again, so they may be uploaded at once.

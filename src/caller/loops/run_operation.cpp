@@ -4,8 +4,8 @@
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/homes.hpp"
 #include "caller/loops/rounds.hpp"
+#include "caller/loops/serial_verdict.hpp"
 #include "caller/loops/transfers.hpp"
-#include "worker/segments.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -109,8 +109,7 @@ Outcome run_job(WorkerGroup& workers, const Operation& operation, std::uint32_t 
   return outcome;
 }
 
-bool may_divide(WorkerGroup& workers, const Operation& operation) {
-  if (!workers.program().serial_kernels.may_divide(operation)) return false;
+bool has_several_runners(WorkerGroup& workers, const Operation& operation) {
   const auto groups =
       layout::Layout(workers.in_tier(std::get<Operation::Loop>(operation.kind).layout)).groups();
   return std::ranges::any_of(groups, [&](GroupId group) {
@@ -118,18 +117,24 @@ bool may_divide(WorkerGroup& workers, const Operation& operation) {
   });
 }
 
-// A segment may have started from the wrong state, so only a whole run's failure is the body's.
-Outcome run_in_segments(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
-  Outcome outcome = run_job(workers, operation, step, true, true);
-  if (outcome.status.ok() && !outcome.failure && worker::segments::join_up(outcome.segments)) {
-    workers.program().serial_kernels.announce(operation, true);
-    return outcome;
+Outcome run_serially(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
+  SerialKernels& kernels = workers.program().serial_kernels;
+  SerialWay way = kernels.way_for(operation);
+  if (way == SerialWay::kInProgram && !operation.is_replay)
+    return {.status = {Code::kRunsInCaller}};
+  const bool is_divided = way == SerialWay::kInSegments && has_several_runners(workers, operation);
+  if (!is_divided) way = SerialWay::kOnOneWorker;
+  Outcome outcome = run_job(workers, operation, step, true, is_divided);
+  const SerialVerdict verdict = judge_serial_run(outcome, way);
+  if (verdict == SerialVerdict::kStands) kernels.announce(operation, is_divided);
+  // They have blocks and other state that the program will not take over.
+  if (verdict != SerialVerdict::kStands || outcome.failure) workers.program().workers.stop();
+  if (verdict != SerialVerdict::kNeedsNextWay) return outcome;
+  if (!is_divided && operation.is_replay) {
+    if (outcome.status.code != Code::kNeedsSerial) return outcome;
+    return {.failure = worker::Failure{0, outcome.status.message}};
   }
-  workers.program().workers.stop();
-  static constexpr std::array kOfBodies{Code::kOk,       Code::kNeedsSerial, Code::kBodyFailed,
-                                        Code::kNoWorker, Code::kLimit,       Code::kCannotSpill};
-  if (std::ranges::count(kOfBodies, outcome.status.code) == 0) return outcome;
-  workers.program().serial_kernels.keep_whole(operation.job.kernel);
+  kernels.rule_out(operation.job.kernel, way);
   return {.status = {Code::kNeedsSerial}};
 }
 
@@ -141,13 +146,15 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
     return send_writes(workers, *writes, step);
   if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind))
     return send_sums(workers, *sums, step);
-  const bool serial =
-      operation.can_be_serial() && workers.program().serial_kernels.has(operation.job.kernel);
-  if (serial && may_divide(workers, operation)) return run_in_segments(workers, operation, step);
-  if (serial && !operation.is_replay) return {.status = {Code::kRunsInCaller}};
-  Outcome outcome = run_job(workers, operation, step, serial || operation.job.is_rehearsal, false);
-  if (serial && outcome.status.code == Code::kNeedsSerial)
-    return {.failure = worker::Failure{0, outcome.status.message}};
+  if (operation.is_serial ||
+      (operation.can_be_serial() && workers.program().serial_kernels.has(operation.job.kernel))) {
+    Operation serial = operation;
+    serial.job.is_rehearsal = false;
+    // Even the first iteration may be waiting for the program.
+    if (!operation.is_replay) serial.job.watched_after = -1;
+    return run_serially(workers, serial, step);
+  }
+  Outcome outcome = run_job(workers, operation, step, operation.job.is_rehearsal, false);
   if (operation.job.is_rehearsal && outcome.is_cut_short)
     return {.status = fault(Code::kInitialises, Reason::kCannotRehearse,
                             "an iteration may be waiting for the program")};

@@ -54,20 +54,25 @@ void SerialKernels::add_all() {
   has_all_ = true;
 }
 
-bool SerialKernels::may_divide(const Operation& operation) const {
-  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
-  if (loop == nullptr ||
-      detail::Lattice{.count = loop->layout.extents}.size() <= worker::kOrderedChunk)
-    return false;
-  // A worker has threads of its own in their place, which a body could hand work to.
-  if (globals::has_started() && globals::start().has_threads) return false;
+SerialWay SerialKernels::way_for(const Operation& operation) const {
   const std::lock_guard lock(mutex_);
-  return !has_all_ && !whole_.contains(operation.job.kernel);
+  // A worker has threads of its own in their place, which a body could hand work to.
+  if (has_all_ || !globals::has_started() || globals::start().has_threads)
+    return SerialWay::kInProgram;
+  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
+  const bool is_long = loop != nullptr && detail::Lattice{.count = loop->layout.extents}.size() >
+                                              worker::kOrderedChunk;
+  const SerialWay first =
+      is_long && !operation.is_serial ? SerialWay::kInSegments : SerialWay::kOnOneWorker;
+  const auto known = first_ways_.find(operation.job.kernel);
+  return known == first_ways_.end() ? first : std::max(first, known->second);
 }
 
-void SerialKernels::keep_whole(const worker::CodeAddress& kernel) {
+void SerialKernels::rule_out(const worker::CodeAddress& kernel, SerialWay way) {
   const std::lock_guard lock(mutex_);
-  whole_.insert(kernel);
+  SerialWay& first = first_ways_[kernel];
+  first = std::max(first,
+                   way == SerialWay::kInSegments ? SerialWay::kOnOneWorker : SerialWay::kInProgram);
 }
 
 void SerialKernels::announce(const Operation& operation, bool is_divided) {
@@ -76,6 +81,12 @@ void SerialKernels::announce(const Operation& operation, bool is_divided) {
   if (reason != reasons_.end() && announced_.emplace(operation.what, is_divided).second)
     fmt::print(stderr, "tarn: {} runs serially, on one thread{}: {}\n", operation.what,
                is_divided ? " of each node" : "", reason->second);
+}
+
+void SerialKernels::announce_this_time(const std::string& what, const std::string& why) {
+  const std::lock_guard lock(mutex_);
+  if (announced_.emplace(what + why, false).second)
+    fmt::print(stderr, "tarn: {} runs serially, on one thread, this time: {}\n", what, why);
 }
 
 }  // namespace tarn::loops

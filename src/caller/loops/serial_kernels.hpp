@@ -16,6 +16,10 @@ bool is_set(const char* variable);
 // For a deferred loop that would have to be serial.
 Status refuse_deferred(std::string_view why);
 
+// In the order in which they are tried. The first two change nothing in the program unless the loop
+// succeeds. worker/segments.hpp describes the first.
+enum class SerialWay : std::uint8_t { kInSegments, kOnOneWorker, kInProgram };
+
 // Any thread may call it.
 class SerialKernels {
  public:
@@ -27,17 +31,19 @@ class SerialKernels {
   std::optional<std::string> reason_for(const worker::CodeAddress& kernel) const;
   void add(const worker::CodeAddress& kernel, std::string why);
   void add_all();
-  // Whether to try it in segments, as worker/segments.hpp describes.
-  bool may_divide(const Operation& operation) const;
-  void keep_whole(const worker::CodeAddress& kernel);
+  // The first that suits it, and has not been ruled out.
+  SerialWay way_for(const Operation& operation) const;
+  // With those before it.
+  void rule_out(const worker::CodeAddress& kernel, SerialWay way);
   // Prints why its kernel was added, once for each loop in the source and way to run it.
   void announce(const Operation& operation, bool is_divided);
+  void announce_this_time(const std::string& what, const std::string& why);
 
  private:
   bool has_all_;
   mutable std::mutex mutex_;
   std::map<worker::CodeAddress, std::string> reasons_;
-  std::set<worker::CodeAddress> whole_;
+  std::map<worker::CodeAddress, SerialWay> first_ways_;
   std::set<std::pair<std::string, bool>> announced_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "process_state/ambient/deputy.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "process_state/globals/allocate.hpp"
 #include "worker/diagnostics/stops.hpp"
@@ -92,6 +93,7 @@ void Ambient::publish_left() const {
 
 // A body that went on with a made-up result might never end.
 void refuse_from_body(std::string cause) {
+  deputy::send_to_program();
 #ifndef __SANITIZE_THREAD__  // It can't follow a jump out of a call that it intercepts.
   if (globals::heap::tally.is_counting || starter()) diagnostics::stop(std::move(cause));
 #endif
@@ -194,7 +196,7 @@ void Ambient::look_for_traps() {
   if (callers_.traps == 0) return;
   detail::context.attention = true;
   if (const int raised = std::fetestexcept(callers_.traps); raised != 0)
-    refuse(fmt::format("the body raised {}, which main has made trap", name_of_flag(raised)));
+    object({fmt::format("the body raised {}, which main has made trap", name_of_flag(raised))});
 }
 
 void Ambient::look_at_locale() {
@@ -249,6 +251,7 @@ bool Ambient::is_in_team() { return omp_in_parallel != nullptr && omp_in_paralle
 
 void Ambient::note_file_use(const char* path) {
   has_used_files_ = true;
+  deputy::send_to_program_now();
   const Kept kept;
   if (path == nullptr || !is_in_workers_folder(path)) return;
   ask_for_caller(kSharesFile);
@@ -258,7 +261,10 @@ void Ambient::ask_for_serial(const char* cause) {
   if (!is_serial_) object({cause, Remedy::kSerial});
 }
 
-void Ambient::refuse(std::string cause) { object({std::move(cause)}); }
+void Ambient::refuse(std::string cause) {
+  deputy::send_to_program();
+  object({std::move(cause)});
+}
 
 void Ambient::object(Objection objection) {
   if (!objection_) objection_ = std::move(objection);

@@ -18,6 +18,7 @@
 #include <utility>
 
 #include "process_state/ambient/ambient.hpp"
+#include "process_state/ambient/deputy.hpp"
 #include "process_state/globals/allocate.hpp"
 #include "process_state/globals/linking.hpp"
 
@@ -159,6 +160,7 @@ void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& 
       if (command != F_DUPFD && command != F_DUPFD_CLOEXEC) break;
       [[fallthrough]];
     case Effect::kOpens:
+      if (number < 0) deputy::send_to_program();  // As when it may not have a socket.
       return descriptors.note_opened(number);
     case Effect::kOpensStream:
       if (result != 0) descriptors.note_opened(fileno(reinterpret_cast<std::FILE*>(result)), true);
@@ -285,6 +287,7 @@ constexpr std::array kNamedSystemCalls{
 #undef TARN_CALL
 
 Word checked_syscall(Word number, Word a, Word b, Word c, Word d, Word e, Word f) {
+  if (number == SYS_futex) deputy::note_synchronisation();
   if (Descriptors::current() == nullptr || std::ranges::count(kHarmlessSystemCalls, number) > 0)
     return syscall(number, a, b, c, d, e, f);
   const auto named =

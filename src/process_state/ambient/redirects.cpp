@@ -4,6 +4,7 @@
 #include <threads.h>
 
 #include "process_state/ambient/ambient.hpp"
+#include "process_state/ambient/deputy.hpp"
 #include "process_state/ambient/descriptors.hpp"
 #include "process_state/ambient/environment.hpp"
 #include "process_state/ambient/fortran_flags.hpp"
@@ -39,6 +40,18 @@ void* thread_specific_in_c(tss_t key) {
   return tss_get(key);
 }
 
+void fortran_random() {
+  refuse_from_body(
+      "the body used random_number or rand, whose numbers depend on where and how often an "
+      "iteration runs. "
+      "Draw them from tarn::Random(seed, index), and pass them in");
+}
+
+void fortran_arguments() {
+  refuse_from_body(
+      "the body read the command line, which stays with main. Read it there, and pass the values");
+}
+
 locale_t use_locale(locale_t locale) {
   if (Ambient* ambient = Ambient::current(); ambient != nullptr && locale != locale_t{})
     ambient->hold({.environment = true});
@@ -52,7 +65,17 @@ void redirect_own_modules() {
   globals::redirect("pthread_getspecific", thread_specific);
   globals::redirect("tss_get", thread_specific_in_c);
   globals::redirect("uselocale", use_locale);
+  for (const char* name : {"_gfortran_rand", "_gfortran_irand"})
+    globals::redirect(name, fortran_random);
+  for (const char* name : {"_gfortran_iargc", "_gfortran_getarg_i4", "_gfortran_get_command_i4",
+                           "_gfortran_get_command_argument_i4"})
+    globals::redirect(name, fortran_arguments);
+  for (const char* form : {"random", "arandom"}) {
+    for (const int kind : {4, 8, 10, 16})
+      globals::redirect(fmt::format("_gfortran_{}_r{}", form, kind), fortran_random);
+  }
   redirect_descriptor_calls();
+  deputy::watch_calls();
   watch_fortran_units();
   watch_fortran_flags();
   hide_environment();

@@ -55,6 +55,10 @@ class LoopInCaller {
   LoopInCaller(const LoopInCaller&) = delete;
   ~LoopInCaller();
 
+  using ExitHook = void (*)(int code);
+  // If it is set, exit() calls it first, and it may not return.
+  static constinit inline thread_local ExitHook before_exit = nullptr;
+
   static bool is_running();
   static bool has_started_this_thread();
   // As start_bodys_thread().

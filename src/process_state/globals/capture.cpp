@@ -40,6 +40,7 @@ std::vector<Range> mappings_holding(const heap::Lock& /*lock*/, const std::vecto
   static auto& last = *new std::pair<std::vector<Word>, std::vector<Range>>;
   if (pointers == last.first) return last.second;
   const std::vector<Range> all = mappings();
+  if (all.empty()) return last.second;  // They could not be read, so the next call tries again.
   std::set<Range> used;
   for (const Word pointer : pointers) {
     if (const Range* mapping = find_range(all, pointer)) used.insert(*mapping);

@@ -54,6 +54,8 @@ std::optional<Zone> zone_for(Address caller) {
   if (now == Phase::kOff || this_thread.locks > 0 || this_thread.untracked > 0 ||
       is_mains == (now == Phase::kInBodies))
     return std::nullopt;
+  // The runtime calls the program's copies of templates, and its blocks outlast the launch.
+  if (now == Phase::kInBodies && !is_in_bodys_code) return std::nullopt;
   if (find_range(tracker.own_modules, caller) != nullptr) {
     return now == Phase::kBeforeMain ? Zone::kInitialisers
            : now == Phase::kInMain   ? Zone::kMain
@@ -62,8 +64,7 @@ std::optional<Zone> zone_for(Address caller) {
   if (now == Phase::kBeforeMain)
     return tracker.library.holds(caller) ? std::nullopt : std::optional(Zone::kSystemInitialisers);
   if (find_range(tracker.system_modules, caller) == nullptr &&
-      ((now == Phase::kInBodies && !is_in_bodys_code) ||
-       !is_programs(tracker.string_code->find_client(caller))))
+      !is_programs(tracker.string_code->find_client(caller)))
     return std::nullopt;
   return now == Phase::kInMain ? Zone::kMain : Zone::kBodies;
 }

@@ -39,11 +39,30 @@ Status no_memory() {
                "written nothing");
 }
 
+Status changed_meanwhile(Address address) {
+  return fault(Code::kBusy,
+               "its body writes {}, and another thread changes that while the loop runs. It has "
+               "written nothing. Give each thread its own, or have the other wait",
+               describe_variable(address));
+}
+
 // The rest of a word may be another variable, which another thread uses.
 Word bytes_that_differ(Word one, Word other) {
   Word mask = 0;
   for (Word byte = 0xff; byte != 0; byte <<= 8) mask |= ((one ^ other) & byte) != 0 ? byte : 0;
   return mask;
+}
+
+// Atomically, and only those that differ.
+[[gnu::no_sanitize("address", "thread")]] bool exchange_bytes(Address address, Word from, Word to) {
+  auto* const word = reinterpret_cast<Word*>(address);
+  const Word mask = bytes_that_differ(from, to);
+  for (Word now = read_unaligned(address); ((now ^ from) & mask) == 0;) {
+    if (__atomic_compare_exchange_n(word, &now, now ^ from ^ to, false, __ATOMIC_SEQ_CST,
+                                    __ATOMIC_SEQ_CST))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -105,26 +124,67 @@ Buffer PendingWrites::over(const Buffer& captured) const {
   return wire::encode_flat(changes);
 }
 
+bool PendingWrites::are_outdated() const {
+  const heap::Lock lock;
+  return std::ranges::any_of(words_, [&](const auto& entry) {
+    if (!is_programs(lock.arena(), entry.first)) return true;
+    const Word now = read_unaligned(entry.first);
+    return now != entry.second.before && !was_relocated(entry.second.before, now);
+  });
+}
+
 Status PendingWrites::prepare() {
   if (has_no_memory()) return {};
   const heap::Lock lock;
-  for (const auto& [address, word] : words_) {
-    if (is_programs(lock.arena(), address)) {
-      const Word now = read_unaligned(address);
-      if (was_relocated(word.before, now) ||
-          ((now ^ word.before) & bytes_that_differ(word.before, word.after)) == 0)
-        continue;
-    }
-    return fault(Code::kBusy,
-                 "its body writes {}, and another thread changes that while the loop runs. It has "
-                 "written nothing. Give each thread its own, or have the other wait",
-                 describe_variable(address));
+  for (auto& [address, word] : words_) {
+    if (is_programs(lock.arena(), address) && was_relocated(word.before, read_unaligned(address)))
+      word.before = read_unaligned(address);
   }
   for (const auto& [begin, words] : blocks_) {
     if (!lock.arena().claim(range_at(begin, words))) return no_memory();
     claimed_.push_back(begin);
+    copy_words(words, range_at(begin, words).area().data());
   }
-  return {};
+  const std::optional<Address> changed = find_other_than(&Change::before);
+  return changed ? changed_meanwhile(*changed) : Status{};
+}
+
+Status PendingWrites::make() {
+  if (has_no_memory() || is_made_) return {};
+  const std::optional<Address> changed = exchange_words(&Change::before, &Change::after);
+  is_made_ = !changed;
+  return changed ? changed_meanwhile(*changed) : Status{};
+}
+
+std::optional<Address> PendingWrites::find_other_than(Word Change::*expected) const {
+  const heap::Lock lock;
+  for (const auto& [address, word] : words_) {
+    if (!is_programs(lock.arena(), address) || ((read_unaligned(address) ^ word.*expected) &
+                                                bytes_that_differ(word.before, word.after)) != 0)
+      return address;
+  }
+  return std::nullopt;
+}
+
+// It changes all or none, and then gives a word that was not as expected. They are first only
+// compared, so that other threads very seldom see a change that is undone.
+std::optional<Address> PendingWrites::exchange_words(Word Change::*from, Word Change::*to) {
+  const heap::Lock lock;
+  if (const std::optional<Address> other = find_other_than(from)) return other;
+  for (auto next = words_.begin(); next != words_.end(); ++next) {
+    if (exchange_bytes(next->first, next->second.*from, next->second.*to)) continue;
+    for (auto done = words_.begin(); done != next; ++done)
+      exchange_bytes(done->first, done->second.*to, done->second.*from);
+    return next->first;
+  }
+  return std::nullopt;
+}
+
+bool PendingWrites::take_back(bool has_other_threads) {
+  if (!is_made_) return true;
+  if (exchange_words(&Change::after, &Change::before)) return false;
+  if (has_other_threads) claimed_.clear();
+  return true;
 }
 
 bool PendingWrites::are_redundant() const {
@@ -158,19 +218,10 @@ bool PendingWrites::are_redundant() const {
   return true;
 }
 
-void PendingWrites::make() {
-  if (!has_no_memory() || !freed_.empty()) {
+void PendingWrites::make_final() {
+  claimed_.clear();
+  if (!freed_.empty()) {
     const heap::Lock lock;
-    claimed_.clear();
-    for (const auto& [begin, words] : blocks_)
-      copy_words(words, range_at(begin, words).area().data());
-    for (const auto& [address, word] : words_) {
-      if (!is_programs(lock.arena(), address)) continue;
-      write_bytes(address, word.after,
-                  was_relocated(word.before, read_unaligned(address))
-                      ? ~Word{0}
-                      : bytes_that_differ(word.before, word.after));
-    }
     for (const Address block : freed_) lock.arena().release(block);
   }
   for (const auto& [function, argument, module] : exit_calls_)

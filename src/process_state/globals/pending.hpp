@@ -24,9 +24,16 @@ class PendingWrites {
   // The capture, as if these writes had been made.
   Buffer over(const Buffer& captured) const;
 
-  // Makes sure that make() will work. kBusy if the program has itself changed the same variables.
+  // Whether the program has changed any part of a word that these change.
+  bool are_outdated() const;
+  // Both give kBusy, with no variable changed, if the program has itself changed any of them.
+  // Nothing else can fail once the first has worked.
   Status prepare();
-  void make();
+  Status make();
+  // One of these follows that. The second does nothing, and gives false, if the program has changed
+  // any since. Another thread may have seen the new blocks, which then must stay.
+  void make_final();
+  bool take_back(bool has_other_threads);
   // Whether the program has itself given all the same variables the same contents.
   bool are_redundant() const;
 
@@ -37,6 +44,8 @@ class PendingWrites {
   };
 
   void change(Address address, Change more);
+  std::optional<Address> exchange_words(Word Change::*from, Word Change::*to);
+  std::optional<Address> find_other_than(Word Change::*expected) const;
   bool has_no_memory() const { return words_.empty() && blocks_.empty(); }
 
   absl::btree_map<Address, Change> words_;  // Outside the new blocks.
@@ -44,6 +53,7 @@ class PendingWrites {
   std::vector<Address> freed_;
   std::vector<ExitCall> exit_calls_;
   std::vector<Address> claimed_;  // By prepare(), and not yet the program's.
+  bool is_made_ = false;
 };
 
 }  // namespace tarn::globals

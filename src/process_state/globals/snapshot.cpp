@@ -61,14 +61,6 @@ TARN_UNSANITIZED void write_unaligned(Address address, Word word) {
   reinterpret_cast<UnalignedWord*>(address)->value = word;
 }
 
-TARN_UNSANITIZED void write_bytes(Address address, Word word, Word mask) {
-  if (mask == ~Word{0}) return write_unaligned(address, word);
-  for (auto* byte = reinterpret_cast<volatile std::uint8_t*>(address); mask != 0;
-       ++byte, word >>= 8, mask >>= 8) {
-    if ((mask & 0xff) != 0) *byte = static_cast<std::uint8_t>(word);
-  }
-}
-
 Snapshot::Snapshot(const std::vector<Area>& areas) {
   std::size_t words = 1;
   for (const Area area : areas) words += area.size();

@@ -27,8 +27,6 @@ std::size_t next_agreement(Area a, Area b, std::size_t from);
 void copy_words(std::span<const Word> from, Word* to);
 Word read_unaligned(Address address);
 void write_unaligned(Address address, Word word);
-// Only the bytes that are set in `mask`. No others are touched.
-void write_bytes(Address address, Word word, Word mask);
 inline Word read_word(const Word& word) { return read_unaligned(address_of(&word)); }
 
 // Calls `visit(begin, end)` for each run of indices at which the areas differ.

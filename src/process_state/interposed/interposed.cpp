@@ -247,6 +247,7 @@ TARN_INTERPOSE(int, thrd_create, (void* thread, ThreadMain start, void* argument
 TARN_INTERPOSE(void, exit, (int code),
                if (is_bodys(caller))
                    diagnostics::stop(fmt::format("the body called exit({})", code));
+               if (LoopInCaller::before_exit != nullptr) LoopInCaller::before_exit(code);
                real(code))
 
 }  // namespace tarn::ambient

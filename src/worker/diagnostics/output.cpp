@@ -69,19 +69,22 @@ void print(const Printed& printed, std::FILE* stream, std::string_view loop) {
   if (!printed.text.ends_with('\n')) std::fputc('\n', stream);
   fmt::print(stderr,
              "tarn: {} printed {} more bytes, past the limit of {} KiB. TARN_DEBUG=1 shows all\n",
-             loop, printed.dropped, Printed::kMostBytes >> 10);
+             loop, printed.dropped, printed.text.size() >> 10);
 }
 
 }  // namespace
 
 void Printed::add(std::string_view more, std::uint64_t more_dropped) {
-  const std::size_t room = dropped > 0 ? 0 : kMostBytes - std::min(kMostBytes, text.size());
+  const std::size_t most = may_be_long ? kMostLongBytes : kMostBytes;
+  const std::size_t room = dropped > 0 ? 0 : most - std::min(most, text.size());
   const std::string_view kept = more.substr(0, room);
   text += kept;
   dropped += more.size() - kept.size() + more_dropped;
 }
 
 void Output::add(const Output& other) {
+  out.may_be_long |= other.out.may_be_long;
+  err.may_be_long |= other.err.may_be_long;
   out.add(other.out.text, other.out.dropped);
   err.add(other.err.text, other.err.dropped);
 }
@@ -118,7 +121,14 @@ Output take_output() {
   flush_stdout();
   const std::lock_guard lock(capture->mutex);
   drain();
-  return std::exchange(capture->output, {});
+  const Printed none{.may_be_long = capture->output.out.may_be_long};
+  return std::exchange(capture->output, {none, none});
+}
+
+void keep_long_output(bool does) {
+  if (capture == nullptr) return;
+  const std::lock_guard lock(capture->mutex);
+  capture->output.out.may_be_long = capture->output.err.may_be_long = does;
 }
 
 void release_stderr() {

@@ -10,10 +10,12 @@ namespace tarn::diagnostics {
 // The start of what was written to one stream.
 struct Printed {
   static constexpr std::size_t kMostBytes = std::size_t{64} << 10;
+  static constexpr std::size_t kMostLongBytes = std::size_t{64} << 20;
 
   std::string text;
   std::uint64_t dropped = 0;  // In bytes.
-  TARN_FIELDS(text, dropped)
+  bool may_be_long = false;
+  TARN_FIELDS(text, dropped, may_be_long)
 
   void add(std::string_view more, std::uint64_t more_dropped = 0);
 };
@@ -29,6 +31,8 @@ struct Output {
 
 // In a worker, once. Its stderr still reaches the node too.
 void capture_output();
+// For a serial loop, all of whose output must be shown.
+void keep_long_output(bool does);
 // What has been printed since the last call. Any thread may ask.
 Output take_output();
 // As if this worker had printed it just now.

@@ -40,17 +40,6 @@ void fortran_error_at(const char* where, const char* format, ...) {
   stop(fmt::format("Fortran found an error. {}: {}", where, text.data()));
 }
 
-void fortran_random() {
-  stop(
-      "the body used random_number or rand, whose numbers depend on where and how often an "
-      "iteration runs. "
-      "Draw them from tarn::Random(seed, index), and pass them in");
-}
-
-void fortran_arguments() {
-  stop("the body read the command line, which stays with main. Read it there, and pass the values");
-}
-
 }  // namespace
 
 void redirect_stops() {
@@ -61,15 +50,6 @@ void redirect_stops() {
   globals::redirect("_gfortran_error_stop_numeric", stop_with_number<true>);
   globals::redirect("_gfortran_runtime_error_at", fortran_error_at);
   globals::redirect("_gfortran_os_error_at", fortran_error_at);
-  for (const char* name : {"_gfortran_rand", "_gfortran_irand"})
-    globals::redirect(name, fortran_random);
-  for (const char* name : {"_gfortran_iargc", "_gfortran_getarg_i4", "_gfortran_get_command_i4",
-                           "_gfortran_get_command_argument_i4"})
-    globals::redirect(name, fortran_arguments);
-  for (const char* form : {"random", "arandom"}) {
-    for (const int kind : {4, 8, 10, 16})
-      globals::redirect(fmt::format("_gfortran_{}_r{}", form, kind), fortran_random);
-  }
 }
 
 void foretell_crash(std::string cause) {

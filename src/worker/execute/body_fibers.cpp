@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/os/process.hpp"
+#include "process_state/ambient/deputy.hpp"
 #include "process_state/ambient/environment.hpp"
 #include "process_state/globals/globals.hpp"
 #include "tarn/detail/unchanged.hpp"
@@ -26,31 +27,34 @@ using Kind = FiberState::Kind;
 constexpr std::size_t kMostRoom = std::size_t{32} << 20;
 constexpr int kMostFirstWaits = 64;
 
-// The Itanium C++ ABI's __cxa_eh_globals.
-struct ExceptionState {
-  void* caught = nullptr;
-  unsigned uncaught = 0;
-};
+std::optional<Failure> explain_access(const void* address, const Launch& launch) {
+  if (launch.state_heap() != nullptr && launch.state_heap()->holds(address))
+    return Failure{.cause = detail::kWroteThroughCast};
+  if (ambient::is_hidden_environment(address)) return Failure{.cause = ambient::kReadEnvironment};
+  const std::optional<Status> known = globals::explain_fault(address);
+  if (!known) return std::nullopt;
+  return Failure{.cause = known->message, .reason = known->reason};
+}
 
 Failure failure_in(const Fibers::Crash& crash, const Launch& launch) {
   if (crash.cause != nullptr) return {.cause = crash.cause};
   if (crash.stack_overflow)
     return {.cause = fmt::format(
                 "the body overflowed its stack of {} MiB. Keep large data in a std::vector",
-                kBodyStackBytes >> 20)};
-  if (crash.signal == SIGSEGV) {
-    if (launch.state_heap() != nullptr && launch.state_heap()->holds(crash.address))
-      return {.cause = detail::kWroteThroughCast};
-    if (ambient::is_hidden_environment(crash.address)) return {.cause = ambient::kReadEnvironment};
-    if (const std::optional<Status> known = globals::explain_fault(crash.address))
-      return {.cause = known->message, .reason = known->reason};
+                kBodyStackBytes >> 20),
+            .has_overflowed = true};
+  if (std::optional<Failure> known =
+          crash.signal == SIGSEGV ? explain_access(crash.address, launch) : std::nullopt) {
+    if (known->reason != Reason::kUsedCallersMemory) ambient::deputy::send_to_program();
+    return *known;
   }
   std::string cause =
       fmt::format("the body crashed with signal {} ({})", crash.signal, sigdescr_np(crash.signal));
   if (crash.signal == SIGSEGV)
     cause += fmt::format(" at address {}. Pointers into the caller's memory mean nothing in a body",
                          crash.address);
-  return {.cause = cause};
+  return {.cause = cause,
+          .bad_address = crash.signal == SIGSEGV ? globals::address_of(crash.address) : 0};
 }
 
 }  // namespace
@@ -188,6 +192,11 @@ void BodyFibers::run_fold() {
   launch_.kernel().fold(launch_.state(), piece.results.data(), piece.piece.iterations,
                         partial.bytes);
   thread_.partials().add(std::move(partial));
+  // The operator may write statics too, so none of its calls is left to the caller.
+  const auto& [lattice, begin, count, listed] = piece.piece.iterations;
+  if (launch_.is_serial() && begin + count == lattice.size() &&
+      !segments::divide(launch_.message()))
+    thread_.partials().add({.bytes = thread_.partials().total()});
 }
 
 void BodyFibers::run_tile() {
@@ -325,8 +334,11 @@ void BodyFibers::stopped(Fibers::Ending ending) {
     mallinfo2();  // It takes every such lock.
     alarm(kRecoverySeconds);
     *static_cast<ExceptionState*>(exceptions_) = {};
-    const Failure crash = failure_in(fibers_.last_crash(), launch_);
-    fail(crash.cause + fibers_.last_crash().backtrace.text(), true, crash.reason);
+    Failure crash = failure_in(fibers_.last_crash(), launch_);
+    statics::check_for_writes(launch_);
+    crash.cause += fibers_.last_crash().backtrace.text();
+    crash.crashed = true;
+    fail_with(std::move(crash));
     alarm(0);
   }
   thread_.writes().close_log();
@@ -367,13 +379,18 @@ void BodyFibers::end_fiber() {
 }
 
 void BodyFibers::fail(std::string cause, bool crashed, Reason reason) {
+  fail_with({0, std::move(cause), crashed, reason});
+}
+
+void BodyFibers::fail_with(Failure failure) {
   // It may have been told of one by a stream that it has not closed.
   if (const int error = errno; ambient::is_disk_fault(error) &&
                                error != launch_.message().job.ambient.thread.error_number &&
                                ambient::Descriptors::of_this_thread().has_any_open())
     launch_.give_up(ambient::failed_disk(error));
   // The first trial is what the program would do, and a crash would end that.
-  if (thread_.rehearsal().is_on_trial() && !(crashed && thread_.rehearsal().is_on_first_trial()))
+  if (thread_.rehearsal().is_on_trial() &&
+      !(failure.crashed && thread_.rehearsal().is_on_first_trial()))
     return thread_.rehearsal().note_failure();
   // The next fiber would warm up again, and wait for any lock that this one held.
   if (is_warming_up_) return launch_.give_up({Code::kNeedsSerial});
@@ -381,12 +398,11 @@ void BodyFibers::fail(std::string cause, bool crashed, Reason reason) {
   if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
   if (state_.kind == Kind::kStaged) return thread_.staged().give_up();
   if (state_.kind == Kind::kPlanned) return thread_.planned().give_up();
-  if (state_.kind == Kind::kCall)
-    return state_.batch->fail(state_.position, {0, std::move(cause), crashed, reason});
-  const Index iteration = launch_.pieces()->layout().position_of(context.index);
-  launch_.note_failure(iteration);
+  if (state_.kind == Kind::kCall) return state_.batch->fail(state_.position, std::move(failure));
+  failure.iteration = launch_.pieces()->layout().position_of(context.index);
+  launch_.note_failure(failure.iteration);
   // Its thread may never rest, if it has started a later iteration.
-  Outcome outcome{.failure = Failure{iteration, std::move(cause), crashed, reason}};
+  Outcome outcome{.failure = std::move(failure)};
   thread_.report_reads(outcome);
   launch_.report(std::move(outcome));
 }

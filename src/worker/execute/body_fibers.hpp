@@ -11,6 +11,12 @@
 
 namespace tarn::worker {
 
+// The Itanium C++ ABI's __cxa_eh_globals.
+struct ExceptionState {
+  void* caught = nullptr;
+  unsigned uncaught = 0;
+};
+
 class Incoming;
 class ThreadScheduler;
 struct CallSample;
@@ -138,6 +144,7 @@ class BodyFibers {
   void run_staged();
   void run_planned();
   void stopped(Fibers::Ending ending);
+  void fail_with(Failure failure);
   void heed_objection();
   void end_fiber();
   void note_math_error();

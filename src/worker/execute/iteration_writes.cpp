@@ -165,10 +165,13 @@ workspace::OwnWrites& IterationWrites::own_writes(Slot slot) {
   thread_.fibers().check_may_wait();
   take_back_logged();
   context.written |= bit_of(slot);
-  if (held_writes().entries().size() > most_own_writes_) [[unlikely]]
+  if (held_writes().entries().size() > most_own_writes_) [[unlikely]] {
+    if (thread_.launch().is_serial())
+      thread_.launch().ask_for_caller("one iteration writes very many elements");
     thread_.fibers().refuse(
         fmt::format("one iteration may write at most {} elements here. Spread them over a forall",
                     most_own_writes_));
+  }
   return *fiber_.writes;
 }
 

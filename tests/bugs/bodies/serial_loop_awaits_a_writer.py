@@ -1,6 +1,6 @@
-"""A serial body may wait for a thread that writes an array, and an exclusive step for one that runs a serial loop.
+"""A serial body may wait for a thread's loop or step, and an exclusive step for a thread that runs a serial loop.
 
-If that thread changes what the body has read, the loop fails and writes nothing.
+That thread's lone write is refused, as it may be the body's. If its step changes what the body has read, the loop fails and writes nothing.
 """
 
 from rig import Cluster, program, verdict
@@ -23,7 +23,8 @@ int main(int, char** words) {
     const std::jthread writer([&] {
       asked.get_future().wait();
       if (kind == "loop") tarn::forall(a.domain(), [=](tarn::Index k) { a(k) = 1; });
-      else a(0) = 1;
+      else if (kind != "lone") tarn::step([=] { a(0) = 1; });
+      else try { a(0) = 1; } catch (const tarn::Error&) { std::printf("refused "); }
       answered.set_value();
     });
     tarn::forall(tarn::Domain(1), [=, reads = kind == "reader"](tarn::Index) {
@@ -38,6 +39,12 @@ int main(int, char** words) {
 """
 )
 cluster = Cluster()
-wanted = {"body": "1 1 1", "loop": "1 1 1", "reader": "failed 1 1 0", "step": "2 1 3"}
+wanted = {
+    "lone": "refused 1 0 1",
+    "body": "1 1 1",
+    "loop": "1 1 1",
+    "reader": "failed 1 1 0",
+    "step": "2 1 3",
+}
 got = {kind: cluster.run(job, kind, limit=60).stdout for kind in wanted}
 verdict(got == wanted, str(got))

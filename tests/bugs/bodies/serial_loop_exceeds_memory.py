@@ -19,7 +19,10 @@ int main(int, char** words) {
   tarn::remove("a");
   const auto a = tarn::create<long>("a", tarn::Domain(kSize));
   try {
-    tarn::forall(a.domain(), [=](Index k) { a(k == failing ? -1 : k) = ++visits; });
+    tarn::forall(a.domain(), [=, needs_program = words[2][0] == 'p'](Index k) {
+      a(k == failing ? -1 : k) = ++visits;
+      if (needs_program && k == 0) std::srand(1);
+    });
   } catch (const tarn::Error& error) {
     std::printf("%s ", std::strstr(error.what(), "Set TMPDIR") ? "no room" : "failed");
   }
@@ -31,11 +34,17 @@ int main(int, char** words) {
 )
 cluster = Cluster(3, "--threads", 1, "--memory", "16M")
 said = [
-    cluster.run(job, failing, env={"TMPDIR": str(folder)}).stdout.split(", ")
-    for failing, folder in ((-1, SCRATCH), (9_999_999, SCRATCH), (-1, SCRATCH / "missing"))
+    cluster.run(job, failing, place, env={"TMPDIR": str(folder)}).stdout.split(", ")
+    for failing, place, folder in (
+        (-1, "program", SCRATCH),
+        (9_999_999, "program", SCRATCH),
+        (-1, "program", SCRATCH / "missing"),
+        (-1, "worker", SCRATCH),
+        (9_999_999, "worker", SCRATCH),
+    )
 ]
 verdict(
-    [run[0] for run in said] == ["10000000", "failed 0", "no room 0"]
+    [run[0] for run in said] == ["10000000", "failed 0", "no room 0", "10000000", "failed 0"]
     and all(int(run[1]) < 150 for run in said),
     f"elements written, and MiB of memory for 200 MB of writes: {said}",
 )

@@ -1,17 +1,4 @@
-"""A program aborts if the function of `tarn::extend` fills the new part with an OpenMP team. The same code works in `tarn::step`.
-
-Promise: docs/program/growing.md, "The function fills it as one step"; docs/reference/steps.md, "A step covers its own thread, and the
-OpenMP teams and tasks that it starts".
-What happens: every thread of the team but the first is told that the handle which it was just given "was used after the array was
-removed, or extended and opened anew, or it was never opened". That is thrown inside the region, so the program dies of SIGABRT.
-Expected: the array has its new row, with the team's values.
-How often: 3 of 3 runs.
-Cause (read, and the trigger predicted from it): src/caller/loops/arrays.hpp keys an extension's private handle by
-std::this_thread::get_id() (Arrays::add_private, find, own, visible). Crew::run in src/caller/library/crew.cpp passes the step on to the
-team's threads, but not that identity.
-"""
-
-# Open bug: expected to fail.
+"""The function of `tarn::extend` may fill the new part with an OpenMP team."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -1,16 +1,4 @@
-"""A lone serial loop fails, with its variables changed, if its program is paused for a few seconds beside a writer.
-
-Promise: docs/program/steps.md, after a conflict "A lone loop is run again for you instead". docs/guarantees.md: "Other programs can't keep
-a loop from finishing", except on input that you may only read. docs/reference/bodies.md now says that "A loop without its locks fails".
-What happens: a `forall` that numbers cells with a global is suspended for 7 s, as by Ctrl-Z or a batch system. Meanwhile another program
-writes one element of its input. The loop throws "it lost its locks ... Run the step again". A program that does so then saves the numbers
-1001 to 2000, as the first try's count remains. Release 0.3.0 (9c2dd48) gave no error, and saved 1 to 1000.
-Expected: no error, and the last number is 1000.
-How often: always (3 of 3).
-Cause: read. run_under_locks in src/caller/library/steps.cpp relies on locks that lapse after 3 s, and can't run the body again.
-"""
-
-# Open bug: expected to fail.
+"""A lone serial loop is run again, from the same variables, if its input changes while its program is paused."""
 
 import signal
 import time

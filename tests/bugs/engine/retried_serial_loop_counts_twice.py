@@ -1,15 +1,4 @@
-"""A loop that failed with "It has written nothing" has changed the program's variables, so its retry saves wrong numbers.
-
-Promise: docs/program/loops.md of 0.3.0 (9c2dd48), "`main` sees the changes if the loop succeeds". The brief: "A parallel loop either
-completes fully or fails with an explicit error". docs/reference/bodies.md now excuses it.
-What happens: a body keeps a running sum in a global, and throws at a missing value. The program catches the error, mends that element and
-runs the loop again. The saved sums now include the 7,000 iterations of the failed try. 0.3.0 saved the right ones.
-Expected: the last sum is 10000.
-How often: always (3 of 3).
-Cause: read. LoopTry::run_here in src/caller/library/loop_try.cpp runs the body on the program's own statics, and nothing undoes that.
-"""
-
-# Open bug: expected to fail.
+"""A failed serial loop has changed no variable, so its retry saves the right numbers."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

@@ -1,17 +1,4 @@
-"""A body that fails an `assert`, divides by zero or calls `exit` kills the program if Tarn has made its loop serial.
-
-Promise: the brief, "A parallel loop either completes fully or fails with an explicit error". docs/guarantees.md of 0.3.0 (9c2dd48): "A body
-that throws, crashes or indexes out of bounds fails only its own loop". docs/program/errors.md now excuses it.
-What happens: the body's helper has a static scratch array, so Tarn chooses by itself to make the loop serial. One bad element then ends
-the job, although it catches the error to skip that day. So does a bad index in a `noexcept` helper. 0.3.0 threw tarn::Error for all four.
-Tarn had even seen the crash already, in the segments that it tried on the workers, and then repeated it in the program.
-Expected: tarn::Error, and the program goes on, as with local scratch space.
-How often: always (3 of 3).
-Cause: read. run_in_segments in src/caller/loops/run_operation.cpp drops the failure, and LocalLoop::run_body in
-src/caller/library/local_loop.cpp runs the body in the program with nothing to catch a signal, `exit` or `std::terminate`.
-"""
-
-# Open bug: expected to fail.
+"""A serial body that fails an `assert`, divides by zero, exits or throws through `noexcept` fails only its loop."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

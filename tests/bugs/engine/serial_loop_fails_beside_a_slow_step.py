@@ -1,14 +1,4 @@
-"""With no fault and no other program, a serial loop fails because another thread's exclusive step takes 35 s.
-
-Promise: docs/program/steps.md, of an exclusive step, "Other writers of those arrays then wait". docs/reference/bodies.md
-excuses it, and docs/known-issues.md no longer lists it.
-What happens: the step waits 35 s for its input, and then writes. The loop takes it for stuck, runs without locks, and throws.
-Expected: both are saved, as when the step waits 5 s.
-How often: 3 of 3 runs.
-Cause (read in journal/serial-loops.md): a step that is idle for 30 s is guessed to be waiting for the loop.
-"""
-
-# Open bug: expected to fail.
+"""A serial loop is saved after another thread's exclusive step, however slow that is."""
 
 from rig import Cluster, must, program, undecided, verdict
 

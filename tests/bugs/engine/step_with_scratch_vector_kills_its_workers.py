@@ -1,17 +1,4 @@
-"""With no fault, a step of two ordinary loops always fails with "its workers keep ending".
-
-Promise: docs/reference/bodies.md, "A body that writes one [a global] makes the loop serial, and `main` sees the changes. A body may declare
-a `static` constant". docs/guarantees.md: "a connected program gets no error from a fault other than `Conflict`".
-What happens: the first loop of a step uses a global `std::vector` as scratch space. The second has a `static const std::vector` of weights.
-A worker exits with code 1 in every try, and the step throws and saves nothing. Outside a step, both loops are right.
-Expected: 2.
-How often: always (3 of 3).
-Cause: read. Installation::mirror in src/process_state/globals/apply.cpp calls _Exit if a block that the caller has taken over from one worker
-lies where this worker has one of its own, and counts on a new worker being free of that. But each new worker first replays the step's first
-loop, which allocates there again.
-"""
-
-# Open bug: expected to fail.
+"""A step may have a loop with a global vector for scratch space, and then one with a static constant vector."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

@@ -1,0 +1,34 @@
+# A serial loop runs on a worker, unless it needs the program
+
+## The problem
+
+A body that [runs in the program](serial-loops.md) can be neither undone nor run again. So a loop that Tarn had made serial
+[lost promises](bugs/serial-loop-was-not-whole.md) that it had as a parallel one.
+
+## Options
+
+The first three were reasoned about, and not built.
+
+| option | verdict |
+|---|---|
+| copy the variables before the loop, and put them back | a comparison can't tell the body's writes from another thread's. Nor does it see `main`'s stack, an open file or `rand`, so a second run could be silently wrong |
+| try the loop in a forked copy first | the copy lacks the program's threads and its connection, and repeats what the body does to files |
+| try it on a worker, and then always run it again in the program | it covers failures, but not conflicts, and every serial loop runs twice |
+| **keep a worker's run if nothing in it needed the program** | chosen. Segments did that already, so this is a loop of one segment |
+
+Release 0.3.0 also ran serial loops on a worker, but had no other place for them, and so imitated ever more of the program. Now every doubt sends the loop to the program:
+
+- anything that a parallel loop is refused for, and any use of a file, a socket or a thread of the body's own;
+- state that can't be brought back, as for segments;
+- a call that asks for the process's identity, or changes it;
+- a lock, a signal or a wait, if the program has started threads;
+- an iteration that overruns, a fault at an address that the program has, or an overflow of a smaller stack than the program's;
+- a change by another thread to a word that the loop has changed.
+
+## What stays open
+
+- A loop in the program that fails keeps its changes to variables, and its error says so (`engine/failure_in_the_program_keeps_variables`). It also still fails if it loses its locks and meets a
+  conflict. In general no design can mend that, as the body may have read a pipe. One that only calls `gmtime` could be served by imitating more.
+- After `OutcomeUnknown` the changes stay, as before, whatever `settle` then says.
+- A crash in the program runs no destructor, so a mutex that the body held stays locked. A crash on another thread, or in an OpenMP region, still ends the program.
+- On a worker, a body sees atomic variables as they were at the loop's call, as a parallel one does. Other threads see its changes only at the end, in no set order.

@@ -1,0 +1,137 @@
+#include "caller/library/crash_guard.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <cxxabi.h>
+#include <unistd.h>
+
+#include <cfenv>
+#include <csetjmp>
+#include <csignal>
+#include <cstring>
+
+#include "base/os/signals.hpp"
+#include "caller/library/crew.hpp"
+#include "process_state/ambient/threads.hpp"
+#include "worker/execute/body_fibers.hpp"
+
+namespace tarn::library {
+namespace {
+
+constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
+
+// For a handler to run on once the thread's own stack has overflowed.
+class SpareStack {
+ public:
+  SpareStack() {
+    sigaltstack(nullptr, &earlier_);
+    if ((earlier_.ss_flags & SS_DISABLE) == 0) return;
+    memory_ = std::make_unique_for_overwrite<std::byte[]>(kBytes);
+    const stack_t own{.ss_sp = memory_.get(), .ss_flags = 0, .ss_size = kBytes};
+    sigaltstack(&own, nullptr);
+  }
+  SpareStack(const SpareStack&) = delete;
+  ~SpareStack() {
+    if (memory_) sigaltstack(&earlier_, nullptr);
+  }
+
+ private:
+  static constexpr std::size_t kBytes = std::size_t{96} << 10;
+
+  stack_t earlier_{};
+  std::unique_ptr<std::byte[]> memory_;
+};
+
+}  // namespace
+
+struct CrashGuard::Landing {
+  sigjmp_buf place{};
+  const pid_t process = getpid();
+  const Crew::Member* const member = Crew::member();
+  int signal = 0;
+  int exit_code = 0;
+  diagnostics::Backtrace backtrace;
+
+  // The others of a team would wait for ever at its next barrier.
+  bool is_within_reach() const { return getpid() == process && Crew::member() == member; }
+};
+
+// They are installed while any lives.
+class CrashGuard::Handlers {
+ public:
+  Handlers() {
+    const std::lock_guard lock(mutex);
+    if (users++ == 0) replace(nullptr, on_signal);
+  }
+  Handlers(const Handlers&) = delete;
+  ~Handlers() {
+    const std::lock_guard lock(mutex);
+    if (--users == 0) replace(on_signal, nullptr);
+  }
+
+ private:
+  using Handler = void (*)(int, siginfo_t*, void*);  // Null for SIG_DFL.
+
+  static void replace(Handler from, Handler to) {
+    for (const int signal : kCrashSignals) {
+      struct sigaction action {};
+      if (sigaction(signal, nullptr, &action) != 0 || action.sa_sigaction != from) continue;
+      action.sa_sigaction = to;
+      action.sa_flags = to != nullptr ? SA_SIGINFO | SA_ONSTACK | SA_NODEFER : 0;
+      sigaction(signal, &action, nullptr);
+    }
+  }
+
+  static void on_signal(int signal, siginfo_t* info, void* /*context*/) {
+    Landing* const own = landing;
+    const bool is_from_outside = info->si_code <= 0 && info->si_pid != getpid();
+    if (own == nullptr || !own->is_within_reach() || is_from_outside) {
+      std::signal(signal, SIG_DFL);
+      std::raise(signal);
+      return;
+    }
+    // Tracing a damaged stack crashes again, and the frames up to there must do.
+    if (std::exchange(own->signal, signal) == 0) own->backtrace.record();
+    siglongjmp(own->place, 1);
+  }
+
+  static constinit inline std::mutex mutex;
+  static constinit inline int users = 0;
+};
+
+std::optional<std::string> CrashGuard::run(absl::FunctionRef<void()> body) {
+  const Handlers handlers;
+  const SpareStack stack;
+  const auto own = std::make_unique<Landing>();
+  auto& exceptions = *reinterpret_cast<worker::ExceptionState*>(abi::__cxa_get_globals());
+  const worker::ExceptionState earlier_exceptions = exceptions;
+  std::fenv_t environment{};
+  std::fegetenv(&environment);
+  const absl::Cleanup at_end = [] {
+    landing = nullptr;
+    ambient::LoopInCaller::before_exit = nullptr;
+  };
+  if (sigsetjmp(own->place, 1) == 0) {
+    landing = own.get();
+    ambient::LoopInCaller::before_exit = note_exit;
+    body();
+    return std::nullopt;
+  }
+  landing = nullptr;
+  exceptions = earlier_exceptions;
+  std::fesetenv(&environment);
+  const std::string cause = own->signal == 0
+                                ? fmt::format("the body called exit({})", own->exit_code)
+                                : fmt::format("the body crashed with signal {} ({})", own->signal,
+                                              sigdescr_np(own->signal));
+  return cause + own->backtrace.text();
+}
+
+void CrashGuard::note_exit(int code) {
+  Landing* const own = landing;
+  if (own == nullptr || !own->is_within_reach() || os::is_in_signal_handler()) return;
+  own->exit_code = code;
+  own->backtrace.record();
+  siglongjmp(own->place, 1);
+}
+
+}  // namespace tarn::library

@@ -1,0 +1,39 @@
+// Lets a body that runs in the program crash or exit, and fail only its loop.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+
+namespace tarn::library {
+
+class CrashGuard {
+  struct Landing;
+
+ public:
+  // Gives the cause if `body` has crashed, in which case none of its destructors has run. It leaves
+  // alone the signals that the program handles, other threads, and OpenMP regions within `body`.
+  static std::optional<std::string> run(absl::FunctionRef<void()> body);
+  // Returns only if the calling thread is in no such body.
+  static void note_exit(int code);
+
+  // It lives while a body is in the runtime, which can't be left half way.
+  class Off {
+   public:
+    Off() { landing = nullptr; }
+    Off(const Off&) = delete;
+    ~Off() { landing = earlier_; }
+
+   private:
+    Landing* const earlier_ = landing;
+  };
+
+ private:
+  class Handlers;
+
+  [[gnu::tls_model(
+      "initial-exec")]] static constinit inline thread_local Landing* volatile landing = nullptr;
+};
+
+}  // namespace tarn::library
