@@ -83,10 +83,17 @@ Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& form
 // New arrays that others can't see yet.
 class Unpublished {
  public:
-  void replace(const Names& names, const SharedReadSet& reads) {
-    run(Effect::kWrites, [held = held(), names, reads] {
+  // Gives handles that only describe the old arrays, but for any whose labels can't be trusted.
+  std::vector<Handle> replace(const Names& names, const SharedReadSet& reads) {
+    return call(Effect::kWrites, [held = held(), names, reads] {
       const std::lock_guard lock(held->mutex);
-      held->arrays.replace(names, *reads.set);
+      std::vector<Handle> handles;
+      for (const library::Record& record : held->arrays.replace(names, *reads.set)) {
+        if (record.doubt.exists()) continue;
+        if (labels::Labelled old = labels::labelled(record); old.packed)
+          handles.push_back({std::move(old)});
+      }
+      return handles;
     });
   }
 

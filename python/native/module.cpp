@@ -12,6 +12,8 @@
 #include "files/digest.hpp"
 #include "files/labels/reopening.hpp"
 #include "files/labels/stored.hpp"
+#include "files/meaning.hpp"
+#include "files/merged_attributes.hpp"
 #include "native/bulk.hpp"
 #include "native/calls.hpp"
 #include "native/expressions.hpp"
@@ -156,6 +158,16 @@ void check_additions(const labels::Labelled& array, const labels::NewElements& m
   files::check_times(field, more);
 }
 
+// What the new values leave unsaid agrees.
+void merge_meanings(labels::Field& array, const Meanings& meanings, files::Warnings& warnings) {
+  for (const auto& [name, attributes] : meanings) {
+    if (!name.empty()) continue;
+    labels::Field given{array.variable};
+    for (const auto& [key, value] : attributes) given.variable.attributes[key] = value;
+    files::merge_attributes(array, given, /*is_array=*/true, warnings);
+  }
+}
+
 void define_writes(const Scope& type) {
   type.def("write_box", [](const Handle& self, Shape first, Shape extents, const Object& in) {
     run_writing(self, [=, array = self.array, memory = Memory(in, false)] {
@@ -191,7 +203,10 @@ void define_writes(const Scope& type) {
                : write_box(longer, box, memory.bytes());
         stop_if_abandoned();
       };
-      return labels::extend(now, extents.at(0), more, fill);
+      files::Warnings warnings;
+      const auto revise = [&](labels::Field& field) { merge_meanings(field, meanings, warnings); };
+      Handle longer = labels::extend(now, extents.at(0), more, fill, revise);
+      return std::pair(std::move(longer), warnings.texts());
     });
   });
   type.def("fill", [](const Handle& self, Shape first, Shape extents, const Object& in) {
@@ -223,8 +238,10 @@ Object field_of(const Handle& self) {
 std::set<std::string> placing_labels(const Handle& self) {
   const labels::Field field = labels::load(self);
   std::set<std::string> names;
-  for (const auto& [name, label] : field.labels)
-    if (files::says_where(field, name)) names.insert(name);
+  for (const auto& [name, label] : field.labels) {
+    const bool is_single = label.variable.extents.empty() && !files::is_mapping(field, name);
+    if (is_single || files::says_where(field, name)) names.insert(name);
+  }
   return names;
 }
 
@@ -256,6 +273,11 @@ void define_handle(const Scope& module) {
   type.property("name", [](const Handle& self) { return self.record.name; })
       .property("id", [](const Handle& self) { return number(self.record.id); })
       .property("is_tag", [](const Handle& self) { return self.record.standing.is_tag; })
+      .property("is_mask",
+                [](const Handle& self) {
+                  const auto mark = self.record.attributes.find("dtype");
+                  return mark != self.record.attributes.end() && mark->second == "bool";
+                })
       .property("type", [](const Handle& self) { return name_of(self.array.type()); })
       .property("shape", [](const Handle& self) { return self.array.extents(); })
       .property("block", [](const Handle& self) { return self.array.block(); })

@@ -287,6 +287,8 @@ def _refuse(name: Hashable, given: Coordinate, wanted: Coordinate) -> NoReturn:
         ", and convert the labels to dates, as with pd.to_datetime(labels, format=...)"
         * needs_dates
     )
+    if not wanted.dims:
+        form += ", or save the array again with that coordinate along its first axis"
     theirs, ours = (
         np.array2string(one.values.ravel(), 999, threshold=4, edgeitems=2)
         for one in (given, wanted)

@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Hashable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,12 +19,15 @@ from tarn._sources import source_of, unmasked
 STORAGE = ("_", "scale_factor", "add_offset", "missing_value", "valid_")
 
 
+class Additions(NamedTuple):
+    elements: dict[str, Any]  # The new ones of the array's coordinates.
+    meanings: "list[tuple[str, _native.Attributes]]"  # What came with those, or with the values.
+
+
 def additions(
     array: Description, value: Any, values: NDArray[Any], coords: Mapping[str, Any]
-) -> tuple[NDArray[Any], dict[str, Any], "list[tuple[str, _native.Attributes]]"]:
-    """The `values` of `value` in the array's order, the new elements of its coordinates, and the
-    attributes that came with any of them.
-    """
+) -> tuple[NDArray[Any], Additions]:
+    """The `values` of `value` in the array's order, and what goes with them."""
     own = functools.cache(array._coordinates)
     meanings: list[tuple[str, Mapping[str, Any]]] = []
     more = {}
@@ -57,7 +60,8 @@ def additions(
     if values.ndim != array.ndim or values.shape[1:] != array.shape[1:]:
         raise ValueError(f"values of shape {values.shape} can't be appended to {array.shape}")
     lists = {name: elements.tolist() for name, elements in more.items()}
-    return values, lists, [(name, _plain(attributes)) for name, attributes in meanings]
+    plain = [(name, _plain(attributes)) for name, attributes in meanings]
+    return values, Additions(lists, plain)
 
 
 def _in_order(

@@ -1,9 +1,11 @@
 """Arrays, as Python sees them."""
 
+import contextlib
 import functools
 import operator
 import sys
 import uuid
+import warnings
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from typing import Any, Literal, NoReturn, TypeAlias
 
@@ -12,7 +14,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from tarn import _native
 from tarn._alignment import Target, aligned, is_labelled, is_strict
-from tarn._appending import additions
+from tarn._appending import Additions, additions
 from tarn._coordinates import Coordinate
 from tarn._description import Description
 from tarn._digests import check_digests
@@ -171,12 +173,20 @@ class Array(Description):
     def _append(
         self, values: ArrayLike, coords: Mapping[str, ArrayLike], reads: _native.ReadSet | None
     ) -> "Array":
-        given = self._converted(values)
+        given = self._converted(values, is_exact=is_labelled(values))
         check_decoded(self, values, given)
-        given, more, meanings = additions(self, values, given, coords)
+        given, additional = additions(self, values, given, coords)
         check_digests(self._handle, values)
-        given = np.ascontiguousarray(given)
-        return Array(self._handle.append(given.shape, given, more, meanings, reads))
+        return self._extended(given.shape, np.ascontiguousarray(given), additional, reads)
+
+    def _extended(
+        self, shape: Sequence[int], values: Any, more: Additions, reads: _native.ReadSet | None
+    ) -> "Array":
+        longer, losses = self._handle.append(shape, values, *more, reads)
+        for text in losses:
+            with contextlib.suppress(UserWarning):  # It is saved, so nothing may raise.
+                warnings.warn(text)
+        return Array(longer)
 
     def fetch_add(self, index: Index, increment: float) -> Any:
         """Adds to one element, atomically, and returns what it held. Integers wrap."""
@@ -267,7 +277,7 @@ class Array(Description):
 
         return Target(dims, [extents[dim] for dim in dims], self.dims, coordinates)
 
-    def _converted(self, value: ArrayLike) -> NDArray[Any]:
+    def _converted(self, value: ArrayLike, is_exact: bool = False) -> NDArray[Any]:
         """Unlike NumPy, refuses to truncate, wrap or overflow a number, or to drop a mask."""
         given = unmasked(value)
         if given.dtype.kind in "mM":
@@ -276,7 +286,7 @@ class Array(Description):
             return self._exact_integers(value)
         if given.dtype.kind not in "biuf":
             raise TypeError(f"{self.name!r} holds {self.dtype}, and can't take {given.dtype}")
-        return fitted(given, self.dtype, self.name)
+        return fitted(given, self._value_type, self.name, is_exact).view(self.dtype)
 
     def _exact_times(self, times: NDArray[Any]) -> NDArray[Any]:
         counts = as_stored(times, self.attrs, self.name)

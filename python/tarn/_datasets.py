@@ -15,6 +15,7 @@ from tarn._foreign_code import wrap_foreign_calls
 from tarn._growing import append_to
 from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, is_dasks, lazy
+from tarn._members import keep_other_variables, split
 from tarn._near_times import wrap_alignment
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
@@ -27,11 +28,9 @@ from tarn._time_variables import (
 )
 from tarn._together import wrap_xarray
 from tarn._transactions import own_step, saved_alone
-from tarn._xarray import ENCODING, UNLISTED, members_of, merged
+from tarn._xarray import ENCODING, RESOLUTION, UNLISTED, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
-# The attributes that name other variables.
-NOTES = ("bounds", "climatology", "grid_mapping", "formula_terms")
 
 wrap_xarray()
 wrap_indexing()
@@ -115,7 +114,8 @@ def save(
             f"{name!r} is an array, and a Dataset would go under {folder!r} and leave it as it is. "
             f"Save one of its variables, or give the prefix that the array is under"
         )
-    members = {f"{folder}{key}": (part, key) for key, part in _members_of(data).items()}
+    parts = split(data, folder, grows=append_dim is not None)
+    members = {f"{folder}{key}": (part, key) for key, part in parts.items()}
     return _save(members, mode, append_dim, lambda all: all)
 
 
@@ -145,8 +145,9 @@ def _save(
             for name, (dataset, key) in members.items()
         ]
         try:
-            if mode == "w":
-                made.replace(list(members), reads)
+            saved = {one for dataset, _ in members.values() for one in dataset.variables}
+            for old in made.replace(list(members), reads) if mode == "w" else []:
+                keep_other_variables(old, arrays[list(members).index(old.name)], saved)
             return opened(add_computed(made, arrays, grows))
         except BaseException:
             made.discard()  # It may hold a part of this save, so a step can't go on.
@@ -176,39 +177,6 @@ def _ready_to_grow(dataset: xr.Dataset, key: Hashable, dim: Hashable) -> xr.Data
         if dim in variable.dims and holds_times(variable) and variable.dtype.kind != "m":
             variable.encoding.setdefault("units", "seconds since 1970-01-01")  # For any to come.
     return ready
-
-
-def _members_of(whole: xr.Dataset) -> dict[Hashable, xr.Dataset]:
-    """The variables that become arrays, each with its labels. Between them they have all."""
-    data = whole.copy(deep=False)
-    for variable in data.variables.values():  # decode_coords="all" moves them to the encoding.
-        moved = {key: variable.encoding[key] for key in NOTES if key in variable.encoding}
-        variable.attrs = {**moved, **variable.attrs}
-    notes = {key: _notes_on(data[key]) & set(data.variables) - {key} for key in data.data_vars}
-    noted = set().union(*notes.values())
-    members: dict[Hashable, xr.Dataset] = {}
-    left = set(data.variables)
-    for key in sorted(notes, key=lambda key: key in noted):
-        if key in left and (key not in noted or data[key].ndim > 0):
-            if "/" in str(key):
-                raise ValueError(f"the variable {key!r} has a slash in its name. Rename it")
-            members[key] = data[[key, *notes[key] - set(members)]]
-            left -= set(members[key].variables)
-    if not members:
-        raise ValueError("the Dataset has no data variable, and only those become arrays")
-    first = next(iter(members))
-    members[first] = data[[*members[first].variables, *left]]
-    return members
-
-
-def _notes_on(values: xr.DataArray) -> set[Hashable]:
-    """The variables that only describe this one or its coordinates, such as their bounds."""
-    return {
-        word.rstrip(":")
-        for one in (values, *values.coords.values())
-        for key in NOTES
-        for word in str(one.attrs.get(key, "")).split()
-    }
 
 
 def _check(values: xr.DataArray, name: str) -> None:
@@ -244,6 +212,11 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> tuple[Any, ...]
     given = dict(dataset.drop_vars(key).variables)
     known = {label: one for label, one in given.items() if not isinstance(one.data, LazyArray)}
     given.update(_as_numbers(known))
+    for label, variable in known.items():
+        if variable.dtype.kind == "M" and (
+            variable.dtype != "M8[ns]" or RESOLUTION in variable.attrs
+        ):
+            given[label].attrs[RESOLUTION] = np.datetime_data(variable.dtype)[0]
     given.update({label: encoded_on_cluster(given[label]) for label in given.keys() - known.keys()})
     labels = {str(label): _label_of(str(label), variable) for label, variable in given.items()}
     dims = [str(dim) for dim in main.dims]

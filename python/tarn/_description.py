@@ -83,6 +83,12 @@ class Description(Shaped):
         return found
 
     @property
+    def _value_type(self) -> np.dtype[Any]:
+        """A mask is stored as int8."""
+        is_mask = self.dtype == np.int8 and self._handle.is_mask
+        return np.dtype(bool) if is_mask else self.dtype
+
+    @property
     def _variable_name(self) -> str:
         name = self.name.rpartition("@")[0] if self._handle.is_tag else self.name
         return name.rpartition("/")[2]

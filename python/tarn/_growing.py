@@ -45,11 +45,12 @@ def _stream(
     """The chunks go to a hidden array, which the nodes copy as they extend this one."""
     outline = values.copy(deep=False, data=np.broadcast_to(np.zeros((), array.dtype), values.shape))
     check_decoded(array, outline, outline.data)
-    _, more, meanings = additions(array, outline, outline.data, coords)
+    _, more = additions(array, outline, outline.data, coords)
     check_digests(array._handle, outline)
-    chunks = values.data.map_blocks(fitted, array.dtype, array.name, dtype=array.dtype)
+    dtype = array._value_type
+    chunks = values.data.map_blocks(fitted, dtype, array.name, True, dtype=dtype)
     with hidden_arrays([chunks]) as (hidden,):
-        return Array(array._handle.append(values.shape, hidden._handle, more, meanings, reads))
+        return array._extended(values.shape, hidden._handle, more, reads)
 
 
 def append_to(

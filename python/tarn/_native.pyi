@@ -42,6 +42,7 @@ class Handle:
     id: int
     name: str
     is_tag: bool
+    is_mask: bool
     type: str
     shape: list[int]
     block: list[int]
@@ -79,7 +80,7 @@ class Handle:
         meanings: list[tuple[str, Attributes]],
         reads: ReadSet | None,  # Those of the save that this is a part of.
         /,
-    ) -> Handle: ...
+    ) -> tuple[Handle, list[str]]: ...  # With warnings.
     def fill(self, first: _Shape, extents: _Shape, value: _Buffer, /) -> None: ...
     def scatter(self, places: _Buffer, values: _Buffer, /) -> None: ...
     def result_type(self, reduction: Reduction, /) -> str: ...
@@ -157,8 +158,8 @@ NewArray: TypeAlias = tuple[
 
 # Arrays that others can't see yet. The first call of the last two decides for all of them.
 class Unpublished:
-    # Lets them take these names from other arrays.
-    def replace(self, names: list[str], reads: ReadSet, /) -> None: ...
+    # Lets them take these names from other arrays. Gives handles that only describe those.
+    def replace(self, names: list[str], reads: ReadSet, /) -> list[Handle]: ...
     # Zeros to be filled, which become the values of the array that is added under this name.
     def reserve(self, name: str, type: str, shape: _Shape, grows: bool, /) -> Handle: ...
     # Computes the others' values, from one snapshot.

@@ -10,6 +10,7 @@ from tarn._lazy import LazyArray, lazy
 from tarn._stored_times import SINCE_1970, refuse_missing_dates, scale_in
 
 MICROSECOND = np.timedelta64(1, "us")
+MOST_CHECKED_HERE = 1 << 20
 
 
 def _microseconds_in(attributes: Mapping[Any, Any]) -> tuple[int, int] | None:
@@ -20,10 +21,18 @@ def _microseconds_in(attributes: Mapping[Any, Any]) -> tuple[int, int] | None:
     return int(scale[0].astype(np.int64)), int(scale[1] // MICROSECOND)
 
 
+def _are_finer(stored: Any, unit: int) -> Any:
+    """Whether floats are further from a whole microsecond than a nanosecond and their rounding."""
+    counts = abs(stored.astype(float))
+    fraction = (counts - np.floor(counts)) * unit
+    allowed = counts * (unit * float(np.finfo(stored.dtype).eps)) + 0.0005
+    return abs(fraction - np.rint(fraction)) > allowed
+
+
 def keep_on_cluster(variable: xr.Variable, stored: LazyArray, name: str) -> None:
     """Has the cluster compute the times that xarray would decode from `stored`.
 
-    Nanoseconds and cftime's dates stay xarray's own, and it reads them when they are used.
+    Fractions of a microsecond and cftime's dates stay xarray's own, and it reads them when they are used.
     """
     variable.attrs.pop("dtype", None)  # Older versions don't know this mark of a duration.
     if variable.dtype == object and stored.dtype.kind == "f" and np.isnan(stored).any():
@@ -33,6 +42,12 @@ def keep_on_cluster(variable: xr.Variable, stored: LazyArray, name: str) -> None
         return
     zero, unit = scale
     counts = stored.astype(float)
+    if stored.dtype.kind == "f":
+        with np.errstate(invalid="ignore"):
+            if _are_finer(stored if stored.size > MOST_CHECKED_HERE else stored.read(), unit).any():
+                return
+        # Any that is written later fails the computation, as no integer can be made from NaN.
+        counts = counts + np.where(_are_finer(stored, unit), np.nan, 0).astype(int)
     whole = np.floor(counts)
     # The origin moves first, so that a distant one costs no digits.
     times = (whole + zero // unit) * unit + zero % unit

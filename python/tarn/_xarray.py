@@ -23,6 +23,8 @@ SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when
 # An array's values are decoded already, whatever its attributes say.
 ENCODING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned")
 MEANING = ("units", "calendar", "positive", "grid_mapping_name")
+# The unit of a coordinate's datetime64, in which xarray integrates, unless that is nanoseconds.
+RESOLUTION = "datetime64_unit"
 # These part the names in the attribute `coordinates`, which so can't list a name that has one.
 UNLISTED = re.compile(r"[\s,]")
 
@@ -112,9 +114,22 @@ def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
     return dataset.set_coords([name for name in labels if UNLISTED.search(name)]), stored
 
 
+def _in_own_resolution(dates: xr.Variable, numbers: xr.Variable) -> xr.Variable:
+    unit = dates.attrs.pop(RESOLUTION)
+    if not hasattr(xr, "coders") or "units" not in dates.encoding:  # It has only nanoseconds.
+        return dates
+    meaning = {key: dates.encoding[key] for key in ("units", "calendar") if key in dates.encoding}
+    coder = xr.coders.CFDatetimeCoder(time_unit=unit)
+    values = coder.decode(xr.Variable(numbers.dims, numbers.values, meaning)).values
+    return xr.Variable(dates.dims, values, dates.attrs, dates.encoding)
+
+
 def _decoded(array: tarn.Array, **options: Any) -> xr.Dataset:
     numbers, stored = _undecoded(array)
     dataset: xr.Dataset = xr.decode_cf(numbers, **options)
+    for name in [name for name, one in dataset.variables.items() if RESOLUTION in one.attrs]:
+        if options.get("decode_times", True) is True and not options.get("use_cftime"):
+            dataset[name] = _in_own_resolution(dataset.variables[name], numbers.variables[name])
     for name, variable in dataset.variables.items():
         if variable.dtype != object or numbers[name].dtype.kind != "f":
             continue
@@ -164,6 +179,12 @@ def members_of(name: str) -> list[tarn.Array]:
 def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
     # Each is decoded first, as the same numbers may be different times.
     parts = [_decoded(one, **options) for one in arrays]
+    # An array stands for any copy of it that another has among its labels.
+    names = {one._variable_name for one in arrays}
+    parts = [
+        part.drop_vars(names.intersection(part.data_vars) - {one._variable_name})
+        for one, part in zip(arrays, parts)
+    ]
     check_shared_attributes(parts)
     return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
 

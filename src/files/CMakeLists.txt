@@ -8,8 +8,8 @@ find_package(BZip2 REQUIRED)
 find_library(hdf5_hl hdf5_hl HINTS ${formats_LIBRARY_DIRS} REQUIRED)
 
 # What attributes mean. Python's appends go by these rules too, and need no file format.
-set(conventions additions.cpp agreement.cpp calendar.cpp digest.cpp meaning.cpp rounding.cpp
-                time_axis.cpp time_scales.cpp units.cpp)
+set(conventions additions.cpp agreement.cpp calendar.cpp digest.cpp meaning.cpp merged_attributes.cpp
+                rounding.cpp time_axis.cpp time_scales.cpp units.cpp)
 list(TRANSFORM conventions PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 add_library(tarn_conventions STATIC ${conventions})
 target_link_libraries(tarn_conventions PUBLIC tarn_labels PRIVATE PkgConfig::udunits)

@@ -1,8 +1,8 @@
 // How fields that agree become one. Both a join and an append follow these rules.
 #pragma once
 
+#include "files/merged_attributes.hpp"
 #include "files/time_scales.hpp"
-#include "files/warnings.hpp"
 
 namespace tarn::files {
 
@@ -13,16 +13,6 @@ ElementType common_type(ElementType a, ElementType b);
 // A grid mapping is its attributes, but xarray's concat repeats its value along time. This leaves
 // one value.
 void make_mappings_single(Field& field, const std::string& time);
-
-// Leaves `whole` with the attributes that are true of `next` too, and with what only `next` says of
-// the numbers' meaning. An array may have attributes from its owner, so with `is_array` the
-// variable keeps those that `next` lacks, and there is a warning for each that it loses.
-void merge_attributes(Field& whole, const Field& next, bool is_array, Warnings& warnings);
-
-// Whether it has the mark by which xarray reads it as booleans.
-bool is_mask(const Variable& variable);
-// The same for durations. That mark also says in which of NumPy's units to decode them.
-bool is_duration(const Variable& variable);
 
 // Where the times of a later field would become fractions, gives that label of `first` the coarsest
 // units in which all are whole. A rounded fraction could be read as the minute before.

@@ -92,13 +92,14 @@ def test_an_append_agrees_in_all_that_it_names(growing: Any, opened: Opener) -> 
         "coordinate 'height'": day(1, height=((), 10.0, {"units": "m"})),
         "coordinate 'area'": day(1, area=(area[0], np.transpose(area[1]))),
         "coordinate 'time'": day(1, "hours since 2000-01-01"),
+        "coordinate 'start'": day(1, start=((), 1.0, {"units": DAYS})),
         '"m" and "km"': day(1, height=((), 2.0, {"units": "km"})),
         '"K" and "degC"': day(1).assign_attrs(units="degC"),
         "false_easting": day(1, crs=((), 0, {**crs[2], "false_easting": 6.0})),
     }.items():
         with pytest.raises(ValueError, match=complaint):
             array.append(opened(given), {"time": [1]})
-    alike = day(1, area=area, crs=((), 9, crs[2]), start=((), 1.0, {"units": DAYS}))
+    alike = day(1, area=area, crs=((), 9, crs[2]), start=start)
     assert len(array.append(opened(alike.assign_attrs(units="kelvin")), {"time": [1]})) == 2
 
 

@@ -17,11 +17,16 @@ from tarn._graphs.tasks import Graph, Task, listed
 from tarn._lazy import lazy
 
 
+def _type_for(array: Any, target: Array) -> np.dtype[Any]:
+    """What its chunks must fit."""
+    return np.dtype(bool) if array.dtype == bool else target.dtype
+
+
 class _Target:
     """For `dask.array.store`."""
 
-    def __init__(self, array: Array, shape: Shape) -> None:
-        self._array = array
+    def __init__(self, array: Array, shape: Shape, dtype: np.dtype[Any]) -> None:
+        self._array, self._dtype = array, dtype
         self._placement = Placement.of(lazy(array).reshape(shape))
 
     def __dask_tokenize__(self) -> int:
@@ -30,7 +35,7 @@ class _Target:
     def __setitem__(self, key: tuple[slice, ...], chunk: Any) -> None:
         assert self._placement is not None
         first, extents = zip(*((part.start, part.stop - part.start) for part in key))
-        dtype = self._array.dtype
+        dtype = self._dtype
         values = np.ascontiguousarray(interpreter.storable(chunk, dtype, extents), dtype).ravel()
         for start, count in self._placement.boxes(first, extents):
             self._array._handle.write_box(start, count, values[: math.prod(count)])
@@ -56,11 +61,15 @@ class Filling:
         pairs = list(zip(self._arrays, targets))
         if not self._tasks:
             sources = [array for array, _ in pairs if array.size]
-            stores = [_Target(target, array.shape) for array, target in pairs if array.size]
+            stores = [
+                _Target(target, array.shape, _type_for(array, target))
+                for array, target in pairs
+                if array.size
+            ]
             return dask.array.store(sources, stores, lock=False, scheduler="threads")
         chunks = iter(self._chunks)
         for number, (array, target) in enumerate(pairs):
-            stored = lazy(target).reshape(array.shape)
+            stored = lazy(target).reshape(array.shape).standing_for(_type_for(array, target))
             for at, first, extents in cells_of(array.chunks):
                 write = Task((f"save-{number}", *at), None, [0], Write(stored, first, extents))
                 write.inputs = {0: next(chunks)}

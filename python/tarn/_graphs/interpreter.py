@@ -188,6 +188,10 @@ def storable(chunk: Any, dtype: Any, shape: Sequence[int]) -> Any:
         chunk = chunk.astype(dtype).filled(numpy.nan)
     chunk = numpy.asarray(chunk)
     is_alike = numpy.can_cast(chunk.dtype, dtype, "same_kind" if dtype.kind == "f" else "safe")
+    if is_alike and chunk.dtype.kind == "f" and chunk.dtype.itemsize > dtype.itemsize:
+        with numpy.errstate(all="ignore"):
+            if numpy.isfinite(chunk[numpy.isinf(chunk.astype(dtype))]).any():
+                raise ValueError(f"a chunk was declared as {dtype}, and has too large a number")
     if chunk.shape != tuple(shape) or not (is_alike or (chunk.astype(dtype) == chunk).all()):
         raise ValueError(
             f"a chunk of {chunk.dtype} {chunk.shape} was declared as {dtype} {tuple(shape)}"

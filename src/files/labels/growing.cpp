@@ -44,7 +44,13 @@ void append_numbers(Label& label, const std::vector<Number>& numbers, bool is_th
       fail("its coordinate \"{}\" holds {}, and can't take {}", name, name_of(type), number);
   }
   const std::vector<Number> before = label.values.numbers();
-  const Values added = Values::of(type, numbers);
+  // As in a join of files, other labels take a type that holds all their values.
+  if (!is_the_axis && type == ElementType::float32 &&
+      !std::ranges::all_of(numbers, std::bind_front(is_kept, type))) {
+    label.variable.type = ElementType::float64;
+    label.values = Values::of(label.variable.type, before);
+  }
+  const Values added = Values::of(label.values.type, numbers);
   label.values.bytes.insert(label.values.bytes.end(), added.bytes.begin(), added.bytes.end());
   if (!is_the_axis) return;
   const std::vector<Number> after = label.values.numbers();
@@ -147,12 +153,14 @@ Opened commit(const library::Record& record, Index count, const Fill& fill,
 
 }  // namespace
 
-Opened extend(const Labelled& array, Index count, const NewElements& more, const Fill& fill) {
+Opened extend(const Labelled& array, Index count, const NewElements& more, const Fill& fill,
+              const std::function<void(Field&)>& revise) {
   if (!array.record.attributes.contains(kFieldKey) && more.empty())
     return commit(array.record, count, fill, {.expected = {{kFieldKey, ""}}});
   const auto change = [&](Field& field) {
     try {
       lengthen(field, count, more);
+      if (revise) revise(field);
     } catch (const Error& error) {
       fail("cannot extend \"{}\": {}", array.record.name, error.what());
     }

@@ -13,7 +13,9 @@ using Fill = std::function<void(const dynamic::Array& longer, Index first)>;
 // As tarn::extend. `more` has the new elements of every label that lies along the first axis, and
 // of no other. If the axis's own coordinate ascends, they must carry that on. Throws Conflict if
 // the array's length, its dimensions or a coordinate along that axis are no longer these.
-Opened extend(const Labelled& array, Index count, const NewElements& more, const Fill& fill);
+// `revise` may make more changes to the longer field.
+Opened extend(const Labelled& array, Index count, const NewElements& more, const Fill& fill,
+              const std::function<void(Field&)>& revise = {});
 
 // The same, where `lengthen` makes the field that of the longer array. It is given all of the
 // array's attributes, and the labels that fit it; and again, if they are edited meanwhile.

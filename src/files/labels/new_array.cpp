@@ -4,7 +4,9 @@
 
 namespace tarn::labels {
 
-void NewArrays::replace(const std::vector<std::string>& names, library::ReadSet& reads) {
+std::vector<library::Record> NewArrays::replace(const std::vector<std::string>& names,
+                                                library::ReadSet& reads) {
+  const auto earlier = std::ssize(replaced_);
   for (const std::string& name : names) {
     const std::optional<library::Record> old = library::find_record(name);
     reads.note_name(name, old);
@@ -18,6 +20,7 @@ void NewArrays::replace(const std::vector<std::string>& names, library::ReadSet&
                       "opened. Open it again",
                       name));
   }
+  return {replaced_.begin() + earlier, replaced_.end()};
 }
 
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {

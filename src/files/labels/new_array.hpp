@@ -13,8 +13,9 @@ namespace tarn::labels {
 class NewArrays {
  public:
   // Lets new arrays take the places of any that have these names now. Throws Conflict if one has
-  // grown since this program opened it.
-  void replace(const std::vector<std::string>& names, library::ReadSet& reads);
+  // grown since this program opened it. Gives their records.
+  std::vector<library::Record> replace(const std::vector<std::string>& names,
+                                       library::ReadSet& reads);
 
   // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
   // `name`. It never throws OutcomeUnknown, since nobody can see what it has done.

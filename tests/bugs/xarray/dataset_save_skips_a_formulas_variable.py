@@ -1,17 +1,4 @@
-"""tarn.save(dataset, prefix, mode="w") returns, but one of its variables' arrays keeps its old values.
-
-Promise: docs/program/xarray.md, "For a Dataset, name is a prefix under which its variables appear together", and with
-mode="w" the new array "takes over the name". The brief: "A read returns the latest saved write".
-What happens: ta and ps are imported from a file on hybrid levels, as model/ta and model/ps. A script opens model/,
-corrects ps, and saves the Dataset there again. The save succeeds and returns the corrected ps. But model/ps still
-holds the old values for every reader, and model/ can no longer be opened (MergeError).
-Expected: model/ps holds the corrected values, as when the levels have no formula_terms, or the save raises.
-How often: always (3 of 3).
-Cause (read): _members_of in python/tarn/_datasets.py makes a variable that formula_terms names a label of the first
-array that uses it, and _save does not look whether an array of that name exists.
-"""
-
-# Open bug: expected to fail.
+"""Saving a Dataset replaces the array of a variable that a formula names, too."""
 
 import json
 

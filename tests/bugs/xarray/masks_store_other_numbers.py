@@ -1,16 +1,4 @@
-"""From Python, a mask takes numbers other than 0 and 1, and Tarn then gives two answers for its mean.
-
-Promise: docs/reference/files.md, "Booleans become int8 with the attribute dtype=bool", and docs/reference/python.md, an
-append is checked "like a join of files" (which refuses: "the array is a mask, and the files hold 5").
-What happens: [5] is appended to the mask [True], or a Dask function that was declared boolean returns 5. Both save with
-no warning. xarray shows [True, True] with the mean 1. tarn.open shows [1, 5], and `tarn stats` gives the mean 3.
-Expected: a refusal, or 1.
-How often: always (3 of 3).
-Cause (read): fitted (python/tarn/_fitting.py) and storable (python/tarn/_graphs/interpreter.py) check against int8.
-storable also lets 2.7e43 into a float32 array as infinity, which fitted refuses.
-"""
-
-# Open bug: expected to fail.
+"""From Python, a mask takes no numbers but 0 and 1."""
 
 import json
 

@@ -1,16 +1,4 @@
-"""tarn.open_dataarray silently rounds float seconds to whole microseconds, and a save then stores the rounded values.
-
-Promise: docs/reference/xarray.md, answers "are those of xarray"; times are held "exact from 1685 to 2255", what "may give a
-fraction of a microsecond" runs in Python, and "tarn.save keeps the units of a selection".
-What happens: a radar's pulse_width is [1.57e-6, 4e-7, 4.71e-6] with units "seconds", which xarray 2023.1 reads as
-[1570, 400, 4710] ns. Tarn gives [2000, 0, 5000]. Saving it again with a new comment (mode="w") leaves [2e-6, 0, 5e-6] in
-the array, with no warning. Dates in float "seconds since" lose their nanoseconds likewise, also with xarray 2026.9.
-Expected: the values to a nanosecond, or an error.
-How often: always (3 of 3).
-Cause (read): keep_on_cluster in python/tarn/_time_variables.py applies np.rint to floats, whatever they hold.
-"""
-
-# Open bug: expected to fail.
+"""Seconds with fractions of a microsecond are read and saved to a nanosecond, or refused."""
 
 import json
 

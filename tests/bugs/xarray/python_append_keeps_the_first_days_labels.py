@@ -1,17 +1,4 @@
-"""An append from Python silently gives the new values the array's old forecast start and version.
-
-Promise: docs/reference/python.md, "an assignment does not compare units or single-valued coordinates. An append does
-compare them, like a join of files."
-What happens: two days' forecasts are saved with append_dim="time". Each has its own single-valued reftime, and the
-second has expver "0005" (preliminary) for the first's "0001". There is no error or warning, and the second day is then
-labelled with the first day's reftime and with "0001". A join drops both labels with a warning, and --append warns.
-Expected: a ValueError, as for another height; or no label that is false of the new values.
-How often: always (3 of 3), with xarray 2023.1 and 2026.9.
-Cause (read): _check_coordinates in python/tarn/_alignment.py compares only placing_labels(), which leaves these out
-(says_where, src/files/agreement.cpp), and nothing then drops them as Joiner::join does.
-"""
-
-# Open bug: expected to fail.
+"""An append from Python leaves no single-valued label that is false of the new values."""
 
 import json
 

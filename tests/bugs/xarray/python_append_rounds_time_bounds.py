@@ -1,15 +1,4 @@
-"""An append from Python silently rounds time bounds that have no units of their own.
-
-Promise: docs/reference/files.md, for appends: "A value or time that the array's types would round is an error."
-Python refuses the same bounds if they repeat their coordinate's units.
-What happens: an array's bounds are float32 seconds. An hour from 700000020 to 700003620 is appended, and is stored as
-700000000 to 700003648.
-Expected: the exact bounds, or an error.
-How often: always (3 of 3).
-Cause (read): append_numbers in src/files/labels/growing.cpp knows a time only by the label's own units.
-"""
-
-# Open bug: expected to fail.
+"""An append from Python doesn't round time bounds that have no units of their own."""
 
 import json
 
