@@ -1,107 +1,94 @@
 #include "backup/folder.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <charconv>
-#include <random>
 #include <thread>
 
-#include "backup/files.hpp"
+#include "backup/paths.hpp"
 
 namespace tarn::backup {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr const char* kManifests = "manifests";
-constexpr const char* kData = "data";
-constexpr const char* kPulse = "pulse";
-
-std::uint64_t new_token() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
-
-std::string name_of_backup(Number backup) { return fmt::format("{:06}", backup); }
-
-// 0 unless it is named as a backup is.
-Number number_of(const os::Path& path) {
-  const std::string name = path.filename();
-  Number backup = 0;
-  std::from_chars(name.data(), name.data() + name.size(), backup);
-  return name == name_of_backup(backup) ? backup : 0;
-}
-
 template <class T>
-Result<T> naming(const os::Path& file, Result<T> result) {
+Result<T> naming(const std::string& file, Result<T> result) {
   if (result.ok()) return result;
-  return fault(Code::kCorrupt, "{} {}", file.string(), result.status().message);
+  return reworded(result.status(), "{} {}", file, result.status().message);
 }
 
-Status missing_file(const os::Path& file) {
-  return fault(Code::kCorrupt, "{} is missing", file.string());
+Status unshared(const std::string& what) {
+  return fault(Code::kInvalid,
+               "{}. All nodes must share the folder, at the same path and with the same user ID, "
+               "and it must stay mounted",
+               what);
 }
 
-Result<Blobs> read_blobs(const os::Path& file) {
-  const Result<Buffer> bytes = read_whole_file(file);
-  if (bytes.code() == Code::kNotFound) return missing_file(file);
-  if (!bytes.ok()) return bytes.status();
-  return naming(file, decode_file(*bytes));
-}
-
-// Deletes all below `folder` but `needed`, and the folder too if that empties it.
-Status sweep(const os::Path& folder, const std::set<os::Path>& needed, std::uint64_t& freed) {
-  const auto entries = entries_of(folder);
-  if (!entries.ok()) return entries.status();
-  std::error_code error;
-  for (const fs::directory_entry& entry : *entries) {
-    if (needed.contains(entry.path())) continue;
-    if (entry.is_directory(error)) {
-      if (entry.is_symlink(error)) continue;
-      if (Status swept = sweep(entry.path(), needed, freed); !swept.ok()) return swept;
-      continue;
-    }
-    if (const std::uint64_t bytes = entry.file_size(error); !error) freed += bytes;
-    fs::remove(entry.path(), error);
-    if (error) return os::system_fault(error.value(), "delete " + entry.path().string());
-  }
-  ::rmdir(folder.c_str());
-  return {};
-}
+std::string heir_prefix(Number backup) { return name_of_backup(backup) + '-'; }
 
 }  // namespace
 
-os::Path Folder::manifest_of(Number backup) const {
-  return root_ / kManifests / name_of_backup(backup);
+Result<Folder> Folder::open(const os::Path& root, std::uint64_t identity) {
+  const Status other = unshared(root.string() + " is not the folder in which the command began");
+  Result<Tree> tree = Tree::open(root);
+  if (!tree.ok()) return identity != 0 && tree.code() == Code::kNotFound ? other : tree.status();
+  Folder folder(std::move(*tree));
+  if (identity == 0) return folder;
+  const Result<std::uint64_t> found = folder.identity();
+  if (!found.ok()) return found.status();
+  if (*found != identity) return other;
+  return folder;
 }
 
-os::Path Folder::data_of(Number backup) const { return root_ / kData / name_of_backup(backup); }
-
-os::Path Folder::claim_of(const order::Attempt& attempt) const {
-  return data_of(attempt.number) / fmt::format("by-{:016x}", attempt.token);
+Result<std::uint64_t> Folder::identity() const {
+  const auto marks = tree_.entries_of(kIdentity);
+  if (!marks.ok()) return marks.status();
+  std::uint64_t identity = 0;
+  for (const Tree::Entry& mark : *marks) identity ^= token_in(mark.path).value_or(0);
+  return identity;
 }
 
-os::Path Folder::path_of(const FileId& file) const {
-  return data_of(file.backup) / fmt::format("{}/{:016x}", number(file.group), file.token);
+// A folder with no identity must be of format 1, or have nothing in it yet.
+Status Folder::check_unmarked() const {
+  bool is_empty = true;
+  for (std::vector<os::Path> folders{""}; !folders.empty();) {
+    const os::Path folder = std::move(folders.back());
+    folders.pop_back();
+    const auto entries = tree_.entries_of(folder);
+    if (!entries.ok()) return entries.status();
+    for (const auto& [path, is_folder] : *entries) {
+      const bool is_usual = path == kManifests || path == kData || path == kIdentity;
+      is_empty = is_empty && (is_usual || path == "lost+found");
+      if (folder.empty() && !is_usual) continue;
+      if (is_folder && (token_in(path, kClaimPrefix) || token_in(path, kDraftPrefix))) return {};
+      if (const auto file = tree_.open_file(path); file.ok() && has_heading(*file)) return {};
+      if (is_usual || (is_folder && (number_of(path) != 0 || number_of(folder) != 0)))
+        folders.push_back(path);
+    }
+  }
+  if (is_empty) return {};
+  return fault(Code::kInvalid, "{} is neither empty nor a folder of backups",
+               tree_.root().string());
 }
 
 Result<order::Survey::Reply> Folder::survey(bool takes_pulse) const {
-  order::Survey::Reply found;
-  const auto begun = entries_of(root_ / kData);
-  if (!begun.ok()) return begun.status();
-  const auto settled = entries_of(root_ / kManifests);
-  if (!settled.ok()) return settled.status();
-  for (const fs::directory_entry& entry : *settled) {
-    std::error_code error;
-    const Number backup = number_of(entry.path());
-    if (backup != 0 && !entry.is_directory(error)) found.complete.insert(backup);
-    found.last = std::max(found.last, backup);
+  const Result<std::uint64_t> own = identity();
+  if (!own.ok()) return own.status();
+  if (Status status = *own == 0 ? check_unmarked() : Status{}; !status.ok()) return status;
+  order::Survey::Reply found{.identity = *own};
+  for (const os::Path folder : {kManifests, kData, kHeirs}) {
+    const auto entries = tree_.entries_of(folder);
+    if (!entries.ok()) return entries.status();
+    for (const auto& [path, is_folder] : *entries) {
+      const Number backup = number_of(path);
+      found.last = std::max(found.last, backup);
+      if (folder == kManifests && backup != 0 && !is_folder) found.complete.insert(backup);
+      if (folder != kHeirs) continue;
+      const Number after = number_of(path.string().substr(0, path.string().find('-')));
+      if (const auto author = token_in(path, heir_prefix(after)))
+        found.heirs.push_back({after, Author{*author}});
+    }
   }
-  const Number last_settled = found.last;
-  for (const fs::directory_entry& entry : *begun)
-    found.last = std::max(found.last, number_of(entry.path()));
-  found.is_running = takes_pulse && found.last > last_settled && has_pulse(found.last);
+  if (!takes_pulse || found.complete.contains(found.last)) return found;
+  const auto claims = claims_on(found.last);
+  if (!claims.ok()) return claims.status();
+  found.is_running = !claims->empty() && has_pulse(found.last);
   return found;
 }
 
@@ -109,161 +96,158 @@ Result<order::Survey::Reply> Folder::survey(bool takes_pulse) const {
 bool Folder::has_pulse(Number backup) const {
   constexpr int kLooks = 40;
   const auto look = [&] {
-    const auto beat = os::read_tail(data_of(backup) / kPulse, 64);
-    return beat.ok() ? *beat : "";
+    const auto file = tree_.open_file(data_of(backup) / kPulse);
+    const auto beat = file.ok() ? file->read(0, 64) : file.status();
+    return std::string(beat.ok() ? beat->text() : "");
   };
   std::set<std::string> beats{look()};
-  std::error_code error;
   for (int k = 0; k < kLooks; ++k) {
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     beats.insert(look());
-    if (beats.size() > 2 || fs::is_regular_file(manifest_of(backup), error)) return true;
+    if (beats.size() > 2 || tree_.open_file(manifest_of(backup)).ok()) return true;
   }
   return false;
 }
 
 Status Folder::pulse(const order::Attempt& attempt) const {
-  const auto file = os::open(data_of(attempt.number) / kPulse, O_WRONLY | O_CREAT);
-  return file.ok() ? os::write_all(*file, fmt::format("{:016x}\n", new_token())) : file.status();
+  if (Status begun = check_begun(attempt); !begun.ok()) return begun;
+  return tree_.overwrite(data_of(attempt.number) / kPulse, with_token("", new_token()) + '\n');
 }
 
-Result<bool> Folder::settle(Number backup) const {
-  if (Status made = make_subfolder(manifest_of(backup)); !made.ok()) return made;
-  std::error_code error;
-  return !fs::is_directory(manifest_of(backup), error);
-}
-
-Result<std::set<Number>> Folder::begin(const order::Attempt& attempt) const {
-  if (Status made = os::make_folder(root_); !made.ok()) return made;
-  auto others = entries_of(root_);
-  if (!others.ok()) return others.status();
-  std::erase_if(*others, [](const auto& entry) { return entry.path().filename() == "lost+found"; });
-  std::error_code error;
-  if (!others->empty() && !fs::exists(root_ / kManifests, error))
-    return fault(Code::kInvalid, "{} is neither empty nor a folder of backups", root_.string());
-
-  // A folder that is not empty can't be replaced, so one rename takes the number and says for whom.
-  const os::Path draft = root_ / kData / fmt::format("new-{:016x}", new_token());
-  for (const os::Path& folder :
-       {root_ / kManifests, root_ / kData, draft, draft / claim_of(attempt).filename()}) {
-    if (Status made = make_subfolder(folder); !made.ok()) return made;
+Status Folder::plant(const os::Path& path, const os::Path& file, const os::Path& subfolder) const {
+  const os::Path draft = os::Path(kData) / with_token(kDraftPrefix, new_token());
+  Status status = tree_.make_folder(draft);
+  if (status.ok() && !subfolder.empty()) status = tree_.make_folder(draft / subfolder);
+  if (status.ok()) status = tree_.write_new_file(draft / file, {});
+  if (status.ok()) status = tree_.sync_folder(draft);
+  if (status.ok()) status = tree_.rename(draft, path);
+  if (!status.ok()) {
+    std::ignore = tree_.remove_file(draft / file);
+    std::ignore = tree_.remove_folder(draft / subfolder);
+    std::ignore = tree_.remove_folder(draft);
   }
-  const Status settled = attempt.number > 1 ? settle(attempt.number - 1).status() : Status{};
-  if (settled.ok()) fs::rename(draft, data_of(attempt.number), error);
-  fs::remove_all(draft, error);
-  if (!settled.ok()) return settled;
-  if (!check_begun(attempt).ok())
-    return fault(Code::kConflict, "another backup has just begun in {}", root_.string());
-  if (Status synced = sync_folder(root_ / kData); !synced.ok()) return synced;
+  return tree_.has(path) ? tree_.sync_folder(path.parent_path()) : status;
+}
+
+Status Folder::give_identity() const {
+  for (const char* folder : {kManifests, kData})
+    if (Status made = tree_.make_folder(folder); !made.ok()) return made;
+  const Result<std::uint64_t> own = identity();
+  if (!own.ok() || *own != 0) return own.status();
+  std::ignore = tree_.sync_folder("..");  // It may be new. Its parent need not be readable.
+  return plant(kIdentity, with_token("", new_token()));
+}
+
+// The number may have been chosen long ago, and been used and pruned since.
+Result<order::Survey::Reply> Folder::begin(const order::Attempt& attempt) const {
+  const Status overtaken =
+      fault(Code::kConflict, "another backup has begun in {} meanwhile", tree_.root().string());
   auto found = survey(false);
-  if (!found.ok()) return found.status();
-  return std::move(found->complete);
+  if (!found.ok()) return found;
+  if (found->last < attempt.number) {
+    Status status = give_identity();
+    if (status.ok()) status = plant(data_of(attempt.number), kBegun, claim_of(attempt).filename());
+    if (!status.ok()) return status;
+  }
+  if (!check_begun(attempt).ok()) return overtaken;
+  if (Status synced = tree_.sync_folder(kData); !synced.ok()) return synced;
+  if (Status settled = settle_through(attempt.number - 1); !settled.ok()) return settled;
+  found = survey(false);
+  if (found.ok() && (found->last != attempt.number || found->complete.contains(attempt.number)))
+    return overtaken;
+  return found;
 }
 
 Status Folder::check_begun(const order::Attempt& attempt) const {
-  std::error_code error;
-  if (fs::is_directory(manifest_of(attempt.number), error)) {
+  if (tree_.has(claim_of(attempt))) return {};
+  if (tree_.has(data_of(attempt.number) / kBegun)) {
     return fault(Code::kConflict,
                  "backup {} was taken for an interrupted one, and another command has ended it",
                  attempt.number);
   }
-  if (fs::exists(claim_of(attempt), error)) return {};
-  return fault(Code::kInvalid,
-               "it can't see {}, which another node has just made. All nodes must share the "
-               "folder, at the same path and with the same user ID",
-               claim_of(attempt).string());
+  return unshared(
+      fmt::format("it can't see {}, which this backup has made", tree_.name_of(claim_of(attempt))));
 }
 
 Status Folder::finish(const order::Attempt& attempt, const Blobs& manifest) const {
   if (Status begun = check_begun(attempt); !begun.ok()) return begun;
-  const os::Path draft = data_of(attempt.number) / fmt::format("manifest-{:016x}", new_token());
-  if (Status written = write_new_file(draft, encode_file(manifest)); !written.ok()) return written;
-  std::error_code error;
-  fs::rename(draft, manifest_of(attempt.number), error);
-  if (error)
-    return os::system_fault(error.value(), "write " + manifest_of(attempt.number).string());
-  return sync_folder(root_ / kManifests);
+  const os::Path draft = claim_of(attempt) / with_token(kManifestPrefix, new_token());
+  Status status = tree_.write_new_file(draft, encode_file(manifest));
+  if (status.ok()) status = tree_.rename(draft, manifest_of(attempt.number));
+  return status.ok() ? tree_.sync_folder(kManifests) : status;
 }
 
-Status Folder::give_up(const order::Attempt& attempt) const {
-  const Result<bool> is_complete = settle(attempt.number);
-  if (!is_complete.ok() || *is_complete) return is_complete.status();
-  std::uint64_t freed = 0;
-  return sweep(data_of(attempt.number), {}, freed);
+Status Folder::note_heir(const Heir& heir) const {
+  if (!tree_.has(manifest_of(heir.after))) return {};
+  if (Status made = tree_.make_folder(kHeirs); !made.ok()) return made;
+  return tree_.write_new_file(
+      os::Path(kHeirs) / with_token(heir_prefix(heir.after), number(heir.author)), {});
 }
 
-// A backup that is running has a higher number, and borrows only from the newest complete one.
-Result<std::uint64_t> Folder::prune(const order::Prune& order) const {
-  if (const Result<bool> settled = settle(order.through); !settled.ok()) return settled.status();
-  auto found = survey(false);
-  if (!found.ok()) return found.status();
-  std::erase_if(found->complete, [&](Number backup) {
-    return backup > order.through || order.removed.contains(backup);
-  });
-  if (found->complete != order.kept)
-    return fault(Code::kConflict, "the backups have changed meanwhile. Run it again");
-  for (const Number backup : order.removed) {
-    std::error_code error;
-    fs::remove(manifest_of(backup), error);
-    if (error) return os::system_fault(error.value(), "delete " + manifest_of(backup).string());
-  }
-  if (Status synced = sync_folder(root_ / kManifests); !synced.ok()) return synced;
-
-  std::set<os::Path> needed;
-  for (const FileId& file : order.needed) needed.insert(path_of(file));
-  const auto begun = entries_of(root_ / kData);
-  if (!begun.ok()) return begun.status();
-  std::uint64_t freed = 0;
-  for (const fs::directory_entry& entry : *begun) {
-    const Number backup = number_of(entry.path());
-    if (backup == 0 || backup > order.through) continue;
-    if (Status swept = sweep(entry.path(), needed, freed); !swept.ok()) return swept;
-  }
-  return freed;
-}
-
-Result<FileId> Folder::write(Number backup, GroupId group, const Blobs& blobs) const {
+Result<FileId> Folder::write(const order::Attempt& attempt, GroupId group,
+                             const Blobs& blobs) const {
+  if (Status begun = check_begun(attempt); !begun.ok()) return begun;
   const Payload contents = encode_file(blobs);
-  const FileId file{backup, group, new_token(), size_of(contents), digest_of(blobs)};
+  const FileId file{attempt.number, group, new_token(), size_of(contents), digest_of(blobs)};
   const os::Path path = path_of(file);
-  Status status = make_subfolder(path.parent_path());
-  if (status.ok()) status = write_new_file(path, contents);
-  if (status.ok()) status = sync_folder(path.parent_path());
+  Status status = tree_.make_folder(path.parent_path());
+  if (status.ok()) status = tree_.write_new_file(path, contents);
+  if (status.ok()) status = tree_.sync_folder(path.parent_path());
   if (!status.ok()) return Status{Code::kIo, status.message};
   return file;
 }
 
-Result<Manifest> Folder::read_manifest(Number backup) const {
-  const Result<Blobs> blobs = read_blobs(manifest_of(backup));
-  if (!blobs.ok()) return blobs.status();
-  return naming(manifest_of(backup), decode_manifest(*blobs));
+Result<OpenFile> Folder::open_file(const os::Path& path) const {
+  Result<OpenFile> file = tree_.open_file(path);
+  if (file.code() != Code::kNotFound) return file;
+  return fault(Code::kCorrupt, "{} is missing", tree_.name_of(path));
+}
+
+order::ReadManifest::Reply Folder::read_manifest(Number backup) const {
+  const Result<OpenFile> opened = open_file(manifest_of(backup));
+  const Result<Buffer> bytes = opened.ok() ? opened->read_all() : opened.status();
+  if (!bytes.ok()) return {.damage = bytes.status()};
+  const std::uint64_t checksum = storage::checksum_of(bytes->bytes());
+  const Result<File> file = decode_file(*bytes);
+  Result<Manifest> manifest =
+      naming(opened->name(), file.ok() ? decode_manifest(*file) : file.status());
+  if (!manifest.ok()) return {.checksum = checksum, .damage = manifest.status()};
+  return {std::move(*manifest), checksum};
+}
+
+Result<File> Folder::read_file(const FileId& file) const {
+  const Result<OpenFile> opened = open_file(path_of(file));
+  const Result<Buffer> bytes = opened.ok() ? opened->read_all() : opened.status();
+  if (!bytes.ok()) return bytes.status();
+  Result<File> decoded = decode_file(*bytes);
+  if (decoded.ok() && digest_of(decoded->blobs) == file.digest &&
+      std::ranges::all_of(decoded->blobs, &storage::Blob::intact))
+    return decoded;
+  return naming<File>(opened->name(), damaged());
+}
+
+Result<Blobs> Folder::read(const FileId& file) const {
+  Result<File> read = read_file(file);
+  if (!read.ok()) return read.status();
+  return std::move(read->blobs);
 }
 
 Result<BlockIndex> Folder::read_index(const FileId& file) const {
-  const Result<Blobs> blobs = read(file);
-  if (!blobs.ok()) return blobs.status();
-  return naming(path_of(file), decode_index(*blobs));
+  const Result<File> read = read_file(file);
+  if (!read.ok()) return read.status();
+  return naming(tree_.name_of(path_of(file)), decode_index(*read));
 }
 
-Result<Blobs> Folder::read(const FileId& file, const std::vector<std::uint32_t>& positions) const {
-  Result<Blobs> all = read_blobs(path_of(file));
-  if (!all.ok()) return all;
-  bool is_whole = digest_of(*all) == file.digest;
-  Blobs wanted = positions.empty() ? *all : Blobs{};
-  for (const std::uint32_t position : positions) {
-    is_whole = is_whole && position < all->size();
-    if (is_whole) wanted.push_back((*all)[position]);
-  }
-  if (is_whole && std::ranges::all_of(wanted, &storage::Blob::intact)) return wanted;
-  return naming<Blobs>(path_of(file), damaged());
+Result<Pack> Folder::open_pack(const FileId& file) const {
+  Result<OpenFile> opened = open_file(path_of(file));
+  if (!opened.ok()) return opened.status();
+  return Pack(std::move(*opened), file);
 }
 
-Status Folder::check_size(const FileId& file) const {
-  std::error_code error;
-  const std::uint64_t bytes = fs::file_size(path_of(file), error);
-  if (error == std::errc::no_such_file_or_directory) return missing_file(path_of(file));
-  if (error) return os::system_fault(error.value(), "find " + path_of(file).string());
-  return bytes == file.bytes ? Status{} : naming<Nothing>(path_of(file), damaged()).status();
+Status Folder::check(const FileId& file, bool only_size) const {
+  const Result<Pack> pack = open_pack(file);
+  if (!pack.ok()) return pack.status();
+  return only_size ? pack->check_size() : pack->check();
 }
 
 }  // namespace tarn::backup

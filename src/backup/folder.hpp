@@ -1,15 +1,10 @@
-// The folder that holds a cluster's backups.
-//
-//   manifests/N          backup N; or an empty folder, which keeps N from ever being finished
-//   data/N/by-TOKEN/     says which attempt has the number
-//   data/N/pulse         keeps changing while that runs
-//   data/N/GROUP/TOKEN   the packs and indices that it wrote, which later backups may use too
-//
-// It takes no lock, and needs only mkdir and rename to be atomic.
+// A folder of backups, as one order finds it. paths.hpp shows what it holds. It takes no lock, and
+// needs only mkdir, rmdir and rename to be atomic.
 #pragma once
 
+#include "backup/files.hpp"
+#include "backup/pack.hpp"
 #include "backup/protocol.hpp"
-#include "base/os/file.hpp"
 
 namespace tarn::backup {
 
@@ -17,37 +12,50 @@ namespace tarn::backup {
 // missing, or is not what was written.
 class Folder {
  public:
-  explicit Folder(os::Path root) : root_(std::move(root)) {}
+  // Fails unless it has this identity, or that is 0. kNotFound if then there is no such folder.
+  static Result<Folder> open(const os::Path& root, std::uint64_t identity);
 
   // As in the orders of the same names.
   Result<order::Survey::Reply> survey(bool takes_pulse) const;
-  Result<std::set<Number>> begin(const order::Attempt& attempt) const;
+  Result<order::Survey::Reply> begin(const order::Attempt& attempt) const;
   Status pulse(const order::Attempt& attempt) const;
   Status finish(const order::Attempt& attempt, const Blobs& manifest) const;
+  Status note_heir(const Heir& heir) const;
+  order::ReadManifest::Reply read_manifest(Number backup) const;
+  // These two are in deleting.cpp.
   Status give_up(const order::Attempt& attempt) const;
   Result<std::uint64_t> prune(const order::Prune& order) const;
 
-  // Fails unless this is the very folder in which the attempt began.
+  // Fails unless this is the very folder in which the attempt began, and that can still finish.
   Status check_begun(const order::Attempt& attempt) const;
   // The file is durable on return.
-  Result<FileId> write(Number backup, GroupId group, const Blobs& blobs) const;
+  Result<FileId> write(const order::Attempt& attempt, GroupId group, const Blobs& blobs) const;
 
-  Result<Manifest> read_manifest(Number backup) const;
+  Result<Blobs> read(const FileId& file) const;
   Result<BlockIndex> read_index(const FileId& file) const;
-  // Gives the blobs at these positions, or else all.
-  Result<Blobs> read(const FileId& file, const std::vector<std::uint32_t>& positions = {}) const;
-  Status check_size(const FileId& file) const;
+  Result<Pack> open_pack(const FileId& file) const;
+  Status check(const FileId& file, bool only_size) const;
 
  private:
-  os::Path manifest_of(Number backup) const;
-  os::Path data_of(Number backup) const;
-  os::Path claim_of(const order::Attempt& attempt) const;
-  os::Path path_of(const FileId& file) const;
-  // Afterwards the backup is either complete, or never will be. Gives which.
-  Result<bool> settle(Number backup) const;
-  bool has_pulse(Number backup) const;
+  explicit Folder(Tree tree) : tree_(std::move(tree)) {}
 
-  os::Path root_;
+  // 0 if it has none.
+  Result<std::uint64_t> identity() const;
+  Status give_identity() const;
+  Status check_unmarked() const;
+  // Puts a folder with an empty file at `path`, unless one that is not empty is there.
+  Status plant(const os::Path& path, const os::Path& file, const os::Path& subfolder = {}) const;
+  bool has_pulse(Number backup) const;
+  Result<OpenFile> open_file(const os::Path& path) const;
+  Result<File> read_file(const FileId& file) const;
+
+  Result<std::vector<Tree::Entry>> claims_on(Number backup) const;
+  // Afterwards each backup up to this one is either complete, or never will be. It needs no room.
+  Status settle_through(Number last) const;
+  Status remove_claim(const os::Path& claim) const;
+  Result<order::Survey::Reply> survey_as_seen(const order::Prune& order) const;
+
+  Tree tree_;
 };
 
 }  // namespace tarn::backup

@@ -1,23 +1,37 @@
 #include "backup/format.hpp"
 
-#include "backup/heading.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
+#include "store/catalog/state.hpp"
 
 namespace tarn::backup {
 namespace {
 
-// Of the catalog's records in a manifest.
-constexpr std::uint32_t kFormatOfRecords = 5;
+// Of the records in each format of backups, as `kSinceFormat` counts.
+constexpr std::array<std::uint32_t, kFormatVersion> kFormatOfRecords{5, 6};
+static_assert(kFormatOfRecords.back() == catalog::kFormatVersion,
+              "backups hold the catalog's records, so they need a new format too");
 
 template <class T>
-std::optional<T> only_value_in(const Blobs& blobs) {
-  if (blobs.size() != 1 || !blobs.front().intact()) return std::nullopt;
-  wire::Reader reader(blobs.front().bytes);
-  reader.set_format(kFormatOfRecords);
+std::optional<T> decode_record(const Buffer& bytes, std::uint32_t version) {
+  wire::Reader reader(bytes);
+  reader.set_format(kFormatOfRecords.at(version - 1));
   T value{};
   reader.get(value);
   if (!reader.ok() || reader.remaining() > 0) return std::nullopt;
   return value;
+}
+
+template <class T>
+std::optional<T> only_value_in(const File& file) {
+  if (file.blobs.size() != 1 || !file.blobs.front().intact()) return std::nullopt;
+  return decode_record<T>(file.blobs.front().bytes, file.version);
+}
+
+bool has_valid_arrays(const Contents& contents) {
+  return std::ranges::all_of(contents.arrays, [](const catalog::ArrayInfo& array) {
+    return catalog::check_edit(catalog::Create{array}).ok();
+  });
 }
 
 }  // namespace
@@ -36,36 +50,46 @@ std::uint64_t digest_of(const Blobs& blobs) {
   return storage::checksum_of(wire::encode_flat(checksums).bytes());
 }
 
-Result<Blobs> decode_file(const Buffer& file) {
-  if (!file.text().starts_with(kHeading)) return damaged();
-  wire::Reader reader(file.slice(kHeading.size(), file.size() - kHeading.size()));
-  std::uint32_t version = 0;
-  reader.get(version);
-  if (reader.ok() && version != kFormatVersion) {
-    return fault(Code::kCorrupt,
-                 "says that it has format {}, and this version of Tarn reads only format {}",
-                 version, kFormatVersion);
+Result<File> decode_file(const Buffer& bytes) {
+  if (!bytes.text().starts_with(kHeading)) return damaged();
+  wire::Reader reader(bytes.slice(kHeading.size(), bytes.size() - kHeading.size()));
+  File file;
+  reader.get(file.version);
+  if (file.version > kFormatVersion) {
+    return fault(Code::kInvalid,
+                 "says that it has format {}, and this version of Tarn reads only up to format {}",
+                 file.version, kFormatVersion);
   }
-  Blobs blobs;
-  reader.get(blobs);
-  if (!reader.ok() || reader.remaining() > 0) return damaged();
-  return blobs;
+  reader.get(file.blobs);
+  if (!reader.ok() || reader.remaining() > 0 || !is_known_format(file.version)) return damaged();
+  return file;
 }
 
-Result<BlockIndex> decode_index(const Blobs& blobs) {
-  std::optional<BlockIndex> index = only_value_in<BlockIndex>(blobs);
+Result<BlockIndex> decode_index(const File& file) {
+  std::optional<BlockIndex> index = only_value_in<BlockIndex>(file);
   if (!index) return damaged();
   for (const auto& [key, place] : index->blocks)
     if (place.pack >= index->packs.size()) return damaged();
   return std::move(*index);
 }
 
-Result<Manifest> decode_manifest(const Blobs& blobs) {
-  std::optional<Manifest> manifest = only_value_in<Manifest>(blobs);
-  if (!manifest || manifest->taken_s > UINT32_MAX) return damaged();
-  for (const catalog::ArrayInfo& array : manifest->contents.arrays)
-    if (!catalog::check_edit(catalog::Create{array}).ok()) return damaged();
+Result<Manifest> decode_manifest(const File& file) {
+  std::optional<Manifest> manifest = only_value_in<Manifest>(file);
+  if (!manifest || manifest->taken_s > UINT32_MAX || !has_valid_arrays(manifest->contents))
+    return damaged();
+  if (file.version == 1) manifest->later.arrays = count_arrays(manifest->contents.arrays);
   return std::move(*manifest);
+}
+
+Result<Contents> decode_contents(const Buffer& parts) {
+  std::optional<Contents> contents = decode_record<Contents>(parts, 2);
+  if (!contents || !has_valid_arrays(*contents)) return damaged();
+  return std::move(*contents);
+}
+
+std::uint64_t count_arrays(const std::vector<catalog::ArrayInfo>& arrays) {
+  return arrays.size() -
+         std::ranges::count_if(arrays, catalog::is_coordinates, &catalog::ArrayInfo::name);
 }
 
 }  // namespace tarn::backup

@@ -1,6 +1,7 @@
 // What a backup's files hold. docs/internals/backups.md describes the format.
 #pragma once
 
+#include "backup/heading.hpp"
 #include "store/blocks/backups.hpp"
 #include "store/catalog/records.hpp"
 #include "store/storage/blob.hpp"
@@ -8,13 +9,35 @@
 namespace tarn::backup {
 
 // It follows the heading of every file.
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
+inline bool is_known_format(std::uint32_t version) {
+  return version >= 1 && version <= kFormatVersion;
+}
 
 // Backups count up from 1 within their folder.
 using Number = std::uint32_t;
 
 // Every file is a list of blobs. A *pack* has one for each block, and the others just one.
 using Blobs = std::vector<storage::Blob>;
+struct File {
+  std::uint32_t version = kFormatVersion;
+  Blobs blobs;
+};
+inline constexpr std::size_t kFileHeaderBytes = kHeading.size() + 12;  // The version and the count.
+inline constexpr std::size_t kBlobHeaderBytes = 16;                    // The checksum and the size.
+
+// Stands for one founding of one cluster.
+enum class Author : std::uint64_t {};
+inline Author author_of(std::uint64_t cluster, std::uint64_t founding) {
+  return Author{cluster ^ founding};
+}
+
+// A cluster that was filled from the backups of another, whose newest was then `after`.
+struct Heir {
+  Number after = 0;
+  Author author{};
+  TARN_FIELDS(after, author)
+};
 
 // Names a pack or an index, and vouches for its contents.
 struct FileId {
@@ -31,12 +54,22 @@ struct FileId {
 // Where the written blocks of one group are. Copies and tags have the same places as their
 // originals.
 struct BlockIndex {
+  // With this a blob can be read whatever else in its pack is damaged. In format 1 it is all 0.
+  struct Extent {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::uint64_t offset = 0;
+    std::uint64_t checksum = 0;
+    TARN_FIELDS(offset, checksum)
+
+    bool operator==(const Extent&) const = default;
+  };
   struct Place {
     blocks::Fingerprint fingerprint;
     std::uint32_t pack = 0;      // Among `packs`.
     std::uint32_t position = 0;  // Among its blobs.
     std::uint32_t bytes = 0;
-    TARN_FIELDS(fingerprint, pack, position, bytes)
+    Extent extent;
+    TARN_FIELDS(fingerprint, pack, position, bytes, extent)
 
     bool operator==(const Place&) const = default;
   };
@@ -55,7 +88,12 @@ struct Contents {
   blocks::SavedNames steps;
   // Only these tell which steps an undeleted array holds, as their names have lapsed.
   blocks::Receipts::Keys receipts;
-  TARN_FIELDS(arrays, names_of_arrays, users, steps, receipts)
+  struct Spread {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::map<ArrayId, RangeSet> groups;  // Whose indices may have its blocks. By default, all.
+    TARN_FIELDS(groups)
+  } spread;
+  TARN_FIELDS(arrays, names_of_arrays, users, steps, receipts, spread)
 };
 
 // A backup exists once its manifest does.
@@ -63,9 +101,16 @@ struct Manifest {
   std::uint64_t cluster = 0;
   std::uint64_t taken_s = 0;  // In Unix seconds.
   std::uint64_t bytes = 0;    // Of its blocks, encoded.
-  Contents contents;
+  Contents contents;          // Only format 1 stores them here.
   std::map<GroupId, FileId> indices;
-  TARN_FIELDS(cluster, taken_s, bytes, contents, indices)
+  struct Later {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::uint64_t founding = 0;  // Of the cluster.
+    std::uint64_t arrays = 0;    // How many, without the library's own.
+    std::vector<FileId> parts;   // Of the encoded contents, which may be of any size.
+    TARN_FIELDS(founding, arrays, parts)
+  } later;
+  TARN_FIELDS(cluster, taken_s, bytes, contents, indices, later)
 };
 
 Payload encode_file(const Blobs& blobs);
@@ -77,10 +122,14 @@ Blobs as_blobs(const T& value) {
 }
 
 // These take untrusted bytes. A fault's message completes "the file ...". The first leaves it to
-// its caller to see whether the blobs that it needs are intact.
-Result<Blobs> decode_file(const Buffer& file);
-Result<BlockIndex> decode_index(const Blobs& blobs);
-Result<Manifest> decode_manifest(const Blobs& blobs);
+// its caller to see whether the blobs are intact, and gives kInvalid for an unknown format.
+Result<File> decode_file(const Buffer& bytes);
+Result<BlockIndex> decode_index(const File& file);
+Result<Manifest> decode_manifest(const File& file);
+Result<Contents> decode_contents(const Buffer& parts);
+
+// It leaves out the library's own.
+std::uint64_t count_arrays(const std::vector<catalog::ArrayInfo>& arrays);
 
 Status damaged();
 

@@ -7,10 +7,25 @@
 namespace tarn::backup {
 namespace {
 
-auto perform(Job& job, const order::Survey& order) {
-  return job.folder().survey(order.takes_pulse);
+Result<order::Survey::Reply> with_founding(const Job& job, Result<order::Survey::Reply> found) {
+  if (found.ok()) found->founding = job.site().founding;
+  return found;
 }
-auto perform(Job& job, const order::Begin& order) { return job.folder().begin(order.attempt); }
+
+auto perform(Job& job, const order::Survey& order) {
+  return with_founding(job, job.folder().survey(order.takes_pulse));
+}
+
+auto perform(Job& job, const order::Begin& order) {
+  return with_founding(job, job.folder().begin(order.attempt));
+}
+
+auto perform(Job& job, const order::SavePart& order) {
+  return job.folder().write(order.attempt, kCatalogGroup, {order.part});
+}
+
+auto perform(Job& job, const order::ReadPart& order) { return job.folder().read(order.part); }
+auto perform(Job& job, const order::NoteHeir& order) { return job.folder().note_heir(order.heir); }
 auto perform(Job& job, const order::Pulse& order) { return job.folder().pulse(order.attempt); }
 auto perform(Job& job, const order::GiveUp& order) { return job.folder().give_up(order.attempt); }
 auto perform(Job& job, const order::Prune& order) { return job.folder().prune(order); }
@@ -19,7 +34,7 @@ auto perform(Job& job, const order::Finish& order) {
   return job.folder().finish(order.attempt, order.manifest);
 }
 
-auto perform(Job& job, const order::ReadManifest& order) {
+Result<order::ReadManifest::Reply> perform(Job& job, const order::ReadManifest& order) {
   return job.folder().read_manifest(order.number);
 }
 
@@ -33,9 +48,7 @@ Result<order::CheckPacks::Reply> perform(Job& job, const order::CheckPacks& orde
   order::CheckPacks::Reply findings;
   std::size_t checked = 0;
   for (const FileId& pack : order.packs) {
-    const Status whole =
-        order.only_sizes ? job.folder().check_size(pack) : job.folder().read(pack).status();
-    findings.push_back(whole.message);
+    findings.push_back(job.folder().check(pack, order.only_sizes).message);
     if (Status wanted = job.note_progress(++checked, order.packs.size()); !wanted.ok())
       return wanted;
   }
@@ -52,18 +65,27 @@ Result<Buffer> encoded(const Status& status) { return encoded(catalog::result_of
 
 }  // namespace
 
-Result<Buffer> Job::carry_out(const Order& order) {
-  return std::visit([this](const auto& one) { return encoded(perform(*this, one)); }, order);
+Result<Buffer> carry_out(const Site& site, const Run& run, Signals& signals) {
+  const std::optional<Order> order = wire::decode<Order>(run.order);
+  if (!order) return fault(Code::kInvalid, "an order is malformed");
+  if (std::holds_alternative<order::Begin>(*order) && run.identity == 0)
+    if (Status made = os::make_folder(run.folder); !made.ok()) return made;
+  Result<Folder> folder = Folder::open(run.folder, run.identity);
+  if (std::holds_alternative<order::Survey>(*order) && folder.code() == Code::kNotFound)
+    return wire::encode_flat(order::Survey::Reply{});
+  if (!folder.ok()) return folder.status();
+  Job job(site, std::move(*folder), signals);
+  return std::visit([&](const auto& one) { return encoded(perform(job, one)); }, *order);
 }
 
 Status Job::note_progress(std::size_t done, std::size_t total) {
   // A node has two jobs, which then work for a tenth of the time, as a lower class does.
   constexpr int kRestPerWork = 19;
   signals_.fraction = static_cast<double>(done) / static_cast<double>(total);
-  const Time until = loop_.now() + kRestPerWork * (loop_.now() - rested_at_);
-  while (signals_.gives_way && !signals_.is_abandoned && loop_.now() < until)
-    std::this_thread::sleep_for(std::min<Duration>(until - loop_.now(), Watch::kInterval));
-  rested_at_ = loop_.now();
+  const Time until = site_.loop.now() + kRestPerWork * (site_.loop.now() - rested_at_);
+  while (signals_.gives_way && !signals_.is_abandoned && site_.loop.now() < until)
+    std::this_thread::sleep_for(std::min<Duration>(until - site_.loop.now(), Watch::kInterval));
+  rested_at_ = site_.loop.now();
   if (!signals_.is_abandoned) return {};
   return fault(Code::kUnreachable, "it stopped, as it heard nothing from the command");
 }

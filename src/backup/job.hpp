@@ -16,20 +16,29 @@ struct Signals {
   std::atomic<bool> is_abandoned = false;
 };
 
+// What a job needs of its node.
+struct Site {
+  Scheduler& loop;
+  store::Client& client;
+  std::uint64_t founding = 0;
+  std::size_t batch_bytes = 0;  // How much of the blocks it may gather before it passes them on.
+};
+
+// Gives the order's reply, encoded.
+Result<Buffer> carry_out(const Site& site, const Run& run, Signals& signals);
+
 class Job {
  public:
-  Job(Scheduler& loop, store::Client& client, Folder folder, Signals& signals)
-      : loop_(loop), client_(client), folder_(std::move(folder)), signals_(signals) {}
+  Job(const Site& site, Folder folder, Signals& signals)
+      : site_(site), folder_(std::move(folder)), signals_(signals) {}
 
-  // Gives the order's reply, encoded.
-  Result<Buffer> carry_out(const Order& order);
-
+  const Site& site() const { return site_; }
   const Folder& folder() const { return folder_; }
 
   // Runs `start(client, done)` on the loop, and waits for its result.
   template <class T = Nothing, class Start>
   Result<T> ask(Start start) {
-    return await<T>(loop_, [&client = client_, start = std::move(start)](Done<T> done) {
+    return await<T>(site_.loop, [&client = site_.client, start = std::move(start)](Done<T> done) {
       start(client, std::move(done));
     });
   }
@@ -39,11 +48,10 @@ class Job {
   Status note_progress(std::size_t done, std::size_t total);
 
  private:
-  Scheduler& loop_;
-  store::Client& client_;
+  Site site_;
   Folder folder_;
   Signals& signals_;
-  Time rested_at_ = loop_.now();
+  Time rested_at_ = site_.loop.now();
 };
 
 // In saving.cpp and loading.cpp.

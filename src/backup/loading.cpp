@@ -10,7 +10,7 @@ namespace {
 struct LoadedBlock {
   const order::Load::Target* array = nullptr;
   BlockNumber number = 0;
-  std::uint32_t position = 0;  // In its pack.
+  const BlockIndex::Place* place = nullptr;
   storage::Blob blob;
 };
 
@@ -41,12 +41,12 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     using Numbers = std::map<std::pair<BlockNumber, std::uint32_t>, std::size_t>;
     std::map<std::string, Numbers> by_placement;
     Numbers* numbers = nullptr;
-    for (const auto& [array, block, position, blob] : blocks_) {
+    for (const auto& [array, block, place, blob] : blocks_) {
       if (numbers == nullptr || writes_.back().array != array->id) {
         writes_.push_back({array->id, layout::Layout(array->layout).block_shape(array->type)});
         numbers = &by_placement[placement_of(array->layout)];
       }
-      const auto [known, is_new] = numbers->try_emplace({block, position}, blobs.size());
+      const auto [known, is_new] = numbers->try_emplace({block, place->position}, blobs.size());
       if (is_new) blobs.push_back(blob);
       writes_.back().replaced.emplace_back(block, BlobId{commit_.transaction.id, known->second});
     }
@@ -129,20 +129,26 @@ Status perform(Job& job, const order::Load& order) {
   if (!targets || order.stride == 0) return fault(Code::kInvalid, "an order is malformed");
   const Result<BlockIndex> index = job.folder().read_index(order.index);
   if (!index.ok()) return index.status();
-  std::map<std::uint32_t, std::pair<std::vector<LoadedBlock>, std::vector<std::uint32_t>>> packs;
+  std::map<std::uint32_t, std::vector<LoadedBlock>> packs;
   for (const auto& [key, place] : index->blocks) {
     const auto target = targets->find(key.first);
     if (target == targets->end() || place.pack % order.stride != order.first) continue;
-    auto& [blocks, positions] = packs[place.pack];
-    blocks.push_back({&target->second, key.second, place.position});
-    positions.push_back(place.position);
+    packs[place.pack].push_back({&target->second, key.second, &place});
   }
   for (const std::size_t total = packs.size(); !packs.empty();) {
-    const auto pack = packs.extract(packs.begin());
-    auto& [blocks, positions] = pack.mapped();
-    const Result<Blobs> blobs = job.folder().read(index->packs[pack.key()], positions);
-    if (!blobs.ok()) return blobs.status();
-    for (std::size_t k = 0; k < blocks.size(); ++k) blocks[k].blob = (*blobs)[k];
+    const auto next = packs.extract(packs.begin());
+    std::vector<LoadedBlock>& blocks = next.mapped();
+    Result<Pack> pack = job.folder().open_pack(index->packs[next.key()]);
+    if (!pack.ok()) return pack.status();
+    std::map<std::uint32_t, storage::Blob> blobs;
+    for (LoadedBlock& block : blocks) {
+      if (!blobs.contains(block.place->position)) {
+        Result<storage::Blob> blob = pack->read(*block.place);
+        if (!blob.ok()) return blob.status();
+        blobs[block.place->position] = std::move(*blob);
+      }
+      block.blob = blobs[block.place->position];
+    }
     Status status = deliver_despite_faults(job, blocks);
     if (status.ok()) status = job.note_progress(total - packs.size(), total);
     if (!status.ok()) return status;

@@ -11,12 +11,16 @@ namespace tarn::backup {
 // Any node can carry out any of these *orders*. Each may be repeated, even on two nodes at once.
 namespace order {
 
+// kInvalid if the folder is neither empty nor one of backups.
 struct Survey {
   struct Reply {
+    std::uint64_t identity = 0;  // The folder gets one with its first backup of format 2.
     std::set<Number> complete;
     Number last = 0;          // The highest that has been begun.
     bool is_running = false;  // Whether that one still has a pulse.
-    TARN_FIELDS(complete, last, is_running)
+    std::vector<Heir> heirs;
+    std::uint64_t founding = 0;  // Of the cluster that answers.
+    TARN_FIELDS(identity, complete, last, is_running, heirs, founding)
   };
   bool takes_pulse = false;  // That takes seconds after a backup was interrupted.
   TARN_FIELDS(takes_pulse)
@@ -29,9 +33,9 @@ struct Attempt {
   TARN_FIELDS(number, token)
 };
 
-// Claims the number. No earlier backup can be finished afterwards. Gives the complete ones.
+// Claims the number, which must be the highest. No earlier backup can be finished afterwards.
 struct Begin {
-  using Reply = std::set<Number>;
+  using Reply = Survey::Reply;
   Attempt attempt;
   TARN_FIELDS(attempt)
 };
@@ -64,7 +68,21 @@ struct SaveGroup {
   LogIndex at = 0;
   std::vector<ArrayBlocks> arrays;
   std::optional<FileId> base;
-  TARN_FIELDS(attempt, group, at, arrays, base)
+  std::set<FileId> damaged;  // Among its packs.
+  TARN_FIELDS(attempt, group, at, arrays, base, damaged)
+};
+
+// These write and read one part of a backup's contents.
+struct SavePart {
+  using Reply = FileId;
+  Attempt attempt;
+  storage::Blob part;
+  TARN_FIELDS(attempt, part)
+};
+struct ReadPart {
+  using Reply = Blobs;
+  FileId part;
+  TARN_FIELDS(part)
 };
 
 struct Finish {
@@ -82,7 +100,12 @@ struct GiveUp {
 };
 
 struct ReadManifest {
-  using Reply = Manifest;
+  struct Reply {
+    Manifest manifest;
+    std::uint64_t checksum = 0;  // Of its file, whole or not.
+    Status damage;
+    TARN_FIELDS(manifest, checksum, damage)
+  };
   Number number = 0;
   TARN_FIELDS(number)
 };
@@ -107,14 +130,22 @@ struct CheckPacks {
 };
 
 // Deletes the `removed` backups, and then all files of backups up to `through` that aren't needed.
-// kConflict unless the complete ones up to there are still those that it names.
+// kConflict unless the complete ones are still those that it names, with their manifests'
+// checksums.
 struct Prune {
   using Reply = std::uint64_t;  // The bytes freed.
   Number through = 0;
-  std::set<Number> kept;
-  std::set<Number> removed;
+  std::map<Number, std::uint64_t> kept;
+  std::map<Number, std::uint64_t> removed;
   std::set<FileId> needed;
-  TARN_FIELDS(through, kept, removed, needed)
+  bool removes_a_newest = false;  // Of some cluster. That ends any backup that is running.
+  TARN_FIELDS(through, kept, removed, needed, removes_a_newest)
+};
+
+struct NoteHeir {
+  using Reply = Nothing;
+  Heir heir;
+  TARN_FIELDS(heir)
 };
 
 // Writes blocks to the new arrays that stand for theirs. It takes every `stride`th pack of the
@@ -143,9 +174,10 @@ inline std::string placement_of(catalog::LayoutSpec layout) {
   return std::string(wire::encode_flat(layout).text());
 }
 
-using Order = std::variant<order::Survey, order::Begin, order::Pulse, order::SaveGroup,
-                           order::Finish, order::GiveUp, order::ReadManifest, order::ListPacks,
-                           order::CheckPacks, order::Prune, order::Load>;
+using Order =
+    std::variant<order::Survey, order::Begin, order::Pulse, order::SaveGroup, order::Finish,
+                 order::GiveUp, order::ReadManifest, order::ListPacks, order::CheckPacks,
+                 order::Prune, order::Load, order::SavePart, order::ReadPart, order::NoteHeir>;
 
 // From the operator. Gives the order's reply, encoded. A long one stops, with kUnreachable, if no
 // Watch names its ticket for a while.
@@ -154,10 +186,11 @@ struct Run {
   static constexpr net::Lane kLane = net::Lane::kBulk;
   using Reply = Buffer;
   std::uint64_t ticket = 0;
-  std::uint64_t groups = 0;  // How many the sender's map has.
-  std::string folder;        // From the root.
-  Buffer order;              // Encoded, as it may be too large to decode on the node's loop.
-  TARN_FIELDS(ticket, groups, folder, order)
+  std::uint64_t groups = 0;    // How many the sender's map has.
+  std::string folder;          // From the root.
+  std::uint64_t identity = 0;  // That it must have, unless this is 0.
+  Buffer order;                // Encoded, as it may be too large to decode on the node's loop.
+  TARN_FIELDS(ticket, groups, folder, identity, order)
 };
 
 struct Progress {

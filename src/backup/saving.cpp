@@ -8,7 +8,6 @@
 namespace tarn::backup {
 namespace {
 
-constexpr std::size_t kPackBytes = std::size_t{16} << 20;
 constexpr std::size_t kPackBlocks = 4096;
 constexpr std::size_t kBlocksInRead = 512;
 // A pack of which less than this part is in use is written anew, so that pruning can free it.
@@ -112,13 +111,13 @@ class GroupSaver {
   void borrow_from_base() {
     if (!base_) return;
     places_ = find_in_base();
-    const std::size_t overhead = size_of(wire::encode(storage::Blob{}));
     std::vector<std::uint64_t> used(base_->packs.size());
-    for (const auto& [identity, place] : places_) used[place.pack] += place.bytes + overhead;
+    for (const auto& [identity, place] : places_)
+      used[place.pack] += place.bytes + kBlobHeaderBytes;
     std::map<std::uint32_t, std::uint32_t> renumbered;
     for (std::uint32_t k = 0; k < used.size(); ++k) {
       const FileId& pack = base_->packs[k];
-      if (used[k] <= pack.bytes / kSparsePart || !job_.folder().check_size(pack).ok()) continue;
+      if (used[k] <= pack.bytes / kSparsePart || order_.damaged.contains(pack)) continue;
       renumbered[k] = index_.packs.size();
       index_.packs.push_back(pack);
     }
@@ -171,13 +170,17 @@ class GroupSaver {
     const Result<Buffer> bytes = folded(shape, contents);
     if (!bytes.ok()) return bytes.status();
     const std::size_t pack = index_.packs.size() + (writing_.valid() ? 1 : 0);
+    const storage::Blob blob = storage::Blob::of(*bytes);
+    pack_bytes_ += kBlobHeaderBytes;
     places_[{key.second, listed_.at(key)}] = {{},
                                               static_cast<std::uint32_t>(pack),
                                               static_cast<std::uint32_t>(pack_.size()),
-                                              static_cast<std::uint32_t>(bytes->size())};
-    pack_.push_back(storage::Blob::of(*bytes));
+                                              static_cast<std::uint32_t>(bytes->size()),
+                                              {kFileHeaderBytes + pack_bytes_, blob.checksum}};
+    pack_.push_back(blob);
     pack_bytes_ += bytes->size();
-    return pack_bytes_ < kPackBytes && pack_.size() < kPackBlocks ? Status{} : start_writing();
+    return pack_bytes_ < job_.site().batch_bytes && pack_.size() < kPackBlocks ? Status{}
+                                                                               : start_writing();
   }
 
   // One pack is written while the next is read.
@@ -198,7 +201,7 @@ class GroupSaver {
   }
 
   Result<FileId> write(const Blobs& blobs) const {
-    return job_.folder().write(order_.attempt.number, order_.group, blobs);
+    return job_.folder().write(order_.attempt, order_.group, blobs);
   }
 
   Job& job_;

@@ -69,6 +69,8 @@ class Service::Jobs {
   void start(const Run& run, const Done<Buffer>& done) {
     if (running_.size() == kMostJobs)
       return done(fault(Code::kBusy, "it is still at work on earlier orders"));
+    const Site site{loop_, client_, options_.founding(), batch_bytes()};
+    if (site.founding == 0) return done(fault(Code::kBusy, "it has yet to join the cluster"));
     const auto job = running_.emplace(running_.end());
     job->ticket = run.ticket;
     job->signals.gives_way = gives_way();
@@ -77,8 +79,8 @@ class Service::Jobs {
       done(reply);
     };
     try {
-      std::thread([this, run, job, end = Done<Buffer>(end)]() mutable {
-        loop_.post([reply = carry_out(run, job->signals), end = std::move(end)] { end(reply); });
+      std::thread([this, site, run, job, end = Done<Buffer>(end)]() mutable {
+        loop_.post([reply = work(site, run, job->signals), end = std::move(end)] { end(reply); });
       }).detach();
     } catch (const std::system_error& error) {
       return end(fault(Code::kBusy, "it can't start a thread: {}", error.what()));
@@ -86,15 +88,20 @@ class Service::Jobs {
     if (!std::exchange(is_ticking_, true)) tick();
   }
 
-  Result<Buffer> carry_out(const Run& run, Signals& signals) {
-    const std::optional<Order> order = wire::decode<Order>(run.order);
-    if (!order || !run.folder.starts_with('/'))
-      return fault(Code::kInvalid, "an order is malformed");
+  // A node has two jobs, and each has two batches at a time.
+  std::size_t batch_bytes() const {
+    constexpr std::size_t kMostBytes = std::size_t{16} << 20;
+    return options_.memory_bytes == 0 ? kMostBytes
+                                      : std::min(kMostBytes, options_.memory_bytes / 32);
+  }
+
+  Result<Buffer> work(const Site& site, const Run& run, Signals& signals) const {
+    if (!run.folder.starts_with('/')) return fault(Code::kInvalid, "an order is malformed");
     if (options_.is_exposed(run.folder)) {
       return fault(Code::kDenied, "{} is among the libraries that every worker may read",
                    run.folder);
     }
-    return Job(loop_, client_, Folder(run.folder), signals).carry_out(*order);
+    return carry_out(site, run, signals);
   }
 
   bool gives_way() {

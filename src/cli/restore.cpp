@@ -80,6 +80,10 @@ Action define_restore(CLI::App& command) {
   command.add_option("--as", selection.new_name, "Another name for the array, or another prefix")
       ->type_name("NAME")
       ->needs(backups);
+  command
+      .add_flag("--with-shares", selection.with_shares,
+                "Bring the backup's shares back, in a cluster where no user has a key")
+      ->needs(backups);
   auto* adopt =
       command
           .add_flag(

@@ -324,6 +324,8 @@ class Node {
     backups_.emplace(
         options_.id, *transport_,
         backup::ServiceOptions{
+            .memory_bytes = cluster_.memory_bytes,
+            .founding = [this] { return number(server_->host().founding()); },
             .must_give_way =
                 [this] { return supervisor_->has_heavy_load(ProgramClass::kReserved); },
             .is_exposed = std::bind_front(is_open_to_workers, os::install_prefix()),

@@ -76,7 +76,8 @@ class AmidFaults : public ::testing::Test {
     for (const auto& [number, window] : windows) {
       SCOPED_TRACE(fmt::format("backup {}", number));
       const LocalCluster fresh(number % 2 == 0 ? 5 : 3);
-      const auto restored = fresh.tarn({"restore", folder, "--backup", std::to_string(number)});
+      const auto restored =
+          fresh.tarn({"restore", folder, "--with-shares", "--backup", std::to_string(number)});
       ASSERT_EQ(restored.exit_code, 0) << restored;
       for (std::size_t job = 0; job < kUserOfJob.size(); ++job) {
         const testing::Outcome resumed = testing::run(bank(fresh, "resume", job));

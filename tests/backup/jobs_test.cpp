@@ -5,6 +5,7 @@
 #include "backup/job.hpp"
 #include "base/layout/layout.hpp"
 #include "cli/backup/instant.hpp"
+#include "cli/backup/shelf.hpp"
 #include "support/local_cluster.hpp"
 
 namespace tarn::backup {
@@ -52,7 +53,7 @@ TEST_F(BackupJob, ALateLoadUndoesNoWrite) {
   run_bank("resume");
   ASSERT_EQ(cluster.tarn({"backup", scratch.path()}).exit_code, 0);
   ASSERT_EQ(run_bank("resume"), "10\n");
-  const Result<Manifest> manifest = crew->run(order::ReadManifest{1});
+  const Result<Manifest> manifest = cli::read_manifest(*crew, 1);
   std::map<ArrayId, order::Load::Target> targets;
   for (const catalog::ArrayInfo& array : manifest->contents.arrays)
     targets[array.id] = {array.id, array.type, array.layout};
@@ -64,7 +65,8 @@ TEST_F(BackupJob, ALateLoadUndoesNoWrite) {
 TEST_F(BackupJob, RestsWhileItGivesWayAndStopsOnceAbandoned) {
   Signals signals{.gives_way = true};
   const Time began = crew->loop().now();
-  Job job(crew->loop(), crew->store().client(), Folder(scratch.path()), signals);
+  Job job({crew->loop(), crew->store().client()}, std::move(*Folder::open(scratch.path(), 0)),
+          signals);
   std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(job.note_progress(1, 2).ok());
   EXPECT_GE(crew->loop().now() - began, 200ms);

@@ -112,7 +112,7 @@ def test_everything_comes_back_in_clusters_of_other_sizes(up: Up, tmp_path: Path
     old.tarn("backup", tmp_path / "b")
     for nodes in (3, 7):
         new = up(nodes)
-        assert "Restored 7 arrays" in new.tarn("restore", tmp_path / "b")
+        assert "Restored 7 arrays" in new.tarn("restore", tmp_path / "b", "--with-shares")
         for user in ("ann", "bob"):
             new.add_user(user)
         assert new.tarn("user", "list") == old.tarn("user", "list")

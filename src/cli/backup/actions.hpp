@@ -5,27 +5,27 @@
 
 namespace tarn::cli {
 
-// One that `is_full` uses no file of an earlier one.
-Status take_backup(Crew& crew, bool is_full);
+// Which files of the cluster's last backup a new one may use.
+enum class Reuse : std::uint8_t { kNone, kThoseReadAgain, kThoseOfTheRightSize };
+Status take_backup(Crew& crew, Reuse reuse);
 
 // With a number, it lists that backup's arrays.
 Status list_backups(Crew& crew, std::optional<backup::Number> only);
 Status verify_backups(Crew& crew, std::optional<backup::Number> only);
-// `count` is at least 1.
-Status prune_backups(Crew& crew, std::size_t count);
+
+struct Pruning {
+  std::size_t count = 1;  // That are kept. It is at least 1.
+  bool of_all_clusters = false;
+  bool only_sizes = false;  // Those are enough to call a backup whole.
+};
+Status prune_backups(Crew& crew, const Pruning& wanted);
 
 struct Selection {
   std::optional<backup::Number> backup;  // By default, the newest.
   std::vector<std::string> names;        // Or prefixes that end in a slash. By default, all.
   std::string new_name;                  // For the only one of those.
+  bool with_shares = false;
 };
 Status restore_backup(Crew& crew, const Selection& selection);
-
-// All that are complete, or just the one. kNotFound if there is none.
-Result<std::set<backup::Number>> find_backups(Crew& crew, std::optional<backup::Number> only);
-// Such as "2027-01-08 15:04:05 UTC".
-std::string time_of(const backup::Manifest& manifest);
-// Such as "3 arrays". It leaves out the library's own.
-std::string count_of(const std::vector<catalog::ArrayInfo>& arrays);
 
 }  // namespace tarn::cli

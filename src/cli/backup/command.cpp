@@ -13,6 +13,8 @@ struct BackupOptions {
   bool is_full = false;
   bool lists = false;
   bool verifies = false;
+  bool only_sizes = false;
+  bool of_all_clusters = false;
   std::optional<std::uint32_t> kept;
   std::optional<backup::Number> only;
 };
@@ -25,8 +27,11 @@ Status run_backup_command(const BackupOptions& options) {
   if (!crew.ok()) return crew.status();
   if (options.lists) return list_backups(**crew, options.only);
   if (options.verifies) return verify_backups(**crew, options.only);
-  if (options.kept) return prune_backups(**crew, *options.kept);
-  return take_backup(**crew, options.is_full);
+  if (options.kept)
+    return prune_backups(**crew, {*options.kept, options.of_all_clusters, options.only_sizes});
+  if (options.is_full) return take_backup(**crew, Reuse::kNone);
+  return take_backup(**crew,
+                     options.only_sizes ? Reuse::kThoseOfTheRightSize : Reuse::kThoseReadAgain);
 }
 
 }  // namespace
@@ -42,12 +47,18 @@ Action define_backup(CLI::App& command) {
       command.add_flag("--list", options->lists, "Only list the backups, or the arrays of one"),
       command.add_flag("--verify", options->verifies, "Only read the backups, and name any damage"),
       node::add_number_option(command, "--prune", options->kept,
-                              "Only delete all but the newest COUNT backups")
+                              "Only delete all but this cluster's newest COUNT backups")
           ->type_name("COUNT")};
   for (CLI::Option* mode : modes) {
     for (CLI::Option* other : modes)
       if (mode != other) mode->excludes(other);
   }
+  command.add_flag("--all-clusters", options->of_all_clusters, "Prune other clusters' backups too")
+      ->needs("--prune");
+  command
+      .add_flag("--sizes-only", options->only_sizes,
+                "Trust older files that have the right size, without reading them")
+      ->excludes("--verify");
   node::add_number_option(command, "--backup", options->only, "The one to list or verify")
       ->type_name("N");
   return [options] { return run_backup_command(*options); };

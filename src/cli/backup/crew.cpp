@@ -193,7 +193,7 @@ void Crew::hide_from_workers() {
 }
 
 void Crew::send(NodeId node, std::uint64_t ticket, Buffer order, Done<Buffer> done) {
-  const backup::Run run{ticket, store_->map().groups.size(), folder_, std::move(order)};
+  const backup::Run run{ticket, store_->map().groups.size(), folder_, identity_, std::move(order)};
   net::call(transport(), {node}, run, {.patience = kPatienceWithNode}, std::move(done));
 }
 

@@ -47,6 +47,14 @@ class Crew {
     return std::move(replies->front());
   }
 
+  // Runs a Survey or a Begin. All later orders fail in any other folder than it found.
+  template <class Order>
+  Result<backup::order::Survey::Reply> enter(const Order& order) {
+    auto found = run(order);
+    if (found.ok()) identity_ = found->identity;
+    return found;
+  }
+
   // One try on one node, which goes on whenever the connection's loop runs.
   void send(NodeId node, std::uint64_t ticket, Buffer order, Done<Buffer> done);
   // Runs `task` on the loop at this interval, from now on.
@@ -65,6 +73,7 @@ class Crew {
 
   std::unique_ptr<StoreConnection> store_;
   std::string folder_;
+  std::uint64_t identity_ = 0;
   std::map<NodeId, Time> suspect_until_;  // After one has failed any order.
 };
 

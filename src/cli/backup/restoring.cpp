@@ -1,6 +1,7 @@
 // Restores a backup. The nodes fill pending arrays, and one edit then gives those their names.
 #include "base/layout/layout.hpp"
 #include "cli/backup/choosing.hpp"
+#include "cli/backup/shelf.hpp"
 #include "cli/survey.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/gather.hpp"
@@ -36,6 +37,10 @@ std::string pending_stem(const std::string& name) {
                      storage::checksum_of(std::as_bytes(std::span(name))) >> 40);
 }
 
+bool has_keys(const catalog::ClusterMap& map) {
+  return std::ranges::any_of(map.users, [](const auto& user) { return !user.second.revoked; });
+}
+
 class RestoreRun {
  public:
   RestoreRun(Crew& crew, const backup::Manifest& manifest, const Selection& selection)
@@ -58,7 +63,7 @@ class RestoreRun {
   }
 
   const Arrays& chosen() const { return chosen_; }
-  bool is_new_cluster() const { return is_new_cluster_; }
+  std::size_t shares_left_out() const { return shares_left_out_; }
 
  private:
   store::Client& client() { return store_.client(); }
@@ -71,15 +76,14 @@ class RestoreRun {
     const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
     if (!present.ok()) return present.status();
     if (Status free = check_names_are_free(*present); !free.ok()) return free;
-    // The backup's own cluster may have been emptied, and its users have stopped shares since.
-    is_new_cluster_ = selection_.names.empty() &&
-                      (manifest_.cluster != store_.file().id ||
-                       std::ranges::all_of(store_.map().users,
-                                           [](const auto& user) { return user.second.revoked; }));
-    if (!is_new_cluster_) {
-      if (Status fits = check_quotas(chosen_, *present, store_.map()); !fits.ok()) return fits;
-      for (catalog::ArrayInfo& array : chosen_) array.shares.clear();
+    if (selection_.with_shares && has_keys(store_.map())) {
+      return fault(Code::kDenied,
+                   "--with-shares is only for a cluster in which no user has a key yet, as owners "
+                   "may have stopped shares since the backup");
     }
+    if (Status fits = check_quotas(chosen_, *present, store_.map()); !fits.ok()) return fits;
+    for (catalog::ArrayInfo& array : chosen_)
+      if (!selection_.with_shares) shares_left_out_ += std::exchange(array.shares, {}).size();
     return lay_out(chosen_, *present, store_.map());
   }
 
@@ -89,7 +93,7 @@ class RestoreRun {
       return fault(Code::kExists,
                    "the cluster has {}, and a whole backup goes only into one that has none. Name "
                    "the arrays or prefixes to restore",
-                   count_of(present));
+                   count_of(backup::count_arrays(present)));
     }
     for (const catalog::ArrayInfo& array : chosen_) {
       if (!std::ranges::binary_search(present, array.name, {}, &catalog::ArrayInfo::name)) continue;
@@ -175,13 +179,12 @@ class RestoreRun {
   Status add_users() {
     using Kind = catalog::ChangeUser::Kind;
     for (const auto& [name, user] : manifest_.contents.users) {
-      const bool is_known = store_.map().users.contains(name);
-      if (!is_new_cluster_ &&
-          (is_known || std::ranges::count(chosen_, name, &catalog::ArrayInfo::owner) == 0))
+      if (store_.map().users.contains(name) ||
+          (!selection_.names.empty() &&
+           std::ranges::count(chosen_, name, &catalog::ArrayInfo::owner) == 0))
         continue;
       for (const Kind kind :
            {Kind::kIssueKey, Kind::kRevokeKey, Kind::kSetQuota, Kind::kSetClass}) {
-        if (is_known && (kind == Kind::kIssueKey || kind == Kind::kRevokeKey)) continue;
         const catalog::ChangeUser change{kind, name, user.quota_bytes, user.granted};
         if (const auto done = store_.ask(&store::Client::change_user, change); !done.ok())
           return done.status();
@@ -272,24 +275,40 @@ class RestoreRun {
   const Selection& selection_;
   Arrays chosen_;
   Arrays pending_;  // One for each of those.
-  bool is_new_cluster_ = false;
+  std::size_t shares_left_out_ = 0;
 };
 
 }  // namespace
 
 Status restore_backup(Crew& crew, const Selection& selection) {
-  const auto numbers = find_backups(crew, selection.backup);
-  if (!numbers.ok()) return numbers.status();
-  const backup::Number number = *numbers->rbegin();
-  const auto manifest = crew.run(backup::order::ReadManifest{number});
+  const Result<Shelf> shelf = Shelf::find(crew, selection.backup);
+  if (!shelf.ok()) return shelf.status();
+  const auto wanted = selection.backup ? *selection.backup : shelf->usual(selection.names.empty());
+  if (!wanted.ok()) return wanted.status();
+  const backup::Number number = *wanted;
+  const auto manifest = read_manifest(crew, number);
   if (!manifest.ok()) return manifest.status();
   RestoreRun restore(crew, *manifest, selection);
   if (Status status = restore.run(); !status.ok()) return status;
-  fmt::print("Restored {} from backup {}, as of {}.\n", count_of(restore.chosen()), number,
-             time_of(*manifest));
-  if (manifest->contents.users.empty()) return {};
-  fmt::print("{}\n", restore.is_new_cluster() ? "Each user needs a key from `tarn user key`."
-                                              : "Each is private to its owner.");
+  // The folder may be read-only. Without the note, a later restore only asks which backup is meant.
+  const std::optional<backup::Author> author = shelf->backups().at(number).author;
+  if (selection.names.empty() && author && author != shelf->self())
+    std::ignore = crew.run(backup::order::NoteHeir{{shelf->newest().at(*author), shelf->self()}});
+  fmt::print("Restored {} from backup {}, as of {}.\n",
+             count_of(backup::count_arrays(restore.chosen())), number, time_of(*manifest));
+  const bool is_new_cluster = !has_keys(crew.store().map());
+  if (const std::size_t shares = restore.shares_left_out(); shares > 0) {
+    fmt::print(
+        "Left out {} share{}, which may have been stopped since. Each array is private until its "
+        "owner runs `tarn share`.\n",
+        shares, shares == 1 ? "" : "s");
+    if (is_new_cluster)
+      fmt::print(
+          "To have them all back, restore with --with-shares instead, before any user has a "
+          "key.\n");
+  }
+  if (is_new_cluster && !manifest->contents.users.empty())
+    fmt::print("Each user needs a key from `tarn user key`.\n");
   return {};
 }
 

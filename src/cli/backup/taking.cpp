@@ -2,6 +2,7 @@
 // second is needed only if an array is removed, or the snapshot lost, before it has been read.
 #include "base/layout/layout.hpp"
 #include "cli/backup/actions.hpp"
+#include "cli/backup/inspection.hpp"
 #include "cli/backup/instant.hpp"
 #include "cli/survey.hpp"
 #include "store/catalog/limits.hpp"
@@ -14,14 +15,12 @@ class BackupRun {
  public:
   BackupRun(Crew& crew, const backup::order::Attempt& attempt) : crew_(crew), attempt_(attempt) {}
 
-  Status take(std::optional<backup::Number> base) {
+  Status take(const backup::order::Survey::Reply& found, Reuse reuse) {
     constexpr int kPassesBeforePausing = 2;
     constexpr int kMostPasses = 20;
-    if (base) {
-      const auto earlier = crew_.run(backup::order::ReadManifest{*base});
-      if (earlier.ok()) manifest_.indices = earlier->indices;
-      if (!earlier.ok() && earlier.code() != Code::kCorrupt) return earlier.status();
-    }
+    founding_ = found.founding;
+    if (reuse != Reuse::kNone)
+      if (Status checked = check_base(found, reuse); !checked.ok()) return checked;
     for (int pass = 0; pass < kMostPasses; ++pass) {
       std::optional<CatalogPause> pause;
       if (pass >= kPassesBeforePausing) pause.emplace(crew_);
@@ -35,6 +34,27 @@ class BackupRun {
   }
 
  private:
+  // This comes before the snapshot, which would otherwise be held for as long as it takes.
+  Status check_base(const backup::order::Survey::Reply& found, Reuse reuse) {
+    const Result<Shelf> shelf = Shelf::read(crew_, found);
+    if (!shelf.ok()) return shelf.status();
+    const std::optional<backup::Number> base = shelf->base();
+    if (!base) return {};
+    Inspection inspection(crew_, reuse == Reuse::kThoseOfTheRightSize);
+    const auto findings = inspection.add(*shelf, *base);
+    if (!findings.ok()) return findings.status();
+    if (!findings->empty()) {
+      fmt::print("Backup {} is damaged, so this one does without these files:\n  {}\n", *base,
+                 fmt::join(*findings, "\n  "));
+    }
+    for (const auto& [file, damage] : inspection.files())
+      if (!damage.empty()) damaged_.insert(file);
+    manifest_.indices = shelf->backups().at(*base).manifest.indices;
+    std::erase_if(manifest_.indices,
+                  [&](const auto& item) { return damaged_.contains(item.second); });
+    return {};
+  }
+
   // Any index will do, as a block is taken from it only if its stamp shows it to be the same.
   std::optional<backup::FileId> base_for(GroupId group) {
     if (manifest_.indices.contains(group)) return manifest_.indices.at(group);
@@ -44,6 +64,15 @@ class BackupRun {
         return index;
     }
     return std::nullopt;
+  }
+
+  // A group's packs were written by itself, or by one that has split since.
+  std::set<backup::FileId> damaged_for(GroupId group) {
+    const catalog::GroupRange tier = tier_of(crew_.store().map(), group);
+    std::set<backup::FileId> files;
+    for (const backup::FileId& file : damaged_)
+      if (file.group == group || !tier.contains(file.group)) files.insert(file);
+    return files;
   }
 
   // Small arrays go first, as they are the likeliest to be removed soon.
@@ -60,7 +89,8 @@ class BackupRun {
     std::vector<backup::order::SaveGroup> orders;
     for (auto& [group, arrays] : held) {
       if (const LogIndex at = instant.snapshot.index.at(group); at > 0)
-        orders.push_back({attempt_, group, at, std::move(arrays), base_for(group)});
+        orders.push_back(
+            {attempt_, group, at, std::move(arrays), base_for(group), damaged_for(group)});
     }
     return orders;
   }
@@ -72,6 +102,8 @@ class BackupRun {
     manifest_ = {.cluster = crew_.store().file().id,
                  .taken_s = crew_.loop().unix_seconds(),
                  .contents = std::move(instant->contents)};
+    for (const auto& [array, groups] : instant->scope)
+      for (const GroupId group : groups) manifest_.contents.spread.groups[array].add(number(group));
     const auto replies = crew_.run_all(orders, label);
     if (!replies.ok()) return replies.status();
     lack_ = {};
@@ -85,12 +117,29 @@ class BackupRun {
     return {};
   }
 
+  Status save_contents() {
+    constexpr std::size_t kPartBytes = std::size_t{1} << 20;
+    manifest_.later = {founding_, backup::count_arrays(manifest_.contents.arrays)};
+    const Buffer bytes = wire::encode_flat(std::exchange(manifest_.contents, {}));
+    if (!backup::decode_contents(bytes).ok())
+      return fault(Code::kInvalid, "the catalog has an array that no restore would accept");
+    std::vector<backup::order::SavePart> orders;
+    for (std::size_t first = 0; first < bytes.size(); first += kPartBytes) {
+      const Buffer part = bytes.slice(first, std::min(kPartBytes, bytes.size() - first));
+      orders.push_back({attempt_, storage::Blob::of(part)});
+    }
+    auto parts = crew_.run_all(orders);
+    if (parts.ok()) manifest_.later.parts = std::move(*parts);
+    written_bytes_ += bytes.size();
+    return parts.status();
+  }
+
   Status finish() {
+    if (Status saved = save_contents(); !saved.ok()) return saved;
     const backup::order::Finish order{attempt_, backup::as_blobs(manifest_)};
     if (const auto finished = crew_.run(order); !finished.ok()) return finished.status();
     fmt::print("Backup {} holds {}, {} encoded, as of {}. Wrote {} in {:.1f} s.\n", attempt_.number,
-               count_of(manifest_.contents.arrays), format_bytes(manifest_.bytes),
-               time_of(manifest_),
+               count_of(manifest_.later.arrays), format_bytes(manifest_.bytes), time_of(manifest_),
                format_bytes(written_bytes_ + order.manifest.front().bytes.size()),
                std::chrono::duration<double>(crew_.loop().now() - began_).count());
     return {};
@@ -99,6 +148,8 @@ class BackupRun {
   Crew& crew_;
   backup::order::Attempt attempt_;
   Time began_ = crew_.loop().now();
+  std::uint64_t founding_ = 0;
+  std::set<backup::FileId> damaged_;
   backup::Manifest manifest_;
   Status lack_;
   std::uint64_t written_bytes_ = 0;
@@ -115,18 +166,16 @@ void keep_pulse(Crew& crew, const backup::order::Attempt& attempt) {
 
 }  // namespace
 
-Status take_backup(Crew& crew, bool is_full) {
-  const auto found = crew.run(backup::order::Survey{.takes_pulse = true});
+Status take_backup(Crew& crew, Reuse reuse) {
+  const auto found = crew.enter(backup::order::Survey{.takes_pulse = true});
   if (!found.ok()) return found.status();
   if (found->is_running)
     return fault(Code::kBusy, "backup {} is still being written to {}", found->last, crew.folder());
   const backup::order::Attempt attempt{found->last + 1, crew.loop().random()};
-  const auto complete = crew.run(backup::order::Begin{attempt});
-  if (!complete.ok()) return complete.status();
+  const auto begun = crew.enter(backup::order::Begin{attempt});
+  if (!begun.ok()) return begun.status();
   keep_pulse(crew, attempt);
-  std::optional<backup::Number> base;
-  if (!is_full && !complete->empty()) base = *complete->rbegin();
-  Status taken = BackupRun(crew, attempt).take(base);
+  Status taken = BackupRun(crew, attempt).take(*begun, reuse);
   std::ignore = crew.store().ask(&store::Client::drain);  // The nodes then let the snapshot go.
   if (taken.ok()) return taken;
   if (taken.code != Code::kUnreachable && taken.code != Code::kNoMajority)

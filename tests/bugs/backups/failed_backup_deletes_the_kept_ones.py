@@ -1,18 +1,4 @@
-"""A backup that began before the backups' disk was mounted deletes the data of every backup on that disk.
-
-Promise: docs/operate/backups.md, "interrupting one does no harm to earlier ones". The command itself ends with "Earlier
-backups are as they were". tests/promises.md N16.
-What happens: the disk holds backups 2 to 4. Backup 1 has been pruned, but they all still use its packs, as is usual. One
-night the disk is not yet mounted when `tarn backup` starts, as after a reboot, so it begins "backup 1" in the bare mount
-point. The disk is mounted while it runs. It fails, and cleans up by deleting data/000001 of the real folder. None of the
-kept backups can then be restored. No process is killed or paused.
-Expected: the backup may fail, but backups 2 to 4 stay whole.
-How often: always (5 of 5).
-Cause (read): Folder::give_up, in backup/folder.cpp, sweeps data/N whenever manifests/N is absent, which it also is for a
-pruned backup. It checks neither the attempt's claim (by-TOKEN) nor whether other backups need the files.
-"""
-
-# Open bug: expected to fail.
+"""A backup that began before the backups' disk was mounted leaves those on the disk whole."""
 
 import atexit
 import shutil

@@ -1,16 +1,4 @@
-"""Once the backups' disk is too full for a new folder, `--prune` can't free it, and no backup can ever be taken again.
-
-Promise: docs/operate/backups.md, `--prune COUNT` "deletes all but the newest COUNT backups, unless one of those lacks a
-file", and "delete backups only with `--prune`".
-What happens: a nightly backup fills the disk, fails, and leaves its files. Every prune then fails with "cannot make the
-folder manifests/N: No space left on device". Here a tmpfs in a private namespace runs out of inodes, as under a quota of
-files. By reasoning, ext4 without free blocks does the same.
-Expected: the prune frees the old backups, and the next backup succeeds.
-How often: always (3 of 3).
-Cause (read): Folder::give_up and Folder::prune, in backup/folder.cpp, delete nothing until settle() has made a folder.
-"""
-
-# Open bug: expected to fail.
+"""A disk that has no room for another file can be pruned, and then takes a backup again."""
 
 import atexit
 import os

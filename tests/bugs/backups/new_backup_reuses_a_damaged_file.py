@@ -1,14 +1,4 @@
-"""A new backup of a healthy cluster succeeds, but can't be restored, as it reuses an older file that was damaged before.
-
-Promise: docs/operate/backups.md, "A backup is the whole cluster at one instant", and protects "against the loss of the whole
-cluster". The same page excuses it: "a new backup checks only the sizes of the older files that it reuses".
-What happens: some bytes of a backup's pack change. Later backups exit 0, and `--prune 1` keeps only the last. Its restore fails.
-Expected: a later backup fails, or can be restored.
-How often: always (3 of 3 runs).
-Cause (read in the manual): nothing reads a reused pack again unless the operator asks for `--verify`.
-"""
-
-# Open bug: expected to fail.
+"""A backup that succeeds can be restored, though a file of the one before was damaged."""
 
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 

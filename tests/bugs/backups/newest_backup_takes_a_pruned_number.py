@@ -1,16 +1,4 @@
-"""A backup whose command was suspended takes a pruned number, so `tarn restore` gives older values and `--prune` deletes it.
-
-Promise: docs/operate/backups.md, "`tarn restore` loads the newest backup", and `--prune COUNT` "deletes all but the newest COUNT".
-What happens: backup 1 was interrupted, so the next `tarn backup` spends its first 4 s waiting for a pulse, and is suspended then.
-Other commands take backups 2 and 3, and prune 2. The array is set to 4. The first command is resumed, and saves the fours with
-success, as "backup 2". `tarn restore` then gives threes, and `--prune 1` deletes the only backup that has the fours.
-Expected: the resumed backup fails, or it counts as the newest. It fails if backup 2 has not been pruned (the control).
-How often: always (4 of 4).
-Cause (read): take_backup (cli/backup/taking.cpp) picks the number from its survey. Folder::begin (backup/folder.cpp) takes it if
-data/N is free, which it is again after a prune, and doesn't check that no higher number exists.
-"""
-
-# Open bug: expected to fail.
+"""A backup that was suspended while others were taken and pruned fails, or counts as the newest."""
 
 import signal
 import time

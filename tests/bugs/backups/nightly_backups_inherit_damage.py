@@ -1,16 +1,4 @@
-"""After one byte of a pack goes bad, every later backup reports success but can't be restored, and pruning deletes the last that can.
-
-Promise: docs/operate/backups.md, a backup protects "against the loss of the whole cluster". tests/promises.md N19. The page
-excuses it: "Verify now and then, because a new backup checks only the sizes of the older files that it reuses".
-What happens: backup 1 is whole. One byte of a pack of backup 2, a `--full` one, is flipped. The manual's two nightly
-commands then run for two nights, with `--prune 3`. All exit with 0, though the cluster still has the good blocks. No
-backup that is left can be restored, and the whole restore brings back no array at all, not even the undamaged ones.
-Expected: some backup that is kept restores the array, or one of the nightly commands fails before the last whole one goes.
-How often: always (3 of 3).
-Cause (read): GroupSaver::borrow_from_base (backup/saving.cpp) and prune_backups (cli/backup/upkeep.cpp) check only sizes.
-"""
-
-# Open bug: expected to fail.
+"""After a byte of a pack goes bad, the nightly commands still leave a backup that can be restored."""
 
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 

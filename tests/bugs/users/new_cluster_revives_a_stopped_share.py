@@ -1,16 +1,4 @@
-"""After a backup is restored into a new cluster, a user whose share had been stopped reads and writes the array again.
-
-Promise: docs/operate/users.md, an array is private, and a stopped share "takes Bob's own right away". docs/operate/backups.md
-excuses it: "Repeat any `tarn share --stop` that came after the backup". Owners stop shares, so the operator can't know which.
-For that very reason an accepted loss of the catalog ends every share.
-What happens: Ann stops Bob's share after the backup. The operator restores, and issues new keys as told. Ann writes a new value.
-Bob reads it, and overwrites it.
-Expected: Bob is refused until Ann shares again, or until the operator asks for the backup's shares.
-How often: 3 of 3 runs.
-Cause (read): a whole restore, in cli/backup/restoring.cpp, gives each array the shares that the backup recorded.
-"""
-
-# Open bug: expected to fail.
+"""A restore into a new cluster brings back no share unless the operator asks."""
 
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 

@@ -5,13 +5,14 @@
 namespace tarn::fuzz {
 namespace {
 
-// The first byte picks a whole file, or the contents of an index or of a manifest.
+// The first byte picks a whole file, or the contents of an index, of a manifest or of its parts.
 bool read_backup(std::string_view input) {
-  const std::size_t kind = take_choice(input, 3);
+  const std::size_t kind = take_choice(input, 4);
   const Buffer bytes = Buffer::copy_of(input);
   if (kind == 0) return backup::decode_file(bytes).ok();
-  const backup::Blobs blobs{storage::Blob::of(bytes)};
-  return kind == 1 ? backup::decode_index(blobs).ok() : backup::decode_manifest(blobs).ok();
+  if (kind == 3) return backup::decode_contents(bytes).ok();
+  const backup::File file{.blobs = {storage::Blob::of(bytes)}};
+  return kind == 1 ? backup::decode_index(file).ok() : backup::decode_manifest(file).ok();
 }
 
 Inputs backup_seeds() {
@@ -23,7 +24,8 @@ Inputs backup_seeds() {
                        .steps = {{"3:ann:first", {{{ArrayId{1}, "a"}}}}}};
   return {'\0' + std::string(flatten(backup::encode_file(backup::as_blobs(index))).text()),
           '\1' + std::string(wire::encode_flat(index).text()),
-          '\2' + std::string(wire::encode_flat(manifest).text())};
+          '\2' + std::string(wire::encode_flat(manifest).text()),
+          '\3' + std::string(wire::encode_flat(manifest.contents).text())};
 }
 
 }  // namespace
