@@ -15,6 +15,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from tarn import _native
 from tarn._alignment import Target, aligned, is_labelled, is_strict
 from tarn._appending import Additions, additions
+from tarn._chained_writes import refuse_chained_write
 from tarn._coordinates import Coordinate
 from tarn._description import Description
 from tarn._digests import check_digests
@@ -31,7 +32,7 @@ Axes: TypeAlias = int | str | Sequence[int | str] | None
 Index: TypeAlias = int | tuple[int, ...]
 
 
-def _unpickled(name: str, identity: int, length: int) -> "Array":
+def _reopened(name: str, identity: int, length: int) -> "Array":
     """The same array under whatever name it has now, and never another that has taken its name."""
     while (now := _native.name_of(identity)) is not None:
         try:
@@ -51,6 +52,13 @@ def _unpickled(name: str, identity: int, length: int) -> "Array":
     raise Error(
         f"the array that was pickled as {name!r} has been removed, or is not shared with you"
     )
+
+
+def _unpickled(name: str, identity: int, length: int) -> "Array":
+    try:
+        return _reopened(name, identity, length)
+    except Error:  # A pool's process would die of it, and its task never be answered.
+        return _Unopened(name, identity, length)
 
 
 NO_COMPARISON = "an array has no operators. For a == b, write a[...] == b"
@@ -77,7 +85,11 @@ class Array(Description):
     """
 
     def __iter__(self) -> Iterator[Any]:
-        return (self[index] for index in range(len(self)))
+        """Its rows are read-only, as a write to one would not reach the array."""
+        for index in range(len(self)):
+            if isinstance(row := self[index], np.ndarray):
+                row.flags.writeable = False
+            yield row
 
     def __repr__(self) -> str:
         return f"<tarn.Array {self.name!r}: {self.dtype} {self.shape}>"
@@ -115,7 +127,8 @@ class Array(Description):
         return np.asarray(self[...], dtype)
 
     def __getitem__(self, key: object) -> Any:
-        is_chunk = str(sys._getframe(1).f_globals.get("__name__")).startswith("dask.")
+        refuse_chained_write(caller := sys._getframe().f_back or sys._getframe())
+        is_chunk = str(caller.f_globals.get("__name__")).startswith("dask.")
         if is_chunk:  # `from_array` reads an empty one as it makes its graph.
             wrap_local_schedulers()
         with as_chunk() if is_chunk else as_programs_own():
@@ -303,6 +316,28 @@ class Array(Description):
             if integer != item or not limits.min <= integer <= limits.max:
                 raise ValueError(f"{self.name!r} holds {self.dtype}, which would change {item}")
         return np.array(integers, self.dtype).reshape(items.shape)
+
+
+class _Unopened(Array):
+    """One that could not be opened when it was unpickled. Each use tries again."""
+
+    _pickled: tuple[str, int, int]
+
+    def __init__(self, name: str, identity: int, length: int) -> None:
+        vars(self)["_pickled"] = name, identity, length
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in ("name", "dtype", "shape", "block", "dims", "_handle"):
+            raise AttributeError(name)
+        vars(self).update(vars(_reopened(*self._pickled)))
+        object.__setattr__(self, "__class__", Array)
+        return vars(self)[name]
+
+    def __repr__(self) -> str:
+        return f"<tarn.Array {self._pickled[0]!r}, which could not be opened>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickled, self._pickled
 
 
 def _may_be_rounded(value: object, given: NDArray[Any]) -> bool:

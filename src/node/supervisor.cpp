@@ -211,7 +211,8 @@ Result<KeepWorker::Reply> Supervisor::keep(const net::Caller& caller, const Keep
   (*worker)->activity.text = printable(message.activity.text, kMaxActivityBytes);
   const bool is_stalled = (*worker)->is_stalled();
   return KeepWorker::Reply{!is_stalled && !transport_.is_cut_off(),
-                           is_stalled && os::is_paused((*worker)->pid), (*worker)->standing};
+                           (*worker)->is_held() || (is_stalled && os::is_paused((*worker)->pid)),
+                           (*worker)->standing};
 }
 
 Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
@@ -491,6 +492,7 @@ void Supervisor::ask_for_work(std::function<void(bool)> done) {
 
 // Load can delay an answer for any time, but leaves the worker waiting for a core.
 void Supervisor::ping(const WorkerHandle& worker) {
+  worker->held_ticks = os::has_paused_descendant(worker->pid) ? worker->held_ticks + 1 : 0;
   if (std::exchange(worker->is_pinged, true)) {
     worker->idle_ticks = os::is_runnable(worker->pid) ? 0 : worker->idle_ticks + 1;
     return;

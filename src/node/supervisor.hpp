@@ -85,9 +85,11 @@ class Supervisor {
     int ticks_since_pinned = 0;
     bool is_pinged = false;
     int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
+    int held_ticks = 0;  // In a row, at which one of its interpreters was paused.
 
     bool is_idle() const { return demand.load == Load::kIdle; }
-    bool is_stalled() const { return idle_ticks >= 2; }
+    bool is_held() const { return held_ticks >= 2; }
+    bool is_stalled() const { return idle_ticks >= 2 || is_held(); }
   };
   using WorkerHandle = std::shared_ptr<Worker>;
 

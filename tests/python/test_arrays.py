@@ -144,3 +144,13 @@ def test_bad_input_writes_nothing() -> None:
     with pytest.raises(tarn.Error, match="1 to 4"):
         tarn.create(new_name(), (1, 1, 1, 1, 1))
     assert array.sum() == 0
+
+
+def test_a_write_to_a_copy_that_is_thrown_away_is_refused() -> None:
+    a = tarn.create(new_name(), (3, 4))
+    for lost in "a[0][1:3] = 5", "a[0][1] += 1", "a[:2].T[0][1] = 5", "a[:].ravel()[0] = 5":
+        with pytest.raises(TypeError, match="gives a copy"):
+            exec(lost, {"a": a})
+    for kept in "x = a[0]; x += 1; x[0] = a[0][1]", "a[0].copy()[1] = 5", "a[a[...] == 0] += 1":
+        exec(kept, {"a": a})
+    assert (a[...] == 1).all()

@@ -24,8 +24,10 @@ def test_it_follows_a_renaming_and_ends_with_a_removal() -> None:
     pickled = pickle.dumps(array)
     del array
     tarn.remove(name)
-    with pytest.raises(tarn.Error, match="has been removed"):
-        pickle.loads(pickled)
+    unusable = pickle.loads(pickled)
+    for use in len, np.asarray, tarn.Array.sum:
+        with pytest.raises(tarn.Error, match="has been removed"):
+            use(unusable)  # type: ignore[operator]
 
 
 def test_a_dataset_keeps_its_length() -> None:

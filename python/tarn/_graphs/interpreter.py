@@ -9,6 +9,7 @@ import bisect
 import collections
 import contextlib
 import ctypes
+import errno
 import gc
 import hashlib
 import importlib
@@ -18,9 +19,11 @@ import mmap
 import os
 import pickle
 import random
+import select
 import signal
 import struct
 import sys
+import time
 import traceback
 import types
 import warnings
@@ -40,6 +43,10 @@ STATELESS = frozenset(
     scipy tarn tlz toolz xarray""".split()
 )
 MOST_CACHED_BYTES = 64 << 20
+FOLDERS = "HOME", "TMPDIR", "NUMBA_CACHE_DIR"  # These name the only one that it may write in.
+DISK_FAULTS = errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS
+LEAST_FREE_BYTES = 64 << 20  # More than a task can write between two looks.
+SECONDS_BETWEEN_LOOKS = 0.005
 C_LIBRARY = ctypes.CDLL(None)
 
 Box = tuple[Sequence[int], Sequence[int]]
@@ -240,10 +247,14 @@ class Graph:
     def __init__(self, common: bytes = b"") -> None:
         self.common = common
         self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
-        if not common:
-            return
-        _, sys.path[:], installed, expected, folder, self.seed, filters = pickle.loads(common)
-        if (found := packages(installed)) != expected:
+        self.settings: Any = None  # As in settings.py,
+        self.modules: Any = None  # and own_modules.py.
+
+    def begin(self) -> None:
+        _, sys.path[:], self.installed, expected, folder, self.seed, rest = pickle.loads(
+            self.common
+        )
+        if (found := packages(self.installed)) != expected:
             raise ImportError(
                 f"a node's Python differs from yours. It lacks {sorted(expected - found)}, and has "
                 f"{sorted(found - expected)}. Use an environment that is on a shared file system, "
@@ -252,8 +263,12 @@ class Graph:
         os.chdir("/")  # In its own folder, a write to a relative path would silently be lost.
         with contextlib.suppress(OSError):
             os.chdir(folder)
+        chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
+        self.settings, modules, filters = pickle.loads(rest)
+        self.settings.apply()
         warnings.resetwarnings()
         vars(warnings)["filters"] += filters
+        self.modules = modules
 
 
 class Chance:
@@ -263,6 +278,15 @@ class Chance:
         self.text, self.count = "", 0
         # NumPy's generators get their seeds here when they are given none.
         setattr(random.SystemRandom, "getrandbits", lambda _, count: self.bits(count))
+        seed = random.Random.seed
+
+        def seed_unless_given(generator: random.Random, a: Any = None, version: int = 2) -> None:
+            # The names of temporary files must differ between a task's runs.
+            is_for_names = sys._getframe(2).f_globals.get("__name__") == "tempfile"
+            seed(generator, self.bits(128) if a is None and not is_for_names else a, version)
+
+        setattr(random.Random, "seed", seed_unless_given)
+        setattr(random, "seed", getattr(random.random, "__self__").seed)
         for loader in SourceFileLoader, ExtensionFileLoader:
             setattr(loader, "exec_module", self._with_own_seed(loader.exec_module))
 
@@ -294,8 +318,48 @@ class Chance:
                     self.seed(module.__name__)
                 self.text, self.count = module.__name__, 0
                 run_module(loader, module)
+                if graph.settings:
+                    graph.settings.apply_to(module.__name__)
 
         return wrapper
+
+
+class Disk:
+    """A failed write may go unnoticed, as in `ndarray.tofile`. So a bundle's results don't count if
+    it has used its folder while that was short of room.
+    """
+
+    def __init__(self) -> None:
+        self.folder = os.getcwd()
+        self.begin()
+
+    def begin(self) -> None:
+        self.began = time.time() - 0.02  # A file system's clock is coarse.
+        self.was_short = self.was_opened = self.has_failed = False
+        self.look()
+
+    def look(self) -> None:
+        room = os.statvfs(self.folder)
+        self.was_short |= room.f_bavail * room.f_frsize < LEAST_FREE_BYTES
+
+    def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """Of files that could not be made, or have no name. Others show in the folder's times."""
+        is_file = event == "open" and isinstance(arguments[0], str) and arguments[0] != os.devnull
+        if is_file and arguments[2] & os.O_ACCMODE:
+            self.was_opened = True
+
+    def may_have_spoiled(self) -> bool:
+        self.look()
+        if not self.was_short:
+            return self.has_failed and self._was_used()
+        return self._was_used() or self.has_failed
+
+    def _was_used(self) -> bool:
+        for folder, _, files in os.walk(self.folder):
+            for name in "", *files:
+                with contextlib.suppress(OSError):
+                    self.was_opened |= os.stat(os.path.join(folder, name)).st_ctime >= self.began
+        return self.was_opened
 
 
 class ForkHasEnded(BaseException):
@@ -317,6 +381,7 @@ class Fork:
         self._catch_up()
         C_LIBRARY.malloc_trim(0)  # The copy would duplicate each free page that it used.
         reading, writing = os.pipe()
+        disk.begin()
         with warnings.catch_warnings(action="ignore"):
             child = os.fork()
         os.close(writing if child else reading)
@@ -325,6 +390,8 @@ class Fork:
         gc.freeze()
         self.pipe, self.modules = writing, list(sys.modules)
         self._forbid_forks()
+        sys.addaudithook(disk.hear)
+        sys.meta_path.insert(0, graph.modules)
         if event := sys.modules.get("numba.core.event"):
             self.recorder = event.RecordingListener()
             event.register("numba:compile", self.recorder)
@@ -338,12 +405,17 @@ class Fork:
                 if event.is_start:
                     compiled.append((id(function), function.__name__, pickle.dumps(arguments)))
         known = set(self.modules)
+        new = [(name, one) for name, one in list(sys.modules.items()) if name not in known]
+        files = [(name, getattr(one, "__dict__", {}).get("__file__")) for name, one in new]
+        installed = [name for name, file in files if str(file).startswith(graph.installed)]
         with open(self.pipe, "wb") as pipe:
-            pickle.dump((failure, [one for one in sys.modules if one not in known], compiled), pipe)
+            pickle.dump((failure, installed, compiled, disk.was_opened, disk.has_failed), pipe)
         os._exit(0)
 
     def _await(self, child: int, reading: int) -> NoReturn:
         with open(reading, "rb") as pipe:
+            while not select.select([pipe], [], [], SECONDS_BETWEEN_LOOKS)[0]:
+                disk.look()
             said = pipe.read()
         code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
         if code in (-signal.SIGKILL, -signal.SIGTERM):
@@ -351,7 +423,9 @@ class Fork:
         if code or not said:
             how = signal.strsignal(-code) if code < 0 else f"exit code {code}"
             raise RuntimeError(f"a task ended its Python on a node: {how}")
-        failure, self.modules, self.compiled = pickle.loads(said)
+        failure, self.modules, self.compiled, disk.was_opened, disk.has_failed = pickle.loads(said)
+        if disk.may_have_spoiled():
+            os._exit(os.EX_IOERR)  # Its worker then leaves the step to other nodes.
         raise ForkHasEnded(failure)
 
     def _catch_up(self) -> None:
@@ -416,30 +490,35 @@ def described(error: BaseException, running: list[Any]) -> bytes:
         whole = b""
     summary = f"{type(error).__name__}: {error}"[:10_000]
     said = whole if len(whole) < 100_000 else b"", summary, repr(running[-1:])[1:-1], frames[-20:]
-    return b"<python %s>" % base64.b64encode(pickle.dumps(said))
+    return b"<python %s>" % base64.b64encode(
+        pickle.dumps((*said, graph.modules and graph.modules.missing))
+    )
 
 
 def serve() -> NoReturn:
     global graph
     gc.set_threshold(50_000)  # Imports make many objects, and no garbage.
-    os.environ.update(dict.fromkeys(("HOME", "TMPDIR", "NUMBA_CACHE_DIR"), os.getcwd()))
+    os.environ.update(dict.fromkeys(FOLDERS, disk.folder))
     while True:
         common, code = worker.receive(worker.number()), worker.receive(worker.number())
         running, failure = list[Any](), b""
         try:
-            if common != graph.common:
+            if common != graph.common or not graph.modules:
                 graph = Graph(common)
-                chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
+                graph.begin()
             run(code, running)
+            if graph.modules.missing:  # The task has gone on without it.
+                raise ImportError(graph.modules.missing)
         except ForkHasEnded as ending:
             (failure,) = ending.args
         except BaseException as error:
             failure = described(error, running)
+            disk.has_failed = isinstance(error, OSError) and error.errno in DISK_FAULTS
         if fork.pipe is not None:
             fork.leave(failure)
         worker.finish(failure)
 
 
 if __name__ == "__main__":
-    worker, graph, fork, chance = Worker(), Graph(), Fork(), Chance()
+    worker, graph, fork, chance, disk = Worker(), Graph(), Fork(), Chance(), Disk()
     serve()

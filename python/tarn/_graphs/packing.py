@@ -1,13 +1,14 @@
 """Pickles bundles of tasks, and describes the Python that they need."""
 
+import collections
 import contextlib
 import functools
 import inspect
 import io
 import os
 import pickle
-import random
 import sys
+import threading
 import types
 import uuid
 import warnings
@@ -19,11 +20,12 @@ import numpy as np
 
 from tarn import _fitting, _native
 from tarn._array import Array
-from tarn._graphs import interpreter
+from tarn._graphs import interpreter, own_modules, settings
 from tarn._graphs.boxes import Read, Write
 from tarn._lazy import LazyArray, times
 
 LEAST_PART_BYTES = 4096
+FILTERED = "builtins", "numpy", "numpy.exceptions"  # The modules whose warnings' filters travel.
 SETTINGS = {
     "PYTHONHASHSEED": 0,
     "PYTHONFAULTHANDLER": 1,
@@ -37,6 +39,12 @@ SETTINGS = {
     "MALLOC_MMAP_THRESHOLD_": 256 << 20,
     "MALLOC_TRIM_THRESHOLD_": 256 << 20,
 }
+
+# The packages of the program's own that a task has imported by name.
+imported_by_tasks: set[str] = set()
+# cloudpickle has one registry for all threads. These count those that need each module there.
+_by_value = collections.Counter[types.ModuleType]()
+_registry_lock = threading.Lock()
 
 # Gives the number of an array in the job, and the boxes of it that hold these values.
 Locate = Callable[[Read | Write], tuple[int, list[interpreter.Box]]]
@@ -58,35 +66,54 @@ def _installed() -> tuple[str, ...]:
     return tuple(p for p in sys.path if p.startswith(prefixes) or p.endswith("-packages"))
 
 
-def common() -> bytes:
-    """As `interpreter.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
-    installed = _installed()
-    paths = [os.path.abspath(path) for path in sys.path]
-    filters = [one for one in warnings.filters if one[2].__module__ == "builtins"]
-    expected = interpreter.packages(installed)
-    job, seed = uuid.uuid4().bytes, random.getrandbits(64)
-    return pickle.dumps((job, paths, installed, expected, os.getcwd(), seed, filters))
-
-
-@contextlib.contextmanager
-def own_modules_by_value() -> Iterator[None]:
-    """The nodes import what is installed. Other modules travel with the tasks."""
-    installed, registered = _installed(), cloudpickle.list_registry_pickle_by_value()
-    modules = [times, _fitting]
+def _own_modules() -> list[types.ModuleType]:
+    installed, modules = _installed(), []
     for name, module in list(sys.modules.items()):
         file = str(vars(module).get("__file__")) if type(module) is types.ModuleType else ""
         is_own = file.endswith(".py") and not file.startswith(installed)
         if is_own and name == module.__name__ != "__main__" and interpreter.may_keep_state(module):
             modules.append(module)
-    modules = [module for module in modules if module.__name__ not in registered]
-    for module in modules:
-        cloudpickle.register_pickle_by_value(module)
+    return modules
+
+
+@contextlib.contextmanager
+def _pickled_by_value(modules: list[types.ModuleType]) -> Iterator[None]:
+    with _registry_lock:
+        registered = cloudpickle.list_registry_pickle_by_value()
+        modules = [one for one in modules if _by_value[one] or one.__name__ not in registered]
+        for module in modules:
+            cloudpickle.register_pickle_by_value(module)
+        _by_value.update(modules)
     try:
         yield
     finally:
-        for module in modules:
-            with contextlib.suppress(ValueError):  # Another thread may have done so.
-                cloudpickle.unregister_pickle_by_value(module)
+        with _registry_lock:
+            _by_value.subtract(modules)
+            for module in modules:
+                if not _by_value[module]:
+                    del _by_value[module]
+                    cloudpickle.unregister_pickle_by_value(module)
+
+
+def own_modules_by_value() -> contextlib.AbstractContextManager[None]:
+    """The nodes import what is installed. Other modules travel with the tasks."""
+    return _pickled_by_value([times, _fitting, *_own_modules()])
+
+
+def common(seed: int) -> bytes:
+    """As `interpreter.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
+    installed = _installed()
+    paths = [os.path.abspath(path) for path in sys.path]
+    filters = [one for one in warnings.filters if one[2].__module__ in FILTERED]
+    expected = interpreter.packages(installed)
+    names = [module.__name__ for module in _own_modules()]
+    sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
+    state = settings.Settings([*SETTINGS, *interpreter.FOLDERS]), own_modules.OwnModules(
+        names, sent
+    )
+    with _pickled_by_value([settings, own_modules]):
+        rest = cloudpickle.dumps((*state, filters))
+    return pickle.dumps((uuid.uuid4().bytes, paths, installed, expected, os.getcwd(), seed, rest))
 
 
 class Parts:

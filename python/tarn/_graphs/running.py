@@ -5,6 +5,7 @@ import contextlib
 import functools
 import os
 import pickle
+import random
 import re
 import sys
 import traceback
@@ -76,11 +77,17 @@ def _users_line() -> str:
     return ""
 
 
+class _ModuleWasNotSent(Exception):
+    """A task has imported one of the program's own. The argument is its name."""
+
+
 def _as_raised(error: Error) -> BaseException:
     """The task's own exception. Its frames' lines are looked up here, where a notebook's are."""
     if not (found := re.search(r"<python (\S+)>", str(error))):
         return error
-    whole, summary, key, frames = pickle.loads(base64.b64decode(found[1]))
+    whole, summary, key, frames, missing = pickle.loads(base64.b64decode(found[1]))
+    if missing:
+        return _ModuleWasNotSent(missing)
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
         if isinstance(own := interpreter.unpack(memoryview(bytearray(whole))), Exception):
@@ -101,8 +108,19 @@ def _runner_of(task: Task) -> Any:
 def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     """Gives the values of the wanted tasks."""
     check_lent_copies()
+    seed = random.getrandbits(64)
+    while True:
+        try:
+            return _run_once(tasks, wanted, seed)
+        except _ModuleWasNotSent as missing:
+            packing.imported_by_tasks.add(missing.args[0].partition(".")[0])
+
+
+def _run_once(tasks: Sequence[Task], wanted: Sequence[int], seed: int) -> list[Any]:
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
-    job = _native.GraphJob(f"the computation{_users_line()}", packing.command(), packing.common())
+    job = _native.GraphJob(
+        f"the computation{_users_line()}", packing.command(), packing.common(seed)
+    )
     parts, distinct = packing.Parts(), list(dict.fromkeys(wanted))
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
         with packing.own_modules_by_value():

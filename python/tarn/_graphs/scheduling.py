@@ -1,6 +1,7 @@
 """Has Dask compute on the cluster whatever reads the cluster's arrays."""
 
 import functools
+import threading
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
@@ -67,10 +68,13 @@ def _choosing(usual: Callable[..., Any]) -> Callable[..., Any]:
 
 def _keeping_reads_apart(optimize: Callable[..., Any]) -> Callable[..., Any]:
     """Bundles do the work of Dask's fusion of chains, which would hide the reads."""
+    turn = threading.RLock()  # Dask has one configuration for all threads.
 
     @functools.wraps(optimize)
     def wrapper(graph: Any, keys: Any, **options: Any) -> Any:
-        with dask.config.set({"optimization.fuse.active": False} if reads_cluster(graph) else {}):
+        if not reads_cluster(graph):
+            return optimize(graph, keys, **options)
+        with turn, dask.config.set({"optimization.fuse.active": False}):
             return optimize(graph, keys, **options)
 
     return wrapper

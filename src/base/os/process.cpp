@@ -220,6 +220,13 @@ bool is_paused(pid_t process) {
   return state == 'T' || state == 't';
 }
 
+bool has_paused_descendant(pid_t process) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process));
+  for (pid_t child = 0; children >> child;)
+    if (is_paused(child) || has_paused_descendant(child)) return true;
+  return false;
+}
+
 Status check_spare_descriptors() {
   constexpr std::size_t kFew = 8;
   std::array<Descriptor, kFew> spare;

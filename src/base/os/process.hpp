@@ -93,6 +93,7 @@ double processor_seconds(pid_t process);
 bool is_runnable(pid_t process);
 // Whether a signal or a debugger has stopped it.
 bool is_paused(pid_t process);
+bool has_paused_descendant(pid_t process);
 
 // kLimit, with advice, unless this process can open a few more files or sockets.
 Status check_spare_descriptors();

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <sysexits.h>
 #include <unistd.h>
 
 #include <absl/strings/ascii.h>
@@ -166,6 +167,8 @@ class Interpreter::Process {
     if (!is_known || (WIFEXITED(status) && WEXITSTATUS(status) == kForkWasKilled) ||
         (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM)))
       end_with(name());
+    if (!is_for_files_ && WIFEXITED(status) && WEXITSTATUS(status) == EX_IOERR)
+      leave_to_other_nodes(ENOSPC, "keep a task's temporary files on a node");
     while (pass_on_output()) continue;
     const std::string words(absl::StripAsciiWhitespace(last_words_));
     if (has_spoken_ || is_for_files_)

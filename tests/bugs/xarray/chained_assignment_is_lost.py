@@ -1,14 +1,4 @@
-"""`a[i][j] = x`, `a[0][mask] = x` and `for row in a: row += 1` succeed on a `tarn.Array`, and write nothing.
-
-Promise: docs/program/python.md, "you can index the cluster's arrays as you would NumPy's", and an assignment "returns once
-[the values] are saved". No page warns of these forms. For the same reason, `a.attrs` and xarray's `.values` are read-only.
-What happens: each statement changes a NumPy array. On the cluster's array it raises nothing and changes nothing.
-Expected: NumPy's result, or an error.
-How often: 3 of 3 runs.
-Cause (read): `Array.__getitem__` and `__iter__` in python/tarn/_array.py return a writable copy where NumPy returns a view.
-"""
-
-# Open bug: expected to fail.
+"""`a[i][j] = x` and its like write to a `tarn.Array`, or raise."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

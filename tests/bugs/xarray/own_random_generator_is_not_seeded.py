@@ -1,14 +1,4 @@
-"""An unseeded `random.Random()` in a task is seeded by the system, so a repeated task gives other bits.
-
-Promise: docs/program/dask.md, "Unseeded generators of `random`, NumPy and numba are seeded from your program's `random`.
-Call `random.seed(1)` before a computation to make it repeatable."
-What happens: two runs of one seeded script give different means. `random.random()` in the task gives the same.
-Expected: the same mean.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/_graphs/interpreter.py, `Chance` replaces only SystemRandom.getrandbits. `Random.seed(None)` is C's.
-"""
-
-# Open bug: expected to fail.
+"""An unseeded `random.Random()` in a task is seeded from the program's `random`."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

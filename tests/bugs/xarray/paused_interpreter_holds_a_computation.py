@@ -1,15 +1,4 @@
-"""If a worker's Python interpreter is paused on one node, a Dask computation waits for as long as it stays so.
-
-Promise: docs/guarantees.md, "a paused worker ... does not hold up a call for as long as the fault lasts". docs/operate/monitoring.md,
-"A worker has stalled, as under a debugger": Tarn "runs that program without the worker".
-What happens: the Python processes that run the tasks on one node of three are stopped, as by a debugger. A computation of 3 s doesn't end.
-Expected: it goes on without that node, as it does if their tarn-worker is stopped too (the control).
-How often: 2 of 2 runs.
-Cause (inferred from the control): only the tarn-worker process is watched for stalls. It answers pings while its iteration waits for the
-interpreter, and the keeper (src/node/keeper.cpp) reports an interpreter's end, but not that it has stopped.
-"""
-
-# Open bug: expected to fail.
+"""A Dask computation goes on without a node whose interpreters are paused."""
 
 import contextlib
 import os

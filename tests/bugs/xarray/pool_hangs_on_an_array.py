@@ -1,16 +1,4 @@
-"""`multiprocessing.Pool().map` hangs for ever if a task's argument is an array that the child can't use.
-
-Promise: docs/reference/python.md, "A process that is forked after its parent has used Tarn gets an error", and "Unpickling raises
-`tarn.Error` if the array has been removed".
-What happens: with Linux's default method, `pool.map(f, [a, a])` prints the children's tracebacks and never returns. With `spawn`,
-which the manual asks for, the same happens if the array has been removed.
-Expected: `map` raises tarn.Error, as it does when the task opens the array by name.
-How often: 3 of 3 runs.
-Cause (read): `_unpickled` in python/tarn/_array.py talks to the cluster. A pool's child unpickles outside its `try`, so it dies
-and the task is never answered. The handle could instead connect, or raise, at its first use.
-"""
-
-# Open bug: expected to fail.
+"""`multiprocessing.Pool().map` raises if a task's argument is an array that the child can't use."""
 
 import os
 import signal

@@ -1,17 +1,4 @@
-"""A Dask task that imports the user's own module inside its function gets the file on disk, not the program's module.
-
-Promise: docs/guarantees.md, promise 4. docs/program/dask.md: "Your script's functions, and modules that are not
-installed, are sent with the tasks."
-What happens: the program sets `settings.FACTOR = 1.25`, and maps a function that begins with `import settings`. In the
-program it gives 1.25. On the cluster it gives the file's 3.5, with no error and no fault. The control imports the module
-at the top of the script.
-Expected: 1.25, or an error.
-How often: 3 of 3 runs.
-Cause (read): python/tarn/_graphs/packing.py sends own modules only where a pickle refers to them. Graph.__init__ in
-interpreter.py gives each interpreter the program's whole sys.path, so an import there quietly loads another copy.
-"""
-
-# Open bug: expected to fail.
+"""A Dask task that imports the user's own module inside its function gets what the program has."""
 
 from rig import SCRATCH, Cluster, undecided, verdict
 

@@ -1,16 +1,4 @@
-"""A Dask task on the cluster silently lacks the program's environment and NumPy's error mode, so its answer differs.
-
-Promise: docs/program/dask.md, "Whatever works with Dask then works here". Its list of what a task can't do names neither.
-docs/guarantees.md, promise 4: where code runs "never changes the output".
-What happens: the script is started with WARMING=2, and its function adds `float(os.environ.get("WARMING", 0))`. Dask's own
-scheduler gives 7, and the cluster saves 5. After `np.seterr(all="raise")`, a division by zero saves infinities.
-Expected: 7, or an error. Only that decides the verdict.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/_graphs/packing.py, `command` starts an interpreter with SETTINGS alone, and `common` carries
-the path, the folder and the warnings' filters, but no environment.
-"""
-
-# Open bug: expected to fail.
+"""A Dask task on the cluster has its program's environment."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

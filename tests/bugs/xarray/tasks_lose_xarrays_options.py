@@ -1,14 +1,4 @@
-"""A Dask task on the cluster silently lacks `xr.set_options` and `dask.config.set`, so its answer differs.
-
-Promise: docs/program/dask.md, "Whatever works with Dask then works here". docs/guarantees.md, promise 4.
-What happens: a script sets `arithmetic_join="outer"`, and a task adds two series that overlap in one of three days. Dask's own
-scheduler gives three days, and the cluster one. A value of `dask.config` is likewise missing there.
-Expected: the same answers, or an error.
-How often: always (3 of 3 runs).
-Cause (read): `common` in python/tarn/_graphs/packing.py carries a fixed list of settings, and nothing of installed modules.
-"""
-
-# Open bug: expected to fail.
+"""A Dask task on the cluster has its program's `xr.set_options` and `dask.config.set`."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

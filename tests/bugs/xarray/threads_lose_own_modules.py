@@ -1,15 +1,4 @@
-"""When threads compute at once, a module of the user's is sometimes not sent with the tasks.
-
-Promise: docs/program/dask.md, "modules that are not installed, are sent with the tasks". docs/reference/python.md allows threads.
-What happens: the script sets `model.FACTOR = 3` in its own module, and six threads apply `model.scaled`. Some tasks refer
-to the module by name. They raise ModuleNotFoundError, or, where the nodes can read its folder, silently use the file's FACTOR.
-Expected: 15 each time, as from one thread.
-How often: about one computation in 50.
-Cause (read): python/tarn/_graphs/packing.py, `own_modules_by_value` changes cloudpickle's global registry without a lock or
-a count, so one thread unregisters the module while another is pickling.
-"""
-
-# Open bug: expected to fail.
+"""When threads compute at once, the user's modules are sent with the tasks of each."""
 
 from _user_script import script
 from rig import SCRATCH, Cluster, undecided, verdict
