@@ -50,11 +50,12 @@ struct Job {
   std::uint64_t mathematics = 0;  // The caller's fingerprint.
   ambient::Settings ambient;
   bool is_rehearsal = false;  // See execute/rehearsal.hpp.
+  bool is_replay = false;     // Only its writes to arrays count.
   // Of a try that was cut short. A parallel launch then runs only the iterations before it.
   std::optional<Failure> known_failure;
   // If set, a parallel launch is cut short for an Overrun of a higher iteration than this.
   std::optional<Index> watched_after;
-  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, is_rehearsal, known_failure,
+  TARN_FIELDS(kernel, packed, globals, mathematics, ambient, is_rehearsal, is_replay, known_failure,
               watched_after)
 };
 

@@ -23,6 +23,13 @@ bool is_deputy_in(const StartLaunch& message) {
   return message.serial && !message.job.is_rehearsal;
 }
 
+// Empty for a single call.
+std::string iteration_of(Launch& launch) {
+  const Pieces* pieces = launch.pieces();
+  return pieces != nullptr ? std::to_string(pieces->layout().position_of(detail::context.index))
+                           : "";
+}
+
 void check_libraries(Launch& launch) {
   Status status = globals::check_libraries();
   if (status.ok()) [[likely]]
@@ -133,7 +140,7 @@ void statics::check_for_writes(Launch& launch) {
     launch.give_up({Code::kBodyFailed, ambient::kReadInput});
   if (const char* cause = process_state::cause_to_run_in_program(launch.message().job.ambient))
       [[unlikely]]
-    launch.ask_for_caller(cause);
+    launch.ask_for_caller(cause, iteration_of(launch));
   heed_write(launch);
   if (errno != EFAULT) [[likely]]
     return;
@@ -156,7 +163,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
                       "itself. Put each next to what it is for"};
     return;
   }
-  if (!message.serial) return;
+  if (!message.serial || (message.job.is_replay && !segments::divide(message))) return;
   auto result = process_state::collect();
   outcome.status = result.status();
   if (!result.ok()) return;

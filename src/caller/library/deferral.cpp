@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "caller/library/crew.hpp"
+#include "caller/library/handlers.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/steps.hpp"
@@ -114,7 +115,8 @@ bool Deferral::add_if_proved(const loops::Operation& loop, const decltype(Entry:
               .is_only_for_stream = is_reduction};
   const auto proof =
       program_.proofs.find(loop, entry.state->statics, entry.state->settings, program_.arrays);
-  if (!proof || globals::has_left_blocks_out()) return false;
+  // It can still crash, and a handler within the step must get that error from this very call.
+  if (!proof || globals::has_left_blocks_out() || !would_error_reach(stack_)) return false;
   entry.loop.emplace(loop).proof = proof;
   share_statics(entry);
   bool has_run = false;

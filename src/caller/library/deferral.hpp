@@ -43,8 +43,9 @@ class Deferral {
     Deferral* const outer_;
   };
 
-  Deferral(loops::Program& program, loops::OpenStep& step, bool is_asked_for)
-      : program_(program), step_(step), is_asked_for_(is_asked_for) {}
+  // In the function that calls the step's closure, and has `local` on its stack.
+  Deferral(loops::Program& program, loops::OpenStep& step, bool is_asked_for, const void* local)
+      : program_(program), step_(step), is_asked_for_(is_asked_for), stack_(local) {}
 
   // The calling thread's. Null unless it is in a step, and outside that step's entries.
   static Deferral* open();
@@ -84,6 +85,7 @@ class Deferral {
   loops::Program& program_;
   loops::OpenStep& step_;
   const bool is_asked_for_;
+  const void* const stack_;
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
   Duration expected_{};   // For the loops that were put off unasked.

@@ -150,7 +150,9 @@ Status LoopTry::run_here(const Task& task, Operation operation) {
   has_run_here_ = true;
   if (task.has_run_serially != nullptr) *task.has_run_serially = true;
   Result<Outcome> outcome = Outcome{};
-  turn_.run_body(step_.chain(), mark->savepoint.written.arrays_written,
+  turn_.run_body(step_.chain(),
+                 {mark->savepoint.written.arrays_written,
+                  loops::PastUses::key_of(operation, program_.arrays.census()).second},
                  [&] { outcome = LocalLoop::run(program_, step_, operation, *error_number_); });
   ++loops_that_changed_statics;
   if (!outcome.ok()) return outcome.status();

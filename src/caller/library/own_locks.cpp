@@ -175,7 +175,7 @@ void StaticsTurn::take(loops::Program& program) {
   turns.note_change();
 }
 
-void StaticsTurn::run_body(const loops::Chain& chain, std::set<ArrayId> unsaved,
+void StaticsTurn::run_body(const loops::Chain& chain, BodysArrays arrays,
                            absl::FunctionRef<void()> body) {
   const auto change = [](auto make) {
     const std::lock_guard lock(statics_turns().mutex);
@@ -184,8 +184,8 @@ void StaticsTurn::run_body(const loops::Chain& chain, std::set<ArrayId> unsaved,
   };
   change([&] {
     body_.emplace(chain);
-    unsaved_ = std::move(unsaved);
-    verdicts_.clear();
+    arrays_ = std::move(arrays);
+    stuck_beside_.clear();
   });
   const absl::Cleanup at_end = [&] { change([&] { body_.reset(); }); };
   body();
@@ -199,24 +199,27 @@ Status StaticsTurn::admit_access(loops::Program& program, const loops::KnownArra
   std::unique_lock lock(turns.mutex);
   const StaticsTurn* const turn = turns.holder;
   if (turn == nullptr || !turn->body_) return {};
-  if (!writes && !turn->unsaved_.contains(array.spec.id) &&
+  if (!writes && !turn->arrays_.unsaved.contains(array.spec.id) &&
       (slots_written_by_iteration >> array.spec.slot % 64 & 1) == 0)
     return {};
-  if (const auto known = turn->verdicts_.find(::gettid()); known != turn->verdicts_.end())
-    return known->second;
-  const auto has_changed = [&, before = turns.changes] { return turns.changes != before; };
-  if (outwait(*turn->body_, program,
-              [&] { return turns.changed.wait_for(lock, kLongSleep, has_changed); }))
+  if (!turn->stuck_beside_.contains(::gettid())) {
+    const auto has_changed = [&, before = turns.changes] { return turns.changes != before; };
+    if (outwait(*turn->body_, program,
+                [&] { return turns.changed.wait_for(lock, kLongSleep, has_changed); }))
+      return {};
+    turn->stuck_beside_[::gettid()] = turn->body_->awaits_work();
+  }
+  // A body that polls may be waiting for anything, so only its own arrays are taken for its
+  // concern.
+  if (!turn->stuck_beside_[::gettid()] &&
+      std::ranges::count(turn->arrays_.captured, array.spec.slot) == 0)
     return {};
-  Status& verdict = turn->verdicts_[::gettid()];
-  if (turn->body_->awaits_work())
-    verdict = fault(Code::kInvalid,
-                    "the body of a serial loop seems to be waiting for this thread, whose access "
-                    "would be no part "
-                    "of that loop. Only the body's own thread can use arrays for it. If the access "
-                    "has nothing to do with the "
-                    "loop, make it in a tarn::step");
-  return verdict;
+  return fault(Code::kInvalid,
+               "the body of a serial loop seems to be waiting for this thread, whose access would "
+               "be no part "
+               "of that loop. Only the body's own thread can use arrays for it. If the access has "
+               "nothing to "
+               "do with the loop, make it in a tarn::step");
 }
 
 ExclusiveMark::ExclusiveMark(const loops::Chain& chain, std::set<ArrayId> arrays)

@@ -55,9 +55,11 @@ class StaticsTurn {
   // A body that runs in the program, and seems to wait for the calling thread, loses its turn. The
   // two then share their variables as any threads do.
   void take(loops::Program& program);
-  // `unsaved` are the arrays that its step has written.
-  void run_body(const loops::Chain& chain, std::set<ArrayId> unsaved,
-                absl::FunctionRef<void()> body);
+  struct BodysArrays {
+    std::set<ArrayId> unsaved;  // Written by its step.
+    std::vector<detail::Slot> captured;
+  };
+  void run_body(const loops::Chain& chain, BodysArrays arrays, absl::FunctionRef<void()> body);
 
   // Before a thread that is in no step uses an array. If a body that is running in the program
   // would not get the same from that access, it waits for the loop to end. It fails if the body is
@@ -69,8 +71,9 @@ class StaticsTurn {
  private:
   bool was_taken_ = false;
   std::optional<LockHolder> body_;
-  std::set<ArrayId> unsaved_;
-  mutable std::map<pid_t, Status> verdicts_;  // On the threads that it has been seen to wait for.
+  BodysArrays arrays_;
+  // The threads that it has been stuck beside, and whether it then awaited work.
+  mutable std::map<pid_t, bool> stuck_beside_;
 };
 
 // It lives while the closure of an exclusive step runs.

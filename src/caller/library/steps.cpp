@@ -78,7 +78,9 @@ Status save(loops::Program& program, const Begun& ran) {
 
 void call(const std::function<void()>& closure, loops::Program& program, loops::OpenStep& step,
           const StepOptions& options, bool is_outermost) {
-  Deferral deferral(program, step, options.is_deferred);
+  // A sanitizer may keep variables elsewhere than on the stack.
+  void* const local = alloca(1);
+  Deferral deferral(program, step, options.is_deferred, local);
   const Deferral::Scope scope(&deferral);
   try {
     closure();

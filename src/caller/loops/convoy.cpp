@@ -96,6 +96,7 @@ Uses PastUses::guess(const Key& key, const Operation& loop, const Arrays::Census
       detail::Lattice{.count = std::get<Operation::Loop>(loop.kind).layout.extents}.size();
   Uses uses;
   for (const Slot slot : key.second) {
+    if (!arrays.live.contains(slot)) continue;  // It has gone since the loop was called.
     const KnownArray& array = *arrays.live.at(slot);
     const bool is_written = !loop.conclude && array.layout.size() <= iterations;
     (is_written ? uses.written : uses.read).insert(array.spec.id);

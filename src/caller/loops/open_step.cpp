@@ -96,8 +96,12 @@ Status OpenStep::assign(const Arrays::Pointer& array, layout::Place place, Bits 
 
 Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits increment) {
   if (Status status = make_room(array); !status.ok()) return status;
-  // Terms are added later and elsewhere, rounding to nearest. In other modes it takes a read.
+  // Terms are added later and elsewhere, rounding to nearest. In other modes it takes the value.
   if (workspace::is_float(array->spec.type) && exact::current_modes() != exact::Modes::kDefault) {
+    const Bits widened = array->spec.type == ElementType::float32
+                             ? detail::to_bits(double{detail::from_bits<float>(increment)})
+                             : increment;
+    if (put_off(array, place, widened)) return {};
     const Result<Bits> value = read(*array, place);
     if (!value.ok()) return value.status();
     return assign(array, place, add_as_is(array->spec.type, *value, increment));
@@ -119,11 +123,11 @@ Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits inc
 }
 
 bool OpenStep::put_off(const Arrays::Pointer& array, layout::Place place, Bits term) {
-  if (later_terms_made_ == kMostLaterTerms || exact::current_modes() != exact::Modes::kDefault)
-    return false;
+  if (later_terms_made_ == kMostLaterTerms) return false;
   ++later_terms_made_;
   written_.try_emplace(array->spec.slot, array);
-  later_terms_[{array->spec.slot, place.block, place.offset}].push_back(term);
+  later_terms_[{array->spec.slot, place.block, place.offset}].push_back(
+      {term, exact::without_traps(exact::current_modes())});
   return true;
 }
 

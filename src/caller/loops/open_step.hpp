@@ -11,7 +11,7 @@ namespace tarn::loops {
 class OpenStep {
  public:
   using Element = std::tuple<Slot, BlockNumber, std::uint32_t>;
-  using LaterTerms = absl::flat_hash_map<Element, std::vector<detail::Bits>>;
+  using LaterTerms = absl::flat_hash_map<Element, std::vector<TermInTurn>>;
 
   OpenStep(Chain& chain, Step& step) : chain_(chain), step_(step) {}
 

@@ -9,6 +9,7 @@
 
 #include "caller/loops/kept_globals.hpp"
 #include "caller/loops/kept_writes.hpp"
+#include "caller/loops/sums.hpp"
 #include "worker/protocol.hpp"
 
 namespace tarn::loops {
@@ -36,7 +37,7 @@ struct Operation {
   // Float increments that the caller made one after another, so that each is rounded.
   struct Sums {
     detail::Slot slot = detail::kNoSlot;
-    std::map<BlockNumber, std::map<std::uint32_t, std::vector<detail::Bits>>> terms;  // By offset.
+    std::map<BlockNumber, std::map<std::uint32_t, std::vector<TermInTurn>>> terms;  // By offset.
   };
 
   // Loops that are thought not to depend on one another, and so share a turn. They have this

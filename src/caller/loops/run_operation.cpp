@@ -1,5 +1,7 @@
 #include "caller/loops/run_operation.hpp"
 
+#include <absl/strings/numbers.h>
+
 #include "base/exact/own_arithmetic.hpp"
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/homes.hpp"
@@ -129,12 +131,35 @@ Outcome run_serially(WorkerGroup& workers, const Operation& operation, std::uint
   if (verdict == SerialVerdict::kStands) kernels.announce(operation, is_divided);
   // They have blocks and other state that the program will not take over.
   if (verdict != SerialVerdict::kStands || outcome.failure) workers.program().workers.stop();
+  if (verdict == SerialVerdict::kStands && !outcome.failure)
+    kernels.settle(operation.job.kernel, true);
   if (verdict != SerialVerdict::kNeedsNextWay) return outcome;
   if (!is_divided && operation.is_replay) {
     if (outcome.status.code != Code::kNeedsSerial) return outcome;
     return {.failure = worker::Failure{0, outcome.status.message}};
   }
-  kernels.rule_out(operation.job.kernel, way);
+  if (Index iteration = 0; is_divided || !absl::SimpleAtoi(outcome.status.subject, &iteration) ||
+                           !kernels.note_need(operation.job.kernel, iteration))
+    kernels.rule_out(operation.job.kernel, way);
+  return {.status = {Code::kNeedsSerial}};
+}
+
+// A parallel loop fails at what it may not do, unless an earlier iteration makes it serial. So that
+// no layout has a say in that, it runs the iterations up to the first that has needed the program.
+Outcome settle_doubt(WorkerGroup& workers, Operation operation, std::uint32_t step, Index last) {
+  SerialKernels& kernels = workers.program().serial_kernels;
+  operation.job.known_failure = {.iteration = last + 1};
+  Outcome outcome = run_job(workers, operation, step, false, false);
+  workers.program().workers.stop();
+  const bool is_refused = outcome.status.ok() && outcome.failure->iteration <= last &&
+                          !outcome.failure->is_overrun && !outcome.is_cut_short;
+  const bool has_met_fault =
+      !outcome.status.ok() && outcome.status.code != Code::kInitialises &&
+      judge_serial_run(outcome, SerialWay::kOnOneWorker) == SerialVerdict::kOpen;
+  if (has_met_fault) return outcome;
+  kernels.settle(operation.job.kernel, !is_refused);
+  if (is_refused) return outcome;
+  kernels.rule_out(operation.job.kernel, SerialWay::kOnOneWorker);
   return {.status = {Code::kNeedsSerial}};
 }
 
@@ -146,10 +171,12 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
     return send_writes(workers, *writes, step);
   if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind))
     return send_sums(workers, *sums, step);
-  if (operation.is_serial ||
-      (operation.can_be_serial() && workers.program().serial_kernels.has(operation.job.kernel))) {
+  if (operation.is_serial || (!operation.is_replay && operation.can_be_serial() &&
+                              workers.program().serial_kernels.has(operation.job.kernel))) {
     Operation serial = operation;
     serial.job.is_rehearsal = false;
+    const std::optional<Index> need = workers.program().serial_kernels.need_of(serial.job.kernel);
+    if (need && !operation.is_replay) return settle_doubt(workers, std::move(serial), step, *need);
     // Even the first iteration may be waiting for the program.
     if (!operation.is_replay) serial.job.watched_after = -1;
     return run_serially(workers, serial, step);
@@ -169,8 +196,13 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
   // Their state has been changed by iterations that will run again.
   workers.program().workers.stop();
   if (operation.is_deferred) return {.status = refuse_deferred(outcome.status.message)};
-  workers.program().serial_kernels.add(operation.serial_substitute.value_or(operation.job.kernel),
-                                       outcome.status.message);
+  SerialKernels& kernels = workers.program().serial_kernels;
+  // A rehearsal runs in order.
+  if (operation.can_be_serial() && !operation.job.is_rehearsal) {
+    kernels.add_in_doubt(operation.job.kernel, outcome.status.message);
+  } else {
+    kernels.add(operation.serial_substitute.value_or(operation.job.kernel), outcome.status.message);
+  }
   if (!operation.can_be_serial())
     outcome.status =
         fault(Code::kBodyFailed, Reason::kMustBeSerial,

@@ -49,6 +49,29 @@ void SerialKernels::add(const worker::CodeAddress& kernel, std::string why) {
   reasons_.try_emplace(kernel, std::move(why));
 }
 
+void SerialKernels::add_in_doubt(const worker::CodeAddress& kernel, std::string why) {
+  const std::lock_guard lock(mutex_);
+  if (reasons_.try_emplace(kernel, std::move(why)).second) in_doubt_[kernel];
+}
+
+void SerialKernels::settle(const worker::CodeAddress& kernel, bool is_serial) {
+  const std::lock_guard lock(mutex_);
+  if (in_doubt_.erase(kernel) > 0 && !is_serial) reasons_.erase(kernel);
+}
+
+bool SerialKernels::note_need(const worker::CodeAddress& kernel, Index iteration) {
+  const std::lock_guard lock(mutex_);
+  const auto found = in_doubt_.find(kernel);
+  if (found != in_doubt_.end()) found->second = iteration;
+  return found != in_doubt_.end();
+}
+
+std::optional<Index> SerialKernels::need_of(const worker::CodeAddress& kernel) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = in_doubt_.find(kernel);
+  return found != in_doubt_.end() ? found->second : std::nullopt;
+}
+
 void SerialKernels::add_all() {
   const std::lock_guard lock(mutex_);
   has_all_ = true;
@@ -62,8 +85,9 @@ SerialWay SerialKernels::way_for(const Operation& operation) const {
   const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
   const bool is_long = loop != nullptr && detail::Lattice{.count = loop->layout.extents}.size() >
                                               worker::kOrderedChunk;
-  const SerialWay first =
-      is_long && !operation.is_serial ? SerialWay::kInSegments : SerialWay::kOnOneWorker;
+  const SerialWay first = is_long && (!operation.is_serial || operation.is_replay)
+                              ? SerialWay::kInSegments
+                              : SerialWay::kOnOneWorker;
   const auto known = first_ways_.find(operation.job.kernel);
   return known == first_ways_.end() ? first : std::max(first, known->second);
 }

@@ -30,6 +30,13 @@ class SerialKernels {
   bool has_all() const;
   std::optional<std::string> reason_for(const worker::CodeAddress& kernel) const;
   void add(const worker::CodeAddress& kernel, std::string why);
+  // For a kernel whose iteration that asked for it may come after one that fails the loop. The
+  // first serial run that needs the program, or succeeds, settles that.
+  void add_in_doubt(const worker::CodeAddress& kernel, std::string why);
+  void settle(const worker::CodeAddress& kernel, bool is_serial);
+  // The iteration that has needed the program. False unless the kernel is in doubt.
+  bool note_need(const worker::CodeAddress& kernel, Index iteration);
+  std::optional<Index> need_of(const worker::CodeAddress& kernel) const;
   void add_all();
   // The first that suits it, and has not been ruled out.
   SerialWay way_for(const Operation& operation) const;
@@ -43,6 +50,7 @@ class SerialKernels {
   bool has_all_;
   mutable std::mutex mutex_;
   std::map<worker::CodeAddress, std::string> reasons_;
+  std::map<worker::CodeAddress, std::optional<Index>> in_doubt_;
   std::map<worker::CodeAddress, SerialWay> first_ways_;
   std::set<std::pair<std::string, bool>> announced_;
 };

@@ -40,7 +40,8 @@ void StepLog::append(Operation operation, const worker::Outcome& outcome, Durati
   spent_ += spent;
   operation.job.globals = {};
   operation.job.watched_after.reset();
-  operation.is_replay = true;
+  operation.is_replay = operation.job.is_replay = true;
+  operation.is_serial = outcome.thread.has_value();
   operation.files = outcome.files;
   operations_.push_back(std::move(operation));
 }

@@ -3,18 +3,39 @@
 
 #include <cmath>
 
+#include "base/exact/modes.hpp"
+#include "base/exact/own_arithmetic.hpp"
 #include "worker/workspace/increments.hpp"
 
 namespace tarn::loops {
 
+// A double, and the modes in which it is added.
+struct TermInTurn {
+  detail::Bits bits = 0;
+  exact::Modes modes = exact::Modes::kDefault;
+};
+
 // As in C++, a float's sum with a double is a double at first.
-inline detail::Bits add_in_turn(ElementType type, detail::Bits value,
-                                std::span<const detail::Bits> terms) {
-  for (const detail::Bits& term : terms) {
-    value = workspace::add_terms(ElementType::float64, workspace::term_of(type, value), {&term, 1});
-    if (type == ElementType::float32)
-      value = workspace::add_terms(type, detail::to_bits(-0.0F), {&value, 1});
+inline detail::Bits add_in_turn(ElementType type, detail::Bits value, const TermInTurn& term) {
+  const bool is_narrow = type == ElementType::float32;
+  if (term.modes == exact::Modes::kDefault) {
+    value = workspace::add_terms(ElementType::float64, workspace::term_of(type, value),
+                                 {&term.bits, 1});
+    return is_narrow ? workspace::add_terms(type, detail::to_bits(-0.0F), {&value, 1}) : value;
   }
+  const exact::OwnArithmetic own_arithmetic;
+  exact::set_modes(term.modes);
+  const volatile detail::Bits old = value;  // So that the arithmetic stays between those calls.
+  const double sum = (is_narrow ? detail::from_bits<float>(old) : detail::from_bits<double>(old)) +
+                     detail::from_bits<double>(term.bits);
+  const volatile detail::Bits result =
+      is_narrow ? detail::to_bits(static_cast<float>(sum)) : detail::to_bits(sum);
+  return result;
+}
+
+inline detail::Bits add_in_turn(ElementType type, detail::Bits value,
+                                std::span<const TermInTurn> terms) {
+  for (const TermInTurn& term : terms) value = add_in_turn(type, value, term);
   return value;
 }
 

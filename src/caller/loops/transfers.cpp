@@ -117,18 +117,30 @@ Outcome send_sums(WorkerGroup& workers, const Operation::Sums& sums, std::uint32
   for (const auto& [block, elements] : sums.terms)
     boxes.push_back(worker::BlockBox::whole(array, block));
   Operation::Writes writes;
-  const Outcome outcome =
+  blocks::BlockSets assigned;
+  Outcome outcome =
       fetch_boxes(workers, sums.slot, boxes, [&](const worker::BlockBox& box, Bytes contents) {
         const BlockNumber block = box.block;
         workspace::BlockWrites& changes =
             writes.blocks.emplace_back(workspace::BlockWrites{sums.slot, block});
         for (const auto& [offset, terms] : sums.terms.at(block)) {
           const detail::Bits before = array.load(contents.data(), offset);
-          add_difference(array.spec.type, before, add_in_turn(array.spec.type, before, terms),
-                         offset, changes.increments);
+          const detail::Bits after = add_in_turn(array.spec.type, before, terms);
+          if (after == before ||
+              workspace::term_of(array.spec.type, after) != detail::to_bits(-0.0)) {
+            add_difference(array.spec.type, before, after, offset, changes.increments);
+            continue;
+          }
+          // Only other modes than the default reach -0, and no exact sum can.
+          changes.assignments.offsets.push_back(offset);
+          changes.assignments.values.push_back(after);
+          changes.assignments.iterations.push_back(0);
+          assigned[array.spec.id].add(block);
         }
       });
-  return outcome.status.ok() ? send_writes(workers, writes, step) : outcome;
+  if (outcome.status.ok()) outcome = send_writes(workers, writes, step);
+  worker::add_to(outcome.read, assigned);
+  return outcome;
 }
 
 }  // namespace tarn::loops

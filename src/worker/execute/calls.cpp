@@ -113,7 +113,7 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
     return nullptr;
   }
   if (stays && (!is_long || thread_.launch().pieces() == nullptr)) {
-    if (copies) thread_.reads().copy(view, block);
+    if (copies) thread_.reads().copy_when_read(view, block);
     thread_.meter().begin_call(*site.estimates);
     return nullptr;
   }
@@ -147,9 +147,10 @@ const std::byte* Calls::ship_call() {
   const CallRecord result(static_cast<const std::byte*>(
       thread_.fibers().suspend(batch.fibers, batch.records.size() - offset)));
   if (result.header.state == CallHeader::State::kDeclined) [[unlikely]] {
+    // The request is freed while the call is suspended.
+    const CallRecord sent(thread_.replies().request_answered().data() + offset);
     in_runtime.reset();
-    const CallRecord call(thread_.replies().request_answered().data() + offset);
-    return call_here(*batch.site, call.bytes, std::nullopt);
+    return call_from_copy(*batch.site, {sent.bytes, sent.header.size});
   }
   if (result.header.state != CallHeader::State::kOk) [[unlikely]]
     thread_.fibers().refuse({reinterpret_cast<const char*>(result.bytes), result.header.size},
@@ -162,18 +163,26 @@ const std::byte* Calls::ship_call() {
   return result.bytes;
 }
 
-// The call is copied to the stack, because it may be suspended and then have to start again.
+// The call is copied, because others are packed in its place while it is suspended.
 const std::byte* Calls::call_at_block() {
-  const std::byte* call = arguments_.data();
-  const bool is_small = arguments_.size() <= kLargestCallInWindow;
-  if (is_small)
-    call = static_cast<std::byte*>(std::memcpy(alloca(arguments_.size()), call, arguments_.size()));
   const std::optional<RecordRunner::CallMark> mark = thread_.records().take_mark();
-  const std::byte* result =
-      call_here(*last_site_, call, is_small ? std::optional(block_) : std::nullopt);
+  const std::size_t size = arguments_.size();
+  const std::byte* result = nullptr;
+  if (size <= kLargestCallInWindow) {
+    auto* const call = static_cast<std::byte*>(alloca(size));
+    std::memcpy(call, arguments_.data(), size);
+    result = call_here(*last_site_, call, block_);
+  } else {
+    result = call_from_copy(*last_site_, arguments_);
+  }
   if (mark && thread_.fibers().state().kind == FiberState::Kind::kRecords)
     thread_.records().note_result(*mark, {result, result_size_});
   return result;
+}
+
+const std::byte* Calls::call_from_copy(const Site& site, Bytes call) {
+  const std::vector copy(call.begin(), call.end());
+  return call_here(site, copy.data(), std::nullopt);
 }
 
 const std::byte* Calls::call_here(const Site& site, const std::byte* call,

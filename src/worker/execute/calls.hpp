@@ -67,6 +67,7 @@ class Calls {
   void count_at_block(Site& site, const workspace::BlockKey& block, std::size_t count,
                       std::size_t own);
   const std::byte* call_at_block();
+  const std::byte* call_from_copy(const Site& site, Bytes call);
   // Gives the packed result. Only a call that has a block may run in a window.
   const std::byte* call_here(const Site& site, const std::byte* call,
                              std::optional<workspace::BlockKey> block);

@@ -221,6 +221,20 @@ Bits Reads::fetch_alone(const View& view, layout::Place place) {
   return detail::unpack<Bits>(in);
 }
 
+void Reads::copy_when_read(const View& view, BlockNumber block) {
+  if (view.find(block) == nullptr)
+    route(view, block).spent_ns = std::numeric_limits<float>::infinity();
+}
+
+void Reads::take_if_read(const View& view, BlockNumber block, const Buffer& contents) {
+  if (view.find(block) != nullptr) return;
+  Route& known = route(view, block);
+  if (!known.noted) return copy_when_read(view, block);
+  const workspace::BlockKey key{view.array->spec.slot, block};
+  note(known, key, true);
+  thread_.launch().blocks().take(key, contents);
+}
+
 void Reads::copy(const View& view, BlockNumber block) {
   if (view.find(block) != nullptr) return;
   const workspace::BlockKey key{view.array->spec.slot, block};
@@ -232,6 +246,7 @@ void Reads::copy(const View& view, BlockNumber block) {
   thread_.meter().note_wait();
   if (known.batch == nullptr || !thread_.fibers().may_suspend()) {
     if (!launch.blocks().load(key).ok()) thread_.fibers().quit();
+    if (known.batch != nullptr) launch.blocks().show_to_all_threads(key);
     return;
   }
   const auto [waiting, first] = copying_.try_emplace(key);
@@ -257,6 +272,7 @@ void Reads::copy(const View& view, BlockNumber block) {
   thread_.fibers().suspend(waiting->second);
   // The copy is held until all who waited have resumed.
   if (!launch.blocks().load(key).ok()) thread_.fibers().quit();
+  launch.blocks().show_to_all_threads(key);
   // If it leaves memory, another must be earned.
   route(view, block).spent_ns =
       static_cast<float>(-kCopyOverFetches * thread_.model().copy_ns(view.array->shape.bytes()));

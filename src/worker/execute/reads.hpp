@@ -58,7 +58,10 @@ class Reads {
   bool has_earned_copy(const View& view, BlockNumber block) {
     return batch_for(view, block, route(view, block)) == nullptr;
   }
-  void copy(const View& view, BlockNumber block);
+  // These two are for the block that a call names. Any block that is at hand counts as read, and
+  // the call may only write it. So it comes to hand only once it has been read.
+  void copy_when_read(const View& view, BlockNumber block);
+  void take_if_read(const View& view, BlockNumber block, const Buffer& contents);
   // Where to fetch a part of a block from. Nowhere if the block is at hand, as it is if the model
   // has chosen a copy.
   std::optional<NodeId> source_of_part(const View& view, BlockNumber block);
@@ -112,6 +115,7 @@ class Reads {
   Batch* batch_for(const View& view, BlockNumber block, Route& known, bool is_near = false);
   std::optional<Bits> find_prefetched(const View& view, layout::Place place);
   void attend_prefetches();
+  void copy(const View& view, BlockNumber block);
   Bits read_whole(const View& view, layout::Place place);
   bool is_cheaper_alone(const View& view, BlockNumber block);
   Bits fetch_alone(const View& view, layout::Place place);

@@ -117,7 +117,10 @@ bool RecordRunner::run_some() {
                      : record_ns_.measured()
                          ? static_cast<std::size_t>(kTurnNs / record_ns_.value()) + 1
                          : kTurnUntimed;
-  const bool is_staged = thread_.staged().wants_turn();
+  // A stage would read the block unseen. So one call goes first, and most often shows that it is
+  // read.
+  if (has_unread_block() && list_.next == reinterpret_cast<const Word*>(space_->data())) most = 1;
+  const bool is_staged = !has_unread_block() && thread_.staged().wants_turn();
   if (is_staged) most = (most + detail::staged::kBatch - 1) & -detail::staged::kBatch;
   if (launch_.lowest_failure() < filtered_below_) drop_after_failure();
   list_.end = list_.next +
@@ -263,6 +266,21 @@ bool RecordRunner::lacks(const View& view, BlockNumber block) {
   return is_scattered || !thread_.reads().has_earned_copy(view, block);
 }
 
+// The same for a call, which may not read it.
+bool RecordRunner::is_far(const View& view, BlockNumber block) {
+  const workspace::BlockKey key{view.array->spec.slot, block};
+  const InRuntime in_runtime;
+  if (launch_.blocks().hold_at_once(key).empty())
+    return launch_.blocks().home_of(key) != nullptr &&
+           (!launch_.blocks().is_home_of(key) || launch_.is_on_disk(key.first));
+  return logs_ && listing_.purpose == Purpose::kQueued && key.first == listing_.type.slot;
+}
+
+bool RecordRunner::has_unread_block() const {
+  return listing_.type.kind == RecordType::Kind::kCall && !listing_.contents.empty() &&
+         launch_.blocks().view(listing_.type.slot)->find(*listing_.block) == nullptr;
+}
+
 RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber block,
                                                  std::uint64_t place, const void* from) {
   const Slot slot = view.array->spec.slot;
@@ -281,7 +299,7 @@ RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber b
                         (listing_.purpose == Purpose::kQueued ||
                          (listing_.purpose == Purpose::kScout && !is_awaited));
   const bool ships =
-      is_later ? is_first && view.find(block) == nullptr && lacks(view, block)
+      is_later ? is_first && view.find(block) == nullptr && is_far(view, block)
       : listing_.purpose == Purpose::kProbe
           ? thread_.scout().may_ship_calls()
           : listing_.purpose == Purpose::kScout && is_awaited && thread_.scout().ships_next_call();
@@ -296,7 +314,7 @@ RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber b
   if (listing_.contents.empty()) return CallPlace::kFetching;
   if (view.find(block) == nullptr) {
     const InRuntime in_runtime;
-    launch_.blocks().take({slot, block}, listing_.contents);
+    thread_.reads().take_if_read(view, block, listing_.contents);
   }
   return CallPlace::kAtItsBlock;
 }

@@ -144,6 +144,8 @@ class RecordRunner {
     return block == own_block_ && targets_[slot].is_logged;
   }
   bool lacks(const View& view, BlockNumber block);
+  bool is_far(const View& view, BlockNumber block);
+  bool has_unread_block() const;
   bool may_leave(const void* from);
   bool holds_only_own_memory();
   bool is_bare(const void* from);

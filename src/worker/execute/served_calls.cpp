@@ -74,7 +74,7 @@ void ServedCalls::run(Incoming& batch, std::uint32_t position) {
   const workspace::BlockKey key{call.header.slot, call.header.block};
   thread_.writes().import_from(call);
   if (call.header.copies != 0)
-    thread_.reads().copy(*thread_.launch().blocks().view(key.first), key.second);
+    thread_.reads().copy_when_read(*thread_.launch().blocks().view(key.first), key.second);
   thread_.meter().begin_call(site_of(batch));
   thread_.ambient().begin();
   if (!thread_.windows().try_call(batch.kernel(), key, call.bytes)) batch.kernel().call(call.bytes);

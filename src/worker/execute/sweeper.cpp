@@ -196,7 +196,9 @@ void Sweeper::sort(const workspace::OpenArray& array, std::size_t buckets, Bucke
 void Sweeper::run(const workspace::OpenArray& array) {
   const RecordType type = slice_->key.type;
   const std::size_t bytes = array.shape.bytes();
-  if (!contents_.empty()) {
+  if (!contents_.empty() && type.kind == RecordType::Kind::kCall) {
+    thread_.reads().take_if_read(*launch_.blocks().view(block().first), block().second, contents_);
+  } else if (!contents_.empty()) {
     launch_.blocks().take(block(), contents_);
     thread_.reads().note(block(), true);
   }

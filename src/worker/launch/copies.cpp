@@ -16,8 +16,13 @@ void Copies::inherit(Copies& previous, std::size_t most_bytes,
 
 void Copies::add(const Key& key, workspace::Page page) {
   const std::lock_guard lock(mutex_);
-  if (used_.insert_or_assign(key, std::move(page)).second) added_.push_back(key);
-  count_ = added_.size();
+  used_.insert_or_assign(key, std::move(page));
+}
+
+void Copies::show(const Key& key) {
+  const std::lock_guard lock(mutex_);
+  if (is_shown_.insert(key).second) shown_.push_back(key);
+  count_ = shown_.size();
 }
 
 workspace::Page Copies::find(const Key& key) const {
@@ -35,9 +40,9 @@ Buffer Copies::hold_at_once(const Key& key) {
   return inherited->second.hold_at_once();
 }
 
-Copies::Key Copies::added(std::size_t position) const {
+Copies::Key Copies::shown(std::size_t position) const {
   const std::lock_guard lock(mutex_);
-  return added_[position];
+  return shown_[position];
 }
 
 }  // namespace tarn::worker

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -30,9 +31,10 @@ class Copies {
   // Empty unless there is a copy, and it is in memory.
   Buffer hold_at_once(const Key& key);
 
-  // Those that were added, in order.
+  void show(const Key& key);
+  // Those that were shown, in order.
   std::size_t count() const { return count_; }
-  Key added(std::size_t position) const;
+  Key shown(std::size_t position) const;
 
  private:
   using Pages = absl::flat_hash_map<Key, workspace::Page>;
@@ -42,7 +44,8 @@ class Copies {
 
   mutable std::mutex mutex_;
   Pages used_;
-  std::vector<Key> added_;
+  std::vector<Key> shown_;
+  absl::flat_hash_set<Key> is_shown_;
 };
 
 }  // namespace tarn::worker

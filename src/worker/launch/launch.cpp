@@ -158,9 +158,7 @@ void Launch::report(Outcome outcome) {
 }
 
 void Launch::note_copy(const BlockKey& key, std::size_t bytes) {
-  read_log_.add(key);
   const std::lock_guard lock(mutex_);
-  outcome_.read[array(key.first).spec.id].add(key.second);
   outcome_.traffic.arrays[array(key.first).spec.name].bytes_copied += bytes;
 }
 

@@ -72,11 +72,13 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void ask_for_serial(std::string why) {
     if (!is_serial()) give_up({Code::kNeedsSerial, std::move(why)});
   }
-  // Likewise, but no worker can run it even serially.
-  void ask_for_caller(std::string why) {
+  // Likewise, but no worker can run it even serially. The iteration is the subject of the fault.
+  void ask_for_caller(std::string why, std::string iteration = "") {
     report({.status = message_.job.is_rehearsal
                           ? Status{Code::kInitialises, std::move(why), Reason::kCannotRehearse}
-                          : Status{Code::kNeedsSerial, std::move(why)},
+                          : Status{.code = Code::kNeedsSerial,
+                                   .message = std::move(why),
+                                   .subject = std::move(iteration)},
             .needs_new_workers = true});
   }
   // An iteration has failed in a way that leaves it to a rehearsal to find the lowest that does.

@@ -62,7 +62,7 @@ const std::uintptr_t* const* LaunchBlocks::tables() {
   PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
   hand.heed(pager_, launch_.working_bytes() / 2);
   while (hand.copies_seen < copies_.count()) {
-    const BlockKey key = copies_.added(hand.copies_seen++);
+    const BlockKey key = copies_.shown(hand.copies_seen++);
     if (!pager_.is_paging()) bring(key);
   }
   return hand.tables();

@@ -59,6 +59,8 @@ class LaunchBlocks {
   // Whether an earlier launch left a copy of another home's block, though it may have left memory
   // since. It is brought to hand only when it is wanted, so that the read is noted.
   bool has_kept(const workspace::BlockKey& key) const { return copies_.is_inherited(key); }
+  // For a copy that has been noted as read.
+  void show_to_all_threads(const workspace::BlockKey& key) { copies_.show(key); }
   // Of the blocks that iterations have gone through.
   std::uint64_t bytes_scanned() const { return bytes_scanned_; }
 

@@ -1,17 +1,4 @@
-"""A step that catches a failed loop loses all its work, or not, depending on how often the loop has run before.
-
-Promise: docs/reference/steps.md, "If you catch the error of a loop or an inner step, the step goes on without those writes", which had no
-exception in 0.3.0 (9c2dd48). "Repeated loops" on that page now excuses it.
-What happens: each of 60 days is one `forall` in a `try`, and one day divides by a count of zero. If that is day 1, the `catch` runs and 59
-days are saved. If it is day 50, that `forall` returns as if it had succeeded, no `catch` runs, and the step throws at its end with
-nothing saved. The program can't tell beforehand, as Tarn decides by timing when a loop has "learnt its addresses". 0.3.0 saved 59 days.
-Expected: one day skipped and 59 saved.
-How often: always (3 of 3).
-Cause: read. Deferral::add_if_proved in src/caller/library/deferral.cpp puts off a loop that can still crash, and Deferral::run_all keeps
-the failure for the whole step.
-"""
-
-# Open bug: expected to fail.
+"""A step that catches a failed loop goes on without it, however often the loop has run before."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

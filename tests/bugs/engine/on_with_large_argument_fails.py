@@ -1,19 +1,4 @@
-"""With no fault, a correct loop fails if its `tarn::on` takes over 1 KiB of arguments: the call is blamed for writing to them.
-
-Promise: docs/guarantees.md, "Shipping or fetching never changes the output"; docs/program/loops.md, "the choice never changes a
-result".
-What happens: this is the manual's example of `on`, with 365 daily weights for each station as the call's argument. With the default
-policy it throws "the body wrote to a capture or an argument through a cast", at another index each time. The body has no cast.
-With TARN_POLICY=fetch, or with 200 weights, it gives the right sum.
-Expected: the sum of a plain loop.
-How often: 3 of 3 runs of this case, and every loop in them.
-Cause (read, and the trigger predicted from it): src/worker/execute/calls.cpp, Calls::call_at_block, copies a packed call to the
-stack only up to kLargestCallInWindow. A larger one runs from the thread's one buffer, arguments_. While it is suspended for a read,
-other iterations pack their calls there, or resize it. answer_call (include/tarn/loops.hpp) then compares its arguments with those
-bytes, in expect_as_packed.
-"""
-
-# Open bug: expected to fail.
+"""A `tarn::on` with over 1 KiB of arguments gives the plain sum, also if it is suspended."""
 
 from rig import Cluster, program, undecided, verdict
 

@@ -1,16 +1,4 @@
-"""The same loop over the same values succeeds with one shape of blocks, and fails with another.
-
-Promise: docs/guarantees.md, "Shipping or fetching never changes the output ... The results have the same bits with any layout and any
-number of nodes". docs/program/arrays.md: another layout "changes the speed, but never a result".
-What happens: a body calls `rand()` for one early element, and counts a later one in a global. A serial loop "may use anything that `main`
-may", but a parallel one is refused for `rand()`. So the outcome is that of whichever of the two iterations a worker happens to meet.
-Expected: one outcome, whether a result or an error, for every layout.
-How often: always (3 of 3).
-Cause: read. run_operation in src/caller/loops/run_operation.cpp takes Code::kNeedsSerial from any iteration, even one after a failure,
-while a worker that has met the failure skips the later iterations that would have asked for it.
-"""
-
-# Open bug: expected to fail.
+"""A loop that calls `rand` early and writes a global late has one outcome in every layout."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

@@ -40,6 +40,10 @@ void test(const std::string&) {
   };
   try_forms();
   tarn::step(try_forms);
+  tarn::step([=] {  // A loop that ran in parallel is replayed so, though its body has since become serial.
+    for (const bool counts : {false, true})
+      tarn::forall(a.domain(), [=](Index k) { a(k) = access("/dev/null", R_OK) + (counts ? 0 * ++count : 0); });
+  });
   {
     const std::jthread busy([](std::stop_token stop) { while (!stop.stop_requested()) ++ticks, usleep(100); });
     try_forms();

@@ -1,17 +1,4 @@
-"""A step that only increments throws Conflict if it does so through `tarn::on`, and Tarn chooses to ship the calls.
-
-Promise: docs/program/steps.md, "Assignments and increments alone don't conflict"; docs/guarantees.md, "Shipping or fetching never
-changes the output". docs/reference/steps.md#conflicts does not list this case.
-What happens: a step bins points with `tarn::on(count(i), [=] { count(i) += 1; })`, and reads nothing. Another program increments one
-element meanwhile. With the default policy the step throws "another program changed data that the step had read". The same increments
-without `on` are saved.
-Expected: the step is saved, and both programs' increments count.
-How often: 3 of 3 runs.
-Cause (read, and the trigger predicted from it): the block that a call names counts as read as soon as it is brought to hand for that
-call, in Sweeper::run (src/worker/execute/sweeper.cpp), and likewise in Reads::copy from Calls::choose and ServedCalls::run.
-"""
-
-# Open bug: expected to fail.
+"""A step that only increments, through `tarn::on`, doesn't conflict under any policy."""
 
 from rig import Cluster, program, undecided, verdict
 
@@ -43,7 +30,7 @@ int main(int, char** words) try {
 """
 )
 
-cluster = Cluster()
+cluster = Cluster(3, "--threads", 3, "--memory", "256M")
 
 
 def outcome(mode: str, name: str, **env: str) -> str:
@@ -55,8 +42,8 @@ def outcome(mode: str, name: str, **env: str) -> str:
 
 if (control := outcome("plain", "control")) != "total 100001":
     undecided(f"the control said: {control}")
-fetched, usual = outcome("on", "fetched", TARN_POLICY="fetch"), outcome("on", "usual")
-verdict(
-    usual == fetched == control,
-    f"a step of increments through `on` gave '{usual}', and with TARN_POLICY=fetch '{fetched}'",
-)
+seen = {
+    policy: outcome("on", policy, TARN_POLICY=policy)
+    for policy in ("adaptive", "ship", "fetch", "random")
+}
+verdict(set(seen.values()) == {control}, f"a step of increments through `on` gave {seen}")
