@@ -52,6 +52,19 @@ def _rolling(method: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+def _averaging(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Older versions divide by a count of the values' own type, which may not hold it."""
+
+    @functools.wraps(method)
+    def wrapper(self: Any, /, *arguments: Any, **options: Any) -> Any:
+        if isinstance(self.obj.variable._data, LazyArray) and self.obj.dtype.kind in "biu":
+            self = copy.copy(self)
+            self.obj = self.obj.astype(float)
+        return method(self, *arguments, **options)
+
+    return wrapper
+
+
 def _unstacking(method: Callable[..., xr.Dataset]) -> Callable[..., xr.Dataset]:
     """It gives a copy of NumPy's arrays and a view of any other, which `a -= b` would change."""
 
@@ -74,4 +87,5 @@ def wrap_foreign_calls() -> None:
     windows = type(xr.DataArray([0], dims="x").rolling(x=1))
     for name in vars(windows).keys() & ROLLERS:
         setattr(windows, name, _rolling(getattr(windows, name)))
+    setattr(windows, "mean", _averaging(windows.mean))
     setattr(xr.Dataset, "unstack", _unstacking(xr.Dataset.unstack))

@@ -2,12 +2,14 @@
 
 import functools
 import sys
+import warnings
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
 from tarn._lazy import LazyArray
+from tarn._lazy.times import in_unit_of
 
 
 def _plain(value: Any) -> Any:
@@ -40,9 +42,17 @@ def wrap_variables() -> None:
     module = sys.modules[xr.Variable.__module__]
     convert, values = module.as_compatible_data, vars(xr.Variable)["values"]
 
+    @functools.cache
+    def held_as(dtype: np.dtype[Any]) -> np.dtype[Any]:
+        """xarray gives NumPy's times one of the units that its own code expects."""
+        with warnings.catch_warnings(action="ignore"):
+            return convert(np.zeros(1, dtype)).dtype
+
     @functools.wraps(convert)
     def as_compatible_data(data: Any, *arguments: Any, **options: Any) -> Any:
         given = data.as_array() if isinstance(data, LazyArray) else data
+        if isinstance(given, LazyArray) and given.dtype.kind in "mM":
+            given = in_unit_of(held_as(given.dtype), given)
         return convert(
             np.asarray(given) if isinstance(given, ReadValues) else given, *arguments, **options
         )

@@ -1,5 +1,6 @@
 #include <deque>
 #include <future>
+#include <set>
 
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
@@ -31,13 +32,31 @@ std::vector<library::Record> look_up(const std::vector<std::string>& names) {
   return records;
 }
 
+std::vector<library::Record> look_up(const files::Listing& list) {
+  for (std::vector<std::string> names = list();;) {
+    try {
+      return look_up(names);
+    } catch (const Error&) {
+      const std::vector<std::string> tried = std::exchange(names, list());
+      if (names == tried) throw;
+    }
+  }
+}
+
 // Sets `instant` to one at which the arrays had the lengths, attributes and coordinates that this
 // gives: their records were the same before it and after it.
-std::vector<labels::Labelled> catch_still(const std::vector<std::string>& names,
+std::vector<labels::Labelled> catch_still(const files::Listing& list_once,
                                           std::optional<library::Instant>& instant) {
+  // Nothing holds back a program that keeps adding arrays under a prefix.
+  constexpr std::size_t kMostListings = 16;
+  std::set<std::vector<std::string>> seen;
+  const files::Listing list = [&] {
+    if (seen.size() > kMostListings) throw Conflict("the arrays under a prefix keep changing");
+    return *seen.insert(list_once()).first;
+  };
   return labels::look_up_together([&] {
-    const std::vector<library::Record> records = look_up(names);
-    const auto is_steady = [&] { return std::ranges::equal(records, look_up(names), are_same); };
+    const std::vector<library::Record> records = look_up(list);
+    const auto is_steady = [&] { return std::ranges::equal(records, look_up(list), are_same); };
     try {
       instant.emplace(records);
     } catch (const Error&) {
@@ -126,8 +145,8 @@ files::Contents contents_for(const std::vector<dynamic::Array>& arrays,
 }
 
 // False if the nodes were given up, and nothing was written.
-bool write_arrays(const std::vector<std::string>& names, const fs::path& file,
-                  const ExportOptions& options, files::Nodes& nodes) {
+bool write_arrays(const files::Listing& list, const fs::path& file, const ExportOptions& options,
+                  files::Nodes& nodes) {
   const bool is_zarr = file.extension() == ".zarr";
   if (!is_zarr && file.extension() != ".nc" && file.extension() != ".nc4")
     fail("its name must end in .nc or .zarr");
@@ -135,14 +154,15 @@ bool write_arrays(const std::vector<std::string>& names, const fs::path& file,
     fail("the Zarr version must be 2 or 3");
   const int compression = options.compression.value_or(is_zarr ? 1 : 0);
   if (compression < 0 || compression > 9) fail("the level of compression must be from 0 to 9");
-  if (names.empty()) fail("no array was given");
   Draft draft(file, is_zarr, options.overwrite);
   std::vector<dynamic::Array> arrays;
   std::vector<labels::Field> fields;
   const auto backup = library::program("an export").connection->begin_backup();
   std::optional<library::Instant> instant;
   std::vector<library::Record> records;
-  for (labels::Labelled& array : catch_still(names, instant)) {
+  std::vector<std::string> names;
+  for (labels::Labelled& array : catch_still(list, instant)) {
+    names.push_back(array.record.name);
     records.push_back(array.record);
     arrays.emplace_back(instant->handles()[arrays.size()], array.record.type);
     array.record.layout.set_length(arrays.back().extents().front());
@@ -180,33 +200,34 @@ bool write_arrays(const std::vector<std::string>& names, const fs::path& file,
 }
 
 // Only this process can keep to one snapshot while the arrays change.
-void write_wherever_possible(const std::vector<std::string>& names, const fs::path& file,
+void write_wherever_possible(const files::Listing& list, const fs::path& file,
                              const ExportOptions& options, files::Nodes& nodes) {
   try {
-    if (write_arrays(names, file, options, nodes)) return;
+    if (write_arrays(list, file, options, nodes)) return;
   } catch (const Conflict&) {
     if (!nodes.are_in_use()) throw;
     nodes.give_up("the nodes can't export an array while it changes. They can export a tag of it");
   }
-  write_arrays(names, file, options, nodes);
+  write_arrays(list, file, options, nodes);
 }
 
 }  // namespace
 
 void export_arrays(const std::vector<std::string>& names, const fs::path& file,
                    const ExportOptions& options) {
-  files::export_arrays(names, file, options, files::Nodes());
+  files::export_arrays(names, file, options, files::Nodes(), [&] { return names; });
 }
 
 void files::export_arrays(const std::vector<std::string>& names, const Path& file,
-                          const ExportOptions& options, Nodes nodes) {
+                          const ExportOptions& options, Nodes nodes, const Listing& list) {
   const auto message = [&](std::string_view cause, const char* state = ". Nothing was written") {
     return fmt::format("cannot export \"{}\" to {}: {}{}", fmt::join(names, R"(", ")"),
                        file.string(), cause, state);
   };
   library::finish_saves();
   try {
-    write_wherever_possible(names, fs::absolute(file.has_filename() ? file : file.parent_path()),
+    if (names.empty()) fail("no array was given");
+    write_wherever_possible(list, fs::absolute(file.has_filename() ? file : file.parent_path()),
                             options, nodes);
   } catch (const Conflict&) {
     throw Conflict(message("another program changed an array meanwhile"));

@@ -17,7 +17,10 @@ struct Import {
   std::vector<Imported> all();
 };
 
+// Gives the arrays that some names stand for at present.
+using Listing = std::function<std::vector<std::string>()>;
+
 void export_arrays(const std::vector<std::string>& names, const Path& file,
-                   const ExportOptions& options, Nodes nodes);
+                   const ExportOptions& options, Nodes nodes, const Listing& list);
 
 }  // namespace tarn::files

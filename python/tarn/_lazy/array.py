@@ -107,6 +107,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
         # Its floats stand for the objects in which xarray holds a mask that may have gaps.
         self.of_objects = of_objects and self.dtype == float
         self.made_from: LazyArray | None = None  # The floats that astype() made these integers of.
+        self.scales_in_microseconds = False  # Though its type is of nanoseconds.
 
     @property
     def nbytes(self) -> int:
@@ -329,6 +330,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     def _like(self, expression: Expression) -> "LazyArray":
         result = type(self)(expression, self.dtype, self.of_objects)
         result.stored_in = self.stored_in
+        result.scales_in_microseconds = self.scales_in_microseconds
         return result
 
     def standing_for(self, dtype: DTypeLike) -> "LazyArray":

@@ -104,6 +104,15 @@ def converted(array: Any, dtype: np.dtype[Any]) -> Any:
     return counts.standing_for(dtype)
 
 
+def in_unit_of(dtype: np.dtype[Any], array: Any) -> Any:
+    """A program that has asked for microseconds still needs no finer results."""
+    if dtype == array.dtype:
+        return array
+    result = converted(array, dtype)
+    result.scales_in_microseconds = _nanoseconds_in(array.dtype) == 1000
+    return result.as_array()
+
+
 def _as_numpys(value: Any) -> Any:
     if isinstance(value, datetime.date | datetime.timedelta):
         kind: Any = np.timedelta64 if isinstance(value, datetime.timedelta) else np.datetime64
@@ -135,7 +144,10 @@ def operate(ufunc: Any, *given: Any) -> Any:
     is_whole_multiple = name == "multiply" and numbers[0].dtype.kind != "f"
     if name in SCALING and dtype.kind == "m" and not is_whole_multiple:
         if _nanoseconds_in(dtype) == 1:
-            return in_python(ufunc, *inputs)
+            if not any(getattr(one, "scales_in_microseconds", False) for one in inputs):
+                return in_python(ufunc, *inputs)
+            coarser = [one.astype("m8[us]") if are_times(one) else one for one in inputs]
+            return in_unit_of(dtype, operate(ufunc, *coarser))
         # NumPy scales the count of the duration's own units, and drops any fraction.
         own = [np.where(np.isnan(n), np.nan, one.astype(float)) for n, one in zip(counts, inputs)]
         return converted(ufunc(*own), dtype)

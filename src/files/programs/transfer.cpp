@@ -224,8 +224,8 @@ void define_export(CLI::App& command) {
     given->options.chunks = chunk_lengths(given->chunks);
     const Meter meter("Writing " + file);
     given->options.progress = meter.progress();
-    export_arrays(with_prefixes_listed(given->names), file, given->options,
-                  nodes_for("export", given->use));
+    export_arrays(given->names, file, given->options, nodes_for("export", given->use),
+                  [&] { return with_prefixes_listed(given->names); });
   });
 }
 

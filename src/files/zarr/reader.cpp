@@ -186,14 +186,14 @@ class ZarrReader : public Reader {
   }
 
  private:
-  struct Listing {
+  struct StoreContents {
     std::vector<std::string> arrays;
     std::vector<std::string> links;  // To groups. They might lead in a circle.
   };
 
-  Listing contents() const {
+  StoreContents contents() const {
     if (only_name_) return {{*only_name_}};
-    Listing all;
+    StoreContents all;
     for (std::vector<Path> groups{root_}; !groups.empty(); groups.erase(groups.begin())) {
       for (const Path& node : nodes_in(groups.front())) {
         if (zarr::is_array(*store_, node)) {

@@ -22,7 +22,6 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <sstream>
 
 #include "process_state/ambient/fortran_units.hpp"
 #include "process_state/ambient/own_files.hpp"
@@ -80,14 +79,18 @@ std::uint32_t hash_of(std::string_view text) {
   return static_cast<std::uint32_t>(XXH3_64bits(text.data(), text.size()));
 }
 
-// As tzset(3) reads TZ.
-std::string zone_named(std::string name) {
+// As tzset(3) reads TZ. Sets `error` if it can't tell whether a file has that name, or what is in
+// it.
+std::string zone_named(std::string name, int& error) {
   if (name.starts_with(':')) name.erase(0, 1);
   const char* folder = std::getenv("TZDIR");
   const std::filesystem::path zones = folder != nullptr ? folder : "/usr/share/zoneinfo";
-  std::ostringstream file;
-  if (!name.empty()) file << std::ifstream(zones / name, std::ios::binary).rdbuf();
-  if (file.view().starts_with(kZoneFileMagic)) return file.str();
+  std::ifstream file(zones / name, std::ios::binary);
+  std::string contents;
+  for (char letter = 0; file.get(letter);) contents += letter;
+  constexpr std::array kNoZoneFile{ENOENT, ENOTDIR, EISDIR, EACCES, ENAMETOOLONG, ELOOP};
+  if (!file.eof() && std::ranges::count(kNoZoneFile, errno) == 0) error = errno;
+  if (contents.starts_with(kZoneFileMagic)) return contents;
   return name.starts_with('/') ? "" : name;
 }
 
@@ -99,10 +102,12 @@ const char* zone_name() {
 // Remembers the latest, as its file is slow to read.
 class Zones {
  public:
-  std::string named(const std::string& name) {
+  std::string named(const std::string& name, int& error) {
     const std::lock_guard lock(mutex_);
-    if (latest_.first != name) latest_ = {name, zone_named(name)};
-    return latest_.second;
+    if (latest_.first == name) return latest_.second;
+    std::string zone = zone_named(name, error);
+    if (error == 0) latest_ = {name, zone};
+    return zone;
   }
 
  private:
@@ -110,19 +115,19 @@ class Zones {
   std::pair<std::string, std::string> latest_;
 };
 
-std::string current_zone() {
+std::string current_zone(int& error) {
   static Zones& zones = *new Zones;  // Loops may outlive statics.
-  return zones.named(zone_name());
+  return zones.named(zone_name(), error);
 }
 
 // The one that the C library read last, if that is another.
-std::optional<std::string> other_read_zone(const std::string& zone) {
+std::optional<std::string> other_read_zone(const std::string& zone, int& error) {
   static Zones& zones = *new Zones;
   std::unique_lock lock(read_zone_mutex);
   const std::string name = read_zone_name.data();
   lock.unlock();
   if (!has_read_zone || name == zone_name()) return std::nullopt;
-  const std::string read = zones.named(name);
+  const std::string read = zones.named(name, error);
   return read != zone ? std::optional(read) : std::nullopt;
 }
 
@@ -151,7 +156,8 @@ FixedZone fixed_zone_in_force() {
 Status adopt_zone(const std::string& zone) {
   std::string name = zone;
   // Usually it is this machine's own zone, and then a full disk is no obstacle.
-  static const auto& kOwnZone = *new std::string(zone_named("/etc/localtime"));
+  int harmless = 0;
+  static const auto& kOwnZone = *new std::string(zone_named("/etc/localtime", harmless));
   if (zone.starts_with(kZoneFileMagic) && zone == kOwnZone) {
     name = "/etc/localtime";
   } else if (zone.starts_with(kZoneFileMagic)) {
@@ -191,8 +197,9 @@ Status adopt_locale(const ProcessState& state) {
 }  // namespace
 
 ProcessState capture_process_state() {
-  ProcessState state{.zone = current_zone()};
-  if (const std::optional<std::string> read = other_read_zone(state.zone)) {
+  ProcessState state;
+  state.zone = current_zone(state.zone_error);
+  if (const std::optional<std::string> read = other_read_zone(state.zone, state.zone_error)) {
     state.is_zone_unread = true;
     if (is_fixed(*read) && is_fixed(state.zone)) state.earlier_zone = fixed_zone_in_force();
   }
@@ -229,6 +236,10 @@ void note_zone_used() {
 
 Status adopt(const ProcessState& state) {
   const std::lock_guard lock(adopting);
+  if (state.zone_error != 0)
+    return fault(Code::kInvalid, "the program could not read the file of its time zone: {}",
+                 std::generic_category().message(state.zone_error));
+  callers_zone_is_unread = state.is_zone_unread;  // A body may have read it here.
   if (adopted == state) return {};
   const std::optional<ProcessState> before = std::exchange(adopted, std::nullopt);
   Status status;

@@ -38,8 +38,9 @@ struct ProgramName {
 struct ProcessState {
   // The zone's file itself, since a node may lack it. Or else a rule, such as "JST-9".
   std::string zone;
-  bool is_zone_unread = false;                       // The C library still goes by an earlier TZ.
-  std::optional<FixedZone> earlier_zone;             // That one, if both are fixed.
+  int zone_error = 0;                     // Why its file could not be read this time, as an errno.
+  bool is_zone_unread = false;            // The C library still goes by an earlier TZ.
+  std::optional<FixedZone> earlier_zone;  // That one, if both are fixed.
   std::vector<std::pair<int, std::string>> locales;  // By category, unless "C".
   std::string cpp_locale;                            // Likewise.
   // Hashes of the names of the environment's variables. Their values may be secret, and stay here.
@@ -50,8 +51,8 @@ struct ProcessState {
   std::set<int> fortran_units;                     // That are open.
   std::pair<std::uint64_t, std::uint64_t> rand48;  // The factor and term that erand48 uses.
   ProgramName program;
-  TARN_FIELDS(zone, is_zone_unread, earlier_zone, locales, cpp_locale, variables, streams, formats,
-              fortran, fortran_units, rand48, program)
+  TARN_FIELDS(zone, zone_error, is_zone_unread, earlier_zone, locales, cpp_locale, variables,
+              streams, formats, fortran, fortran_units, rand48, program)
 
   bool operator==(const ProcessState&) const = default;
 };

@@ -103,11 +103,23 @@ std::string_view Object::text_at(std::size_t offset) const {
 Range Object::range() const {
   Range range{.begin = std::numeric_limits<Address>::max(),
               .id = XXH3_64bits(segments_.data(), segments_.size_bytes())};
+  const auto bytes_of = [&](const Elf64_Phdr& segment) {
+    return std::string_view(reinterpret_cast<const char*>(base_ + segment.p_vaddr),
+                            segment.p_memsz);
+  };
+  const auto has_build_id = [&](const Elf64_Phdr& segment) {
+    constexpr std::string_view kTypeAndName("\3\0\0\0GNU\0", 8);
+    return segment.p_type == PT_NOTE &&
+           bytes_of(segment).find(kTypeAndName) != std::string_view::npos;
+  };
+  // The executable itself travels. A library with no build ID is known by its code and constants.
+  const bool is_told_by_notes = path_.empty() || std::ranges::any_of(segments_, has_build_id);
   for (const Elf64_Phdr& segment : segments_) {
     const Address begin = base_ + segment.p_vaddr;
-    if (segment.p_type == PT_NOTE) {  // One of them is the build ID.
-      range.id = XXH3_64bits_withSeed(reinterpret_cast<void*>(begin), segment.p_memsz, range.id);
-    } else if (segment.p_type == PT_LOAD) {
+    if (is_told_by_notes ? segment.p_type == PT_NOTE
+                         : segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R)
+      range.id = XXH3_64bits_withSeed(bytes_of(segment).data(), segment.p_memsz, range.id);
+    if (segment.p_type == PT_LOAD) {
       range.begin = std::min(range.begin, begin);
       range.end = std::max(range.end, round_up(begin + segment.p_memsz));
     }

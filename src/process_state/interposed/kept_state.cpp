@@ -15,10 +15,18 @@ void ask_for_program(const void* code, const char* cause) {
   if (descriptors_of(code) != nullptr) ask_for_caller(cause);
 }
 
+void read_zone_for(const void* code) {
+  if (is_zone_unread())
+    ask_for_program(code,
+                    "main has changed TZ, and the body makes the C library read it. Call tzset in "
+                    "main, after setenv");
+  note_zone_read();
+}
+
 // The C library's search starts at the offset from UTC that its last call found, and that decides a
 // time which comes twice.
 std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std::tm*)) {
-  note_zone_read();
+  read_zone_for(code);
   const bool is_open = parts->tm_isdst < 0;
   const std::time_t result = real(parts);
   const Ambient* ambient = ambient_of(code);
@@ -44,11 +52,11 @@ std::tm* with_mains_zone_name(std::tm* parts) {
 }
 
 // For %s the C library calls its own mktime, which reads TZ.
-std::size_t noted_format(const char* format, std::size_t written) {
+std::size_t noted_format(const void* code, const char* format, std::size_t written) {
   if (written == 0) return 0;
   for (const char* at = std::strchr(format, '%'); at != nullptr && at[1] != '\0';
        at = std::strchr(at + 2, '%'))
-    if (at[1] == 's') note_zone_read();
+    if (at[1] == 's') read_zone_for(code);
   return written;
 }
 
@@ -93,14 +101,13 @@ TARN_BUFFERED(char*, ether_ntoa, (const void* address), (address))
 TARN_BUFFERED(void*, ether_aton, (const char* text), (text))
 TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separators))
 
-TARN_INTERPOSE(void, tzset, (), static_cast<void>(caller); note_zone_read(); real())
+TARN_INTERPOSE(void, tzset, (), read_zone_for(caller); real())
 TARN_INTERPOSE(std::tm*, localtime_r, (const std::time_t* time, std::tm* parts),
                check_zone_is_read(caller, "localtime_r");
                return with_mains_zone_name(real(time, parts)))
 TARN_INTERPOSE(std::size_t, strftime,
                (char* out, std::size_t size, const char* format, const std::tm* parts),
-               static_cast<void>(caller);
-               return noted_format(format, real(out, size, format, parts)))
+               return noted_format(caller, format, real(out, size, format, parts)))
 TARN_INTERPOSE(char*, ctime_r, (const std::time_t* time, char* out),
                check_zone_is_read(caller, "ctime_r");
                return real(time, out))

@@ -48,7 +48,9 @@ class Increments {
       high_[offset] += term;
       return true;
     }
-    const Bits rest = add_to_pair(high_[offset], low_[offset], term);
+    // A sum of -0 would pass for no term at all, but it makes a NaN the standard one.
+    const bool would_vanish = term == detail::to_bits(-0.0) && high_[offset] == term;
+    const Bits rest = would_vanish ? term : add_to_pair(high_[offset], low_[offset], term);
     if (rest != 0) [[unlikely]]
       list(offset, rest);
     return rest == 0;

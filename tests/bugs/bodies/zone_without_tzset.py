@@ -23,7 +23,11 @@ void test() {
   compare("main keeps that", hour(10), 5);
   fails("a zone that is unread", "without calling tzset", hours);
   compare("a body that needs no zone", tarn::reduce(Domain(4), tarn::sum, [](Index k) { return k; }), 6);
+  allow_serial("main has changed TZ");
   compare("a body that reads it", tarn::collect(Domain(40), [](Index k) { return tzset(), hour(k); }), [](Index k) { return int(k + 9) % 24; });
+  allow_serial("");
+  compare("main has that too", hour(10), 19);
+  setenv("TZ", "MSK-3", 1);
   tzset();
   compare("after tzset", hours(), hour);
 

@@ -1,14 +1,4 @@
-"""A parallel body's `tzset` doesn't reach `main`, so the program prints another hour than with a plain loop.
-
-Promise: docs/reference/bodies.md, "A loop's body computes what it would in a plain loop on the calling thread. Where
-Tarn can't give that result in parallel, it makes the loop serial, or fails it". docs/internals/ambient.md excuses it.
-What happens: `main` changes TZ, a body calls `tzset`, and `main` then converts a time in the old zone.
-Expected: the hour that TARN_SERIAL=1 gives, or an error.
-How often: 3 of 3 runs.
-Cause (read in journal/bugs/other-ways-into-the-c-library.md): the call is not carried back from the workers.
-"""
-
-# Open bug: expected to fail.
+"""A body's `tzset` reaches `main`, as in a plain loop."""
 
 from rig import Cluster, program, undecided, verdict
 

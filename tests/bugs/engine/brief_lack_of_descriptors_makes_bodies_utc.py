@@ -1,17 +1,4 @@
-"""A program that once ran out of descriptors at its first loop has UTC in all later bodies, while `main` keeps its zone.
-
-Promise: docs/reference/bodies.md, "A body sees the caller's ... time zone", and computes "what it would in a plain loop".
-What happens: a program in Tokyo has opened as many files as it may. Its first loop fails with "this program has run out
-of file descriptors ... Close some of its open files". It does so, and runs the loop again. That succeeds, as do all
-later ones, but `localtime_r` in a body gives 22 o'clock where `main` gets 7. The zone here is given by a path in TZ,
-which is how the default, /etc/localtime, is treated too. The control leaves a few descriptors free.
-Expected: 7.
-How often: 3 of 3 runs.
-Cause (read): zone_named in src/process_state/ambient/process.cpp takes a zone file that it could not open for no zone,
-and Zones::named keeps that answer for the rest of the run.
-"""
-
-# Open bug: expected to fail.
+"""A program that once ran out of descriptors at its first loop has its own zone in later bodies."""
 
 import struct
 

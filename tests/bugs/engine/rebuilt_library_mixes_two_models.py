@@ -1,19 +1,4 @@
-"""A running job saves an array that is partly from its own shared library and partly from a rebuild of it, with no error.
-
-Promise: docs/guarantees.md, "Killing, pausing, cutting off or restarting a node may cost time, but never changes an
-answer", and promise 4. docs/reference/bodies.md: "A body finds a library as `main` left it".
-What happens: a job calls libphysics.so in a loop. The user changes a constant in it, and rebuilds it for the next run.
-Then one node is restarted. Its new worker loads the new file, so the job's next loop saves 3.5 in some blocks and 7.5 in
-the others, while `main` still gets 3.5. This needs a library with no build ID, which is what GNU ld makes unless the
-compiler passes --build-id. Debian's g++ does, and then the loop fails with "a node has another build", as in the
-control. A GCC that was configured with its own defaults doesn't.
-Expected: 3.5 everywhere, or that error.
-How often: 3 of 3 runs.
-Cause (read): Object::range in src/process_state/globals/objects.cpp knows a module only by its name, its program
-headers and its notes. If there is no build ID, none of its code or constants is compared, and nothing is said.
-"""
-
-# Open bug: expected to fail.
+"""A running job never runs a rebuild of its shared library, even if that has no build ID."""
 
 import signal
 import time
