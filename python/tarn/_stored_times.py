@@ -28,6 +28,17 @@ def calendar_in(attributes: Mapping[Any, Any]) -> str:
     return "standard" if calendar == "gregorian" else calendar
 
 
+def with_plain_zone(units: str) -> str:
+    """pandas reads "UTC+3" with the other sign, and a zone with no sign as the time of day."""
+    form = r"(.* since +[\d-]+(?:[ T]+\d+:[\d:.]+)?)(?: *(?:utc|gmt) *([+-])| +)(\d\d?):?(\d\d)? *"
+    if not (parts := re.fullmatch(form, units, re.IGNORECASE)):
+        return units
+    if ":" not in parts[1] and not parts[2]:
+        return units  # That is the time of day.
+    start = parts[1] + ("" if ":" in parts[1] else " 00:00")
+    return f"{start} {parts[2] or '+'}{parts[3]:0>2}:{parts[4] or '00'}"
+
+
 def scale_in(attributes: Mapping[Any, Any]) -> tuple[Any, Any] | None:
     """The time that 0 stands for, and the length of a unit. None unless NumPy has them both, and
     the first is a whole microsecond.

@@ -16,7 +16,7 @@ import tarn
 from tarn import _native
 from tarn._attributes import attributes_of, numbers_of
 from tarn._lazy import MOST_IMPLICIT_BYTES
-from tarn._stored_times import refuse_missing_dates
+from tarn._stored_times import refuse_missing_dates, with_plain_zone
 from tarn._transactions import as_chunk, is_computing
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
@@ -62,6 +62,8 @@ class FileLikeArray(BackendArray):
         # Not through xarray's adapter, whose older versions get some reversed slices wrong.
         parts = key.tuple
         if len(self.shape) > self.array.ndim:
+            if not isinstance(key, indexing.VectorizedIndexer):
+                return self._read_stacked(parts)
             support = indexing.IndexingSupport.OUTER
             return indexing.explicit_indexing_adapter(key, self.shape, support, self._read_stacked)
         if len(self.array) != self.shape[0]:  # It had grown when it was unpickled.
@@ -110,6 +112,9 @@ def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
         {key: value for key, value in attributes_of(attributes).items() if key not in ENCODING},
         {"preferred_chunks": dict(zip(axes, block, strict=True))},
     )
+    for variable in variables.values():
+        if isinstance(units := variable.attrs.get("units"), str):
+            variable.attrs["units"] = with_plain_zone(units)
     dataset = xr.Dataset(variables, attrs=attributes_of(file_attributes))
     return dataset.set_coords([name for name in labels if UNLISTED.search(name)]), stored
 

@@ -37,7 +37,9 @@ bool has_vectors() {
 }  // namespace
 
 DenseRows::DenseRows(Launch& launch) : launch_(launch) {
-  if (launch.kernel().run_dense_row == nullptr || launch.is_serial() || !has_vectors()) give_up();
+  if (launch.kernel().run_dense_row == nullptr || launch.is_serial() || !has_vectors() ||
+      exact::reads_tiny_as_zero(launch.message().job.ambient.thread.modes))
+    give_up();
 }
 
 Index DenseRows::run(Cursor& cursor) {

@@ -74,7 +74,9 @@ StagedRunner::StagedRunner(ThreadScheduler& thread)
       launch_(thread.launch()),
       records_(thread.records()),
       stages_(launch_.kernel().stages),
-      is_usable_(stages_ != nullptr && !launch_.is_serial() && detail::vector_level() > 0) {}
+      is_usable_(stages_ != nullptr &&
+                 !exact::reads_tiny_as_zero(launch_.message().job.ambient.thread.modes) &&
+                 !launch_.is_serial() && detail::vector_level() > 0) {}
 
 StagedRunner::~StagedRunner() = default;
 

@@ -40,8 +40,10 @@ bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockK
                            const std::byte* packed) {
   const auto [slot, block] = key;
   const View* view = thread_.launch().blocks().view(slot);
-  if (kernel.in_window == nullptr || !thread_.ambient().may_move() || context.written != 0 ||
-      view == nullptr || view->array->layout.is_cyclic() || view->find(block) == nullptr)
+  if (kernel.in_window == nullptr ||
+      exact::reads_tiny_as_zero(thread_.launch().message().job.ambient.thread.modes) ||
+      !thread_.ambient().may_move() || context.written != 0 || view == nullptr ||
+      view->array->layout.is_cyclic() || view->find(block) == nullptr)
     return false;
   const detail::WindowCalls& calls = *kernel.in_window;
   const auto [entry, is_new] = uses_.try_emplace(&kernel);

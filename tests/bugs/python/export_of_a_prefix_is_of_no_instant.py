@@ -13,7 +13,7 @@ for k in itertools.count(1):
     tarn.create(f"run/day{k}", 1)
     days[0] = k
     if k == 1: print(flush=True)
-    time.sleep(0.03)
+    time.sleep(0.03 if k < 100 else 1000)
 '''
 def exported():
     subprocess.run([TARN, "export", "run/", "run.nc", "--overwrite"], check=True)
@@ -23,11 +23,10 @@ def exported():
 
 is_whole = True
 with meanwhile(WRITER):
-    end = time.time() + 40
     for n in range(20):
         with contextlib.suppress(subprocess.CalledProcessError):  # It may refuse, as `tarn tag` does.
             days, is_whole = exported()
-        if not is_whole or time.time() > end:
+        if not is_whole or tarn.open("run/days")[0] == 100:
             break
 assert exported()[1], "the control, with no writer"
 if not is_whole:
