@@ -8,11 +8,11 @@ step on the second's `x`, skipped the second, and ended with a wrong `y` and no 
 **Cause.** Receipts are kept only where a step wrote, so they catch only a step that is [parted](named-step-parted-by-a-loss.md). One whose record and writes all went back leaves no trace,
 and nothing records that a surviving step had read its writes.
 
-**Fix.** Every array that the lost step may have written is [in doubt](../accepted-losses.md), and refuses the second run.
+**Fix.** Every array that the lost step may have written is [in doubt](../accepted-losses.md), and refuses the second run. That was not enough, as a test of the known bugs showed: the same order came once the array was accepted. So `tarn accept` now leaves a special receipt, which goes with the values and refuses every named step until `tarn accept --resume-steps`.
 
-**Tests.** That case.
+**Tests.** That case, and `steps/accepted_array_runs_steps_out_of_order`.
 
-**Cost.** An owner who accepts the array and resumes the job can still get this order of steps. The manual says to check the values first.
+**Cost.** A job that lost nothing also needs that command. An array that an earlier release accepted has no such receipt.
 
 **Tried.** Four designs, none of them built.
 

@@ -3,6 +3,8 @@
 #include "caller/dynamic/expressions/compute.hpp"
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
+#include "caller/library/runtime.hpp"
+#include "caller/library/step_names.hpp"
 #include "files/labels/new_array.hpp"
 #include "native/bulk.hpp"
 #include "native/handle.hpp"
@@ -83,6 +85,15 @@ Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& form
 // New arrays that others can't see yet.
 class Unpublished {
  public:
+  // False if the step is to be skipped.
+  bool begin_step(const std::string& name) {
+    return call(Effect::kReads, [held = held(), name] {
+      const std::lock_guard lock(held->mutex);
+      const library::NamedTry& step = held->step.emplace(library::program("tarn.step"), name);
+      return !step.is_skipped() && !step.has_bare_mark();
+    });
+  }
+
   // Gives handles that only describe the old arrays, but for any whose labels can't be trusted.
   std::vector<Handle> replace(const Names& names, const SharedReadSet& reads) {
     return call(Effect::kWrites, [held = held(), names, reads] {
@@ -139,16 +150,18 @@ class Unpublished {
   }
 
   // Publishes them, if it is given the reads. Either way they are let go of on the call's thread,
-  // since that may take time.
-  void end(const std::shared_ptr<ReadSet>& reads) {
-    if (!held_ && !reads) return;
+  // since that may take time. False if they were not published.
+  bool end(const std::shared_ptr<ReadSet>& reads) {
+    if (!held_ && !reads) return false;
     held();
-    run(Effect::kWrites, [reads, held = std::move(held_)]() mutable {
+    return call(Effect::kWrites, [reads, held = std::move(held_)]() mutable {
       const std::shared_ptr<Held> ending = std::move(held);
       const std::lock_guard lock(ending->mutex);
       ending->has_ended = true;
       ending->unseen.clear();
+      if (reads && ending->step) return ending->arrays.publish_as(*ending->step, *reads);
       if (reads) ending->arrays.publish(*reads);
+      return reads != nullptr;
     });
   }
 
@@ -157,6 +170,7 @@ class Unpublished {
     std::mutex mutex;  // Threads may share a step.
     bool has_ended = false;
     std::deque<Unseen> unseen;
+    std::optional<library::NamedTry> step;
     labels::NewArrays arrays;
     std::map<std::string, dynamic::PendingName> reserved;
 
@@ -307,10 +321,12 @@ void define_expressions(const Scope& module) {
   module.def("read_chunk", read_chunk);
   module.add_class<Unpublished>("tarn._native.Unpublished")
       .def("__new__", [](const Object& /*type*/) { return Unpublished(); })
+      .def("begin_step", &Unpublished::begin_step)
       .def("replace", &Unpublished::replace)
       .def("reserve", &Unpublished::reserve)
       .def("add", &Unpublished::add)
-      .def("publish", [](Unpublished& self, const SharedReadSet& reads) { self.end(reads.set); })
+      .def("publish",
+           [](Unpublished& self, const SharedReadSet& reads) { return self.end(reads.set); })
       .def("discard", [](Unpublished& self) { self.end(nullptr); });
 }
 

@@ -1,14 +1,12 @@
 """Saves several results as one."""
 
+import contextlib
 import inspect
 from collections.abc import Callable
 
 from tarn import _native
 from tarn._errors import Error, OutcomeUnknown
-from tarn._lazy import lazy
 from tarn._transactions import new_step, own_step
-
-PREFIX = "steps/"
 
 
 def _call(function: Callable[[], object]) -> None:
@@ -34,20 +32,18 @@ def step(function: Callable[[], object], name: str | None = None) -> bool:
     """
     if own_step():
         raise Error("a step can't be inside another")
-    mark = None if name is None else PREFIX + name
-    if mark and _native.exists(mark):
+    made = _native.Unpublished()
+    if name is not None and not made.begin_step(name):
         return False
     try:
-        with new_step() as own:
+        with new_step(made) as own:
             _call(function)
-            if mark:
-                own.made.add([(mark, lazy([1]).expression, [1], ["saved"], {}, {}, {})])
-            own.made.publish(own.reads)
-            own.is_saved = True
+            own.is_saved = made.publish(own.reads)
     except OutcomeUnknown:
         raise
     except Error:
-        if mark and _native.exists(mark):  # Another program was first.
-            return False
+        with contextlib.suppress(Error):  # The next try will meet that.
+            if name is not None and not _native.Unpublished().begin_step(name):
+                return False  # Another program was first.
         raise
-    return True
+    return own.is_saved

@@ -20,9 +20,9 @@ PATIENCE_SECONDS, GLANCE_SECONDS = 5, 0.05
 
 
 class Step:
-    def __init__(self) -> None:
+    def __init__(self, made: _native.Unpublished) -> None:
         self.reads = _native.ReadSet(False)
-        self.made = _native.Unpublished()
+        self.made = made
         self.has_ended = threading.Event()
         self.is_saved = False
         self._thread = threading.get_ident()
@@ -80,8 +80,8 @@ def own_step() -> Step | None:
 
 
 @contextlib.contextmanager
-def new_step() -> Iterator[Step]:
-    step = Step()
+def new_step(made: _native.Unpublished) -> Iterator[Step]:
+    step = Step(made)
     try:
         _open_steps.add(step)
         with _setting(_step, step), _setting(_computation, None), _explained(step.reads):

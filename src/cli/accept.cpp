@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/store_connection.hpp"
+#include "store/client/steps.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -10,6 +11,7 @@ struct AcceptOptions {
   os::Path cluster_file;
   std::vector<std::string> arrays;
   bool all = false;
+  bool resumes_steps = false;
 };
 
 Result<std::vector<catalog::ArrayInfo>> arrays_to_accept(StoreConnection& store,
@@ -34,6 +36,17 @@ Result<std::vector<catalog::ArrayInfo>> arrays_to_accept(StoreConnection& store,
   return arrays;
 }
 
+Status resume_steps_on(StoreConnection& store, const std::vector<catalog::ArrayInfo>& arrays) {
+  for (const catalog::ArrayInfo& array : arrays) {
+    const auto resumed = store.connection().await([&](const Done<>& done) {
+      store::resume_steps(store.client().cluster(), store::Placed::of(array, store.map()), done);
+    });
+    if (!resumed.ok()) return fault(resumed.code(), "{}: {}", array.name, resumed.status().message);
+    fmt::print("Named steps may write {} again.\n", array.name);
+  }
+  return {};
+}
+
 Status accept_arrays(const AcceptOptions& options) {
   if (options.arrays.empty() && !options.all)
     return fault(Code::kInvalid, "name some arrays, or give --all. Nothing changed");
@@ -46,7 +59,7 @@ Status accept_arrays(const AcceptOptions& options) {
 
   for (const catalog::ArrayInfo& array : *arrays) {
     if (!array.doubt.exists()) {
-      fmt::print("{} is not in doubt.\n", array.name);
+      if (!options.resumes_steps) fmt::print("{} is not in doubt.\n", array.name);
       continue;
     }
     const auto whole = (*store)->ask<bool>(&store::Client::accept, array);
@@ -55,7 +68,7 @@ Status accept_arrays(const AcceptOptions& options) {
                *whole ? "" : " without its coordinates, which are lost");
   }
   const auto spread = (*store)->ask(&store::Client::spread_doubts);
-  if (spread.ok()) return {};
+  if (spread.ok()) return options.resumes_steps ? resume_steps_on(**store, *arrays) : Status{};
   return fault(spread.code(), "that is saved, but some groups have yet to hear of it: {}",
                spread.status().message);
 }
@@ -70,6 +83,8 @@ Action define_accept(CLI::App& command) {
       .add_flag("--all", options->all,
                 "All of yours that are in doubt, or everybody's if you are the operator")
       ->excludes(arrays);
+  command.add_flag("--resume-steps", options->resumes_steps,
+                   "Let named steps write them again, though a lost one may then run out of order");
   return [options] { return accept_arrays(*options); };
 }
 

@@ -126,8 +126,8 @@ TEST_F(Calls, EntriesOfFormatsTwoAndThreeAreRead) {
       const std::size_t rest =
           wire::encode_flat(std::tie(alone->name, alone->wrote)).size() + attempt;
       const std::size_t added =
-          wire::encode_flat(
-              std::tie(alone->part.extension, alone->part.handles, alone->part.receipt))
+          wire::encode_flat(std::tie(alone->part.extension, alone->part.handles,
+                                     alone->part.receipt, alone->part.publication))
               .size();
       older = flatten(
           {bytes.slice(0, bytes.size() - rest - added), bytes.slice(bytes.size() - rest, rest)});
@@ -146,13 +146,20 @@ TEST_F(Calls, AStateOfFormatThreeIsRead) {
   const Buffer saved = state.save();
   const std::size_t later =
       wire::encode_flat(std::tuple(Eras{}, Doubts{}, Family{}, Clones{}, Heirs{})).size();
-  ASSERT_TRUE(state.restore(state.applied(), in_format(3, saved, 4 * kEmptyList + later)).ok());
-  EXPECT_EQ(state.save(), saved);
+  NameHistory history;
+  const auto added = [&] {
+    return wire::encode_flat(std::tuple(history, Receipts{})).size() + later;
+  };
+  history.later.taken["a"];
+  const Buffer old = in_format(3, saved, added());
+  ASSERT_TRUE(state.restore(state.applied(), old).ok());
+  history = {};
+  EXPECT_EQ(in_format(3, state.save(), added()), old);
 }
 
 TEST_F(Calls, AReceiptLastsUntilItsWritesGoBackOrItsArrayIsDropped) {
   const auto has_writes = [&](const std::string& name) {
-    return state.has_writes({kHome, name, {kArray}});
+    return state.has_writes({kHome, name, {kArray}}, false);
   };
   const auto prepare = [](std::uint64_t sequence, const std::string& name) {
     Prepare request{kHome, part(call(sequence), replacing(0, {call(sequence)}))};

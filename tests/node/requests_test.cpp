@@ -13,6 +13,7 @@
 #include "node/program.hpp"
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/steps.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/server/founding.hpp"
 
@@ -36,6 +37,8 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
       blocks::Poll{.arrays = {array}}, blocks::Read{.array = array},
       blocks::ExpectWriter{.array = array}, blocks::Validate{.claim = {.blocks = {{array, {}}}}});
   add(blocks::BeginClones{.clones = {{array, {array}}}}, blocks::FinishClones{.clones = {array}});
+  add(blocks::ReadReceipts{.array = array}, blocks::AddReceipts{.array = array},
+      blocks::ResumeSteps{.array = array});
   // Whose call it is, and the right to any arrays.
   add(blocks::Stage{.transaction = call}, blocks::Prepare{}, blocks::CommitAlone{},
       blocks::Decide{}, blocks::Resolve{}, blocks::Forget{}, blocks::Lock{}, blocks::Unlock{},
@@ -70,6 +73,7 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {server::GetStatus::kMethod, "is public"},
     {blobs::GetStatus::kMethod, "is public"},
     {blocks::WasApplied::kMethod, "names are private to their user"},
+    {blocks::FindReceipts::kMethod, "names are private to their user"},
     {blocks::HasWrites::kMethod, "names are private to their user"},
     {blocks::FreeSpace::kMethod, "names no array, and its class is lowered to the user's"},
     {blocks::GetPatchRoom::kMethod, "names no array"},

@@ -472,9 +472,10 @@ TEST_F(StoreTest, ANamedCommitThatALossHasPartedIsNeitherSkippedNorRepeated) {
   EXPECT_EQ(save(unrecorded, {lost, kept}), Code::kInvalid);
   EXPECT_EQ(save(undone, {lost}), Code::kOk);
 
-  // A written group that doesn't serve is not in the way of an answer.
+  // A written group that doesn't serve may be one that has lost its part.
   for (const NodeId node : {NodeId{0}, NodeId{1}}) crash(node);
-  EXPECT_THAT(run(caller, &Client::settle, early), Gives(true));
+  EXPECT_EQ(run(caller, &Client::settle, unwritten).code(), Code::kNoMajority);
+  EXPECT_THAT(run(caller, &Client::settle, apart), Gives(true));
 }
 
 using Images = std::map<NodeId, sim::Disk::Image>;

@@ -7,7 +7,9 @@
 #include "caller/library/deferral.hpp"
 #include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
+#include "caller/library/step_names.hpp"
 #include "caller/library/steps.hpp"
+#include "store/client/call_text.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
 
@@ -170,7 +172,7 @@ bool settle(const CallName& id) {
       checked(what, program.connection->ask<bool>([&](store::Client& store, auto done) {
         store.settle(id, std::move(done));
       }));
-  return was_applied;
+  return was_applied || (!store::parse_call(id) && library::NamedTry(program, id).has_bare_mark());
 }
 
 }  // namespace tarn

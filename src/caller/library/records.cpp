@@ -157,9 +157,11 @@ std::string hidden_name(std::string_view prefix) {
   return std::string(prefix) + half_a_token() + own_mark();
 }
 
+bool is_made_up(const std::string& name) { return name.ends_with(own_mark()); }
+
 void check_new_name(std::string_view what, const std::string& name) {
   check(what, catalog::check_untagged(name));
-  if (!catalog::is_reserved(name) || name.ends_with(own_mark())) return;
+  if (!catalog::is_reserved(name) || is_made_up(name)) return;
   raise(what, fault(Code::kInvalid,
                     "names that start with {} or {} are for Tarn's own arrays. Choose another",
                     catalog::kPendingPrefix, catalog::kCoordinatesPrefix));
@@ -189,25 +191,6 @@ Status validate(const Unwritten& claim) {
 }
 
 bool is_still_true(const Unwritten& claim) { return validate(claim).ok(); }
-
-void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
-             const std::vector<Record>& replaced, const Unwritten& inputs,
-             const catalog::Premises& premises) {
-  constexpr std::string_view kWhat = "naming a new array";
-  loops::Program& running = program(kWhat);
-  finish_saves();
-  catalog::Publish edit{.terms = {premises, true}};
-  for (const auto& [pending, name] : pending_and_final) {
-    check_new_name(kWhat, name);
-    edit.renames.push_back({pending, name});
-  }
-  for (const Record& old : replaced) edit.replacing.lengths[old.id] = old.layout.length();
-  checked(kWhat, running.connection->ask([&](store::Client& store, auto done) {
-    store.publish(edit, inputs ? *inputs : store::Unchanged{}, std::move(done));
-  }));
-  for (const Record& old : replaced) running.arrays.forget(old.id);
-  if (!replaced.empty()) running.note_garbage();
-}
 
 void create_bytes(const std::string& name, std::string_view bytes) {
   with_bytes(create_record(name, ElementType::uint8, Domain(bytes.size()).erased(), {}),

@@ -53,6 +53,8 @@ Record create_record(const std::string& name, ElementType type, const detail::An
 // A new name under one of the prefixes in store/catalog/hidden_names.hpp. No other name under those
 // is accepted.
 std::string hidden_name(std::string_view prefix);
+// Whether that has given this name, in this program.
+bool is_made_up(const std::string& name);
 // The claim that nobody has written to these arrays since this call.
 using Unwritten = std::shared_ptr<const store::Unchanged>;
 Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays);
@@ -60,12 +62,6 @@ Unwritten unwritten_from_now(const std::vector<detail::Slot>& arrays);
 Status validate(const Unwritten& claim);
 // False also if the cluster can't tell.
 bool is_still_true(const Unwritten& claim);
-// Gives each pending array its name, all or none. The arrays in `replaced` have some of those
-// names, and are removed at the same moment. Throws Conflict if one has since lost its name, or
-// grown, or if `inputs` or `premises` are untrue.
-void publish(const std::vector<std::pair<std::string, std::string>>& pending_and_final,
-             const std::vector<Record>& replaced, const Unwritten& inputs,
-             const catalog::Premises& premises);
 
 // An array of bytes, whole. These leave no handle behind, and are no part of the caller's step.
 void create_bytes(const std::string& name, std::string_view bytes);

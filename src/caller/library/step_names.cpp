@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "caller/library/records.hpp"
 #include "caller/library/runtime.hpp"
-#include "store/blocks/protocol.hpp"
+#include "store/catalog/former_names.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/numbering.hpp"
-#include "store/catalog/second_hand.hpp"
-#include "store/client/cluster.hpp"
 
 namespace tarn::library {
 namespace {
@@ -20,18 +20,36 @@ Status partly_lapsed() {
                "Remove the others too, or give it a new name");
 }
 
-Status replaced(const std::string& name) {
+Status replaced(const std::string& name, const std::optional<std::string>& mark) {
   return fault(Code::kInvalid,
-               "it was saved before, but the \"{0}\" that it wrote has since been renamed, and "
-               "another array is now \"{0}\". So it can neither be skipped nor run again, and has "
-               "written nothing. Give it a new name",
+               "it was saved before, but the \"{0}\" that it wrote has since been renamed or "
+               "removed, and another array is now \"{0}\". So it can neither be skipped nor run "
+               "again, and has written nothing. Give it a new name{1}",
+               name, mark ? fmt::format(", or remove \"{}\" to have it run again", *mark) : "");
+}
+
+Status after_accepted_loss(const std::string& name) {
+  return fault(Code::kInvalid,
+               "a loss was accepted for \"{}\", or for the array that its values came from. The "
+               "step may have been lost while later ones were kept, so it has written nothing. "
+               "Check the job's arrays, and then name that one to `tarn accept --resume-steps`",
                name);
+}
+
+template <class Message>
+Result<typename Message::Reply> ask_group(loops::Program& program, const Message& message) {
+  return program.connection->ask<typename Message::Reply>(
+      [&](store::Client& store, auto done) { store.cluster().call(message, std::move(done)); });
 }
 
 Result<catalog::NamesOf::Reply> names_of(loops::Program& program, std::set<ArrayId> arrays) {
   if (arrays.empty()) return catalog::NamesOf::Reply{};
-  return program.connection->ask<catalog::NamesOf::Reply>(
-      [&](store::Client& store, auto done) { store.names_of(std::move(arrays), std::move(done)); });
+  return ask_group(program, catalog::NamesOf{std::move(arrays)});
+}
+
+Result<Record> open_named(loops::Program& program, const std::string& name) {
+  return program.connection->ask<Record>(
+      [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
 }
 
 // Any program may have renamed them since this one opened them. It leaves out those that are gone.
@@ -44,104 +62,214 @@ blocks::Written with_last_names(const catalog::NamesOf::Reply& histories) {
 
 }  // namespace
 
-// A step that wrote nothing gives no sign of which arrays are its job's. So if any that it could
-// have written is gone, it runs, and what it writes now decides.
 NamedTry::NamedTry(loops::Program& program, const std::string& name)
     : program_(program),
       name_(name),
       what_(fmt::format("the step named \"{}\"", name)),
-      record_(checked(
-          what_, program.connection->ask<blocks::NameRecord>([&](store::Client& store, auto done) {
-            store.use_of_name(name, std::move(done));
-          }))) {
-  if (record_.use == NameUse::kPartlyLapsed && !record_.is_idle) raise(what_, partly_lapsed());
-  if (record_.use != NameUse::kApplied) return;
-  if (record_.has_lost_writes) raise(what_, store::saved_in_part());
-  if (record_.is_unlisted()) {
-    is_skipped_ = std::ranges::all_of(program.arrays.census().live, [](const auto& open) {
-      return catalog::is_from_before_runs(open.second->spec.id);
-    });
-    return;
-  }
-  // A job that is run again would go on as if the new array held the step's results.
-  const std::optional<std::string> replacement = find_replacement();
-  if (replacement && !record_.is_idle) raise(what_, replaced(*replacement));
-  is_skipped_ = !record_.is_idle || (!replacement && !record_.wrote.empty());
-}
-
-std::optional<std::string> NamedTry::find_replacement() const {
-  std::set<ArrayId> arrays;
-  for (const auto& [array, then] : record_.wrote) arrays.insert(array);
-  catalog::NamesOf::Reply histories = checked(what_, names_of(program_, std::move(arrays)));
-  for (const auto& [array, then] : record_.wrote) {
-    const std::vector<std::string>& names = histories[array];
-    std::set<std::string> since(std::find(names.rbegin(), names.rend(), then).base(), names.end());
-    if (!then.empty()) since.insert(then);
-    if (!names.empty()) since.erase(names.back());
-    for (const std::string& name : since) {
-      const Result<catalog::ArrayInfo> now = program_.connection->ask<catalog::ArrayInfo>(
-          [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
-      if (now.code() != Code::kNotFound && checked(what_, now).id != array) return name;
+      record_(read_record()) {
+  while (record_.use != NameUse::kFree && record_.use != NameUse::kLapsed && !was_mark_removed()) {
+    if (const std::optional<Survey> found = survey()) {
+      plan_ = plan_for(*found);
+      return;
     }
   }
+  if (was_mark_removed()) plan_ = Plan::kRunAgain;
+}
+
+blocks::NameRecord NamedTry::read_record() const {
+  return checked(what_,
+                 program_.connection->ask<blocks::NameRecord>([&](store::Client& store, auto done) {
+                   store.use_of_name(name_, std::move(done));
+                 }));
+}
+
+blocks::FindReceipts::Reply NamedTry::find_receipts(
+    const std::vector<store::Placed>& arrays) const {
+  return checked(what_, program_.connection->ask<blocks::FindReceipts::Reply>(
+                            [&](store::Client& store, auto done) {
+                              store::find_receipts(store.cluster(), name_, arrays, std::move(done));
+                            }));
+}
+
+std::optional<ArrayId> NamedTry::mark() const {
+  const std::optional<ArrayId> mark = blocks::mark_in(record_.wrote);
+  return mark && !record_.gone.contains(*mark) ? mark : std::nullopt;
+}
+
+bool NamedTry::has_bare_mark() const {
+  if (mark()) return false;
+  const Result<Record> array = open_named(program_, mark_name_for(name_));
+  for (const Code code : {Code::kNotFound, Code::kDenied, Code::kInvalid, Code::kLimit})
+    if (array.code() == code) return false;
+  if (checked(what_, array).owner != program_.connection->user() ||
+      description_of(*array).extents != std::vector<Index>{1})
+    return false;
+  if (find_receipts({store::Placed::of(*array, *program_.connection->map())}).holders.empty())
+    return name_now(array->id).has_value();                 // Or else they have just gone with it.
+  if (NamedTry(program_, name_).is_skipped()) return true;  // A rival has just saved it.
+  raise(what_, record_.epoch > 0 ? store::saved_in_part() : store::saved_in_original());
+}
+
+// One that was removed because it was in doubt asks for nothing.
+bool NamedTry::was_mark_removed() const {
+  const std::optional<ArrayId> mark = blocks::mark_in(record_.wrote);
+  if (!mark || !record_.gone.contains(*mark)) return false;
+  if (!record_.spread.contains(*mark)) return true;
+  const auto groups = store::heirs_of(*program_.connection->map(), record_.spread.at(*mark));
+  return std::ranges::all_of(groups, [&](GroupId group) {
+    return checked(what_, ask_group(program_, blocks::WasApplied{group})).epoch == 0;
+  });
+}
+
+std::optional<NamedTry::Survey> NamedTry::survey() {
+  const blocks::NameRecord seen = record_;
+  std::set<ArrayId> arrays;
+  for (const auto& [array, then] : seen.wrote) arrays.insert(array);
+  catalog::NamesOf::Reply histories = checked(what_, names_of(program_, arrays));
+  for (const ArrayId array : arrays) {
+    // The recording group may have gone back to before it heard of a removal.
+    if (seen.epoch > 0 && !histories.contains(array)) record_.gone.insert(array);
+  }
+  Survey found;
+  for (const auto& [array, then] : seen.wrote)
+    if (then != blocks::kStepMark) survey_one(array, histories[array], found);
+  if (!found.replaced && record_.gone == seen.gone) return found;
+  // There may be a successor, of which the recording group had yet to hear.
+  for (const ArrayId array : arrays)
+    checked(what_, ask_group(program_, catalog::FinishRemoval{array}));
+  blocks::NameRecord now = read_record();
+  if (now.wrote == seen.wrote && now.gone == seen.gone) return found;
+  record_ = std::move(now);
   return std::nullopt;
 }
 
+void NamedTry::survey_one(ArrayId array, const std::vector<std::string>& names,
+                          Survey& found) const {
+  const std::string& then = record_.wrote.at(array);
+  const auto after_then = std::find(names.rbegin(), names.rend(), then).base();
+  std::set<std::string> since(after_then, names.end());
+  if (!then.empty()) since.insert(then);
+  if (!names.empty()) since.erase(names.back());
+  found.is_any_unfinished |=
+      !names.empty() && names.back() != then && catalog::is_pending(names.back());
+  // Format 5 left no mark for the names that it forgot.
+  found.lacks_names |=
+      after_then == names.begin() && (since.contains(catalog::kForgottenMark) ||
+                                      names.size() > catalog::FormerNames::kMostForArray);
+  bool is_in_place = !record_.gone.contains(array);
+  for (const std::string& name : since) {
+    const Result<Record> now = open_named(program_, name);
+    if (now.code() == Code::kNotFound || checked(what_, now).id == array) continue;
+    if (mark()) {  // The name still stands, so a copy that holds the step is as good.
+      const auto held = find_receipts({store::Placed::of(*now, *program_.connection->map())});
+      if (!held.holders.empty() && held.accepted.empty()) {
+        is_in_place = true;
+        continue;
+      }
+    }
+    found.replaced = name;
+    catalog::NamesOf::Reply other = checked(what_, names_of(program_, {now->id}));
+    if (std::ranges::count(other[now->id], catalog::kRestoredMark) == 0) continue;
+    found.is_any_restored = true;
+    is_in_place = false;
+  }
+  found.is_any_in_place |= is_in_place;
+}
+
+NamedTry::Plan NamedTry::plan_for(const Survey& found) const {
+  if (record_.is_unlisted()) {
+    const bool are_all_old = std::ranges::all_of(
+        program_.arrays.census().live,
+        [](const auto& open) { return catalog::is_from_before_runs(open.second->spec.id); });
+    return are_all_old ? Plan::kSkip : Plan::kRun;
+  }
+  // A step that wrote nothing gives no sign of which arrays are its job's. So if any that it could
+  // have written is gone, it runs, and what it writes now decides.
+  if (record_.is_idle) {
+    const bool is_as_before = record_.gone.empty() && !found.replaced && !found.lacks_names;
+    return is_as_before && !record_.wrote.empty() ? Plan::kSkip : Plan::kRun;
+  }
+  if (record_.gone.size() == record_.wrote.size() ||
+      (found.is_any_restored && !found.is_any_in_place))
+    return Plan::kRunOnOthers;
+  if (!record_.gone.empty() && !mark()) raise(what_, partly_lapsed());
+  if (record_.has_lost_writes) raise(what_, store::saved_in_part());
+  if (found.replaced)
+    raise(what_, replaced(*found.replaced, mark() ? name_now(*mark()) : std::nullopt));
+  if (found.is_any_unfinished)
+    raise(what_, fault(Code::kInvalid,
+                       "it was saved before, in arrays that have no names yet, as a restore is "
+                       "unfinished or a loss was accepted. It has written nothing. Finish the "
+                       "restore, or give it a new name"));
+  return found.lacks_names ? Plan::kSeeWhatItWrites : Plan::kSkip;
+}
+
 std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& written) const {
+  std::vector<store::Placed> arrays;
+  for (const ArrayId id : written) {
+    const loops::Arrays::Pointer known = program_.arrays.find(id);
+    store::Placed& placed = arrays.emplace_back(id);
+    // An extension's name is new, and its array must be able to grow after a loss.
+    if (is_made_up(name_)) continue;
+    if (known) {
+      placed.groups = program_.in_last_tier(known)->groups;
+      continue;
+    }
+    const catalog::GroupRange tier = program_.connection->map()->last_tier();
+    for (std::uint32_t group = tier.first; group < tier.end(); ++group)
+      placed.groups.push_back(GroupId{group});
+  }
+  return naming_for(arrays);
+}
+
+std::optional<store::Naming> NamedTry::naming_for(const std::vector<store::Placed>& written) const {
   store::Naming naming{.is_reused = record_.use != NameUse::kFree,
-                       .attempt = {record_.as_of, written.empty(), record_.is_unlisted()}};
-  if (written.empty()) {
-    if (record_.is_unlisted()) return std::nullopt;
-    std::set<ArrayId> open;
-    for (const auto& [slot, array] : program_.arrays.census().live)
-      if (open.size() < blocks::kMaxNamedArrays) open.insert(array->spec.id);
-    naming.wrote = with_last_names(checked(what_, names_of(program_, open)));
-    if (record_.is_idle && naming.wrote == record_.wrote) return std::nullopt;
-    return naming;
-  }
-  const auto is_old = [&](ArrayId array) {
-    return record_.is_unlisted() ? catalog::is_from_before_runs(array)
-                                 : record_.is_idle && record_.wrote.contains(array);
-  };
-  if (std::ranges::all_of(written, is_old)) return std::nullopt;
-  if (std::ranges::any_of(written, is_old))
-    raise(what_,
-          fault(Code::kInvalid,
-                "it was saved before, with no record of any writes, and of the arrays that it "
-                "writes now some are new since then, but not all. So it can neither be "
-                "skipped nor saved, and has written nothing. Remove the others too, or give "
-                "it a new name"));
-  const catalog::NamesOf::Reply histories = checked(what_, names_of(program_, written));
-  if (has_written_second_hand(histories)) {
-    if (NamedTry(program_, name_).is_skipped()) return std::nullopt;  // A rival has just saved it.
-    raise(what_, catalog::saved_in_original());
-  }
-  naming.wrote = with_last_names(histories);
-  for (const ArrayId array : written) naming.wrote.try_emplace(array);
+                       .attempt = {.begun = record_.as_of,
+                                   .is_idle = written.empty(),
+                                   .replaces_unlisted = record_.is_unlisted(),
+                                   .terms = {.supersedes = plan_ != Plan::kRun}}};
+  if (written.empty()) return idle_naming(std::move(naming));
+  std::set<ArrayId> arrays;
+  for (const store::Placed& placed : written) arrays.insert(placed.array);
+  if (!are_new(arrays)) return std::nullopt;
+  // The save would meet only the receipts in the groups that it writes, which may be others now.
+  const blocks::FindReceipts::Reply found = find_receipts(written);
+  const bool is_held = !is_asked_again() && !found.holders.empty();
+  // A rival may have just saved it, and its arrays may have been removed since.
+  if (is_held && NamedTry(program_, name_).is_skipped()) return std::nullopt;
+  naming.wrote = with_last_names(checked(what_, names_of(program_, arrays)));
+  const auto is_there = [&](ArrayId array) { return naming.wrote.contains(array); };
+  if (is_held && std::ranges::any_of(found.holders, is_there))
+    raise(what_, record_.epoch > 0 ? store::saved_in_part() : store::saved_in_original());
+  for (const ArrayId array : found.accepted)
+    if (is_there(array)) raise(what_, after_accepted_loss(naming.wrote.at(array)));
+  for (const ArrayId array : arrays) naming.wrote.try_emplace(array);
   return naming;
 }
 
-// The save would meet only the receipts in the groups that it writes, which may be others now.
-bool NamedTry::has_written_second_hand(const catalog::NamesOf::Reply& histories) const {
-  std::vector<blocks::HasWrites> requests;
-  for (const auto& [id, names] : histories) {
-    if (names.empty() || names.front() != catalog::kSecondHandMark) continue;
-    const loops::Arrays::Pointer known = program_.arrays.find(id);
-    if (!known) continue;
-    const loops::Arrays::Pointer array =
-        program_.arrays.in_last_tier(known, *program_.connection->map());
-    for (const GroupId group : array->groups) requests.push_back({group, name_, {id}});
-  }
-  if (requests.empty()) return false;
-  const std::vector<bool> found = checked(
-      what_, program_.connection->ask<std::vector<bool>>([&](store::Client& store, auto done) {
-        store.cluster().call_all(requests, std::move(done));
-      }));
-  std::set<ArrayId> holders;
-  for (std::size_t k = 0; k < found.size(); ++k)
-    if (found[k]) holders.insert(requests[k].arrays.front());
-  // Groups also say yes of an array that has been removed meanwhile.
-  return !checked(what_, names_of(program_, std::move(holders))).empty();
+std::optional<store::Naming> NamedTry::idle_naming(store::Naming naming) const {
+  if (record_.is_unlisted() || plan_ == Plan::kSeeWhatItWrites) return std::nullopt;
+  std::set<ArrayId> open;
+  for (const auto& [slot, array] : program_.arrays.census().live)
+    if (open.size() < blocks::kMaxNamedArrays) open.insert(array->spec.id);
+  naming.wrote = with_last_names(checked(what_, names_of(program_, open)));
+  if (record_.is_idle && naming.wrote == record_.wrote) return std::nullopt;
+  return naming;
+}
+
+bool NamedTry::are_new(const std::set<ArrayId>& written) const {
+  if (is_asked_again()) return true;
+  const auto is_old = [&](ArrayId array) {
+    if (record_.is_unlisted()) return catalog::is_from_before_runs(array);
+    return (record_.is_idle || plan_ != Plan::kRun) && record_.wrote.contains(array);
+  };
+  if (std::ranges::all_of(written, is_old)) return false;
+  if (plan_ == Plan::kSeeWhatItWrites || std::ranges::any_of(written, is_old))
+    raise(what_, fault(Code::kInvalid,
+                       "it was saved before, and it now writes some arrays that are new to it, "
+                       "while others are still there. So it can neither be skipped nor saved, and "
+                       "has written nothing. Remove the others too, or give it a new name"));
+  return true;
 }
 
 }  // namespace tarn::library

@@ -1,4 +1,5 @@
-// Whether a named step is to be skipped, and what its name belongs to once it is saved.
+// Whether a named step is to be skipped, and what its name belongs to once it is saved. It is run
+// or skipped only on proof: see docs/internals/named-steps.md.
 #pragma once
 
 #include <optional>
@@ -6,29 +7,65 @@
 #include <string>
 
 #include "caller/loops/program.hpp"
+#include "store/client/steps.hpp"
 
 namespace tarn::library {
+
+// A step from Python also saves a tiny array, its *mark*, which a user removes to have it run
+// again. This is its name, unless another array has that.
+inline std::string mark_name_for(const std::string& step) { return "steps/" + step; }
 
 // One try at a named step. All members throw if it can be neither skipped nor run.
 class NamedTry {
  public:
   NamedTry(loops::Program& program, const std::string& name);
 
-  bool is_skipped() const { return is_skipped_; }
+  const std::string& name() const { return name_; }
+  bool is_skipped() const { return plan_ == Plan::kSkip; }
+  // Its mark was removed, so it may write arrays that hold it already.
+  bool is_asked_again() const { return plan_ == Plan::kRunAgain; }
+  // That of the saved step, if it is still there.
+  std::optional<ArrayId> mark() const;
+  // Whether it has only a mark, which is all that Python recorded before format 6.
+  bool has_bare_mark() const;
+
   // Once the closure has run. Empty if the step is skipped after all.
   std::optional<store::Naming> naming_for(const std::set<ArrayId>& written) const;
+  std::optional<store::Naming> naming_for(const std::vector<store::Placed>& written) const;
 
  private:
-  // A name that one of the recorded arrays has had since, and that is now another array's.
-  std::optional<std::string> find_replacement() const;
-  // Whether any that is a copy, or was undeleted, holds the writes of a step of this name.
-  bool has_written_second_hand(const catalog::NamesOf::Reply& histories) const;
+  enum class Plan : std::uint8_t {
+    kRun,
+    kSkip,
+    kRunAgain,
+    kRunOnOthers,      // All that it wrote is gone, or restored arrays have taken its place.
+    kSeeWhatItWrites,  // Its arrays have had too many names to tell whether others replace them.
+  };
+  // What has become of the arrays that it wrote.
+  struct Survey {
+    std::optional<std::string> replaced;  // A name that one has had, and another array has now.
+    bool is_any_restored = false;
+    bool is_any_in_place = false;  // It is there, and no restored array has its name.
+    bool lacks_names = false;
+    bool is_any_unfinished = false;
+  };
+
+  // Empty if the record has changed meanwhile.
+  std::optional<Survey> survey();
+  void survey_one(ArrayId array, const std::vector<std::string>& names, Survey& found) const;
+  Plan plan_for(const Survey& found) const;
+  bool was_mark_removed() const;
+  blocks::NameRecord read_record() const;
+  blocks::FindReceipts::Reply find_receipts(const std::vector<store::Placed>& arrays) const;
+  std::optional<store::Naming> idle_naming(store::Naming naming) const;
+  // False if the arrays are just those for which the step is known to be saved.
+  bool are_new(const std::set<ArrayId>& written) const;
 
   loops::Program& program_;
   const std::string name_;
   const std::string what_;
-  const blocks::NameRecord record_;
-  bool is_skipped_ = false;
+  blocks::NameRecord record_;
+  Plan plan_ = Plan::kRun;
 };
 
 }  // namespace tarn::library

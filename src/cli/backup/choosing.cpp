@@ -127,22 +127,4 @@ Status check_quotas(const Arrays& chosen, const Arrays& present, const catalog::
   return {};
 }
 
-blocks::SavedNames steps_for(const backup::Contents& contents,
-                             const std::map<ArrayId, ArrayId>& restored, ArrayId gone) {
-  // Early releases kept no list of a step's arrays. Such a step may have written any that is as
-  // old.
-  blocks::SavedName unlisted{.is_idle = true};
-  for (const catalog::ArrayInfo& array : contents.arrays)
-    if (catalog::is_from_before_runs(array.id)) unlisted.wrote[array.id] = array.name;
-  blocks::SavedNames steps;
-  for (const auto& [name, saved] : contents.steps) {
-    const blocks::SavedName& old = saved.wrote.empty() && !saved.is_idle ? unlisted : saved;
-    blocks::SavedName step{.is_idle = old.is_idle};
-    for (const auto& [array, then] : old.wrote)
-      step.wrote.emplace(restored.contains(array) ? restored.at(array) : gone, then);
-    if (step.wrote.size() > step.wrote.count(gone)) steps.emplace(name, std::move(step));
-  }
-  return steps;
-}
-
 }  // namespace tarn::cli

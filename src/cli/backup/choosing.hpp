@@ -18,9 +18,4 @@ Status lay_out(Arrays& chosen, const Arrays& present, const catalog::ClusterMap&
 // kNoSpace if they would take an owner beyond their quota.
 Status check_quotas(const Arrays& chosen, const Arrays& present, const catalog::ClusterMap& map);
 
-// The steps that wrote any of the `restored` arrays, with those arrays' new IDs. `gone`, which is
-// an array that has been removed, stands for all others that they wrote.
-blocks::SavedNames steps_for(const backup::Contents& contents,
-                             const std::map<ArrayId, ArrayId>& restored, ArrayId gone);
-
 }  // namespace tarn::cli

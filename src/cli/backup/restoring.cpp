@@ -2,13 +2,13 @@
 #include "base/layout/layout.hpp"
 #include "cli/backup/choosing.hpp"
 #include "cli/backup/shelf.hpp"
+#include "cli/backup/steps.hpp"
 #include "cli/survey.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/gather.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/calls.hpp"
-#include "store/client/committer.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -193,62 +193,23 @@ class RestoreRun {
     return {};
   }
 
-  // Blocks are spread anew, so each of an array's groups gets all its receipts.
-  Status add_receipts() {
-    constexpr std::size_t kKeysInRequest = std::size_t{1} << 14;
-    for (std::size_t k = 0; k < chosen_.size(); ++k) {
-      const auto saved = manifest_.contents.receipts.find(chosen_[k].id);
-      if (saved == manifest_.contents.receipts.end()) continue;
-      std::vector<blocks::Receipts::Key> keys;
-      for (const blocks::Receipts::Key key : saved->second) {
-        keys.push_back(key);
-        if (keys.size() < kKeysInRequest && key != *saved->second.rbegin()) continue;
-        if (Status sent = send_receipts(pending_[k], keys); !sent.ok()) return sent;
-        keys.clear();
-      }
-    }
-    return {};
+  Restored restored() const {
+    Restored arrays;
+    for (std::size_t k = 0; k < chosen_.size(); ++k) arrays[chosen_[k].id] = pending_[k];
+    return arrays;
   }
 
-  Status send_receipts(const catalog::ArrayInfo& array,
-                       const std::vector<blocks::Receipts::Key>& keys) {
-    if (!layout::reaching(array.layout, 0)) return {};
-    const auto groups = layout::Layout(catalog::in_last_tier(store_.map(), array.layout)).groups();
-    const Status status = in_batches(store_, groups.size(), [&](std::size_t k, const auto& done) {
-      client().cluster().call(blocks::RestoreReceipts{groups[k], array.id, keys}, done);
-    });
-    return status.code == Code::kSplit ? send_receipts(array, keys) : status;
-  }
+  Status add_receipts() { return restore_receipts(store_, manifest_.contents, restored()); }
 
   // The names come first, so that no job finds its arrays without them. They lapse if those go.
   Status add_steps() {
-    constexpr std::size_t kBytesInRequest = std::size_t{256} << 10;
     if (manifest_.contents.steps.empty() || !selection_.new_name.empty()) return {};
     const auto gone = store_.ask<catalog::ArrayInfo>(&store::Client::create,
                                                      catalog::ArrayInfo{.name = pending_name("")});
     if (!gone.ok()) return gone.status();
     if (Status removed = remove({*gone}); !removed.ok()) return removed;
-    std::map<ArrayId, ArrayId> restored;
-    for (std::size_t k = 0; k < chosen_.size(); ++k) restored[chosen_[k].id] = pending_[k].id;
-
-    std::map<GroupId, blocks::SavedNames> by_home;
-    for (auto& [name, step] : steps_for(manifest_.contents, restored, gone->id))
-      by_home[store::home_of(store_.map(), blocks::plain_name(name))][name] = std::move(step);
-    std::vector<blocks::RestoreNames> requests;
-    for (const auto& [home, steps] : by_home) {
-      std::size_t bytes = kBytesInRequest;
-      for (const auto& step : steps) {
-        if (bytes >= kBytesInRequest) {
-          requests.push_back({home});
-          bytes = 0;
-        }
-        requests.back().names.insert(step);
-        bytes += size_of(wire::encode(step));
-      }
-    }
-    return in_batches(store_, requests.size(), [&](std::size_t k, auto done) {
-      client().cluster().call(requests[k], done);
-    });
+    return restore_steps(store_, manifest_.contents, restored(), gone->id,
+                         selection_.names.empty());
   }
 
   Status reinstate() {
@@ -261,6 +222,7 @@ class RestoreRun {
       const auto& histories = manifest_.contents.names_of_arrays;
       if (histories.contains(array.id)) wanted.former_names = histories.at(array.id);
       if (!wanted.former_names.empty()) wanted.former_names.pop_back();
+      wanted.former_names.emplace_back(catalog::kRestoredMark);
       wanted.is_tag = array.standing.is_tag;
       edit.arrays.push_back(std::move(wanted));
     }

@@ -46,14 +46,31 @@ void NewArrays::publish(library::ReadSet& reads) {
 }
 
 void NewArrays::publish(const library::Unwritten& inputs, const catalog::Premises& premises) {
-  std::vector<std::pair<std::string, std::string>> names;
-  for (const Draft& draft : drafts_) names.emplace_back(draft.hidden.text(), draft.name);
-  library::publish(names, replaced_, inputs, premises);
+  finish({.inputs = inputs, .premises = premises});
+}
+
+bool NewArrays::publish_as(const library::NamedTry& step, library::ReadSet& reads) {
+  dynamic::PendingName mark;
+  library::preparing(
+      [&] { library::create_record(mark.text(), ElementType::int64, Domain(1).erased(), {}); });
+  const auto [inputs, premises] = reads.conditions();
+  const bool is_saved =
+      finish({.inputs = inputs, .premises = premises, .step = &step, .mark = mark.text()});
+  if (is_saved) mark.give_up();
+  return is_saved;
+}
+
+bool NewArrays::finish(library::Publication publication) {
+  for (const Draft& draft : drafts_)
+    publication.pending_and_final.emplace_back(draft.hidden.text(), draft.name);
+  publication.replaced = replaced_;
+  if (!library::publish(publication)) return false;
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();
     draft.packed.keep();
   }
   for (const library::Record& old : replaced_) release_field(old.attributes);
+  return true;
 }
 
 }  // namespace tarn::labels

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "caller/library/publication.hpp"
 #include "caller/library/read_set.hpp"
 #include "files/labels/stored.hpp"
 
@@ -26,8 +27,12 @@ class NewArrays {
   void publish(const library::Unwritten& inputs = {}, const catalog::Premises& premises = {});
   // The same, but throws Conflict unless all that was read is unchanged at that moment.
   void publish(library::ReadSet& reads);
+  // The same, as a named step. False if that is skipped after all.
+  bool publish_as(const library::NamedTry& step, library::ReadSet& reads);
 
  private:
+  bool finish(library::Publication publication);
+
   struct Draft {
     Draft(std::string name, const Field& field)
         : name(std::move(name)), packed(std::make_shared<std::string>(pack({field}))) {}

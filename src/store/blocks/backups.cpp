@@ -19,32 +19,6 @@ std::string plain_name(const std::string& private_name) {
   return error == std::errc() && start < private_name.size() ? private_name.substr(start) : "";
 }
 
-SavedNames GroupState::saved_names() const {
-  SavedNames names;
-  for (const std::string& name : calls_.applied_names()) {
-    NameRecord record = record_of(name);
-    names.emplace_hint(
-        names.end(), name,
-        SavedName{std::move(record.wrote), record.is_idle, std::move(record.receipts_in)});
-  }
-  return names;
-}
-
-Outcome GroupState::on(RestoreNames entry) {
-  for (auto& [name, saved] : entry.names) {
-    const NameUse use = use_of(name);
-    if (use == NameUse::kFree || use == NameUse::kLapsed)
-      take_name(name, std::move(saved.wrote), {.is_idle = saved.is_idle});
-  }
-  return {};
-}
-
-Outcome GroupState::on(const RestoreReceipts& entry) {
-  if (Status exists = check_exists(entry.array); !exists.ok()) return {exists};
-  for (const Receipts::Key key : entry.keys) receipts_.add(entry.array, key, applied_);
-  return {};
-}
-
 Outcome GroupState::on(const Freeze& entry) {
   for (const ArrayId array : entry.arrays) {
     if (Status exists = check_exists(array); !exists.ok()) return {exists};
@@ -71,31 +45,6 @@ void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply>
     }
     if (written.size() == kBlocksInReply) reply.next = written.back() + 1;
     done(std::move(reply));
-  });
-}
-
-void answer(Replica& replica, ListNames /*request*/, Done<SavedNames> done) {
-  replica.read({}, [&replica, done = std::move(done)](const Status& status) {
-    status.ok() ? done(replica.state().saved_names()) : done(status);
-  });
-}
-
-void answer(Replica& replica, FindLostWrites request, Done<FindLostWrites::Reply> done) {
-  replica.read(
-      {}, [&replica, request = std::move(request), done = std::move(done)](const Status& status) {
-        if (!status.ok()) return done(status);
-        FindLostWrites::Reply lost;
-        for (const auto& [name, arrays] : request.arrays) {
-          const Result<bool> has = replica.state().has_writes({request.group, name, arrays});
-          if (has.ok() && !*has) lost.push_back(name);
-        }
-        done(std::move(lost));
-      });
-}
-
-void answer(Replica& replica, ListReceipts request, Done<Receipts::Keys> done) {
-  replica.read({}, [&replica, at = request.at, done = std::move(done)](const Status& status) {
-    status.ok() ? done(replica.state().receipts().keys_at(at)) : done(status);
   });
 }
 

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "net/transport.hpp"
+#include "store/blocks/protocol.hpp"
 #include "store/blocks/receipts.hpp"
-#include "store/blocks/records.hpp"
 
 namespace tarn::blocks {
 
@@ -47,12 +47,8 @@ struct ListStamps {
 struct SavedName {
   Written wrote;
   bool is_idle = false;
-  RangeSet receipts_in;  // Of the cluster that saved it.
-  TARN_FIELDS(wrote, is_idle, receipts_in)
-
-  bool operator==(const SavedName& other) const {
-    return wrote == other.wrote && is_idle == other.is_idle;
-  }
+  RangeSet unused;
+  TARN_FIELDS(wrote, is_idle, unused)
 };
 using SavedNames = std::map<std::string, SavedName>;  // By private_name().
 
@@ -60,7 +56,11 @@ using SavedNames = std::map<std::string, SavedName>;  // By private_name().
 struct ListNames {
   static constexpr net::Method kMethod = 371;
   static constexpr net::Lane kLane = net::Lane::kBulk;
-  using Reply = SavedNames;
+  struct Reply {
+    std::map<std::string, NameRecord> applied;
+    std::map<std::string, NameRecord> reserved;  // By a Publication that is prepared.
+    TARN_FIELDS(applied, reserved)
+  };
   GroupId group{};
   TARN_FIELDS(group)
 };
@@ -81,29 +81,19 @@ struct FindLostWrites {
   static constexpr net::Lane kLane = net::Lane::kBulk;
   using Reply = std::vector<std::string>;
   GroupId group{};
-  std::map<std::string, std::vector<ArrayId>> arrays;  // By private_name().
-  TARN_FIELDS(group, arrays)
+  std::vector<HasWrites> questions;  // Each has a private_name().
+  TARN_FIELDS(group, questions)
 };
 
-// Gives an array these receipts. kSplit, kNotFound.
-struct RestoreReceipts {
-  static constexpr net::Method kMethod = 375;
-  static constexpr net::Lane kLane = net::Lane::kBulk;
-  using Reply = Nothing;
-  GroupId group{};
-  ArrayId array{};
-  std::vector<Receipts::Key> keys;
-  TARN_FIELDS(group, array, keys)
-};
-
-// Records that these transactions were applied. It leaves alone any name that is in use.
+// Records that these transactions were applied.
 struct RestoreNames {
   static constexpr net::Method kMethod = 373;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   using Reply = Nothing;
   GroupId group{};
   SavedNames names;
-  TARN_FIELDS(group, names)
+  Try::Terms terms;  // Unless it supersedes, it leaves alone any name that is in use.
+  TARN_FIELDS(group, names, terms)
 };
 
 // Makes arrays refuse writes for good, as tags do. kSplit, kNotFound.

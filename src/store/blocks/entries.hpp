@@ -9,6 +9,7 @@
 #include "store/blocks/doubts.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
+#include "store/blocks/steps.hpp"
 
 namespace tarn::blocks {
 
@@ -61,7 +62,7 @@ struct EndHour {
 using Entry =
     std::variant<ElementWrite, Stage, Prepare, Decide, CommitAlone, Resolve, Forget, Lock, Unlock,
                  Settle, DropArray, Abandon, Fold, EndHour, Doubts, Split, EndSplit, RestoreNames,
-                 BeginClones, FillClones, Freeze, RestoreReceipts>;
+                 BeginClones, FillClones, Freeze, AddReceipts, ResumeSteps>;
 
 // What applying an entry gives. kBusy means that it did not take effect, and may be proposed again.
 struct Outcome {

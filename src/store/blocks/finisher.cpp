@@ -118,13 +118,15 @@ void Finisher::abort_prepare(const CallId& id) {
 // before it is dropped.
 void Finisher::end_replacement(const CallId& id, const BlockSets& held) {
   const auto self = shared_from_this();
-  const auto release = [self, id](const Status& status) {
-    if (status.ok()) return self->conclude(id, Resolve{self->replica_->group(), id, false});
+  const auto release = [self, id](bool commit, const Status& status) {
+    if (status.ok()) return self->conclude(id, Resolve{self->replica_->group(), id, commit});
     self->under_way_.erase(id);
   };
   replica_->node().router.call(catalog::Settle{id}, [=](const Result<bool>& settled) {
-    if (!settled.ok() && settled.code() != Code::kExpired) return release(settled.status());
-    const auto one_done = catalog::gather(held.size() + 1, release);
+    if (!settled.ok() && settled.code() != Code::kExpired) return release(false, settled.status());
+    // If a forgotten edit was not applied, its new arrays go, and a step's name lapses with them.
+    const bool commit = !settled.ok() || *settled;
+    const auto one_done = catalog::gather(held.size() + 1, std::bind_front(release, commit));
     for (const auto& [array, blocks] : held) {
       self->replica_->node().router.call(
           catalog::FinishRemoval{array},

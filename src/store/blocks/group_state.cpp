@@ -98,9 +98,13 @@ Outcome GroupState::prepare(Part part) {
   for (const auto& [array, blocks] : access.footprint.writes) {
     if (Status writable = check_writable(array); !writable.ok()) return {writable};
   }
-  if (!dropped && has_receipt(part.receipt.name, access.footprint.writes)) {
-    finish(id, Fate::kNameTaken);
-    return {status_of(Fate::kNameTaken)};
+  const std::optional<NameHolder>& holder = part.publication.holder;
+  Fate of_name = holder ? fate_under(part.receipt.name, holder->attempt) : Fate::kApplied;
+  if (!dropped && has_receipt(part.receipt.name, access.footprint.writes))
+    of_name = Fate::kNameTaken;
+  if (of_name != Fate::kApplied) {
+    finish(id, of_name);
+    return {status_of(of_name)};
   }
   if (dropped || !transactions_.is_complete(part) || !holds(part.reads)) {
     const Fate fate = dropped ? Fate::kArrayDropped : Fate::kAborted;
@@ -133,77 +137,10 @@ Fate GroupState::decide(const CallId& id, bool commit, const std::string& name, 
     fate = record->fate;
   } else if (commit && !name.empty()) {
     fate = fate_under(name, attempt);
-    if (fate == Fate::kApplied) take_name(name, std::move(wrote), std::move(attempt));
+    if (fate == Fate::kApplied) take_name(name, {std::move(wrote), std::move(attempt)});
   }
   finish(id, fate);
   return fate;
-}
-
-void GroupState::take_name(const std::string& name, Written wrote, Try attempt) {
-  calls_.free_name(name);
-  calls_.close_name(name, true);
-  written_under_[name] = std::move(wrote);
-  history_.idle.erase(name);
-  history_.receipts_in.erase(name);
-  if (!attempt.receipts_in.empty()) history_.receipts_in[name] = std::move(attempt.receipts_in);
-  if (attempt.is_idle) history_.idle[name] = applied_;
-}
-
-Fate GroupState::fate_under(const std::string& name, Try attempt) const {
-  // Nothing tells how early a try began in a history that is lost.
-  if (attempt.begun > 0 && is_lost(attempt.begun - 1)) attempt.begun = 1;
-  const NameUse use = use_of(name);
-  if (use != NameUse::kFree && use != NameUse::kLapsed &&
-      !history_.was_idle_before(name, attempt.begun) &&
-      !(attempt.replaces_unlisted && record_of(name).is_unlisted()))
-    return Fate::kNameTaken;
-  // Entries of format 3 don't say when they began, and must be replayed as they were first applied.
-  const bool is_denied = attempt.begun == 0 ? calls_.find_name(name) == false
-                                            : history_.is_denied_since(name, attempt.begun);
-  return is_denied ? Fate::kNameRuledOut : Fate::kApplied;
-}
-
-// Every group drops an array before its removal returns, whether or not it held any of its blocks.
-NameUse GroupState::use_of(const std::string& name) const {
-  if (!calls_.find_name(name).value_or(false)) return NameUse::kFree;
-  const auto written = written_under_.find(name);
-  if (written == written_under_.end()) return NameUse::kApplied;
-  const auto dropped = std::ranges::count_if(
-      written->second, [this](const auto& item) { return is_dropped(item.first); });
-  if (dropped == 0) return NameUse::kApplied;
-  return dropped == std::ssize(written->second) ? NameUse::kLapsed : NameUse::kPartlyLapsed;
-}
-
-NameRecord GroupState::record_of(const std::string& name) const {
-  const auto written = written_under_.find(name);
-  const auto groups = history_.receipts_in.find(name);
-  return {use_of(name), written == written_under_.end() ? Written{} : written->second,
-          history_.idle.contains(name), applied_ + 1,
-          groups == history_.receipts_in.end() ? RangeSet{} : groups->second};
-}
-
-bool GroupState::has_receipt(const std::string& name, const BlockSets& blocks) const {
-  const std::optional<Receipts::Key> key = Receipts::key_of(name);
-  return key && std::ranges::any_of(blocks, [&](const auto& item) {
-           return receipts_.find(item.first, *key).has_value();
-         });
-}
-
-Result<bool> GroupState::has_writes(const HasWrites& request) const {
-  const std::optional<Receipts::Key> key = Receipts::key_of(request.name);
-  if (!key) return false;
-  if (request.arrays.empty() && receipts_.contains(*key)) return true;
-  std::optional<bool> are_whole;
-  for (const ArrayId array : request.arrays) {
-    if (is_dropped(array)) return true;
-    if (const auto is_whole = receipts_.find(array, *key))
-      are_whole = are_whole.value_or(true) && *is_whole;
-  }
-  if (are_whole) return *are_whole;
-  for (const auto& [id, prepared] : transactions_.prepared()) {
-    if (prepared.receipt.name == key) return busy().status;
-  }
-  return false;
 }
 
 void GroupState::finish(const CallId& id, Fate fate) {
@@ -211,9 +148,9 @@ void GroupState::finish(const CallId& id, Fate fate) {
     transactions_.apply(id, applied_, dropped_, versions_);
     const Transactions::Prepared& prepared = transactions_.prepared().at(id);
     for (const auto& [array, blocks] : prepared.footprint.writes) {
-      if (prepared.receipt.name && !is_dropped(array))
-        receipts_.add(array, *prepared.receipt.name, applied_);
+      if (prepared.receipt.name && !is_dropped(array)) add_receipt(array, *prepared.receipt.name);
     }
+    if (const auto& [name, holder] = prepared.reservation; !name.empty()) take_name(name, holder);
   }
   transactions_.erase(id);
   calls_.close(id, {fate});
@@ -259,6 +196,7 @@ Outcome GroupState::on(const Unlock& entry) {
 
 Outcome GroupState::on(const Settle& entry) {
   if (entry.name.empty()) return verdict_of(decide(entry.call, false, {}));
+  if (transactions_.reserve(entry.name)) return {check_resolved(entry.name)};
   calls_.close_name(entry.name, false);
   const bool applied = calls_.find_name(entry.name).value_or(false);
   if (!applied) history_.denied[entry.name] = {applied_, calls_.hour()};
@@ -275,10 +213,12 @@ Outcome GroupState::on(const DropArray& entry) {
     heirs_.add(entry.array, *heir);
   }
   heirs_.forget(entry.array);
+  pass_names_on(entry.succession);
   dropped_.add(number(entry.array));
   versions_.drop(entry.array);
   locks_.drop(entry.array);
   receipts_.drop(entry.array);
+  give_names_back();
   return {};
 }
 
@@ -310,6 +250,7 @@ Outcome GroupState::on(const EndHour& entry) {
   std::erase_if(written_under_, is_forgotten);
   std::erase_if(history_.idle, is_forgotten);
   std::erase_if(history_.receipts_in, is_forgotten);
+  std::erase_if(history_.later.taken, is_forgotten);
   std::erase_if(history_.denied, [this](const auto& item) {
     return calls_.hour() - item.second.hour > CallRecords::kNameHours;
   });

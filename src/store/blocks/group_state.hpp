@@ -54,10 +54,16 @@ class GroupState {
   Status validate(const Claim& claim) const;
   // Whether no later entry can add a reference to the call's blobs that are unreferenced now.
   bool is_closed(const CallId& call) const { return calls_.find(call).has_value(); }
+
+  // In naming.cpp.
   NameUse use_of(const std::string& name) const;
   NameRecord record_of(const std::string& name) const;
-  SavedNames saved_names() const;
-  Result<bool> has_writes(const HasWrites& request) const;
+  ListNames::Reply saved_names() const;
+  // kBusy if a transaction of this name is prepared.
+  Status check_resolved(const std::string& name) const;
+  Result<bool> has_writes(const HasWrites& request, bool has_gone_back) const;
+  Result<FindReceipts::Reply> find_receipts(const FindReceipts& request) const;
+  Receipts::Keys receipts_at(LogIndex at) const;
 
   // Those of current versions and of unresolved transactions. Takes time for every block.
   std::vector<BlobId> blobs_in_use() const;
@@ -92,9 +98,21 @@ class GroupState {
   Outcome on(const Fold& entry);
   Outcome on(const EndHour& entry);
   Outcome on(Doubts entry);
-  // In backups.cpp.
+  // In naming.cpp.
   Outcome on(RestoreNames entry);
-  Outcome on(const RestoreReceipts& entry);
+  Outcome on(const AddReceipts& entry);
+  Outcome on(const ResumeSteps& entry);
+  void take_name(const std::string& name, NameHolder holder);
+  void set_holder(const std::string& name, NameHolder holder);
+  void pass_names_on(const Succession& succession);
+  // To superseded holders, where the present one has no results left.
+  void give_names_back();
+  bool has_results(const Written& wrote) const;
+  // The fate of a commit that takes this name.
+  Fate fate_under(const std::string& name, Try attempt) const;
+  void add_receipt(ArrayId array, Receipts::Key key);
+  bool has_receipt(const std::string& name, const BlockSets& blocks) const;
+  // In backups.cpp.
   Outcome on(const Freeze& entry);
   // In cloning.cpp.
   Outcome on(const BeginClones& entry);
@@ -108,15 +126,11 @@ class GroupState {
   // Records the first decision, resolves this group's part by it, and gives the one that stands.
   Fate decide(const CallId& id, bool commit, const std::string& name, Written wrote = {},
               Try attempt = {});
-  void take_name(const std::string& name, Written wrote, Try attempt);
-  // The fate of a commit that takes this name.
-  Fate fate_under(const std::string& name, Try attempt) const;
   // Resolves this group's part, and closes the call.
   void finish(const CallId& id, Fate fate);
   // Whether an index that the group once gave is of a history that it has since lost.
   bool is_lost(LogIndex index) const { return index > applied_ || eras_.has_skipped(index); }
   bool holds(const Claim& claim) const;
-  bool has_receipt(const std::string& name, const BlockSets& blocks) const;
   bool any_dropped(const BlockSets& blocks) const;
   Status check_usable(const BlockSets& blocks) const;
   bool is_dropped(ArrayId array) const { return dropped_.contains(number(array)); }

@@ -17,11 +17,27 @@ struct NameHistory {
   std::map<std::string, Denial> denied;  // The latest "no" of Settle.
   std::map<std::string, LogIndex> idle;
   std::map<std::string, RangeSet> receipts_in;  // As in Try.
-  TARN_FIELDS(denied, idle, receipts_in)
+  struct Taking {
+    LogIndex at = 0;
+    Spread spread;
+    TARN_FIELDS(at, spread)
+  };
+  struct Later {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::map<std::string, Taking> taken;
+    // The last gets the name back if its arrays outlast those of the present holder.
+    std::map<std::string, std::vector<NameHolder>> superseded;
+    TARN_FIELDS(taken, superseded)
+  } later;
+  TARN_FIELDS(denied, idle, receipts_in, later)
 
   bool is_denied_since(const std::string& name, LogIndex begun) const {
     const auto found = denied.find(name);
     return found != denied.end() && begun <= found->second.at;
+  }
+  bool was_taken_before(const std::string& name, LogIndex begun) const {
+    const auto found = later.taken.find(name);
+    return found == later.taken.end() || found->second.at < begun;
   }
   bool was_idle_before(const std::string& name, LogIndex begun) const {
     const auto found = idle.find(name);

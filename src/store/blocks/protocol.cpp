@@ -21,4 +21,20 @@ std::optional<NodeId> leader_in(const Status& not_leader) {
   return NodeId{node};
 }
 
+std::optional<ArrayId> mark_in(const Written& wrote) {
+  for (const auto& [array, then] : wrote)
+    if (then == kStepMark) return array;
+  return std::nullopt;
+}
+
+void Succession::apply_to(Written& wrote, Spread& spread) const {
+  for (const ArrayId forebear : forebears) {
+    auto item = wrote.extract(forebear);
+    if (item.empty()) continue;
+    wrote[array] = std::move(item.mapped());
+    spread.erase(forebear);
+    spread[array] = groups;
+  }
+}
+
 }  // namespace tarn::blocks

@@ -187,12 +187,21 @@ struct Part {
     std::string name;
     TARN_FIELDS(name)
   } receipt;
+  // For a named step that saves new arrays, and so is decided by an edit of the catalog.
+  struct Publication {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::vector<ArrayId> arrays;  // They are held as if written, and so get the receipt.
+    std::optional<NameHolder>
+        holder;  // In the name's recording group, which keeps the name for it.
+    TARN_FIELDS(arrays, holder)
+  } publication;
   TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks, extension, handles,
-              receipt)
+              receipt, publication)
 };
 
 inline bool names_blocks(const Part& part) {
-  return !part.reads.blocks.empty() || !part.writes.empty() || part.logged_batches > 0;
+  return !part.reads.blocks.empty() || !part.writes.empty() || part.logged_batches > 0 ||
+         !part.publication.arrays.empty();
 }
 
 // On success the group holds the blocks until the transaction is resolved.
@@ -326,7 +335,7 @@ struct Settle {
   TARN_FIELDS(group, call, name)
 };
 
-// Gives how this name has been used, and changes nothing.
+// Gives how this name has been used, and changes nothing. kBusy: a Publication is prepared for it.
 struct WasApplied {
   static constexpr net::Method kMethod = 313;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -337,8 +346,8 @@ struct WasApplied {
   TARN_FIELDS(group, name, user)
 };
 
-// Gives whether the group still has all that the transaction of this name wrote there, or has
-// dropped one of its `arrays`. With no `arrays`, whether it has a receipt of that name for any.
+// Gives whether the group still has all that the transaction of this name wrote to `arrays` there.
+// With no `arrays`, whether it has a receipt of that name for any.
 // kBusy: it has yet to resolve it.
 struct HasWrites {
   static constexpr net::Method kMethod = 321;
@@ -347,7 +356,8 @@ struct HasWrites {
   GroupId group{};
   std::string name;
   std::vector<ArrayId> arrays;
-  TARN_FIELDS(group, name, arrays)
+  bool wrote_others = false;  // So it may have written none of these here.
+  TARN_FIELDS(group, name, arrays, wrote_others)
 };
 
 // From a node. Deletes an array's blocks for good. Whatever names it afterwards fails with
@@ -364,7 +374,8 @@ struct DropArray {
     std::optional<ArrayId> array;
     TARN_FIELDS(array)
   } heir;
-  TARN_FIELDS(group, array, heir)
+  Succession succession;
+  TARN_FIELDS(group, array, heir, succession)
 };
 
 struct SnapshotLease {

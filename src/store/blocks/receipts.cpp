@@ -32,9 +32,17 @@ bool Receipts::contains(Key name) const {
                              [name](const auto& item) { return item.second.contains(name); });
 }
 
-Receipts::Keys Receipts::keys_at(LogIndex at) const {
+std::vector<Receipts::Key> Receipts::keys_of(ArrayId array) const {
+  std::vector<Key> keys;
+  if (!arrays_.contains(array)) return keys;
+  for (const auto& [name, receipt] : arrays_.at(array)) keys.push_back(name);
+  return keys;
+}
+
+Receipts::Keys Receipts::keys_at(const std::function<LogIndex(ArrayId)>& index_for) const {
   Keys keys;
   for (const auto& [array, receipts] : arrays_) {
+    const LogIndex at = index_for(array);
     for (const auto& [name, receipt] : receipts)
       if (receipt.index <= at) keys[array].insert(name);
   }

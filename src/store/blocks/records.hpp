@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -86,6 +87,13 @@ struct BlockContents {
 // The arrays that a named transaction wrote, with the names that they had then.
 using Written = std::map<ArrayId, std::string>;
 
+// In place of a name: the array stands for the step, and holds none of its results.
+inline constexpr const char* kStepMark = ".pending/step";
+std::optional<ArrayId> mark_in(const Written& wrote);
+
+// Arrays that were given a receipt in all their groups, and those groups.
+using Spread = std::map<ArrayId, RangeSet>;
+
 // One try at a transaction.
 struct Try {
   static constexpr std::uint32_t kSinceFormat = 4;
@@ -99,7 +107,32 @@ struct Try {
   // The recording group has prepared a part. If it has since lost that, the decision is to abort.
   bool has_prepared = false;
   RangeSet receipts_in;  // The groups that it leaves a receipt in: see receipts.hpp.
-  TARN_FIELDS(begun, is_idle, replaces_unlisted, has_prepared, receipts_in)
+  struct Terms {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    Spread spread;
+    bool supersedes = false;  // It may take the name from one that took it before `begun`.
+    TARN_FIELDS(spread, supersedes)
+  } terms;
+  TARN_FIELDS(begun, is_idle, replaces_unlisted, has_prepared, receipts_in, terms)
+};
+
+// A transaction that has had a name, or is to take it.
+struct NameHolder {
+  Written wrote;
+  Try attempt;
+  TARN_FIELDS(wrote, attempt)
+};
+
+// An array goes on from others that it has replaced, so their steps' names pass to it.
+struct Succession {
+  static constexpr std::uint32_t kSinceFormat = 6;
+
+  std::set<ArrayId> forebears;
+  ArrayId array{};
+  RangeSet groups;  // In which it has their receipts.
+  TARN_FIELDS(forebears, array, groups)
+
+  void apply_to(Written& wrote, Spread& spread) const;
 };
 
 // Whether a transaction of some name was applied. That is remembered while any array that it wrote
@@ -120,7 +153,9 @@ struct NameRecord {
   // One of those groups has lost its writes. Only Client::use_of_name finds that out.
   bool has_lost_writes = false;
   std::uint64_t epoch = 0;  // The recording group's. It is 0 unless that has had a loss.
-  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes, epoch)
+  Spread spread;
+  std::set<ArrayId> gone;  // Those of `wrote` that have been dropped.
+  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes, epoch, spread, gone)
 
   // A release before format 4 applied it, and kept no list of its arrays.
   bool is_unlisted() const { return use == NameUse::kApplied && wrote.empty() && !is_idle; }

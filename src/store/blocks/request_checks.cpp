@@ -94,7 +94,9 @@ Status check(const Stage& request) { return check_writes(request.writes, request
 
 Status check(const Prepare& request) {
   const Part& part = request.part;
-  return first_fault({check_name(part.receipt.name), check_writes(part.writes, part.transaction)});
+  const std::optional<NameHolder>& holder = part.publication.holder;
+  return first_fault({check_name(part.receipt.name, holder ? holder->wrote : Written{}),
+                      check_writes(part.writes, part.transaction)});
 }
 
 Status check(const Decide& request) {
@@ -106,6 +108,7 @@ Status check(const CommitAlone& request) {
   const Part& part = request.part;
   return first_fault({check_recorded_in(part.transaction, request.group),
                       check_name(request.name, request.wrote), check_name(part.receipt.name),
+                      require(!part.publication.holder, "only a prepare can keep a name"),
                       check_writes(part.writes, part.transaction)});
 }
 
@@ -119,5 +122,11 @@ Status check(const Settle& request) {
 Status check(const WasApplied& request) { return check_name(request.name); }
 
 Status check(const HasWrites& request) { return check_name(request.name); }
+
+Status check(const FindReceipts& request) { return check_name(request.name); }
+
+Status check(const AddReceipts& request) {
+  return require(request.keys.size() <= AddReceipts::kMostKeys, "it has too many receipts");
+}
 
 }  // namespace tarn::blocks

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/steps.hpp"
 
 namespace tarn::blocks {
 
@@ -18,6 +19,8 @@ Status check(const Lock& request);
 Status check(const Settle& request);
 Status check(const WasApplied& request);
 Status check(const HasWrites& request);
+Status check(const FindReceipts& request);
+Status check(const AddReceipts& request);
 
 // The other requests are harmless whatever they hold.
 template <class Message>

@@ -14,8 +14,6 @@ void answer(Replica& replica, Observe request, Done<Observation> done);
 void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Poll::Reply> done);
 void answer(Replica& replica, Read request, Done<Read::Reply> done);
 void answer(Replica& replica, Validate request, Done<> done);
-void answer(Replica& replica, WasApplied request, Done<NameRecord> done);
-void answer(Replica& replica, HasWrites request, Done<bool> done);
 
 // Gives the replica a moment to reach `at`. Unless the fault is kNotLeader, it then serves reads.
 void when_readable(Replica& replica, LogIndex at, std::function<void(const Status&)> then);
@@ -25,7 +23,13 @@ Status version_is_gone(GroupId group, BlockKey key, LogIndex at);
 
 // In backups.cpp.
 void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done);
-void answer(Replica& replica, ListNames request, Done<SavedNames> done);
+
+// In step_requests.cpp.
+void answer(Replica& replica, WasApplied request, Done<NameRecord> done);
+void answer(Replica& replica, HasWrites request, Done<bool> done);
+void answer(Replica& replica, FindReceipts request, Done<FindReceipts::Reply> done);
+void answer(Replica& replica, ReadReceipts request, Done<ReadReceipts::Reply> done);
+void answer(Replica& replica, ListNames request, Done<ListNames::Reply> done);
 void answer(Replica& replica, FindLostWrites request, Done<FindLostWrites::Reply> done);
 void answer(Replica& replica, ListReceipts request, Done<Receipts::Keys> done);
 

@@ -294,10 +294,11 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
                 GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
       transport);
+  parts_->serve<FindReceipts, ReadReceipts, AddReceipts, ResumeSteps>(transport);
   parts_->serve<FreeSpace>(transport);
   parts_->serve<GetPatchRoom, Divide, BeginClones, FinishClones>(transport);
-  parts_->serve<ListStamps, ListNames, ListReceipts, FindLostWrites, RestoreNames, RestoreReceipts,
-                Freeze>(transport);
+  parts_->serve<ListStamps, ListNames, ListReceipts, FindLostWrites, RestoreNames, Freeze>(
+      transport);
   parts_->tick();
 }
 

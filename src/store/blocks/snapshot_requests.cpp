@@ -226,21 +226,4 @@ void answer(Replica& replica, Validate request, Done<> done) {
                });
 }
 
-void answer(Replica& replica, WasApplied request, Done<NameRecord> done) {
-  replica.read(
-      {}, [&replica, name = std::move(request.name), done = std::move(done)](const Status& status) {
-        if (!status.ok()) return done(status);
-        NameRecord record = replica.state().record_of(name);
-        record.epoch = replica.epoch();
-        done(std::move(record));
-      });
-}
-
-void answer(Replica& replica, HasWrites request, Done<bool> done) {
-  replica.read(
-      {}, [&replica, request = std::move(request), done = std::move(done)](const Status& status) {
-        status.ok() ? done(replica.state().has_writes(request)) : done(status);
-      });
-}
-
 }  // namespace tarn::blocks

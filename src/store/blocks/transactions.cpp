@@ -1,6 +1,7 @@
 #include "store/blocks/transactions.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace tarn::blocks {
 
@@ -62,6 +63,8 @@ bool Transactions::is_complete(const Part& part) const {
 Footprint Transactions::footprint_of(const Part& part) const {
   Footprint footprint{.reads = part.reads.blocks};
   add_written_blocks(part.writes, footprint.writes);
+  for (const ArrayId array : part.publication.arrays)
+    footprint.writes[array].add(0, std::numeric_limits<BlockNumber>::max());
   if (const auto staged = state_.writes.find(part.transaction); staged != state_.writes.end()) {
     for (const auto& [batch, writes] : staged->second.batches) {
       add_written_blocks(writes, footprint.writes);
@@ -74,6 +77,8 @@ void Transactions::prepare(Part part, Footprint footprint) {
   add_batch(part.transaction, part.logged_batches, std::move(part.writes));
   state_.prepared[part.transaction] = {
       std::move(footprint), std::move(part.reads.own), {Receipts::key_of(part.receipt.name)}};
+  if (std::optional<NameHolder>& holder = part.publication.holder)
+    state_.prepared[part.transaction].reservation = {part.receipt.name, std::move(*holder)};
 }
 
 void Transactions::apply(const CallId& id, LogIndex index, const RangeSet& dropped,
@@ -109,6 +114,19 @@ void Transactions::redirect_prepared(ArrayId array, ArrayId heir) {
         if (some.array == array) some.array = heir;
     }
   }
+}
+
+void Transactions::pass_names_on(const Succession& succession) {
+  for (auto& [id, prepared] : state_.prepared) {
+    NameHolder& holder = prepared.reservation.holder;
+    succession.apply_to(holder.wrote, holder.attempt.terms.spread);
+  }
+}
+
+bool Transactions::reserve(const std::string& name) const {
+  return !name.empty() && std::ranges::any_of(state_.prepared, [&](const auto& item) {
+    return item.second.reservation.name == name;
+  });
 }
 
 bool Transactions::hold_any_of(const Footprint& footprint) const {

@@ -36,7 +36,13 @@ class Transactions {
       std::optional<Receipts::Key> name;
       TARN_FIELDS(name)
     } receipt;
-    TARN_FIELDS(footprint, own, receipt)
+    struct Reservation {
+      static constexpr std::uint32_t kSinceFormat = 6;
+      std::string name;  // That it takes if it commits, or empty.
+      NameHolder holder;
+      TARN_FIELDS(name, holder)
+    } reservation;
+    TARN_FIELDS(footprint, own, receipt, reservation)
   };
   struct Saved {
     std::map<CallId, Writes> writes;  // Of staged and prepared transactions alike.
@@ -59,8 +65,10 @@ class Transactions {
   void erase(const CallId& id);
   // Other groups may have applied these writes already, so an array's heir must get them too.
   void redirect_prepared(ArrayId array, ArrayId heir);
+  void pass_names_on(const Succession& succession);
 
   bool is_prepared(const CallId& id) const { return state_.prepared.contains(id); }
+  bool reserve(const std::string& name) const;
   bool hold_any_of(const Footprint& footprint) const;
   const std::map<CallId, Writes>& writes() const { return state_.writes; }
   const std::map<CallId, Prepared>& prepared() const { return state_.prepared; }

@@ -2,7 +2,6 @@
 #include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
-#include "store/catalog/second_hand.hpp"
 #include "store/catalog/selection.hpp"
 
 namespace tarn::catalog {
@@ -103,7 +102,6 @@ Status Directory::end_copy(const EndCopy& end, const Origin& origin) {
     ArrayInfo array = extract(name_of_draft(draft.array));
     array.name = draft.name;
     grants_.at(array.id).original = {};
-    later_.former_names.add(array.id, kSecondHandMark);
     insert(std::move(array), origin);
   }
   return status;

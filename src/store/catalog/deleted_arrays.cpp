@@ -2,7 +2,6 @@
 #include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
-#include "store/catalog/second_hand.hpp"
 #include "store/catalog/selection.hpp"
 
 namespace tarn::catalog {
@@ -203,7 +202,6 @@ Status Directory::undelete(const Undelete& undelete, const Origin& origin,
     extract(name_of_deleted(array.id));
     deleted_.released_coordinates.erase(std::string(reference_in(array.attributes)));
     grants_.at(array.id).owner = array.owner;
-    later_.former_names.add(array.id, kSecondHandMark);
     insert(std::move(array), origin);
   }
   return {};

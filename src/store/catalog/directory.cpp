@@ -120,6 +120,11 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
                   "an array that it would replace has been extended, replaced, renamed or removed "
                   "meanwhile, so nothing was saved. Open it again")};
   }
+  for (const auto& [from, to] : publish.renames) {
+    const auto successor = publish.terms.successors.find(entries_.at(from).array.id);
+    if (successor != publish.terms.successors.end() && entries_.contains(to))
+      note_successor(entries_.at(to).array.id, successor->first, successor->second);
+  }
   if (Status status = check(publish.terms.premises, origin.user); !status.ok()) return {status};
   for (const auto& [from, to] : publish.renames) {
     if (entries_.contains(to)) {
@@ -135,6 +140,25 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
     rename(from, to, origin);
   }
   return {};
+}
+
+void Directory::note_successor(ArrayId old, ArrayId successor, const RangeSet& groups) {
+  for (auto& [forebear, latest] : successors_.of)
+    if (latest.first == old) latest = {successor, groups};
+  successors_.of[old] = {successor, groups};
+  for (const std::string& name : later_.former_names.of(old))
+    later_.former_names.add(successor, name);
+}
+
+// Groups hear of drops in any order, so each tells of all the forebears that are still being
+// dropped.
+blocks::Succession Directory::succession_of(ArrayId array) const {
+  const auto found = successors_.of.find(array);
+  if (found == successors_.of.end()) return {};
+  blocks::Succession succession{.array = found->second.first, .groups = found->second.second};
+  for (const auto& [forebear, latest] : successors_.of)
+    if (latest.first == succession.array) succession.forebears.insert(forebear);
+  return succession;
 }
 
 Status Directory::set_attributes(const SetAttributes& change, const Origin& origin) {

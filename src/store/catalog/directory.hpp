@@ -169,11 +169,14 @@ class Directory {
   // Those among them whose names were among these. Their handles may still work, so nobody may be
   // told yet that the names are gone.
   std::vector<ArrayId> vacating(const std::function<bool(std::string_view)>& includes) const;
+  // What the groups must hear as they drop one of those.
+  blocks::Succession succession_of(ArrayId array) const;
   // Those among them that an array which is still there used to have, the earliest first.
   const std::vector<Replaced>& replaced() const { return later_.replaced; }
   void mark_dropped(ArrayId array) {
     std::erase_if(later_.replaced, [&](const Replaced& old) { return old.coordinates == array; });
     dropping_.erase(array);
+    successors_.of.erase(array);
     grants_.erase(array);
     doubted_.marks.erase(array);
     deleted_.heirs.erase(array);
@@ -194,7 +197,7 @@ class Directory {
   void sweep_as_format_3(std::uint32_t now_s);
 
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_, copies_,
-              deleted_, removals_)
+              deleted_, removals_, successors_)
 
  private:
   static constexpr std::uint64_t kIdsAhead = 1 << 16;
@@ -225,6 +228,14 @@ class Directory {
 
     std::map<std::pair<std::string, std::uint64_t>, Copying> under_way;  // By user and token.
     TARN_FIELDS(under_way)
+  };
+
+  struct Successors {
+    static constexpr std::uint32_t kSinceFormat = 6;
+
+    // Of arrays that are being dropped: the latest, and its groups.
+    std::map<ArrayId, std::pair<ArrayId, RangeSet>> of;
+    TARN_FIELDS(of)
   };
 
   struct Deleted {
@@ -278,6 +289,7 @@ class Directory {
   Grant grant_of(const ArrayInfo& array) const;
   // The arrays of coordinates that some array has or has claimed, and those arrays.
   std::multimap<std::string_view, ArrayId> references() const;
+  void note_successor(ArrayId old, ArrayId successor, const RangeSet& groups);
   void note_use(const ArrayInfo& array, const Origin& origin);
   void release(const std::string& reference, ArrayId array);
   void carry_out(const Amend& amend);
@@ -297,6 +309,7 @@ class Directory {
   Doubted doubted_;
   Copies copies_;
   Deleted deleted_;
+  Successors successors_;
   Removals removals_;
 };
 

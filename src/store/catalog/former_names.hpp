@@ -1,6 +1,7 @@
 // The names that arrays have had, by which a named step can tell that its array was replaced.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
@@ -10,22 +11,26 @@
 
 namespace tarn::catalog {
 
+// These stand among an array's former names, for good. No array can really have had them.
+inline constexpr const char* kRestoredMark = ".pending/restored";
+inline constexpr const char* kForgottenMark = ".pending/forgotten";  // For its oldest names.
+
 class FormerNames {
  public:
+  static constexpr std::size_t kMostForArray = 16;
+
   void add(ArrayId array, const std::string& name) {
-    if (bytes_ + name.size() > kMostBytes) return;
     std::vector<std::string>& names = names_[array];
+    if (is_mark(name) && std::ranges::count(names, name) > 0) return;
     names.push_back(name);
-    bytes_ += name.size();
-    if (names.size() <= kMostForArray) return;
-    bytes_ -= names.front().size();
-    names.erase(names.begin());
+    while (is_too_long(names)) {
+      names.erase(std::ranges::find_if_not(names, is_mark));
+      if (std::ranges::count(names, kForgottenMark) == 0)
+        names.insert(names.begin(), kForgottenMark);
+    }
   }
 
-  void forget(ArrayId array) {
-    for (const std::string& name : of(array)) bytes_ -= name.size();
-    names_.erase(array);
-  }
+  void forget(ArrayId array) { names_.erase(array); }
 
   // Oldest first.
   std::vector<std::string> of(ArrayId array) const {
@@ -33,14 +38,22 @@ class FormerNames {
     return found == names_.end() ? std::vector<std::string>{} : found->second;
   }
 
-  TARN_FIELDS(names_, bytes_)
+  TARN_FIELDS(names_, unused_)
 
  private:
-  static constexpr std::size_t kMostForArray = 16;
-  static constexpr std::uint64_t kMostBytes = std::uint64_t{16} << 20;
+  static constexpr std::size_t kMostBytesForArray = 1100;
+
+  static bool is_mark(const std::string& name) {
+    return name == kRestoredMark || name == kForgottenMark;
+  }
+  static bool is_too_long(const std::vector<std::string>& names) {
+    std::size_t bytes = 0;
+    for (const std::string& name : names) bytes += name.size();
+    return names.size() > kMostForArray || bytes > kMostBytesForArray;
+  }
 
   std::map<ArrayId, std::vector<std::string>> names_;
-  std::uint64_t bytes_ = 0;
+  std::uint64_t unused_ = 0;  // Formats 4 and 5 kept a total here.
 };
 
 }  // namespace tarn::catalog

@@ -195,7 +195,9 @@ void Janitor::note_idleness() {
 void Janitor::drop_everywhere(ArrayId array) {
   if (!waiting_.try_emplace(array).second) return;
   const std::optional<ArrayId> heir = replica_.state().directory().heir_of(array);
-  tell_groups(blocks::DropArray{.array = array, .heir = {heir}},
+  tell_groups(blocks::DropArray{.array = array,
+                                .heir = {heir},
+                                .succession = replica_.state().directory().succession_of(array)},
               std::bind_front(&Janitor::report, this, array));
 }
 

@@ -235,7 +235,9 @@ struct Publish {
     Premises premises;  // kConflict unless they hold.
     // A successor goes to the old array's owner, whatever their quota. Format 5 gave them a share.
     bool keeps_owners = false;
-    TARN_FIELDS(premises, keeps_owners)
+    // New arrays that take over the old ones' named steps, and the groups that have the receipts.
+    std::map<ArrayId, RangeSet> successors;
+    TARN_FIELDS(premises, keeps_owners, successors)
   };
   std::vector<Rename> renames;
   Replacing replacing;

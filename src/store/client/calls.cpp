@@ -6,22 +6,15 @@
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
 #include "store/client/committer.hpp"
+#include "store/client/steps.hpp"
 
 namespace tarn::store {
 namespace {
-
-constexpr Duration kPatienceForReceipts = std::chrono::seconds(2);
 
 // Whether every copy of the request, past and future, gets this answer too.
 bool is_final(Code code) {
   return code == Code::kOk || code == Code::kNotFound || code == Code::kConflict ||
          code == Code::kInvalid || code == Code::kLimit || code == Code::kSplit;
-}
-
-Status parted() {
-  return fault(Code::kInvalid,
-               "it was saved, and part of that may have gone back when a loss was accepted. So "
-               "neither answer would be true. Check its arrays");
 }
 
 Status not_held(const Status& refusal) {
@@ -35,32 +28,25 @@ Status not_held(const Status& refusal) {
                code == Code::kNotFound ? "replaced or removed it" : "written to it");
 }
 
-std::vector<blocks::HasWrites> questions_about(const std::string& name,
-                                               const blocks::NameRecord& record,
-                                               const catalog::ClusterMap& map) {
-  std::vector<ArrayId> arrays;
-  for (const auto& [array, then] : record.wrote) arrays.push_back(array);
-  std::vector<blocks::HasWrites> requests;
-  for (std::uint32_t group = 0; group < map.groups.size(); ++group) {
-    if (!record.receipts_in.contains(group)) continue;
-    const catalog::GroupRange heirs = catalog::heirs_of(map, GroupId{group});
-    for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir)
-      requests.push_back({GroupId{heir}, name, arrays});
+// What each group is to hold for an edit.
+std::map<GroupId, blocks::Part> parts_of(const catalog::ClusterMap& map, const Unchanged& reads,
+                                         const std::string& name,
+                                         const blocks::NameHolder& holder) {
+  std::map<GroupId, blocks::Part> parts;
+  for (const auto& [array, groups] : holder.attempt.terms.spread) {
+    for (const GroupId group : heirs_of(map, groups))
+      parts[group].publication.arrays.push_back(array);
   }
-  return requests;
+  if (!name.empty()) parts[home_of(map, name)].publication.holder = holder;
+  for (auto& [group, part] : parts) part.receipt = {name};
+  for (const auto& [group, index] : reads.since) parts[group].reads = claim_in(reads, group);
+  return parts;
 }
 
 }  // namespace
 
 Calls::Calls(Cluster& cluster, Leases& leases, Background& background)
-    : cluster_(cluster),
-      leases_(leases),
-      background_(background),
-      sessions_(cluster),
-      impatient_(
-          cluster.transport(),
-          [&cluster](GroupId group) { return catalog::holders_of(cluster.map(), group); },
-          kPatienceForReceipts) {}
+    : cluster_(cluster), leases_(leases), background_(background), sessions_(cluster) {}
 
 // After a fault such as a full disk, an earlier copy may have been applied all the same. So the
 // fault is passed on only once the call has been settled as not applied.
@@ -104,12 +90,13 @@ void Calls::element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bit
             });
 }
 
-void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads) {
+void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads,
+                 const std::string& name, const blocks::NameHolder& holder) {
   if (const Status status = catalog::check_edit(edit); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
   const CallId call = sessions_.open(kCatalogGroup);
-  if (reads.since.empty()) {
+  if (reads.since.empty() && name.empty()) {
     return send_edit(call, std::move(edit), [=, this](Result<catalog::Outcome> outcome) {
       sessions_.close(call);
       done(std::move(outcome));
@@ -117,8 +104,10 @@ void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchange
   }
   std::vector<blocks::Prepare> holds;
   std::vector<blocks::Resolve> releases;
-  for (const auto& [group, index] : reads.since) {
-    holds.push_back({group, {call, sessions_.oldest(call), claim_in(reads, group)}});
+  for (auto& [group, part] : parts_of(cluster_.map(), reads, name, holder)) {
+    part.transaction = call;
+    part.oldest = sessions_.oldest(call);
+    holds.push_back({group, std::move(part)});
     releases.push_back({group, call, false});
   }
   const auto lease = std::make_shared<Hold>(
@@ -126,8 +115,13 @@ void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchange
   const auto finish = [=, this](Result<catalog::Outcome> outcome) {
     const Hold kept = std::move(*lease);
     if (outcome.code() != Code::kOutcomeUnknown) {  // Or else the groups will ask the catalog.
-      cluster_.call_all(releases, [kept, finished = background_.start()](
-                                      const Result<std::vector<Nothing>>&) { finished(); });
+      std::vector<blocks::Resolve> resolves = releases;
+      for (blocks::Resolve& resolve : resolves) resolve.commit = outcome.ok();
+      cluster_.call_all(resolves, [this, call, kept, finished = background_.start()](
+                                      const Result<std::vector<Nothing>>& resolved) {
+        if (!resolved.ok()) sessions_.keep_record(call);
+        finished();
+      });
     }
     done(std::move(outcome));
   };
@@ -176,76 +170,7 @@ void Calls::settle(const std::string& call, Done<bool> done) {
                           : refreshed.status());
     });
   }
-  if (const Status status = check_call_name(call); !status.ok()) {
-    return cluster_.give(std::move(done), status);
-  }
-  const blocks::WasApplied question{home_of(cluster_.map(), call), call};
-  cluster_.call(blocks::Settle{.group = question.group, .name = call},
-                [this, question, done = std::move(done)](const Result<bool>& applied) {
-                  if (!applied.ok()) return done(applied);
-                  cluster_.call(question, [=, this](const Result<blocks::NameRecord>& record) {
-                    if (!record.ok()) return done(record.status());
-                    if (*applied) return confirm_saved(question.name, *record, done);
-                    record->epoch > 0 ? confirm_unsaved(question.name, done) : done(false);
-                  });
-                });
-}
-
-// An accepted loss may have taken some of the writes. Nothing here tells whether there has been
-// one, so a group that doesn't serve must not stand in the way of the answer.
-void Calls::confirm_saved(const std::string& name, const blocks::NameRecord& record,
-                          Done<bool> done) {
-  const std::vector<blocks::HasWrites> requests = questions_about(name, record, cluster_.map());
-  if (record.use != blocks::NameUse::kApplied || requests.empty()) return done(true);
-  const auto one_done = catalog::gather(
-      requests.size(),
-      [done = std::move(done)](const Status& whole) { whole.ok() ? done(true) : done(whole); });
-  for (const blocks::HasWrites& request : requests) {
-    impatient_.call(request, [one_done](const Result<bool>& found) {
-      one_done(found.ok() && !*found ? parted() : Status{});
-    });
-  }
-}
-
-// An accepted loss may have taken the name's record, and left some of the writes.
-void Calls::confirm_unsaved(const std::string& name, Done<bool> done) {
-  std::vector<blocks::HasWrites> requests(cluster_.map().groups.size(), {.name = name});
-  for (std::uint32_t group = 0; group < requests.size(); ++group)
-    requests[group].group = GroupId{group};
-  cluster_.call_all(
-      requests, [this, name, done = std::move(done)](const Result<std::vector<bool>>& found) {
-        if (!found.ok()) return done(found.status());
-        if (std::ranges::count(*found, true) == 0) return done(false);
-        // They may be of a try that has begun since the answer.
-        cluster_.call(blocks::WasApplied{home_of(cluster_.map(), name), name},
-                      [done](const Result<blocks::NameRecord>& record) {
-                        if (!record.ok()) return done(record.status());
-                        record->use == blocks::NameUse::kFree ? done(parted()) : done(false);
-                      });
-      });
-}
-
-void Calls::use_of_name(const std::string& name, Done<blocks::NameRecord> done) {
-  if (const Status status = check_call_name(name); !status.ok()) {
-    return cluster_.give(std::move(done), status);
-  }
-  cluster_.call(blocks::WasApplied{home_of(cluster_.map(), name), name},
-                [this, name, done = std::move(done)](const Result<blocks::NameRecord>& record) {
-                  const bool is_applied = record.ok() && record->use == blocks::NameUse::kApplied;
-                  is_applied ? find_writes(name, *record, done) : done(record);
-                });
-}
-
-void Calls::find_writes(const std::string& name, blocks::NameRecord record,
-                        Done<blocks::NameRecord> done) {
-  const std::vector<blocks::HasWrites> requests = questions_about(name, record, cluster_.map());
-  if (requests.empty()) return done(std::move(record));
-  cluster_.call_all(requests, [record = std::move(record), done = std::move(done)](
-                                  const Result<std::vector<bool>>& found) mutable {
-    if (!found.ok()) return done(found.status());
-    record.has_lost_writes = std::ranges::count(*found, false) > 0;
-    done(record);
-  });
+  settle_name(cluster_, call, std::move(done));
 }
 
 }  // namespace tarn::store

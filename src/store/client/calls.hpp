@@ -19,21 +19,18 @@ class Calls {
   // See Client.
   void element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done);
   void settle(const std::string& call, Done<bool> done);
-  void use_of_name(const std::string& name, Done<blocks::NameRecord> done);
 
   // Gives the outcome of an edit that was applied, or else the fault. A removal is done only once
   // every group has dropped the array. Blocks in `reads` are held against writes meanwhile: see
-  // "Replacing an array" in docs/internals/commit-protocol.md.
-  void edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads = {});
+  // "Replacing an array" in docs/internals/commit-protocol.md. The rest is as in
+  // Client::publish_as.
+  void edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads = {},
+            const std::string& name = {}, const blocks::NameHolder& holder = {});
 
  private:
   void send_edit(const CallId& call, catalog::Edit edit, const Done<catalog::Outcome>& done);
   // Waits until no handle on them works.
   void finish_removals(std::vector<ArrayId> arrays, const Done<>& done);
-  void find_writes(const std::string& name, blocks::NameRecord record,
-                   Done<blocks::NameRecord> done);
-  void confirm_saved(const std::string& name, const blocks::NameRecord& record, Done<bool> done);
-  void confirm_unsaved(const std::string& name, Done<bool> done);
   template <class Message>
   void send_once(Message message, Done<typename Message::Reply> done);
   void settle(const CallId& call, Done<bool> done);
@@ -43,7 +40,6 @@ class Calls {
   Leases& leases_;
   Background& background_;
   Sessions sessions_;
-  blocks::Router impatient_;  // Soon gives up on a group that has no leader.
 };
 
 }  // namespace tarn::store

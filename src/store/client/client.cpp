@@ -14,6 +14,7 @@
 #include "store/client/replicas.hpp"
 #include "store/client/snapshots.hpp"
 #include "store/client/staging.hpp"
+#include "store/client/steps.hpp"
 
 namespace tarn::store {
 
@@ -166,13 +167,18 @@ void Client::amend(catalog::Amend amend, Done<> done) {
 }
 
 void Client::publish(catalog::Publish publish, const Unchanged& reads, Done<> done) {
+  publish_as({}, {}, std::move(publish), reads, std::move(done));
+}
+
+void Client::publish_as(const std::string& name, const blocks::NameHolder& holder,
+                        catalog::Publish publish, const Unchanged& reads, Done<> done) {
   parts_->calls.edit(
       publish,
-      [this, publish, reads, done = std::move(done)](const Result<Outcome>& outcome) {
-        if (outcome.code() == Code::kSplit) return this->publish(publish, reads, done);
+      [=, this, done = std::move(done)](const Result<Outcome>& outcome) {
+        if (outcome.code() == Code::kSplit) return publish_as(name, holder, publish, reads, done);
         done(catalog::result_of(outcome.status()));
       },
-      inherited(reads, map()));
+      inherited(reads, map()), name, holder);
 }
 
 void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
@@ -269,7 +275,7 @@ void Client::settle(std::string call, Done<bool> done) {
 }
 
 void Client::use_of_name(std::string name, Done<blocks::NameRecord> done) {
-  parts_->calls.use_of_name(name, std::move(done));
+  store::use_of_name(parts_->cluster, name, std::move(done));
 }
 
 void Client::snapshot(const Scope& scope, const blocks::HandleLengths& lengths,

@@ -156,6 +156,10 @@ class Client {
   void amend(catalog::Amend amend, Done<> done);
   // kConflict unless `reads` hold until the arrays that it replaces are gone.
   void publish(catalog::Publish publish, const Unchanged& reads, Done<> done);
+  // The same, as the step of this name. Its arrays get receipts as `holder` spreads them. kExists
+  // and kRuledOut are as for a commit.
+  void publish_as(const std::string& name, const blocks::NameHolder& holder,
+                  catalog::Publish publish, const Unchanged& reads, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
   void names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done);
   void withdraw(const catalog::WithdrawClaim& claim);
@@ -191,8 +195,8 @@ class Client {
   void element_in(const layout::Layout& layout, blocks::ElementOp op, Done<blocks::Bits> done);
 
   // Gives whether the call was applied. If it was not, no try that has begun will be. `call` is the
-  // text of a runtime call ID, or a caller's own name. kInvalid if a loss has left the transaction
-  // of that name in part.
+  // text of a runtime call ID, or a caller's own name. kInvalid if only a part of the transaction
+  // of that name can be found.
   void settle(std::string call, Done<bool> done);
   // Gives whether a transaction of this name was applied, and changes nothing.
   void use_of_name(std::string name, Done<blocks::NameRecord> done);
@@ -265,6 +269,8 @@ std::string text_of(const CallId& id);
 
 // For a named transaction whose record and writes a loss has parted.
 Status saved_in_part();
+// For one whose receipt is in an array that its record doesn't list.
+Status saved_in_original();
 
 // Makes a kOutcomeUnknown fault that names `call`, and finds the call in one.
 Status outcome_unknown(const std::string& call, const std::string& cause);

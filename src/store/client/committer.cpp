@@ -3,7 +3,6 @@
 #include <set>
 
 #include "store/catalog/gather.hpp"
-#include "store/catalog/second_hand.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
@@ -62,6 +61,13 @@ Status saved_in_part() {
                "it was saved before, and part of that may have gone back when a loss was accepted. "
                "So it can neither be skipped nor run again, and has written nothing. Check its "
                "arrays, and then remove them or give it a new name");
+}
+
+Status saved_in_original() {
+  return {Code::kInvalid,
+          "it was saved before, in an array that has since been removed and undeleted, replaced by "
+          "a copy, or restored after a loss was accepted. So it can neither be skipped nor run "
+          "again, and has written nothing. Leave it out, or give it a new name"};
 }
 
 GroupId home_of(const catalog::ClusterMap& map, const std::string& name) {
@@ -152,7 +158,7 @@ void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal
         const bool is_rival = std::ranges::any_of(attempt->naming.wrote, [&](const auto& item) {
           return record->wrote.contains(item.first);
         });
-        conclude(attempt, is_rival ? removed : catalog::saved_in_original(), false);
+        conclude(attempt, is_rival ? removed : saved_in_original(), false);
       });
 }
 

@@ -5,6 +5,7 @@
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/readers.hpp"
+#include "store/blocks/steps.hpp"
 #include "store/catalog/rights.hpp"
 
 namespace tarn::server {
@@ -31,6 +32,7 @@ struct Demand {
   void add(const blocks::Part& part) {
     add(part.reads);
     add(part.writes);
+    for (const ArrayId array : part.publication.arrays) need(array, Right::write);
     calls.push_back(part.transaction);
     if (part.locks) calls.push_back(*part.locks);
   }
@@ -65,6 +67,9 @@ struct Demand {
     for (const ArrayId clone : request.clones) need(clone, Right::write);
   }
   void add(const blocks::ExpectWriter& request) { need(request.array, Right::write); }
+  void add(const blocks::ReadReceipts& request) { need(request.array, Right::read); }
+  void add(const blocks::AddReceipts& request) { need(request.array, Right::write); }
+  void add(const blocks::ResumeSteps& request) { need(request.array, Right::write); }
   void add(const blocks::Settle& request) {
     if (request.name.empty()) calls.push_back(request.call);
   }
@@ -125,6 +130,9 @@ Rule rule_for(net::Method method) {
                                           examined<blocks::Renew>(),
                                           examined<blocks::BeginClones>(),
                                           examined<blocks::FinishClones>(),
+                                          examined<blocks::ReadReceipts>(),
+                                          examined<blocks::AddReceipts>(),
+                                          examined<blocks::ResumeSteps>(),
                                           examined<catalog::Change>(),
                                           examined<catalog::Settle>(),
                                           open_to_all<blocks::WasApplied>(),
@@ -145,6 +153,7 @@ Rule rule_for(net::Method method) {
                                           open_to_all<catalog::Pause>(),
                                           open_to_all<catalog::FinishRemoval>(),
                                           open_to_all<blocks::HasWrites>(),
+                                          open_to_all<blocks::FindReceipts>(),
                                           open_to_all<blocks::GetPatchRoom>()};
   if (const auto found = rules.find(method); found != rules.end()) return found->second;
   return [](const Buffer&) -> Result<Demand> {

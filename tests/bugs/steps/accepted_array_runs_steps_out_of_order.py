@@ -1,21 +1,9 @@
-"""After an array in doubt is accepted, a resumed job runs a lost named step after its successor, with no error.
+"""After an array in doubt is accepted, a resumed job does not run a lost step after its successor."""
 
-Promise: docs/guarantees.md, "A call takes effect exactly once" and "steps are strictly serializable".
-docs/operate/failures.md excuses it: "The step runs again, even if later steps of its job were saved".
-What happens: jobs run the named steps y = x + 1 and x = y * 10. Two disks are lost while the third node lags, and the
-loss and the array are accepted. Run again, some jobs repeat the first step on the second's x, and skip the second.
-Expected: x = 10 and y = 1, or an error.
-How often: 3 of 3 runs. LAG=0 leaves the trigger out.
-Cause (read in journal/bugs/lost-step-runs-after-its-successor.md): nothing records what a surviving step had read.
-"""
-
-# Open bug: expected to fail.
-
-import os
 import time
 
 from _nodes import accept_arrays, kill, lose_disk, settle, start, status, until
-from rig import Cluster, must, program, undecided, verdict
+from rig import TARN, Cluster, must, program, undecided, verdict
 
 jobs = program(
     r"""
@@ -44,8 +32,7 @@ int main(int count, char**) {
 cluster = Cluster(6)
 must(jobs, "create", env=cluster.env)
 settle(cluster)
-if os.environ.get("LAG") != "0":
-    kill(cluster, 5)
+kill(cluster, 5)
 if set(must(jobs, env=cluster.env).split()) != {"right"}:
     undecided("the first run went wrong")
 time.sleep(2)
@@ -58,6 +45,9 @@ if not until(
 accept_arrays(cluster)
 lines = must(jobs, env=cluster.env).splitlines()
 wrong = [line for line in lines if line not in ("right", "threw")]
+must(TARN, "accept", "--resume-steps", "a", env=cluster.env)
+if must(jobs, env=cluster.env).count("threw") >= lines.count("threw"):
+    verdict(False, "no lost step ran after --resume-steps")
 verdict(
     not wrong,
     f"{lines.count('right')} jobs gave x=10 y=1, {lines.count('threw')} threw, and {len(wrong)} went wrong with no error {wrong[:1]}",

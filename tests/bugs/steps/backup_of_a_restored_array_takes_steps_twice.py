@@ -1,18 +1,4 @@
-"""Named steps are saved a second time in an array that comes from the backup of a restored cluster.
-
-Promise: docs/guarantees.md 3, and docs/operate/backups.md, a step "throws if its arrays are gone, and it now writes one
-that was restored with `--as` and already holds its writes". tests/promises.md N32, "also after a backup and restore".
-What happens: a job's five named steps each add 1. The backup fills a new cluster, whose own nightly backup then runs.
-The array is lost again, and is restored from that backup with `--as`. The job is run again: all five steps are saved
-again, with no error, and the total is 10. There is no fault. From the first backup, the same commands give the error.
-Expected: the total stays 5.
-How often: always (3 of 3).
-Cause (read): cli/backup/instant.cpp, receipts_in, asks for the receipts at the snapshot's index, which is that of the
-group's last change to a block (snapshot_requests.cpp, observe). RestoreRun::add_receipts logs them after the blocks, so
-Receipts::keys_at leaves them all out of every backup until that group is next written.
-"""
-
-# Open bug: expected to fail.
+"""An array from the backup of a restored cluster still refuses the named steps that it holds."""
 
 from _job import run_job, tarn
 from rig import Cluster, must, undecided, verdict

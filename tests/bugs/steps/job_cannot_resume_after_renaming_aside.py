@@ -1,16 +1,4 @@
-"""A job can't resume on its restored array, if the spoilt one was renamed rather than removed before the restore.
-
-Promise: docs/operate/backups.md, "A job of named steps resumes from the backup's instant if you restore all its arrays
-together, without `--as`".
-What happens: a restore never overwrites, so the operator renames the spoilt array, restores the job's one array, and then
-removes the spoilt one. The job throws at its first step, now and on every later run, and blames an undelete or a loss.
-Expected: it skips the five steps that the backup holds, and runs the other three, as it does if the removal comes first.
-How often: always (3 of 3).
-Cause (read): GroupState::on(RestoreNames), in store/blocks/backups.cpp, silently passes over names that are in use. They
-stay tied to the renamed array and lapse with it, and the restored array is left with receipts but no names.
-"""
-
-# Open bug: expected to fail.
+"""A job resumes on its restored array, also if the spoilt one was renamed before the restore."""
 
 from _job import run_job, tarn
 from rig import Cluster, must, undecided, verdict

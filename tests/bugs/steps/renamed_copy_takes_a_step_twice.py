@@ -1,16 +1,4 @@
-"""A named step is saved a second time in a copy that holds its writes, once the copy has been renamed often.
-
-Promise: docs/reference/steps.md, repeating a name throws if its arrays "have been removed, and it now writes an
-undeleted array or a copy that already holds its writes". docs/guarantees.md, "A call takes effect exactly once".
-What happens: a step adds an entry to a log. The log is copied and removed, and the copy goes through 20 names, as in a
-daily rotation, before it takes the log's. The job then adds its entry again, with no error.
-Expected: the step is refused or skipped, as it is after one rename.
-How often: 3 of 3 runs.
-Cause (read): the mark of a copy (src/store/catalog/second_hand.hpp) is kept among its former names, of which
-FormerNames keeps only 16.
-"""
-
-# Open bug: expected to fail.
+"""A copy refuses the named steps that it holds, however often it has been renamed."""
 
 from rig import TARN, Cluster, must, program, undecided, verdict
 

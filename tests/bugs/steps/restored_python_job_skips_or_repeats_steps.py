@@ -1,16 +1,4 @@
-"""After its arrays are restored, a job of named Python steps skips a step that they lack, or repeats one that they hold.
-
-Promise: docs/operate/backups.md, "A job of named steps resumes from the backup's instant if you restore all its arrays
-together, without `--as`". docs/program/xarray.md, "A step with a name is saved at most once".
-What happens: each night's step adds 1 to run/total. A backup follows night 1, and night 2 runs. `tarn restore DIR run/`
-brings the array back, and the job of two nights is run again. In the same cluster the total is 1, and in a new one 3.
-Expected: 2 in both, or an error.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/_steps.py records a name as an unrelated array `steps/NAME`. The arrays that the step saved have
-no receipt, so nothing ties the two together.
-"""
-
-# Open bug: expected to fail.
+"""A job of named Python steps resumes from the backup's instant, in the same cluster or a new one."""
 
 from _user_script import script
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
@@ -50,6 +38,6 @@ if (control := resumed(Cluster())) != 2:
     undecided(f"after a restore of everything, the total is {control}")
 new = resumed(Cluster(), "run/")
 verdict(
-    {same, new} <= {2, "refused"},
+    same == new == 2,
     f"after two nights the total is {same} in the same cluster, and {new} in a new one",
 )

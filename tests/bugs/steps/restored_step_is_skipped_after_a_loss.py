@@ -1,17 +1,4 @@
-"""On a cluster that was filled from a backup, a named step that has lost writes is skipped, and `settle` calls it saved.
-
-Promise: docs/operate/failures.md, if part of a named step is lost, "The step throws when its job runs again".
-docs/reference/steps.md, "in which case `settle` throws too". tests/promises.md N35, "also after a backup and restore".
-What happens: five named steps each add 1 to an array. It is restored into a new cluster, which later loses three of six
-disks. The loss and the array are accepted. The job skips all five steps, runs the sixth, and ends with no error, with
-elements of 1 beside elements of 6. On the original cluster the same loss makes the job throw.
-Expected: the job throws.
-How often: always (3 of 3).
-Cause (read): steps_for (cli/backup/choosing.cpp) and GroupState::on(RestoreNames) drop SavedName::receipts_in, and put
-nothing in its place. So no group is ever asked whether it still has a restored step's writes.
-"""
-
-# Open bug: expected to fail.
+"""In a restored cluster too, a named step that has lost writes throws."""
 
 import shutil
 import signal

@@ -1,16 +1,4 @@
-"""After a whole restore, `settle` says that a step was not saved, although the restored array holds its writes.
-
-Promise: docs/reference/steps.md, "`tarn::settle(name)` says whether any step of that name was saved, even if its arrays
-are gone". docs/operate/backups.md, a backup "also holds the users, and the names of saved steps".
-What happens: a job's array is removed and undeleted, and the cluster is backed up and restored into a new one. The old
-cluster answers True for the job's steps. The new one has their writes, and answers False. There is no fault.
-Expected: True, or an error.
-How often: always (3 of 3).
-Cause (read): steps_for, in cli/backup/choosing.cpp, drops each name none of whose arrays is restored under its old ID,
-even in a whole restore.
-"""
-
-# Open bug: expected to fail.
+"""After a whole restore, `settle` does not deny a step that an undeleted array holds."""
 
 from _job import run_job, tarn
 from rig import Cluster, undecided, verdict

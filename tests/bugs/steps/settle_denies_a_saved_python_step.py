@@ -1,14 +1,4 @@
-"""`settle` says "not applied, and never will be" of a named Python step that was saved.
-
-Promise: docs/program/errors.md, "You can also settle the name of a named step". docs/reference/steps.md, `settle(name)`
-"says whether any step of that name was saved".
-What happens: `tarn.step(night, name="night-1")` returns True. `tarn.settle("night-1")` then returns False, with no fault.
-Expected: True, or an error.
-How often: always (3 of 3 runs).
-Cause (read): python/tarn/_steps.py records the name as an array `steps/NAME`, of which `Calls::settle` knows nothing.
-"""
-
-# Open bug: expected to fail.
+"""`settle` does not deny a named Python step that was saved."""
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,15 +1,4 @@
-"""`settle` says that a named step was saved although an accepted loss took part of it, if a group has no majority.
-
-Promise: docs/reference/steps.md, if the operator "has accepted a loss that took part of the step ... `settle` throws too".
-docs/guarantees.md, "Without a majority, operations wait and then fail. They never return stale data".
-What happens: a loss takes part of eight steps, and `settle` rightly throws for each. While two nodes of the group that
-went back are down, it says "saved" for the same steps.
-Expected: an error.
-How often: 3 of 3 runs.
-Cause (read in journal/bugs/named-step-parted-by-a-loss.md): the check of receipts passes over a group with no leader after 2 s.
-"""
-
-# Open bug: expected to fail.
+"""`settle` throws for a step that is partly lost, also while the group that lost it has no majority."""
 
 from _nodes import accept_arrays, kill, lose_disk, settle, start, status, until
 from rig import Cluster, must, program, undecided, verdict

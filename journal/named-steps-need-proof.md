@@ -1,0 +1,14 @@
+# Named steps go by two kinds of evidence
+
+A step was known by its record, its receipts, its arrays' former names, a mark among those, and in Python an array. Now a record says
+that it was saved, and receipts say which values hold it. [The internals](../docs/internals/named-steps.md) have the rules.
+
+These options lost, all on paper.
+
+- **Python's record stays in the catalog, and lists its arrays.** `settle`, backups and restores would each need a second path.
+- **Python's `steps/NAME` goes.** Programs remove it to run a step again, and would then have skipped the step in silence. So it
+  stays, as one of the arrays in the record.
+- **Skip on receipts alone.** They don't show that all of a step's arrays are there, and its function would have to run first.
+- **A flag in the catalog for accepted arrays.** Copies, undeletes, replacements and backups would each have to carry it, and
+  backups would need a new format. A receipt goes those ways already.
+- **Copy receipts from every input of a save.** A mean over years of appends would carry a receipt for each of them.

@@ -1,0 +1,157 @@
+#include "caller/library/publication.hpp"
+
+#include "caller/library/arrays.hpp"
+#include "caller/library/runtime.hpp"
+#include "caller/library/saves.hpp"
+#include "caller/library/step_names.hpp"
+#include "store/blocks/backups.hpp"
+
+namespace tarn::library {
+namespace {
+
+class Publisher {
+ public:
+  explicit Publisher(const Publication& wanted) : wanted_(wanted) {
+    for (const auto& [pending, name] : wanted.pending_and_final) {
+      check_new_name(kWhat, name);
+      edit_.renames.push_back({pending, name});
+    }
+    for (const Record& old : wanted.replaced) edit_.replacing.lengths[old.id] = old.layout.length();
+  }
+
+  bool run() {
+    if (wanted_.step != nullptr && !begin_step()) return false;
+    for (const auto& [pending, name] : wanted_.pending_and_final) pass_receipts_to(pending, name);
+    check(kWhat, wanted_.step != nullptr ? send_with_mark() : send({}));
+    for (const auto& [old, length] : edit_.replacing.lengths) program_.arrays.forget(old);
+    if (!wanted_.replaced.empty()) program_.note_garbage();
+    return true;
+  }
+
+ private:
+  static constexpr std::string_view kWhat = "naming a new array";
+  static constexpr std::size_t kSpareMarkNames = 16;
+
+  store::Placed placed(const Record& array) const {
+    return store::Placed::of(array, *program_.connection->map());
+  }
+
+  // The step is judged as if it wrote the arrays that it replaces.
+  bool begin_step() {
+    std::vector<store::Placed> written;
+    for (const Record& old : wanted_.replaced) {
+      check_sound(old);
+      written.push_back(placed(old));
+    }
+    const store::Placed mark = placed(record_of(wanted_.mark));
+    if (written.empty()) written.push_back(mark);
+    const std::optional<store::Naming> naming = wanted_.step->naming_for(written);
+    if (!naming) return false;
+    holder_.attempt = naming->attempt;
+    note_written(mark, blocks::kStepMark);
+    return true;
+  }
+
+  void note_written(const store::Placed& array, const std::string& name) {
+    holder_.wrote[array.array] = name;
+    holder_.attempt.terms.spread[array.array] = array.group_numbers();
+  }
+
+  const store::ReceiptKeys& receipts_of(const store::Placed& array) {
+    if (!receipts_.contains(array.array)) {
+      const auto read = [&](store::Client& store, auto done) {
+        store::read_receipts(store.cluster(), array, std::move(done));
+      };
+      Result<store::ReceiptKeys> keys = program_.connection->ask<store::ReceiptKeys>(read);
+      // If the array is gone, the edit will conflict.
+      if (keys.code() != Code::kNotFound) receipts_[array.array] = checked(kWhat, std::move(keys));
+    }
+    return receipts_[array.array];
+  }
+
+  // An array may hold the steps of any input that has its shape. It also goes on from the array
+  // that it replaces, if that is an input or a named step replaces it, and then takes over their
+  // names.
+  void pass_receipts_to(const std::string& pending, const std::string& name) {
+    if (reads_.blocks.empty() && wanted_.step == nullptr) return;
+    const Record made = record_of(pending);
+    const store::Placed target = placed(made);
+    store::ReceiptKeys keys;
+    const auto old = std::ranges::find(wanted_.replaced, name, &Record::name);
+    if (old != wanted_.replaced.end() &&
+        (wanted_.step != nullptr || reads_.blocks.contains(old->id))) {
+      keys = receipts_of(placed(*old));
+      // Once they are in all groups, they no longer show that a loss took part of a step.
+      if (!keys.contains(blocks::Receipts::kAcceptedLoss))
+        edit_.terms.successors[made.id] = target.group_numbers();
+    }
+    for (const auto& [id, blocks] : reads_.blocks) {
+      const loops::Arrays::Pointer input = program_.arrays.find(id);
+      if (!input || input->spec.layout.extents != made.layout.extents) continue;
+      keys.merge(store::ReceiptKeys(receipts_of({id, program_.in_last_tier(input)->groups})));
+    }
+    if (wanted_.step != nullptr) {
+      note_written(target, name);
+      keys.erase(blocks::Receipts::kAcceptedLoss);
+      const auto own = blocks::Receipts::key_of(
+          blocks::private_name(wanted_.step->name(), program_.connection->user()));
+      if (own && wanted_.step->is_asked_again()) keys.erase(*own);
+    }
+    checked(kWhat, program_.connection->ask([&](store::Client& store, auto done) {
+      store::add_receipts(store.cluster(), target, std::move(keys), std::move(done));
+    }));
+  }
+
+  Status send(const std::string& step) {
+    const auto publish = [&](store::Client& store, auto done) {
+      store.publish_as(step, holder_, edit_, reads_, std::move(done));
+    };
+    return program_.connection->ask(publish).status();
+  }
+
+  Status send_with_mark() {
+    const NamedTry& step = *wanted_.step;
+    std::string& name = edit_.renames.emplace_back(wanted_.mark, mark_name_for(step.name())).to;
+    check_new_name(kWhat, name);
+    if (const std::optional<ArrayId> old = step.mark()) {
+      name = name_now(*old).value_or(name);
+      edit_.replacing.lengths[*old] = 1;
+      return send(step.name());
+    }
+    // Other users' steps may have the same name.
+    const std::size_t users = program_.connection->map()->users.size();
+    for (std::size_t number = 2; number < users + kSpareMarkNames; ++number) {
+      if (!is_taken(name)) {
+        Status status = send(step.name());
+        if ((status.code != Code::kExists && status.code != Code::kDenied &&
+             status.code != Code::kConflict) ||
+            !is_taken(name))
+          return status;
+      }
+      name = fmt::format("{}~{}", mark_name_for(step.name()), number);
+    }
+    return send(step.name());
+  }
+
+  bool is_taken(const std::string& name) const {
+    const Result<Record> array = program_.connection->ask<Record>(
+        [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
+    return array.ok() || array.code() == Code::kDenied;
+  }
+
+  loops::Program& program_ = program(kWhat);
+  const Publication& wanted_;
+  const store::Unchanged reads_ = wanted_.inputs ? *wanted_.inputs : store::Unchanged{};
+  catalog::Publish edit_{.terms = {wanted_.premises, true}};
+  blocks::NameHolder holder_;
+  std::map<ArrayId, store::ReceiptKeys> receipts_;
+};
+
+}  // namespace
+
+bool publish(const Publication& publication) {
+  finish_saves();
+  return Publisher(publication).run();
+}
+
+}  // namespace tarn::library

@@ -1,0 +1,58 @@
+// The messages about an array's receipts. They have the faults that protocol.hpp lists, and kSplit.
+// docs/internals/named-steps.md says how they combine.
+#pragma once
+
+#include "net/transport.hpp"
+#include "store/blocks/receipts.hpp"
+
+namespace tarn::blocks {
+
+// Gives what keeps a step of this name from running on the arrays.
+// kBusy: a transaction of that name is prepared.
+struct FindReceipts {
+  static constexpr net::Method kMethod = 380;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct Reply {
+    std::set<ArrayId> holders;   // They have its receipt.
+    std::set<ArrayId> accepted;  // They have Receipts::kAcceptedLoss.
+    TARN_FIELDS(holders, accepted)
+  };
+  GroupId group{};
+  std::string name;
+  std::vector<ArrayId> arrays;
+  TARN_FIELDS(group, name, arrays)
+};
+
+// Gives an array's receipts, at a moment when no prepared transaction writes it. kNotFound.
+struct ReadReceipts {
+  static constexpr net::Method kMethod = 381;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = std::vector<Receipts::Key>;
+  GroupId group{};
+  ArrayId array{};
+  TARN_FIELDS(group, array)
+};
+
+// Gives an array these receipts. kNotFound.
+struct AddReceipts {
+  static constexpr net::Method kMethod = 375;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  static constexpr std::size_t kMostKeys = std::size_t{1} << 14;
+  using Reply = Nothing;
+  GroupId group{};
+  ArrayId array{};
+  std::vector<Receipts::Key> keys;
+  TARN_FIELDS(group, array, keys)
+};
+
+// Takes Receipts::kAcceptedLoss from an array. kNotFound.
+struct ResumeSteps {
+  static constexpr net::Method kMethod = 382;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = Nothing;
+  GroupId group{};
+  ArrayId array{};
+  TARN_FIELDS(group, array)
+};
+
+}  // namespace tarn::blocks

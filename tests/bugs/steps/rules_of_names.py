@@ -1,0 +1,50 @@
+"""Names are each user's own, a Python step runs again if its mark is removed, and a restore takes no name for good."""
+
+from _job import run_job, tarn
+from _user_script import script
+from rig import SCRATCH, Cluster, verdict
+
+JOB = """
+def night(): tarn.save(tarn.open_dataarray(OWN) + 1, OWN, mode="w")
+def job():
+    try:
+        return [tarn.step(night, name="night"), int(tarn.open(OWN)[0])]
+    except tarn.Error as error:
+        return "refused" if "saved before" in str(error) else str(error)
+tarn.save(xr.DataArray([0]), OWN)
+seen = [tarn.settle("night"), job(), job(), tarn.settle("night")]
+mark = tarn.names("steps/")[-1]
+tarn.remove(mark)
+seen += [job(), job()]
+tarn.save(xr.DataArray([7]), OWN, mode="w")
+seen += [job(), tarn.remove(mark), job(), tarn.remove(OWN), tarn.step(night, name="night")]
+say(seen=seen, mark=mark)
+"""
+EXPECTED = [False, [True, 1], [False, 1], True, [True, 2], [False, 2]]
+EXPECTED += ["refused", True, [True, 8], True, False]
+cluster = Cluster()
+for user in "ann", "bob", "cy":
+    tarn(cluster, "user", "key", user, "--to", user)
+for user in "ann", "bob", "cy":
+    env = {"TARN_CLUSTER": str(SCRATCH / user / "cluster.toml")}
+    said = script(cluster, f"OWN = {user!r}" + JOB, env=env)
+    if said["seen"] != EXPECTED:
+        verdict(False, f"{user} saw {said}")
+    if user == "ann":
+        tarn(cluster, "share", said["mark"], "bob")
+
+
+def rename(*names: str) -> None:
+    script(cluster, f"for pair in zip({names}, {names[1:]}): tarn.rename(*pair)\nsay()")
+
+
+run_job(cluster, 2)
+tarn(cluster, "backup", "backups")
+run_job(cluster, 4)
+rename("total", "aside")
+tarn(cluster, "restore", "backups", "total")
+runs = [run_job(cluster, 3)]
+tarn(cluster, "rm", "total")
+rename("aside", "total")
+runs += [run_job(cluster, 5)]
+verdict(runs == [(1, 3, ""), (1, 5, "")], f"on the restored array, and then on the first: {runs}")
