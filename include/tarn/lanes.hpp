@@ -182,7 +182,7 @@ struct Laned {
   }
   template <class AnyPack>
   static void take(const AnyPack& pack, int lane, std::byte*& out) {
-    const Value value = one_nan(pack.get(lane));
+    const Value value = as_stored(pack.get(lane));
     std::memcpy(std::exchange(out, out + sizeof value), &value, sizeof value);
   }
 };

@@ -151,7 +151,7 @@ template <class Result, class Body, class... Arguments>
 [[gnu::noinline]] Result call_from_caller(const Kernel& kernel, const Anchor& element,
                                           const Body& body, const Arguments&... arguments) {
   const std::vector<std::byte> result = run_call(kernel, element, packed(body, arguments...));
-  if constexpr (!std::is_void_v<Result>) return with_one_nan(unpack_result<Result>(result.data()));
+  if constexpr (!std::is_void_v<Result>) return as_returned(unpack_result<Result>(result.data()));
 }
 
 }  // namespace detail

@@ -150,11 +150,6 @@ inline constexpr bool kOnlyAdds<Totals<Total::kSum, kSkipNan>, T> = std::is_same
 Index extreme_position(ElementType type, const void* values, Index count, bool greatest,
                        bool skip_nan);
 
-// That value itself, found more quickly, if it is a normal number. T has no constraint,
-// because compilers disagree on whether one is part of the name that libtarn.so exports.
-template <class T>
-std::optional<T> plain_extreme(const T* values, Index count, bool greatest, bool skip_nan);
-
 template <bool kGreatest, bool kSkipNan, bool kLocated>
 struct Extreme : Reducer {
   template <class T>
@@ -163,18 +158,12 @@ struct Extreme : Reducer {
   template <class T>
   static Partial<T> fold(const T* values, const Stretch& stretch) {
     static_assert(ElementValue<T>, "the body must return a float, a double or an integer");
-    if constexpr (!kLocated && std::floating_point<T>) {
-      // Equal normal numbers have equal bits, so the index is not needed to choose among them.
-      if (const auto value = plain_extreme(values, stretch.count, kGreatest, kSkipNan))
-        return {*value, {}};
-    }
     const Index position =
         extreme_position(element_type_of<T>, values, stretch.count, kGreatest, kSkipNan);
     Partial<T> best{values[position], stretch.at(position)};
     // In a list, the first of those that tie may have any index.
     for (Index k = position + 1; stretch.listed != nullptr && k < stretch.count; ++k)
-      if (!(values[k] < best.value || values[k] > best.value))
-        merge<T>(best, {values[k], stretch.at(k)});
+      if (values[k] == best.value || is_nan(values[k])) merge<T>(best, {values[k], stretch.at(k)});
     return best;
   }
 

@@ -71,17 +71,20 @@ struct Compiler {
   Arguments plugin_options;
 };
 
-// A plugin fits only the version of the compiler that it was built for.
+// A plugin fits only the version of the compiler that it was built for. That for g++ has the effect
+// of -frounding-math, without which some versions of a body would ignore the program's rounding
+// mode.
 Arguments plugin_options_for(const std::string& version) {
   const Arguments said = words(version.substr(0, version.find('\n')));
   const std::string libraries = os::install_prefix() / "lib";
   if (!absl::StrContains(version, "clang") && has(said, TARN_GCC_VERSION))
-    return {"-fplugin=" + libraries + "/libtarn_gcc_plugin.so", TARN_GCC_PLUGIN_OPTION};
+    return {"-fplugin=" + libraries + "/libtarn_gcc_plugin.so", TARN_GCC_PLUGIN_OPTION,
+            "-DTARN_HAS_PLUGIN"};
   const std::string for_clang = libraries + "/libtarn_clang_plugin.so";
   if (absl::StrContains(version, "clang version " TARN_CLANG_VERSION ".") &&
       access(for_clang.c_str(), F_OK) == 0)
-    return {"-fpass-plugin=" + for_clang};
-  return {};
+    return {"-fpass-plugin=" + for_clang, "-DTARN_HAS_PLUGIN", "-frounding-math"};
+  return {"-frounding-math"};
 }
 
 Compiler chosen_compiler() {

@@ -2,11 +2,9 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(tarn_dynamic SHARED ${sources})
 target_include_directories(tarn_dynamic PUBLIC ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(tarn_dynamic PUBLIC tarn)
+target_link_libraries(tarn_dynamic PUBLIC tarn PRIVATE tarn_plugin_options)
 target_link_options(tarn_dynamic PRIVATE LINKER:--no-undefined LINKER:--build-id)
 target_compile_options(tarn_dynamic PRIVATE -O3)
 tarn_runs_on_fibers(tarn_dynamic PRIVATE)
-# A parallel loop has no traps, and reports no flags. Knowing so, g++ vectorises sums that skip NaN.
-set_source_files_properties(expressions/folds.cpp PROPERTIES COMPILE_OPTIONS -fno-trapping-math)
 # Its own loops take most of each file's time.
 set_target_properties(tarn_dynamic PROPERTIES UNITY_BUILD OFF)

@@ -51,7 +51,7 @@ class LoadedSweep {
     for (std::size_t k = 0; k < sweep_.pass.swept; ++k) {
       const Bits value = with_element_type(sweep_.types[k], [&]<class T>(T swept) {
         std::memcpy(&swept, box.outputs[k].values + box_.size() / 2 * sizeof(T), sizeof(T));
-        return to_bits(one_nan(swept));
+        return to_bits(swept);
       });
       assign(arrays[k], index[0], index[1], index[2], index[3], value);
     }

@@ -57,65 +57,7 @@ struct Search {
   }
 };
 
-// The processor's own minimum or maximum, which drops each NaN.
-template <class T, bool kGreatest>
-struct QuickSearch {
-  const T* values;
-  Index count;
-  T best = 0;
-  bool has_nan = false;
-
-  template <int Bytes>
-  static void run(QuickSearch& search) {
-    using Vector = typename VectorOf<T, Bytes>::Type;
-    constexpr Index kWidth = Bytes / sizeof(T);
-    constexpr T kWorst = (kGreatest ? -1 : 1) * std::numeric_limits<T>::infinity();
-    const auto better = [](auto next, auto best) {
-      return (kGreatest ? next > best : next < best) ? next : best;
-    };
-    Vector best[4] = {kWorst - Vector{}, kWorst - Vector{}, kWorst - Vector{}, kWorst - Vector{}};
-    Vector sum{};  // A NaN among the values shows here.
-    Index k = 0;
-    for (; k + 4 * kWidth <= search.count; k += 4 * kWidth) {
-      Vector next[4];
-#pragma GCC unroll 4
-      for (int part = 0; part < 4; ++part) {
-        std::memcpy(&next[part], search.values + k + part * kWidth, sizeof(Vector));
-        best[part] = better(next[part], best[part]);
-      }
-      sum += (next[0] + next[1]) + (next[2] + next[3]);
-    }
-    const Vector all = better(better(best[0], best[1]), better(best[2], best[3]));
-    search.best = kWorst;
-    const auto take = [&](T value, T sign_of_nan) {
-      search.best = better(value, search.best);
-      search.has_nan |= is_nan(sign_of_nan);
-    };
-    for (Index lane = 0; lane < kWidth; ++lane) take(all[lane], sum[lane]);
-    for (; k < search.count; ++k) take(search.values[k], search.values[k]);
-  }
-};
-
-template <class T, bool kGreatest>
-std::optional<T> search_quickly(const T* values, Index count, bool skip_nan) {
-  using Quick = QuickSearch<T, kGreatest>;
-  static const auto kRun = Versions<Quick, Quick&>::kAll[vector_level()];
-  Quick search{values, count};
-  kRun(search);
-  // The processor may take zeros of both signs, and subnormals, for equal.
-  if ((search.has_nan && !skip_nan) || !std::isnormal(search.best)) return std::nullopt;
-  return search.best;
-}
-
 }  // namespace
-
-template <class T>
-std::optional<T> plain_extreme(const T* values, Index count, bool greatest, bool skip_nan) {
-  return greatest ? search_quickly<T, true>(values, count, skip_nan)
-                  : search_quickly<T, false>(values, count, skip_nan);
-}
-template std::optional<float> plain_extreme(const float*, Index, bool, bool);
-template std::optional<double> plain_extreme(const double*, Index, bool, bool);
 
 Index extreme_position(ElementType type, const void* values, Index count, bool greatest,
                        bool skip_nan) {

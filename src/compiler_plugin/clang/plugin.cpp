@@ -3,6 +3,7 @@
 // Before any optimisation, it guards the result of every operation. After all of it, it keeps
 // guards only where the bits could be seen. See journal/one-nan.md.
 #include <llvm/ADT/SetVector.h>
+#include <llvm/Analysis/TargetLibraryInfo.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
@@ -16,17 +17,52 @@ namespace {
 
 bool is_real(const llvm::Value* value) { return value->getType()->isFPOrFPVectorTy(); }
 
+// Other intrinsics, such as a processor's comparisons and blends, give masks or move bits.
+bool computes(llvm::Intrinsic::ID intrinsic) {
+  namespace known = llvm::Intrinsic;
+  // A change of precision keeps a NaN's sign and payload.
+  if (intrinsic == known::experimental_constrained_fpext ||
+      intrinsic == known::experimental_constrained_fptrunc)
+    return false;
+  switch (intrinsic) {
+#define INSTRUCTION(NAME, ARGUMENTS, ROUNDS, STRICT) case known::STRICT:
+#define FUNCTION(NAME, ARGUMENTS, ROUNDS, STRICT) \
+  case known::STRICT:                             \
+  case known::NAME:
+#include <llvm/IR/ConstrainedOps.def>
+    case known::fabs:
+    case known::copysign:
+    case known::vector_reduce_fadd:
+    case known::vector_reduce_fmul:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool is_mathematical(const llvm::Function* function) {
+  if (function == nullptr) return false;
+  if (function->isIntrinsic()) return computes(function->getIntrinsicID());
+  static const llvm::TargetLibraryInfoImpl kLibrary;
+  llvm::LibFunc which{};
+  return kLibrary.getLibFunc(*function, which);
+}
+
 bool is_arithmetic(const llvm::User* user) {
-  return is_real(user) &&
-         llvm::isa<llvm::BinaryOperator, llvm::UnaryOperator, llvm::IntrinsicInst>(user) &&
+  if (!is_real(user)) return false;
+  const auto* call = llvm::dyn_cast<llvm::CallInst>(user);
+  return (call != nullptr ? is_mathematical(call->getCalledFunction())
+                          : llvm::isa<llvm::BinaryOperator, llvm::UnaryOperator>(user)) &&
          is_real(user->getOperand(0));
 }
 
 // Whether it does the same for any NaN.
 bool is_blind(const llvm::User* user) {
-  const auto* call = llvm::dyn_cast<llvm::IntrinsicInst>(user);
-  if (call != nullptr && call->getIntrinsicID() == llvm::Intrinsic::copysign) return false;
-  return is_arithmetic(user) || llvm::isa<llvm::FCmpInst, llvm::FPToSIInst, llvm::FPToUIInst>(user);
+  const auto* call = llvm::dyn_cast<llvm::CallInst>(user);
+  if (is_arithmetic(user))
+    return call == nullptr || !call->getCalledFunction()->getName().contains("copysign");
+  return llvm::isa<llvm::FCmpInst, llvm::ConstrainedFPCmpIntrinsic, llvm::FPToSIInst,
+                   llvm::FPToUIInst>(user);
 }
 
 void guard(llvm::Use& use) {

@@ -18,4 +18,5 @@ target_link_options(tarn_gcc_plugin PRIVATE -fno-sanitize=all)
 add_custom_target(tarn_plugin DEPENDS tarn_gcc_plugin)
 add_dependencies(tarn_plugin_options tarn_plugin)
 target_compile_options(tarn_plugin_options INTERFACE
-                       -fplugin=$<TARGET_FILE:tarn_gcc_plugin> ${TARN_GCC_PLUGIN_OPTION})
+                       -fplugin=$<TARGET_FILE:tarn_gcc_plugin> ${TARN_GCC_PLUGIN_OPTION}
+                       -DTARN_HAS_PLUGIN)

@@ -45,4 +45,19 @@ void hide_constant_nans(function* code) {
   }
 }
 
+void hide_tables_of_nans() {
+  const auto find_nan = [](tree* part, int* /*goes_deeper*/, void* /*data*/) {
+    return TREE_CODE(*part) == REAL_CST && real_isnan(TREE_REAL_CST_PTR(*part)) ? *part : nullptr;
+  };
+  varpool_node* table = nullptr;
+  FOR_EACH_DEFINED_VARIABLE(table) {
+    tree variable = table->decl;
+    if (!TREE_READONLY(variable) || DECL_ARTIFICIAL(variable) || table->get_section() != nullptr ||
+        walk_tree(&DECL_INITIAL(variable), find_nan, nullptr, nullptr) == nullptr)
+      continue;
+    TREE_READONLY(variable) = 0;
+    table->force_output = true;  // Or it would be found to be read-only after all.
+  }
+}
+
 }  // namespace tarn::plugin

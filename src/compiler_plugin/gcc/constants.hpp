@@ -7,5 +7,7 @@
 namespace tarn::plugin {
 
 void hide_constant_nans(function* code);
+// The same for those in constant variables.
+void hide_tables_of_nans();
 
 }  // namespace tarn::plugin

@@ -6,22 +6,6 @@ namespace {
 // With more pairs of a store and a read than this, every store counts as seen.
 constexpr std::size_t kMostPairs = 4'000'000;
 
-std::string_view text_of(tree name) { return name != nullptr ? IDENTIFIER_POINTER(name) : ""; }
-
-bool points_to(tree pointer, std::string_view type) {
-  return POINTER_TYPE_P(pointer) &&
-         text_of(TYPE_IDENTIFIER(TYPE_MAIN_VARIANT(TREE_TYPE(pointer)))) == type;
-}
-
-// Whether it is a version of a stencil's sweep. Only later sweeps see the tiles that it stores, as
-// the runtime makes their NaNs standard on the way out.
-bool is_sweep(tree function) {
-  tree owner = DECL_CONTEXT(function);
-  tree box = TYPE_ARG_TYPES(TREE_TYPE(function));
-  return owner != nullptr && TYPE_P(owner) && text_of(TYPE_IDENTIFIER(owner)) == "Versions" &&
-         box != nullptr && points_to(TREE_VALUE(box), "SweepBox");
-}
-
 // Whether it does the same for any NaN among the operands that it doesn't copy.
 bool is_blind(gimple* statement) {
   if (is_a<gcond*>(statement) || is_a<gphi*>(statement)) return true;
@@ -47,39 +31,6 @@ bool names_memory(gimple* read) {
          });
 }
 
-bool may_be_given_tile(gimple* call) {
-  if (gimple_call_builtin_p(call, BUILT_IN_MEMCPY) || gimple_call_builtin_p(call, BUILT_IN_MEMMOVE))
-    return !points_to(TREE_TYPE(gimple_call_arg(call, 1)), "SweptRows");
-  if (gimple_call_builtin_p(call, BUILT_IN_NORMAL)) return false;
-  if (tree callee = gimple_call_fndecl(call); callee != nullptr) {
-    const std::string_view name = text_of(DECL_NAME(callee));
-    if (is_sweep(callee) || name.starts_with("expect_unchanged") || name == "refuse_body")
-      return false;
-  }
-  for (unsigned k = 0; k < gimple_call_num_args(call); ++k) {
-    tree argument = gimple_call_arg(call, k);
-    if (!is_real(argument) && !INTEGRAL_TYPE_P(TREE_TYPE(argument))) return true;
-  }
-  return false;
-}
-
-// One sweep's output is the next one's input, so addresses say nothing here. But a tile is read
-// only by Tarn's own code, and such a read keeps its alias set whatever type it is turned into.
-bool may_read_tile(gimple* read, tree stored) {
-  if (is_gimple_call(read)) return may_be_given_tile(read);
-  if (!gimple_assign_load_p(read)) return false;
-  tree source = gimple_assign_rhs1(read);
-  if (TREE_CODE(source) == COMPONENT_REF) return false;  // A member, such as a capture.
-  tree base = get_base_address(source);
-  if (DECL_P(base) || !ref_may_alias_global_p(source, true)) return false;
-  if (TREE_CODE(base) == MEM_REF && points_to(TREE_TYPE(TREE_OPERAND(base, 0)), "SweptRows"))
-    return false;
-  const alias_set_type set = get_alias_set(source);
-  return set == 0 ||
-         set ==
-             get_alias_set(TYPE_MAIN_VARIANT(VECTOR_TYPE_P(stored) ? TREE_TYPE(stored) : stored));
-}
-
 class Search {
  public:
   explicit Search(function* code) : origins_(code), is_seen_(SSANAMES(code)->length()) {
@@ -89,7 +40,7 @@ class Search {
       const bool is_store = gimple_assign_single_p(statement) && gimple_store_p(statement) &&
                             !gimple_assign_load_p(statement);
       if (is_store) {
-        for (const Use& use : operands_of(statement)) note_store(use, is_sweep(code->decl));
+        for (const Use& use : operands_of(statement)) note_store(use);
       } else if (!is_blind(statement)) {
         for (const Use& use : operands_of(statement)) pending_.push_back(use);
         if (gimple_vuse(statement) != nullptr) reads.push_back(statement);
@@ -115,18 +66,15 @@ class Search {
   struct Store {
     Use use;
     ao_ref target{};
-    bool is_to_tile = false;
   };
 
-  void note_store(const Use& stored, bool in_sweep) {
+  void note_store(const Use& stored) {
     gimple* const statement = stored.statement;
     Store store{stored};
     if (!is_real(store.use.value())) return;
     ao_ref_init(&store.target, result_of(statement));
     tree base = ao_ref_base(&store.target);
-    const bool outlives = ref_may_alias_global_p(&store.target, true);
-    store.is_to_tile = outlives && in_sweep && !DECL_P(base) && is_tarns(statement);
-    if ((outlives && !store.is_to_tile) || TREE_CODE(base) == RESULT_DECL) {
+    if (ref_may_alias_global_p(&store.target, true) || TREE_CODE(base) == RESULT_DECL) {
       pending_.push_back(store.use);
     } else {
       hidden_.push_back(store);
@@ -134,7 +82,6 @@ class Search {
   }
 
   static bool may_read(gimple* read, Store& store) {
-    if (store.is_to_tile) return may_read_tile(read, TREE_TYPE(store.use.value()));
     if (is_a<gasm*>(read)) return names_memory(read);
     return ref_maybe_used_by_stmt_p(read, &store.target, false);
   }

@@ -64,6 +64,41 @@ bool is_standard(tree value) {
           operand_equal_p(value, standard_nan(TREE_TYPE(value)), 0));
 }
 
+// Whether it is one of the C library's functions, under its name in detail/unfolded_math.hpp.
+bool is_unfolded(tree function) {
+  return function != nullptr && DECL_EXTERNAL(function) && DECL_SOURCE_FILE(function) != nullptr &&
+         std::string_view(DECL_SOURCE_FILE(function)).ends_with("tarn/detail/unfolded_math.hpp");
+}
+
+// Of the functions that stand for instructions. Others, such as blends, only move numbers.
+bool computes(internal_fn function) {
+  switch (function) {
+#define DEF_INTERNAL_FN(NAME, FLAGS, SPEC)
+#define DEF_INTERNAL_FLT_FN(NAME, FLAGS, OPTAB, TYPE) case IFN_##NAME:
+#include <internal-fn.def>
+    case IFN_FMS:
+    case IFN_FNMA:
+    case IFN_FNMS:
+    case IFN_RSQRT:
+    case IFN_XORSIGN:
+    case IFN_REDUC_PLUS:
+    case IFN_REDUC_FMAX:
+    case IFN_REDUC_FMIN:
+    case IFN_FOLD_LEFT_PLUS:
+    case IFN_MASK_FOLD_LEFT_PLUS:
+    case IFN_VEC_ADDSUB:
+    case IFN_VEC_FMADDSUB:
+    case IFN_VEC_FMSUBADD:
+    case IFN_COMPLEX_ADD_ROT90:
+    case IFN_COMPLEX_ADD_ROT270:
+    case IFN_COMPLEX_MUL:
+    case IFN_COMPLEX_MUL_CONJ:
+      return true;
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 bool is_tarns(gimple* statement) {
@@ -119,13 +154,18 @@ tree mask_of(gimple* statement) {
 
 bool is_arithmetic(gimple* statement) {
   if (!is_real(result_of(statement))) return false;
-  // A function that the compiler knows may be a call in one version and an instruction in another.
-  if (is_gimple_call(statement))
-    return mask_of(statement) != nullptr ||
-           (gimple_call_combined_fn(statement) != CFN_LAST && gimple_call_num_args(statement) > 0 &&
-            is_real(gimple_call_arg(statement, 0)));
-  if (!is_gimple_assign(statement) || !copied_by(statement).empty()) return false;
-  return !gimple_assign_single_p(statement) && is_real(gimple_assign_rhs1(statement));
+  if (is_gimple_assign(statement)) {
+    constexpr std::array kOperators{PLUS_EXPR, MINUS_EXPR, MULT_EXPR, RDIV_EXPR, NEGATE_EXPR,
+                                    ABS_EXPR,  MIN_EXPR,   MAX_EXPR,  CONJ_EXPR};
+    return std::ranges::count(kOperators, gimple_assign_rhs_code(statement)) > 0;
+  }
+  if (!is_gimple_call(statement)) return false;
+  if (gimple_call_internal_p(statement))
+    return mask_of(statement) != nullptr || computes(gimple_call_internal_fn(statement));
+  // A mathematical function may be a call in one version and an instruction in another.
+  return (gimple_call_builtin_p(statement, BUILT_IN_NORMAL) ||
+          is_unfolded(gimple_call_fndecl(statement))) &&
+         gimple_call_num_args(statement) > 0 && is_real(gimple_call_arg(statement, 0));
 }
 
 std::vector<Use> copied_by(gimple* statement) {

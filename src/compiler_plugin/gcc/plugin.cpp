@@ -5,6 +5,7 @@
 // after inlining and vectorising, and so hinders neither. See journal/one-nan.md.
 #include "compiler_plugin/gcc/constants.hpp"
 #include "compiler_plugin/gcc/exposure.hpp"
+#include "compiler_plugin/gcc/folding.hpp"
 
 // It needs g++'s other headers.
 #include <plugin-version.h>
@@ -75,6 +76,7 @@ class HideNans : public gimple_opt_pass {
   opt_pass* clone() override { return new HideNans; }
 
   unsigned execute(function* code) override {
+    call_complex_operators(code);
     hide_constant_nans(code);
     return 0;
   }
@@ -119,6 +121,13 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
     register_pass_info placed{pass, neighbour, 0, side};
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &placed);
   };
+  register_callback(
+      plugin_info->base_name, PLUGIN_ALL_IPA_PASSES_START,
+      [](void*, void*) {
+        tarn::plugin::heed_rounding_modes();
+        tarn::plugin::hide_tables_of_nans();
+      },
+      nullptr);
   add(new tarn::plugin::HideNans, PASS_POS_INSERT_AFTER, "cfg");
   add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower2");
   add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower");  // Without optimisation.

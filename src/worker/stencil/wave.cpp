@@ -268,16 +268,12 @@ class Wave {
 
   void store(const Region& box) const {
     if (is_empty(box)) return;
-    for (std::size_t k = 0; k < outputs_.size(); ++k) {
-      store_as(outputs_[k].type, k, box);
-      // What no body has computed keeps its bits, even if it is a NaN.
-      for_each_fixed_part(box, [&](const Region& part) { store_as(ElementType::uint8, k, part); });
-    }
+    for (std::size_t k = 0; k < outputs_.size(); ++k) store(k, box);
   }
 
-  void store_as(ElementType type, std::size_t array, const Region& box) const {
+  void store(std::size_t array, const Region& box) const {
     for_each_run(outputs_[array], ring_after(pass_.depth, array), box,
-                 [copy = copy_out_for(type), bypasses = tile_.bypasses_cache](
+                 [copy = widest_copy_out(), bypasses = tile_.bypasses_cache](
                      std::byte* to, const std::byte* from, Index bytes) {
                    copy(to, from, bytes, bypasses);
                  });

@@ -1,4 +1,4 @@
-"""Every NaN that a body stores or returns is NAN, and any counts as positive. What `main` stores keeps its bits."""
+"""Every NaN that a body computes is NAN, and any counts as positive. One that it copies keeps its bits, as does what `main` stores."""
 
 from _serial import holds
 
@@ -30,8 +30,19 @@ void test() {
   compare("main's writes", in.get(), [=](Index) { return odd; });
 
   tarn::forall(cells, [=](Index k) { out(k) = in(k); });
+  const auto all_odd = [=](const char* what, const auto& values) { compare(what, values, [=](Index) { return odd; }); };
+  all_odd("own copies", out.get());
+  tarn::forall(cells, [=](Index k) { out(k) = in(k) * 2; });
   all_nan("own elements", out.get());
   tarn::forall(cells, [=](Index k) { out(k * 7 % 3000) = in(k); });
+  all_odd("scattered copies", out.get());
+  tarn::forall(cells, [=](Index k) { out(k) = k % 2 ? std::log(-1.0 - k) : std::sin(in(k)); });
+  all_nan("functions", out.get());
+  tarn::stencil(out, tarn::Stencil<1>(1, {tarn::Edge::wrap}, 3), [](auto, auto u) { return u(1); }, in);
+  all_odd("a stencil's copies", out.get());
+  all_odd("collected copies", tarn::collect(cells, [=](Index k) { return +in(k); }));
+  all_odd("a call's copy", std::vector{tarn::on(in(0), [=] { return +in(0); })});
+  tarn::forall(cells, [=](Index k) { out(k * 7 % 3000) = in(k) * 2; });
   all_nan("scattered elements", out.get());
   for (const Index stride : {1, 7}) {
     out.put(std::vector(3000, 1.0));
@@ -58,7 +69,7 @@ void test() {
 
   const auto narrow = fresh<float>("narrow", cells);
   tarn::stencil(std::tuple(out, narrow), tarn::Stencil<1>(1, {tarn::Edge::wrap}, 3),
-                [](auto, auto, auto u) { return std::tuple(u(0), u(1)); }, in);
+                [](auto, auto, auto u) { return std::tuple(u(0) * 2, u(1) + 1); }, in);
   all_nan("a stencil", out.get());
   all_nan("its second array", narrow.get());
 
@@ -69,11 +80,11 @@ void test() {
   all_nan("along an axis", out.get());
 
   const auto report = [=](Index k) {
-    const double x = in(k);
+    const double x = in(k) * 2;
     return Report{-5, {"", {0, float(x)}}, x, {0, x}, {0, x}};
   };
   check("collect", tarn::collect(cells, report).back());
-  const auto either = tarn::collect(cells, [=](Index k) { return std::variant<long, double>(+in(k)); });
+  const auto either = tarn::collect(cells, [=](Index k) { return std::variant<long, double>(in(k) * 2); });
   all_nan("a variant", std::vector{std::get<double>(either.back())});
   const auto inner = tarn::on(in(0), [=] { return std::vector{report(0).inner}; });
   all_nan("on", std::vector{inner[0].wind[1]});

@@ -1,18 +1,4 @@
-"""A loop with complex arithmetic saves other bits with another layout, and its answer changes as it is repeated on the same input.
-
-Promise: docs/guarantees.md, "The results have the same bits with any layout and any number of nodes". docs/internals/loops.md: "All versions
-must give the same bits".
-What happens: a body takes one harmonic of six hours, with the usual recurrence `w *= turn`. The same `forall` runs 40 times on input that never
-changes. With the default layout its first runs save one field, and its later runs another. With `cyclic`, all save the first. When the change
-comes depends on each worker's timing. Release 0.3.0 (9c2dd48) always saved the same.
-Expected: the same bits in every run and layout.
-How often: always (3 of 3).
-Cause: by reasoning, and the control. g++ works out a product or quotient of complex constants exactly (with MPC), but at run time rounds each
-term. Whether `w` is a constant depends on whether the inner loop is unrolled early, which it is only in the small planned version
-(StagesOf::run_box in include/tarn/detail/staged.hpp). include/tarn/detail/unfolded_math.hpp guards functions against this, but not `*` and `/`.
-"""
-
-# Open bug: expected to fail.
+"""A loop with complex arithmetic on constants saves the same bits in every layout, and on every run."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

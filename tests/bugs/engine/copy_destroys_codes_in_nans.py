@@ -1,15 +1,4 @@
-"""A loop that only moves elements, as `a(y, x) = a(y, (x + n / 2) % n)` does, destroys the codes in their NaNs for good.
-
-Promise: docs/reference/bodies.md, "A loop's body computes what it would in a plain loop". Its section on NaN now excuses it.
-What happens: a field marks land with nan("1") and ice with nan("2"), as R and SAS mark kinds of missing value. A `forall` shifts it by half
-the globe, in place, with no arithmetic. Both codes are saved as the plain NAN. A plain loop keeps them, and so did 0.3.0 (9c2dd48).
-Expected: 2000 of each code.
-How often: always (3 of 3).
-Cause: read. Element::assign in include/tarn/element.hpp passes every stored value through one_nan, though the plugins already make computed
-NaNs standard, and take care to leave copies alone.
-"""
-
-# Open bug: expected to fail.
+"""A loop that only moves elements keeps the codes in their NaNs."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

@@ -1,21 +1,14 @@
-"""With a rounding mode other than the default, a weighted sum over levels has other bits in another layout.
+"""With a rounding mode other than the default, a weighted sum over levels has the same bits in every layout."""
 
-Promise: docs/guarantees.md, "The results have the same bits with any layout and any number of nodes". docs/reference/bodies.md: "A body sees
-the caller's ... rounding mode".
-What happens: `main` calls fesetround(FE_UPWARD) to get an upper bound. One `forall` sums `a(k, y, x) * (1.0 / (k + 3))` over eight levels.
-The saved field differs between the `block` and `cyclic` layouts. clang does the same with six levels.
-Expected: the same bits.
-How often: always (3 of 3).
-Cause: shown by a second control, with -frounding-math. The compiler unrolls the inner loop only in some versions of the body (dense::run_row in
-include/tarn/detail/dense.hpp), and there works out the weights itself, rounding to nearest. DenseRows uses that version in any mode.
-"""
-
-# Open bug: expected to fail.
+import os
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict
 
 SOURCE = r"""
+#ifndef LEVELS
+#define LEVELS 8
+#endif
 std::vector<double> sums(tarn::Distribution layout, int rounding) {
   auto a = fresh<double>("a", Domain{8, 40, 128}.distributed(layout));
   auto total = fresh<double>("total", Domain{40, 128}.distributed(layout));
@@ -25,7 +18,7 @@ std::vector<double> sums(tarn::Distribution layout, int rounding) {
   std::fesetround(rounding);
   tarn::forall(total.domain(), [=](Index y, Index x) {
     double sum = 0;
-    for (int k = 0; k < 8; ++k) sum += a(k, y, x) * (1.0 / (k + 3));
+    for (int k = 0; k < LEVELS; ++k) sum += a(k, y, x) * (1.0 / (k + 3));
     total(y, x) = sum;
   });
   std::fesetround(FE_TONEAREST);
@@ -47,4 +40,7 @@ if (control := cluster.run(built, "control")).stdout != SAME:
 if (control := cluster.run(program(SOURCE, "-frounding-math", name="strict"))).stdout != SAME:
     undecided("with -frounding-math, " + account(control))
 done = cluster.run(built)
+if done.stdout == SAME:
+    os.environ["TARN_CXX"] = "clang++"
+    done = cluster.run(program(SOURCE, "-DLEVELS=6", name="clang"))
 verdict(done.stdout == SAME, account(done) if done.returncode else done.stdout)
