@@ -230,9 +230,39 @@ TEST_F(Clones, AWantOfRoomThatIsLongOverPurgesNothing) {
   crowd_a_disk_briefly();
   world.run_for(40s);
   EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_THAT(run(admin, &Client::make_room), Gives(false));
   EXPECT_EQ(kept_for(ann), 1);
-  EXPECT_THAT(run(admin, &Client::make_room), Gives(true));
-  EXPECT_EQ(kept_for(ann), 0);
+}
+
+TEST_F(Clones, RoomIsMadeFromWhoeverHoldsMostOnTheDisk) {
+  ASSERT_EQ(copy(ann, "a", "shares all its blocks"), Code::kOk);
+  ASSERT_THAT(make(ann, "unwritten"), IsOk());
+  remove("shares all its blocks");
+  remove("unwritten");
+  ASSERT_THAT(fill(bob, make(bob, "b")->id, kOne, 1), IsOk());
+  ASSERT_THAT(run(bob, &Client::remove, "b"), Gives(true));
+  crowd_a_disk_briefly();
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(true));
+  EXPECT_EQ(kept_for(ann), 2);
+  EXPECT_EQ(kept_for(bob), 0);
+}
+
+TEST_F(Clones, OneUsersOldVersionsPushOutNobodyElsesDeletedArrays) {
+  remove("a");
+  const ArrayId bobs = make(bob, "b")->id;
+  std::vector<Result<Snapshot>> snapshots;
+  for (int version = 1; version <= 4; ++version) {
+    ASSERT_THAT(fill(bob, bobs, kOne, version), IsOk());
+    snapshots.push_back(
+        run(bob, &Client::snapshot, Scope{{bobs, {kOne}}}, blocks::HandleLengths{}, std::nullopt));
+  }
+  world.run_for(10s);
+  crowd_a_disk_briefly();
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(false));
+  EXPECT_EQ(kept_for(ann), 1);
+  snapshots.clear();
+  world.run_for(15s);
+  EXPECT_THAT(run(bob, &Client::make_room), Gives(true));
 }
 
 TEST_F(Clones, TheOldestDeletedArraysMakeRoomFirst) {

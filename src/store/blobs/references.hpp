@@ -40,6 +40,9 @@ class References {
   std::uint64_t count_owed(GroupId group) const { return find(group).owed.size(); }
 
   bool is_referenced(const storage::BlobKey& key) const;
+  std::uint32_t count(const storage::BlobKey& key) const {
+    return is_referenced(key) ? find(key.group).counts.at(key.id) : 0;
+  }
   bool is_missing(const storage::BlobKey& key) const;
   std::uint64_t count_missing(GroupId group) const;
   std::vector<BlobId> unreferenced(GroupId group) const;

@@ -208,6 +208,10 @@ void Service::reference(GroupId group, BlobId blob) { parts_->references.add({gr
 
 void Service::release(GroupId group, BlobId blob) { parts_->references.remove({group, blob}); }
 
+std::uint32_t Service::count_references(GroupId group, BlobId blob) const {
+  return parts_->references.count({group, blob});
+}
+
 void Service::set_references(GroupId group, const std::vector<BlobId>& blobs) {
   parts_->references.replace(group, blobs);
 }
@@ -285,7 +289,9 @@ bool Service::was_full_lately() {
 
 bool Service::is_nearly_full() const { return parts_->store.is_nearly_full(); }
 
-bool Service::was_short_lately() const { return parts_->store.was_short_lately(); }
+bool Service::has_just_refused() const { return parts_->store.has_just_refused(); }
+
+bool Service::was_crowded_lately() const { return parts_->store.was_crowded_lately(); }
 
 void Service::flush() { parts_->store.flush(); }
 

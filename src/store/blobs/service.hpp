@@ -46,6 +46,7 @@ class Service {
   // node lacks is copied from a peer in the background. Releasing deletes nothing.
   void reference(GroupId group, BlobId blob);
   void release(GroupId group, BlobId blob);
+  std::uint32_t count_references(GroupId group, BlobId blob) const;
   // Replaces all of the group's references, after a restore. List a blob once for each.
   void set_references(GroupId group, const std::vector<BlobId>& blobs);
 
@@ -87,7 +88,8 @@ class Service {
   bool was_full_lately();
   // As in storage::BlobStore.
   bool is_nearly_full() const;
-  bool was_short_lately() const;
+  bool has_just_refused() const;
+  bool was_crowded_lately() const;
   // As in BlobStore.
   std::uint64_t size_of(GroupId group, BlobId blob) const;
   void flush();

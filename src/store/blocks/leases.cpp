@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <set>
 
 namespace tarn::blocks {
 namespace {
@@ -58,20 +59,34 @@ Status Leases::renew(const Reader& holder, std::uint64_t sequence,
   return std::exchange(known.news, {});
 }
 
+bool Leases::Holder::keeps(const OldVersions& versions) const {
+  return std::ranges::any_of(versions.groups, [&](GroupId group) {
+    const auto first =
+        std::ranges::lower_bound(snapshots, Snapshot{group, versions.array, versions.since});
+    return first != snapshots.end() && *first < Snapshot{group, versions.array, versions.until};
+  });
+}
+
+Leftovers Leases::account_for(const std::vector<OldVersions>& old) const {
+  Leftovers left;
+  for (const OldVersions& versions : old) {
+    std::set<std::string> users;
+    for (const auto& [id, holder] : holders_)
+      if (holder.keeps(versions)) users.insert(holder.reader.user);
+    for (const std::string& user : users) left.kept_by[user] += versions.bytes;
+    if (users.empty()) left.unkept[versions.array] += versions.bytes;
+  }
+  return left;
+}
+
 std::vector<Reader> Leases::readers_of(const std::vector<OldVersions>& old) const {
   std::vector<Reader> readers;
   for (const auto& [id, holder] : holders_) {
     if (holder.snapshots.empty()) continue;
     Reader reader = holder.reader;
     reader.age_s = (now_ - holder.since) * options_.tick / std::chrono::seconds(1);
-    for (const OldVersions& versions : old) {
-      const auto reads_them = [&, &all = holder.snapshots](GroupId group) {
-        const auto first =
-            std::ranges::lower_bound(all, Snapshot{group, versions.array, versions.since});
-        return first != all.end() && *first < Snapshot{group, versions.array, versions.until};
-      };
-      if (std::ranges::any_of(versions.groups, reads_them)) reader.bytes += versions.bytes;
-    }
+    for (const OldVersions& versions : old)
+      if (holder.keeps(versions)) reader.bytes += versions.bytes;
     if (reader.bytes > 0) readers.push_back(std::move(reader));
   }
   std::ranges::stable_sort(readers, {}, [this](const Reader& reader) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "store/blocks/leftovers.hpp"
 #include "store/blocks/options.hpp"
 #include "store/blocks/readers.hpp"
 
@@ -39,6 +40,8 @@ class Leases {
   Status renew(const Reader& holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
   // Those that keep any of these, in the order in which they are to lose their snapshots.
   std::vector<Reader> readers_of(const std::vector<OldVersions>& old) const;
+  // Says who keeps how much of these.
+  Leftovers account_for(const std::vector<OldVersions>& old) const;
   // Ends the holder's present snapshots, even if it goes on naming them.
   void take_snapshots(std::uint64_t holder, Status why);
   // Lets the snapshots lapse whose holders have been silent for as long as a lock's may be.
@@ -66,6 +69,8 @@ class Leases {
     Status news;
     Reader reader;
     Ticks since = 0;  // When it last had none of these snapshots.
+
+    bool keeps(const OldVersions& versions) const;
   };
 
   void release(Holder& holder);

@@ -178,7 +178,7 @@ struct Service::Parts {
     return std::min(request.program_class, node.options.highest_class(caller.user));
   }
 
-  std::vector<Reader> readers() const {
+  std::vector<Leases::OldVersions> old_versions() const {
     std::vector<Leases::OldVersions> old;
     for (const auto& [group, member] : members) {
       std::map<std::tuple<ArrayId, LogIndex, LogIndex>, std::uint64_t> bytes;
@@ -192,8 +192,10 @@ struct Service::Parts {
       for (const auto& [key, size] : bytes)
         old.push_back({groups, std::get<0>(key), std::get<1>(key), std::get<2>(key), size});
     }
-    return node.leases.readers_of(old);
+    return old;
   }
+
+  std::vector<Reader> readers() const { return node.leases.readers_of(old_versions()); }
 
   void dispatch(const net::Caller& caller, const FreeSpace& request, const Done<bool>& done) {
     if (caller.role == net::Caller::Role::kWorker)
@@ -346,6 +348,20 @@ std::vector<BlobId> Service::blobs_in_use(GroupId group) const {
 }
 
 std::vector<Reader> Service::readers() const { return parts_->readers(); }
+
+Leftovers Service::leftovers(const std::set<ArrayId>& arrays) const {
+  Leftovers left = parts_->node.leases.account_for(parts_->old_versions());
+  const blobs::Service& blobs = parts_->node.blobs;
+  for (const auto& [group, member] : parts_->members) {
+    for (const auto& [blob, sharers] : member.replica->state().versions().blobs_of(arrays)) {
+      if (blobs.count_references(group, blob) > sharers.size()) continue;
+      for (const ArrayId array : sharers)
+        left.of_arrays[array] += blobs.size_of(group, blob) / sharers.size();
+    }
+  }
+  return left;
+}
+
 std::map<GroupId, catalog::GroupRange> Service::children_of_led() const {
   std::map<GroupId, catalog::GroupRange> children;
   for (const auto& [group, member] : parts_->members) {

@@ -9,6 +9,7 @@
 #include "net/transport.hpp"
 #include "store/blocks/handles.hpp"
 #include "store/blocks/hot_blocks.hpp"
+#include "store/blocks/leftovers.hpp"
 #include "store/blocks/options.hpp"
 #include "store/blocks/readers.hpp"
 #include "store/blocks/router.hpp"
@@ -54,6 +55,8 @@ class Service {
   std::vector<BlobId> blobs_in_use(GroupId group) const;
 
   std::vector<Reader> readers() const;
+  // Takes time for each block of these arrays, and each old version.
+  Leftovers leftovers(const std::set<ArrayId>& arrays) const;
   // For each group that this node leads, those that it has split into, if any.
   std::map<GroupId, catalog::GroupRange> children_of_led() const;
   RoomGuard& room();

@@ -213,6 +213,17 @@ std::vector<std::pair<BlobId, BlockKey>> Versions::current_blobs() const {
   return found;
 }
 
+absl::btree_map<BlobId, std::vector<ArrayId>> Versions::blobs_of(
+    const std::set<ArrayId>& arrays) const {
+  absl::btree_map<BlobId, std::vector<ArrayId>> found;
+  for (const auto& [id, array] : arrays_) {
+    if (!arrays.contains(id)) continue;
+    for (const auto& [number, block] : array.blocks)
+      if (block.blob) found[*block.blob].push_back(id);
+  }
+  return found;
+}
+
 std::vector<BlockNumber> Versions::written_from(BlockKey first, std::size_t count) const {
   std::vector<BlockNumber> found;
   const auto array = arrays_.find(first.array);

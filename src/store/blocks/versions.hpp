@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -128,6 +129,8 @@ class Versions {
   std::size_t superseded_count() const { return superseded_.size(); }
   // Takes time for every block.
   std::vector<std::pair<BlobId, BlockKey>> current_blobs() const;
+  // The current blobs of these arrays, and which of them have each.
+  absl::btree_map<BlobId, std::vector<ArrayId>> blobs_of(const std::set<ArrayId>& arrays) const;
   // Up to `count` of an array's written blocks, in order.
   std::vector<BlockNumber> written_from(BlockKey first, std::size_t count) const;
   // For each array, the number after that of its last written block.

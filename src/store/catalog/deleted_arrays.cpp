@@ -1,5 +1,6 @@
 // The part of Directory that keeps removed arrays for a while, and brings them back.
 #include "store/catalog/directory.hpp"
+#include "store/catalog/discarding.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/catalog/selection.hpp"
@@ -44,21 +45,13 @@ Outcome Directory::keep_as(ArrayId id, const std::string& name, const Origin& or
   return removed;
 }
 
-// Whoever has most loses their oldest, so that nobody can push out another's few.
 void Directory::bound_deleted() {
-  while (true) {
-    std::map<std::string_view, std::uint64_t> by_owner;
-    std::uint64_t all = 0;
-    for (const Deletion& deletion : deleted_.arrays) {
-      const std::uint64_t weight = std::max(deletion.weight, kMaxDeletedBytes / kMaxDeletedArrays);
-      by_owner[deletion.owner] += weight;
-      all += weight;
-    }
-    if (all <= kMaxDeletedBytes) return;
-    const std::string_view owner =
-        std::ranges::max_element(by_owner, {}, [](const auto& item) { return item.second; })->first;
-    purge({std::ranges::find(deleted_.arrays, owner, &Deletion::owner)->array});
+  Discarding descriptions;
+  for (const Deletion& deletion : deleted_.arrays) {
+    descriptions.add_deleted(deletion.owner, deletion.array,
+                             std::max(deletion.weight, kMaxDeletedBytes / kMaxDeletedArrays));
   }
+  for (const ArrayId array : descriptions.discard_down_to(kMaxDeletedBytes)) purge({array});
 }
 
 Outcome Directory::remove_as_asked(const Remove& removal, const Origin& origin) {

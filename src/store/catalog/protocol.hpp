@@ -427,7 +427,10 @@ struct ListDeleted {
   TARN_FIELDS(prefix)
 };
 
-// Says that a disk had no room for a write or a spill, so the older deleted arrays must go. Gives
+// What room is wanted for. Each counts more disks as short than the one before.
+enum class RoomFor : std::uint8_t { kUpkeep, kWrite, kWorker };
+
+// Says that a disk had no room, so deleted arrays must go, if some node bears that out. Gives
 // whether room is being made, and it is worth trying again soon.
 struct MakeRoom {
   static constexpr net::Method kMethod = 452;
@@ -435,7 +438,8 @@ struct MakeRoom {
   using Reply = bool;
   static constexpr GroupId group = kCatalogGroup;
 
-  TARN_FIELDS()
+  RoomFor need = RoomFor::kWrite;
+  TARN_FIELDS(need)
 };
 
 // The rest are between nodes only.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/catalog/discarding.hpp"
 #include "store/catalog/gather.hpp"
-#include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -11,19 +11,6 @@ namespace {
 // From when a group drops an array until its replicas can use the room again.
 constexpr Duration kTimeToFree = std::chrono::seconds(2);
 constexpr net::CallOptions kQuestionOptions{.timeout = std::chrono::seconds(5)};
-
-// By their sizes, and at least one.
-std::set<ArrayId> older_half_of(const std::vector<const ArrayInfo*>& deleted) {
-  double left = 0;
-  for (const ArrayInfo* array : deleted) left += static_cast<double>(bytes_of(*array)) / 2;
-  std::set<ArrayId> half;
-  for (const ArrayInfo* array : deleted) {
-    left -= static_cast<double>(bytes_of(*array));
-    if (left < 0 && !half.empty()) break;
-    half.insert(array->id);
-  }
-  return half;
-}
 
 }  // namespace
 
@@ -44,46 +31,82 @@ void Purger::tidy(std::uint32_t nodes_s, bool is_room_needed) {
   const bool was_freeing = is_freeing();
   if (!expired.empty()) {
     purge(std::move(expired), [](const Result<bool>&) {});
-  } else if (is_room_needed && !was_freeing) {
-    make_room([](const Result<bool>&) {});
+  } else if (is_room_needed && !was_freeing && !is_asking_) {
+    make_room_for(RoomFor::kUpkeep, [](const Result<bool>&) {});
   }
 }
 
-void Purger::make_room_for(const std::string& user, Done<bool> done) {
-  if (user.empty() || !replica_.leading()) return make_room(std::move(done));
+void Purger::make_room_for(RoomFor need, Done<bool> done) {
+  if (!replica_.leading()) return done(replica_.not_leader());
   if (is_freeing()) return done(true);
   if (replica_.state().directory().deleted().empty()) return done(false);
-  unasked_.push_back(std::move(done));
+  unasked_.emplace_back(need, std::move(done));
   ask_nodes();
 }
 
 void Purger::ask_nodes() {
   if (unasked_.empty() || std::exchange(is_asking_, true)) return;
+  IsShortOfRoom question;
+  for (const auto& [need, waiter] : unasked_) question.need = std::max(question.need, need);
   const auto answer = [this, waiters = std::exchange(unasked_, {})](const Result<bool>& is_coming) {
-    for (const Done<bool>& waiter : waiters) waiter(is_coming);
+    for (const auto& [need, waiter] : waiters) waiter(is_coming);
     is_asking_ = false;
     ask_nodes();
   };
   if (!replica_.leading()) return answer(replica_.not_leader());
+  const Directory& directory = replica_.state().directory();
+  question.arrays = directory.dropping();
+  for (const ArrayInfo* array : directory.deleted()) question.arrays.insert(array->id);
+  const net::Request request = net::request({}, question);
   std::vector<net::Request> requests;
   for (const Member& member : replica_.state().map().members)
-    requests.push_back(net::request({.node = member.id}, WasShortOfRoom{}));
-  const auto is_short = std::make_shared<bool>(false);
-  const auto one_done = gather(requests.size(), [this, answer, is_short](const Status&) {
-    *is_short ? make_room(answer) : answer(false);
+    requests.emplace_back(request).to = {.node = member.id};
+  const auto disks = std::make_shared<std::vector<blocks::Leftovers>>();
+  const auto one_done = gather(requests.size(), [this, answer, disks](const Status&) {
+    disks->empty() ? answer(false) : make_room(*disks, answer);
   });
   transport_.call_each(std::move(requests), kQuestionOptions,
-                       [is_short, one_done](std::size_t, Result<Buffer> bytes) {
-                         const Result<bool> reply = net::parse<bool>(std::move(bytes));
-                         if (reply.ok() && *reply) *is_short = true;
+                       [disks, one_done](std::size_t, Result<Buffer> bytes) {
+                         auto reply = net::parse<IsShortOfRoom::Reply>(std::move(bytes));
+                         if (reply.ok() && *reply) disks->push_back(std::move(**reply));
                          one_done({});
                        });
 }
 
-void Purger::make_room(Done<bool> done) {
+// Half of what the deleted arrays take on these disks. A user who keeps more in old versions than
+// any other has deleted is to lose those instead: see blocks::FreeSpace. The operator's don't
+// count, as a backup's give way to nobody.
+std::set<ArrayId> Purger::choose(const std::vector<blocks::Leftovers>& disks) const {
+  const Directory& directory = replica_.state().directory();
+  std::map<ArrayId, std::uint64_t> of_arrays;
+  std::map<std::string, std::uint64_t> of_users;
+  for (const blocks::Leftovers& disk : disks) {
+    for (const auto& [array, bytes] : disk.of_arrays)
+      of_arrays[directory.heir_of(array).value_or(array)] += bytes;
+    for (const auto& [array, bytes] : disk.unkept) of_arrays[array] += bytes;
+    for (const auto& [user, bytes] : disk.kept_by) of_users[user] += bytes;
+  }
+  Discarding room;
+  for (const ArrayInfo* array : directory.deleted()) {
+    // One that has no blobs of its own may still have patches.
+    room.add_deleted(array->owner, array->id, std::exchange(of_arrays[array->id], 0) + 1);
+  }
+  for (const auto& [array, bytes] : of_arrays) {
+    if (bytes == 0) continue;
+    const auto purged = undropped_.find(array);
+    of_users[purged != undropped_.end() ? purged->second : directory.grant_of(array).owner] +=
+        bytes;
+  }
+  for (const auto& [user, bytes] : of_users)
+    if (!user.empty()) room.add_other(user, bytes);
+  const std::vector<ArrayId> chosen = room.discard_down_to(room.deleted() / 2);
+  return {chosen.begin(), chosen.end()};
+}
+
+void Purger::make_room(const std::vector<blocks::Leftovers>& disks, Done<bool> done) {
   if (!replica_.leading()) return done(replica_.not_leader());
   if (is_freeing()) return done(true);
-  std::set<ArrayId> arrays = older_half_of(replica_.state().directory().deleted());
+  std::set<ArrayId> arrays = choose(disks);
   if (arrays.empty()) return done(false);
   spdlog::info("purging {} deleted arrays, as their room is needed", arrays.size());
   purge(std::move(arrays), std::move(done));
@@ -91,10 +114,13 @@ void Purger::make_room(Done<bool> done) {
 
 void Purger::purge(std::set<ArrayId> arrays, Done<bool> done) {
   const entry::Purge entry{std::move(arrays)};
-  replica_.propose(entry, [this, entry, done = std::move(done)](const Result<Outcome>& logged) {
+  std::map<ArrayId, std::string> owners;
+  for (const ArrayInfo* array : replica_.state().directory().deleted())
+    if (entry.arrays.contains(array->id)) owners[array->id] = array->owner;
+  replica_.propose(entry, [this, owners, done = std::move(done)](const Result<Outcome>& logged) {
     if (logged.code() == Code::kNoSpace) return done(false);
     if (!logged.ok()) return done(logged.status());
-    undropped_.insert(entry.arrays.begin(), entry.arrays.end());
+    undropped_.insert(owners.begin(), owners.end());
     freed_by_ = scheduler_.now() + kTimeToFree;
     janitor_.take_up();
     done(true);
@@ -105,7 +131,8 @@ void Purger::purge(std::set<ArrayId> arrays, Done<bool> done) {
 bool Purger::is_freeing() {
   const std::set<ArrayId>& dropping = replica_.state().directory().dropping();
   const Time now = scheduler_.now();
-  if (std::erase_if(undropped_, [&](ArrayId array) { return !dropping.contains(array); }) > 0 &&
+  if (std::erase_if(undropped_, [&](const auto& item) { return !dropping.contains(item.first); }) >
+          0 &&
       now < freed_by_)
     freed_by_ = now + kTimeToFree;
   return now < freed_by_;

@@ -4,17 +4,20 @@
 #include <set>
 #include <vector>
 
+#include "store/blocks/leftovers.hpp"
 #include "store/catalog/janitor.hpp"
 
 namespace tarn::catalog {
 
-// From the catalog's leader to every node. Gives ServiceOptions::disk_was_short_lately.
-struct WasShortOfRoom {
+// From the catalog's leader to every node. Only one that is short gives anything.
+struct IsShortOfRoom {
   static constexpr net::Method kMethod = 454;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = bool;
+  using Reply = std::optional<blocks::Leftovers>;
 
-  TARN_FIELDS()
+  RoomFor need = RoomFor::kUpkeep;
+  std::set<ArrayId> arrays;  // Those that are deleted, or being dropped.
+  TARN_FIELDS(need, arrays)
 };
 
 // Works only on the catalog's leader.
@@ -31,13 +34,13 @@ class Purger {
   entry::Apply::Keeping keeping() const;
   // Call it after each round of probes, with the median of the nodes' wall clocks.
   void tidy(std::uint32_t nodes_s, bool is_room_needed);
-  // Does what a MakeRoom message asks. Some node must bear out a user's word. The operator, who may
-  // remove any array, needs no witness, and so gets room under a quota that no node can see.
-  void make_room_for(const std::string& user, Done<bool> done);
+  // Does what a MakeRoom message asks.
+  void make_room_for(RoomFor need, Done<bool> done);
 
  private:
   void ask_nodes();
-  void make_room(Done<bool> done);
+  void make_room(const std::vector<blocks::Leftovers>& disks, Done<bool> done);
+  std::set<ArrayId> choose(const std::vector<blocks::Leftovers>& disks) const;
   void purge(std::set<ArrayId> arrays, Done<bool> done);
   // Whether some node may be about to free the blobs of purged arrays.
   bool is_freeing();
@@ -48,10 +51,11 @@ class Purger {
   Janitor& janitor_;
   Duration keep_for_;
   std::uint32_t nodes_s_ = 0;
-  std::set<ArrayId> undropped_;  // Of those that it has purged.
+  std::map<ArrayId, std::string> undropped_;  // Of those that it has purged, with their owners.
   Time freed_by_{};
   bool is_asking_ = false;
-  std::vector<Done<bool>> unasked_;  // Answers that are on their way may be too old for these.
+  // Answers that are on their way may be too old for these.
+  std::vector<std::pair<RoomFor, Done<bool>>> unasked_;
 };
 
 }  // namespace tarn::catalog

@@ -233,8 +233,8 @@ struct Service::Parts {
     net::serve<SpreadDoubts>(transport, [this](const net::Caller&, SpreadDoubts, auto done) {
       janitor.spread_doubts(done);
     });
-    net::serve<MakeRoom>(transport, [this](const net::Caller& caller, MakeRoom, auto done) {
-      purger.make_room_for(caller.user, done);
+    net::serve<MakeRoom>(transport, [this](const net::Caller&, MakeRoom request, auto done) {
+      purger.make_room_for(request.need, done);
     });
     serve_confirmed<WithdrawClaim>(
         [this](const std::string& user, const WithdrawClaim& request, const auto& done) {
@@ -303,6 +303,13 @@ struct Service::Parts {
     host.set_label(replication::Label::kMap, std::string(bytes.text()));
   }
 
+  bool is_short_for(RoomFor need) const {
+    if (options.disk_needs_room()) return true;
+    if (need == RoomFor::kUpkeep) return false;
+    return options.disk_has_just_refused() || host.log_health().code == Code::kNoSpace ||
+           (need == RoomFor::kWorker && options.disk_was_short_lately());
+  }
+
   void serve_nodes() {
     serve_to_nodes<ReadGrants>(
         [this](const ReadGrants& request, const Done<ReadGrants::Reply>& done) {
@@ -344,8 +351,11 @@ struct Service::Parts {
                       options.disk_needs_room(),
                       transport.scheduler().unix_seconds()});
     });
-    serve_to_nodes<WasShortOfRoom>(
-        [this](WasShortOfRoom, const Done<bool>& done) { done(options.disk_was_short_lately()); });
+    serve_to_nodes<IsShortOfRoom>(
+        [this](const IsShortOfRoom& question, const Done<IsShortOfRoom::Reply>& done) {
+          done(is_short_for(question.need) ? options.leftovers(question.arrays)
+                                           : IsShortOfRoom::Reply());
+        });
     serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);

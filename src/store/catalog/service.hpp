@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/transport.hpp"
+#include "store/blocks/leftovers.hpp"
 #include "store/catalog/records.hpp"
 
 namespace tarn::replication {
@@ -44,7 +45,12 @@ struct ServiceOptions {
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
   std::function<bool()> disk_needs_room = [] { return false; };
-  std::function<bool()> disk_was_short_lately = [] { return false; };
+  std::function<bool()> disk_has_just_refused = [] { return false; };  // A block.
+  std::function<bool()> disk_was_short_lately = [] { return false; };  // For a worker.
+  // As in blocks::Service.
+  std::function<blocks::Leftovers(const std::set<ArrayId>&)> leftovers = [](const auto&) {
+    return blocks::Leftovers{};
+  };
   // As blocks::RoomGuard's admit_entry() and count().
   std::function<Status(bool stays_tiny)> check_room = [](bool) { return Status{}; };
   std::function<void(std::size_t)> on_logged = [](std::size_t) {};

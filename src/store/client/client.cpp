@@ -151,7 +151,9 @@ void Client::list_deleted(std::string prefix, Done<std::vector<ArrayInfo>> done)
   parts_->cluster.call(catalog::ListDeleted{std::move(prefix)}, std::move(done));
 }
 
-void Client::make_room(Done<bool> done) { parts_->cluster.make_room(std::move(done)); }
+void Client::make_room(Done<bool> done) {
+  parts_->cluster.make_room(catalog::RoomFor::kWorker, std::move(done));
+}
 
 void Client::rename(std::string from, std::string to, Done<> done) {
   parts_->calls.edit(catalog::Rename{std::move(from), std::move(to)},

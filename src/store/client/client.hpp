@@ -148,7 +148,7 @@ class Client {
   void copy(catalog::StartCopy start, Done<> done);
   void undelete(catalog::Undelete undelete, Done<> done);
   void list_deleted(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
-  // See catalog::MakeRoom. It pauses before it gives true. Writes do this by themselves.
+  // A catalog::MakeRoom for a worker. It pauses before it gives true. Writes ask by themselves.
   void make_room(Done<bool> done);
   // kNotFound, or kExists if `to` is taken.
   void rename(std::string from, std::string to, Done<> done);

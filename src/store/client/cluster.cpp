@@ -195,13 +195,13 @@ void Cluster::attempt_all(std::vector<Call> calls, Done<std::vector<Buffer>> don
   });
 }
 
-void Cluster::make_room(std::function<void(bool)> then) {
-  awaiting_room_.push_back(std::move(then));
-  if (awaiting_room_.size() > 1) return;
-  call(catalog::MakeRoom{}, [this](const Result<bool>& answer) {
+void Cluster::make_room(catalog::RoomFor need, std::function<void(bool)> then) {
+  awaiting_room_[need].push_back(std::move(then));
+  if (awaiting_room_[need].size() > 1) return;
+  call(catalog::MakeRoom{need}, [this, need](const Result<bool>& answer) {
     const bool is_coming = answer.ok() && *answer;
-    scheduler().after(is_coming ? 2 * kPauseForSpace : Duration{}, [this, is_coming] {
-      for (const auto& waiter : std::exchange(awaiting_room_, {})) waiter(is_coming);
+    scheduler().after(is_coming ? 2 * kPauseForSpace : Duration{}, [this, need, is_coming] {
+      for (const auto& waiter : std::exchange(awaiting_room_[need], {})) waiter(is_coming);
     });
   });
 }
@@ -230,7 +230,7 @@ void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done
     return done(std::move(reply));
   } else if (++call.pauses_for_space > kMostPausesForSpace) {
     call.pauses_for_space = 0;
-    return make_room([this, call, reply, done](bool is_coming) {
+    return make_room(catalog::RoomFor::kWrite, [this, call, reply, done](bool is_coming) {
       is_coming ? attempt(call, done) : done(reply);
     });
   }

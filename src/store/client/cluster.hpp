@@ -38,7 +38,7 @@ class Cluster {
   void await_map(std::function<bool(const catalog::ClusterMap&)> is_new_enough, Done<> then);
 
   // See Client::make_room. Those who ask at the same time share one message.
-  void make_room(std::function<void(bool)> then);
+  void make_room(catalog::RoomFor need, std::function<void(bool)> then);
 
   template <class Message>
   void call(const Message& message, Duration busy_for, Done<typename Message::Reply> done) {
@@ -109,7 +109,7 @@ class Cluster {
   blocks::Router router_;
   Time next_map_check_{};
   std::pair<std::uint32_t, Time> node_time_;  // A node's wall clock, and when it was heard.
-  std::vector<std::function<void(bool)>> awaiting_room_;
+  std::map<catalog::RoomFor, std::vector<std::function<void(bool)>>> awaiting_room_;
   bool finding_seeds_ = false;
   bool fetching_map_ = false;
   Lifetime lifetime_;

@@ -158,8 +158,9 @@ void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<B
         });
   }
   if (code == Code::kNoSpace) {
-    return cluster_.make_room(
-        [this, call, reply](bool is_coming) { is_coming ? start_pass(call) : call->done(reply); });
+    return cluster_.make_room(catalog::RoomFor::kWrite, [this, call, reply](bool is_coming) {
+      is_coming ? start_pass(call) : call->done(reply);
+    });
   }
   if (call->rules_out_replica(code)) {
     call->unable[node] = reply.status();

@@ -55,8 +55,12 @@ struct Server::Parts {
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
     options.disk_needs_room = [this] { return started && blobs.is_nearly_full(); };
+    options.disk_has_just_refused = [this] { return started && blobs.has_just_refused(); };
     options.disk_was_short_lately = [this, for_others = options.disk_was_short_lately] {
-      return for_others() || (started && blobs.was_short_lately());
+      return for_others() || (started && blobs.was_crowded_lately());
+    };
+    options.leftovers = [this](const std::set<ArrayId>& arrays) {
+      return started ? blocks.leftovers(arrays) : blocks::Leftovers{};
     };
     options.check_room = [this](bool stays_tiny) {
       return blocks.room().admit_entry(kCatalogGroup, stays_tiny);

@@ -220,7 +220,8 @@ void BlobStore::finish_put(const BlobKey& key, const Status& status) {
   put_bytes_ -= put.footprint;
   if (status.code == Code::kNoSpace) {
     ++counters_.refused_for_space;
-    short_until_ = scheduler_.now() + kShortFor;
+    refused_until_ = scheduler_.now() + kShortFor;
+    held_when_refusing_ = counters_.bytes_held;
   }
   for (const Done<>& done : put.waiters) status.ok() ? done(Nothing{}) : done(status);
 }
@@ -380,7 +381,7 @@ void BlobStore::measure_room(std::function<void(Room)> done) {
       [this, room, bytes, done = std::move(done)] {
         room_on_disk_ = *bytes;
         if (room_on_disk_ && *room_on_disk_ < kRoomForSpills + counters_.bytes_held / kBlobsPerRoom)
-          short_until_ = scheduler_.now() + kShortFor;
+          crowded_until_ = scheduler_.now() + kShortFor;
         if (*room != Room::kAmple) flush();
         done(*room);
       });

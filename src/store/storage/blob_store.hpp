@@ -69,8 +69,13 @@ class BlobStore {
   void measure_room(std::function<void(Room)> done);
   // Whether blobs take over seven eighths of what they could, as of the last such measurement.
   bool is_nearly_full() const;
-  // Whether it has lately refused a blob for space, or measured so little that a spill could fail.
-  bool was_short_lately() const { return scheduler_.now() < short_until_; }
+  // Whether it has lately refused a blob for space, and has not shrunk by an eighth since.
+  bool has_just_refused() const {
+    return scheduler_.now() < refused_until_ &&
+           counters_.bytes_held >= held_when_refusing_ - held_when_refusing_ / 8;
+  }
+  // Whether it has lately measured so little room that a spill could fail.
+  bool was_crowded_lately() const { return scheduler_.now() < crowded_until_; }
 
   // The most bytes that it could hold now, or 0 if that is not known. Blocks.
   std::uint64_t capacity();
@@ -149,7 +154,9 @@ class BlobStore {
   FreeSpace space_;
   BlobCounters counters_;
   std::optional<std::uint64_t> room_on_disk_;
-  Time short_until_{};
+  Time refused_until_{};
+  std::uint64_t held_when_refusing_ = 0;
+  Time crowded_until_{};
 
   absl::btree_map<BlobKey, Entry> entries_;
   std::uint32_t next_serial_ = 0;

@@ -1,17 +1,4 @@
-"""A user who stays within a small quota destroys every other user's deleted arrays, just by saving a result again.
-
-Promise: docs/program/copies.md, "An array that is removed or replaced is kept for seven days". The same page excuses
-it ("The oldest deleted arrays are discarded early when a node's room for blocks is seven eighths full"), and
-docs/operate/users.md offers quotas to keep each user to a share.
-What happens: Ann removes an array of 80 kB by mistake. Bob, whose quota is an eighth of the disk, replaces his own
-array of 8 MiB again and again. His replaced arrays count toward no quota and fill the disk, and the first array
-to be discarded is Ann's, seconds after she removed it, though it frees next to nothing and Bob's stay.
-Expected: Bob's deleted arrays go first, as they do at the limit of 4,096, and Ann gets hers back.
-How often: always.
-Cause (read): older_half_of in src/store/catalog/purger.cpp goes by age alone, unlike Directory::bound_deleted.
-"""
-
-# Open bug: expected to fail.
+"""A user who fills the disks by replacing an array loses their own deleted arrays, and not another's."""
 
 import time
 
