@@ -217,6 +217,48 @@ TEST_F(Clones, ACopyRefusesJustTheNamedStepsThatItHolds) {
   EXPECT_THAT(commit("after"), IsOk());
 }
 
+class SharedCoordinates : public Clones {
+ protected:
+  // Every node has now cached Ann's right to write them.
+  SharedCoordinates() : coordinates(make(ann, name)->id) {
+    for (std::uint32_t group = 0; group < 6; ++group)
+      EXPECT_THAT(fill(ann, coordinates, GroupId{group}, 5), IsOk());
+    EXPECT_THAT(run(ann, &Client::set_attributes,
+                    catalog::SetAttributes{"a", {{catalog::kCoordinatesKey, name}}}),
+                IsOk());
+  }
+
+  const std::string name = ".coordinates/" + std::string(24, 'c');
+  ArrayId coordinates;
+};
+
+TEST_F(SharedCoordinates, TakeNoWriteEvenOfTheirOwnerOrTheOperator) {
+  for (const Caller& caller : {ann, admin}) {
+    for (std::uint32_t group = 0; group < 6; ++group) {
+      EXPECT_EQ(add(caller, coordinates, GroupId{group}, 1).code(), Code::kDenied);
+      EXPECT_EQ(fill(caller, coordinates, GroupId{group}, 1).code, Code::kDenied);
+      EXPECT_THAT(get(caller, coordinates, GroupId{group}), Gives(5));
+    }
+  }
+}
+
+TEST_F(SharedCoordinates, TakeNoEdit) {
+  for (const Caller& caller : {ann, admin}) {
+    EXPECT_EQ(
+        run(caller, &Client::set_attributes, catalog::SetAttributes{name, {{"k", "v"}}}).code(),
+        Code::kDenied);
+    const catalog::Amend longer{.array = coordinates,
+                                .length = Index{6} * 4096,
+                                .new_length = Index{7} * 4096,
+                                .decider = {{"step", caller.client.begin(kOne).id}}};
+    EXPECT_EQ(run(caller, &Client::amend, longer).code(), Code::kDenied);
+    EXPECT_EQ(run(caller, &Client::rename, "a", ".coordinates/" + std::string(24, 'd')).code(),
+              Code::kDenied);
+    EXPECT_FALSE(run(caller, &Client::rename, name, "other").ok());
+    EXPECT_FALSE(run(caller, &Client::remove_now, name).ok());
+  }
+}
+
 TEST_F(Clones, AUsersWordAlonePurgesNothing) {
   remove("a");
   EXPECT_THAT(run(bob, &Client::make_room), Gives(false));

@@ -139,6 +139,12 @@ std::optional<Opened> already_open(const Record& record) {
 
 Opened open(const std::string& name, const std::function<void(const Record&)>& check) {
   loops::Arrays& arrays = program("tarn::open").arrays;
+  if (catalog::is_coordinates(name)) {
+    raise(
+        opening(name),
+        fault(Code::kDenied,
+              "it holds other arrays' coordinates, which never change. Open one of those arrays"));
+  }
   // Another thread may come to know a greater length after the look-up. If the next is short too,
   // the catalog has gone back.
   for (loops::Arrays::Pointer longer;;) {

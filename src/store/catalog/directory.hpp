@@ -186,6 +186,12 @@ class Directory {
   // Refuses an edit that would leave an array naming coordinates that are not there, or give the
   // user some that they may not read.
   Status check_coordinates(const Edit& edit, const std::string& user) const;
+  // Refuses an edit that would extend or relabel coordinates, or give another array their name.
+  Status check_leaves_coordinates(const Edit& edit) const;
+  // Those that the edit would give to an array, or bring out of doubt, if `user` may do that.
+  std::vector<const ArrayInfo*> coordinates_used_by(const Edit& edit,
+                                                    const std::string& user) const;
+  std::vector<const ArrayInfo*> coordinates_in_use() const;
 
   // The directory's clock, which only ticks move. It is never ahead of the time that has passed.
   std::uint32_t now_s() const { return later_.now_s; }

@@ -1,34 +1,9 @@
 // The part of Directory that puts arrays in doubt after a loss, and accepts them.
-#include "base/layout/layout.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/tiers.hpp"
 
 namespace tarn::catalog {
-namespace {
-
-// A caller can make a layout up, so only a modest one is worked out. A true one that is larger is
-// spread over all groups anyway.
-bool may_have_blocks_in(const LayoutSpec& spec, GroupId group) {
-  constexpr double kMostBlocks = 0x1p20;
-  constexpr double kMostOfAnything = 0x1p30;
-  const auto is_modest = [](const Point<kMaxRank>& sides) {
-    double product = 1;
-    for (const Index side : sides) product *= static_cast<double>(std::max<Index>(side, 1));
-    return product <= kMostOfAnything;
-  };
-  double blocks = 1;
-  for (int axis = 0; axis < kMaxRank; ++axis)
-    blocks *= static_cast<double>(std::max<Index>(spec.extents[axis] / spec.block[axis], 1));
-  const Deal& deal = spec.deal;
-  const std::array sides{spec.block, spec.grid,  deal.cell,
-                         deal.cells, deal.brick, Point<kMaxRank>{deal.run}};
-  return blocks > kMostBlocks || spec.first_share >= spec.shares ||
-         !std::ranges::all_of(sides, is_modest) ||
-         std::ranges::count(layout::Layout(spec).groups(), group) > 0;
-}
-
-}  // namespace
 
 void Directory::note_loss(const blocks::Loss& loss, const ClusterMap& map) {
   if (!doubted_.losses.insert(loss).second) return;
@@ -40,7 +15,7 @@ void Directory::note_loss(const blocks::Loss& loss, const ClusterMap& map) {
     if (claim != nullptr) spec.set_length(claim->amend.new_length);
     if (loss.group == kCatalogGroup ||
         (claim != nullptr && claim->amend.decider->transaction.group == loss.group) ||
-        may_have_blocks_in(in_tier(map, spec, tier_of(map, loss.group)), loss.group))
+        std::ranges::count(possible_groups(map, spec, tier_of(map, loss.group)), loss.group) > 0)
       arrays.insert(entry.array.id);
   }
   doubt(std::move(arrays));

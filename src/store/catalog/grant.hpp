@@ -11,7 +11,7 @@ namespace tarn::catalog {
 
 // The default lets nobody in but the operator.
 struct Grant {
-  std::string owner;  // Empty for the operator. A user never ceases to be it.
+  std::string owner;  // Empty for the operator. A user ceases to be it only for coordinates.
   Shares shares;
   bool dropped = false;       // Every group has dropped the array.
   blocks::Original original;  // While it is an unfinished copy.

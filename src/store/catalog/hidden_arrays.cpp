@@ -19,6 +19,14 @@ Status in_use(const std::string& name) {
                name);
 }
 
+std::string_view reference_given_by(const Edit& edit) {
+  if (const auto* create = std::get_if<Create>(&edit))
+    return reference_in(create->array.attributes);
+  if (const auto* change = std::get_if<SetAttributes>(&edit)) return reference_in(change->changes);
+  if (const auto* amend = std::get_if<Amend>(&edit)) return reference_in(amend->changes);
+  return {};
+}
+
 }  // namespace
 
 std::string_view reference_in(const Attributes& attributes) {
@@ -44,8 +52,10 @@ std::multimap<std::string_view, ArrayId> Directory::references() const {
 
 Grant Directory::grant_of(const ArrayInfo& array) const {
   if (!is_coordinates(array.name)) return grants_.at(array.id);
-  Grant grant{array.owner};
   const auto all = references();
+  if (!all.contains(array.name)) return {array.owner};
+  Grant grant;  // Not even their owner may write or lock them now.
+  if (!array.owner.empty()) grant.share_with(array.owner, Right::read);
   for (auto [at, end] = all.equal_range(array.name); at != end; ++at) {
     const Grant& users = grants_.at(at->second);
     if (!users.owner.empty()) grant.share_with(users.owner, Right::read);
@@ -71,13 +81,56 @@ Status Directory::check_reference(std::string_view reference, const std::string&
                kCoordinatesKey);
 }
 
+Status Directory::check_leaves_coordinates(const Edit& edit) const {
+  std::vector<std::string_view> names;
+  if (const auto* change = std::get_if<SetAttributes>(&edit)) {
+    names.push_back(change->name);
+  } else if (const auto* amend = std::get_if<Amend>(&edit)) {
+    if (const ArrayInfo* array = find(amend->array)) names.push_back(array->name);
+  } else if (const auto* rename = std::get_if<Rename>(&edit)) {
+    names.push_back(rename->to);
+  } else if (const auto* publish = std::get_if<Publish>(&edit)) {
+    for (const Rename& one : publish->renames) names.push_back(one.to);
+  }
+  const auto found = std::ranges::find_if(names, is_coordinates);
+  if (found == names.end()) return {};
+  return fault(Code::kDenied, "\"{}\" is for other arrays' coordinates, which never change",
+               *found);
+}
+
+std::vector<const ArrayInfo*> Directory::coordinates_used_by(const Edit& edit,
+                                                             const std::string& user) const {
+  std::vector<const ArrayInfo*> arrays;
+  const auto add = [&](std::string_view name) {
+    if (open(std::string(name), user).ok()) arrays.push_back(&entries_.find(name)->second.array);
+  };
+  std::string_view reference = reference_given_by(edit);
+  const auto* accept = std::get_if<Accept>(&edit);
+  if (accept != nullptr && !accept->drops_coordinates && entries_.contains(accept->name)) {
+    reference = is_coordinates(accept->name)
+                    ? accept->name
+                    : reference_in(entries_.at(accept->name).array.attributes);
+  }
+  if (is_coordinates(reference)) add(reference);
+  if (const auto* reinstate = std::get_if<Reinstate>(&edit); reinstate != nullptr && user.empty()) {
+    for (const Reinstate::Array& wanted : reinstate->arrays)
+      if (is_coordinates(wanted.name)) add(wanted.pending);
+  }
+  return arrays;
+}
+
+std::vector<const ArrayInfo*> Directory::coordinates_in_use() const {
+  std::vector<const ArrayInfo*> arrays;
+  for (const NamedArray* entry : starting_with(kCoordinatesPrefix))
+    if (is_coordinates(entry->array.name)) arrays.push_back(&entry->array);
+  if (arrays.empty()) return arrays;
+  const auto used = references();
+  std::erase_if(arrays, [&](const ArrayInfo* array) { return !used.contains(array->name); });
+  return arrays;
+}
+
 Status Directory::check_coordinates(const Edit& edit, const std::string& user) const {
-  if (const auto* create = std::get_if<Create>(&edit))
-    return check_reference(reference_in(create->array.attributes), user);
-  if (const auto* change = std::get_if<SetAttributes>(&edit))
-    return check_reference(reference_in(change->changes), user);
-  if (const auto* amend = std::get_if<Amend>(&edit))
-    return check_reference(reference_in(amend->changes), user);
+  if (Status status = check_reference(reference_given_by(edit), user); !status.ok()) return status;
   if (const auto* rename = std::get_if<Rename>(&edit); rename && is_coordinates(rename->from))
     return in_use(rename->from);
   if (const auto* removal = std::get_if<Remove>(&edit)) {

@@ -2,6 +2,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
+#include "store/catalog/freezer.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/lengths.hpp"
 #include "store/catalog/limits.hpp"
@@ -116,6 +117,7 @@ struct Service::Parts {
         pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),
         purger(transport, replica, janitor, options.keep_deleted),
+        freezer(replica, router),
         reshaper(transport, host, self, cache, router, options) {
     serve_reads();
     serve_edits();
@@ -126,8 +128,8 @@ struct Service::Parts {
     janitor.forget_what_was_spread();
     if (steward) std::exchange(steward, nullptr)->retire();
     if (!replica.leading()) return;
-    steward =
-        std::make_shared<Steward>(transport, replica, cache, janitor, purger, router, options);
+    steward = std::make_shared<Steward>(transport, replica, cache, janitor, purger, freezer, router,
+                                        options);
     steward->wake();
   }
 
@@ -209,10 +211,13 @@ struct Service::Parts {
       if (Status status = check_names_given(change.edit); !status.ok() && !caller.user.empty())
         return done(Outcome{status});
       if (Status room = check_room(change); !room.ok()) return done(std::move(room));
-      const auto entry = std::make_shared<const entry::Apply>(
-          entry::Apply{std::move(change), caller.user, purger.keeping()});
-      pauses.await(entry->change.edit, caller.user, replica.state().directory(),
-                   [=, this] { apply(entry, done); });
+      const auto entry = std::make_shared<const entry::Apply>(entry::Apply{
+          std::move(change), caller.user, purger.keeping(), {.are_coordinates_fixed = true}});
+      freezer.prepare_for(*entry, [=, this](const Status& frozen) {
+        if (!frozen.ok()) return done(frozen);
+        pauses.await(entry->change.edit, entry->user, replica.state().directory(),
+                     [=, this] { apply(entry, done); });
+      });
     });
     serve_confirmed<Pause>([this](const std::string& user, const Pause& pause, const auto& done) {
       if (pause.kind != Pause::Kind::kQuestion)
@@ -380,6 +385,7 @@ struct Service::Parts {
   Pauses pauses;
   Janitor janitor;
   Purger purger;
+  Freezer freezer;
   Reshaper reshaper;
   std::optional<ClusterMap> remembered;  // In the log.
   std::shared_ptr<Steward> steward;      // Only while this node leads the catalog.

@@ -95,6 +95,10 @@ Outcome State::on(const entry::Apply& apply) {
     return {
         fault(Code::kBusy, "its removal has yet to reach every group. Try again once all serve")};
   return outcomes_.once(change.call, change.oldest, [&]() -> Outcome {
+    if (apply.rules.are_coordinates_fixed) {
+      if (Status status = directory_.check_leaves_coordinates(change.edit); !status.ok())
+        return {status};
+    }
     if (Status status = directory_.check_coordinates(change.edit, apply.user); !status.ok())
       return {status};
     if (Status room = make_room_for(change.edit, apply.user); !room.ok()) return {room};

@@ -60,7 +60,13 @@ struct Apply {
     std::uint32_t deleted_s = 0;
     TARN_FIELDS(deleted_s)
   } keeping;
-  TARN_FIELDS(change, user, keeping)
+  // Earlier releases' logs may have edits of coordinates, which succeeded.
+  struct Rules {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    bool are_coordinates_fixed = false;
+    TARN_FIELDS(are_coordinates_fixed)
+  } rules;
+  TARN_FIELDS(change, user, keeping, rules)
 };
 // Says whether the step that claimed an array has committed. If not, this attempt never will.
 struct Conclude {

@@ -26,12 +26,13 @@ std::string describe(const std::vector<NodeId>& nodes) {
 }  // namespace
 
 Steward::Steward(net::Transport& transport, Replica& replica, const MapCache& cache,
-                 Janitor& janitor, Purger& purger, blocks::Router& router,
+                 Janitor& janitor, Purger& purger, Freezer& freezer, blocks::Router& router,
                  const ServiceOptions& options)
     : scheduler_(transport.scheduler()),
       replica_(replica),
       janitor_(janitor),
       purger_(purger),
+      freezer_(freezer),
       router_(router),
       monitor_(transport, cache, options),
       interval_(std::clamp(options.repair_after / 4, kShortestInterval, kLongestInterval)),
@@ -50,6 +51,7 @@ void Steward::wake() {
     if (self->retired_) return;
     self->outrun_nodes();
     self->janitor_.tidy();
+    self->freezer_.tidy();
     self->purger_.tidy(self->monitor_.median_clock_s(), self->monitor_.is_room_needed());
     self->plan();
     for (const auto& [group, replicas] : self->replica_.state().map().moves) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "store/catalog/freezer.hpp"
 #include "store/catalog/janitor.hpp"
 #include "store/catalog/monitor.hpp"
 #include "store/catalog/purger.hpp"
@@ -15,7 +16,7 @@ namespace tarn::catalog {
 class Steward : public std::enable_shared_from_this<Steward> {
  public:
   Steward(net::Transport& transport, Replica& replica, const MapCache& cache, Janitor& janitor,
-          Purger& purger, blocks::Router& router, const ServiceOptions& options);
+          Purger& purger, Freezer& freezer, blocks::Router& router, const ServiceOptions& options);
 
   // Starts a round now, or as soon as the one under way has ended.
   void wake();
@@ -41,6 +42,7 @@ class Steward : public std::enable_shared_from_this<Steward> {
   Replica& replica_;
   Janitor& janitor_;
   Purger& purger_;
+  Freezer& freezer_;
   blocks::Router& router_;
   Monitor monitor_;
   Duration interval_;

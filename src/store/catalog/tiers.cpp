@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/layout/layout.hpp"
+
 namespace tarn::catalog {
 
 GroupRange first_tier(const ClusterMap& map) { return tier_of(map, GroupId{}); }
@@ -41,6 +43,32 @@ LayoutSpec in_tier(const ClusterMap& map, LayoutSpec layout, GroupRange tier) {
   layout.groups_per_share *= tier.count / own.count;
   layout.tier.first = tier.first;
   return layout;
+}
+
+// A caller can make a layout up, so only a modest one is worked out. A true one that is larger is
+// spread over all groups anyway.
+std::vector<GroupId> possible_groups(const ClusterMap& map, const LayoutSpec& layout,
+                                     GroupRange tier) {
+  constexpr double kMostBlocks = 0x1p20;
+  constexpr double kMostOfAnything = 0x1p30;
+  const auto is_modest = [](const Point<kMaxRank>& sides) {
+    double product = 1;
+    for (const Index side : sides) product *= static_cast<double>(std::max<Index>(side, 1));
+    return product <= kMostOfAnything;
+  };
+  const LayoutSpec spec = in_tier(map, layout, tier);
+  double blocks = 1;
+  for (int axis = 0; axis < kMaxRank; ++axis)
+    blocks *= static_cast<double>(std::max<Index>(spec.extents[axis] / spec.block[axis], 1));
+  const Deal& deal = spec.deal;
+  const std::array sides{spec.block, spec.grid,  deal.cell,
+                         deal.cells, deal.brick, Point<kMaxRank>{deal.run}};
+  if (blocks <= kMostBlocks && spec.first_share < spec.shares &&
+      std::ranges::all_of(sides, is_modest))
+    return layout::Layout(spec).groups();
+  std::vector<GroupId> all;
+  for (std::uint32_t group = tier.first; group < tier.end(); ++group) all.push_back(GroupId{group});
+  return all;
 }
 
 }  // namespace tarn::catalog

@@ -41,4 +41,8 @@ inline LayoutSpec in_last_tier(const ClusterMap& map, const LayoutSpec& layout) 
   return in_tier(map, layout, map.last_tier());
 }
 
+// Those of the tier that may hold blocks of an array with this layout.
+std::vector<GroupId> possible_groups(const ClusterMap& map, const LayoutSpec& layout,
+                                     GroupRange tier);
+
 }  // namespace tarn::catalog

@@ -1,17 +1,4 @@
-"""One user can change the coordinates of another user's private tag and copy, and nobody gets an error.
-
-Promise: docs/program/copies.md, "A tag is a copy that nobody can write, extend, relabel or rename", and "The copy is yours and
-private". docs/internals/catalog.md says that large coordinates "never change".
-What happens: Ann lets Bob read a series with 20,000 times. Bob copies it and tags his copy. Ann may not even open those two.
-She lists her own arrays under .coordinates/ with `tarn ls`, opens the one that is there in Python, and assigns to an element.
-Bob's tag and copy now have other times. With other bytes she makes them unreadable to xarray instead.
-Expected: her write is refused, or Bob's arrays keep their times.
-How often: 3 of 3 runs.
-Cause (read): `Directory::start_copy` in store/catalog/copies.cpp copies only the attribute that names the hidden array of
-coordinates. That array stays Ann's, and no group freezes it (`GroupState::check_writable`). Its bytes have no checksum.
-"""
-
-# Open bug: expected to fail.
+"""The owner of large coordinates can't change them under another user's copy and tag."""
 
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 
