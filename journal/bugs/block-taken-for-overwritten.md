@@ -10,4 +10,5 @@
   iteration once.
 - **Not done:** a plan still keeps pieces of an earlier size. Each is true by itself, and nothing adds them up any more.
 - **Tests:** `engine/opening_a_large_array_spoils_a_small_one`, which needs no fault, `engine/stream_destroys_unwritten_half` and `engine/streamed_loop_destroys_unwritten_half`.
+- **Why no test saw it:** drawn bodies ran without faults, and fault tests had one thread. `engine/repeated_partial_writes_under_faults` has both, and failed in both of its runs on 0.4.0.
 - **Cost:** streamed loops mark their writes again. [An earlier measurement](../streams.md) put that at 9% of the bodies' time in a five-point loop.

@@ -20,6 +20,8 @@ void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
   std::mutex new_turns;
   std::mutex* const turns =
       own != nullptr && own->step == step && !own->has_turn ? own->turns : &new_turns;
+  const std::optional<Saving> unsaved = step == nullptr ? unfinished_saves() : std::nullopt;
+  const Saving* const saves = unsaved ? &*unsaved : teams_saves;
   // No thread knows what the others have written, so each read must ask.
   detail::context.written = ~std::uint64_t{0};
   detail::context.attention = true;
@@ -31,10 +33,12 @@ void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
     const detail::SeenNans outer_nans = std::exchange(detail::seen_nans, nans);
     const auto outer_viewer = loops::Arrays::acting_for;
     if (step != nullptr) loops::Arrays::acting_for = viewer;
+    const Saving* const outer_saves = std::exchange(teams_saves, saves);
     const Deferral::Scope scope(deferral);
     region();
     openmp::finish_tasks();
     loops::Arrays::acting_for = outer_viewer;
+    teams_saves = outer_saves;
     detail::seen_nans = outer_nans;
     detail::context = outer_context;
     LocalLoop::current = outer_loop;

@@ -190,7 +190,12 @@ void await_saves() {
   if (const Saves saves = own_saves(); !saves.empty()) saves.back()->status.wait();
 }
 
+std::optional<Saving> unfinished_saves() {
+  return has_thread_ended || own.saves.empty() ? std::nullopt : std::optional(skipped_save());
+}
+
 void finish_saves() {
+  if (teams_saves != nullptr) teams_saves->wait();
   if (has_thread_ended || own.saves.empty()) return;
   const Status news = take_news(own.saves);
   own.saves.clear();

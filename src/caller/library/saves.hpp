@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/status.hpp"
@@ -25,6 +26,11 @@ Saving skipped_save();
 
 // Whether the thread's next step may begin on top of its saves. Waits while too many are going on.
 bool may_overlap();
+
+// Those of the thread whose OpenMP team this one is in. finish_saves() waits for them too.
+inline thread_local const Saving* teams_saves = nullptr;
+// Nothing if the thread has none.
+std::optional<Saving> unfinished_saves();
 
 // Waits for this thread's saves.
 void await_saves();

@@ -47,13 +47,22 @@ Status take_snapshot(Program& program, const store::Scope& scope, bool lasting, 
       .status();
 }
 
+Result<store::Locks> lock_scope(Program& program, const store::Scope& scope) {
+  return program.connection->ask<store::Locks>(
+      [&](store::Client& store, auto done) { store.lock(scope, std::move(done)); });
+}
+
 // Forgets the arrays that are gone, and notes those that the store refuses. Returns whether
 // there were any.
-bool find_lost(Program& program, const store::Scope& scope, Basis basis,
+bool find_lost(Program& program, const store::Scope& scope, const Locked& locked, Basis basis,
                std::map<ArrayId, Status>& refused) {
   bool found = false;
   for (const auto& [array, groups] : scope) {
-    const Status status = take_snapshot(program, {{array, groups}}, false, basis);
+    Status status = take_snapshot(program, {{array, groups}}, false, basis);
+    // Its gate may have heard of its removal before its groups.
+    if (status.ok() && !basis.locks.id() && locked.arrays.contains(array) &&
+        lock_scope(program, {{array, {}}}).code() == Code::kNotFound)
+      status = {Code::kNotFound};
     if (status.code == Code::kNotFound) program.arrays.forget(array);
     if (status.code == Code::kDenied) refused[array] = status;
     found = found || status.code == Code::kNotFound || status.code == Code::kDenied;
@@ -73,11 +82,6 @@ bool forget_unknown(Program& program, const store::Scope& scope) {
     if (!known->contains(array)) program.arrays.forget(array);
   }
   return true;
-}
-
-Result<store::Locks> lock_scope(Program& program, const store::Scope& scope) {
-  return program.connection->ask<store::Locks>(
-      [&](store::Client& store, auto done) { store.lock(scope, std::move(done)); });
 }
 
 // The brief locks come first. They end by themselves, so waiting for the others can't deadlock.
@@ -165,7 +169,7 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
     const bool may_be_lost =
         taken.code() == Code::kNotFound || (taken.code() == Code::kDenied && !reach.array);
     if (!may_be_lost || !reach.fixed.empty()) return taken;
-    const bool tries_again = find_lost(program, scope, basis, refused) ||
+    const bool tries_again = find_lost(program, scope, locked, basis, refused) ||
                              (taken.code() == Code::kDenied && unexplained_refusals_left-- > 0);
     if (!tries_again ||
         (!locked.may_be_brief && std::ranges::any_of(locked.arrays, [&](ArrayId array) {

@@ -4,6 +4,7 @@
 
 #include "caller/loops/rounds.hpp"
 #include "process_state/globals/heap.hpp"
+#include "worker/plans/planned_launch.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -26,6 +27,13 @@ void add_later_effects(Outcome& all, Outcome later) {
     if (const auto own = all.overwritten.find(array); own != all.overwritten.end())
       blocks = blocks.without(own->second);
   all.add(std::move(later));
+}
+
+bool has_all(const blocks::BlockSets& sets, const blocks::BlockSets& wanted) {
+  return std::ranges::all_of(wanted, [&](const auto& entry) {
+    const auto found = sets.find(entry.first);
+    return (found != sets.end() ? entry.second.without(found->second) : entry.second).empty();
+  });
 }
 
 bool rests_on_no_more(const worker::PlanReport& plans, const Proof& proof) {
@@ -126,10 +134,22 @@ Outcome Streams::send(const Operation& stream, std::span<const Operation> loops,
 }
 
 void Streams::add_effects(std::span<const Operation> loops, Outcome& outcome) const {
+  // The workers report all members' together. Only the patterns have their order.
+  const Outcome reported{.read = std::exchange(outcome.read, {}),
+                         .overwritten = std::exchange(outcome.overwritten, {}),
+                         .groups_written = std::exchange(outcome.groups_written, {})};
+  blocks::BlockSets read;
   std::set<const Proof*> seen;
-  for (const Operation& loop : loops)
-    if (seen.insert(loop.proof.get()).second)
-      add_later_effects(outcome, patterns_.at(loop.proof).effects);
+  for (const Operation& loop : loops) {
+    if (!seen.insert(loop.proof.get()).second) continue;
+    const Outcome& effects = patterns_.at(loop.proof).effects;
+    worker::add_to(read, effects.read);
+    add_later_effects(outcome, effects);
+  }
+  if (outcome.status.ok() &&
+      (!has_all(read, reported.read) || !has_all(reported.overwritten, outcome.overwritten) ||
+       reported.groups_written != outcome.groups_written))
+    outcome.status = worker::left_its_plan();
 }
 
 // What a pattern has moved in all is counted with its first loop.

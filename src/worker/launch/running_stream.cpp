@@ -109,13 +109,15 @@ void RunningStream::note_served(LaunchRef ref, NodeId asker, bool had_parts) {
   review();
 }
 
-// The caller knows what it has read and written, as that is the same each time.
 void RunningStream::end_member(const Outcome& outcome) {
   if (has_ended_) return;
   if (!outcome.status.ok()) return give_up(outcome);
   if (outcome.failure)
     return give_up({.status = left_its_plan(), .needs_new_workers = outcome.failure->crashed});
   outcome_.has_spilled |= outcome.has_spilled;
+  add_to(outcome_.read, outcome.read);
+  add_to(outcome_.overwritten, outcome.overwritten);
+  outcome_.groups_written.insert(outcome.groups_written.begin(), outcome.groups_written.end());
   outcome_.partials = outcome.partials;
   outcome_.plans.moved[stream_.members[begun_ - 1].pattern].add(outcome.traffic);
   has_run_ = true;

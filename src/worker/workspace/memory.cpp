@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kCacheLine = 64;
 constexpr std::size_t kMostClearedBytes = std::size_t{256} << 10;
 
+const bool kFillsMemory = std::getenv("TARN_FILL_MEMORY") != nullptr;
+
 std::atomic<std::size_t> bytes_in_use = 0;
 
 std::byte* map_pages(std::size_t size, int protection) {
@@ -49,7 +51,11 @@ std::shared_ptr<std::byte> take_counted(std::size_t size) {
 
 }  // namespace
 
-BlockMemory::BlockMemory(std::size_t size) : memory_(take_counted(size)), size_(size) {}
+// For tests, a node passes TARN_FILL_MEMORY on to its workers. Fresh memory is otherwise often
+// zeros or a block's last version, and so can pass for right.
+BlockMemory::BlockMemory(std::size_t size) : memory_(take_counted(size)), size_(size) {
+  if (kFillsMemory) std::memset(data(), 0xa5, size);
+}
 
 BlockMemory BlockMemory::holding(const Buffer& contents) {
   const std::size_t size = contents.size();
