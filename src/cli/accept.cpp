@@ -36,14 +36,20 @@ Result<std::vector<catalog::ArrayInfo>> arrays_to_accept(StoreConnection& store,
   return arrays;
 }
 
-Status resume_steps_on(StoreConnection& store, const std::vector<catalog::ArrayInfo>& arrays) {
-  for (const catalog::ArrayInfo& array : arrays) {
+Status resume_steps_on(StoreConnection& store, const AcceptOptions& options) {
+  const std::string& user = store.connection().user();
+  const auto arrays =
+      options.all ? store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string())
+                  : arrays_to_accept(store, options);
+  if (!arrays.ok()) return arrays.status();
+  for (const catalog::ArrayInfo& array : *arrays) {
+    if (!user.empty() && user != array.owner) continue;
     const auto resumed = store.connection().await([&](const Done<>& done) {
       store::resume_steps(store.client().cluster(), store::Placed::of(array, store.map()), done);
     });
     if (!resumed.ok()) return fault(resumed.code(), "{}: {}", array.name, resumed.status().message);
-    fmt::print("Named steps may write {} again.\n", array.name);
   }
+  fmt::print("Named steps may write these arrays again.\n");
   return {};
 }
 
@@ -68,7 +74,7 @@ Status accept_arrays(const AcceptOptions& options) {
                *whole ? "" : " without its coordinates, which are lost");
   }
   const auto spread = (*store)->ask(&store::Client::spread_doubts);
-  if (spread.ok()) return options.resumes_steps ? resume_steps_on(**store, *arrays) : Status{};
+  if (spread.ok()) return options.resumes_steps ? resume_steps_on(**store, options) : Status{};
   return fault(spread.code(), "that is saved, but some groups have yet to hear of it: {}",
                spread.status().message);
 }

@@ -126,15 +126,18 @@ std::optional<NamedTry::Survey> NamedTry::survey() {
   std::set<ArrayId> arrays;
   for (const auto& [array, then] : seen.wrote) arrays.insert(array);
   catalog::NamesOf::Reply histories = checked(what_, names_of(program_, arrays));
+  bool is_any_missing = false;
   for (const ArrayId array : arrays) {
+    if (histories.contains(array) || seen.gone.contains(array)) continue;
+    is_any_missing = true;
     // The recording group may have gone back to before it heard of a removal.
-    if (seen.epoch > 0 && !histories.contains(array)) record_.gone.insert(array);
+    if (seen.epoch > 0) record_.gone.insert(array);
   }
   Survey found;
   for (const auto& [array, then] : seen.wrote)
     if (then != blocks::kStepMark) survey_one(array, histories[array], found);
-  if (!found.replaced && record_.gone == seen.gone) return found;
-  // There may be a successor, of which the recording group had yet to hear.
+  if (!found.replaced && !is_any_missing) return found;
+  // The recording group may have had yet to hear of a removal, or of a successor.
   for (const ArrayId array : arrays)
     checked(what_, ask_group(program_, catalog::FinishRemoval{array}));
   blocks::NameRecord now = read_record();

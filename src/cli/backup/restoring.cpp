@@ -208,8 +208,7 @@ class RestoreRun {
                                                      catalog::ArrayInfo{.name = pending_name("")});
     if (!gone.ok()) return gone.status();
     if (Status removed = remove({*gone}); !removed.ok()) return removed;
-    return restore_steps(store_, manifest_.contents, restored(), gone->id,
-                         selection_.names.empty());
+    return restore_steps(store_, manifest_.contents, restored(), gone->id, selection_.names);
   }
 
   Status reinstate() {

@@ -1,6 +1,7 @@
 #include "cli/backup/steps.hpp"
 
 #include "store/catalog/numbering.hpp"
+#include "store/catalog/selection.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/committer.hpp"
 #include "store/client/steps.hpp"
@@ -136,6 +137,34 @@ void leave_names_to_other_jobs(const StepRecords& present, ArrayId gone,
   });
 }
 
+// Python's steps from after the backup must run again, if all that they saved was under the
+// restored prefixes and is gone. No restored array need have the name of any of that.
+Status remove_later_marks(StoreConnection& store, const StepRecords& present,
+                          const backup::Contents& contents,
+                          const std::vector<std::string>& selected) {
+  const auto is_selected = [&](const std::string& name) {
+    return std::ranges::any_of(selected, [&](const std::string& text) {
+      return catalog::Selection(text).is_prefix() && catalog::Selection(text).includes(name, false);
+    });
+  };
+  std::set<ArrayId> marks;
+  for (const auto& [name, step] : present) {
+    const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
+    if (!mark || step.wrote.size() == 1 || contents.steps.contains(name)) continue;
+    const auto is_undone = [&, &gone = step.gone](const auto& item) {
+      return item.first == *mark || (gone.contains(item.first) && is_selected(item.second));
+    };
+    if (std::ranges::all_of(step.wrote, is_undone)) marks.insert(*mark);
+  }
+  const auto named = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, marks);
+  if (!named.ok()) return named.status();
+  for (const auto& [mark, names] : *named) {
+    const auto removed = store.ask<bool>(&store::Client::remove, names.back());
+    if (!removed.ok()) return removed.status();
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<StepRecords> list_steps(StoreConnection& store, const backup::Contents& contents) {
@@ -207,14 +236,17 @@ Status restore_receipts(StoreConnection& store, const backup::Contents& contents
 }
 
 Status restore_steps(StoreConnection& store, const backup::Contents& contents,
-                     const Restored& restored, ArrayId gone, bool is_whole) {
+                     const Restored& restored, ArrayId gone,
+                     const std::vector<std::string>& selected) {
   constexpr std::size_t kBytesInRequest = std::size_t{256} << 10;
   blocks::Spread spread;
   for (const auto& [old, array] : restored)
     spread[array.id] = store::Placed::of(array, store.map()).group_numbers();
   const Result<StepRecords> present = list_records(store, {});
   if (!present.ok()) return present.status();
-  blocks::SavedNames chosen = steps_for(contents, restored, gone, is_whole);
+  blocks::SavedNames chosen = steps_for(contents, restored, gone, selected.empty());
+  if (Status removed = remove_later_marks(store, *present, contents, selected); !removed.ok())
+    return removed;
   leave_names_to_other_jobs(*present, gone, chosen);
   std::map<GroupId, blocks::SavedNames> by_home;
   for (auto& [name, step] : chosen)

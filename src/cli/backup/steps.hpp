@@ -24,9 +24,10 @@ Status restore_receipts(StoreConnection& store, const backup::Contents& contents
                         const Restored& restored);
 
 // Gives the arrays their steps' names, which lapse again if they go. `gone` is an array that has
-// been removed, and stands for all others that those steps wrote. A whole restore also gets the
-// names that have no array left.
+// been removed, and stands for all others that those steps wrote. With nothing `selected`, it also
+// restores the names that have no array left.
 Status restore_steps(StoreConnection& store, const backup::Contents& contents,
-                     const Restored& restored, ArrayId gone, bool is_whole);
+                     const Restored& restored, ArrayId gone,
+                     const std::vector<std::string>& selected);
 
 }  // namespace tarn::cli

@@ -44,8 +44,17 @@ void GroupState::pass_names_on(const Succession& succession) {
 
 void GroupState::give_names_back() {
   for (auto& [name, holders] : history_.later.superseded) {
-    std::erase_if(holders, [this](const NameHolder& old) { return !has_results(old.wrote); });
-    if (holders.empty() || has_results(record_of(name).wrote)) continue;
+    const Written present = record_of(name).wrote;
+    std::erase_if(holders, [&](NameHolder old) {
+      std::erase_if(old.wrote, [&](const auto& item) { return present.contains(item.first); });
+      return !has_results(old.wrote);
+    });
+    if (holders.empty() || has_results(present)) continue;
+    if (const std::optional<ArrayId> mark = mark_in(present)) {  // It has replaced any earlier one.
+      std::erase_if(holders.back().wrote,
+                    [](const auto& item) { return item.second == kStepMark; });
+      holders.back().wrote[*mark] = kStepMark;
+    }
     set_holder(name, std::move(holders.back()));
     holders.pop_back();
   }

@@ -45,7 +45,7 @@ if not until(
 accept_arrays(cluster)
 lines = must(jobs, env=cluster.env).splitlines()
 wrong = [line for line in lines if line not in ("right", "threw")]
-must(TARN, "accept", "--resume-steps", "a", env=cluster.env)
+must(TARN, "accept", "--resume-steps", "--all", env=cluster.env)
 if must(jobs, env=cluster.env).count("threw") >= lines.count("threw"):
     verdict(False, "no lost step ran after --resume-steps")
 verdict(

@@ -33,6 +33,18 @@ for user in "ann", "bob", "cy":
     if user == "ann":
         tarn(cluster, "share", said["mark"], "bob")
 
+DAILY = """
+def day(k): tarn.step(lambda: tarn.save(xr.DataArray([k]), f"daily/{k}"), name=f"daily-{k}")
+for k in range(DAYS): day(k)
+say(names=tarn.names("daily/"))
+"""
+script(cluster, "DAYS = 1" + DAILY)
+tarn(cluster, "backup", "backups")
+tarn(cluster, "rm", *script(cluster, "DAYS = 2" + DAILY)["names"])
+tarn(cluster, "restore", "backups", "daily/")
+if len((said := script(cluster, "DAYS = 3" + DAILY))["names"]) != 3:
+    verdict(False, f"a job that saves an array each day resumed with {said}")
+
 
 def rename(*names: str) -> None:
     script(cluster, f"for pair in zip({names}, {names[1:]}): tarn.rename(*pair)\nsay()")
