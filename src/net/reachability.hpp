@@ -104,6 +104,7 @@ class Reachability {
   Time now_ = Time{} + std::chrono::hours(1);
   Time searched_;  // For any peer.
   bool ticking_ = false;
+  bool has_heard_other_machine_ = false;
   bool are_most_silent_ = false;  // At the last tick.
   Lifetime lifetime_;
 };

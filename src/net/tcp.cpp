@@ -207,7 +207,13 @@ Result<std::unique_ptr<Stream>> accept_from(EventLoop& loop, Stream& listener) {
   const int socket = accept4(listener.socket(), nullptr, nullptr, SOCK_CLOEXEC);
   if (socket < 0) {
     if (errno == EAGAIN || errno == ECONNABORTED) return std::unique_ptr<Stream>();
-    return system_fault(errno);
+    const int cause = errno;
+    // The kernel would keep those waiting whom it has let in. This resets them, and keeps the port.
+    if (cause == EMFILE || cause == ENFILE || cause == EINVAL) {
+      shutdown(listener.socket(), SHUT_RD);
+      listen(listener.socket(), SOMAXCONN);
+    }
+    return system_fault(cause);
   }
   auto stream = std::make_unique<Stream>(loop, socket);
   tune(*stream);

@@ -26,6 +26,7 @@ constexpr std::size_t kLeastLapseSeconds = 3;
 // Among more nodes a keep-alive passes through more relays, any of which may pause.
 constexpr std::size_t kNodesPerLapseSecond = 100;
 constexpr int kIdleLapseTicks = 240;
+constexpr int kMostPausedTicks = 60;  // No program waits so long for one.
 constexpr int kIdleLookTicks = 8;
 constexpr double kSecondsOfRestingWorker = 0.005;  // Of processor time, between two looks.
 constexpr double kSlowPace = 0.5;
@@ -165,9 +166,12 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   if (!message.digest) {
     return launch(worker, std::make_shared<os::Path>(options_.prefix / "bin/tarn-worker"));
   }
+  const bool has_come = !message.executable.empty();
   executables_.get(caller.user, *message.digest, std::move(message.executable),
-                   [this, worker](Result<ExecutableCache::Executable> file) {
+                   [this, worker, has_come](Result<ExecutableCache::Executable> file) {
                      if (!is_current(worker)) return;
+                     if (file.code() == Code::kNotFound && !has_come)
+                       return end(worker, file.status());
                      file.ok() ? launch(worker, *file) : fail_to_start(worker, file.status());
                    });
 }
@@ -313,10 +317,13 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
       });
 }
 
+// Unless its own request was wrong, the program is to pass this node over.
 void Supervisor::fail_to_start(const WorkerHandle& worker, Status fault) {
   if (fault.code == Code::kNoSpace) {
     shortage_.note();
     fault.reason = Reason::kDiskIsFull;
+  } else if (fault.code != Code::kInvalid) {
+    fault.code = Code::kIo;
   }
   end(worker, fault);
 }
@@ -351,7 +358,7 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
                     });
   if (!started.ok()) {
     clean_up(scratch);
-    return end(worker, started.status());
+    return fail_to_start(worker, started.status());
   }
   worker->pid = started->pid;
   worker->scratch = scratch;
@@ -417,6 +424,9 @@ void Supervisor::watch_busy(const WorkerHandle& worker) {
   if (++worker->silent_ticks * kTick > std::chrono::seconds(lapse)) {
     end(worker,
         no_worker(*worker, fmt::format("was stopped, as its program was silent for {} s", lapse)));
+  } else if (worker->held_ticks > kMostPausedTicks ||
+             (worker->idle_ticks > kMostPausedTicks && os::is_paused(worker->pid))) {
+    end(worker, no_worker(*worker, "was stopped, as somebody had paused it"));
   } else if (os::absolute(worker->scratch) != worker->scratch_as_told) {
     end(worker, no_worker(*worker, "was stopped, as the node's folder has been moved"));
   } else {

@@ -28,7 +28,6 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
                                   const std::function<Status()>& find_obstacle) {
   if (auto* setback = std::get_if<recovery::Setback>(&event)) {
     if (is_of_node_or_worker(setback->cause)) ++threads_setbacks;
-    if (setback->status.reason == Reason::kDiskIsFull && make_room()) return {recovery::Next::kTry};
     setback->has_caller_waited = connection_.wait().has_run_out_since(setback->began);
   }
   while (true) {
@@ -48,6 +47,8 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
         store.free_space(connection_.program_class(), action.readers, std::move(done));
       });
       event = recovery::SpaceSought{took.ok() && *took};
+    } else if (action.next == recovery::Next::kPurge) {
+      event = recovery::Purged{make_room()};
     } else {
       if (action.next == recovery::Next::kUseStandIn) ++threads_setbacks;
       return action;

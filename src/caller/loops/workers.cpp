@@ -80,8 +80,7 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
   node::StartWorker message = message_;
   message.program = program;
   message.demand = meter_.demand();
-  for (std::vector<NodeId> asked = nodes; !asked.empty() && outcome.status.ok();
-       message.executable = executable_) {
+  for (std::vector<NodeId> asked = nodes; !asked.empty(); message.executable = executable_) {
     std::vector<NodeId> lacking;
     const std::optional<NodeId> silent = calls_.call_each(
         requests_for(asked, {}, message),
@@ -91,7 +90,8 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
           if (reply.ok()) {
             const std::lock_guard lock(mutex_);
             running_[node] = ++starts_;
-          } else if (reply.code() == Code::kNotFound && message.executable.empty()) {
+          } else if (reply.code() == Code::kNotFound && message.digest &&
+                     message.executable.empty()) {
             lacking.push_back(node);
           } else {
             note_fault(is_disk_fault(reply.status()) ? Status{Code::kUnreachable} : reply.status(),
@@ -101,9 +101,9 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
           return true;
         });
     if (silent) outcome.add(note_silence(*silent));
-    asked = std::move(lacking);
+    asked = silent ? std::vector<NodeId>() : std::move(lacking);
   }
-  // A node that can't store the executable is passed over, unless none can.
+  // A node that can't start the worker is passed over, unless none can.
   const std::lock_guard lock(mutex_);
   if (is_disk_fault(outcome.status) && (nodes.size() == 1 || !running_.empty()))
     outcome.status.code = Code::kUnreachable;

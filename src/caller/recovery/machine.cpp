@@ -14,6 +14,7 @@ constexpr int kMostOutdatedRuns = 3;
 constexpr int kMostWidenings = 4;
 // Each takes the snapshots of four times as many readers as the last.
 constexpr int kMostSearchesForSpace = 8;
+constexpr int kMostPurges = 16;  // Each frees about half of what deleted arrays take.
 constexpr Duration kLongestPatience = 16s;
 constexpr Duration kLeastWaitAfterFailure = 2s;
 
@@ -292,6 +293,19 @@ Action Machine::after_no_space() {
 
 Action Machine::handle(const SpaceSought& answer) {
   return answer.has_found_readers ? Action{Next::kTry, kGarbageLasts} : fail();
+}
+
+// Deleted arrays go only once no other node can do the work.
+Action Machine::fail() {
+  if (last_.status.reason == Reason::kDiskIsFull && ++tries_.purges <= kMostPurges)
+    return {Next::kPurge};
+  return {.verdict = last_.status};
+}
+
+Action Machine::handle(const Purged& answer) {
+  if (!answer.has_made_room) return {.verdict = last_.status};
+  tries_.bad_disks.clear();
+  return {Next::kTry};
 }
 
 Action Machine::revise(Next next) {

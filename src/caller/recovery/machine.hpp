@@ -43,7 +43,7 @@ struct Round {
   Duration longest_iteration{};
 };
 struct ChoosingHomes {};
-// These three answer kPing, kCheckCluster and kFreeSpace.
+// These four answer kPing, kCheckCluster, kFreeSpace and kPurge.
 struct Pinged {
   std::vector<NodeId> silent;
   bool could_call = true;  // To a program that can open no socket, every node seems to be down.
@@ -54,7 +54,11 @@ struct ClusterChecked {
 struct SpaceSought {
   bool has_found_readers = false;
 };
-using Event = std::variant<Setback, Round, ChoosingHomes, Pinged, ClusterChecked, SpaceSought>;
+struct Purged {
+  bool has_made_room = false;
+};
+using Event =
+    std::variant<Setback, Round, ChoosingHomes, Pinged, ClusterChecked, SpaceSought, Purged>;
 
 enum class Next : std::uint8_t {
   kFail,
@@ -63,6 +67,7 @@ enum class Next : std::uint8_t {
   kPing,
   kCheckCluster,  // Do all groups serve, and can the suspect reach their majorities?
   kFreeSpace,     // Do other programs' snapshots keep old versions that they must give up?
+  kPurge,         // Do deleted arrays take room?
 
   // After a round.
   kGoOn,
@@ -140,6 +145,7 @@ class Machine {
     bool needs_workers_alone = false;
     bool waited_for_space = false;
     int searches_for_space = 0;
+    int purges = 0;
     Unexplained unexplained;
     std::optional<Time> unchecked_since;  // The first fault since the cluster was last checked.
     std::optional<Time> first_conflict;
@@ -157,6 +163,7 @@ class Machine {
   Action handle(const Pinged& answer);
   Action handle(const ClusterChecked& answer);
   Action handle(const SpaceSought& answer);
+  Action handle(const Purged& answer);
 
   void note_progress(const Setback& setback);
   void note_fault();
@@ -170,7 +177,7 @@ class Machine {
   Action after_full_workspace();
   Action after_no_space();
   Action revise(Next next);
-  Action fail() const { return {.verdict = last_.status}; }
+  Action fail();
 
   NodeTable& nodes_;
   Lessons& lessons_;

@@ -20,6 +20,7 @@ constexpr Duration kLongestPause = 50ms;
 // An outage may last an hour, with a call waiting for each group in each program.
 constexpr int kWaitPerPause = 100;
 constexpr Duration kLongestPauseInOutage = 300ms;
+constexpr Duration kLongestWaitOnNode = 5s;  // For the catalog, before it refuses.
 constexpr int kAttemptsWithoutPause = 3;
 
 }  // namespace
@@ -126,7 +127,10 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   const Duration longest =
       std::clamp(call->spent / kWaitPerPause, kLongestPause, kLongestPauseInOutage);
   const Duration pause = std::min<Duration>(pauses * 5ms, longest);
-  call->spent += std::min(scheduler.now() - call->sent, 2 * kRouterCalls.patience) + pause;
+  // An attempt that took longer than any can was held up by a pause of this process.
+  const Duration longest_attempt =
+      reply.code() == Code::kNoMajority ? kLongestWaitOnNode : 2 * kRouterCalls.patience;
+  call->spent += std::min(scheduler.now() - call->sent, longest_attempt) + pause;
   if (transport_.is_time_to_give_up(call->spent, deadline_)) return call->done(call->no_majority());
   if (on_wait_ && call->spent >= kLongWait) on_wait_(call->no_majority());
   scheduler.after(pause, [this, alive = std::weak_ptr(alive_), call] {

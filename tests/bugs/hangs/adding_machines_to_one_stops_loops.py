@@ -1,22 +1,4 @@
-"""After `tarn add --host` on a cluster of one machine, loops of a few seconds hang and then fail, until a new node is started.
-
-Promise: docs/guarantees.md, "Nodes can be added, removed, replaced and restarted in turn with no error to any program", and "a lost
-machine does not hold up a call for as long as the fault lasts". docs/operate/growing.md, "From one machine to several", has
-the operator run `tarn add --host a01 a02 a03`, and only "then start a node on each". docs/operate/monitoring.md, a node
-is `cut off` if it "reaches no other node".
-What happens: the three old nodes reach each other and hold every replica, and all groups serve. But while the operator sets
-up the new machines, each calls itself cut off, and programs keep giving up its workers. A loop of 4 s throws NoMajority after
-62 s: "gave up after 189 tries: node 1 has fallen silent". It ends as usual once one new node runs.
-If the hosts were a mistake, that is for good: `tarn drain` can't take the last two away again, as that would pass
-through a cluster of two machines.
-Expected: the loop ends in about its usual time, with the right sum.
-How often: in 12 of 14 clusters. In the other two, the loop took 6 s.
-Cause (read, and shown by `tarn status`): Reachability::is_cut_off in src/net/reachability.cpp ignores peers on the node's own
-machine, and counts members that have never run and hold nothing as lost. The supervisor (src/node/supervisor.cpp) then
-answers every KeepWorker with "no".
-"""
-
-# Open bug: expected to fail.
+"""After `tarn add --host` on a cluster of one machine, loops run before any new node has started."""
 
 import time
 

@@ -1,18 +1,4 @@
-"""One node of three that is out of descriptors holds up a connected program's loops for 30 s, again and again.
-
-Promise: docs/guarantees.md, a fault of one machine "does not hold up a call for as long as the fault lasts. Tarn aims
-for a delay of at most 3 seconds".
-What happens: a program has read some elements. Node 0 then reaches its limit of open files. It still answers on the
-connections that it has, and the kernel still queues new ones. The program's tiny loop now takes 30 s. The node is
-passed over for 2 s, and then the next loop takes 30 s, for as long as the fault lasts. In the control the node is killed.
-Expected: no loop takes more than a few seconds.
-How often: 3 of 3 runs.
-Cause (read): pings use the old control connection, so the node is never silent, while the call waits on a bulk
-connection that is never accepted, for kHandshakeTime (src/net/handshake.cpp). Workers::probe_suspects
-(src/caller/loops/workers.cpp) then clears the node by the control lane too.
-"""
-
-# Open bug: expected to fail.
+"""A node that is out of descriptors holds up no loop for long."""
 
 import resource
 import signal

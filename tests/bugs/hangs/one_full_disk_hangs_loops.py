@@ -1,16 +1,4 @@
-"""With one full disk of three, a program's first loop can hang for as long as another program goes on removing arrays.
-
-Promise: docs/guarantees.md, "One full disk of three stops nothing", and "Other programs can't keep a loop from finishing".
-What happens: another file fills one node's disk. Some program removes a tiny scratch array twice a second. A new program's sum of 3,000
-numbers, which writes nothing, then hangs with no message, beyond `TARN_WAIT`, until it happens to find no deleted array left.
-If nobody removes arrays now, it still waits, 10 s at a time, until all that were removed in the last week have been purged.
-Expected: the loop runs on the other two nodes at once, as it does if no array was ever removed (the control).
-How often: 5 of 5 runs. Three had not ended after 65 s, and two took 21 and 42 s, for 0.1 s in the control.
-Cause (read, and the trigger shown): at a kDiskIsFull, Recovery::decide in src/caller/loops/recovery.cpp calls make_room, sleeps 10 s if
-any deleted array could be purged, and tries again without telling the recovery machine. So the node is never passed over, and no try is counted.
-"""
-
-# Open bug: expected to fail.
+"""With one full disk of three, a program's first loop runs at once, even while another program keeps removing arrays."""
 
 from _full_disk import cluster_with_small_disk, keep_full
 

@@ -1,19 +1,4 @@
-"""One running node that can no longer see its installation fails every C++ loop of the cluster, and hangs every Python one.
-
-Promise: docs/guarantees.md, "While every block has an up-to-date majority, a connected program gets no error from a
-fault other than `Conflict`", and a lost machine "does not hold up a call for as long as the fault lasts".
-What happens: one of three nodes runs from a folder of its own, as made by `./run install ~/tarn`. That folder
-goes away (an unmounted home, or a move before an upgrade). The node runs on. From then
-on every C++ loop fails with "cannot run .../tarn-confine: No such file or directory". In Python, `a.sum()` hangs
-long past TARN_WAIT. Before the move, both work.
-Expected: the node is passed over, as it is when it can't start a worker for any other reason.
-How often: 3 of 3 runs.
-Cause (read): os::spawn's ENOENT becomes Code::kNotFound, which Workers::start (src/caller/loops/workers.cpp) takes for
-"the executable is not cached". A C++ program sends its executable, and takes the second kNotFound as final. Python has
-none to send, so `message.executable.empty()` stays true and the `for` there never ends.
-"""
-
-# Open bug: expected to fail.
+"""A node that can no longer see its installation is passed over, from C++ and from Python."""
 
 import shutil
 import signal

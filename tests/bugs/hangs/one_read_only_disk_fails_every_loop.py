@@ -1,19 +1,4 @@
-"""One node that can't start a worker fails every run of a program, if only that node has the program's executable cached.
-
-Promise: docs/guarantees.md, "While every block has an up-to-date majority, a connected program gets no error from a
-fault other than `Conflict`".
-What happens: a program has run before. Nodes 1 and 2 have since been restarted in turn (or have dropped it from their
-caches). Then the file system under node 0's workers turns read-only. Every later run fails at its first loop with
-"cannot make the folder ...: Read-only file system", while `tarn status` says that all is well. The control, with the
-same fault and no restarts, passes node 0 over. Any other Code::kIo, as for want of processes, takes the same path.
-Expected: the right sum.
-How often: 3 of 3 runs.
-Cause (read): Workers::start in src/caller/loops/workers.cpp. Node 0's fault ends the `for` before the executable is
-sent to the nodes that asked for it. `running_` is therefore empty, which is taken for "no node can", and kIo is final.
-Nothing is ever uploaded, so it never mends.
-"""
-
-# Open bug: expected to fail.
+"""A node that can't start a worker is passed over, even if only it has the program's executable cached."""
 
 import _mounts  # isort: skip  # noqa: F401
 

@@ -1,17 +1,4 @@
-"""Workers that were paused one at a time are never replaced, so at the third a loop hangs for good, with no message.
-
-Promise: docs/guarantees.md, "a paused worker ... does not hold up a call for as long as the fault lasts", and
-docs/program/errors.md, of TARN_WAIT: "A loop may wait about a minute longer."
-What happens: a program's worker is paused on one node, and later on the second. The nodes know it, and loops go round
-them, but the workers stay. When the third is paused, the next loop waits for ever, though all nodes are healthy and
-other programs run. With TARN_WAIT=2 it has neither failed nor said anything after 80 s.
-Expected: the loop ends, on new workers.
-How often: 3 of 3 runs.
-Cause (read): Supervisor::keep (src/node/supervisor.cpp) reports a stalled worker, but nothing ends it, and
-Machine::after_silence (src/caller/recovery/machine.cpp) counts a pause as explained, so it never gives up.
-"""
-
-# Open bug: expected to fail.
+"""Loops go on when a program's workers are paused one at a time, until all are."""
 
 import os
 import select

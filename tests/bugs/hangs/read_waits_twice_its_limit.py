@@ -1,16 +1,4 @@
-"""After a power cut from which only some nodes return, a read of one element waits twice `TARN_WAIT` before it fails.
-
-Promise: docs/program/errors.md, "`TARN_WAIT` is the number of seconds for which a program waits for a cluster that doesn't answer", and
-only "a loop may wait about a minute longer". docs/guarantees.md, "Without a majority, operations wait and then fail. `TARN_WAIT` sets how long".
-What happens: all three nodes are killed, and two start again. A running program's reads, from four threads, fail only after about
-twice its `TARN_WAIT`, and a lone read after 1.5 times. With the default of 30 s, reads and writes took 54 to 64 s.
-Expected: it fails after about `TARN_WAIT`, as it does while no node has started again.
-How often: 3 of 3 runs.
-Cause (read): Router::on_reply in src/store/blocks/router.cpp counts at most 2 * kRouterCalls.patience of each attempt toward the
-deadline. A node that has restarted holds each attempt for longer than that, while Rights::ask_catalog waits for the catalog.
-"""
-
-# Open bug: expected to fail.
+"""After a power cut from which only some nodes return, a read fails after about `TARN_WAIT`."""
 
 import signal
 import time
