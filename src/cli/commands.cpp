@@ -8,6 +8,7 @@
 
 #include "base/os/process.hpp"
 #include "cli/local_cluster.hpp"
+#include "node/literal_arguments.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -65,7 +66,11 @@ int run(int argc, char** argv) {
       argc > 1 && std::ranges::any_of(kCommands, [&](const Command& command) {
         return command.define == nullptr && std::string_view(command.name) == argv[1];
       });
-  CLI11_PARSE(app, is_for_files ? 2 : argc, argv);
+  try {
+    node::parse_literally(app, std::span(argv, is_for_files ? 2 : argc).subspan(1));
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   if (app.get_subcommands().empty()) {
     fmt::print(stderr, "{}", app.help());
     return 2;

@@ -4,6 +4,7 @@
 #include "cli/backup/actions.hpp"
 #include "cli/commands.hpp"
 #include "cli/survey.hpp"
+#include "node/literal_arguments.hpp"
 #include "node/number_option.hpp"
 
 namespace tarn::cli {
@@ -79,6 +80,7 @@ Action define_restore(CLI::App& command) {
       ->needs(backups);
   command.add_option("--as", selection.new_name, "Another name for the array, or another prefix")
       ->type_name("NAME")
+      ->check(node::refuse_empty)
       ->needs(backups);
   command
       .add_flag("--with-shares", selection.with_shares,

@@ -120,13 +120,32 @@ bool has_member_after(const LocalCluster& local, NodeId last) {
   return store.ok() && (*store)->map().members.back().id > last;
 }
 
+// Other machines start their own.
+Result<std::vector<NodeId>> nodes_to_start(const config::Cluster& cluster,
+                                           const UpOptions& options) {
+  std::vector<NodeId> nodes;
+  for (const config::Node& node : cluster.nodes) {
+    const bool is_named = std::ranges::count(options.only, node.id) > 0;
+    if (!is_named && !options.only.empty()) continue;
+    if (config::is_this_machine(node.host)) {
+      nodes.push_back(node.id);
+    } else if (is_named || (nodes.empty() && node.id == cluster.nodes.back().id)) {
+      return fault(Code::kInvalid,
+                   "{} cannot listen here, as its host {} is not this machine. No node was started",
+                   name_of({node.id}), node.host);
+    }
+  }
+  return nodes;
+}
+
 Status start(const LocalCluster& local, const UpOptions& options) {
   const auto connection = Connection::open(local.config_file());
   if (!connection.ok()) return connection.status();
   const std::vector<NodeId> all = (*connection)->node_ids();
-  const auto started = options.only.empty()
-                           ? start_until_serving(local, **connection, all)
-                           : start_until_answering(local, **connection, options.only);
+  const auto own = nodes_to_start((*connection)->cluster(), options);
+  if (!own.ok()) return own.status();
+  const auto started = options.only.empty() ? start_until_serving(local, **connection, *own)
+                                            : start_until_answering(local, **connection, *own);
   if (!started.ok()) return started.status();
   // An interrupted `tarn add` may have left a member out of the file.
   const bool has_restarted = options.while_used && options.only.empty() && *started > 0;
@@ -146,10 +165,10 @@ Status start(const LocalCluster& local, const UpOptions& options) {
 // A connection is tied to this folder only once that has a node's folder in it.
 Status make_node_folders(const LocalCluster& local, const config::Cluster& cluster,
                          const UpOptions& options) {
-  for (const config::Node& node : cluster.nodes) {
-    if (!options.only.empty() && std::ranges::count(options.only, node.id) == 0) continue;
-    if (Status made = local.make_node_folder(node.id); !made.ok()) return made;
-  }
+  const auto own = nodes_to_start(cluster, options);
+  if (!own.ok()) return own.status();
+  for (const NodeId node : *own)
+    if (Status made = local.make_node_folder(node); !made.ok()) return made;
   return {};
 }
 
@@ -159,7 +178,9 @@ Status start_on_free_ports(const LocalCluster& local, const UpOptions& options, 
   if (!cluster.ok()) return cluster.status();
   if (Status made = make_node_folders(local, *cluster, options); !made.ok()) return made;
   std::vector<config::Node> blocked = nodes_locked_out(local, *cluster, options.only);
-  const bool may_change = options.while_used && !is_running;
+  const bool may_change =
+      options.while_used && !is_running &&
+      std::ranges::all_of(cluster->nodes, config::is_this_machine, &config::Node::host);
   const Status apart = check_no_port_is_shared(local, *cluster);
   if (blocked.empty() && apart.ok()) {
     Status status = start(local, options);

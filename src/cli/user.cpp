@@ -68,12 +68,13 @@ Status issue_key(StoreConnection& store, const UserOptions& options) {
   if (status.ok()) status = apply(store, {ChangeUser::Kind::kIssueKey, options.user});
   if (!status.ok()) return status;
   const std::uint32_t generation = store.map().users.at(options.user).generation;
+  // The folder stays empty until then, so that the command can be repeated.
+  if (had_key) status = store.ask(&store::Client::confirm_rights, store.map().version).status();
+  if (!status.ok()) return reworded(status, "{}, and to get the new key", status.message);
   status = write_users_files(store, *config::make_client_key(*secret, options.user, generation),
                              options.folder);
-  if (!status.ok() || !had_key) return status;
-  const auto confirmed = store.ask(&store::Client::confirm_rights, store.map().version);
-  if (confirmed.ok()) fmt::print("The earlier key of {} is revoked.\n", options.user);
-  return confirmed.status();
+  if (status.ok() && had_key) fmt::print("The earlier key of {} is revoked.\n", options.user);
+  return status;
 }
 
 Status revoke_key(StoreConnection& store, const UserOptions& options) {

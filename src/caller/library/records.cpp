@@ -57,6 +57,18 @@ std::optional<Record> find_record(const std::string& name) {
   return checked(opening(name), std::move(record));
 }
 
+bool is_removable(const std::string& name) {
+  Result<Record> record = look_up(name);
+  for (const Code code : {Code::kNotFound, Code::kInvalid, Code::kLimit})
+    if (record.code() == code) return false;
+  const std::string& user = program("tarn::remove").connection->user();
+  const std::string what = fmt::format("removing \"{}\"", name);
+  if (record.code() != Code::kDenied) check(what, record.status());
+  if (record.ok() && (user.empty() || user == record->owner)) return true;
+  raise(what, fault(Code::kDenied, "it belongs to {}. Nothing was removed",
+                    record.ok() ? catalog::name_of_user(record->owner) : "another user"));
+}
+
 bool does_catalog_answer() {
   loops::Program& running = program("reaching the catalog");
   const auto map = running.connection->map();

@@ -28,6 +28,8 @@ struct Opened {
 Record record_of(const std::string& name);
 // Empty if there is no such array that this user may read.
 std::optional<Record> find_record(const std::string& name);
+// Whether there is such an array. Throws if this user may not remove it.
+bool is_removable(const std::string& name);
 // Empty if the array is gone, or this user may not read it.
 std::optional<std::string> name_now(ArrayId array);
 // Whether most of the catalog's nodes answer a ping, which takes a few seconds at most.

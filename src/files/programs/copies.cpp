@@ -1,5 +1,6 @@
 // tarn cp, tarn tag, tarn rm and tarn undelete
 
+#include "caller/library/records.hpp"
 #include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
 
@@ -8,8 +9,33 @@ namespace {
 
 constexpr const char* kSelected = "An array's name, a prefix that ends in /, or PREFIX/@TAG";
 
+struct Removal {
+  std::vector<std::string> names;
+  bool is_forced = false;
+  bool is_now = false;
+};
+
 bool is_kept(const std::string& name) {
   return std::ranges::count(list_deleted(name), name, &Description::name) > 0;
+}
+
+void remove_all(const Removal& removal) {
+  std::vector<std::string> names;
+  for (const std::string& name : removal.names) {
+    if (library::is_removable(name) || (removal.is_now && is_kept(name))) {
+      names.push_back(name);
+    } else if (!removal.is_forced) {
+      labels::fail("there is no array \"{}\"; `tarn ls` lists them. Nothing was removed", name);
+    }
+  }
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    try {
+      labels::remove_with_field(*name, removal.is_now);
+    } catch (const Error& error) {
+      if (name == names.begin()) throw;
+      labels::fail("only the arrays before \"{}\" are removed: {}", *name, error.what());
+    }
+  }
 }
 
 }  // namespace
@@ -31,21 +57,14 @@ void define_tag(CLI::App& command) {
 }
 
 void define_rm(CLI::App& command) {
-  const auto names = std::make_shared<std::vector<std::string>>();
+  const auto given = std::make_shared<Removal>();
   command.description("Remove arrays");
-  command.add_option("arrays", *names, "Their names")->required();
+  command.add_option("arrays", given->names, "Their names")->required();
   // It lets a script remove arrays that may not exist. It is off because it would hide a mistyped
   // name. There is no figure to measure, and no journal entry.
-  const auto* force = command.add_flag("-f,--force")->description("Ignore names that no array has");
-  const auto* now =
-      command.add_flag("--now")->description("Keep nothing under these names for `tarn undelete`");
-  command.callback([names, force, now] {
-    for (const std::string& name : *names) {
-      if (force->empty() && !labels::find(name) && (now->empty() || !is_kept(name)))
-        labels::fail("there is no array \"{}\"; `tarn ls` lists them. Nothing was removed", name);
-    }
-    for (const std::string& name : *names) labels::remove_with_field(name, !now->empty());
-  });
+  command.add_flag("-f,--force", given->is_forced, "Ignore names that no array has");
+  command.add_flag("--now", given->is_now, "Keep nothing under these names for `tarn undelete`");
+  command.callback([given] { remove_all(*given); });
 }
 
 void define_undelete(CLI::App& command) {

@@ -10,6 +10,7 @@
 #include "files/programs/commands.hpp"
 #include "files/programs/printable.hpp"
 #include "node/keeper.hpp"
+#include "node/literal_arguments.hpp"
 
 namespace {
 
@@ -22,24 +23,6 @@ void add_cluster_options(CLI::App& command) {
   command.add_option_function<std::string>("--dir", use_folder, "A local cluster's folder")
       ->type_name("DIR")
       ->excludes(by_file->type_name("FILE"));
-}
-
-// CLI11 reads an argument in square brackets as a list, and gives others such as "++" meanings of
-// its own. A byte that no argument can have is added to those, and taken off each option's values.
-std::vector<std::string> literal_arguments(std::span<char*> given) {
-  std::vector<std::string> words(given.rbegin(), given.rend());  // As CLI11 takes them.
-  for (std::string& word : words)
-    if (word.starts_with('[') || word == "++" || word == "%%" || word == "{}") word += '\0';
-  return words;
-}
-
-void take_literally(CLI::App& command) {
-  for (CLI::Option* option : command.get_options()) {
-    option->transform([](std::string word) {
-      std::erase(word, '\0');
-      return word;
-    });
-  }
 }
 
 }  // namespace
@@ -63,11 +46,10 @@ int main(int argc, char** argv) {
     command.set_version_flag("--version", kVersion);
     define(command);
     add_cluster_options(command);
-    take_literally(command);
   }
   try {
     if (argc == 2 && argv[1] == tarn::node::kFileCommand) files::serve_worker();
-    app.parse(literal_arguments(std::span(argv, argc).subspan(1)));
+    tarn::node::parse_literally(app, std::span(argv, argc).subspan(1));
     tarn::os::finish_output();
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {

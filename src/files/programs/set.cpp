@@ -4,9 +4,12 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <cmath>
+
 #include "files/encoding.hpp"
 #include "files/labels/stored.hpp"
 #include "files/programs/commands.hpp"
+#include "node/literal_arguments.hpp"
 #include "tarn/files.hpp"
 
 namespace tarn::files {
@@ -42,6 +45,20 @@ AttributeChanges changes_in(const SetArguments& given) {
   return changes;
 }
 
+// A fraction is rounded as anywhere, but whole numbers may be IDs.
+void check_is_held(const std::string& word, double value) {
+  const std::string digits = word.substr(std::min(word.find_first_not_of("+-0"), word.size() - 1));
+  const bool is_whole = std::ranges::all_of(digits, absl::ascii_isdigit);
+  if (is_whole && digits != fmt::format("{:.0f}", std::abs(value))) {
+    fail(
+        "{0} would be rounded, as the values are not all integers of 64 bits. If that is fine, "
+        "write {0}.0",
+        word);
+  }
+  if (std::isinf(value) && std::ranges::any_of(word, absl::ascii_isdigit))
+    fail("{} is too large", word);
+}
+
 Coordinate coordinate_in(const SetArguments& given, const AttributeChanges& changes) {
   Coordinate coordinate{.dimensions = given.along, .text = given.text};
   bool are_integers = true;
@@ -50,7 +67,13 @@ Coordinate coordinate_in(const SetArguments& given, const AttributeChanges& chan
       fail(R"("{}" is not a number. For names, use --text)", word);
     are_integers &= absl::SimpleAtoi(word, &coordinate.integers.emplace_back());
   }
-  if (!are_integers) coordinate.integers.clear();
+  if (!are_integers) {
+    coordinate.integers.clear();
+    for (std::size_t k = 0; k < given.numbers.size(); ++k)
+      check_is_held(given.numbers[k], coordinate.values[k]);
+  }
+  if (given.numbers.empty() && std::ranges::all_of(given.text, &std::string::empty))
+    fail("--text can't be empty");
   for (const auto& [key, value] : changes)
     if (value) coordinate.attributes[key] = *value;
   return coordinate;
@@ -95,7 +118,7 @@ void define_set(CLI::App& command) {
   add_list("--unset", given->unset, "Attributes to remove");
   auto* coordinate = command.add_option("--coordinate", given->coordinate,
                                         "Set this coordinate and its attributes, not the array's");
-  coordinate->transform(trimmed);
+  coordinate->transform(trimmed)->check(node::refuse_empty);
   auto* numbers = add_list("--values", given->numbers, "Its numbers, with commas between");
   numbers->needs(coordinate);
   add_list("--text", given->text, "Its names, instead")->needs(coordinate)->excludes(numbers);

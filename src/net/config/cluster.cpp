@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -188,15 +189,6 @@ std::string format_cluster(const fs::path& file, const Cluster& cluster) {
   return text + format_nodes("node", cluster.nodes) + format_nodes("founder", cluster.founders);
 }
 
-bool is_this_machine(const std::string& host) {
-  if (host.starts_with("127.") || host == "localhost") return true;
-  addrinfo* found = nullptr;
-  if (::getaddrinfo(host.c_str(), "0", nullptr, &found) != 0) return false;
-  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> address(found, ::freeaddrinfo);
-  const os::Descriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  return ::bind(socket.get(), address->ai_addr, address->ai_addrlen) == 0;
-}
-
 // On another machine, a shared folder has other numbers.
 std::uint64_t home_of(const fs::path& folder, const Cluster& cluster) {
   std::error_code ignored;
@@ -219,20 +211,43 @@ std::uint64_t home_of(const fs::path& folder, const Cluster& cluster) {
   return std::bit_cast<std::array<std::uint64_t, 4>>(digest).front() | 1U;
 }
 
-// An interrupted creation may have left keys, but a file of another program is not ours to replace.
-Status check_keys_are_ours(const Cluster& cluster) {
-  for (const auto& [file, code] :
+// Keys may be the only ones of a cluster that runs, unless an interrupted creation has left them.
+Status check_is_free(const fs::path& file, const Cluster& cluster, bool was_interrupted) {
+  std::error_code ignored;
+  if (fs::exists(file, ignored)) {
+    return fault(Code::kExists, "{} already describes a cluster; choose another folder",
+                 file.string());
+  }
+  for (const auto& [key, code] :
        {std::pair(cluster.node_key, read_node_key(cluster.node_key).code()),
         std::pair(cluster.client_key, read_client_key(cluster.client_key).code())}) {
-    if (code != Code::kInvalid) continue;
-    return fault(Code::kExists,
-                 "{} exists, and is not a key of Tarn's. Nothing changed; choose another folder",
-                 file.string());
+    const bool is_foreign = code == Code::kInvalid;
+    if (!is_foreign && (was_interrupted || !fs::exists(key, ignored))) continue;
+    return fault(Code::kExists, "{} exists, and {}. Nothing changed; choose another folder",
+                 key.string(),
+                 is_foreign ? "is not a key of Tarn's" : "a cluster may still need it");
   }
   return {};
 }
 
+Status write_new_cluster(const fs::path& file, const Cluster& cluster) {
+  const NodeKey node_key = make_node_key();
+  Status status = write_key(cluster.node_key, node_key);
+  if (status.ok()) status = write_key(cluster.client_key, *make_client_key(node_key, "", 0));
+  if (status.ok()) status = Order(file, cluster.id).issue();
+  return status.ok() ? write_cluster(file, cluster) : status;
+}
+
 }  // namespace
+
+bool is_this_machine(const std::string& host) {
+  if (host.starts_with("127.") || host == "localhost") return true;
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(host.c_str(), "0", nullptr, &found) != 0) return false;
+  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> address(found, ::freeaddrinfo);
+  const os::Descriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return ::bind(socket.get(), address->ai_addr, address->ai_addrlen) == 0;
+}
 
 std::string local_folder_of(NodeId node) { return fmt::format("node-{}", number(node)); }
 
@@ -270,24 +285,25 @@ Status write_cluster(const fs::path& file, const Cluster& cluster) {
 }
 
 Result<Cluster> create_cluster(const fs::path& file, Cluster cluster) {
-  if (std::error_code ignored; fs::exists(file, ignored)) {
-    return fault(Code::kExists, "{} already describes a cluster; choose another folder",
-                 file.string());
-  }
   std::array<std::uint8_t, sizeof cluster.id> id{};
   fill_random(id);
   cluster.id = std::bit_cast<std::uint64_t>(id) | 1U;
   auto made = parse_cluster(file, format_cluster(file, cluster));
   if (!made.ok()) return made;
-  if (Status ours = check_keys_are_ours(*made); !ours.ok()) return ours;
 
-  const NodeKey node_key = make_node_key();
-  Status status = write_key(made->node_key, node_key);
-  if (status.ok()) status = write_key(made->client_key, *make_client_key(node_key, "", 0));
-  if (status.ok()) status = Order(file, cluster.id).issue();
-  if (status.ok()) status = write_cluster(file, *made);
-  if (!status.ok()) return status;
-  return made;
+  // Creations take turns at this file. It has contents from before the first key until the end.
+  const fs::path mark = folder_of(file) / ".creating";
+  const auto turn = os::open(mark, O_RDWR | O_CREAT | O_SYNC);
+  if (!turn.ok()) return turn.status();
+  if (Status locked = os::await_lock(*turn, os::Lock::kExclusive); !locked.ok()) return locked;
+  const Status free = check_is_free(file, *made, ::lseek(turn->get(), 0, SEEK_END) > 0);
+  if (free.ok()) {
+    Status status = os::write_all(*turn, "unfinished\n");
+    if (status.ok()) status = write_new_cluster(file, *made);
+    if (!status.ok()) return status;
+  }
+  ::unlink(mark.c_str());
+  return free.ok() ? made : free;
 }
 
 Result<std::uint64_t> parse_size(std::string_view text) {

@@ -54,9 +54,12 @@ Status check_cluster(const std::filesystem::path& file, const Cluster& cluster);
 Status write_cluster(const std::filesystem::path& file, const Cluster& cluster);
 
 // Gives `cluster` a new id, then writes a new node key, the operator's client key, the Order and,
-// last, `file`, whose folder must exist. Fails with kExists if `file` does. Returns it as read
-// back.
+// last, `file`, whose folder must exist. Fails with kExists if `file` or a key does. Returns it as
+// read back.
 Result<Cluster> create_cluster(const std::filesystem::path& file, Cluster cluster);
+
+// Whether a node could listen on that host here.
+bool is_this_machine(const std::string& host);
 
 // The names, in the folder of a cluster that `tarn up` runs, of its lock file and a node's folder.
 inline constexpr const char* kLocalLock = "lock";

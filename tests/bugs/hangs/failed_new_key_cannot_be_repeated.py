@@ -1,17 +1,4 @@
-"""A `tarn user key` that fails to confirm the old key's end can never be repeated: it has filled its own folder.
-
-Promise: CHANGELOG.md, "Lowering a share, or revoking or replacing a key, fails while some group is cut off or down ...
-Repeat the command ... until it succeeds". docs/operate/users.md, "Repeat the command to be sure that it has".
-What happens: the operator replaces Ann's key while two of six nodes are paused. The command fails, and says to repeat it.
-With all nodes back, every repeat fails with "is not an empty folder that you can write. No key was issued", so a
-script that follows the changelog never ends, and the operator is never told that the old key has ended.
-Expected: the same command succeeds once the cluster is whole.
-How often: always.
-Cause (read): issue_key in src/cli/user.cpp writes the user's files before confirm_rights, and leaves them when that
-fails. check_can_issue then refuses the folder.
-"""
-
-# Open bug: expected to fail.
+"""A `tarn user key` that could not confirm the old key's end succeeds when it is repeated."""
 
 import json
 import signal

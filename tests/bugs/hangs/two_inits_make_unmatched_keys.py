@@ -1,16 +1,4 @@
-"""Two `tarn init`s at once for one folder both succeed, and can leave a node.key and a client.key of different clusters.
-
-Promise: docs/operate/commands.md, "`tarn init` writes cluster.toml, node.key and client.key for a list of hosts", and a
-command "that fails prints the reason, and exits with a code other than 0". A second `tarn init` is otherwise refused.
-What happens: a set-up script runs `tarn init` for one shared folder from several places at once. All exit 0. The nodes
-start, but refuse the operator's key, so that the cluster can never be used.
-Expected: one succeeds, and the others say that the folder already describes a cluster.
-How often: both succeed in about 39 of 40 tries, and the keys are unmatched in a few of each hundred.
-Cause (read): create_cluster in src/net/config/cluster.cpp tests for cluster.toml and then replaces four files in turn.
-`tarn up` holds the folder's lock meanwhile, but init in src/cli/init.cpp takes none.
-"""
-
-# Open bug: expected to fail.
+"""Of several `tarn init`s at once for one folder, one succeeds, and its keys match."""
 
 import subprocess
 import time

@@ -1,17 +1,4 @@
-"""Once a local cluster has grown to several machines, `tarn up` tries to run the other machines' nodes too, and fails.
-
-Promise: docs/operate/growing.md, "From one machine to several", has the first machine's nodes started by `tarn up`, and
-makes retiring them optional. docs/operate/commands.md, a later `tarn up` "starts the nodes that are down. It returns once every
-group serves and every node is `up`".
-What happens: after `tarn add --host` of two more machines, whose nodes run and are `up`, the first machine restarts,
-and misses a write. `tarn up` makes empty folders for the other machines' nodes, and starts a second process for each. Those
-can't listen, and end after some seconds, so it exits 1 while its own nodes are still catching up.
-Expected: it starts this machine's nodes, and exits 0.
-How often: always, if catching up takes over a few seconds. Otherwise it exits 0, and says "Started 5 of 5 nodes".
-Cause (read): start and make_node_folders in src/cli/up.cpp take every node of cluster.toml for a local one.
-"""
-
-# Open bug: expected to fail.
+"""Once a local cluster has grown to several machines, `tarn up` starts only this machine's nodes."""
 
 import os
 import sys
