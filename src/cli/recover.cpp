@@ -6,9 +6,9 @@
 #include <set>
 
 #include "cli/commands.hpp"
+#include "cli/loss_plan.hpp"
 #include "cli/missing_blocks.hpp"
 #include "cli/survey.hpp"
-#include "store/catalog/placement.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -22,11 +22,12 @@ struct RecoverOptions {
 };
 
 // The nodes whose word would let a group resume. One that lacks no node resumes by itself, unless
-// most of its replicas are damaged or empty.
+// some of its replicas are damaged or empty.
 std::vector<NodeId> nodes_to_trust(const Survey& survey, const server::ForceRecovery& request) {
   std::set<NodeId> nodes;
   for (const auto& [group, voters] : request.stranded_groups)
     nodes.insert(voters.begin(), voters.end());
+  for (const auto& [group, orphan] : request.orphans) nodes.insert(orphan.holder);
   for (const GroupSurvey& group : survey.groups) {
     const std::vector<NodeId>& voters = group.members.voters;
     if (request.accept_loss && !group.leader && group.all_take_part) {
@@ -36,69 +37,6 @@ std::vector<NodeId> nodes_to_trust(const Survey& survey, const server::ForceReco
     }
   }
   return {nodes.begin(), nodes.end()};
-}
-
-// A replica that was on its way out may have the best log that is left, with voters that have since
-// left the cluster or dropped the group. One that was on its way in can't be elected.
-bool is_stranded(const Survey& survey, const GroupSurvey& group, NodeId best_log) {
-  const std::vector<NodeId> holders = catalog::holders_of(survey.map, group.id);
-  const auto has_left = [&](NodeId node) {
-    return node < survey.map.members.back().id && catalog::find_member(survey.map, node) == nullptr;
-  };
-  bool lacks_voter = !group.replicas.contains(best_log);
-  for (const NodeId node : group.silent()) {
-    if (!has_left(node) && !survey.takes_part(node)) return false;
-    lacks_voter = lacks_voter || std::ranges::count(holders, node) == 0;
-  }
-  return lacks_voter;
-}
-
-// Whether no silent node can have moved on from the map. Every node remembers the last that it had.
-bool is_map_current(const Survey& survey) {
-  const std::vector<catalog::Member>& members = survey.map.members;
-  const auto takes_part = [&](const catalog::Member& node) { return survey.takes_part(node.id); };
-  const auto remembers = [&](const catalog::Member& node) {
-    return takes_part(node) &&
-           std::ranges::any_of(survey.nodes.at(node.id)->store.replicas,
-                               [](const auto& log) { return log.last_index > 0; });
-  };
-  return survey.groups.front().leader || std::ranges::all_of(members, takes_part) ||
-         2 * std::ranges::count_if(members, remembers) > std::ssize(members);
-}
-
-// The best log that answers may be one that its group left behind, on a node that was away.
-Status check_no_better_log(const Survey& survey) {
-  std::vector<NodeId> suspects;
-  const bool trusts_map = is_map_current(survey);
-  for (const GroupSurvey& group : survey.groups) {
-    if (group.leader || !group.all_take_part) continue;
-    std::ranges::copy(catalog::holders_of(survey.map, group.id), std::back_inserter(suspects));
-    if (trusts_map) continue;
-    std::ranges::transform(survey.map.members, std::back_inserter(suspects), &catalog::Member::id);
-  }
-  std::erase_if(suspects, [&](NodeId node) { return survey.takes_part(node); });
-  if (suspects.empty()) return {};
-  return fault(Code::kNoMajority,
-               "nothing changed, as {} may hold saved writes that no running node has. Start "
-               "every node first, on an empty folder if its disk is lost",
-               name_of(suspects));
-}
-
-// Adds the groups that can't resume by themselves, and of which no silent node can have a log.
-void add_lost_groups(const Survey& survey, server::ForceRecovery& request) {
-  const auto takes_part = [&](NodeId node) { return survey.takes_part(node); };
-  if (!is_map_current(survey)) return;
-  for (const GroupSurvey& group : survey.groups) {
-    if (group.leader || !std::ranges::all_of(catalog::holders_of(survey.map, group.id), takes_part))
-      continue;
-    if (!group.best_log) {
-      request.lost_groups[group.id] = group.members.voters;
-    } else if (is_stranded(survey, group, *group.best_log)) {
-      std::vector<NodeId>& voters = request.stranded_groups[group.id] = {*group.best_log};
-      std::ranges::remove_copy(catalog::replicas_of(survey.map, group.id),
-                               std::back_inserter(voters), *group.best_log);
-    }
-  }
 }
 
 // Nodes that have restarted know no map but the first, until the catalog sends one.
@@ -113,14 +51,14 @@ Result<Survey> survey_with_last_map(Connection& connection) {
 
 Status confirm(const std::vector<NodeId>& nodes) {
   fmt::print(
-      "Resuming without the missing nodes loses nothing, unless a disk of {} was emptied or\n"
-      "restored from a backup or a snapshot. If one was, saved writes may be lost for good.\n",
+      "Resuming without the missing replicas loses nothing, unless a disk of {} was rolled\n"
+      "back, as by a snapshot. If one was, saved writes may be lost for good.\n",
       name_of(nodes));
   if (::isatty(STDIN_FILENO) != 0) {
     std::cout << "Type yes if none was: " << std::flush;
     if (std::string answer; std::getline(std::cin, answer) && answer == "yes") return {};
   }
-  return fault(Code::kDenied, "nothing changed. If no such disk was restored, add --yes");
+  return fault(Code::kDenied, "nothing changed. If no such disk was rolled back, add --yes");
 }
 
 std::optional<std::uint64_t> last_term(const Survey& survey, NodeId node, GroupId group) {
@@ -146,7 +84,7 @@ std::vector<GroupId> revived_groups(const Survey& first, const Survey& now,
 Status force_until_serving(Connection& connection, const Survey& first,
                            const std::vector<NodeId>& nodes, server::ForceRecovery request) {
   const Scheduler& clock = connection.transport().scheduler();
-  const Time deadline = clock.now() + 15s;
+  const Time deadline = clock.now() + (request.orphans.empty() ? 15s : 30s);
   while (true) {
     for (const auto& [node, reply] : connection.ask_each(nodes, request)) {
       if (!reply.ok())
@@ -165,20 +103,16 @@ Status force_until_serving(Connection& connection, const Survey& first,
 Status recover(const RecoverOptions& options) {
   const auto connection = Connection::open(options.cluster_file);
   if (!connection.ok()) return connection.status();
-  const auto state =
-      options.accept_loss ? survey_with_last_map(**connection) : survey(**connection);
+  const auto state = survey_with_last_map(**connection);
   if (!state.ok()) return state.status();
   const std::string outage = describe_outage(*state);
   if (outage.empty()) {
     fmt::print("Every group serves: there is nothing to recover from the logs.\n");
     return {};
   }
-  server::ForceRecovery request{options.accept_loss};
-  if (options.accept_loss) {
-    if (Status safe = check_no_better_log(*state); !safe.ok()) return safe;
-    add_lost_groups(*state, request);
-    if (!state->groups.front().leader) request.newest_map = state->known_map;
-  }
+  const auto plan = options.accept_loss ? plan_loss(*state) : server::ForceRecovery{};
+  if (!plan.ok()) return plan.status();
+  const server::ForceRecovery& request = *plan;
   const std::vector<NodeId> nodes = nodes_to_trust(*state, request);
   if (nodes.empty()) {
     return fault(Code::kNoMajority, "nothing can be recovered on two replicas: {}", outage);
@@ -195,6 +129,10 @@ Status recover(const RecoverOptions& options) {
   for (const auto& [group, voters] : request.stranded_groups) {
     fmt::print("{} resumes from a replica that was being moved, on {}. It may lack later writes.\n",
                tarn::name_of(group), name_of({voters.front()}));
+  }
+  for (const auto& [group, orphan] : request.orphans) {
+    fmt::print("{} resumes from the blocks that {} had before a split. It may lack later writes.\n",
+               tarn::name_of(group), name_of({orphan.holder}));
   }
   if (serving.ok()) fmt::print("Every group serves again.\n");
   if (options.accept_loss && !state->groups.front().leader) {
@@ -216,7 +154,7 @@ Action define_recover(CLI::App& command) {
   // figure to measure. See journal/replication.md.
   auto* yes =
       command.add_flag("--yes", options->confirmed,
-                       "Your word that no running node's disk was emptied or restored from a copy");
+                       "Your word that no running node's disk was rolled back, as by a snapshot");
   // It resumes groups that have lost most of their disks. It is off because saved writes may be
   // lost for good. Give it only when those disks can't be brought back. There is no figure to
   // measure. See journal/bugs/accept-loss-leaves-nothing.md.

@@ -70,6 +70,8 @@ class Startup {
   Outstanding check_serving() {
     const auto state = survey(connection_);
     if (!state.ok()) return {.count = SIZE_MAX, .verdict = state.status()};
+    if (std::string rollback = describe_rollback(*state); !rollback.empty())
+      return {SIZE_MAX, kPatienceForFolder, {Code::kCorrupt, std::move(rollback)}};
     Outstanding outstanding{.patience = kPatienceForLeaders};
     for (const GroupSurvey& group : state->groups) {
       const std::size_t unready = group.recovering().size() + (group.leader ? 0 : 1) +
@@ -83,6 +85,8 @@ class Startup {
     }
     if (auto outage = describe_outage(*state); !outage.empty()) {
       outstanding.verdict = {Code::kNoMajority, std::move(outage)};
+      if (std::ranges::any_of(state->groups, &GroupSurvey::awaits_operator))
+        return {outstanding.count, kPatienceForFolder, outstanding.verdict};
       if (!stranded_copies(*state).empty() || !older_backups(*state).empty())
         outstanding.patience = kPatienceForFolder;
     }

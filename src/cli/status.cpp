@@ -46,6 +46,8 @@ const char* state_of(const Result<node::NodeStatus>& status) {
 }
 
 Status problem_of(const Result<node::NodeStatus>& status) {
+  if (status.ok() && std::ranges::any_of(status->store.replicas, &ReplicaStatus::is_astray))
+    return {Code::kCorrupt, "it holds saved writes that the other nodes have lost"};
   return status.ok() ? status->store.log_health : status.status();
 }
 
@@ -233,6 +235,8 @@ void print_groups(const Survey& survey) {
   } else {
     fmt::print("\nAll {} groups serve, with all their replicas.\n", survey.groups.size());
   }
+  if (const std::string rollback = describe_rollback(survey); !rollback.empty())
+    fmt::print("Some {}.\n", rollback);
   if (const std::size_t moving = survey.map.moves.size(); moving > 0) {
     fmt::print("The replicas of {} groups are being moved.\n", moving);
   }

@@ -212,8 +212,21 @@ std::vector<NodeId> GroupSurvey::recovering() const {
 
 bool GroupSurvey::can_be_vouched_for() const {
   const auto is_held = [this](NodeId node) { return replicas.at(node).has_value(); };
-  return !leader && !all_take_part && !recovering().empty() &&
-         replication::most_voters(members, is_held);
+  const auto is_whole = [this](NodeId node) {
+    const auto& report = replicas.at(node);
+    return report && report->is_whole && !report->is_astray;
+  };
+  if (leader || recovering().empty()) return false;
+  if (awaits_operator()) return true;
+  if (!all_take_part) return replication::most_voters(members, is_held);
+  return replication::most_voters(members, is_whole) &&
+         !std::ranges::all_of(members.voters, is_whole);
+}
+
+bool GroupSurvey::awaits_operator() const {
+  return !leader && std::ranges::any_of(replicas, [](const auto& replica) {
+    return replica.second && replica.second->awaits_operator;
+  });
 }
 
 bool Survey::answers(NodeId node) const { return nodes.contains(node) && nodes.at(node).ok(); }
@@ -291,6 +304,24 @@ std::string explain_copies(const std::vector<NodeId>& nodes) {
       name_of(nodes));
 }
 
+std::string describe_rollback(const Survey& survey) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, status] : survey.nodes) {
+    if (status.ok() &&
+        std::ranges::any_of(status->store.replicas, &replication::ReplicaStatus::is_astray))
+      nodes.push_back(node);
+  }
+  if (nodes.empty()) return {};
+  return fmt::format(
+      "disks were rolled back, and some saved writes are left only on {}. So every array was put "
+      "in "
+      "doubt, and every user's key and share ended. To go on without those writes, move that "
+      "folder "
+      "aside and start its node on an empty one. See \"After a rollback\" in "
+      "docs/operate/restoring.md",
+      name_of(nodes));
+}
+
 std::string describe_outage(const Survey& survey) {
   std::size_t stalled = 0;
   std::vector<NodeId> silent;
@@ -313,6 +344,11 @@ std::string describe_outage(const Survey& survey) {
         "parts of both. Restore every node from one backup or, if there is none, see --accept-loss "
         "in `tarn recover --help`",
         count, name_of(older));
+  }
+  if (std::ranges::any_of(survey.groups, &GroupSurvey::awaits_operator)) {
+    return count +
+           " don't serve, as an empty, damaged or copied folder can't confirm that the others have "
+           "every saved write. If none of those was rolled back, run `tarn recover`";
   }
   if (silent.empty()) {
     return count +

@@ -25,8 +25,10 @@ struct GroupSurvey {
 
   std::vector<NodeId> silent() const;
   std::vector<NodeId> recovering() const;
-  // Whether it waits for a silent voter, and could go on without.
+  // Whether it waits for a voter that is silent or has lost its log, and could go on without.
   bool can_be_vouched_for() const;
+  // Whether all its voters have compared their logs, and an empty or copied one leaves a doubt.
+  bool awaits_operator() const;
 };
 
 struct ProgramSurvey {
@@ -70,6 +72,10 @@ std::vector<NodeId> stranded_copies(const Survey& survey);
 std::string explain_copies(const std::vector<NodeId>& nodes);
 // The nodes that keep a group waiting as they were adopted from an earlier backup than its others.
 std::vector<NodeId> older_backups(const Survey& survey);
+
+// Which nodes hold saved writes that their groups have lost and what to do, or nothing if none
+// does.
+std::string describe_rollback(const Survey& survey);
 
 // Why some groups don't serve and what to do, or nothing if all do.
 std::string describe_outage(const Survey& survey);

@@ -27,6 +27,7 @@ class FaultRun {
   void run() {
     ASSERT_TRUE(cluster_.settle());
     cluster_.world().offload_delay = std::chrono::microseconds(100 << random().below(8));
+    keep_vouching();
     const double fault_rate = 0.01 * static_cast<double>(1U << random().below(4));
     for (int step = 0; step < 1500 && !testing::Test::HasFailure(); ++step) {
       work();
@@ -60,6 +61,16 @@ class FaultRun {
         cluster_.host(node).transfer_leadership(group, NodeId{any_node()}, ignore);
       }
       if (plan_.nodes > plan_.voters && random().chance(0.1)) change_members(node, group);
+    }
+  }
+
+  // The operator gives only a true word, and none while no disk is damaged.
+  void keep_vouching() {
+    cluster_.world().after(seconds(1), [this] { keep_vouching(); });
+    for (std::uint32_t node = 0; node < plan_.nodes && !damaged_.empty(); ++node) {
+      if (cluster_.up(node) && !cluster_.process(node).paused() && !damaged_.contains(node) &&
+          std::ranges::any_of(cluster_.host(node).status(), &ReplicaStatus::awaits_operator))
+        cluster_.host(node).force_recovery();
     }
   }
 
@@ -129,7 +140,9 @@ class FaultRun {
   bool repaired(std::uint32_t node) {
     for (std::uint32_t number = 0; number < plan_.groups; ++number) {
       const GroupId group{number};
-      if (cluster_.up(node) && cluster_.host(node).caught_up(group)) continue;
+      if (cluster_.up(node) && cluster_.host(node).caught_up(group) &&
+          cluster_.status(node, group)->is_whole)
+        continue;
       const auto leader = cluster_.leader(group);
       if (!leader || !cluster_.settled(group) ||
           contains(cluster_.host(*leader).members(group).voters, NodeId{node})) {

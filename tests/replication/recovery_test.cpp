@@ -135,12 +135,30 @@ TEST(Recovery, TheOperatorCannotVouchForAnEmptyDisk) {
   EXPECT_FALSE(cluster.write_within(seconds(5)));
 }
 
+TEST(Recovery, AVoterThatHasLostItsLogVouchesForNoOther) {
+  const Membership members{.voters = {NodeId{0}, NodeId{1}, NodeId{2}}};
+  for (const Condition best : {Condition::kIntact, Condition::kTrusted}) {
+    for (const Condition worst : {Condition::kDamaged, Condition::kCopied}) {
+      Survey survey;
+      survey.record(NodeId{0}, 2, {.condition = best, .last = {2, 9}, .members = members});
+      survey.record(NodeId{1}, 2,
+                    {.condition = Condition::kIntact, .last = {2, 9}, .members = members});
+      survey.record(NodeId{2}, 0, {.condition = worst});
+      EXPECT_FALSE(survey.verdict());
+      survey.vouch();
+      ASSERT_TRUE(survey.verdict());
+      EXPECT_FALSE(survey.verdict()->after_loss);
+    }
+  }
+}
+
 TEST(Recovery, MembersThatTheGroupHasLeftBehindDoNotResumeIt) {
   const Membership old{.voters = {NodeId{0}, NodeId{1}, NodeId{2}}};
   Survey survey;
   survey.record(NodeId{0}, 11, {.condition = Condition::kIntact, .last = {9, 89}, .members = old});
   survey.record(NodeId{1}, 5, {.condition = Condition::kIntact, .last = {2, 42}, .members = old});
   survey.record(NodeId{2}, 0, {.dropped = {11, 120}});
+  survey.vouch();
   EXPECT_FALSE(survey.verdict());
 
   // It left long ago and was added again, and its disk was then rolled back to that time.
@@ -331,6 +349,8 @@ TEST(Recovery, ACorruptLogIsRepairedFromPeers) {
     cut_all_power(cluster, 3);
     for (int i = 0; i < 3; ++i) ASSERT_TRUE(cluster.disk(0).corrupt());
     for (const std::uint32_t node : {0, 1, 2}) cluster.start(node);
+    cluster.world().run_for(seconds(1));
+    for (const std::uint32_t node : {1, 2}) cluster.host(node).force_recovery();
     ASSERT_TRUE(cluster.settle()) << "seed " << seed;
     EXPECT_EQ(cluster.read_at(0), Code::kOk);
   }

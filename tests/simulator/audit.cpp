@@ -53,6 +53,27 @@ void Audit::recover_from_lost_node() {
   }
 }
 
+// So does a group in which one voter restarts beside another that has lost its log. While all disks
+// are whole, no operator comes. Nor does one vouch for a disk that may have been rolled back.
+void Audit::keep_vouching() {
+  world_.after(1s, [this] { keep_vouching(); });
+  const Plan& plan = workload_.plan;
+  if (!has_emptied_a_disk_ && !plan.replaces_disks && std::ranges::none_of(plan.faults, loses_data))
+    return;
+  for (const NodeId node : cluster_.nodes()) {
+    const auto waits = [](const auto& replica) {
+      return replica.awaits_operator && replica.is_whole;
+    };
+    if (cluster_.server(node) == nullptr ||
+        std::ranges::none_of(cluster_.server(node)->host().status(), waits) ||
+        (node == plan.fragile && plan.has(Fault::kRolledBackDisk) && !has_emptied_a_disk_))
+      continue;
+    ledger_.reach("node vouched for beside a lost log");
+    net::call(*operators_process_, {node}, server::ForceRecovery{}, {},
+              [](const auto& /*groups*/) {});
+  }
+}
+
 bool Audit::run(const char* goal, Routine<> (Audit::*routine)(Caller&)) {
   Process& process = world_.start_client();
   auto& caller = process.make<Caller>(workload_, process, cluster_.make_client(process), true);
@@ -70,6 +91,8 @@ Routine<> Audit::connect_and(Routine<> (Audit::*routine)(Caller&), Caller& calle
 }
 
 bool Audit::set_up() {
+  operators_process_ = &world_.start_client("");
+  keep_vouching();
   for (const NodeId node : cluster_.nodes()) cluster_.start(node);
   return cluster_recovers() && run("create arrays", &Audit::create_arrays);
 }
@@ -232,6 +255,7 @@ bool Audit::cluster_survives_disaster() {
   for (const NodeId node : cluster_.nodes()) cluster_.crash(node, true);
   // Damage that the fragile node's log may still hide would make a second loss.
   if (!cluster_.lost(workload_.plan.fragile)) {
+    has_emptied_a_disk_ = true;
     const bool damaged = workload_.plan.has(Fault::kCorruptSector);
     cluster_.disk(damaged ? workload_.plan.fragile : world_.random().pick(cluster_.nodes())).wipe();
   }

@@ -36,6 +36,7 @@ class Audit {
   bool run(const char* goal, Routine<> (Audit::*routine)(Caller&));
   bool await_blobs_at_most(const std::vector<Block>& blocks);
   void recover_from_lost_node();
+  void keep_vouching();
 
   Routine<> connect_and(Routine<> (Audit::*routine)(Caller&), Caller& caller);
   Routine<> create_arrays(Caller& caller);
@@ -49,6 +50,8 @@ class Audit {
   World& world_;
   Ledger& ledger_;
   Cluster& cluster_;
+  Process* operators_process_ = nullptr;
+  bool has_emptied_a_disk_ = false;
 };
 
 }  // namespace tarn::sim

@@ -43,7 +43,7 @@ catalog::Member Cluster::add_machine() {
   nodes_.push_back(node);
   machines_.push_back({&world_.add_disk()});
   const std::string machine = fmt::format("machine{}", number(node));
-  return {node, machine, 7000, machine, ""};
+  return {node, machine, 7000, machine, fmt::format("rack{}", number(node))};
 }
 
 store::Client& Cluster::make_client(Process& process, store::ClientOptions options) const {
@@ -176,7 +176,7 @@ std::string Cluster::ailment_of(GroupId group,
     const auto replica =
         std::ranges::find(status.replicas, group, &replication::ReplicaStatus::group);
     if (replica == status.replicas.end()) return about("doesn't hold it");
-    if (replica->role != Role::kLeader && replica->role != Role::kFollower)
+    if ((replica->role != Role::kLeader && replica->role != Role::kFollower) || !replica->is_whole)
       return about("has " + describe(*replica));
     if (!std::ranges::is_permutation(replica->members.voters, replicas) ||
         !replica->members.learners.empty()) {

@@ -142,7 +142,8 @@ bool Drills::fail_during_swap() {
   const std::vector<NodeId> voters = catalog::replicas_of(cluster_.map(), group);
   const NodeId going = random_.pick(voters);
   catalog::Member heir = cluster_.add_machine();
-  heir.machine = catalog::find_member(cluster_.map(), going)->machine;
+  heir.rack = catalog::find_member(cluster_.map(), going)->rack;
+  if (random_.chance(0.5)) heir.machine = catalog::find_member(cluster_.map(), going)->machine;
   cluster_.start(heir.id);
 
   // The steps are counted as the first voter that stays appends them.
@@ -196,12 +197,28 @@ bool Drills::take_catalog_back() {
     OpenLog(world_, cluster_.disk(node), segment_bytes).replace_catalog(backups.at(node));
   cluster_.take_map_back(before);
   for (const NodeId node : nodes) cluster_.start(node);
-  if (!watch_voters(3s) || !audit_.cluster_recovers()) return false;
+  if (!watch_voters(3s) || !audit_.cluster_recovers() || !accept_arrays()) return false;
 
   const auto [array, user] = draw_ids();
   if (array == lost_array) ledger_.violate("array {} was created twice", number(array));
   // A user's number has too few bits for a repeat to be a sign of anything.
   if (user.generation == lost_user.generation) ledger_.violate("a lost key was issued again");
+  return !ledger_.violation();
+}
+
+// The nodes remember a later map, which proves the rollback.
+bool Drills::accept_arrays() {
+  store::Client& client = operators_client();
+  const auto arrays =
+      world_.await<std::vector<catalog::ArrayInfo>>([&](auto done) { client.list("", done); });
+  Status status = arrays.status();
+  for (std::size_t k = 0; status.ok() && k < arrays->size(); ++k) {
+    const catalog::ArrayInfo& array = arrays->at(k);
+    if (!array.doubt.exists()) ledger_.violate("{} is not in doubt after a rollback", array.name);
+    status = world_.await<bool>([&](auto done) { client.accept(array, done); }).status();
+  }
+  if (status.ok()) status = world_.await([&](auto done) { client.spread_doubts(done); }).status();
+  if (!status.ok()) ledger_.violate("with no faults left: {}", status.message);
   return !ledger_.violation();
 }
 

@@ -29,6 +29,7 @@ class Drills {
   bool fail_during_swap();
   // The catalog forgets a drain, an array and a key.
   bool take_catalog_back();
+  bool accept_arrays();
 
   void restart_on(NodeId node, const Disk::Image& folder, bool own);
   Routine<> keep_reading(Caller& caller);

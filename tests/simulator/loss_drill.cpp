@@ -1,5 +1,6 @@
 #include "simulator/loss_drill.hpp"
 
+#include "cli/loss_plan.hpp"
 #include "store/blocks/lost_blocks.hpp"
 #include "store/catalog/placement.hpp"
 
@@ -10,6 +11,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr Duration kTimeToResume = 90s;
+constexpr std::uint32_t kMostGroupsToSplit = 12;
 constexpr const char* kColleague = "colleague";
 
 blocks::ElementOp read_of(const Block& block) {
@@ -40,11 +42,17 @@ bool LossDrill::run_perhaps() {
       workload_.plan.server.catalog.repair_after < kTimeToResume || !random_.chance(0.3))
     return true;
   ledger_.reach("drill: accepted loss");
-  if (!audit_.cluster_recovers() || !make_counters() || !audit_.cluster_recovers()) return false;
+  if (!audit_.cluster_recovers() || !make_counters() ||
+      !audit_.callers_finish({&start_caller(&LossDrill::raise_all)}))
+    return false;
+  world_.run_for(2s);  // Every replica saves all that.
+  if (!audit_.cluster_recovers()) return false;
+  for (Counter& counter : counters_) counter.survives = counter.saved;
   working_ = true;
   const std::vector callers{&start_caller(&LossDrill::keep_writing),
                             &start_caller(&LossDrill::keep_reading)};
-  const bool resumed = accept_loss(lose_disks());
+  lose_disks();
+  const bool resumed = accept_loss();
   working_ = false;
   return resumed && audit_.callers_finish(callers) && give_up_lost_blocks() && take_stock() &&
          audit_.cluster_recovers() && check_doubts() && accept_arrays();
@@ -67,7 +75,6 @@ bool LossDrill::make_counters() {
   if (!ask(&store::Client::change_user, catalog::ChangeUser{.user = kColleague}).ok() ||
       !ask(&store::Client::share, counters_[0].name, kColleague, Right::write).ok())
     return false;
-  world_.run_for(2s);  // Every replica of the catalog saves that.
   return true;
 }
 
@@ -154,7 +161,37 @@ void LossDrill::check_read(const Counter& counter, history::Value saved,
     ledger_.violate("{} gave {}, though {} had been saved", counter.name, *read, saved);
 }
 
-server::ForceRecovery LossDrill::lose_disks() {
+// Stops within a few messages of its beginning.
+bool LossDrill::begin_split() {
+  catalog::ClusterMap grown = cluster_.map();
+  if (!workload_.plan.grows() || grown.last_tier().count > kMostGroupsToSplit) return false;
+  std::vector<catalog::Member> added;
+  while (catalog::children_wanted(grown) == 1) {
+    grown.members.push_back(added.emplace_back(cluster_.add_machine()));
+    cluster_.start(added.back().id);
+  }
+  if (!ask(&store::Client::add_members, added, std::nullopt).ok()) return false;
+  world_.run_until([&] { return cluster_.map().groups.size() > grown.groups.size(); }, 20s);
+  world_.run_for(random_.between(0s, 8 * (workload_.plan.latency + workload_.plan.disk_delay)));
+  ledger_.reach("drill: loss in mid-split");
+  return true;
+}
+
+void LossDrill::undelete_some() {
+  for (auto left = random_.below(4); left > 0; --left) {
+    ledger_.reach("drill: undelete before a loss");
+    // The first has a share, which a removal would end.
+    Counter& counter = counters_[random_.between(1, counters_.size() - 1)];
+    if (!ask<bool>(&store::Client::remove, counter.name).ok() ||
+        !ask(&store::Client::undelete, catalog::Undelete{counter.name, "undeleted"}).ok() ||
+        !ask(&store::Client::rename, "undeleted", counter.name).ok())
+      return;
+    if (const auto array = ask<catalog::ArrayInfo>(&store::Client::open, counter.name); array.ok())
+      counter.block.array = array->id;
+  }
+}
+
+void LossDrill::lose_disks() {
   const catalog::ClusterMap map = cluster_.map();
   std::vector<NodeId> lost = random_.pick(map.groups);
   const NodeId lagging = random_.pick(lost);
@@ -162,7 +199,8 @@ server::ForceRecovery LossDrill::lose_disks() {
   if (std::ranges::all_of(map.catalog, is_lost) || random_.chance(0.7)) std::erase(lost, lagging);
 
   world_.run_for(random_.between(0ms, 500ms));
-  if (random_.chance(0.7)) cluster_.crash(lagging, true);
+  if (begin_split() || random_.chance(0.7)) cluster_.crash(lagging, true);
+  if (2 * std::ranges::count_if(map.catalog, is_lost) < std::ssize(map.catalog)) undelete_some();
   world_.run_for(random_.between(0ms, 2s));
   // It may get the log in time, and not the blobs.
   if (random_.chance(0.3)) cluster_.start(lagging);
@@ -173,18 +211,31 @@ server::ForceRecovery LossDrill::lose_disks() {
   }
   for (const NodeId node : cluster_.nodes()) cluster_.start(node);
 
-  server::ForceRecovery request{.accept_loss = true};
-  for (const GroupId group : catalog::all_groups(map)) {
-    const std::vector<NodeId>& voters = catalog::replicas_of(map, group);
-    if (std::ranges::all_of(voters, is_lost)) request.lost_groups[group] = voters;
+  for (Counter& counter : counters_) {
+    if (std::ranges::all_of(catalog::replicas_of(map, counter.block.group_in(map)), is_lost))
+      counter.survives = 0;
   }
-  ledger_.reach("group begun again", request.lost_groups.size());
-  return request;
 }
 
-bool LossDrill::accept_loss(const server::ForceRecovery& request) {
+server::ForceRecovery LossDrill::plan_loss() {
+  cli::Survey survey{.map = cluster_.map(), .known_map = cluster_.map()};
+  for (const catalog::Member& member : survey.map.members)
+    survey.nodes.emplace(member.id,
+                         node::NodeStatus{.store = cluster_.server(member.id)->status()});
+  survey.groups.push_back(cli::survey_group(survey, kCatalogGroup));
+  for (std::uint32_t group = 0; group < survey.map.groups.size(); ++group)
+    survey.groups.push_back(cli::survey_group(survey, GroupId{group}));
+  const auto request = cli::plan_loss(survey);
+  TARN_CHECK(request.ok());
+  ledger_.reach("group begun again", request->lost_groups.size());
+  ledger_.reach("group begun from its parent", request->orphans.size());
+  return *request;
+}
+
+bool LossDrill::accept_loss() {
   const auto serves = [this](GroupId group) { return leaders_tenure(group).has_value(); };
   world_.run_for(2s);  // A leader that is left steps down.
+  const server::ForceRecovery request = plan_loss();
   auto crashes_left = random_.below(3);
   for (const Duration limit = world_.now() + kTimeToResume; world_.now() < limit;) {
     for (const catalog::Member& member : cluster_.map().members)
@@ -281,9 +332,15 @@ bool LossDrill::accept_arrays() {
     const auto array = ask<catalog::ArrayInfo>(&store::Client::open, counter.name);
     if (!array.ok() || !ask<bool>(&store::Client::accept, *array).ok()) return false;
   }
-  if (!ask(&store::Client::spread_doubts).ok() ||
-      !audit_.callers_finish({&start_caller(&LossDrill::raise_all)}))
-    return false;
+  if (!ask(&store::Client::spread_doubts).ok()) return false;
+  for (const Counter& counter : counters_) {
+    const auto read = world_.await<blocks::Bits>([&](auto done) {
+      operators_client_->element(counter.block.group_in(cluster_.map()), read_of(counter.block),
+                                 done);
+    });
+    check_read(counter, counter.survives, read);
+  }
+  if (!audit_.callers_finish({&start_caller(&LossDrill::raise_all)})) return false;
   for (const Counter& counter : counters_) {
     const Block& block = counter.block;
     check_read(

@@ -7,7 +7,8 @@
 namespace tarn::sim {
 
 // Until an array is accepted, it must give its last saved write or refuse. The history can't
-// explain what is read after that, so this drill comes last.
+// explain what is read after that, so this drill comes last. It is no older than a disk that is
+// left.
 class LossDrill {
  public:
   LossDrill(Workload& workload, Cluster& cluster, Audit& audit);
@@ -21,6 +22,7 @@ class LossDrill {
     std::string name;
     Block block;
     history::Value saved = 0;
+    history::Value survives = 0;  // On a disk that is not lost.
   };
 
   bool make_counters();
@@ -31,9 +33,11 @@ class LossDrill {
   Routine<> raise_all(Caller& caller);
   void check_read(const Counter& counter, history::Value saved, const Result<blocks::Bits>& read);
 
-  // Gives what the operator must then ask for.
-  server::ForceRecovery lose_disks();
-  bool accept_loss(const server::ForceRecovery& request);
+  bool begin_split();
+  void undelete_some();
+  void lose_disks();
+  server::ForceRecovery plan_loss();
+  bool accept_loss();
   blocks::Router operators_router() const;
   bool give_up_lost_blocks();
   bool take_stock();

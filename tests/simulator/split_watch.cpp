@@ -6,7 +6,10 @@ namespace tarn::sim {
 
 void SplitWatch::look() {
   const catalog::ClusterMap& map = cluster_.map();
-  for (const GroupId parent : std::exchange(parents_, map.splits.under_way)) {
+  for (const GroupId parent : map.splits.under_way)
+    if (!ended_.contains(parent)) parents_.insert(parent);
+  for (const GroupId parent : std::set(parents_)) {
+    if (has_ended(parent)) ended_.insert(parents_.extract(parent));
     const catalog::GroupRange children = catalog::children_of(map, parent);
     for (std::uint32_t id = children.first; id < children.end(); ++id) {
       look_at(parent, GroupId{id});
@@ -16,6 +19,15 @@ void SplitWatch::look() {
                         number(parent), id, whole);
     }
   }
+}
+
+bool SplitWatch::has_ended(GroupId parent) const {
+  return std::ranges::any_of(cluster_.nodes(), [&](NodeId node) {
+    const server::Server* const server = cluster_.server(node);
+    if (server == nullptr || server->host().leader_of(parent) != node) return false;
+    const blocks::Estate estate = server->estates()[parent];
+    return estate.children.count > 0 && !estate.is_unsettled;
+  });
 }
 
 void SplitWatch::look_at(GroupId parent, GroupId child) {

@@ -1,5 +1,6 @@
-// Checks that a split is recorded as done only once most voters of each child have borne it, and
-// stored all the blobs that it inherits. From then on a voter that was away may drop its copies.
+// Checks that a parent logs the end of its split only once most voters of each child have borne it,
+// and stored all the blobs that it inherits. From then on a voter that was away may drop its
+// copies.
 #pragma once
 
 #include <map>
@@ -18,11 +19,13 @@ class SplitWatch {
   void look();
 
  private:
+  bool has_ended(GroupId parent) const;
   void look_at(GroupId parent, GroupId child);
 
   Ledger& ledger_;
   const Cluster& cluster_;
-  std::set<GroupId> parents_;  // Those that were splitting at the last look.
+  std::set<GroupId> ended_;
+  std::set<GroupId> parents_;  // Those that have been seen splitting, and have not ended that.
   // What each replica of a child used when its node was last seen up.
   std::map<GroupId, std::map<NodeId, std::vector<BlobId>>> used_;
   std::map<GroupId, std::set<NodeId>> were_whole_;

@@ -65,6 +65,7 @@ class Copies : public StoreTest {
 };
 
 TEST_F(Copies, OneAtATimeCatchUpAndBecomeOriginals) {
+  keep_vouching();
   for (const NodeId node : three) {
     add_everywhere(1, 1 + number(node));
     put_back(monday, {node});
@@ -149,6 +150,7 @@ TEST_F(Copies, OfTwoAgesWaitIfMostAreTheOlderUntilALossIsAccepted) {
 }
 
 TEST_F(Copies, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
+  keep_vouching();
   const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
   for (const int machine : {3, 4}) {
     ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), std::nullopt),

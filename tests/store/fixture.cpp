@@ -136,6 +136,14 @@ Result<blocks::Bits> StoreTest::add(const Caller& caller, ArrayId array, GroupId
   return run(caller, &Client::element, group, op(Kind::kFetchAdd, array, group, amount));
 }
 
+void StoreTest::keep_vouching() {
+  world.after(100ms, [this] { keep_vouching(); });
+  for (const auto& [node, server] : servers) {
+    if (std::ranges::any_of(server->host().status(), &replication::ReplicaStatus::awaits_operator))
+      net::call(world.start_client(""), {node}, server::ForceRecovery{}, {}, [](const auto&) {});
+  }
+}
+
 void StoreTest::accept_arrays() {
   const Caller admin = connect("");
   ASSERT_THAT(run(admin, &Client::spread_doubts), IsOk());

@@ -44,6 +44,7 @@ class Founding : public StoreTest {
 };
 
 TEST_F(Founding, EmptyFoldersNeverFoundTheClusterAgain) {
+  keep_vouching();
   found({0, 1, 2});
   const Caller caller = connect("");
   const ArrayId array = create(caller, "a");
@@ -217,6 +218,7 @@ TEST_F(Founding, TwoLostDisksReturnTogetherToAGroupThatHasSavedNothingSince) {
 }
 
 TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
+  keep_vouching();
   found({0, 1, 2, 3, 4, 5});
   const GroupId group{6};
   const std::vector<NodeId> voters = catalog::replicas_of(first, group);
@@ -318,6 +320,7 @@ TEST_P(Heirs, ThatServeAreHeardAtOnce) {
 }
 
 TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
+  keep_vouching();
   listed = {second, heirs[0], heirs[1]};
   restart_heirs();
   start_on_bad_disk();
@@ -325,6 +328,7 @@ TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
 }
 
 TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfItDoesNot) {
+  keep_vouching();
   restart_heirs();
   start_on_bad_disk();
   // They serve once they have given up on the founders that are gone. To connect fails till then.
@@ -333,6 +337,7 @@ TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfItDoesNot) {
 }
 
 TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
+  keep_vouching();
   for (const NodeId node : heirs) crash(node);
   restore();
   if (GetParam()) bad_disk = disk(second).image();
@@ -350,6 +355,7 @@ TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
 
 // Here nothing checks keys, which would refuse them first.
 TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
+  keep_vouching();
   for (const NodeId node : heirs) world.network().isolate(sim::site_of(node));
   restore();
   if (GetParam()) bad_disk = disk(second).image();
@@ -369,6 +375,7 @@ TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
 INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs, testing::Bool());
 
 TEST_F(Founding, AnEmptiedNodeRejoinsAfterAPowerCutThoughEveryFounderHasLeft) {
+  keep_vouching();
   found({0, 1, 2});
   const ArrayId array = create(connect(""), "a");
   const auto add_node = [&](int machine, std::optional<NodeId> replaced) {

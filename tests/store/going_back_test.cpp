@@ -495,10 +495,95 @@ class Restores : public StoreTest {
     return before;
   }
 
+  void vouch_for(const std::vector<NodeId>& nodes, bool accept_loss = false) {
+    world.run_for(2s);
+    for (const NodeId node : nodes)
+      net::call(world.start_client(""), {node}, server::ForceRecovery{accept_loss}, {},
+                [](const auto&) {});
+    world.run_for(8s);
+  }
+
+  void expect_proof_on(NodeId node, ArrayId array) {
+    EXPECT_EQ(get(connect(""), array, kGroup).code(), Code::kDenied);
+    EXPECT_TRUE(servers.at(node)->host().status().at(number(kGroup)).is_astray);
+  }
+
+  void empty(NodeId node) {
+    crash(node);
+    disk(node).wipe();
+    start_node(node);
+  }
+
+  // What the operator does to keep the other nodes' history.
+  void overrule(NodeId node, ArrayId array) {
+    vouch_for(first.catalog);
+    expect_proof_on(node, array);
+    empty(node);
+    accept_arrays();
+  }
+
   static constexpr GroupId kGroup{0};
 };
 
-TEST_F(Restores, ALogThatIsTooFarAheadToOverlapIsReplacedToo) {
+// Nodes 1 and 2 lose one write and a revocation, and resume while node 0 is away.
+class Rollbacks : public Restores {
+ protected:
+  void go_on_without(const Task& take_away) {
+    array = create(connect(""), "a");
+    ASSERT_THAT(run(connect(""), &Client::change_user, ChangeUser{.user = "ann"}), IsOk());
+    const Images monday = restart_on({});
+    ASSERT_THAT(
+        run(connect(""), &Client::change_user, ChangeUser{ChangeUser::Kind::kRevokeKey, "ann"}),
+        IsOk());
+    ASSERT_THAT(add(connect(""), array, kGroup, 2), IsOk());
+    world.run_for(1s);
+    take_away();
+    for (const NodeId node : {NodeId{1}, NodeId{2}}) {
+      crash(node);
+      disk(node).restore(monday.at(node));
+      start_node(node);
+    }
+    vouch_for({NodeId{1}, NodeId{2}});
+  }
+
+  void expect_proof() {
+    world.run_for(10s);
+    expect_proof_on(NodeId{0}, array);
+    EXPECT_TRUE(servers.at(NodeId{1})->map().users.at("ann").revoked);
+  }
+
+  ArrayId array{};
+};
+
+TEST_F(Rollbacks, AreProvedByANodeThatWasCutOff) {
+  go_on_without([&] { world.network().isolate(sim::site_of(NodeId{0})); });
+  world.network().heal();
+  expect_proof();
+}
+
+TEST_F(Rollbacks, AreProvedByANodeThatWasPaused) {
+  go_on_without([&] { world.node(NodeId{0})->pause(); });
+  world.node(NodeId{0})->resume();
+  expect_proof();
+}
+
+TEST_F(Rollbacks, CastDoubtOnceAndCanBeUndone) {
+  go_on_without([&] { crash(NodeId{0}); });
+  start_node(NodeId{0});
+  expect_proof();
+  accept_arrays();
+  crash(NodeId{0});
+  start_node(NodeId{0});
+  world.run_for(10s);
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(0));
+
+  for (const NodeId node : {NodeId{1}, NodeId{2}}) empty(node);
+  vouch_for(first.catalog, true);
+  accept_arrays();
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(2));
+}
+
+TEST_F(Restores, ALogThatIsTooFarAheadToOverlapIsNoticedToo) {
   const ArrayId array = create(connect(""), "a");
   const Images monday = restart_on({});
   const Caller caller = connect("");
@@ -514,6 +599,7 @@ TEST_F(Restores, ALogThatIsTooFarAheadToOverlapIsReplacedToo) {
   const Images tuesday = restart_on(monday);
   ASSERT_THAT(fill(connect(""), array, kGroup, 3), IsOk());
   restart_on({*tuesday.begin()});
+  overrule(NodeId{0}, array);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
@@ -662,7 +748,7 @@ TEST_F(Restores, KnownLengthsOutlastAnElectionOfTheCatalog) {
   EXPECT_EQ(questions, 0);
 }
 
-TEST_F(Restores, ALongerLogOfAHistoryThatWasLeftBehindIsReplaced) {
+TEST_F(Restores, ALongerLogOfAHistoryThatWasLeftBehindIsKeptApart) {
   const GroupId group = kGroup;
   const ArrayId array = create(connect(""), "a");
   const Images monday = restart_on({});
@@ -673,6 +759,10 @@ TEST_F(Restores, ALongerLogOfAHistoryThatWasLeftBehindIsReplaced) {
 
   for (const auto& [node, folder] : tuesday) {
     restart_on({{node, folder}});
+    vouch_for(first.catalog);
+    EXPECT_TRUE(servers.at(node)->host().status().at(number(group)).is_astray);
+    empty(node);
+    accept_arrays();
     EXPECT_THAT(get(connect(""), array, group), Gives(3));
     world.run_for(5s);
     EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());

@@ -92,6 +92,7 @@ class Release : public StoreTest {
 };
 
 TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
+  keep_vouching();
   start();
   expect_everything();
 
@@ -155,6 +156,7 @@ TEST_F(Release, ItOpensThoughTheNodesFilesListNoneOfTheirPeers) {
 }
 
 TEST_F(Release, AShortLogOfAnotherClusterLeavesNoTrace) {
+  keep_vouching();
   start("e267bbe/3-1");
   world.run_for(5s);
   crash(NodeId{1});
@@ -265,6 +267,7 @@ TEST_P(InMidMove, MarkingSurvivesPowerCutsAndANodeThatIsAway) {
 }
 
 TEST_P(InMidMove, ALongerLogOfAnotherClusterReplacesNothing) {
+  keep_vouching();
   start(".");
   world.run_for(5s);
   EXPECT_FALSE(servers.at(NodeId{2})->status().refusal.ok());

@@ -13,4 +13,10 @@ class BlobReferences {
   virtual void release(const BlobId& blob) = 0;
 };
 
+// For a state that is no replica's.
+struct NoReferences final : BlobReferences {
+  void reference(const BlobId& /*blob*/) override {}
+  void release(const BlobId& /*blob*/) override {}
+};
+
 }  // namespace tarn::blocks

@@ -50,6 +50,17 @@ Outcome GroupState::on(const FillClones& entry) {
   return {{}, 1};
 }
 
+// The group may have lost the entries that filled or froze them.
+void GroupState::restore_clones(const Doubts& entry) {
+  for (const auto& [clone, filling] : std::map(versions_.clones().unfilled)) {
+    std::uint64_t budget = std::numeric_limits<std::uint64_t>::max();
+    if (entry.arrays.contains(number(clone)) && versions_.fill(clone, budget))
+      versions_.note_whole(clone, applied_);
+  }
+  for (const ArrayId tag : entry.tags.arrays)
+    if (!is_dropped(tag)) versions_.freeze(tag);
+}
+
 Status GroupState::check_writable(ArrayId array) const {
   const Clones& clones = versions_.clones();
   const auto clone = clones.is_frozen.find(array);

@@ -17,6 +17,13 @@ struct Loss {
   std::uint64_t epoch = 0;
   TARN_FIELDS(group, epoch)
 
+  // Disks are found to have gone back. That may have touched any group, so it counts as a loss of
+  // the catalog, with an epoch that no term has.
+  static Loss of_rollback(std::uint64_t sign) {
+    return {kCatalogGroup, sign | std::uint64_t{1} << 63};
+  }
+  bool is_rollback() const { return *this == of_rollback(epoch); }
+
   bool casts_doubt() const { return epoch > replication::kLastEpochWithoutDoubt; }
   auto operator<=>(const Loss&) const = default;
 };
@@ -31,7 +38,13 @@ struct Doubts {
   // was asked. Unless the two agree the entry may be the older, and gives kBusy.
   LogIndex as_of = 0;
   Heirs heirs;  // Only in an entry. A group that has lost one of these removals repeats it.
-  TARN_FIELDS(arrays, losses, as_of, heirs)
+  // Those of `arrays` that are tags, which a group that has gone back may not know.
+  struct Tags {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::set<ArrayId> arrays;
+    TARN_FIELDS(arrays)
+  } tags;
+  TARN_FIELDS(arrays, losses, as_of, heirs, tags)
 
   bool lacks(const Loss& loss) const { return loss.casts_doubt() && !losses.contains(loss); }
 };

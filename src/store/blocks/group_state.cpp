@@ -262,6 +262,7 @@ Outcome GroupState::on(Doubts entry) {
   for (const auto& [array, heir] : std::exchange(entry.heirs.latest, {})) {
     if (!is_dropped(array)) on(DropArray{.array = array, .heir = {heir}});
   }
+  restore_clones(entry);
   doubts_ = std::move(entry);
   doubts_.as_of = applied_;
   return {};

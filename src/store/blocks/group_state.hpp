@@ -65,6 +65,9 @@ class GroupState {
   Result<FindReceipts::Reply> find_receipts(const FindReceipts& request) const;
   Receipts::Keys receipts_at(LogIndex at) const;
 
+  // The first birth that the entry would give after `place`, even if the group has retired.
+  Result<replication::Birth> birth_by(LogIndex place, const Split& entry) const;
+
   // Those of current versions and of unresolved transactions. Takes time for every block.
   std::vector<BlobId> blobs_in_use() const;
 
@@ -118,6 +121,7 @@ class GroupState {
   Outcome on(const BeginClones& entry);
   Outcome on(const FillClones& entry);
   Status check_writable(ArrayId array) const;
+  void restore_clones(const Doubts& entry);
   // In splitting.cpp.
   Outcome on(const Split& entry);
   Outcome on(EndSplit entry);

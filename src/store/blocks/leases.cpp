@@ -54,6 +54,7 @@ Status Leases::renew(const Reader& holder, std::uint64_t sequence,
   snapshots_.insert(snapshots.begin(), snapshots.end());
   known.sequence = sequence;
   known.renewed = now_;
+  known.silence_before = 0;
   known.snapshots = std::move(snapshots);
   known.reader = holder;
   return std::exchange(known.news, {});
@@ -77,6 +78,29 @@ Leftovers Leases::account_for(const std::vector<OldVersions>& old) const {
     if (users.empty()) left.unkept[versions.array] += versions.bytes;
   }
   return left;
+}
+
+std::vector<Leases::Lent> Leases::list(const std::set<GroupId>& groups) const {
+  std::vector<Lent> all;
+  for (const auto& [id, holder] : holders_) {
+    Lent lent{holder.reader, holder.sequence, now_ - holder.renewed + holder.silence_before};
+    std::ranges::copy_if(
+        holder.snapshots, std::back_inserter(lent.snapshots),
+        [&](const Snapshot& one) { return groups.contains(std::get<GroupId>(one)); });
+    if (!lent.snapshots.empty()) all.push_back(std::move(lent));
+  }
+  return all;
+}
+
+void Leases::adopt(const Lent& lent) {
+  if (holders_.size() >= kMaxLeases) return;
+  Holder& known = holders_[lent.reader.holder];
+  if (lent.sequence < known.sequence) return;
+  std::set<Snapshot> all(lent.snapshots.begin(), lent.snapshots.end());
+  all.insert(known.snapshots.begin(), known.snapshots.end());
+  all.insert(known.taken.begin(), known.taken.end());
+  known.news = renew(lent.reader, lent.sequence, {all.begin(), all.end()});
+  known.silence_before = lent.silence;
 }
 
 std::vector<Reader> Leases::readers_of(const std::vector<OldVersions>& old) const {
@@ -118,7 +142,7 @@ void Leases::release(Holder& holder) {
 // One that holds nothing is remembered for a while, in case an earlier message of its comes late.
 void Leases::drop_holders(Ticks silence) {
   for (auto& [id, holder] : holders_) {
-    if (now_ - holder.renewed > silence) release(holder);
+    if (now_ - holder.renewed + holder.silence_before > silence) release(holder);
   }
   std::erase_if(holders_, [this](const auto& item) {
     return item.second.snapshots.empty() && now_ - item.second.renewed > kRememberFor;

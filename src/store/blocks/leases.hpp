@@ -1,9 +1,11 @@
-// When a node last heard of each lock, transaction and snapshot. Leases are not replicated.
+// When a node last heard of each lock, transaction and snapshot. Leases are not replicated, but a
+// new replica's node copies the snapshots' from its peers.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
 #include <map>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -26,6 +28,14 @@ class Leases {
     std::uint64_t bytes = 0;
   };
 
+  struct Lent {
+    Reader reader;
+    std::uint64_t sequence = 0;
+    Ticks silence = 0;
+    std::vector<Snapshot> snapshots;
+    TARN_FIELDS(reader, sequence, silence, snapshots)
+  };
+
   explicit Leases(const ServiceOptions& options) : options_(options) {}
 
   void tick();
@@ -38,6 +48,10 @@ class Leases {
 
   // As in Renew. Gives, once, why the holder's snapshots were taken, though it renews the rest.
   Status renew(const Reader& holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
+  // The snapshots that name any of these groups, by holder.
+  std::vector<Lent> list(const std::set<GroupId>& groups) const;
+  // Adds what another node has listed, unless the holder has spoken here since.
+  void adopt(const Lent& lent);
   // Those that keep any of these, in the order in which they are to lose their snapshots.
   std::vector<Reader> readers_of(const std::vector<OldVersions>& old) const;
   // Says who keeps how much of these.
@@ -68,7 +82,8 @@ class Leases {
     std::vector<Snapshot> taken;
     Status news;
     Reader reader;
-    Ticks since = 0;  // When it last had none of these snapshots.
+    Ticks since = 0;           // When it last had none of these snapshots.
+    Ticks silence_before = 0;  // At `renewed`, if that was by another node's word.
 
     bool keeps(const OldVersions& versions) const;
   };
@@ -82,6 +97,15 @@ class Leases {
   std::map<CallId, Call> calls_;
   std::map<std::uint64_t, Holder> holders_;
   absl::btree_multiset<Snapshot> snapshots_;  // Of all the holders.
+};
+
+// From a node whose replica has new peers. A holder that is paused can't tell it of its snapshots.
+struct ListLeases {
+  static constexpr net::Method kMethod = 361;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = std::vector<Leases::Lent>;
+  std::set<GroupId> groups;
+  TARN_FIELDS(groups)
 };
 
 }  // namespace tarn::blocks

@@ -71,6 +71,7 @@ class LostBlocks : public std::enable_shared_from_this<LostBlocks> {
 
 void answer(Replica& replica, GiveUpLost /*request*/, Done<GiveUpLost::Reply> done) {
   if (!replica.leading()) return done(replica.not_leader());
+  if (replica.state().family().is_retired()) return done(GiveUpLost::Reply{});
   std::make_shared<LostBlocks>(replica, std::move(done))->find();
 }
 

@@ -6,6 +6,8 @@
 namespace tarn::blocks {
 namespace {
 
+constexpr Duration kPatienceForLeases = std::chrono::seconds(3);
+
 // Whether the entry can clear a waiter's way.
 bool lets_go(const Entry& entry) {
   return std::holds_alternative<Resolve>(entry) || std::holds_alternative<Decide>(entry) ||
@@ -115,6 +117,33 @@ void Replica::review_doubts(const Loss& latest, Done<> done) {
 void Replica::tick() {
   begin_leading();
   waiters_.tick();
+  copy_leases();
+}
+
+void Replica::copy_leases() {
+  const std::vector<NodeId> voters = node_.host.members(group_).voters;
+  if (voters == lenders_ || !node_.host.caught_up(group_) || std::exchange(copying_leases_, true))
+    return;
+  ListLeases request{{group_}};
+  for (const auto& [forebear, last] : state_.family().forebears) request.groups.insert(forebear);
+  const auto one_done =
+      catalog::gather(voters.size() + 1, [self = shared_from_this(), voters](const Status&) {
+        self->lenders_ = voters;
+        self->copying_leases_ = false;
+      });
+  for (const NodeId voter : voters) {
+    net::call(node_.transport, {voter}, request, {.timeout = kPatienceForLeases},
+              [&leases = node_.leases, one_done](const Result<ListLeases::Reply>& all) {
+                if (all.ok())
+                  for (const Leases::Lent& lent : *all) leases.adopt(lent);
+                one_done({});
+              });
+  }
+  one_done({});
+}
+
+bool Replica::knows_holders() const {
+  return node_.leases.knows_holders() && node_.host.members(group_).voters == lenders_;
 }
 
 void Replica::retire() {
@@ -242,7 +271,7 @@ void Replica::read_unconfirmed(BlockSets blocks, Waiters::Resume resume) {
 // A blob that is missing here may be gone from the peers too, as their leases differ. Waiting for
 // it would leave this replica incomplete. A reader is sent to another one.
 bool Replica::collect_slice(LogIndex horizon) {
-  if (!node_.leases.knows_holders()) return false;
+  if (!knows_holders()) return false;
   return state_.collect_slice(
       horizon, leased(), [this](const BlobId& blob) { return node_.blobs.is_gone(group_, blob); });
 }
@@ -278,9 +307,9 @@ void Replica::owe_stock() {
 }
 
 Versions::Wanted Replica::leased() const {
-  return [this](ArrayId array, LogIndex since, LogIndex until) {
+  return [this, knows = knows_holders()](ArrayId array, LogIndex since, LogIndex until) {
     // What was restored was leased when it was saved, and its holder may be about to say so again.
-    if (until <= restored_at_ && !node_.leases.knows_holders()) return true;
+    if (until <= restored_at_ && !knows) return true;
     // A snapshot from before a split names the group that had the block then.
     return node_.leases.any_snapshot(group_, array, since, until) ||
            std::ranges::any_of(state_.family().forebears, [&](const auto& forebear) {

@@ -107,6 +107,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
 
   Versions::Wanted leased() const;
   void begin_leading();
+  void copy_leases();
+  bool knows_holders() const;
   void find_stock();
   void owe_stock();
   void watch_for_deadlock(std::weak_ptr<Write> pending);
@@ -123,6 +125,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   GroupState state_;
   Waiters waiters_;
   LogIndex restored_at_ = 0;
+  std::vector<NodeId> lenders_;  // The voters whose leases it has copied.
+  bool copying_leases_ = false;
   std::optional<LogIndex> stock_due_at_;  // What the leader of `stock_term_` had applied.
   std::uint64_t stock_term_ = 0;
   std::uint64_t epoch_ = 0;

@@ -47,6 +47,10 @@ void answer(Replica& replica, const FinishClones& request, Done<> done);
 
 // In split_requests.cpp.
 void answer(Replica& replica, Divide request, Done<> done);
+Estate estate_of(const Replica& replica);
+// The state with which a group that came of this one would be born, if it split now.
+void bequeath(Replica& replica, GroupId heir, std::vector<NodeId> voters,
+              Done<replication::Birth> done);
 
 inline void answer(Replica& replica, ReviewDoubts /*request*/, Done<> done) {
   replica.review_doubts({replica.group(), replica.epoch()}, std::move(done));

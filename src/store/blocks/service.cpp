@@ -37,6 +37,12 @@ class ReplicaMachine final : public replication::StateMachine {
   Status restore(LogIndex index, Buffer saved) override { return replica_->restore(index, saved); }
   void on_leadership(bool leading) override { replica_->on_leadership(leading); }
   std::vector<replication::Birth> take_births() override { return replica_->take_births(); }
+  replication::Descent descent() const override {
+    const Family& family = replica_->state().family();
+    replication::Descent descent{.has_split = family.is_retired()};
+    for (const auto& [forebear, last] : family.forebears) descent.forebears.push_back(forebear);
+    return descent;
+  }
 
  private:
   std::shared_ptr<Replica> replica_;
@@ -222,6 +228,13 @@ struct Service::Parts {
     done(node.leases.was_renewed(request.call, node.options.lease));
   }
 
+  void dispatch(const net::Caller& caller, const ListLeases& request,
+                const Done<ListLeases::Reply>& done) {
+    if (caller.role != net::Caller::Role::kNode)
+      return done(fault(Code::kDenied, "only a node may ask about a lease"));
+    done(node.leases.list(request.groups));
+  }
+
   // Folding stops at the budget, so there must be room above it.
   void dispatch(const net::Caller& /*caller*/, GetPatchRoom /*request*/,
                 const Done<GetPatchRoom::Reply>& done) {
@@ -297,7 +310,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                 GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
       transport);
   parts_->serve<FindReceipts, ReadReceipts, AddReceipts, ResumeSteps>(transport);
-  parts_->serve<FreeSpace>(transport);
+  parts_->serve<FreeSpace, ListLeases>(transport);
   parts_->serve<GetPatchRoom, Divide, BeginClones, FinishClones>(transport);
   parts_->serve<ListStamps, ListNames, ListReceipts, FindLostWrites, RestoreNames, Freeze>(
       transport);
@@ -362,12 +375,19 @@ Leftovers Service::leftovers(const std::set<ArrayId>& arrays) const {
   return left;
 }
 
-std::map<GroupId, catalog::GroupRange> Service::children_of_led() const {
-  std::map<GroupId, catalog::GroupRange> children;
+std::map<GroupId, Estate> Service::estates() const {
+  std::map<GroupId, Estate> estates;
   for (const auto& [group, member] : parts_->members) {
-    if (member.replica->leading()) children[group] = member.replica->state().family().children;
+    if (!member.replica->retired()) estates[group] = estate_of(*member.replica);
   }
-  return children;
+  return estates;
+}
+
+void Service::begin_from(GroupId forebear, GroupId heir, std::vector<NodeId> voters) {
+  bequeath(*parts_->members.at(forebear).replica, heir, std::move(voters),
+           [&host = parts_->node.host](const Result<replication::Birth>& birth) {
+             if (birth.ok()) host.begin_again(*birth);
+           });
 }
 
 RoomGuard& Service::room() { return parts_->node.room; }

@@ -13,7 +13,7 @@
 #include "store/blocks/options.hpp"
 #include "store/blocks/readers.hpp"
 #include "store/blocks/router.hpp"
-#include "store/catalog/records.hpp"
+#include "store/blocks/split.hpp"
 
 namespace tarn::blobs {
 class Service;
@@ -57,8 +57,10 @@ class Service {
   std::vector<Reader> readers() const;
   // Takes time for each block of these arrays, and each old version.
   Leftovers leftovers(const std::set<ArrayId>& arrays) const;
-  // For each group that this node leads, those that it has split into, if any.
-  std::map<GroupId, catalog::GroupRange> children_of_led() const;
+  std::map<GroupId, Estate> estates() const;
+  // Begins a group that no disk has a log of with the blocks that a forebear's replica holds here.
+  // It may fail, and can be repeated.
+  void begin_from(GroupId forebear, GroupId heir, std::vector<NodeId> voters);
   RoomGuard& room();
   const std::vector<HotBlock>& hot_blocks() const;
   // The arrays that a lock holds in this node's replicas.

@@ -15,7 +15,8 @@
 namespace tarn::blocks {
 
 // From the catalog to a retired group's leader. Succeeds once the group has split, and most voters
-// of each child have saved its state and hold its blobs. kBusy until then.
+// of each child have saved its state. kBusy until then. If they hold its blobs too, the group logs
+// EndSplit.
 struct Divide {
   static constexpr net::Method kMethod = 345;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -23,9 +24,10 @@ struct Divide {
 
   GroupId group{};
   catalog::GroupRange children;
-  // The group has gone back to before a split that was finished. It must only retire.
-  bool children_exist = false;
-  TARN_FIELDS(group, children, children_exist)
+  // Empty while the split is under way. After that, the replicas of the groups that have its blocks
+  // now. If it has gone back to before the split, it must only retire.
+  std::map<GroupId, std::vector<NodeId>> heirs;
+  TARN_FIELDS(group, children, heirs)
 };
 
 // From that leader to the catalog. Gives the layouts, in the tier that `tier` is a group of, of
@@ -68,6 +70,14 @@ struct Family {
   TARN_FIELDS(forebears, children, births, bequeathed_locks)
 
   bool is_retired() const { return children.count > 0; }
+};
+
+// How far one replica has come with giving its blocks away.
+struct Estate {
+  bool leads = false;
+  catalog::GroupRange children;
+  bool is_undivided = false;  // It has not split, or has retired with blocks that no child got.
+  bool is_unsettled = false;  // It has retired, and keeps blocks or births until EndSplit.
 };
 
 inline Status has_split() {

@@ -7,11 +7,6 @@
 namespace tarn::blocks {
 namespace {
 
-struct NoReferences final : BlobReferences {
-  void reference(const BlobId& /*blob*/) override {}
-  void release(const BlobId& /*blob*/) override {}
-};
-
 struct Inheritance {
   Versions::Saved current;
   std::vector<Versions::Old> superseded;
@@ -83,8 +78,21 @@ Outcome GroupState::on(const Split& entry) {
   return {};
 }
 
+Result<replication::Birth> GroupState::birth_by(LogIndex place, const Split& entry) const {
+  NoReferences none;
+  GroupState copy(none, 0);
+  TARN_CHECK(copy.restore(place, save()).ok());
+  copy.family_ = {family_.forebears};
+  for (const auto& [id, prepared] : transactions_.prepared()) copy.transactions_.erase(id);
+  const Outcome split = copy.apply(place + 1, entry);
+  if (!split.status.ok()) return split.status;
+  return copy.family_.births.front();
+}
+
 Outcome GroupState::on(EndSplit /*entry*/) {
   for (replication::Birth& birth : family_.births) birth.state = {};
+  if (!family_.births.empty() || !family_.is_retired()) return {};
+  for (const auto& [array, end] : versions_.ends()) versions_.drop(array);
   return {};
 }
 

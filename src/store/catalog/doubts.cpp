@@ -77,6 +77,11 @@ blocks::Doubts Directory::doubts() const {
   blocks::Doubts doubts{runs_.through(last_id_).without(present), doubted_.losses};
   for (const auto& [array, mark] : doubted_.marks) doubts.arrays.add(number(array));
   doubts.heirs = removals_.heirs;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.array.standing.is_tag && doubted_.marks.contains(entry.array.id) &&
+        !name.starts_with(kDraftPrefix))
+      doubts.tags.arrays.insert(entry.array.id);
+  }
   return doubts;
 }
 

@@ -10,7 +10,7 @@
 
 namespace tarn::catalog {
 
-// Works only on the catalog's leader. A new leader has a new one, and counts absences from zero.
+// Works only on the catalog's leader. A new leader has a new one.
 class Monitor {
  public:
   Monitor(net::Transport& transport, const MapCache& cache, const ServiceOptions& options)
@@ -24,6 +24,11 @@ class Monitor {
 
   // Of the newest map that any of them had.
   std::uint64_t newest_version() const { return newest_version_; }
+  // The same, but for maps that may be another cluster's.
+  std::uint64_t proven_version() const { return proven_version_; }
+  // Whether the last probe has found a node newly unfit or fit, which the next will tell the
+  // others.
+  bool has_news() const { return has_news_; }
   const Health& health() const { return health_; }
   // The groups whose leaders, in the last probe, found that the map was wrong about them.
   const Moves& astray() const { return astray_; }
@@ -41,6 +46,8 @@ class Monitor {
     std::optional<Time> unfit_since;  // Silent, or slow and faulty.
   };
 
+  Absences absences() const;
+  void count_on();
   void probe_again(NodeId node, net::Request request, Task then);
   void hear(NodeId node, const Result<ProbeReply>& reply);
 
@@ -50,6 +57,10 @@ class Monitor {
   std::function<bool(NodeId)> is_faulty_;
   std::map<NodeId, Contact> contacts_;
   std::uint64_t newest_version_ = 0;
+  std::uint64_t proven_version_ = 0;
+  bool has_probed_ = false;
+  bool has_news_ = false;
+  std::optional<std::pair<Absences, Time>> inherited_;  // The freshest, and when it came.
   Health health_;
   bool is_room_needed_ = false;
   std::multiset<std::uint32_t> clocks_s_;

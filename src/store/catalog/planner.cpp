@@ -49,24 +49,30 @@ class Planner {
     for (const GroupId group : groups_) {
       if (waiting < kMostFruitlessSearches && !evacuate(group)) ++waiting;
     }
-    if (!may_balance) return std::move(planned_);
+    if (may_balance) balance();
+    for (const GroupId group : groups_) {
+      if (is_retired(map_, group)) follow_heirs(group);
+    }
+    return std::move(planned_);
+  }
+
+ private:
+  void balance() {
     spread_over_racks();
     if (!planned_.empty() || any_holder_silent() ||
         std::ranges::any_of(map_.moves, [&](const auto& move) { return repairs(move.first); }))
-      return std::move(planned_);
+      return;
     while (balance_replicas()) {
     }
-    if (!map_.moves.empty() || !planned_.empty()) return std::move(planned_);
+    if (!map_.moves.empty() || !planned_.empty()) return;
     while (planned_.size() < kMostLeadsAtOnce && balance_leaders()) {
     }
     std::erase_if(planned_, [&](const auto& move) {
       return move.second.front() == replicas_of(map_, move.first).front();
     });
     if (planned_.empty() && usable_.size() >= kFewestForTwoCircles) widen_circles();
-    return std::move(planned_);
   }
 
- private:
   static constexpr std::size_t kMostLeadsAtOnce = 128;
   static constexpr int kMostFruitlessSearches = 8;
   static constexpr std::size_t kMostTradesAtOnce = 8;
@@ -202,7 +208,7 @@ class Planner {
 
   // Gives false if the best heir of some replica is busy.
   bool evacuate(GroupId group) {
-    if (!has_majority(group) || is_splitting(map_, group)) return true;
+    if (is_retired(map_, group) || !has_majority(group) || is_splitting(map_, group)) return true;
     const bool is_new = !map_.moves.contains(group);
     if (is_new && !may_copy_from(group, &Load::repairs)) return true;
     bool has_heirs = true;
@@ -220,6 +226,30 @@ class Planner {
     }
     if (replicas != wanted(group)) move(group, std::move(replicas));
     return has_heirs;
+  }
+
+  // A retired group keeps to the nodes of one that has its blocks, so no faults stop it alone. A
+  // silent node may have missed the split, and keeps it until those groups have all left.
+  void follow_heirs(GroupId group) {
+    if (!has_majority(group) || is_splitting(map_, group)) return;
+    const Replicas& own = wanted(group);
+    const auto shared = [&](const Replicas& nodes) {
+      return std::ranges::count_if(nodes, [&](NodeId node) { return contains(own, node); });
+    };
+    const Replicas* best = nullptr;
+    const GroupRange heirs = heirs_of(map_, group);
+    for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir) {
+      const Replicas& theirs = replicas_of(map_, GroupId{heir});
+      if (std::ranges::is_permutation(own, theirs) || std::ranges::any_of(theirs, [&](NodeId node) {
+            return silent(node) && contains(replicas_of(map_, group), node);
+          }))
+        return;
+      const bool is_settled =
+          wanted(GroupId{heir}) == theirs &&
+          std::ranges::none_of(theirs, [&](NodeId node) { return silent(node) || unwanted(node); });
+      if (is_settled && (best == nullptr || shared(theirs) > shared(*best))) best = &theirs;
+    }
+    if (best != nullptr) move(group, *best);
   }
 
   std::optional<NodeId> best_heir(GroupId group, const Replicas& others) {
@@ -245,7 +275,9 @@ class Planner {
     for (const NodeId node : usable_) takers[topology_.rack_of(node)].push_back(node);
     int waiting = 0;
     for (const GroupId group : groups_) {
-      if (planned_.contains(group) || map_.moves.contains(group) || !may_copy_from(group)) continue;
+      if (is_retired(map_, group) || planned_.contains(group) || map_.moves.contains(group) ||
+          !may_copy_from(group))
+        continue;
       std::optional<Replicas> better = best_spread(group, takers);
       if (!better && group == kCatalogGroup) better = smaller_catalog();
       const auto can_start = [&](NodeId node) {

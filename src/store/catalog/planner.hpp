@@ -32,7 +32,8 @@ struct Health {
 // that have most for their threads. No plan puts two replicas of a group on one machine, unless
 // there is only one, and balancing never spreads a group over fewer racks. A full node is given a
 // replica only if no other can take it, and a move to one is redirected or given up if it can be.
-// Retired groups weigh nothing, and no group moves while it is splitting.
+// Retired groups weigh nothing, and each follows one of its heirs. No group moves while it is
+// splitting.
 Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance = true);
 
 // Into how many each group should split, so that every member can lead about as many. It is 1 if

@@ -11,6 +11,7 @@
 
 #include "base/range_set.hpp"
 #include "net/transport.hpp"
+#include "store/catalog/absences.hpp"
 #include "store/catalog/grant.hpp"
 #include "store/catalog/premises.hpp"
 #include "store/replication/host.hpp"
@@ -464,9 +465,12 @@ struct ProbeReply {
   // split, and the children that each really has.
   std::map<GroupId, GroupRange> misjudged;
   Capacity capacity;
-  bool needs_room = false;  // Its disk is nearly full.
-  std::uint32_t now_s = 0;  // By its wall clock.
-  TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity, needs_room, now_s)
+  bool needs_room = false;           // Its disk is nearly full.
+  std::uint32_t now_s = 0;           // By its wall clock.
+  std::uint64_t logged_version = 0;  // Of the newest map that it has ever had.
+  std::optional<Absences> absences;  // The last that it heard of, if the probe had none.
+  TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity, needs_room, now_s,
+              logged_version, absences)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.
@@ -478,8 +482,9 @@ struct Probe {
   replication::FoundingId founding{};
   RangeSet next_ids;  // Those of the arrays that the leader will create next.
   std::uint64_t era = 0;
-  std::uint64_t version = 0;  // Of the leader's map.
-  TARN_FIELDS(map, founding, next_ids, era, version)
+  std::uint64_t version = 0;         // Of the leader's map.
+  std::optional<Absences> absences;  // None in a leader's first round.
+  TARN_FIELDS(map, founding, next_ids, era, version, absences)
 };
 
 // Linearizable. It gives the arrays' grants in order, and the map if that is newer than `known`.

@@ -22,11 +22,12 @@ std::vector<NodeId> not_in(std::vector<NodeId> nodes, const std::vector<NodeId>&
   return nodes;
 }
 
-bool share_machine(const ClusterMap& map, NodeId one, NodeId other) {
+// Whether two nodes can fail together, as they have one machine or rack and some node has another.
+bool share(std::string Member::*site, const ClusterMap& map, NodeId one, NodeId other) {
   const Member* first = find_member(map, one);
   const Member* second = find_member(map, other);
-  return first != nullptr && second != nullptr && first->machine == second->machine &&
-         !on_one_machine(map);
+  return first != nullptr && second != nullptr && first->*site == second->*site &&
+         std::ranges::count(map.members, first->*site, site) < std::ssize(map.members);
 }
 
 // A catalog that has gone back may place a group where it has left no trace, and could not reach
@@ -83,8 +84,11 @@ std::optional<MembershipChange> next_change(const ClusterMap& map, const Members
 
   const std::vector<NodeId> going = not_in(members.voters, wanted);
   if (!coming.empty() && (going.empty() || members.voters.size() <= wanted.size())) {
-    for (const NodeId voter : going) {
-      if (share_machine(map, voter, coming.front())) return {{Kind::kSwap, coming.front(), voter}};
+    for (const auto site : {&Member::machine, &Member::rack}) {
+      for (const NodeId learner : coming) {
+        for (const NodeId voter : going)
+          if (share(site, map, voter, learner)) return {{Kind::kSwap, learner, voter}};
+      }
     }
     return {{Kind::kPromote, coming.front()}};
   }
@@ -204,12 +208,12 @@ std::map<GroupId, std::vector<NodeId>> Reshaper::astray() const {
 
 std::map<GroupId, GroupRange> Reshaper::misjudged() const {
   const ClusterMap& map = cache_.map();
-  std::map<GroupId, GroupRange> groups = options_.children_of_led();
-  std::erase_if(groups, [&](const auto& item) {
-    const auto& [group, children] = item;
-    return !has_group(map, group) || map.splits.under_way.contains(group) ||
-           is_retired(map, group) == (children.count > 0);
-  });
+  std::map<GroupId, GroupRange> groups;
+  for (const auto& [group, estate] : options_.estates()) {
+    if (estate.leads && has_group(map, group) && !map.splits.under_way.contains(group) &&
+        (estate.is_unsettled || is_retired(map, group) != (estate.children.count > 0)))
+      groups[group] = estate.children;
+  }
   return groups;
 }
 
@@ -243,12 +247,23 @@ void Reshaper::drop_departed() {
 // The catalog may have gone back to before the group came here. Only the group itself knows.
 void Reshaper::drop_if_left(GroupId group) {
   if (!asking_.insert(group).second) return;
-  router_.call(HasLeft{group, self_}, [this, group](const Result<bool>& left) {
+  // A replica that has missed a split may have the last copies of its heirs' blocks.
+  const bool is_undivided =
+      is_retired(cache_.map(), group) && options_.estates()[group].is_undivided;
+  const GroupRange heirs = is_undivided ? heirs_of(cache_.map(), group) : GroupRange{};
+  const auto one_done = gather(1 + heirs.count, [this, group](const Status& is_needless) {
     asking_.erase(group);
-    if (!left.ok() || !*left || !departed().contains(group)) return;
-    host_.drop(group);
-    if (options_.on_drop) options_.on_drop(group);
+    if (!is_needless.ok() || !departed().contains(group)) return;
+    if (host_.drop(group) && options_.on_drop) options_.on_drop(group);
   });
+  const auto ask = [&](GroupId asked) {
+    router_.call(HasLeft{asked, self_}, [=, this](const Result<bool>& left) {
+      const bool does_without = left.ok() && (*left || (asked != group && host_.caught_up(asked)));
+      one_done(does_without ? Status{} : Status{Code::kBusy});
+    });
+  };
+  ask(group);
+  for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir) ask(GroupId{heir});
 }
 
 void Reshaper::has_left(const HasLeft& request, const Done<bool>& done) {

@@ -15,7 +15,8 @@
 namespace tarn::catalog {
 
 // The next change that takes `members` towards `wanted`, or none if it is there. Learners are added
-// first. Each is promoted before a voter is removed, or swapped for it if they share a machine.
+// first. Each is promoted before a voter is removed, or swapped for it if they share a machine or
+// a rack.
 std::optional<replication::MembershipChange> next_change(const ClusterMap& map,
                                                          const replication::Membership& members,
                                                          const std::vector<NodeId>& wanted);

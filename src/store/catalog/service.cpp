@@ -1,5 +1,7 @@
 #include "store/catalog/service.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
 #include "store/catalog/freezer.hpp"
@@ -18,6 +20,7 @@ namespace tarn::catalog {
 namespace {
 
 constexpr Duration kRouterDeadline = std::chrono::seconds(3);
+constexpr Duration kReportPause = std::chrono::milliseconds(100);
 // The catalog may grow to this on disks that are too full for blobs.
 constexpr std::size_t kTinyBytes = std::size_t{256} << 10;
 
@@ -236,6 +239,7 @@ struct Service::Parts {
       done(fault(Code::kDenied, "only the operator's key may ask for this"));
     });
     net::serve<SpreadDoubts>(transport, [this](const net::Caller&, SpreadDoubts, auto done) {
+      if (steward) steward->wake();  // A group may have gone back to before its split.
       janitor.spread_doubts(done);
     });
     net::serve<MakeRoom>(transport, [this](const net::Caller&, MakeRoom request, auto done) {
@@ -301,8 +305,14 @@ struct Service::Parts {
     steward ? steward->announce(then) : then(false);
   }
 
+  void report(const blocks::Loss& loss) {
+    router.call(blocks::AskDoubts{loss}, [this, loss](const Result<blocks::Doubts>& heard) {
+      if (!heard.ok()) transport.scheduler().after(kReportPause, [this, loss] { report(loss); });
+    });
+  }
+
   void remember_map() {
-    if (remembered && remembered->version == cache.map().version) return;
+    if (remembered && remembered->version >= cache.map().version) return;
     remembered = cache.map();
     const Buffer bytes = encode_entry(entry::Found{cache.map()});
     host.set_label(replication::Label::kMap, std::string(bytes.text()));
@@ -347,6 +357,9 @@ struct Service::Parts {
       rights.note_own(probe.next_ids);
       lengths.note_leader(probe.era, probe.next_ids);
       reshaper.drop_departed();
+      proven_version = std::max(proven_version, probe.version);
+      const Time now = transport.scheduler().now();
+      if (probe.absences) absences = {*probe.absences, now};
       done(ProbeReply{cache.map().version,
                       host.log_health().ok() && !options.disk_hangs(),
                       options.disk_is_full(),
@@ -354,7 +367,11 @@ struct Service::Parts {
                       reshaper.misjudged(),
                       {options.disk_bytes(), options.threads},
                       options.disk_needs_room(),
-                      transport.scheduler().unix_seconds()});
+                      transport.scheduler().unix_seconds(),
+                      proven_version,
+                      absences && !probe.absences
+                          ? std::optional(absences->first.after(now - absences->second))
+                          : std::nullopt});
     });
     serve_to_nodes<IsShortOfRoom>(
         [this](const IsShortOfRoom& question, const Done<IsShortOfRoom::Reply>& done) {
@@ -387,8 +404,11 @@ struct Service::Parts {
   Purger purger;
   Freezer freezer;
   Reshaper reshaper;
-  std::optional<ClusterMap> remembered;  // In the log.
-  std::shared_ptr<Steward> steward;      // Only while this node leads the catalog.
+  std::uint64_t proven_version = 0;
+  std::set<std::uint64_t> rollbacks;                  // That it has reported.
+  std::optional<std::pair<Absences, Time>> absences;  // With when it heard of them.
+  std::optional<ClusterMap> remembered;               // In the log.
+  std::shared_ptr<Steward> steward;                   // Only while this node leads the catalog.
 };
 
 Service::Service(net::Transport& transport, replication::Host& host, NodeId self, ClusterMap first,
@@ -408,6 +428,7 @@ void Service::read_last_map() {
   Result<Entry> entry = decode_entry(Buffer::adopt(parts_->host.label(replication::Label::kMap)));
   if (auto* found = entry.ok() ? std::get_if<entry::Found>(&*entry) : nullptr)
     parts_->remembered = std::move(found->first);
+  if (parts_->remembered) parts_->proven_version = parts_->remembered->version;
   // Earlier releases logged none, but a replica of the catalog has one all the same.
   const ClusterMap& applied = parts_->replica.state().map();
   if (!parts_->remembered && applied.version > 0) parts_->remembered = applied;
@@ -421,6 +442,13 @@ void Service::recall_map(const ClusterMap& map) { parts_->cache.learn(map); }
 
 void Service::has_left(GroupId group, NodeId node, Done<bool> done) {
   parts_->router.call(HasLeft{group, node}, std::move(done));
+}
+
+void Service::report_rollback(std::uint64_t sign) {
+  if (!parts_->rollbacks.insert(sign).second) return;
+  spdlog::error(
+      "some nodes' disks have gone back, and lack saved writes. Every array is put in doubt");
+  parts_->report(blocks::Loss::of_rollback(sign));
 }
 
 void Service::tidy() { parts_->janitor.note_idleness(); }

@@ -7,6 +7,7 @@
 
 #include "net/transport.hpp"
 #include "store/blocks/leftovers.hpp"
+#include "store/blocks/split.hpp"
 #include "store/catalog/records.hpp"
 
 namespace tarn::replication {
@@ -37,8 +38,8 @@ struct ServiceOptions {
   // The groups of which this node has blobs, which a crash can leave behind after on_drop.
   std::function<std::vector<GroupId>()> groups_with_blobs;
   // As in blocks::Service.
-  std::function<std::map<GroupId, GroupRange>()> children_of_led = [] {
-    return std::map<GroupId, GroupRange>{};
+  std::function<std::map<GroupId, blocks::Estate>()> estates = [] {
+    return std::map<GroupId, blocks::Estate>{};
   };
   // What the node tells the catalog's leader of its disk.
   std::function<std::uint64_t()> disk_bytes = [] { return 0; };
@@ -87,6 +88,9 @@ class Service {
   void tidy();
   // Asks the group's leader whether the group has committed to going on without `node`.
   void has_left(GroupId group, NodeId node, Done<bool> done);
+
+  // Tells the catalog of a replication::HostOptions::on_rollback, until it has heard.
+  void report_rollback(std::uint64_t sign);
 
  private:
   struct Parts;

@@ -63,7 +63,14 @@ Outcome State::on(const entry::Begin& begin) {
 }
 
 Outcome State::on(const entry::Suspect& suspect) {
-  for (const blocks::Loss& loss : suspect.losses) directory_.note_loss(loss, map());
+  for (const blocks::Loss& loss : suspect.losses) {
+    if (loss.is_rollback() && directory_.doubts().lacks(loss)) {
+      directory_.end_all_shares();
+      roster_.revoke_all_keys();
+      roster_.note_unsharing();
+    }
+    directory_.note_loss(loss, map());
+  }
   if (!suspect.undecided.empty()) directory_.doubt(suspect.undecided);
   return {};
 }

@@ -50,6 +50,7 @@ void Steward::wake() {
     for (const auto& then : announced) then(!self->retired_);
     if (self->retired_) return;
     self->outrun_nodes();
+    self->woken_ |= self->monitor_.has_news();
     self->janitor_.tidy();
     self->freezer_.tidy();
     self->purger_.tidy(self->monitor_.median_clock_s(), self->monitor_.is_room_needed());
@@ -80,9 +81,14 @@ void Steward::rest() {
   });
 }
 
-// A node that ran on while the catalog was restored from backups would ignore its maps.
+// A node with a later map shows that the catalog's disks have gone back. It would ignore their
+// maps.
 void Steward::outrun_nodes() {
   if (monitor_.newest_version() <= replica_.state().map().version) return;
+  if (monitor_.proven_version() > replica_.state().map().version) {
+    replica_.propose(entry::Suspect{{blocks::Loss::of_rollback(monitor_.proven_version())}},
+                     [](const Result<Outcome>&) {});
+  }
   replica_.propose(entry::Outrun{monitor_.newest_version()},
                    [self = shared_from_this()](const Result<Outcome>& passed) {
                      if (passed.ok()) self->wake();
@@ -113,10 +119,13 @@ void Steward::plan() {
 bool Steward::plan_split() {
   const ClusterMap& map = replica_.state().map();
   for (const auto& [group, children] : monitor_.misjudged()) {
-    if (is_retired(map, group) && children.count == 0) {
-      router_.call(blocks::Divide{group, children_of(map, group), true},
-                   [](const Result<Nothing>&) {});
-    } else if (!is_retired(map, group) && children.count > 0 && map.splits.under_way.empty()) {
+    if (is_retired(map, group)) {
+      blocks::Divide request{group, children_of(map, group)};
+      const GroupRange heirs = heirs_of(map, group);
+      for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir)
+        request.heirs[GroupId{heir}] = replicas_of(map, GroupId{heir});
+      router_.call(request, [](const Result<Nothing>&) {});
+    } else if (children.count > 0 && map.splits.under_way.empty()) {
       start_split(children.count);
       return true;
     }

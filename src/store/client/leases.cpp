@@ -62,6 +62,12 @@ Hold Leases::hold(Lease lease) {
 
 void Leases::release(std::uint64_t key) {
   const auto lease = leases_.extract(key);
+  // Nodes to which its groups have moved since it was last renewed have copied it.
+  if (std::holds_alternative<blocks::SnapshotLease>(lease.mapped().subject) && !told_.empty() &&
+      cluster_.scheduler().now() >= lease.mapped().due) {
+    for (const NodeId node : nodes_of(lease.mapped()))
+      told_[node] = {sequence_, cluster_.scheduler().now()};
+  }
   if (lease.mapped().released) lease.mapped().released();
 }
 
@@ -102,8 +108,26 @@ void Leases::schedule_renewal() {
   });
 }
 
-void Leases::renew(Duration timeout, Task done) {
+std::set<NodeId> Leases::nodes_of(const Lease& lease) const {
   const catalog::ClusterMap& map = cluster_.map();
+  std::set<NodeId> nodes;
+  if (!lease.groups) {
+    for (const catalog::Member& member : map.members) nodes.insert(member.id);
+    return nodes;
+  }
+  for (const GroupId group : *lease.groups) {
+    for (const NodeId node : catalog::holders_of(map, group)) nodes.insert(node);
+    // A gate that retired long ago has passed nothing of this on.
+    if (lease.tier == map.last_tier() && std::holds_alternative<CallId>(lease.subject)) continue;
+    const catalog::GroupRange heirs = catalog::heirs_of(map, group);
+    for (std::uint32_t heir = heirs.first; heirs.count > 1 && heir < heirs.end(); ++heir) {
+      for (const NodeId node : catalog::holders_of(map, GroupId{heir})) nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
+void Leases::renew(Duration timeout, Task done) {
   const Time now = cluster_.scheduler().now();
   blocks::Renew message{.sequence = sequence_ + 1, .program_class = class_};
   std::set<NodeId> nodes;
@@ -114,19 +138,7 @@ void Leases::renew(Duration timeout, Task done) {
     } else {
       message.snapshots.push_back(std::get<blocks::SnapshotLease>(lease.subject));
     }
-    if (!lease.groups) {
-      for (const catalog::Member& member : map.members) nodes.insert(member.id);
-      continue;
-    }
-    for (const GroupId group : *lease.groups) {
-      for (const NodeId node : catalog::holders_of(map, group)) nodes.insert(node);
-      // A gate that retired long ago has passed nothing of this on.
-      if (lease.tier == map.last_tier() && std::holds_alternative<CallId>(lease.subject)) continue;
-      const catalog::GroupRange heirs = catalog::heirs_of(map, group);
-      for (std::uint32_t heir = heirs.first; heirs.count > 1 && heir < heirs.end(); ++heir) {
-        for (const NodeId node : catalog::holders_of(map, GroupId{heir})) nodes.insert(node);
-      }
-    }
+    nodes.merge(nodes_of(lease));
   }
   if (!message.snapshots.empty()) {
     for (const NodeId node : nodes) told_[node] = {message.sequence, now};

@@ -50,6 +50,7 @@ class Leases {
   struct Inbox;
 
   Hold hold(Lease lease);
+  std::set<NodeId> nodes_of(const Lease& lease) const;
   void release(std::uint64_t key);
   void schedule_renewal();
   void renew(

@@ -7,6 +7,7 @@
 
 #include "store/replication/membership.hpp"
 #include "store/replication/replica.hpp"
+#include "store/storage/checksum.hpp"
 #include "store/storage/log.hpp"
 
 namespace tarn::replication {
@@ -21,6 +22,12 @@ bool calls_for_replica(const Message& message, bool was_dropped) {
   const auto* query = std::get_if<Query>(&message.body);
   return !was_dropped &&
          (query != nullptr ? query->to_voter : std::holds_alternative<VoteRequest>(message.body));
+}
+
+bool may_be_first_contact(const Message& message) {
+  const auto* append = std::get_if<Append>(&message.body);
+  return append != nullptr ? append->entries.empty() && !append->routine
+                           : calls_for_replica(message, false);
 }
 
 bool is_whole(const Record& record) {
@@ -83,6 +90,10 @@ class NodeHost final : public Host {
 
   void begin_again(GroupId group, std::vector<NodeId> voters) override {
     touch_or_add(group).raft().assume_voters(std::move(voters), false);
+  }
+
+  void begin_again(const Birth& birth) override {
+    touch_or_add(birth.group).be_born(birth, Condition::kDamaged);
   }
 
   void replace_voters(GroupId group, std::vector<NodeId> voters) override {
@@ -194,19 +205,22 @@ class NodeHost final : public Host {
   std::vector<GroupId> force_recovery(bool accept_loss) override {
     std::vector<GroupId> affected;
     for (const auto& [group, replica] : replicas_) {
+      if (accept_loss && !replica->status().older_backups.empty()) report_rollback(founding_);
       if (touch(group)->raft().force_recovery(accept_loss)) affected.push_back(group);
     }
     return affected;
   }
 
-  void drop(GroupId group) override {
+  bool drop(GroupId group) override {
+    if (find(group) == nullptr) return true;
+    if (find(group)->raft().is_disputed()) return false;
     auto entry = replicas_.extract(group);
-    if (entry.empty()) return;
     for (Task& answer : entry.mapped()->abandon()) {
       scheduler_.post(lifetime_.guard(std::move(answer)));
     }
     dropped_[group] = entry.mapped()->raft().tombstone();
     checkpoint(group);
+    return true;
   }
 
  private:
@@ -309,11 +323,12 @@ class NodeHost final : public Host {
   void receive(NodeId from, GroupId group, Message message) {
     if (from == self_) return;
     if (find(group) == nullptr && calls_for_replica(message, dropped_.contains(group))) {
-      add(group, {}, factory_(group));
+      const bool is_new = !dropped_.contains(group) && is_yet_to_be_born(message.forebears);
+      add(group, {.condition = is_new ? Condition::kIntact : Condition::kDamaged}, factory_(group));
     }
     if (Replica* replica = touch(group)) {
       replica->receive(from, std::move(message));
-      if (replica->raft().is_astray()) empty(group);
+      if (replica->raft().is_written_off()) empty(group);
     } else if (const auto* query = std::get_if<Query>(&message.body)) {
       const Position dropped = tombstone(group).last_for(query->log);
       enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = dropped}}});
@@ -321,11 +336,18 @@ class NodeHost final : public Host {
     }
   }
 
+  // A node that has merely missed a split has lost nothing of the children.
+  bool is_yet_to_be_born(const std::vector<GroupId>& forebears) const {
+    return std::ranges::any_of(forebears, [this](GroupId forebear) {
+      const Replica* replica = find(forebear);
+      return replica != nullptr && replica->raft().is_stored_whole() &&
+             !replica->descent().has_split;
+    });
+  }
+
   void empty(GroupId group) {
-    spdlog::warn(
-        "the log of {} is of another history than its other voters', as from a backup that the "
-        "cluster has gone back behind. It will be copied from them",
-        name_of(group));
+    spdlog::warn("the log of {} is from before an accepted loss, and will be replaced",
+                 name_of(group));
     for (Task& answer : replicas_.extract(group).mapped()->abandon())
       scheduler_.post(lifetime_.guard(std::move(answer)));
     add(group, {}, factory_(group));
@@ -351,9 +373,16 @@ class NodeHost final : public Host {
                              [this](NodeId node) { return transport_.avoids(node); });
         raft.set_slow(std::move(slow));
         raft.tick();
+        if (const auto lost = raft.lost_history()) report_rollback(std::pair(group, *lost));
+        if (raft.is_of_two_ages()) report_rollback(founding_);
       }
       tick_after(is_resting() ? 2 * options_.tick : options_.tick);
     }));
+  }
+
+  template <class Sign>
+  void report_rollback(const Sign& sign) const {
+    options_.on_rollback(storage::checksum_of(wire::encode_flat(sign).bytes()));
   }
 
   // Heartbeats are nearly all that an idle node does, so it sends half as many.
@@ -426,7 +455,11 @@ class NodeHost final : public Host {
     Replica::Effects effects = found->second->advance(scheduler_.now());
     bear_children_of(*found->second, answers);
     if (effects.record) save(group, found->second, *effects.record);
-    for (Outgoing& outgoing : effects.messages) enqueue(group, std::move(outgoing));
+    for (Outgoing& outgoing : effects.messages) {
+      if (may_be_first_contact(outgoing.message))
+        outgoing.message.forebears = found->second->descent().forebears;
+      enqueue(group, std::move(outgoing));
+    }
     std::ranges::move(effects.answers, std::back_inserter(answers));
     if (found->second->raft().lingers()) {
       lingering_.insert(group);

@@ -63,6 +63,12 @@ struct Birth {
   TARN_FIELDS(group, index, members, state)
 };
 
+// Where a group stands among those that have split.
+struct Descent {
+  std::vector<GroupId> forebears;
+  bool has_split = false;
+};
+
 // The state that a group's log builds. Its members may call any member of Host but drop().
 class StateMachine {
  public:
@@ -93,6 +99,7 @@ class StateMachine {
   // replica for each that names this node, unless it has or had one. Snapshots repeat births for
   // good.
   virtual std::vector<Birth> take_births() { return {}; }
+  virtual Descent descent() const { return {}; }
 };
 
 // Makes the empty state of a group: for those found on disk, those given to bootstrap(), and those
@@ -131,8 +138,13 @@ struct ReplicaStatus {
   std::uint64_t last_term = 0;  // Of the entry at `last_index`.
   bool is_copy = false;  // Its log was written in another folder, and it has yet to catch up.
   std::vector<NodeId> older_backups;  // See Survey::older_backups.
+  bool is_whole = false;              // A restart would find it intact.
+  bool is_astray =
+      false;  // It has committed entries that its group has lost, and is kept as it is.
+  // It has heard from all voters, and some of them but not most are damaged or copied.
+  bool awaits_operator = false;
   TARN_FIELDS(group, role, leader, term, last_index, commit_index, applied_index, members,
-              waiting_for, last_term, is_copy, older_backups)
+              waiting_for, last_term, is_copy, older_backups, is_whole, is_astray, awaits_operator)
 };
 
 // The high bits of a term. They rise when a group resumes after a loss, so that its new entries are
@@ -165,6 +177,9 @@ struct HostOptions {
   std::size_t window_bytes = std::size_t{4} << 20;    // Unacknowledged, to each follower.
   std::size_t backlog_bytes = std::size_t{64} << 20;  // Uncommitted or unsaved, in each group.
   std::size_t segment_bytes = std::size_t{8} << 20;   // Of the shared log.
+  // Called at each tick for each sign that disks have gone back with no loss accepted: a replica is
+  // astray, or is of adopted backups of different ages. The number tells one sign from another.
+  std::function<void(std::uint64_t)> on_rollback = [](std::uint64_t) {};
 };
 
 // All members are called on the scheduler's loop, and no callback runs before its call returns.
@@ -253,6 +268,9 @@ class Host {
   // all of them have one, force_recovery(true) begins the group again with nothing in it.
   virtual void begin_again(GroupId group, std::vector<NodeId> voters) = 0;
 
+  // Or else one of them begins it with this state, and calls the others' replicas into being.
+  virtual void begin_again(const Birth& birth) = 0;
+
   // For a group whose best log, the one here, has voters that will never vote again: gives it these
   // in their place. Once all have a replica, force_recovery(true) resumes the group from that log.
   virtual void replace_voters(GroupId group, std::vector<NodeId> voters) = 0;
@@ -263,7 +281,8 @@ class Host {
 
   // Destroys the replica and its state machine. Call it only once the removal is committed.
   // The disk remembers, so bootstrap() does not bring it back. Being added again does.
-  virtual void drop(GroupId group) = 0;
+  // False, changing nothing, while the replica may be all that is left of a lost history.
+  virtual bool drop(GroupId group) = 0;
 };
 
 // Serves methods 100 to 199, and names its files "log.*". `transport` and `disk`

@@ -171,7 +171,8 @@ struct Report {
   Position dropped;
   Excerpt log;
   bool contradicts = false;  // The asker's log, as the query showed it.
-  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts)
+  bool is_astray = false;
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, is_astray)
 };
 
 // The sender hears another incarnation of the receiver's replica than this one.
@@ -186,8 +187,9 @@ struct Message {
                             VoteReply, Query, Report, Unheard>;
   Term term = 0;  // The sender's.
   Body body;
-  Incarnation sender = 0;  // 0 if the node has no replica.
-  TARN_FIELDS(term, body, sender)
+  Incarnation sender = 0;          // 0 if the node has no replica.
+  std::vector<GroupId> forebears;  // Of the group, if the receiver may have no replica yet.
+  TARN_FIELDS(term, body, sender, forebears)
 };
 
 struct Outgoing {

@@ -32,7 +32,10 @@ void Raft::send(NodeId to, Message::Body body) {
 void Raft::tick() {
   following_.reply_due |= following_.reply_due_at_tick;
   ++ticks_since_voter_started_;
-  if (recovery_) tick_recovery();
+  // Only an entry that is known to be committed can prove that its group has lost it.
+  update_due_ |= std::exchange(commit_at_last_tick_, local_.commit) == local_.commit &&
+                 written_commit_ < local_.commit && local_.can_write;
+  recovery_ ? tick_recovery() : question_restarted();
   leader_ ? leader_->tick() : tick_election();
   settle();
 }
@@ -137,6 +140,7 @@ void Raft::on(NodeId from, Append& append) {
 
 std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
   hear_leader(from);
+  if (restarted_.contains(from) && have_most_restarted()) return std::nullopt;
   const Position position = chunk.part.position;
   const bool passed = position.index <= local_.commit;
   if (passed && is_of_earlier_epoch()) {
@@ -210,6 +214,7 @@ void Raft::on_saved() {
   const Write write = writes_.front();
   writes_.pop_front();
   saved_term_ = write.term;
+  is_stored_whole_ = write.is_whole;
   local_.saved = std::max(local_.saved, write.last);
   following_.reply_due = true;
   if (write.ends_recovery && recovery_) end_recovery();
@@ -306,12 +311,14 @@ Snapshot Raft::snapshot_of(Buffer state) const {
 Update Raft::begin_write(LogIndex kept) {
   written_ = local_.entries.last().index;
   written_era_ = era_of_commit();
+  written_commit_ = local_.commit;
   update_due_ = false;
   writes_.push_back({local_.term, written_, recovery_ && recovery_->reached_floor});
   const bool is_adopted =
       recovery_ && recovery_->survey.is_of_backups() && !recovery_->reached_floor;
   // An entry up to the floor may bear a group whose log was lost too. It would be born intact.
   const Condition stored = unapplied_floor_ ? condition_at_start_ : shown_condition();
+  writes_.back().is_whole = stored >= Condition::kIntact;
   const storage::Origin origin =
       stored == Condition::kCopied || is_adopted ? storage::Origin::kElsewhere : origin_;
   return {local_.term, stored != Condition::kDamaged, local_.commit,
@@ -382,11 +389,15 @@ ReplicaStatus Raft::status() const {
                        .last_index = local_.entries.last().index,
                        .commit_index = local_.commit,
                        .members = local_.entries.members(),
-                       .last_term = local_.entries.last().term};
+                       .last_term = local_.entries.last().term,
+                       .is_whole = is_stored_whole_,
+                       .is_astray = is_astray()};
   if (recovery_) {
     status.role = Role::kRecovering;
     status.is_copy = recovery_->is_of_copy;
     if (!recovery_->verdict) status.older_backups = recovery_->survey.older_backups();
+    status.awaits_operator = !recovery_->reached_floor && !recovery_->survey.verdict() &&
+                             recovery_->survey.would_vouching_suffice();
     if (!recovery_->reached_floor) status.waiting_for = recovery_->survey.waiting_for();
   } else if (leader_) {
     status.role = Role::kLeader;

@@ -1,6 +1,6 @@
 // One replica's side of the protocol. It takes events and returns effects, and has no I/O or clock.
-// raft.cpp keeps the log and follows a leader, raft_election.cpp elects one, and raft_recovery.cpp
-// returns from a restart.
+// raft.cpp keeps the log and follows a leader, raft_election.cpp elects one, raft_recovery.cpp
+// returns from a restart, and raft_history.cpp notices a rollback.
 #pragma once
 
 #include <deque>
@@ -80,8 +80,20 @@ class Raft {
   LogIndex commit() const { return local_.commit; }
   const Entries& entries() const { return local_.entries; }
   bool caught_up() const { return !recovery_; }
-  // Whether most voters have shown that its log is of another history. It must then begin again.
+  // Whether some voter has shown that its log is of another history,
+  bool is_disputed() const;
+  // whether most have,
   bool is_astray() const;
+  // and whether they have also accepted a loss since. It must then begin again.
+  bool is_written_off() const;
+  // The last commit and era of a log that is astray: its own, or one that holds up its recovery.
+  std::optional<std::pair<Position, std::uint64_t>> lost_history() const;
+  // Whether it has been waiting for a while on Survey::older_backups.
+  bool is_of_two_ages() const {
+    return recovery_ && recovery_->ticks_of_two_ages > 2 * options_.election_ticks;
+  }
+  // Whether a restart would find it intact.
+  bool is_stored_whole() const { return is_stored_whole_; }
   LogIndex saved() const { return local_.saved; }
   // Whether it leads followers that keep up, or follows a leader that it has just heard.
   bool calm() const;
@@ -96,6 +108,7 @@ class Raft {
     Term term = 0;
     LogIndex last = 0;
     bool ends_recovery = false;
+    bool is_whole = false;
   };
 
   struct Recovery {
@@ -105,11 +118,19 @@ class Raft {
     bool reached_floor = false;
     // The last message that came too early. Keeping it saves waiting a tick for the next.
     std::optional<std::pair<NodeId, Message>> held;
-    std::set<NodeId> against;  // The voters whose whole logs can't be of one history with this one.
+    // The voters whose whole logs can't be of one history with this one, and their epochs.
+    std::map<NodeId, std::uint64_t> against;
     std::map<NodeId, Report> rivals;  // Those among them that contradict it outright.
     // The last commits of those that have asked it from later memberships.
     std::map<NodeId, Position> strangers;
     bool is_of_copy = false;
+    std::int64_t ticks_of_two_ages = 0;
+  };
+
+  // A voter has restarted since this replica caught up, and has yet to show that it has `commit`.
+  struct Restart {
+    Position commit;
+    bool contradicts = false;
   };
 
   struct Campaign {
@@ -186,8 +207,7 @@ class Raft {
   void on(NodeId from, const Unheard& unheard);
   void on(NodeId from, const Query& query);
   void on_report(NodeId from, Term term, Report report);
-  bool weigh_against_log(NodeId from, const Report& report);
-  bool is_overruled_by(const Membership& members) const;
+  void recover_again(NodeId peer);
   void hold_back(NodeId from, Message message);
   void review_survey();
   void check_floor();
@@ -197,6 +217,14 @@ class Raft {
   Position standard() const;
   // What it tells its peers, and its own next incarnation.
   Condition shown_condition() const;
+
+  // raft_history.cpp
+  bool is_contradicted_by(const Report& report) const;
+  bool weigh_against_log(NodeId from, const Report& report);
+  bool is_overruled_by(const Membership& members) const;
+  bool have_most_restarted() const;
+  void question_restarted();
+  void hear_restarted(NodeId from, const Report& report);
 
   const HostOptions& options_;
   Incarnation incarnation_;
@@ -210,6 +238,7 @@ class Raft {
   Leader::Local local_;
   Condition condition_;
   Condition condition_at_start_ = condition_;  // Before it has caught up with anything.
+  bool is_stored_whole_ = condition_ == Condition::kIntact;
   LogIndex checkpoint_at_start_ = local_.entries.base().index;
   // The floor of a replica that was not intact, from when it is reached until it has been applied.
   std::optional<Position> unapplied_floor_;
@@ -218,11 +247,14 @@ class Raft {
   Term saved_term_;
   std::uint64_t written_era_;  // Of the last commit that was taken for the log.
   LogIndex written_;           // The entries after this have not been taken for the log.
+  LogIndex written_commit_ = local_.commit;
+  LogIndex commit_at_last_tick_ = 0;
   bool update_due_ = false;
   bool needs_checkpoint_;
   std::deque<Write> writes_;
 
   std::optional<Recovery> recovery_;
+  std::map<NodeId, Restart> restarted_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
   LogIndex floor_at_start_ = 0;  // No later entry was committed before this incarnation began.
   // Set from an accepted loss until this replica leads, or has a commit of its leader's term.

@@ -61,6 +61,10 @@ Tombstone Raft::tombstone() const {
 void Raft::tick_recovery() {
   recovery_->survey.age_reports();
   recovery_->survey.record(local_.self, local_.term, report(incarnation_));
+  const Survey& survey = recovery_->survey;
+  const bool differ =
+      !recovery_->verdict && survey.are_all_waiting() && !survey.older_backups().empty();
+  recovery_->ticks_of_two_ages = differ ? recovery_->ticks_of_two_ages + 1 : 0;
   ask_for_reports();
 }
 
@@ -81,7 +85,11 @@ void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
   const auto [known, added] = incarnations_.try_emplace(node, incarnation);
   if (!added && std::exchange(known->second, incarnation) == incarnation) return;
   ++stamp_;
-  if (contains(local_.entries.members().voters, node)) ticks_since_voter_started_ = 0;
+  if (!contains(local_.entries.members().voters, node)) return;
+  ticks_since_voter_started_ = 0;
+  if (recovery_) return;
+  restarted_[node] = {local_.entries.position(local_.commit)};
+  question_restarted();
 }
 
 bool Raft::admit(NodeId from, const Message& message) {
@@ -99,7 +107,13 @@ void Raft::on(NodeId from, const Unheard& unheard) {
   if (unheard.incarnation != incarnation_) return;
   if (!unheard.is_displaced && !introduced_to_.contains(from))
     return send(from, Query{incarnation_, false, excerpt_of(local_.entries, local_.commit)});
+  recover_again(from);
+}
+
+void Raft::recover_again(NodeId peer) {
   incarnation_ = incarnation_ * random_() + random_();
+  restarted_.clear();
+  if (is_stored_whole_) condition_at_start_ = Condition::kIntact;
   stamp_ = incarnation_;
   introduced_to_.clear();
   outbox_.clear();
@@ -107,7 +121,7 @@ void Raft::on(NodeId from, const Unheard& unheard) {
   condition_ = std::min(condition_, Condition::kIntact);
   for (Write& write : writes_) write.ends_recovery = false;
   recovery_ = Recovery{};
-  recovery_->survey.include(from);
+  recovery_->survey.include(peer);
   review_survey();
   ask_for_reports();
 }
@@ -128,6 +142,7 @@ void Raft::on(NodeId from, const Query& query) {
   Report answer = report(query.asker);
   answer.log = excerpt_of(local_.entries, local_.commit);
   answer.contradicts = contradicts;
+  answer.is_astray = is_astray();
   answer.dropped =
       std::max(tombstone_ ? tombstone_->last_for(query.log) : Position{}, latest_of_strangers());
   send(from, std::move(answer));
@@ -146,7 +161,9 @@ void Raft::on(NodeId from, const Query& query) {
 }
 
 void Raft::on_report(NodeId from, Term term, Report report) {
-  if (!recovery_ || recovery_->reached_floor || report.asker != incarnation_) return;
+  if (report.asker != incarnation_) return;
+  if (!recovery_) return hear_restarted(from, report);
+  if (recovery_->reached_floor) return;
   // Its query is on the way, and a change of stamp then could spoil the first election.
   note_incarnation(from, report.reporter);
   Survey& survey = recovery_->survey;
@@ -160,54 +177,6 @@ void Raft::on_report(NodeId from, Term term, Report report) {
     if (node != from && !asked.contains(node)) ask_for_report(node);
   }
   review_survey();
-}
-
-// Gives whether the report must be ignored: one of the two logs is to be given up first.
-bool Raft::weigh_against_log(NodeId from, const Report& report) {
-  const bool contradicts = report.contradicts || compare(local_.entries, local_.commit,
-                                                         report.log) == Likeness::kContradictory;
-  // Of a majority that has caught up, one has whatever was committed.
-  const bool lacks_commit = report.condition == Condition::kTrusted &&
-                            std::pair(epoch_of(report.log.last.term), report.log.last.index) <
-                                std::pair(epoch_of_commit(), local_.commit);
-  recovery_->against.erase(from);
-  if (!recovery_->verdict && report.condition >= Condition::kIntact &&
-      (contradicts || lacks_commit))
-    recovery_->against.insert(from);
-  recovery_->rivals.erase(from);
-  if (contradicts && report.condition >= Condition::kIntact) {
-    recovery_->rivals[from] = report;
-    for (const NodeId voter : report.members.voters) recovery_->survey.include(voter);
-  }
-  return contradicts || is_astray();
-}
-
-bool Raft::is_astray() const {
-  if (!recovery_ || recovery_->verdict || recovery_->against.empty()) return false;
-  return most_voters(local_.entries.members(),
-                     [this](NodeId node) { return recovery_->against.contains(node); }) ||
-         std::ranges::any_of(recovery_->rivals, [this](const auto& rival) {
-           return is_overruled_by(rival.second.members);
-         });
-}
-
-// The voters of a history that was left behind may have no log, or not exist. So a majority of
-// other members prevails too, if this replica is one of them. Those may be the ones that are
-// astray, so no voter must be left that could bear this log out.
-bool Raft::is_overruled_by(const Membership& members) const {
-  if (!contains(members.voters, local_.self) && !contains(members.learners, local_.self))
-    return false;
-  const auto& rivals = recovery_->rivals;
-  const auto is_rival = [&](NodeId node) {
-    return rivals.contains(node) && rivals.at(node).members == members;
-  };
-  const auto is_no_witness = [&](NodeId voter) {
-    if (voter == local_.self || rivals.contains(voter)) return true;
-    const Report* report = recovery_->survey.report_of(voter);
-    return report != nullptr && report->last == Position{};
-  };
-  return most_voters(members, is_rival) &&
-         std::ranges::all_of(local_.entries.members().voters, is_no_witness);
 }
 
 void Raft::hold_back(NodeId from, Message message) {
@@ -314,14 +283,16 @@ void Raft::replace_voters(std::vector<NodeId> voters) {
 }
 
 bool Raft::force_recovery(bool accept_loss) {
-  if (!recovery_ || recovery_->reached_floor) return false;
+  if (!recovery_ || recovery_->reached_floor || is_astray()) return false;
+  const bool was_awaited = recovery_->survey.would_vouching_suffice();
+  recovery_->survey.vouch();
   const bool vouched =
       condition_ == Condition::kIntact && recovery_->survey.older_backups().empty();
   if (vouched) condition_ = Condition::kTrusted;
   if (accept_loss) recovery_->survey.accept_loss();
   review_survey();
   ask_for_reports();
-  return vouched || accept_loss;
+  return vouched || was_awaited || accept_loss;
 }
 
 }  // namespace tarn::replication

@@ -184,7 +184,7 @@ void Replica::answer_handovers() {
 void Replica::answer_applied_waiters(Time now) {
   auto next = applied_waiters_.begin();
   while (raft_.caught_up() && next != applied_waiters_.end() && next->first <= applied_) {
-    if (next->second.needs_saved && next->first > raft_.saved()) {
+    if (next->second.needs_saved && (next->first > raft_.saved() || !raft_.is_stored_whole())) {
       ++next;
       continue;
     }

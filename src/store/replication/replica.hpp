@@ -20,6 +20,7 @@ class Replica {
   LogIndex applied() const { return applied_; }
   Tenure tenure() const { return {raft_.term(), leading_ && leads_in(*leading_)}; }
   ReplicaStatus status() const;
+  Descent descent() const { return machine_->descent(); }
 
   void receive(NodeId from, Message message);
   // Those of the entries that it has passed since the last call, by log or by snapshot.

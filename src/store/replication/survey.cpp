@@ -94,23 +94,32 @@ bool Survey::all_have_reported() const {
          std::ranges::all_of(voters, [this](NodeId voter) { return heard_from(voter); });
 }
 
-bool Survey::best_of_all_suffices() const {
+bool Survey::are_all_waiting() const {
+  return all_have_reported() && std::ranges::all_of(members().voters, [this](NodeId voter) {
+           return answers_.at(voter).ticks <= 1 && !at_least(voter, Condition::kTrusted);
+         });
+}
+
+bool Survey::best_of_all_suffices(bool is_vouched_for) const {
   if (!all_have_reported() || !older_backups().empty()) return false;
   const Report& best = best_report();
   const Membership& members = best.members;
-  const bool every_majority_has_an_intact_log = !most_old_or_new_voters(
-      members, [&](NodeId voter) { return !at_least(voter, Condition::kIntact); });
+  // A damaged voter may have made a majority with one that has since been rolled back.
+  const auto has_forgotten = [&](NodeId voter) { return !at_least(voter, Condition::kIntact); };
+  const bool every_majority_remembers = is_vouched_for
+                                            ? !most_old_or_new_voters(members, has_forgotten)
+                                            : count_voters(members, has_forgotten) == 0;
   // A voter that left gave up its log by no fault, so another's may be rolled back too. If its log
   // went further than the best, the group has moved on to members that none of these know of.
   const bool group_has_moved = count_voters(members, [&](NodeId voter) {
                                  return answers_.at(voter).report.dropped > best.last;
                                }) > 0;
-  return every_majority_has_an_intact_log && !group_has_moved;
+  return every_majority_remembers && !group_has_moved;
 }
 
 std::optional<Survey::Verdict> Survey::verdict() const {
   const std::optional<Position> floor = trusted_floor();
-  const bool after_loss = !floor && !best_of_all_suffices();
+  const bool after_loss = !floor && !best_of_all_suffices(is_vouched_for_);
   const bool is_expected = expected_voters_.empty() || members().voters == expected_voters_;
   if (after_loss && !(accepts_loss_ && is_expected && all_have_reported())) return std::nullopt;
   const Report& best = best_report();

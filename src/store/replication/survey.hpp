@@ -18,12 +18,15 @@ class Survey {
   };
 
   Survey() = default;
-  explicit Survey(bool is_of_backups) : is_of_backups_(is_of_backups) {}
+  explicit Survey(bool is_of_backups)
+      : is_vouched_for_(is_of_backups), is_of_backups_(is_of_backups) {}
 
   // Takes a report that was made after the replica started. Its own is one of them.
   void record(NodeId from, Term term, Report report);
   // Adds a node to ask, which this replica's out-of-date membership may not name.
   void include(NodeId node) { others_.insert(node); }
+  // The operator's word that no intact voter was rolled back.
+  void vouch() { is_vouched_for_ = true; }
   // The operator's word that the best of all reports will do, however many are damaged.
   void accept_loss() { accepts_loss_ = true; }
 
@@ -48,6 +51,11 @@ class Survey {
   // other groups may have gone back further than this one.
   std::vector<NodeId> older_backups() const;
 
+  // Whether every voter has just reported, and none has caught up.
+  bool are_all_waiting() const;
+  // Whether vouch() would give a verdict.
+  bool would_vouching_suffice() const { return best_of_all_suffices(true); }
+
   // Empty for as long as all the sources could be stale.
   std::optional<Verdict> verdict() const;
 
@@ -63,12 +71,13 @@ class Survey {
   bool at_least(NodeId node, Condition condition) const;
   std::optional<Position> trusted_floor() const;
   bool all_have_reported() const;
-  bool best_of_all_suffices() const;
+  bool best_of_all_suffices(bool is_vouched_for) const;
 
   std::map<NodeId, Answer> answers_;
   std::set<NodeId> others_;
   std::vector<NodeId> expected_voters_;
   bool accepts_loss_ = false;
+  bool is_vouched_for_ = false;
   bool is_of_backups_ = false;
 };
 

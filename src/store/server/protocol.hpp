@@ -29,8 +29,9 @@ struct NodeStatus {
   Status refusal;        // Why its store takes no part in the cluster, if it does not.
   bool is_full = false;  // It has lately refused a block for lack of room.
   std::vector<blocks::Reader> readers;
+  std::set<GroupId> undivided;  // See blocks::Estate.
   TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal,
-              is_full, readers)
+              is_full, readers, undivided)
 };
 
 // kBusy while the node is still reading its disk.
@@ -77,8 +78,16 @@ struct ForceRecovery {
   // If the catalog is to go back: the newest map that any node has. Its next leader may not know of
   // that node.
   std::optional<catalog::ClusterMap> newest_map;
+  // The groups of which no node has a log, but whose blocks one holds in a replica of a forebear.
+  struct Orphan {
+    GroupId forebear{};
+    NodeId holder{};
+    std::vector<NodeId> voters;
+    TARN_FIELDS(forebear, holder, voters)
+  };
+  std::map<GroupId, Orphan> orphans;
   TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, revived_groups,
-              newest_map)
+              newest_map, orphans)
 };
 
 }  // namespace tarn::server

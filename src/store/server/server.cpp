@@ -30,7 +30,7 @@ struct Server::Parts {
             with_recovery(std::move(options.blobs))),
         host(replication::make_host(
             self, transport, disk, [this](GroupId group) { return make_state_machine(group); },
-            options.replication)),
+            with_witness(options.replication))),
         catalog(transport, *host, self, first, with_hooks(options.catalog, options.nodes)),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
@@ -47,10 +47,15 @@ struct Server::Parts {
     return options;
   }
 
+  replication::HostOptions with_witness(replication::HostOptions options) {
+    options.on_rollback = [this](std::uint64_t sign) { catalog.report_rollback(sign); };
+    return options;
+  }
+
   catalog::ServiceOptions with_hooks(catalog::ServiceOptions options, std::vector<NodeId> listed) {
     options.listed = std::move(listed);
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
-    options.children_of_led = [this] { return blocks.children_of_led(); };
+    options.estates = [this] { return blocks.estates(); };
     options.disk_bytes = [this] { return blobs.capacity(); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
@@ -102,8 +107,24 @@ struct Server::Parts {
           std::ranges::count(request.revived_groups, group) == 0)
         host->replace_voters(group, voters);
     }
+    if (request.accept_loss) begin_orphans(request);
     host->expect_voters(request.stranded_groups);
     return host->force_recovery(request.accept_loss);
+  }
+
+  // A forebear that resumes here may have further entries to commit, and retires after those.
+  void begin_orphans(const ForceRecovery& request) {
+    const std::map<GroupId, blocks::Estate> estates = blocks.estates();
+    for (const auto& [group, orphan] : request.orphans) {
+      const auto estate = estates.find(orphan.forebear);
+      if (orphan.holder != self || estate == estates.end() ||
+          std::ranges::count(orphan.voters, self) == 0 || host->applied_index(group) > 0)
+        continue;
+      const bool resumes = request.stranded_groups.contains(orphan.forebear) ||
+                           std::ranges::count(replicas_of(orphan.forebear), self) > 0;
+      if (!resumes || estate->second.children.count > 0)
+        blocks.begin_from(orphan.forebear, group, orphan.voters);
+    }
   }
 
   Status disk_health() const {
@@ -188,6 +209,8 @@ NodeStatus Server::status() {
                     parts_->readiness.incomplete()};
   status.is_full = parts_->blobs.was_full_lately();
   status.readers = parts_->blocks.readers();
+  for (const auto& [group, estate] : estates())
+    if (estate.is_undivided) status.undivided.insert(group);
   if (status.log_health.ok()) status.log_health = parts_->disk_health();
   // Another founding's replicas and map must not be taken for the cluster's.
   if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {
@@ -201,6 +224,8 @@ NodeStatus Server::status() {
 std::vector<BlobId> Server::blobs_in_use(GroupId group) const {
   return parts_->blocks.blobs_in_use(group);
 }
+
+std::map<GroupId, blocks::Estate> Server::estates() const { return parts_->blocks.estates(); }
 
 const replication::Host& Server::host() const { return *parts_->host; }
 

@@ -56,6 +56,7 @@ class Server {
   const replication::Host& host() const;
   // See blocks::Service.
   std::vector<BlobId> blobs_in_use(GroupId group) const;
+  std::map<GroupId, blocks::Estate> estates() const;
 
  private:
   struct Parts;

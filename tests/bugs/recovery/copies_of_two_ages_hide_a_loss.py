@@ -1,17 +1,4 @@
-"""After folders of two ages are adopted, some arrays are back at old values, and are not among those in doubt.
-
-Promise: docs/operate/failures.md, `tarn recover` "names the arrays that may lack writes". docs/guarantees.md, promise 2.
-docs/operate/restoring.md excuses it: "a group whose copies are all old shows no sign of it".
-What happens: of nine nodes' folders, three come from Monday's copy and the rest, with the catalog, from Tuesday's. `tarn up` itself
-names the three nodes as older, and asks for --accept-loss. But arrays whose groups lie wholly on those nodes are not named
-or marked, and give any reader Monday's values with no error.
-Expected: every array has Tuesday's value or is in doubt, or the folders are refused.
-How often: 3 of 3 runs.
-Cause (read): `Directory::note_loss` in store/catalog/doubts.cpp marks only the arrays of groups that waited. A group whose replicas
-are all on nodes that cli/survey.cpp has just called older looks idle (journal/bugs/backups-of-two-ages.md).
-"""
-
-# Open bug: expected to fail.
+"""After folders of two ages are adopted, every array has its later value or is in doubt."""
 
 import json
 import shutil

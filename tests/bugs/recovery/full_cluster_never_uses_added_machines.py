@@ -1,18 +1,4 @@
-"""Machines that are added to a full cluster never get any data, so writes are refused for good. No node fails.
-
-Promise: docs/operate/failures.md, "Once two of a block's three disks are full, Tarn refuses nearly all writes to it ... Remove
-arrays, or add machines." docs/operate/growing.md, "Tarn then balances the cluster by itself".
-What happens: three nodes have disks of three sizes. A program saves large blocks until it is refused, and then small ones
-until it is refused. Now the smallest disk lacks some large blocks, and the middle one lacks some small ones. The operator
-adds three empty nodes. The groups begin to split, and never finish. The new nodes stay empty, and every write still fails.
-Expected: replicas move to the new nodes and writes succeed, as they do if the small writes are left out.
-How often: 3 of 3 runs.
-Cause (read): `Division::check_child` in store/blocks/split_requests.cpp ends a split only when two voters of each child hold
-ALL its blobs, although each blob is on two. Two full voters can't fetch what they lack. Until the split ends,
-`Steward::plan_split` forbids all balancing, and `Planner::evacuate` skips the group, so nothing can make room for them.
-"""
-
-# Open bug: expected to fail.
+"""Machines that are added to a full cluster relieve it, even if no two disks have all of a group's blocks."""
 
 from _filling import add_nodes, filled
 from _nodes import client, status, until

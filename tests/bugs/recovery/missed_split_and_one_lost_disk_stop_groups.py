@@ -1,19 +1,4 @@
-"""After the loss of ONE disk, groups never serve again if another of their nodes was down when they split.
-
-Promise: docs/guarantees.md, a saved write "survives the loss of any one machine or disk", and "A node with an empty, old or
-damaged disk catches up by itself ... If two restart together, the block waits for all three".
-What happens: a fourth node is added, and node 1 crashes as the groups split. Its disk is whole. While its replicas are being
-rebuilt, node 2 loses its disk. Both are started again. Every node now runs, and node 0 has every write, yet some groups never
-get a leader. `tarn recover --yes` refuses. Only `--accept-loss` is left, which puts the arrays in doubt.
-Expected: the groups resume by themselves, as they do if node 1 crashes just after the split.
-How often: 3 of 3 runs.
-Cause (read): a voter that has missed a split gets its children only from its replica of the parent
-(`NodeHost::bear_children_of` in store/replication/host.cpp). `Planner::evacuate` takes the retired parents from it at once,
-as they have no blocks, while it stays a voter of the children for as long as those take to copy. It then reports them as
-damaged, so `Survey::best_of_all_suffices` sees two damaged voters of three.
-"""
-
-# Open bug: expected to fail.
+"""Groups outlast the loss of one disk, even if another of their nodes was down when they split."""
 
 import os
 import time

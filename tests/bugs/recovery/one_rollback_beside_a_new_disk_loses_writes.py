@@ -1,17 +1,4 @@
-"""One node that was rolled back loses saved writes, unasked and unseen, if another restarts with it on an empty disk.
-
-Promise: docs/operate/restoring.md, "One such node does no harm, because every node compares its logs with the others' when
-it starts". docs/internals/replication.md, "The one assumption is that the voters which have lost saved records without any
-sign ... are never a majority".
-What happens: a write is saved while node 0 is down. Nodes 1 and 2 then stop. Node 1 goes back to a snapshot, and node 2 gets
-a new disk. The cluster resumes by itself, and reads give the old value. Were node 2 absent, it would wait for the operator.
-Expected: the saved value, or an error until the operator has run `tarn recover`.
-How often: always (3 of 3 runs).
-Cause (read): `Survey::best_of_all_suffices` in src/store/replication/survey.cpp takes an empty replica's report for one
-that has been compared, though it says no more than silence does.
-"""
-
-# Open bug: expected to fail.
+"""One node is rolled back, and another restarts with it on an empty disk. A read gives the saved value or an error."""
 
 import shutil
 import signal

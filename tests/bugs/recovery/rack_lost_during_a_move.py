@@ -1,17 +1,7 @@
-"""With three racks, the loss of one stops a group for good if a replica was moving within that rack.
+"""With three racks, any one can be lost while replicas move within it.
 
-Promise: docs/guarantees.md, "With three or more racks, any one rack can be lost, unless `tarn status` calls it crowded".
-What happens: each of three racks has one machine, and a second machine is added to rack a. While its replicas move there,
-rack a loses power. A group has four voters then, two of them in rack a, so it has no majority. Every array with a block
-in it can't be read or written, although racks b and c hold it whole. `tarn status` never calls anything crowded, and
-`tarn recover --yes` refuses. The nodes' syncs take 30 ms, as on hard disks, which only makes the moment easier to meet.
-Expected: the arrays can be read and written without rack a, or status called the group crowded beforehand.
-How often: 4 of 4 runs.
-Cause (read): `next_change` in store/catalog/reshaper.cpp uses the swap only if the old and the new voter share a machine.
-If they share a rack, it promotes first. `crowded_groups` in racks.cpp looks at the map's replicas, and not at moves.
+Syncs take 30 ms, which only makes the moment easier to meet.
 """
-
-# Open bug: expected to fail.
 
 import os
 import signal

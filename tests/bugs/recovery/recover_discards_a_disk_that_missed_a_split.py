@@ -1,18 +1,4 @@
-"""`tarn recover --accept-loss` turns every array into zeros, although the disk that is left holds all their blocks.
-
-Promise: docs/operate/failures.md, "If two of a group's three disks are lost, the group can resume from the third, which may
-lack the last saved writes. If all three are lost, it begins again empty."
-What happens: an array is saved on all of three nodes, and never written again. A fourth node is added, and node 1 crashes as
-the groups split. Its disk is whole. Then nodes 0 and 2 lose their disks, and the operator follows the manual. The groups
-"begin again with nothing", node 1's blocks are never used, and the accepted array reads as zeros.
-Expected: the array's values, as when node 1 crashes just after the split. No write came after node 1 went down.
-How often: 3 of 3 runs.
-Cause (read): `add_lost_groups` in cli/recover.cpp founds a child again, empty, if no node has its log, without asking whether
-a replica of its parent still holds its blocks. `Steward::plan_split` then retires that parent with `children_exist`, so
-`GroupState::on(const Split&)` hands nothing on.
-"""
-
-# Open bug: expected to fail.
+"""`tarn recover --accept-loss` keeps the blocks on a disk that missed a split."""
 
 import os
 import time

@@ -1,14 +1,4 @@
-"""A lost node is never replaced while the catalog's leader changes more often than `repair_after_s`.
-
-Promise: docs/guarantees.md, "A node that stays slow or absent, by default for 10 minutes, has its replicas rebuilt elsewhere".
-What happens: with repair_after_s = 15, one of six nodes is killed, and the catalog's leader is paused for 2 s every 8 s.
-After three times that setting, the dead node still has all its replicas, so its groups stay one fault from stopping.
-Expected: its replicas are rebuilt, as they are with no pauses.
-How often: 3 of 3 runs.
-Cause (read): src/store/catalog/monitor.cpp counts from `unfit_since`, which each new leader begins again.
-"""
-
-# Open bug: expected to fail.
+"""A lost node is replaced on time, even if the catalog's leader changes more often than `repair_after_s`."""
 
 import signal
 import time

@@ -1,17 +1,4 @@
-"""In a cluster that has grown, appends and removals fail although every block and the catalog have a majority.
-
-Promise: docs/guarantees.md, "While every block has an up-to-date majority, a connected program gets no error from a fault other
-than `Conflict`. The catalog, which holds the arrays' names, needs a majority too."
-What happens: a cluster grows from 4 nodes to 16. Two nodes are killed that share no block, and not the catalog. Arrays can be
-read, but appends fail, and every removal ends in OutcomeUnknown after the whole of TARN_WAIT.
-Expected: no error, as when two added nodes that share nothing are killed.
-How often: 3 of 3 runs.
-Cause (read): groups that have split hold no blocks and stay on the first nodes, yet steps' names (`home_of` in
-store/client/committer.cpp) and the gates of locks stay in them, and `Janitor::tell_groups` in store/catalog/janitor.cpp
-needs every retired group for each removal. The planner and the manual count only groups with blocks.
-"""
-
-# Open bug: expected to fail.
+"""In a cluster that has grown, appends and removals work while every block and the catalog have a majority."""
 
 import itertools
 import time

@@ -1,15 +1,4 @@
-"""After a loss is accepted during a split, the split doesn't end, and the added node is never used.
-
-Promise: docs/operate/growing.md, "Tarn then balances the cluster by itself", and "An interrupted `add` ... also goes on".
-What happens: a seventh node is added. Nodes 3, 4 and 5 lose power as the groups begin to split, and 4 and 5 lose their disks.
-The operator accepts the loss. `tarn status` says that all is well, but `groups_splitting` stays above 0, and node 6 gets nothing.
-Expected: the split ends and replicas move, as when the power fails just after the split.
-How often: 3 of 3 runs.
-Cause (read): `add_lost_groups` in cli/recover.cpp founds children that were never born, with logs that begin at 0. Their parent
-then splits, and `Division::check_child` in store/blocks/split_requests.cpp waits until they pass the parent's index.
-"""
-
-# Open bug: expected to fail.
+"""A split ends, and the added node is used, even if a loss is accepted meanwhile."""
 
 import os
 import shutil

@@ -1,16 +1,4 @@
-"""Two of three nodes go back to snapshots of their disks, and a saved write reads as its old value, with no error.
-
-Promise: the brief, "A read returns the latest saved write, never an older value". docs/operate/restoring.md, "What a
-node can't see", excuses it. docs/known-issues.md doesn't list it.
-What happens: nodes 1 and 2 are rolled back in place. Node 0 keeps its true disk, but is down. The cluster waits, and
-the operator runs `tarn recover --yes`, without --accept-loss. No array is put in doubt, and reads give the old values,
-also once node 0 is back with the true ones.
-Expected: the saved values, or an error, at the latest when node 0 has returned.
-How often: 3 of 3 runs.
-Cause (read in the manual): a store has no sign of a rollback in place, so both count as intact.
-"""
-
-# Open bug: expected to fail.
+"""Two of three disks are rolled back. Once the third returns, a read gives the saved value or an error."""
 
 import time
 

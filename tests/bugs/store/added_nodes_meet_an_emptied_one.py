@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from _nodes import prepare, start
+from _nodes import prepare, start, vouch
 from _restores import restored, start_added, values
 from rig import verdict
 
@@ -16,5 +16,6 @@ start_added(cluster)
 start(cluster, 2)
 time.sleep(3)
 start(cluster, 0, 1)
+vouch(cluster)
 found = values(cluster)
 verdict(found == "[3]", f"threes were saved after the restore, and the array holds {found}")

@@ -2,7 +2,7 @@
 
 import shutil
 
-from _nodes import client, prepare, settle
+from _nodes import client, prepare, settle, vouch
 from rig import Cluster, verdict
 
 other = Cluster(3)
@@ -30,6 +30,7 @@ cluster.tarn("up", "--dir", cluster.dir)
 cluster.down()
 shutil.rmtree(cluster.dir / "node-0")
 cluster.tarn("up", "--dir", cluster.dir)
+vouch(cluster)
 found = client(
     cluster, "print('the last array is', tarn.names()[-1], 'and ours is:', check('ours', 6))"
 )

@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from _nodes import client, prepare, settle, start, status
+from _nodes import client, prepare, settle, start, status, vouch
 from rig import Cluster, must, verdict
 
 
@@ -27,6 +27,7 @@ stop_and_unmark(cluster)
 shutil.rmtree(cluster.dir / "node-0/store")
 shutil.copytree(other.dir / "node-0/store", cluster.dir / "node-0/store")
 cluster.tarn("up", "--dir", cluster.dir, limit=10)
+vouch(cluster)
 found = client(cluster, "print(tarn.names()[-1], check('ours', 2))", limit=10)
 if found != "ours whole":
     verdict(False, f"the last array, and the state of ours: {found}")
@@ -39,6 +40,7 @@ archive = Path(__file__).resolve().parents[2] / "store/release/nodes.tar.xz"
 must("tar", "-xf", archive, "-C", cluster.dir, "--wildcards", "*node-0/store")
 logs = {file: file.read_bytes() for file in store.glob("log.*")}
 start(cluster, 0, 1, 2)
+vouch(cluster)
 found = client(cluster, "print(tarn.names(), check('ours', 2))")
 said = status(cluster)["nodes"][0].get("problem", "")
 is_untouched = all(file.read_bytes() == old for file, old in logs.items())

@@ -1,0 +1,17 @@
+# Replicas that had lost nothing counted as damaged
+
+**Showed** as `recovery/missed_split_and_one_lost_disk_stop_groups`, and as the simulator's seeds 7115943, 20611, 36309, 49015, 73138 and 193756 at
+1938d077. After the loss of one disk, a group stayed in recovery with two voters damaged.
+
+**Found by** an independent test of splits, and the simulator.
+
+**Cause.** Read from the seeds' traces and the code. A node that had missed a split made the child's replica when the child first called, as a damaged
+one. That replica could then bear damaged children, and the planner took the parent away before the node could learn better. Also, a repaired replica
+was called complete just before it was stored as whole, so the next disk was emptied too early.
+
+**Fix.** Messages name a group's forebears, and a replica starts intact if its node has a whole replica of one that has not split. A silent node keeps
+a parent until the children have left it. A node is `up`, and a learner is promoted, only once a restart would find its replicas intact.
+
+**Tests.** That case, and the simulator. A seed cannot be replayed after a change, so these six were not.
+
+**Cost.** A few bytes in each message between replicas.

@@ -1,0 +1,107 @@
+#include "cli/loss_plan.hpp"
+
+#include "store/catalog/placement.hpp"
+#include "store/catalog/tiers.hpp"
+
+namespace tarn::cli {
+namespace {
+
+// A replica that was on its way out may have the best log that is left, with voters that have since
+// left the cluster or dropped the group. One that was on its way in can't be elected.
+bool is_stranded(const Survey& survey, const GroupSurvey& group, NodeId best_log) {
+  const std::vector<NodeId> holders = catalog::holders_of(survey.map, group.id);
+  const auto has_left = [&](NodeId node) {
+    return node < survey.map.members.back().id && catalog::find_member(survey.map, node) == nullptr;
+  };
+  bool lacks_voter = !group.replicas.contains(best_log);
+  for (const NodeId node : group.silent()) {
+    if (!has_left(node) && !survey.takes_part(node)) return false;
+    lacks_voter = lacks_voter || std::ranges::count(holders, node) == 0;
+  }
+  return lacks_voter;
+}
+
+// Whether no silent node can have moved on from the map. Every node remembers the last that it had.
+bool is_map_current(const Survey& survey) {
+  const std::vector<catalog::Member>& members = survey.map.members;
+  const auto takes_part = [&](const catalog::Member& node) { return survey.takes_part(node.id); };
+  const auto remembers = [&](const catalog::Member& node) {
+    return takes_part(node) &&
+           std::ranges::any_of(survey.nodes.at(node.id)->store.replicas,
+                               [](const auto& log) { return log.last_index > 0; });
+  };
+  return survey.groups.front().leader || std::ranges::all_of(members, takes_part) ||
+         2 * std::ranges::count_if(members, remembers) > std::ssize(members);
+}
+
+// The best log that answers may be one that its group left behind, on a node that was away.
+Status check_no_better_log(const Survey& survey) {
+  std::vector<NodeId> suspects;
+  const bool trusts_map = is_map_current(survey);
+  for (const GroupSurvey& group : survey.groups) {
+    if (group.leader || !group.all_take_part) continue;
+    std::ranges::copy(catalog::holders_of(survey.map, group.id), std::back_inserter(suspects));
+    if (trusts_map) continue;
+    std::ranges::transform(survey.map.members, std::back_inserter(suspects), &catalog::Member::id);
+  }
+  std::erase_if(suspects, [&](NodeId node) { return survey.takes_part(node); });
+  if (suspects.empty()) return {};
+  return fault(Code::kNoMajority,
+               "nothing changed, as {} may hold saved writes that no running node has. Start "
+               "every node first, on an empty folder if its disk is lost",
+               name_of(suspects));
+}
+
+// The replica of the nearest forebear, and of those the latest, that still has the group's blocks.
+std::optional<server::ForceRecovery::Orphan> find_forebear(const Survey& survey,
+                                                           const GroupSurvey& group) {
+  std::optional<std::tuple<GroupId, std::uint64_t, LogIndex, bool, NodeId>> best;
+  for (const auto& [node, status] : survey.nodes) {
+    if (!survey.takes_part(node)) continue;
+    for (const replication::ReplicaStatus& log : status->store.replicas) {
+      if (log.last_index == 0 || !status->store.undivided.contains(log.group) ||
+          !catalog::is_retired(survey.map, log.group) ||
+          !catalog::heirs_of(survey.map, log.group).contains(group.id))
+        continue;
+      const std::tuple merit(log.group, log.last_term, log.last_index,
+                             !status->store.incomplete.contains(log.group), node);
+      if (!best || merit > *best) best = merit;
+    }
+  }
+  if (!best) return std::nullopt;
+  server::ForceRecovery::Orphan orphan{std::get<GroupId>(*best), std::get<NodeId>(*best),
+                                       group.members.voters};
+  if (std::ranges::count(orphan.voters, orphan.holder) == 0) orphan.voters.push_back(orphan.holder);
+  return orphan;
+}
+
+// Adds the groups that can't resume by themselves, and of which no silent node can have a log.
+void add_lost_groups(const Survey& survey, server::ForceRecovery& request) {
+  const auto takes_part = [&](NodeId node) { return survey.takes_part(node); };
+  if (!is_map_current(survey)) return;
+  for (const GroupSurvey& group : survey.groups) {
+    if (group.leader || !std::ranges::all_of(catalog::holders_of(survey.map, group.id), takes_part))
+      continue;
+    if (const auto orphan = group.best_log ? std::nullopt : find_forebear(survey, group)) {
+      request.orphans[group.id] = *orphan;
+    } else if (!group.best_log) {
+      request.lost_groups[group.id] = group.members.voters;
+    } else if (is_stranded(survey, group, *group.best_log)) {
+      std::vector<NodeId>& voters = request.stranded_groups[group.id] = {*group.best_log};
+      std::ranges::remove_copy(catalog::replicas_of(survey.map, group.id),
+                               std::back_inserter(voters), *group.best_log);
+    }
+  }
+}
+
+}  // namespace
+
+Result<server::ForceRecovery> plan_loss(const Survey& survey) {
+  if (Status safe = check_no_better_log(survey); !safe.ok()) return safe;
+  server::ForceRecovery request{.accept_loss = true};
+  add_lost_groups(survey, request);
+  if (!survey.groups.front().leader) request.newest_map = survey.known_map;
+  return request;
+}
+
+}  // namespace tarn::cli

@@ -1,0 +1,107 @@
+// How a replica finds out that its group has gone on without entries that it has committed.
+#include "store/replication/excerpt.hpp"
+#include "store/replication/membership.hpp"
+#include "store/replication/raft.hpp"
+
+namespace tarn::replication {
+
+bool Raft::is_contradicted_by(const Report& report) const {
+  return report.contradicts ||
+         compare(local_.entries, local_.commit, report.log) == Likeness::kContradictory;
+}
+
+// Gives whether the report must be ignored, as the two logs are not of one history.
+bool Raft::weigh_against_log(NodeId from, const Report& report) {
+  const bool contradicts = is_contradicted_by(report);
+  // Of a majority that has caught up, one has whatever was committed.
+  const bool lacks_commit = report.condition == Condition::kTrusted &&
+                            std::pair(epoch_of(report.log.last.term), report.log.last.index) <
+                                std::pair(epoch_of_commit(), local_.commit);
+  recovery_->against.erase(from);
+  if (!recovery_->verdict && report.condition >= Condition::kIntact &&
+      (contradicts || lacks_commit))
+    recovery_->against[from] = epoch_of(report.log.commit.term);
+  recovery_->rivals.erase(from);
+  if (contradicts && report.condition >= Condition::kIntact) {
+    recovery_->rivals[from] = report;
+    for (const NodeId voter : report.members.voters) recovery_->survey.include(voter);
+  }
+  return contradicts || is_astray();
+}
+
+bool Raft::is_disputed() const {
+  return recovery_ && !recovery_->verdict && !recovery_->against.empty();
+}
+
+bool Raft::is_astray() const {
+  if (!is_disputed()) return false;
+  return most_voters(local_.entries.members(),
+                     [this](NodeId node) { return recovery_->against.contains(node); }) ||
+         std::ranges::any_of(recovery_->rivals, [this](const auto& rival) {
+           return is_overruled_by(rival.second.members);
+         });
+}
+
+std::optional<std::pair<Position, std::uint64_t>> Raft::lost_history() const {
+  if (!is_disputed() || is_written_off()) return std::nullopt;
+  if (is_astray()) return std::pair(local_.entries.position(local_.commit), era_of_commit());
+  for (const auto& [node, report] : recovery_->rivals)
+    if (report.is_astray) return std::pair(report.log.commit, report.log.era);
+  return std::nullopt;
+}
+
+bool Raft::is_written_off() const {
+  const auto is_new = [this](std::uint64_t epoch) {
+    return epoch > 0 && epoch != epoch_of_commit() &&
+           std::ranges::none_of(local_.entries.lineage().eras,
+                                [epoch](const auto& era) { return era.second.epoch == epoch; });
+  };
+  return is_astray() && std::ranges::any_of(recovery_->against, [&](const auto& voter) {
+           return is_new(voter.second);
+         });
+}
+
+// The voters of a history that was left behind may have no log, or not exist. So a majority of
+// other members prevails too. Those may be the ones that are astray, so no voter must be left that
+// could bear this log out.
+bool Raft::is_overruled_by(const Membership& members) const {
+  const auto& rivals = recovery_->rivals;
+  const auto is_rival = [&](NodeId node) {
+    return rivals.contains(node) && rivals.at(node).members == members;
+  };
+  const auto is_no_witness = [&](NodeId voter) {
+    if (voter == local_.self || rivals.contains(voter)) return true;
+    const Report* report = recovery_->survey.report_of(voter);
+    return report != nullptr && report->last == Position{};
+  };
+  return most_voters(members, is_rival) &&
+         std::ranges::all_of(local_.entries.members().voters, is_no_witness);
+}
+
+// They may have been rolled back, and resumed while this replica was paused or cut off.
+bool Raft::have_most_restarted() const {
+  return most_voters(local_.entries.members(),
+                     [this](NodeId node) { return restarted_.contains(node); });
+}
+
+void Raft::question_restarted() {
+  if (!have_most_restarted()) return;
+  for (const auto& [node, restart] : restarted_)
+    send(node, Query{incarnation_, false, excerpt_of(local_.entries, local_.commit)});
+}
+
+void Raft::hear_restarted(NodeId from, const Report& report) {
+  const auto restart = restarted_.find(from);
+  if (restart == restarted_.end()) return;
+  const auto reach = [](Position commit) { return std::pair(epoch_of(commit.term), commit.index); };
+  restart->second.contradicts = is_contradicted_by(report);
+  if (!restart->second.contradicts && report.condition == Condition::kTrusted &&
+      reach(report.log.commit) >= reach(restart->second.commit))
+    restarted_.erase(restart);
+  if (most_voters(local_.entries.members(), [this](NodeId node) {
+        return restarted_.contains(node) && restarted_.at(node).contradicts;
+      }))
+    recover_again(from);
+}
+
+}  // namespace tarn::replication
