@@ -275,8 +275,10 @@ void define_expressions(const Scope& module) {
   module.add_class<Formula>("tarn._native.Expression")
       .property("shape", [](const Formula& self) { return self.expression->extents; })
       .property("strides", [](const Formula& self) { return self.expression->strides; })
-      .property("has_earlier_reads",
-                [](const Formula& self) { return !self.sources->earlier.empty(); })
+      .property("has_several_sources",
+                [](const Formula& self) {
+                  return self.sources->arrays.size() + self.sources->earlier.size() > 1;
+                })
       .def("resting_on", resting_on)
       .def("stored_box", stored_box)
       .def("laid_out",
@@ -318,6 +320,7 @@ void define_expressions(const Scope& module) {
                        self.sources};
       });
   module.def("read", read);
+  module.def("note_read", [](const Formula& values) { run_reading(*values.sources, [] {}); });
   module.def("read_chunk", read_chunk);
   module.add_class<Unpublished>("tarn._native.Unpublished")
       .def("__new__", [](const Object& /*type*/) { return Unpublished(); })

@@ -81,6 +81,10 @@ void define_transactions(const Scope& module) {
            })
       .def("confirm",
            [](const SharedReadSet& self) { run(Effect::kReads, [self] { self.set->confirm(); }); })
+      .def("fix_instant",
+           [](const SharedReadSet& self) {
+             run(Effect::kReads, [self] { self.set->fix_instant(); });
+           })
       .def("explain_failure",
            [](const SharedReadSet& self) {
              run(Effect::kReads, [self] { self.set->explain_failure(); });

@@ -25,7 +25,7 @@ from tarn._local_schedulers import wrap_local_schedulers
 from tarn._selection import Selection
 from tarn._sources import unmasked
 from tarn._stored_times import as_stored
-from tarn._transactions import as_chunk, as_programs_own
+from tarn._transactions import as_chunk, as_programs_own, is_called_for_chunk, readers
 from tarn._undecoded import check_decoded
 
 Axes: TypeAlias = int | str | Sequence[int | str] | None
@@ -95,7 +95,14 @@ class Array(Description):
         return f"<tarn.Array {self.name!r}: {self.dtype} {self.shape}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
+        with as_programs_own():
+            self._note_reads_elsewhere()
         return _unpickled, (self.name, self._handle.id, len(self))
+
+    def _note_reads_elsewhere(self) -> None:
+        """It is being pickled. Another process may read it any number of times."""
+        for _ in range(2 if readers() else 0):
+            _native.note_read(_native.Expression.of_array(self._handle))
 
     def __iadd__(self, other: object) -> NoReturn:
         """Python would otherwise bind the name to a NumPy array, and write nothing."""
@@ -127,8 +134,8 @@ class Array(Description):
         return np.asarray(self[...], dtype)
 
     def __getitem__(self, key: object) -> Any:
-        refuse_chained_write(caller := sys._getframe().f_back or sys._getframe())
-        is_chunk = str(caller.f_globals.get("__name__")).startswith("dask.")
+        refuse_chained_write(sys._getframe().f_back or sys._getframe())
+        is_chunk = is_called_for_chunk()
         if is_chunk:  # `from_array` reads an empty one as it makes its graph.
             wrap_local_schedulers()
         with as_chunk() if is_chunk else as_programs_own():

@@ -114,7 +114,7 @@ def save(
             f"{name!r} is an array, and a Dataset would go under {folder!r} and leave it as it is. "
             f"Save one of its variables, or give the prefix that the array is under"
         )
-    parts = split(data, folder, grows=append_dim is not None)
+    parts = split(data, folder, replaces=mode == "w", grows=append_dim is not None)
     members = {f"{folder}{key}": (part, key) for key, part in parts.items()}
     return _save(members, mode, append_dim, lambda all: all)
 

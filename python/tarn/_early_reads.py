@@ -4,7 +4,8 @@ Each reads them at one instant, and what it leaves to be computed depends on the
 """
 
 import functools
-from collections.abc import Callable
+import importlib.util
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import xarray as xr
@@ -18,6 +19,9 @@ OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals curvefit diff 
     drop_isel drop_sel dropna equals groupby groupby_bins identical integrate interp interp_like
     interpolate_na isel pad polyfit quantile query reduce reindex reindex_like roll sel shift sortby
     stack to_array to_dataarray to_stacked_array where""".split()
+# Of the objects that `groupby`, `resample`, `weighted`, `coarsen` and `rolling` give.
+REDUCTIONS = """_binary_op all any argmax argmin count cumprod cumsum first last max mean median min
+    prod quantile reduce std sum sum_of_squares sum_of_weights var""".split()
 GROUPED = "_obj", "_original_obj"  # Where a GroupBy has its values.
 
 
@@ -63,6 +67,14 @@ def _completed(method: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+def _kinds_with_reductions() -> Iterator[type]:
+    places = dict(GroupBy="groupby", Resample="resample", Weighted="weighted")
+    for kind, place in dict(places, Coarsen="rolling", Rolling="rolling").items():
+        package = "core" if importlib.util.find_spec(f"xarray.core.{place}") else "computation"
+        module = importlib.import_module(f"xarray.{package}.{place}")
+        yield from (getattr(module, holder + kind) for holder in ("DataArray", "Dataset"))
+
+
 def wrap_operations() -> None:
     """Objects that have no values on the cluster behave as before."""
     for name in "idxmax", "idxmin":
@@ -71,5 +83,8 @@ def wrap_operations() -> None:
         for name in *OPERATIONS, "idxmax", "idxmin":
             if hasattr(kind, name) and (kind, name) != (xr.Dataset, "__getitem__"):
                 setattr(kind, name, reading_early(getattr(kind, name)))
+    for kind in _kinds_with_reductions():
+        for name in filter(functools.partial(hasattr, kind), REDUCTIONS):
+            setattr(kind, name, reading_early(getattr(kind, name)))
     concat = vars(xr.Variable)["concat"].__func__  # It may be given an iterator.
     setattr(xr.Variable, "concat", classmethod(reading_early(concat, may_repeat=False)))

@@ -7,9 +7,10 @@ import numpy as np
 import xarray as xr
 
 from tarn import _native
+from tarn._array import open as open_array
 from tarn._attributes import attributes_of, native_attributes, numbers_of
 from tarn._coordinates import Coordinate, are_same
-from tarn._xarray import UNLISTED
+from tarn._xarray import COPIED, UNLISTED, checksum_of, merged
 
 # The attributes that name other variables. What the first ones name means nothing by itself.
 OUTLINES = "bounds", "climatology", "grid_mapping"
@@ -25,7 +26,19 @@ def _notes_on(values: xr.DataArray, keys: tuple[str, ...]) -> set[Hashable]:
     return set().union(*(_named_in(one.attrs, keys) for one in (values, *values.coords.values())))
 
 
-def split(whole: xr.Dataset, folder: str, grows: bool) -> dict[Hashable, xr.Dataset]:
+def _adds_nothing(variable: xr.Variable, name: str, replaces: bool) -> bool:
+    """To the array that has its name. It may be another array's copy of that, and out of date."""
+    if COPIED in variable.encoding and variable.encoding[COPIED] == checksum_of(variable):
+        return True
+    if replaces:
+        return False
+    array = open_array(name)
+    return bool(variable.equals(merged([array]).variables[array._variable_name]))
+
+
+def split(
+    whole: xr.Dataset, folder: str, replaces: bool, grows: bool
+) -> dict[Hashable, xr.Dataset]:
     """The variables that become arrays, each with its labels. Between them they have all.
 
     A formula's term, such as the surface pressure, is both, unless there can be only one array.
@@ -42,7 +55,10 @@ def split(whole: xr.Dataset, folder: str, grows: bool) -> dict[Hashable, xr.Data
     for key in sorted(notes, key=lambda key: key in noted):
         is_term = not grows and key not in outlines and data[key].dtype.kind in "biuf"
         stands_alone = key not in noted or (data[key].ndim > 0 and (key in left or is_term))
-        if stands_alone or _native.exists(f"{folder}{key}"):
+        is_label = key in noted or COPIED in data[key].encoding
+        if is_label and _native.exists(name := f"{folder}{key}"):
+            stands_alone = not _adds_nothing(data.variables[key], name, replaces)
+        if stands_alone:
             if "/" in str(key):
                 raise ValueError(f"the variable {key!r} has a slash in its name. Rename it")
             members[key] = data[[key, *notes[key] - set(members)]]

@@ -7,9 +7,10 @@ the design.
 import contextlib
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
@@ -53,6 +54,8 @@ class Computation:
         self.saves = saves
         self.may_repeat = may_repeat
         self.has_read = False
+        self.undo = contextlib.ExitStack()  # What a conflict must take back.
+        self.staged: dict[int, Any] = {}  # As in tarn._graphs.local_graphs.
 
 
 _open_steps: set[Step] = set()
@@ -71,8 +74,8 @@ def _setting(variable: ContextVar[T], value: T) -> Iterator[None]:
         variable.reset(token)
 
 
-def is_computing() -> bool:
-    return _computation.get() is not None
+def open_computation() -> Computation | None:
+    return _computation.get()
 
 
 def own_step() -> Step | None:
@@ -130,16 +133,16 @@ def allow_change() -> None:
 
 @contextlib.contextmanager
 def _explained(reads: _native.ReadSet) -> Iterator[None]:
-    """An array that another program replaces can no longer be read, which is a conflict too."""
+    """A failure may come of a state that never was, or of an array that has been replaced."""
     try:
         yield
     except (Conflict, OutcomeUnknown):
         raise
-    except Error as error:
+    except Exception as error:
         try:
             reads.explain_failure()
         except Conflict as conflict:
-            raise Conflict(f"{conflict} ({error})") from None
+            raise Conflict(f"{conflict} ({error})") from error
         raise
 
 
@@ -151,6 +154,7 @@ def _run(computation: Computation, work: Callable[[], T]) -> T:
             try:
                 return work()
             except Conflict:
+                computation.undo.close()
                 is_worth_it = computation.may_repeat and computation.has_read and tries < MOST_TRIES
                 if not is_worth_it or not (reads := computation.reads.for_next_try()):
                     raise
@@ -216,6 +220,15 @@ def as_task() -> Iterator[None]:
     """What a task's own code does with the cluster is as if the program did it."""
     with _setting(_graph, _computation.get()), as_programs_own():
         yield
+
+
+def is_called_for_chunk() -> bool:
+    """Whether Dask's arrays have asked for this read, and not the program's code."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        module = str(frame.f_globals.get("__name__"))
+        if module.partition(".")[0] not in ("tarn", "xarray", "numpy"):
+            return module.startswith("dask.array.")
+    return False
 
 
 def as_chunk() -> contextlib.AbstractContextManager[None]:

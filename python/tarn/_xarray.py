@@ -1,5 +1,6 @@
 """The engine behind `xarray.open_dataset(name, engine="tarn")`."""
 
+import contextlib
 import re
 import uuid
 import warnings
@@ -17,7 +18,7 @@ from tarn import _native
 from tarn._attributes import attributes_of, numbers_of
 from tarn._lazy import MOST_IMPLICIT_BYTES
 from tarn._stored_times import refuse_missing_dates, with_plain_zone
-from tarn._transactions import as_chunk, is_computing
+from tarn._transactions import as_chunk, is_called_for_chunk, open_computation
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
@@ -25,6 +26,8 @@ ENCODING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsig
 MEANING = ("units", "calendar", "positive", "grid_mapping_name")
 # The unit of a coordinate's datetime64, in which xarray integrates, unless that is nanoseconds.
 RESOLUTION = "datetime64_unit"
+# In the encoding of a variable that was stored as a label: the checksum of what that held.
+COPIED = "tarn_label_checksum"
 # These part the names in the attribute `coordinates`, which so can't list a name that has one.
 UNLISTED = re.compile(r"[\s,]")
 
@@ -46,8 +49,12 @@ class FileLikeArray(BackendArray):
         self.opening = uuid.uuid4().hex
         self.is_for_cftime = False
 
+    def __getstate__(self) -> dict[str, Any]:
+        self.array._note_reads_elsewhere()
+        return vars(self)
+
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        with as_chunk():
+        with as_chunk() if is_called_for_chunk() else contextlib.nullcontext():
             values = self._read(key)
         if self.is_for_cftime and np.isnan(values).any():
             refuse_missing_dates(self.array.name)
@@ -181,6 +188,12 @@ def members_of(name: str) -> list[tarn.Array]:
     return [tarn.open(name)]
 
 
+def checksum_of(variable: xr.Variable) -> int:
+    values = variable.values
+    plain = values.astype(str) if values.dtype == object else values
+    return _native.checksum(np.frombuffer(plain.tobytes(), np.uint8))
+
+
 def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
     # Each is decoded first, as the same numbers may be different times.
     parts = [_decoded(one, **options) for one in arrays]
@@ -190,6 +203,9 @@ def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
         part.drop_vars(names.intersection(part.data_vars) - {one._variable_name})
         for one, part in zip(arrays, parts)
     ]
+    for one, part in zip(arrays, parts):
+        for key in part.data_vars.keys() - {one._variable_name}:
+            part.variables[key].encoding[COPIED] = checksum_of(part.variables[key])
     check_shared_attributes(parts)
     return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
 
@@ -208,15 +224,15 @@ class VariableWithOwnKeys(xr.Variable):
         return super().chunk(*arguments, **options)
 
 
-class CachedOnRequest(indexing.MemoryCachedArray):
-    """Keeps the values that the program takes, which it may edit. Those that an operation reads
-    would be out of date beside the next one's other operands.
-    """
+class UndoableCache(indexing.MemoryCachedArray):
+    """Forgets the values that were read for a try that then conflicted."""
 
     __slots__ = ()
 
     def _cache(self) -> Any:
-        return indexing.MemoryCachedArray(self.array) if is_computing() else super()
+        if computation := open_computation():
+            computation.undo.callback(setattr, self, "array", self.array)
+        return super()
 
     def __array__(self, *arguments: Any, **options: Any) -> Any:
         return self._cache().__array__(*arguments, **options)
@@ -239,7 +255,7 @@ class DatasetBeingOpened(xr.Dataset):
             if isinstance(variable, VariableWithOwnKeys):
                 cast(Any, variable).__class__ = xr.Variable
                 if isinstance(variable._data, indexing.MemoryCachedArray):
-                    variable._data = CachedOnRequest(variable._data.array)
+                    variable._data = UndoableCache(variable._data.array)
         cast(Any, self).__class__ = xr.Dataset
         self.set_close(close or _close)
 

@@ -191,8 +191,7 @@ def test_a_local_scheduler_keeps_one_snapshot(way: str) -> None:
     assert np.array_equal(array[...], PLAIN[::-1])
 
 
-def test_the_engine_keeps_no_operand_for_the_next_operation() -> None:
+def test_the_engine_keeps_nothing_of_a_try_that_conflicted(monkeypatch: Any) -> None:
     opened = xr.open_dataarray(name := stored(), engine=TarnBackend)
-    assert opened.sum() == 12 and opened.compute()[0, 0] == 1
-    tarn.open(name)[0, 0] = 9
-    assert opened.sum() == 20
+    after_adding(monkeypatch, WRITE.format(name))
+    assert tarn.save(opened, new_name())[0, 0] == 9

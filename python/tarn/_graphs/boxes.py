@@ -18,7 +18,7 @@ from tarn._graphs.interpreter import Box
 from tarn._lazy import LazyArray, times
 from tarn._lazy.array import stored_type
 from tarn._lent_copies import check_lent_copies
-from tarn._transactions import as_chunk
+from tarn._transactions import as_chunk, open_computation
 
 PREFIX = "tarn-read-"
 CHUNK_BYTES = 32 << 20
@@ -80,11 +80,19 @@ class Read:
 
     def __call__(self) -> Any:
         """For Dask's own schedulers."""
-        part = self.source[slices_of(self.first, self.extents)]
         check_lent_copies()
         with as_chunk():
+            part = self._staged_part()
             _native.read_chunk(part.expression, values := np.empty(part.shape, part.dtype))
         return values
+
+    def _staged_part(self) -> LazyArray:
+        source, start, computation = self.source, self.first, open_computation()
+        if computation and id(source) in computation.staged:
+            first, end, staged = computation.staged[id(source)]
+            if all(a <= k and k + n <= b for a, b, k, n in zip(first, end, start, self.extents)):
+                source, start = staged, tuple(map(int.__sub__, start, first))
+        return source[slices_of(start, self.extents)]
 
     def __reduce__(self) -> NoReturn:
         raise TypeError(
@@ -104,6 +112,13 @@ class Read:
         spans = [range(a, a + n)[one] for a, n, one in zip(self.first, self.extents, index)]
         first = tuple(one.start for one in spans)
         return replace(self, first=first, extents=tuple(map(len, spans)))
+
+
+def box_around(reads: Sequence[Read]) -> tuple[Shape, Shape]:
+    """Its first index, and its end."""
+    axes = range(len(reads[0].first))
+    first = tuple(min(one.first[a] for one in reads) for a in axes)
+    return first, tuple(max(one.first[a] + one.extents[a] for one in reads) for a in axes)
 
 
 def joined(reads: Sequence[Read], grid: Sequence[int]) -> Read | None:

@@ -15,7 +15,7 @@ from typing import Any
 from tarn import _native
 from tarn._errors import Error
 from tarn._graphs import interpreter, packing
-from tarn._graphs.boxes import Placement, Read, Shape, Write, slices_of
+from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
@@ -55,9 +55,7 @@ class _Arrays(contextlib.ExitStack):
         reads = [one for one in self._reads if one.source is values and 0 not in one.extents]
         if not reads or Placement.of(values):
             return (0,) * values.ndim, values.shape
-        axes = range(values.ndim)
-        first = tuple(min(one.first[a] for one in reads) for a in axes)
-        return first, tuple(max(one.first[a] + one.extents[a] for one in reads) for a in axes)
+        return box_around(reads)
 
     def _add(
         self, values: LazyArray, first: Shape, end: Shape

@@ -394,7 +394,7 @@ def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
     types = [float if times.are_times(one) else one.dtype.newbyteorder("=") for one in arrays]
     results = [np.empty(array.shape, cast(Any, dtype)) for array, dtype in zip(arrays, types)]
     wanted = [(array.expression, out) for array, out in zip(arrays, results)]
-    if any(array.expression.has_earlier_reads for array in arrays):
+    if len(arrays) > 1 or any(array.expression.has_several_sources for array in arrays):
         at_one_instant(lambda: _native.read(wanted))
     else:
         _native.read(wanted)

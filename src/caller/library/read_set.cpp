@@ -37,7 +37,17 @@ Status validate_all(const catalog::Premises& premises) {
     for (const Description& array : list(prefix)) names.push_back(array.name);
     if (catalog::fingerprint_of(names) != seen) return catalog::listing_has_changed(prefix);
   }
-  return {};
+  if (premises.arrays.empty()) return {};
+  const auto named = program(kChecking).connection->ask<catalog::NamesOf::Reply>(
+      [&](store::Client& store, auto done) { store.names_of(premises.arrays, std::move(done)); });
+  return named.ok() && named->size() < premises.arrays.size() ? catalog::array_is_gone()
+                                                              : named.status();
+}
+
+catalog::Premises with_arrays(catalog::Premises premises, const std::vector<Unwritten>& claims) {
+  for (const Unwritten& claim : claims)
+    for (const auto& [array, blocks] : claim->blocks) premises.arrays.insert(array);
+  return premises;
 }
 
 // A claim has one index for each group, so this takes the greater. A change that it then misses
@@ -202,9 +212,22 @@ void ReadSet::confirm() {
   if (all.is_confirmed) return;
   check(kChecking, all.conflict);
   check(kChecking, validate_all(all.others));
-  check(kChecking, validate_all(all.premises));
+  const catalog::Premises premises = with_arrays(all.premises, joined(all.others, all.latest));
+  check(kChecking, validate_all(premises.arrays.size() > 1 ? premises : all.premises));
   const std::lock_guard lock(mutex_);
   noted_.is_confirmed = true;
+}
+
+void ReadSet::fix_instant() {
+  std::unique_lock lock(mutex_);
+  noted_.begin_read();
+  snapshot_ = nullptr;
+  lock.unlock();
+  shared_snapshot();
+  confirm();
+  lock.lock();
+  noted_.latest = std::exchange(noted_.others, {});
+  noted_.has_own_snapshots = false;
 }
 
 void ReadSet::explain_failure() const {
@@ -213,10 +236,12 @@ void ReadSet::explain_failure() const {
   Status status;
   try {
     const bool has_looked = !all.premises.names.empty() || !all.premises.listings.empty();
-    if (has_looked && does_catalog_answer()) status = validate_all(all.premises);
+    if ((!has_looked && all.others.empty()) || !does_catalog_answer()) return;
+    status = validate_all(all.premises);
+    if (status.ok()) status = validate_all(all.others);
   } catch (const Error&) {  // The failure itself says more.
   }
-  check(kChecking, status);
+  if (status.code == Code::kConflict) raise(kChecking, status);
 }
 
 Reads ReadSet::reads() const {
@@ -245,7 +270,7 @@ std::pair<Unwritten, catalog::Premises> ReadSet::conditions() {
   const auto merged = std::make_shared<store::Unchanged>();
   for (const Unwritten& claim : claims) merge_claim(*merged, *claim);
   if (claims.size() > 1) check(kChecking, validate_all(claims));
-  return {merged, all.premises};
+  return {merged, with_arrays(all.premises, claims)};
 }
 
 void ReadSet::guard_open_step() {

@@ -59,6 +59,8 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
 
   // Throws Conflict unless all the reads were of one instant.
   void confirm();
+  // The same, and that is the instant of a new shared snapshot.
+  void fix_instant();
   // Throws Conflict if another program's change may be why the transaction failed.
   void explain_failure() const;
   // Once they are confirmed.

@@ -25,6 +25,12 @@ Status name_has_changed(const std::string& name) {
                name);
 }
 
+Status array_is_gone() {
+  return fault(Code::kConflict,
+               "an array that was read has since been replaced or removed, so nothing was saved. "
+               "Open it again");
+}
+
 Status listing_has_changed(const std::string& prefix) {
   return fault(Code::kConflict,
                "the names that start with \"{}\" have changed since they were listed, so nothing "
@@ -44,6 +50,8 @@ Status Directory::check(const Premises& premises, const std::string& user) const
         names.push_back(entry->array.name);
     if (fingerprint_of(names) != seen) return listing_has_changed(prefix);
   }
+  for (const ArrayId array : premises.arrays)
+    if (find(array) == nullptr) return array_is_gone();
   return {};
 }
 

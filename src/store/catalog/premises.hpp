@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,11 +23,14 @@ Fingerprint fingerprint_of(const std::vector<std::string>& names);
 struct Premises {
   std::map<std::string, Fingerprint> names;
   std::map<std::string, Fingerprint> listings;  // By prefix.
-  TARN_FIELDS(names, listings)
+  // That still exist. Groups go on serving an array for a moment after its removal.
+  std::set<ArrayId> arrays;
+  TARN_FIELDS(names, listings, arrays)
 };
 
 // The kConflict for one that no longer holds.
 Status name_has_changed(const std::string& name);
+Status array_is_gone();
 Status listing_has_changed(const std::string& prefix);
 
 }  // namespace tarn::catalog
