@@ -133,14 +133,13 @@ class Unpublished {
     const auto handles = std::make_shared<std::vector<Handle>>();
     auto compute = [handles, held = held(), expressions = expressions_of(formulas),
                     drafts = std::move(drafts)]() mutable {
-      std::optional<dynamic::Results> results;
-      library::preparing([&] { results.emplace(expressions, stop_if_abandoned); });
+      const dynamic::Results results(expressions, stop_if_abandoned);
       const std::lock_guard lock(held->mutex);
       if (held->has_ended) refuse();
       for (Draft& draft : drafts) {
         for (const auto& [label, which] : draft.computed)
-          results->read(which, draft.field.labels.at(label).values.bytes);
-        handles->push_back(held->add(draft, *results));
+          results.read(which, draft.field.labels.at(label).values.bytes);
+        handles->push_back(held->add(draft, results));
         held->unseen.emplace_back(handles->back().record.id);
         stop_if_abandoned();
       }

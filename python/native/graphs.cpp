@@ -47,7 +47,7 @@ struct SharedJob {
     run_reading(sources_of(arrays), [values, job = job] {
       // What tasks print goes to C's stream, which Python flushes only as it exits.
       const absl::Cleanup show_output = [] { std::fflush(stdout); };
-      *values = library::preparing([&] { return dynamic::run_graph(*job, stop_if_abandoned); });
+      *values = dynamic::run_graph(*job, stop_if_abandoned);
     });
     std::vector<Object> results;
     for (std::string& value : *values) {

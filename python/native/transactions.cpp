@@ -52,7 +52,7 @@ void run_reading(Sources sources, std::function<void()> work, Effect effect) {
   std::erase_if(sources.arrays, [](const Sources::Handle& array) { return is_unseen(array.id); });
   run(effect, [sets = sets_from("readers"), sources = std::move(sources), work = std::move(work)] {
     ReadSet::note_read(sets, sources);
-    work();
+    library::preparing(work);
   });
 }
 
@@ -69,7 +69,9 @@ ReadSet::All catalog_readers() { return sets_from("catalog_readers"); }
 void allow_change() { ask_python("allow_change"); }
 
 void run_writing(const Handle& handle, std::function<void()> work) {
-  if (!catalog::is_pending(handle.record.name)) allow_change();
+  if (catalog::is_pending(handle.record.name))
+    return run(Effect::kWrites, [work = std::move(work)] { library::preparing(work); });
+  allow_change();
   run(Effect::kWrites, std::move(work));
 }
 

@@ -29,7 +29,7 @@ class Unseen {
 
 Sources sources_of(const Handle& handle);
 
-// Like run(), for work that reads the sources in one snapshot.
+// Like run(), for work that reads the sources in one snapshot, and writes only hidden arrays.
 void run_reading(Sources sources, std::function<void()> work, Effect effect = Effect::kReads);
 // The same for boxes of one array. If `work` is given a function, it must read them with that.
 void run_getting(Sources sources, std::function<void(const ReadSet::Get&)> work);
