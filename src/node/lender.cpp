@@ -20,6 +20,7 @@
 #include "base/os/passing.hpp"
 #include "node/confinement.hpp"
 #include "node/lent_files.hpp"
+#include "node/lent_proc.hpp"
 
 namespace tarn::node {
 namespace {
@@ -63,10 +64,15 @@ bool read_path(const OpenCall& call, PathText& path) {
 os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
   PathText path{};
   if (!read_path(call, path)) return {};
-  if (path[0] == '/') return files.open(AT_FDCWD, path.data(), call.flags);
+  const auto open_from = [&](int folder) {
+    os::Descriptor file = files.open(folder, path.data(), call.flags);
+    if (file || files.is_trusted()) return file;
+    return open_in_proc(call.thread, folder, path.data(), call.flags);
+  };
+  if (path[0] == '/') return open_from(AT_FDCWD);
   const std::string start = call.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", call.folder);
   const auto folder = os::open(fmt::format("/proc/{}/{}", call.thread, start), O_PATH);
-  return folder.ok() ? files.open(folder->get(), path.data(), call.flags) : os::Descriptor();
+  return folder.ok() ? open_from(folder->get()) : os::Descriptor();
 }
 
 // Linux gives EINTR if the node is paused while this waits for the listener's lock, though no

@@ -27,9 +27,10 @@ bool is_kept_from_others(const struct stat& facts, mode_t permission) {
 
 // Whatever has become of its name, owner and mode.
 bool is_key_or_backup(const os::Descriptor& file) {
-  std::string start(std::max(config::kKeyHeading.size(), backup::kHeading.size()), '\0');
+  constexpr std::size_t kMoreThanAKey = 512;
+  std::string start(kMoreThanAKey, '\0');
   return ::pread(file.get(), start.data(), start.size(), 0) > 0 &&
-         (start.starts_with(config::kKeyHeading) || start.starts_with(backup::kHeading));
+         (config::looks_like_key(start) || start.starts_with(backup::kHeading));
 }
 
 // Empty if it names none.
@@ -50,6 +51,13 @@ std::string loader_named_by(const os::Descriptor& program) {
 
 }  // namespace
 
+os::Descriptor hold_unopened(int folder, const char* path, int flags) {
+  const open_how how{
+      .flags = static_cast<unsigned>(O_PATH | O_CLOEXEC | (flags & (O_NOFOLLOW | O_DIRECTORY))),
+      .resolve = RESOLVE_NO_MAGICLINKS};
+  return os::Descriptor(static_cast<int>(::syscall(SYS_openat2, folder, path, &how, sizeof how)));
+}
+
 LentFiles::LentFiles(Loan loan)
     : trees_(without_links(std::move(loan.trees))),
       hidden_(without_links(std::move(loan.hidden))),
@@ -59,12 +67,7 @@ LentFiles::LentFiles(Loan loan)
 
 // It judges the file that it holds, and then opens that very one, whatever has become of the path.
 os::Descriptor LentFiles::open(int folder, const char* path, int flags) const {
-  // Here the links and files of /proc/self would be the node's.
-  const open_how how{
-      .flags = static_cast<unsigned>(O_PATH | O_CLOEXEC | (flags & (O_NOFOLLOW | O_DIRECTORY))),
-      .resolve = RESOLVE_NO_MAGICLINKS};
-  const os::Descriptor held(
-      static_cast<int>(::syscall(SYS_openat2, folder, path, &how, sizeof how)));
+  const os::Descriptor held = hold_unopened(folder, path, flags);
   struct stat facts {};
   struct statfs system {};
   if (!held || ::fstat(held.get(), &facts) != 0 || ::fstatfs(held.get(), &system) != 0) return {};

@@ -15,6 +15,10 @@ struct Loan {
   std::vector<os::Path> literal_trees;  // No link in their own paths is followed.
 };
 
+// Finds a file as openat(2) would, but follows none of /proc's links to open files, which here
+// would be the node's.
+os::Descriptor hold_unopened(int folder, const char* path, int flags);
+
 // Every function may wait for the disk.
 class LentFiles {
  public:
@@ -27,6 +31,8 @@ class LentFiles {
 
   // The same for the loader that a program names, which the kernel opens by itself.
   os::Descriptor open_loader_of(const os::Path& program) const;
+
+  bool is_trusted() const { return is_trusted_; }
 
  private:
   bool is_reached_from(const os::Path& tree, const os::Path& file) const;

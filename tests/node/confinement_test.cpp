@@ -39,6 +39,17 @@ TEST_P(ConfinementTest, HidesKeysAndData) {
   }
 }
 
+TEST_P(ConfinementTest, ShowsOthersCommandLinesOnlyToTheOneUser) {
+  for (const char* start : {"/proc", "/proc/self/..", "/proc/self/root/proc"}) {
+    EXPECT_EQ(program_.probe("read", fmt::format("{}/{}/cmdline", start, cluster_.pid(1))),
+              GetParam().empty() ? "ok" : "refused")
+        << start;
+  }
+  for (const char* own : {"/proc/self/maps", "/proc/thread-self/stat", "/proc/meminfo",
+                          "/proc/mounts", "/proc/self/exe"})
+    EXPECT_EQ(program_.probe("read", own), "ok") << own;
+}
+
 TEST_P(ConfinementTest, HidesAnotherWorkersFolder) {
   Program other(cluster_, GetParam());
   std::string spill;

@@ -90,6 +90,12 @@ TEST_F(LentTree, HidesAStoreAndAKeyThatArePutThereLater) {
   fs::copy(cluster.folder() / "node.key", disk / "renamed");
   EXPECT_EQ(read(disk / "node-2/store/blobs.data"), "refused");
   EXPECT_EQ(read(disk / "renamed"), "refused");
+  for (const char* name : {"node.key", "client.key"}) {
+    const std::string key = testing::read_text(cluster.folder() / name);
+    testing::write_text(disk / "bare", key.substr(key.find('\n') + 1));
+    fs::permissions(disk / "bare", fs::perms::all);
+    EXPECT_EQ(read(disk / "bare"), "refused") << name;
+  }
 }
 
 TEST_F(LentTree, HidesABackupWhateverItsModes) {

@@ -11,9 +11,9 @@
 #include "node/disk_shortage.hpp"
 #include "node/health/protocol.hpp"
 #include "node/program.hpp"
+#include "node/request_rows.hpp"
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
-#include "store/blocks/steps.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/server/founding.hpp"
 
@@ -23,22 +23,14 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-// Each of these is sent by Bob, and names an array, a call or a program that is not his, or is not
+// Each of these is sent by Bob, and names a call or a program that is not his, or is not
 // for users at all.
 std::vector<net::Request> to_be_refused(ProgramId anns) {
-  const ArrayId array{1};
   const CallId call{};  // The operator's.
   std::vector<net::Request> all;
   const auto add = [&](const auto&... messages) {
     (all.push_back(net::request({}, messages)), ...);
   };
-  // The user's right to the array.
-  add(blocks::Element{.op = {.array = array}}, blocks::Observe{.arrays = {array}},
-      blocks::Poll{.arrays = {array}}, blocks::Read{.array = array},
-      blocks::ExpectWriter{.array = array}, blocks::Validate{.claim = {.blocks = {{array, {}}}}});
-  add(blocks::BeginClones{.clones = {{array, {array}}}}, blocks::FinishClones{.clones = {array}});
-  add(blocks::ReadReceipts{.array = array}, blocks::AddReceipts{.array = array},
-      blocks::ResumeSteps{.array = array});
   // Whose call it is, and the right to any arrays.
   add(blocks::Stage{.transaction = call}, blocks::Prepare{}, blocks::CommitAlone{},
       blocks::Decide{}, blocks::Resolve{}, blocks::Forget{}, blocks::Lock{}, blocks::Unlock{},
@@ -82,12 +74,8 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {catalog::GetRightsVersion::kMethod, "is public"},
     {catalog::SpreadDoubts::kMethod, "only has groups hear what the catalog has decided"},
     {catalog::ListDoubted::kMethod, "the directory checks the user's right"},
-    {catalog::Open::kMethod, "the directory checks the user's right"},
-    {catalog::List::kMethod, "the directory checks the user's right"},
-    {catalog::NamesOf::kMethod, "the directory checks the user's right"},
     {catalog::Pause::kMethod, "the directory checks the user's right"},
     {catalog::ReadCopy::kMethod, "tokens are private to their user"},
-    {catalog::ListDeleted::kMethod, "the directory checks the user's right"},
     {catalog::WithdrawClaim::kMethod, "is ignored unless the claim is the user's own"},
     {catalog::MakeRoom::kMethod, "does nothing unless some node is short of room"},
     {catalog::FinishRemoval::kMethod, "only hastens what was decided"}};
@@ -110,6 +98,7 @@ class RequestsTest : public ::testing::Test {
 
 TEST_F(RequestsTest, EveryOneHasItsCheck) {
   std::set<net::Method> refused;
+  for (const RequestRow& row : request_rows()) refused.insert(row.method);  // See roles_test.cpp.
   for (const net::Request& request : to_be_refused(ann_.id())) {
     const Status status = send_as_bob(request);
     EXPECT_EQ(status.code, Code::kDenied) << request.method << ": " << status.message;
@@ -122,6 +111,26 @@ TEST_F(RequestsTest, EveryOneHasItsCheck) {
                 status.message.find("does not serve") != std::string::npos)
         << "method " << method
         << " is served to users, and is not listed here with its check: " << status.message;
+  }
+}
+
+TEST_F(RequestsTest, NoneIsServedToARevokedKey) {
+  ASSERT_EQ(cluster_.tarn({"user", "revoke", "bob"}).exit_code, 0);
+  // The first may find its connection closed, and not say why.
+  ASSERT_TRUE(testing::eventually(
+      [&] { return send_as_bob({.method = net::kPing}).code == Code::kDenied; }));
+  std::vector<net::Request> requests = to_be_refused(bob_.id());
+  for (const auto& [method, why] : kOpenToUsers) requests.push_back({.method = method});
+  for (const net::Request& request : requests)
+    EXPECT_THAT(send_as_bob(request).message, HasSubstr("revoked")) << request.method;
+}
+
+TEST_F(RequestsTest, OnlyTheOperatorChangesUsersAndMembers) {
+  Sender bob(cluster_.issue_key("bob"));
+  for (const catalog::Edit& edit : {catalog::Edit(catalog::ChangeUser{.user = "ann"}),
+                                    catalog::Edit(catalog::ChangeMembers{.drain = NodeId{2}})}) {
+    EXPECT_FALSE(bob.edits(edit));
+    EXPECT_EQ(bob.last().code, Code::kDenied);
   }
 }
 

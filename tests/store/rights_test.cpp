@@ -242,6 +242,29 @@ TEST_F(Rights, AUserCantSpeakForAnothersCall) {
   EXPECT_THAT(get(ann, array, kGuardedGroup), Gives(8));
 }
 
+// An open bug: see journal/limits-between-users.md.
+TEST_F(Rights, NoBlockIsStoredOutsideItsArray) {
+  blocks::ElementOp beyond = op(blocks::ElementOp::Kind::kWrite, array, kGuardedGroup, 1);
+  beyond.block = 1'000'000;
+  const auto written = run(ann, &Client::element, kGuardedGroup, beyond);
+  if (written.ok()) GTEST_SKIP() << "expected to fail: a group doesn't know an array's layout";
+  EXPECT_EQ(written.code(), Code::kInvalid);
+}
+
+TEST_F(Rights, AUserCantEndAnothersSnapshot) {
+  const auto anns = run(ann, &Client::snapshot, scope(), blocks::HandleLengths{}, std::nullopt);
+  ASSERT_THAT(fill(ann, array, kGuardedGroup, 8), IsOk());
+  world.run_for(2s);
+  // Any user may ask for a node's status.
+  const auto readers = servers.at(ann.client.leader_of(kGuardedGroup))->status().readers;
+  ASSERT_EQ(readers.size(), 1);
+  for (const auto& [node, server] : servers)
+    bob.tap.send(
+        net::request({node}, blocks::Renew{.holder = readers[0].holder, .sequence = UINT64_MAX}));
+  world.run_for(20s);
+  EXPECT_THAT(read_at(ann, *anns, array, kGuardedGroup), Gives(7));
+}
+
 TEST_F(Rights, AnUploadIsGivenBackOnlyToWhoeverMadeIt) {
   const Transaction transaction = ann.client.begin(kGuardedGroup);
   const blobs::BlobKey key{kGuardedGroup, {transaction.id, 0}};

@@ -39,6 +39,7 @@ Status confine_files(FileRules rules, const std::vector<os::Path>& lent, bool is
     rules.loader = LentFiles({lent, rules.hidden, is_trusted}).open_loader_of(executable);
     const Result<bool> lends = refer_opens(os::Descriptor(lender));
     if (!lends.ok()) return lends.status();
+    if (!is_trusted && *lends) std::erase(rules.readable, "/proc");  // See lent_proc.hpp.
     if (is_trusted && !*lends)
       rules.readable.insert(rules.readable.end(), lent.begin(), lent.end());
   }

@@ -40,7 +40,9 @@ bool Leases::was_renewed(const CallId& call, Ticks within) const {
 Status Leases::renew(const Reader& holder, std::uint64_t sequence,
                      std::vector<Snapshot> snapshots) {
   if (holders_.size() >= kMaxLeases && !holders_.contains(holder.holder)) return {};
-  Holder& known = holders_[holder.holder];
+  Holder& known = holders_.try_emplace(holder.holder, Holder{.reader = holder}).first->second;
+  if (known.reader.user != holder.user)
+    return fault(Code::kDenied, "the snapshots are another user's");
   if (sequence < known.sequence) return {};
   std::ranges::sort(snapshots);
   const auto is_in = [](const std::vector<Snapshot>& all) {

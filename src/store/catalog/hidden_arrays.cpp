@@ -86,7 +86,11 @@ Status Directory::check_leaves_coordinates(const Edit& edit) const {
   if (const auto* change = std::get_if<SetAttributes>(&edit)) {
     names.push_back(change->name);
   } else if (const auto* amend = std::get_if<Amend>(&edit)) {
-    if (const ArrayInfo* array = find(amend->array)) names.push_back(array->name);
+    const ArrayInfo* array = find(amend->array);
+    if (array == nullptr) return {};
+    if (is_unnamed(array->name))
+      return fault(Code::kDenied, "a deleted array or an unfinished copy can't be changed");
+    names.push_back(array->name);
   } else if (const auto* rename = std::get_if<Rename>(&edit)) {
     names.push_back(rename->to);
   } else if (const auto* publish = std::get_if<Publish>(&edit)) {

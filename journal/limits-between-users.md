@@ -1,0 +1,34 @@
+# The limits that remain between users
+
+[users.md](../docs/operate/users.md#limits) and [confinement.md](../docs/operate/confinement.md#limits) list ways in which one user could harm another. Three are mended:
+[old versions that pushed out deleted arrays](bugs/scratch-saves-purged-anothers-arrays.md), [command lines](bugs/worker-read-command-lines.md) and
+[keys without a heading](bugs/key-without-its-heading-was-lent.md). These remain.
+
+## Tried, and dropped
+
+Each wall was tried on Debian's Python under a filter or limit of its own, and not in a worker.
+
+| limit | what was tried | what happened |
+|---|---|---|
+| memory between two checks | `RLIMIT_DATA` of 64 MiB | A shared mapping of 256 MiB was filled all the same, and the eighth idle thread could not start, as stacks count in full |
+| pages hidden in shared mappings | refusing anonymous shared mappings | `mmap.mmap(-1, n)` fails, which a task may call today |
+| locks on readable files | refusing `flock` and `F_SETLK`. A filter can't see which file is meant | SQLite can't make a table in a file of its own |
+| any path's size | refusing `stat` by path, which Landlock doesn't govern | Python doesn't start |
+
+Control groups would bound memory, threads and processor time exactly, and a mount namespace would hide paths. A node needs neither root nor
+[namespaces](worker-confinement.md), so it has neither. Processor time is shared by [paces and priorities](../docs/operate/classes.md), and `tarn cancel` ends a program.
+
+## Only reasoned about
+
+**A client that bypasses the library can exceed its quota.** `Rights.NoBlockIsStoredOutsideItsArray` shows one way. No fix was built.
+
+- Checking each write against its array's layout would close that way alone. Uploads name no array until they are saved, and last while their caller renews them.
+- A cap on the bytes that a user has uploaded would close both. But it would refuse a user with a small quota who writes another's large array, or whose old blocks live on in another's copy.
+
+Such a client, like a loop that spills, can fill a disk, and so cost others their deleted arrays. It can't touch their live ones.
+
+**A reader delays a write by up to 5 s.** Without that lock, a writer could starve every reader.
+
+**Names are seen by all.** Arrays share one set of names, so a refusal shows that one is taken. Sharing needs users' names. Metrics are off unless the operator gives an address.
+
+**An export's draft can be written by an account that learns its secret name.** The nodes and the command may have different accounts, and no group in common.
