@@ -1,4 +1,5 @@
 // Copies, tags and deleted arrays: rights, quotas, room, and callers that die.
+#include "store/blocks/backups.hpp"
 #include "store/fixture.hpp"
 
 namespace tarn::store {
@@ -240,6 +241,25 @@ TEST_F(SharedCoordinates, TakeNoWriteEvenOfTheirOwnerOrTheOperator) {
       EXPECT_THAT(get(caller, coordinates, GroupId{group}), Gives(5));
     }
   }
+}
+
+// The second edit comes before the first is applied, so it finds nothing to freeze. That leaves
+// what an earlier release did.
+TEST_F(Clones, CoordinatesThatAreAlreadyInUseAreFrozenSoon) {
+  const std::string name = ".coordinates/" + std::string(24, 'c');
+  bool is_frozen = false;
+  world.on_request = [&](sim::Process&, const net::Request& request) {
+    is_frozen |= request.method == blocks::Freeze::kMethod;
+  };
+  ann.client.create({.name = name}, [](const Result<catalog::ArrayInfo>&) {});
+  ASSERT_THAT(run(ann, &Client::set_attributes,
+                  catalog::SetAttributes{"a", {{catalog::kCoordinatesKey, name}}}),
+              IsOk());
+  world.on_request = nullptr;
+  ASSERT_FALSE(is_frozen);
+  EXPECT_EQ(add(ann, id_of(name), kOne, 1).code(), Code::kDenied);
+  world.run_for(6s);
+  EXPECT_EQ(add(admin, id_of(name), kOne, 1).code(), Code::kDenied);
 }
 
 TEST_F(SharedCoordinates, TakeNoEdit) {
