@@ -210,6 +210,10 @@ class Array(Description):
 
     def fetch_add(self, index: Index, increment: float) -> Any:
         """Adds to one element, atomically, and returns what it held. Integers wrap."""
+        while self._value_type == bool:  # The sum must fit too.
+            held = self._read(tuple(self._element(index)))
+            if self.compare_exchange(index, held, int(held) + increment)[0]:
+                return held
         pair = np.resize(self._converted(increment).reshape(()), 2)
         self._handle.fetch_add(self._element(index), pair)
         return pair[0]

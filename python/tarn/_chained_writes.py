@@ -4,6 +4,7 @@ import dis
 import functools
 from types import CodeType, FrameType
 
+MEMBERS = "LOAD_ATTR", "LOAD_METHOD"
 # Of NumPy's arrays.
 VIEWS = frozenset("T mT flat real imag ravel reshape squeeze swapaxes transpose view".split())
 WRITES = frozenset("fill itemset partition put setfield sort __setitem__".split())
@@ -17,10 +18,13 @@ def _chained_in(code: CodeType) -> frozenset[int]:
     """
     chains: dict[tuple[int, int], list[tuple[tuple[int, int], dis.Instruction]]] = {}
     instructions = list(dis.get_instructions(code))
+    start = 0, 0
     for one in instructions:
         line, last_line, column, last_column = (place or 0 for place in one.positions or [0] * 4)
+        if one.opname not in (*MEMBERS, "STORE_ATTR"):  # On a later line, these begin there.
+            start = line, column
         if last_column:
-            chains.setdefault((line, column), []).append(((last_line, last_column), one))
+            chains.setdefault(start, []).append(((last_line, last_column), one))
     ends = {one.offset: later.offset for one, later in zip(instructions, instructions[1:])}
     found: set[int] = set()
     for chain in chains.values():
@@ -28,7 +32,7 @@ def _chained_in(code: CodeType) -> frozenset[int]:
         for end, one in sorted(chain, key=lambda link: link[0], reverse=True):
             if end < written:
                 found.update(range(one.offset, ends.get(one.offset, one.offset)))
-            is_member = one.opname in ("LOAD_ATTR", "LOAD_METHOD")
+            is_member = one.opname in MEMBERS
             if one.opname in ("STORE_SUBSCR", "STORE_SLICE") or (
                 is_member and one.argval in WRITES
             ):

@@ -8,6 +8,7 @@ import importlib.util
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 from tarn import _native
@@ -22,6 +23,7 @@ OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals curvefit diff 
 # Of the objects that `groupby`, `resample`, `weighted`, `coarsen` and `rolling` give.
 REDUCTIONS = """_binary_op all any argmax argmin count cumprod cumsum first last max mean median min
     prod quantile reduce std sum sum_of_squares sum_of_weights var""".split()
+PURE = "_operator", "numpy", "xarray"  # Their functions may be called a second time.
 GROUPED = "_obj", "_original_obj"  # Where a GroupBy has its values.
 
 
@@ -45,11 +47,20 @@ def _resting_on(result: Any, reads: _native.ReadSet) -> Any:
     return result
 
 
+def _is_programs_code(argument: Any) -> bool:
+    if isinstance(argument, functools.partial):
+        return any(map(_is_programs_code, (argument.func, *argument.args)))
+    if not callable(argument) or isinstance(argument, np.ufunc):
+        return False
+    return str(getattr(argument, "__module__", "")).partition(".")[0] not in PURE
+
+
 def reading_early(operation: Callable[..., Any], may_repeat: bool = True) -> Callable[..., Any]:
     @functools.wraps(operation)
     def wrapper(*arguments: Any, **options: Any) -> Any:
         work = functools.partial(operation, *arguments, **options)
-        return at_one_instant(work, _resting_on, may_repeat)
+        is_pure = may_repeat and not any(map(_is_programs_code, (*arguments, *options.values())))
+        return at_one_instant(work, _resting_on, is_pure)
 
     return wrapper
 
@@ -75,6 +86,13 @@ def _kinds_with_reductions() -> Iterator[type]:
         yield from (getattr(module, holder + kind) for holder in ("DataArray", "Dataset"))
 
 
+def _wrap(kind: type, name: str) -> None:
+    method = reading_early(getattr(kind, name))
+    # It may have been inherited, and is pickled by this name.
+    method.__module__, method.__qualname__ = kind.__module__, f"{kind.__qualname__}.{name}"
+    setattr(kind, name, method)
+
+
 def wrap_operations() -> None:
     """Objects that have no values on the cluster behave as before."""
     for name in "idxmax", "idxmin":
@@ -82,9 +100,9 @@ def wrap_operations() -> None:
     for kind in xr.Dataset, xr.DataArray, xr.Variable:
         for name in *OPERATIONS, "idxmax", "idxmin":
             if hasattr(kind, name) and (kind, name) != (xr.Dataset, "__getitem__"):
-                setattr(kind, name, reading_early(getattr(kind, name)))
+                _wrap(kind, name)
     for kind in _kinds_with_reductions():
         for name in filter(functools.partial(hasattr, kind), REDUCTIONS):
-            setattr(kind, name, reading_early(getattr(kind, name)))
+            _wrap(kind, name)
     concat = vars(xr.Variable)["concat"].__func__  # It may be given an iterator.
     setattr(xr.Variable, "concat", classmethod(reading_early(concat, may_repeat=False)))

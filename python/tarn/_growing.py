@@ -1,5 +1,6 @@
 """Adds one of xarray's objects to the end of an array."""
 
+import warnings
 from collections.abc import Hashable
 from typing import Any
 
@@ -7,8 +8,10 @@ import numpy as np
 import xarray as xr
 
 from tarn import _native
+from tarn._agreement import is_nearly_same
 from tarn._appending import additions
 from tarn._array import Array
+from tarn._coordinates import Coordinate
 from tarn._digests import check_digests
 from tarn._fitting import fitted
 from tarn._lazy import is_dasks
@@ -53,6 +56,25 @@ def _stream(
         return array._extended(values.shape, hidden._handle, more, reads)
 
 
+def _with_fixed_labels(array: Array, dataset: xr.Dataset, key: Hashable) -> xr.DataArray:
+    """Makes the projection, a formula's terms and the like its coordinates, so that they are
+    compared. Those that a DataArray can't hold are compared here.
+    """
+    values, coordinates = dataset[key], array._coordinates()
+    for name, given in dataset.drop_vars(key).variables.items():
+        if (own := coordinates.get(name)) is None:
+            warnings.warn(f"the coordinate {name!r} is not kept, as {array.name!r} lacks it")
+        elif name in values.coords or array.dims[0] in own.dims:
+            continue
+        elif {*given.dims} <= {*values.dims}:
+            values = values.assign_coords({name: given})
+        elif {*given.dims} != {*own.dims} or not is_nearly_same(
+            Coordinate(own.dims, given.transpose(*own.dims).values, given.attrs), own
+        ):
+            raise ValueError(f"the values have another coordinate {name!r} than {array.name!r}")
+    return values
+
+
 def append_to(
     array: Array, dataset: xr.Dataset, key: Hashable, dim: Hashable, reads: _native.ReadSet
 ) -> Array:
@@ -67,6 +89,7 @@ def append_to(
             meaning = {**next(bounded, own).attributes, **own.attributes}
             given = dataset.variables[name].to_base_variable().transpose(*own.dims)
             coords[str(name)] = _in_stored_units(given, meaning, str(name))
-    if _can_stream(array, dataset[key]):
-        return _stream(array, dataset[key].transpose(*array.dims), coords, reads)
-    return array._append(dataset[key].compute(), coords, reads)
+    values = _with_fixed_labels(array, dataset, key)
+    if _can_stream(array, values):
+        return _stream(array, values.transpose(*array.dims), coords, reads)
+    return array._append(values.compute(), coords, reads)

@@ -23,7 +23,8 @@ class Source(NamedTuple):
 
 def unmasked(value: Any) -> NDArray[Any]:
     """NaN for what is masked, where np.asarray() would give the number that lies under the mask."""
-    if isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
+    is_nested = isinstance(value, Sequence) and not isinstance(value, memoryview)
+    if is_nested and not all(map(np.isscalar, value)):
         value = [unmasked(item) for item in value]
     given = np.asanyarray(value)
     if np.ma.is_masked(given):

@@ -2,7 +2,7 @@
 
 import contextlib
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from tarn import _native
 from tarn._errors import Error, OutcomeUnknown
@@ -16,10 +16,10 @@ def _call(function: Callable[[], object]) -> None:
         raise Error(f"the step has saved nothing, as its function raised: {error}") from error
     if inspect.iscoroutine(result):
         result.close()
-    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+    if inspect.isawaitable(result) or isinstance(result, Iterator) or inspect.isasyncgen(result):
         raise TypeError(
-            "a step's function must do its work before it returns, so it can't be async or yield. "
-            "Nothing was saved"
+            "a step's function must do its work before it returns, so it can't be async, yield "
+            "or return an iterator. Nothing was saved"
         )
 
 
@@ -38,6 +38,11 @@ def step(function: Callable[[], object], name: str | None = None) -> bool:
     try:
         with new_step(made) as own:
             _call(function)
+            if own.has_refused:
+                raise Error(
+                    "the step has saved nothing, as it refused a change by a thread that may have "
+                    "been working for it. Give that work to a ThreadPoolExecutor"
+                )
             own.is_saved = made.publish(own.reads)
     except OutcomeUnknown:
         raise

@@ -86,14 +86,19 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
 @contextlib.contextmanager
 def _chunks_held(objects: Sequence[Any], is_now: bool) -> Iterator[list[Any]]:
     """The nodes can't write files. So they compute into hidden arrays, which Dask then copies."""
-    if not is_now or not any(map(chunked_in, objects)):
+    if not any(map(chunked_in, objects)):
         yield list(objects)
         return
     from tarn._graphs import chunked
 
     copies = [data.copy(deep=False) for data in objects]
     variables = [one for copy in copies for one in chunked_in(copy)]
-    variables = [one for one in variables if one.ndim and one.size and one.dtype.char in STORABLE]
+    for one in variables:  # Newer versions take the units of chunked times only with a type.
+        if one.dtype.kind in "mM" and hasattr(xr, "coders") and "dtype" not in one.encoding:
+            one.encoding.pop("units", None)
+    variables = [
+        one for one in variables if is_now and one.ndim and one.size and one.dtype.char in STORABLE
+    ]
     with staged([one.data for one in variables]) as arrays:
         for variable, array in zip(variables, arrays):
             variable.data = chunked(array, dict(enumerate(variable.data.chunks)))

@@ -5,10 +5,13 @@ the design.
 """
 
 import contextlib
+import functools
 import sys
 import threading
 import traceback
+import weakref
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
@@ -27,17 +30,19 @@ class Step:
         self.has_ended = threading.Event()
         self.is_saved = False
         self._thread = threading.get_ident()
-        self._has_refused = False
+        self.has_refused = False
 
     def wait(self) -> None:
         """For a thread that has no step. Nothing shows whether it works for this one, but if it
         does, this one waits for it, and does so outside Tarn's calls.
         """
         left = PATIENCE_SECONDS / GLANCE_SECONDS
-        while not self._has_refused and not self.has_ended.wait(GLANCE_SECONDS):
+        while not self.has_refused and not self.has_ended.wait(GLANCE_SECONDS):
             frame = sys._current_frames().get(self._thread)
-            left -= not (frame and str(frame.f_globals.get("__name__")).startswith("tarn."))
-            self._has_refused |= left <= 0
+            stack = traceback.walk_stack(frame) if frame else ()
+            modules = {str(one.f_globals.get("__name__")) for one, _ in stack} - {"tarn._steps"}
+            left -= not any(module.startswith("tarn.") for module in modules)
+            self.has_refused |= left <= 0
         if not self.is_saved:
             raise Error(
                 "nothing was changed, as another thread was in a step, which this change could not "
@@ -59,6 +64,7 @@ class Computation:
 
 
 _open_steps: set[Step] = set()
+_started_in = weakref.WeakKeyDictionary[threading.Thread, Step]()
 _step = ContextVar[Step | None]("tarn's step", default=None)
 _computation = ContextVar[Computation | None]("tarn's computation", default=None)
 # In a task that Dask runs in this process: the computation that the graph's chunks are read for.
@@ -79,13 +85,40 @@ def open_computation() -> Computation | None:
 
 
 def own_step() -> Step | None:
-    return _step.get()
+    parent = _started_in.get(threading.current_thread()) if _open_steps else None
+    return _step.get() or (parent if parent in _open_steps else None)
+
+
+@functools.cache
+def _wrap_threads() -> None:
+    """The threads that a step starts, and the work that it gives to a pool, are part of it."""
+    start, submit = threading.Thread.start, ThreadPoolExecutor.submit
+
+    @functools.wraps(start)
+    def start_in_step(thread: threading.Thread) -> None:
+        is_pools = sys._getframe(1).f_globals.get("__name__") == ThreadPoolExecutor.__module__
+        if (step := own_step()) and not is_pools:
+            _started_in[thread] = step
+        start(thread)
+
+    @functools.wraps(submit)
+    def submit_in_step(pool: Any, function: Any, /, *arguments: Any, **options: Any) -> Any:
+        def work() -> Any:
+            with _setting(_step, step):
+                return function(*arguments, **options)
+
+        step = own_step()
+        return submit(pool, work) if step else submit(pool, function, *arguments, **options)
+
+    setattr(threading.Thread, "start", start_in_step)
+    setattr(ThreadPoolExecutor, "submit", submit_in_step)
 
 
 @contextlib.contextmanager
 def new_step(made: _native.Unpublished) -> Iterator[Step]:
     step = Step(made)
     try:
+        _wrap_threads()
         _open_steps.add(step)
         with _setting(_step, step), _setting(_computation, None), _explained(step.reads):
             yield step
@@ -97,7 +130,7 @@ def new_step(made: _native.Unpublished) -> Iterator[Step]:
 
 def _sets_with(computation: Computation | None) -> list[_native.ReadSet]:
     """A thread that has no step may be working for any."""
-    own = _step.get()
+    own = own_step()
     sets = [step.reads for step in ([own] if own else list(_open_steps))]
     if computation is None:
         return sets
@@ -119,7 +152,7 @@ def catalog_readers() -> list[_native.ReadSet]:
 
 
 def allow_change() -> None:
-    if _step.get():
+    if own_step():
         raise Error(
             "nothing was changed, as a step can make its changes only with tarn.save. Make this "
             "one before or after the step, or save the changed values, as from where()"
@@ -176,7 +209,7 @@ def at_one_instant(
     """
     if _computation.get():
         return work()
-    computation = Computation(False, may_repeat and not _step.get())
+    computation = Computation(False, may_repeat and not own_step())
 
     def confirmed() -> T:
         result = work()

@@ -1,5 +1,6 @@
 """The package, against NumPy."""
 
+import collections
 import pickle
 import warnings
 from concurrent.futures import ThreadPoolExecutor
@@ -148,9 +149,21 @@ def test_bad_input_writes_nothing() -> None:
 
 def test_a_write_to_a_copy_that_is_thrown_away_is_refused() -> None:
     a = tarn.create(new_name(), (3, 4))
-    for lost in "a[0][1:3] = 5", "a[0][1] += 1", "a[:2].T[0][1] = 5", "a[:].ravel()[0] = 5":
+    for lost in (
+        "a[0][1:3] = 5",
+        "a[0][1] += 1",
+        "(a[0]\n.fill(5))",
+        "a[:2].T[0][1] = 5",
+        "a[:].ravel()[0] = 5",
+    ):
         with pytest.raises(TypeError, match="gives a copy"):
             exec(lost, {"a": a})
     for kept in "x = a[0]; x += 1; x[0] = a[0][1]", "a[0].copy()[1] = 5", "a[a[...] == 0] += 1":
         exec(kept, {"a": a})
     assert (a[...] == 1).all()
+
+
+def test_masked_rows_keep_their_masks_in_any_sequence() -> None:
+    a = tarn.create(new_name(), (1, 2))
+    a[...] = collections.deque([np.ma.masked_equal([1.0, 2], 2)])  # type: ignore[assignment]
+    assert np.array_equal(a[...], [[1, np.nan]], equal_nan=True)

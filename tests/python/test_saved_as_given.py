@@ -71,3 +71,12 @@ def test_dates_keep_their_resolution(unit: str) -> None:
     saved = tarn.save(plain, new_name())
     assert saved.time.dtype == plain.time.dtype and saved.time.identical(plain.time)
     assert float(saved.integrate("time")) == float(plain.integrate("time"))
+
+
+def test_chunked_dates_go_to_files(tmp_path: Any) -> None:
+    dates = xr.DataArray(np.array(["2020-01-01", "2020-01-03"], "M8[ns]"), dims="x")
+    opened = tarn.save(dates, new_name()).chunk(1).to_dataset(name="v")
+    opened.to_netcdf(tmp_path / "a.nc")
+    opened.to_zarr(str(tmp_path / "a.zarr"))
+    assert xr.load_dataset(tmp_path / "a.nc").v.equals(dates)
+    assert xr.load_dataset(tmp_path / "a.zarr", engine="zarr").v.equals(dates)

@@ -18,13 +18,30 @@ import xarray as xr
 from tarn._graphs import packing
 
 MODEL = """
-import functools, threading
+import abc, dataclasses, enum, functools, logging, threading, typing
 from . import constants
 LOCK = threading.Lock()
+LOG = logging.getLogger(__name__)
+T = typing.TypeVar("T")
+class Kind(enum.Enum):
+    A = 1
+DEFAULT = Kind.A
+class Pair(typing.NamedTuple):
+    first: int = 0
+class Base(abc.ABC, typing.Generic[T]):
+    __slots__ = ("x",)
+    @abc.abstractmethod
+    def run(self): ...
+@dataclasses.dataclass
+class Run(Base[int]):
+    kind: Kind = DEFAULT
+    seen: list = dataclasses.field(default_factory=list)
+    def run(self): return super().run()
 class Tuning:
     gain = 1
 @functools.cache
 def answer():
+    assert Run().kind is Kind.A and Run().seen == [] and not Run().run() and not Pair().first
     with LOCK:
         return constants.FACTOR * Tuning.gain
 """
@@ -79,6 +96,12 @@ def test_an_imported_module_has_the_programs_values(model: Any) -> None:
     for factor in 2, 3:
         model.constants.FACTOR, model.Tuning.gain = factor, 10
         assert answer_of(model.__name__) == 10 * factor
+
+
+def test_a_function_that_is_pickled_by_name_has_them_too(model: Any) -> None:
+    for factor in 2, 3:
+        model.constants.FACTOR = factor
+        assert on_cluster(model.answer) == factor
 
 
 def test_an_edited_file_is_not_run(model: Any) -> None:

@@ -1,11 +1,13 @@
 """Whatever a step, a save or a computation has read is of one instant, by whichever path it came."""
 
 import asyncio
+import pickle
 import subprocess
 import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 from typing import Any
 
 import dask.array
@@ -116,12 +118,38 @@ def test_a_thread_with_the_steps_context_saves_in_it() -> None:
     assert tarn.step(night) and tarn.names(name)
 
 
-def test_another_threads_write_waits_for_a_step() -> None:
-    array, name = tarn.open(stored()), new_name()
-    writer = threading.Thread(target=array.__setitem__, args=((0, 0), 9))
+def test_a_steps_threads_and_pools_save_in_it() -> None:
+    folder, pool = new_name(), ThreadPoolExecutor(1)
+    pool.submit(int).result()
 
     def night() -> None:
-        writer.start()
+        pool.submit(lambda: tarn.save(PLAIN, folder + "/a")).result()
+        (thread := threading.Thread(target=lambda: tarn.save(PLAIN, folder + "/b"))).start()
+        thread.join()
+        assert not tarn.names(folder)
+
+    assert tarn.step(night) and len(tarn.names(folder)) == 2
+
+
+def test_a_step_that_has_refused_a_change_saves_nothing() -> None:
+    with ThreadPool(1) as pool, pytest.raises(tarn.Error, match="refused a change"):
+        name = new_name()
+        tarn.step(lambda: pool.apply_async(tarn.save, (PLAIN, name)).wait(), name=name)
+    assert tarn.step(lambda: tarn.save(PLAIN, name), name=name)
+
+
+def test_wrapped_methods_still_pickle() -> None:
+    assert pickle.loads(pickle.dumps(xr.DataArray.where)) is xr.DataArray.where
+
+
+def test_another_threads_write_waits_for_a_step() -> None:
+    array, name = tarn.open(stored()), new_name()
+    go = threading.Event()
+    writer = threading.Thread(target=lambda: array.__setitem__((0, 0), 9 * go.wait()))
+    writer.start()
+
+    def night() -> None:
+        go.set()
         tarn.save(tarn.open_dataarray(array.name), name)
 
     tarn.step(night)

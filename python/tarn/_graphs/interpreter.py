@@ -44,7 +44,7 @@ STATELESS = frozenset(
 )
 MOST_CACHED_BYTES = 64 << 20
 FOLDERS = "HOME", "TMPDIR", "NUMBA_CACHE_DIR"  # These name the only one that it may write in.
-DISK_FAULTS = errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS
+DISK_FAULTS = errno.ENOSPC, errno.EDQUOT
 LEAST_FREE_BYTES = 64 << 20  # More than a task can write between two looks.
 SECONDS_BETWEEN_LOOKS = 0.005
 C_LIBRARY = ctypes.CDLL(None)
@@ -266,6 +266,7 @@ class Graph:
         chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
         self.settings, modules, filters = pickle.loads(rest)
         self.settings.apply()
+        modules.forget_copied_classes()
         warnings.resetwarnings()
         vars(warnings)["filters"] += filters
         self.modules = modules
@@ -366,6 +367,10 @@ class ForkHasEnded(BaseException):
     """It has run the rest of the bundle. The argument is its failure, if any."""
 
 
+class NeedsFork(ImportError):
+    """One of the program's own modules was asked for, and must not outlast the bundle."""
+
+
 class Fork:
     """Runs the rest of a bundle in a copy of this process. So that the next copy is quicker, this
     one then imports and compiles what that one did.
@@ -374,6 +379,11 @@ class Fork:
     def __init__(self) -> None:
         self.pipe: int | None = None  # In the copy.
         self.modules, self.compiled = list[str](), list[tuple[int, str, bytes]]()
+
+    def find_spec(self, name: str, *_: object) -> Any:
+        if graph.modules and name in graph.modules.names and self.pipe is None:
+            raise NeedsFork(name)
+        return graph.modules and graph.modules.find_spec(name)
 
     def enter(self) -> None:
         if self.pipe is not None:
@@ -391,7 +401,6 @@ class Fork:
         self.pipe, self.modules = writing, list(sys.modules)
         self._forbid_forks()
         sys.addaudithook(disk.hear)
-        sys.meta_path.insert(0, graph.modules)
         if event := sys.modules.get("numba.core.event"):
             self.recorder = event.RecordingListener()
             event.register("numba:compile", self.recorder)
@@ -452,7 +461,11 @@ class Fork:
 
 
 def run(code: bytes, running: list[Any]) -> None:
-    number, tasks = Unpickler(io.BytesIO(memoryview(code)[1:])).load()
+    try:
+        number, tasks = Unpickler(io.BytesIO(memoryview(code)[1:])).load()
+    except NeedsFork:
+        fork.enter()
+        return run(code, running)
 
     def begin(is_stateful: bool) -> None:
         if is_stateful:
@@ -497,6 +510,7 @@ def described(error: BaseException, running: list[Any]) -> bytes:
 
 def serve() -> NoReturn:
     global graph
+    sys.meta_path.insert(0, fork)
     gc.set_threshold(50_000)  # Imports make many objects, and no garbage.
     os.environ.update(dict.fromkeys(FOLDERS, disk.folder))
     while True:

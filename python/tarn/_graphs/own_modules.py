@@ -7,79 +7,146 @@ out to be the program's. This file travels with the tasks, so it imports nothing
 import contextlib
 import importlib.util
 import inspect
+import io
 import marshal
 import pickle
+import random
 import sys
 import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 import cloudpickle
+import numpy as np
 
-# For each name: a function's code, or a class's own State, or a value's pickle.
+# For each name: a function's code and State, or a class's State, or a value's pickle.
 State = dict[str, tuple[str, Any]]
 
 
-def _function_in(value: Any) -> Any:
-    with contextlib.suppress(Exception):
-        inner = value.fget if isinstance(value, property) else value
-        inner = inspect.unwrap(inner) if callable(inner) or type(inner) is classmethod else None
-        if isinstance(inner, types.FunctionType):
-            return inner
-    return None
+def _generators() -> list[object]:
+    """Each task has its own seeds for these."""
+    return [getattr(draw, "__self__") for draw in (random.random, np.random.normal)]
 
 
-def _pickled(value: Any) -> bytes | None:
-    for dumps in pickle.dumps, cloudpickle.dumps:
-        with contextlib.suppress(Exception):
-            return bytes(dumps(value))
-    return None
+def _copied_classes() -> Any:
+    """Those that have come by value, with a task."""
+    return cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID
 
 
-def _members_of(holder: Any) -> Iterator[tuple[str, Any]]:
+def _places_in(holder: Any) -> Iterator[tuple[str, Any, str]]:
+    """The name of each of its values, and the object and attribute that have it."""
     if isinstance(holder, types.FunctionType):
-        yield from ((name, getattr(holder, name)) for name in ("__defaults__", "__kwdefaults__"))
+        yield from ((name, holder, name) for name in ("__defaults__", "__kwdefaults__"))
+        for name, cell in zip(holder.__code__.co_freevars, holder.__closure__ or ()):
+            yield f"variable {name}", cell, "cell_contents"
     for name, value in list(vars(holder).items()):
         # Python keeps its own records under such names, as `enum` does.
-        if not (name.startswith("_") and name.endswith("_")) or _function_in(value):
-            yield name, value
+        if not (name.startswith("_") and name.endswith("_")) or inspect.isfunction(value):
+            yield name, holder, name
 
 
-def _state_of(holder: Any, module: str, within: tuple[int, ...] = ()) -> State:
-    state: State = {}
-    within = *within, id(holder)
-    for name, value in _members_of(holder):
-        function = _function_in(value)
-        if isinstance(value, types.ModuleType) or id(function or value) in within:
-            state[name] = "value", None
-        elif function and function.__module__ == module:
-            own = _state_of(function, module, within)
-            state[name] = "function", (marshal.dumps(function.__code__), own)
-        elif isinstance(value, type) and value.__module__ == module:
-            state[name] = "class", _state_of(value, module, within)
-        else:
-            state[name] = "value", _pickled(value)
-    return state
+def _value_at(holder: Any, attribute: str) -> Any:
+    with contextlib.suppress(ValueError):  # A cell may be empty.
+        own = getattr(holder, "__dict__", {})
+        return own[attribute] if attribute in own else getattr(holder, attribute, None)
 
 
-def _restore(holder: Any, state: State, module: str) -> None:
-    found = dict(_members_of(holder))
-    for name in found.keys() - state.keys():
-        delattr(holder, name)
-    for name, (kind, wanted) in state.items():
-        value = found.get(name)
-        if kind == "value":
-            if wanted is not None and (name not in found or _pickled(value) != wanted):
-                setattr(holder, name, pickle.loads(wanted))
-        elif kind == "class" and isinstance(value, type):
-            _restore(value, wanted, module)
-        elif kind == "function" and _has_code(function := _function_in(value), wanted[0]):
-            _restore(function, wanted[1], module)
-        else:
-            raise RuntimeError(
-                f"a task imports {module}, whose file does not give the {name} that your program "
-                f"has. Reload the module, or import it outside the task's function"
-            )
+class _Contents:
+    """Goes through one module, in the order of its definitions."""
+
+    def __init__(self, module: types.ModuleType, own: set[str]) -> None:
+        self._module, self._own = module, own
+        self._earlier: dict[int, str] = {}  # The globals so far, which later values may share.
+        self._replaced: dict[str, object] = {}  # What the file gave for those that differed.
+
+    def _note(self, holder: Any, name: str, value: object) -> None:
+        if holder is self._module and not isinstance(
+            value, str | bytes | int | float | tuple | None
+        ):
+            self._earlier.setdefault(id(value), name)
+
+    def _function_in(self, value: Any) -> Any:
+        def is_own(one: Any) -> bool:
+            return inspect.isfunction(one) and one.__globals__.get("__name__") in self._own
+
+        with contextlib.suppress(Exception):
+            inner = value.fget if isinstance(value, property) else value
+            if callable(inner) or type(inner) is classmethod:
+                inner = inspect.unwrap(inner, stop=is_own)
+            return inner if is_own(inner) else None
+
+    def _pickled(self, value: Any) -> tuple[bytes, list[str]] | None:
+        """And the earlier globals that it refers to."""
+        named: dict[int, object] = {id(one): k for k, one in enumerate(_generators())}
+        shared: list[str] = []
+
+        def name_of(one: object) -> object:
+            if isinstance(one, types.ModuleType):
+                return (one.__name__,)
+            if id(one) in self._earlier:
+                shared.append(self._earlier[id(one)])
+            return self._earlier.get(id(one), named.get(id(one)))
+
+        for base in pickle.Pickler, cloudpickle.CloudPickler:
+            kind = type("Pickler", (base,), {"persistent_id": lambda _, one: name_of(one)})
+            with contextlib.suppress(Exception):
+                kind(file := io.BytesIO()).dump(value)
+                return file.getvalue(), shared
+        return None
+
+    def _unpickled(self, text: bytes) -> Any:
+        def named(_: object, name: Any) -> Any:
+            if isinstance(name, tuple):
+                return importlib.import_module(*name)
+            return _generators()[name] if isinstance(name, int) else vars(self._module)[name]
+
+        kind = type("Unpickler", (pickle.Unpickler,), {"persistent_load": named})
+        return kind(io.BytesIO(text)).load()
+
+    def state_of(self, holder: Any, within: tuple[int, ...] = ()) -> State:
+        state: State = {}
+        within = *within, id(holder)
+        for name, *place in _places_in(holder):
+            function = self._function_in(value := _value_at(*place))
+            is_global = holder is self._module
+            is_imported = function and is_global and function.__module__ != holder.__name__
+            if id(function or value) in within:
+                state[name] = "value", None
+            elif function and not is_imported and (is_global or id(value) not in self._earlier):
+                own = self.state_of(function, within)
+                state[name] = "function", (marshal.dumps(function.__code__), own)
+            elif isinstance(value, type) and value.__module__ == self._module.__name__:
+                state[name] = "class", self.state_of(value, within)
+            else:
+                state[name] = "value", self._pickled(value)
+            self._note(holder, name, value)
+        return state
+
+    def restore(self, holder: Any, state: State) -> None:
+        places = {name: (owner, attribute) for name, owner, attribute in _places_in(holder)}
+        for name in places.keys() - state.keys():
+            delattr(*places[name])
+        for name, (kind, wanted) in state.items():
+            value = _value_at(*(place := places.get(name, (holder, name))))
+            if kind == "value":
+                is_fixed = not wanted or type(value) is holder  # As a member of an `enum` is.
+                if not is_fixed and (name not in places or not self._is_as(value, wanted)):
+                    setattr(*place, self._unpickled(wanted[0]))
+                    self._note(holder, name, _value_at(*place))
+                    self._replaced.update({name: value} if holder is self._module else {})
+            elif kind == "class" and isinstance(value, type):
+                self.restore(value, wanted)
+            elif kind == "function" and _has_code(own := self._function_in(value), wanted[0]):
+                self.restore(own, wanted[1])
+            else:
+                raise RuntimeError(
+                    f"a task imports {self._module.__name__}, whose file does not give the {name} "
+                    f"that your program has. Reload it, or import it outside the task's function"
+                )
+            self._note(holder, name, value)
+
+    def _is_as(self, value: Any, wanted: tuple[bytes, list[str]]) -> bool:
+        return self._pickled(value) == wanted and self._replaced.keys().isdisjoint(wanted[1])
 
 
 def _has_code(function: Any, code: bytes) -> bool:
@@ -90,20 +157,25 @@ class OwnModules:
     """A finder and loader. Of the modules `names`, it can load those that are `sent`."""
 
     def __init__(self, names: Iterable[str], sent: Iterable[str]) -> None:
-        self._names = set(names)
-        self._sent = {name: self._described(name) for name in self._names.intersection(sent)}
+        self.names = set(names)
+        self._sent = {name: self._described(name) for name in self.names.intersection(sent)}
         self._unrestored: list[types.ModuleType] = []
         self._depth = 0
         self.missing: str | None = None  # One that a task has asked for in vain.
 
-    @staticmethod
-    def _described(name: str) -> tuple[str, Any, bytes, State]:
+    def _described(self, name: str) -> tuple[str, Any, bytes, State]:
         module = sys.modules[name]
-        with open(path := str(module.__file__), "rb") as file:
-            return path, vars(module).get("__path__"), file.read(), _state_of(module, name)
+        path, source = str(module.__file__), b""  # Without one, it fails only if it is imported.
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            source = file.read()
+        state = _Contents(module, self.names).state_of(module)
+        return path, vars(module).get("__path__"), source, state
 
-    def find_spec(self, name: str, *_: object) -> Any:
-        if name not in self._names:
+    def forget_copied_classes(self) -> None:
+        _copied_classes().clear()
+
+    def find_spec(self, name: str) -> Any:
+        if name not in self.names:
             return None
         if name not in self._sent:
             self.missing = name
@@ -119,6 +191,11 @@ class OwnModules:
 
     def exec_module(self, module: types.ModuleType) -> None:
         path, _, source, _ = self._sent[module.__name__]
+        if any(one.__module__ == module.__name__ for one in _copied_classes().values()):
+            raise RuntimeError(
+                f"a task imports {module.__name__}, and was also given one of its classes, which "
+                f"would then exist twice. Import it outside the task's function"
+            )
         self._depth += 1
         try:
             exec(compile(source, path, "exec", dont_inherit=True), vars(module))
@@ -128,4 +205,4 @@ class OwnModules:
         self._unrestored.append(module)
         while self._unrestored and not self._depth:
             one = self._unrestored.pop(0)
-            _restore(one, self._sent[one.__name__][3], one.__name__)
+            _Contents(one, self.names).restore(one, self._sent[one.__name__][3])

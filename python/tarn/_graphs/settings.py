@@ -44,6 +44,7 @@ class Settings:
         self._own = set(own)
         self._environment = {key: one for key, one in os.environ.items() if key not in self._own}
         self._errors, self._decimal = np.geterr(), decimal.getcontext()
+        self._handler = _packed([("call", np.geterrcall())])["call"]
         self._depth = sys.getrecursionlimit()
         self._options = {"numpy": _packed(np.get_printoptions().items())}
         if "pandas" in sys.modules:
@@ -61,6 +62,9 @@ class Settings:
         os.environ.update(self._environment)
         time.tzset()
         np.seterr(**self._errors)
+        with contextlib.suppress(ValueError, TypeError):  # It could not travel, so its use fails.
+            np.seterrcall(None)
+            np.seterrcall(pickle.loads(self._handler))
         decimal.setcontext(self._decimal)
         sys.setrecursionlimit(self._depth)
         for name in self._options.keys() & sys.modules.keys():
