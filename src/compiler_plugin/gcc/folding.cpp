@@ -25,11 +25,19 @@ void call_complex_operators(function* code) {
     if (!COMPLEX_FLOAT_TYPE_P(type) || (operation != MULT_EXPR && operation != RDIV_EXPR)) continue;
     const int first = operation == MULT_EXPR ? BUILT_IN_COMPLEX_MUL_MIN : BUILT_IN_COMPLEX_DIV_MIN;
     const int mode = TYPE_MODE(type) - MIN_MODE_COMPLEX_FLOAT;
-    gcall* const call =
-        gimple_build_call(builtin_decl_explicit(static_cast<built_in_function>(first + mode)), 2,
-                          gimple_assign_rhs1(statement), gimple_assign_rhs2(statement));
-    gimple_call_set_lhs(call, result_of(statement));
     gimple_stmt_iterator at = gsi_for_stmt(statement);
+    auto_vec<tree> parts;
+    for (tree operand : {gimple_assign_rhs1(statement), gimple_assign_rhs2(statement)}) {
+      for (const tree_code part : {REALPART_EXPR, IMAGPART_EXPR}) {
+        parts.safe_push(create_tmp_reg(TREE_TYPE(type)));
+        gsi_insert_before(
+            &at, gimple_build_assign(parts.last(), fold_build1(part, TREE_TYPE(type), operand)),
+            GSI_SAME_STMT);
+      }
+    }
+    gcall* const call = gimple_build_call_vec(
+        builtin_decl_explicit(static_cast<built_in_function>(first + mode)), parts);
+    gimple_call_set_lhs(call, result_of(statement));
     gsi_replace(&at, call, /*update_eh_info=*/true);
   }
 }
