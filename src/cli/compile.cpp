@@ -71,9 +71,7 @@ struct Compiler {
   Arguments plugin_options;
 };
 
-// A plugin fits only the version of the compiler that it was built for. That for g++ has the effect
-// of -frounding-math, without which some versions of a body would ignore the program's rounding
-// mode.
+// A plugin fits only the version of the compiler that it was built for.
 Arguments plugin_options_for(const std::string& version) {
   const Arguments said = words(version.substr(0, version.find('\n')));
   const std::string libraries = os::install_prefix() / "lib";
@@ -83,8 +81,8 @@ Arguments plugin_options_for(const std::string& version) {
   const std::string for_clang = libraries + "/libtarn_clang_plugin.so";
   if (absl::StrContains(version, "clang version " TARN_CLANG_VERSION ".") &&
       access(for_clang.c_str(), F_OK) == 0)
-    return {"-fpass-plugin=" + for_clang, "-DTARN_HAS_PLUGIN", "-frounding-math"};
-  return {"-frounding-math"};
+    return {"-fpass-plugin=" + for_clang, "-DTARN_HAS_PLUGIN"};
+  return {};
 }
 
 Compiler chosen_compiler() {

@@ -9,7 +9,7 @@ namespace {
 // The upper half is MXCSR, and the lower the x87's control word.
 constexpr std::uint32_t kFlags = 0x003f'0000;
 constexpr std::uint32_t kTraps = 0x1f80'003f;
-constexpr std::uint32_t kTinyIsZero = 0x0040'0000;
+constexpr std::uint32_t kTellingModes = 0x6040'0c00;
 constexpr std::uint32_t kInitial = 0x1f80'0000 | _FPU_DEFAULT;
 
 std::uint32_t read_registers() {
@@ -26,7 +26,7 @@ void write_registers(std::uint32_t bits) {
 #else
 constexpr std::uint32_t kFlags = 0;
 constexpr std::uint32_t kTraps = 0x9f00;
-constexpr std::uint32_t kTinyIsZero = 0x0100'0000;
+constexpr std::uint32_t kTellingModes = 0x01c0'0000;
 constexpr std::uint32_t kInitial = _FPU_DEFAULT;
 
 std::uint32_t read_registers() {
@@ -46,8 +46,8 @@ void set_modes(Modes modes) {
   write_registers((read_registers() & kFlags) | (static_cast<std::uint32_t>(modes) ^ kInitial));
 }
 
-bool reads_tiny_as_zero(Modes modes) {
-  return (static_cast<std::uint32_t>(modes) & kTinyIsZero) != 0;
+bool tells_versions_apart(Modes modes) {
+  return (static_cast<std::uint32_t>(modes) & kTellingModes) != 0;
 }
 
 Modes without_traps(Modes modes) { return Modes{static_cast<std::uint32_t>(modes) & ~kTraps}; }

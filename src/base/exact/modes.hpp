@@ -12,9 +12,9 @@ enum class Modes : std::uint32_t { kDefault };
 Modes current_modes();
 void set_modes(Modes modes);
 
-// Whether operands that are subnormal count as zero. A minimum then differs from a comparison and a
-// choice, and a compiler puts either for the other, so only one version of a body may run.
-bool reads_tiny_as_zero(Modes modes);
+// Whether it rounds other than to nearest, or reads subnormals as zero. Compilers assume neither,
+// so only a body's general version may then run.
+bool tells_versions_apart(Modes modes);
 
 // The same modes, but no operation raises SIGFPE.
 Modes without_traps(Modes modes);

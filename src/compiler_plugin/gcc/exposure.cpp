@@ -12,7 +12,8 @@ bool is_blind(gimple* statement) {
   if (!copied_by(statement).empty()) return true;
   if (is_gimple_assign(statement)) return !gimple_assign_single_p(statement);
   if (!is_arithmetic(statement)) return false;
-  // The forms of copysign are the exception.
+  // The forms of copysign are the exception, and complex functions use those.
+  if (TREE_CODE(TREE_TYPE(result_of(statement))) == COMPLEX_TYPE) return false;
   const std::string_view name = gimple_call_internal_p(statement)
                                     ? internal_fn_name(gimple_call_internal_fn(statement))
                                     : IDENTIFIER_POINTER(DECL_NAME(gimple_call_fndecl(statement)));

@@ -38,7 +38,7 @@ bool has_vectors() {
 
 DenseRows::DenseRows(Launch& launch) : launch_(launch) {
   if (launch.kernel().run_dense_row == nullptr || launch.is_serial() || !has_vectors() ||
-      exact::reads_tiny_as_zero(launch.message().job.ambient.thread.modes))
+      exact::tells_versions_apart(launch.message().job.ambient.thread.modes))
     give_up();
 }
 

@@ -75,7 +75,7 @@ StagedRunner::StagedRunner(ThreadScheduler& thread)
       records_(thread.records()),
       stages_(launch_.kernel().stages),
       is_usable_(stages_ != nullptr &&
-                 !exact::reads_tiny_as_zero(launch_.message().job.ambient.thread.modes) &&
+                 !exact::tells_versions_apart(launch_.message().job.ambient.thread.modes) &&
                  !launch_.is_serial() && detail::vector_level() > 0) {}
 
 StagedRunner::~StagedRunner() = default;

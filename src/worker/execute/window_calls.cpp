@@ -41,7 +41,7 @@ bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockK
   const auto [slot, block] = key;
   const View* view = thread_.launch().blocks().view(slot);
   if (kernel.in_window == nullptr ||
-      exact::reads_tiny_as_zero(thread_.launch().message().job.ambient.thread.modes) ||
+      exact::tells_versions_apart(thread_.launch().message().job.ambient.thread.modes) ||
       !thread_.ambient().may_move() || context.written != 0 || view == nullptr ||
       view->array->layout.is_cyclic() || view->find(block) == nullptr)
     return false;

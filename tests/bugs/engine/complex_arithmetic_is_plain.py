@@ -13,7 +13,7 @@ template <class T> void test() {
   const volatile T parts[] = {0, T(-0.3), T(7.1), T(1e30), INFINITY, NAN};
   for (const T a : parts) for (const T b : parts) for (const T c : parts) for (const T d : parts) {
     std::complex<T> x(a, b), y(c, d);
-    show(x * y), show(x / y), show(x * std::complex<T>(0, 1)), show(x *= x), show(y /= x);
+    show(x * y), show(x / y), show(x * std::complex<T>(0, 1)), show(y /= x), show(x *= x);
   }
 }
 int main() { test<float>(), test<double>(), test<long double>(); }
