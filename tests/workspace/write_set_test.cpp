@@ -127,7 +127,7 @@ TEST(Increments, CanStandForAnySumThatWasRoundedInTurn) {
   for (const double before : kSpecial) {
     for (const double first : kSpecial) {
       for (const double second : kSpecial) {
-        const std::array terms{to_bits(first), to_bits(second)};
+        const std::array<loops::TermInTurn, 2> terms{{{to_bits(first)}, {to_bits(second)}}};
         const Bits after = loops::add_in_turn(kType, to_bits(before), terms);
         const double expected = before + first + second;
         EXPECT_TRUE(std::isnan(expected) ? std::isnan(detail::from_bits<double>(after))
