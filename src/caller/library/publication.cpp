@@ -111,7 +111,8 @@ class Publisher {
 
   Status send_with_mark() {
     const NamedTry& step = *wanted_.step;
-    std::string& name = edit_.renames.emplace_back(wanted_.mark, mark_name_for(step.name())).to;
+    std::string& name =
+        edit_.renames.emplace_back(catalog::Rename{wanted_.mark, mark_name_for(step.name())}).to;
     check_new_name(kWhat, name);
     if (const std::optional<ArrayId> old = step.mark()) {
       name = name_now(*old).value_or(name);

@@ -211,7 +211,7 @@ std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& writt
   std::vector<store::Placed> arrays;
   for (const ArrayId id : written) {
     const loops::Arrays::Pointer known = program_.arrays.find(id);
-    store::Placed& placed = arrays.emplace_back(id);
+    store::Placed& placed = arrays.emplace_back(store::Placed{id});
     // An extension's name is new, and its array must be able to grow after a loss.
     if (is_made_up(name_)) continue;
     if (known) {

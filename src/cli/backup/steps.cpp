@@ -224,11 +224,11 @@ Status restore_receipts(StoreConnection& store, const backup::Contents& contents
   blocks::Receipts::Keys receipts = contents.receipts;
   for (const auto& [name, step] : contents.steps)
     if (!step.is_idle) add_receipts_of(name, step.wrote, receipts);
-  for (auto& [old, keys] : receipts) {
-    if (!restored.contains(old)) continue;
+  for (auto& keys : receipts) {
+    if (!restored.contains(keys.first)) continue;
+    const auto array = store::Placed::of(restored.at(keys.first), store.map());
     const auto added = store.connection().await([&](const Done<>& done) {
-      store::add_receipts(store.client().cluster(),
-                          store::Placed::of(restored.at(old), store.map()), std::move(keys), done);
+      store::add_receipts(store.client().cluster(), array, std::move(keys.second), done);
     });
     if (!added.ok()) return added.status();
   }
@@ -254,7 +254,7 @@ Status restore_steps(StoreConnection& store, const backup::Contents& contents,
   while (!by_home.empty()) {
     std::vector<blocks::RestoreNames> requests;
     for (auto& [home, steps] : by_home) {
-      blocks::RestoreNames& request = requests.emplace_back(home);
+      blocks::RestoreNames& request = requests.emplace_back(blocks::RestoreNames{home});
       request.terms.supersedes = true;
       for (std::size_t bytes = 0; !steps.empty() && bytes < kBytesInRequest;) {
         bytes += size_of(wire::encode(*steps.begin()));

@@ -6,7 +6,7 @@ import tarn
 import xarray as xr
 
 
-def night():
+def night() -> None:
     tarn.save(tarn.open_dataarray("total") + 1, "total", mode="w")
 
 
