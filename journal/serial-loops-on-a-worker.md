@@ -20,9 +20,10 @@ Release 0.3.0 also ran serial loops on a worker, but had no other place for them
 
 - anything that a parallel loop is refused for, and any use of a file, a socket or a thread of the body's own;
 - state that can't be brought back, as for segments;
-- a call that asks for the process's identity, or changes it;
+- a call out of the program's own modules, unless the function is [known to be alike everywhere](bugs/deputy-differed-from-its-program.md);
 - a lock, a signal or a wait, if the program has started threads;
 - an iteration that overruns, a fault at an address that the program has, or an overflow of a smaller stack than the program's;
+- another thread that could see some of the changes without the rest;
 - a change by another thread to a word that the loop has changed.
 
 ## What stays open
@@ -31,4 +32,4 @@ Release 0.3.0 also ran serial loops on a worker, but had no other place for them
   conflict. In general no design can mend that, as the body may have read a pipe. One that only calls `gmtime` could be served by imitating more.
 - After `OutcomeUnknown` the changes stay, as before, whatever `settle` then says.
 - A crash in the program runs no destructor, so a mutex that the body held stays locked. A crash on another thread, or in an OpenMP region, still ends the program.
-- On a worker, a body sees atomic variables as they were at the loop's call, as a parallel one does. Other threads see its changes only at the end, in no set order.
+- On a worker, a body sees atomic variables as they were at the loop's call, as a parallel one does. Other threads see its changes only at the end.

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 
 #include "process_state/ambient/deputy.hpp"
+#include "process_state/ambient/foreign_calls.hpp"
 #include "process_state/collect.hpp"
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/linking.hpp"
@@ -163,7 +164,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
                       "itself. Put each next to what it is for"};
     return;
   }
-  if (!message.serial || (message.job.is_replay && !segments::divide(message))) return;
+  if (!message.serial) return;
   auto result = process_state::collect();
   outcome.status = result.status();
   if (!result.ok()) return;
@@ -172,7 +173,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
     outcome.statics = std::move(collected->statics);
     const bool is_divided = segments::divide(message);
     if (collected->left.has_unseen_state || collected->left.has_used_files ||
-        (!is_divided && ambient::deputy::has_used_own_process()))
+        (!is_divided && !message.job.is_replay && ambient::has_made_foreign_call()))
       outcome.status = {Code::kNeedsSerial};
     if (is_divided) segments::conclude(launch, collected->left, outcome);
   }

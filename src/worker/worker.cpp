@@ -11,6 +11,7 @@
 #include "net/sockets.hpp"
 #include "node/disk_shortage.hpp"
 #include "node/worker_protocol.hpp"
+#include "process_state/ambient/foreign_calls.hpp"
 #include "process_state/ambient/nans.hpp"
 #include "process_state/install.hpp"
 #include "worker/diagnostics/output.hpp"
@@ -31,6 +32,7 @@ namespace {
   statics::hook_own_modules();
   process_state::watch_worker(Team::run_region);
   diagnostics::redirect_stops();
+  ambient::watch_foreign_calls();
   diagnostics::capture_output();
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.

@@ -27,11 +27,13 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
   const ShownLoop shown(program, what);
   std::optional<LoopTry> latest;
   bool takes_turn = false;
+  bool needs_program = false;
   const auto try_in = [&](loops::OpenStep& step) -> Status {
     if (Status status = step.flush(); !status.ok()) return status;
     Result<loops::OpenStep::Mark> mark = step.mark();
     if (!mark.ok()) return mark.status();
     latest.emplace(what, program, step, open_step() != nullptr);
+    if (needs_program) latest->stay_in_program();
     if (takes_turn) latest->take_turn();
     Status status = work(*latest);
     if (status.ok()) status = latest->prepare();
@@ -45,6 +47,7 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
                     " failed: it had to run again, but another thread had changed a variable that "
                     "its body writes. It has written no array. Guard the variable with a mutex");
       latest.reset();  // The next try waits for locks, whose holder may be waiting for its turn.
+      needs_program |= next == recovery::Next::kRunInCaller;
       takes_turn = next == recovery::Next::kRunInTurn;
     });
   } catch (const Error& error) {

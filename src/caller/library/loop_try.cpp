@@ -69,7 +69,8 @@ Status LoopTry::draft(Operation operation) {
   if (const auto why = deferred_ ? program_.serial_kernels.reason_for(job.kernel) : std::nullopt)
     return loops::refuse_deferred(*why);
   if (form_->is_serial || program_.serial_kernels.has(job.kernel)) {
-    if (program_.serial_kernels.way_for(*form_) == loops::SerialWay::kInProgram)
+    if (stays_in_program_ ||
+        program_.serial_kernels.way_for(*form_) == loops::SerialWay::kInProgram)
       return {Code::kRunsInCaller};
     take_turn();
   }
@@ -193,11 +194,29 @@ bool LoopTry::has_earlier_state() const {
   return deferred_ != nullptr && deferred_->state && !deferred_->state->is_present;
 }
 
+// The order in which a body has made its changes is lost, so no thread may see some without the
+// rest.
+bool LoopTry::can_change_statics_unseen() const {
+  const OtherThreads others = look_at_other_threads();
+  return others == OtherThreads::kNone ||
+         (others == OtherThreads::kAllAsleep && statics_->are_one_word());
+}
+
 Status LoopTry::prepare() {
   if (!statics_ || is_prepared_) return {};
   if (has_earlier_state() && statics_->are_redundant()) {
     statics_.reset();
     return {};
+  }
+  if (serial_kernel_ && total_.segments.empty() && !can_change_statics_unseen()) {
+    statics_.reset();
+    total_.thread.reset();
+    total_.output = {};
+    if (!may_run_here_) return {Code::kRunsInCaller};
+    // In a step, each try that is dropped costs a replay.
+    program_.serial_kernels.rule_out(*serial_kernel_, loops::SerialWay::kOnOneWorker);
+    return outdated(
+        fault(Code::kBusy, "another thread may use the variables that its body writes"));
   }
   // Two changes to different bytes of a word may well be to one number.
   Status status =

@@ -45,6 +45,8 @@ class LoopTry {
 
   // Waits until no other thread's loop may change statics, and keeps it so while this lives.
   void take_turn();
+  // An earlier try has shown that no worker should run it serially.
+  void stay_in_program() { stays_in_program_ = true; }
   // Before the save. Nothing can fail in hand_over() then. This and run()
   // give kStaticsChanged if they have failed only because of another thread, and another try may be
   // made.
@@ -69,6 +71,7 @@ class LoopTry {
   void make_statics();
   Status keep(const loops::Operation& operation, worker::Outcome outcome, const Sequel& sequel);
   bool has_latest_statics();
+  bool can_change_statics_unseen() const;
   bool has_earlier_state() const;
 
   const std::string& what_;
@@ -80,6 +83,7 @@ class LoopTry {
   std::optional<globals::PendingWrites> statics_;
   std::uint64_t captured_at_ = 0;  // How many loops had changed statics by the latest capture.
   std::optional<worker::CodeAddress> serial_kernel_;  // That has changed statics on workers.
+  bool stays_in_program_ = false;
   bool is_prepared_ = false;
   bool has_run_here_ = false;
   bool has_run_in_parallel_ = false;

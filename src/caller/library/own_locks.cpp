@@ -106,6 +106,22 @@ StaticsTurns& statics_turns() {
 
 }  // namespace
 
+OtherThreads look_at_other_threads() {
+  OtherThreads seen = OtherThreads::kNone;
+  if (!ambient::has_callers_threads()) return seen;
+  const std::string self = std::to_string(::gettid());
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/self/task", error), end; task != end;
+       task.increment(error)) {
+    if (task->path().filename() == self || !is_programs_own(*task)) continue;
+    long call = -1;
+    if (!(std::ifstream(task->path() / "syscall") >> call) || call < 0)
+      return OtherThreads::kSomeRunning;
+    seen = OtherThreads::kAllAsleep;
+  }
+  return error ? OtherThreads::kSomeRunning : seen;
+}
+
 LockHolder::LockHolder(const loops::Chain& chain)
     : chain_(chain), thread_(::gettid()), iteration_(detail::context.index) {
   ::pthread_getcpuclockid(::pthread_self(), &clock_);

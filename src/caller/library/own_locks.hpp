@@ -44,6 +44,10 @@ class LockHolder {
   clockid_t clock_{};
 };
 
+// Of the program's threads other than the calling one.
+enum class OtherThreads : std::uint8_t { kNone, kAllAsleep, kSomeRunning };
+OtherThreads look_at_other_threads();
+
 // The right to change statics, which one loop has at a time.
 class StaticsTurn {
  public:

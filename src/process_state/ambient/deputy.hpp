@@ -17,7 +17,4 @@ void send_to_program();
 void send_to_program_now();
 void note_synchronisation();  // If the program has other threads.
 
-// Whether bodies have asked for their process's identity, or changed something that stays with it.
-bool has_used_own_process();
-
 }  // namespace tarn::ambient::deputy

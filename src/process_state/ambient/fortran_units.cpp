@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "process_state/ambient/ambient.hpp"
+#include "process_state/ambient/deputy.hpp"
 #include "process_state/globals/linking.hpp"
 #include "worker/diagnostics/stops.hpp"
 
@@ -93,6 +94,11 @@ bool is_private(const Opening& opening) {
   asm volatile("");  // Its frame must stay.
 }
 
+[[noreturn]] void refuse_statement(std::string cause) {
+  deputy::send_to_program();
+  diagnostics::stop(std::move(cause));
+}
+
 void run_in_body(Verb verb, Statement* statement, Function real) {
   const bool has_no_unit = (verb == Verb::kOpen && (statement->flags & kOpensNewUnit) != 0) ||
                            (verb == Verb::kInquire && (statement->flags & kInquiresOfFile) != 0);
@@ -104,18 +110,18 @@ void run_in_body(Verb verb, Statement* statement, Function real) {
     return;
   }
   if (is_mains)
-    diagnostics::stop(
+    refuse_statement(
         fmt::format("the body used the Fortran unit {}, which main has open. Read or write it in "
                     "main, and pass the values",
                     statement->unit));
   if (verb == Verb::kOpen && !has_no_unit && is_terminals(statement->unit) &&
       (statement->flags & kOpensFile) == 0 && (statement->flags & kOpensWithModes) != 0)
-    diagnostics::stop(
+    refuse_statement(
         "the body changed the settings of Fortran's terminal, which main would not see. Put them "
         "in each statement");
   if (verb == Verb::kOpen && !is_private(*static_cast<Opening*>(statement))) {
     has_body_opened = true;
-    diagnostics::stop(kOpensUnit);
+    refuse_statement(kOpensUnit);
   }
   const bool changes_units = verb == Verb::kOpen || verb == Verb::kClose;
   if (changes_units || verb == Verb::kRead || verb == Verb::kWrite) ++held.locks;

@@ -191,6 +191,20 @@ void redirect(const Object& object, std::string_view name, Address function) {
   apply_to(object, {{std::string(name), function}});
 }
 
+void wrap_calls(absl::FunctionRef<Address(std::string_view, Address)> wrap) {
+  for (const Object& object : own_objects()) {
+    protect_tables(object, 0, PROT_READ | PROT_WRITE);
+    for (const Elf64_Rela& entry : object.call_relocations()) {
+      const Address slot = object.base() + entry.r_offset;
+      const Address function = read_unaligned(slot);
+      if (function == 0 || find_range(start().own_modules, function) != nullptr) continue;
+      write_unaligned(
+          slot, wrap(object.name_of(object.symbols().data()[ELF64_R_SYM(entry.r_info)]), function));
+    }
+    protect_tables(object, 0, PROT_READ);
+  }
+}
+
 void redirect_pointers(const std::map<Address, Address>& functions) {
   const auto change = [&](Address place) {
     if (const auto found = functions.find(read_unaligned(place)); found != functions.end())

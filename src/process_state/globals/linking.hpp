@@ -1,6 +1,8 @@
 // Changes what the dynamic linker has done. No other thread may be using the objects meanwhile.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <vector>
 
@@ -28,6 +30,10 @@ void redirect(std::string_view name, Function* function) {
 void apply_redirects(const Object& object);
 // For the calls from one object alone.
 void redirect(const Object& object, std::string_view name, Address function);
+
+// For each function of another object that the program's own modules call through a jump table:
+// makes those calls go to what `wrap` gives for its name and its address.
+void wrap_calls(absl::FunctionRef<Address(std::string_view, Address)> wrap);
 
 // In a worker, after mark_start(): where the data of the program or a system library was loaded
 // with a pointer to a function that is a key here, it has its value from now on.

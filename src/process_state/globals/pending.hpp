@@ -26,6 +26,7 @@ class PendingWrites {
 
   // Whether the program has changed any part of a word that these change.
   bool are_outdated() const;
+  bool are_one_word() const { return words_.size() <= 1 && blocks_.empty() && freed_.empty(); }
   // Both give kBusy, with no variable changed, if the program has itself changed any of them.
   // Nothing else can fail once the first has worked.
   Status prepare();

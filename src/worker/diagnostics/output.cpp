@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iostream>
 #include <mutex>
 #include <thread>
 
@@ -140,7 +141,12 @@ void release_stderr() {
 }
 
 void print(const Output& output, std::string_view loop) {
+  if (output.empty()) return;
+  // After sync_with_stdio(false), these have buffers of their own.
+  for (const std::ostream* stream : {&std::cout, &std::clog})
+    if (stream->rdbuf() != nullptr) stream->rdbuf()->pubsync();
   print(output.out, stdout, loop);
+  std::fflush(stdout);
   print(output.err, stderr, loop);
 }
 
