@@ -89,6 +89,7 @@ std::set<std::string> topics_of(const Described& file) {
   for (const auto& [name, dimensions] : file.unread) topics.insert(name);
   for (const auto& [key, value] : file.field.file_attributes)
     if (key.starts_with(kDigestPrefix)) topics.insert(key);
+  for (const auto& [key, value] : placing_of(file.field)) topics.insert(key);
   return topics;
 }
 

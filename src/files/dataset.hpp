@@ -75,6 +75,8 @@ class Reader {
   // Of a group that holds a variable. The root is "".
   virtual TypedAttributes attributes(const std::string& group) const = 0;
   virtual std::optional<Stored> find(const std::string& name) const = 0;
+  // The attributes of one of names() whose values are not wanted. None if they can't be read.
+  virtual std::optional<Variable> glance_at(const std::string& name) const = 0;
   // In row-major order, and in this machine's byte order.
   virtual Values read(const Stored& variable, const Region& region) const = 0;
   // Where read() gives only what the format's library would make up. Ask before this reader has

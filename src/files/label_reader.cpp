@@ -85,10 +85,10 @@ void settle_default_fill(Stored& stored, ElementType type, bool is_axis, Reading
   if (!fill || fill->means == DefaultFill::Means::data) return;
   const bool may_be_real =
       range_of(type).least == 0 || type != stored.type || (is_axis && size_of(type) == 2);
-  if (chosen != Readings::Fill::unknown ||
-      (fill->means == DefaultFill::Means::missing ? may_be_real : !is_axis)) {
+  if (chosen != Readings::Fill::unknown || fill->means == DefaultFill::Means::unknown ||
+      may_be_real) {
     stored.default_fill = fill;
-  } else if (fill->means == DefaultFill::Means::missing) {
+  } else {
     stored.attributes.try_emplace("_FillValue", fill->value);
   }
 }
@@ -246,11 +246,15 @@ class LabelReader {
 
   // Bounds that are imported by themselves no longer have a coordinate to give them their units.
   void take_units_if_bounds(Variable& variable) const {
-    std::set<std::string> paths = {main_.name.substr(0, main_.name.rfind('_'))};
+    if (std::ranges::count(main_.extents, 2) == 0) return;
+    const bool has_units = main_.attributes.contains("units");
+    if (has_units && !are_time_units(labels::text_of(main_.attributes, "units"))) return;
+    std::set<std::string> paths;
     for (const auto& [name, path] : result_.paths) paths.insert(path);
+    for (const std::string& path : has_units ? std::vector<std::string>() : reader_.names())
+      if (Path(path).parent_path() == Path(main_.name).parent_path()) paths.insert(path);
     for (const std::string& path : paths) {
-      const std::optional<Stored> owner =
-          main_.extents.back() == 2 ? reader_.find(path) : std::nullopt;
+      const std::optional<Variable> owner = reader_.glance_at(path);
       if (!owner || !are_time_units(labels::text_of(owner->attributes, "units"))) continue;
       for (const char* key : {"bounds", "climatology"}) {
         if (std::ranges::count(paths_for(path, labels::text_of(owner->attributes, key)),
@@ -411,15 +415,15 @@ class LabelReader {
     Values values = reader_.read(stored, all);
     // Many Zarr stores have a fill value of 0 throughout, and an axis that passes through 0.
     if (key.empty()) masking.by_zero = !is_monotonic(values.numbers());
-    Label label = decoded(stored, std::move(values), masking, readings_);
-    if (key == "grid_mapping" || defines_projection(stored))
-      return label;  // Its value means nothing.
     // A variable that was declared, and never given any value, holds no zeros.
-    const bool is_unwritten =
-        !stored.may_omit_zeros && std::ranges::count(gaps, kGap) == dynamic::count_of(all.extents);
-    const bool is_settled = readings_.fill != Readings::Fill::unknown || !is_unwritten;
-    label.values = with_gaps_settled(std::move(label.values), gaps, stored.name,
-                                     is_settled ? readings_.fill : Readings::Fill::missing);
+    Readings chosen = readings_;
+    if (chosen.fill == Readings::Fill::unknown && !stored.may_omit_zeros &&
+        std::ranges::count(gaps, kGap) == dynamic::count_of(all.extents))
+      chosen.fill = Readings::Fill::missing;
+    Label label = decoded(stored, std::move(values), masking, chosen);
+    // A grid mapping's value means nothing.
+    if (key == "grid_mapping" || defines_projection(stored)) return label;
+    label.values = with_gaps_settled(std::move(label.values), gaps, stored.name, chosen.fill);
     label.variable.type = label.values.type;
     return label;
   }

@@ -94,14 +94,24 @@ void require_same_meaning(const Variable& a, const Variable& b) {
     if (other.contains(key)) require_same_attribute(a, b, key);
 }
 
-void require_same_placing(const Field& a, const Field& b) {
-  std::vector<const char*> keys = {"proj:code", "proj:epsg", "proj:transform", "spatial:transform"};
+TypedAttributes placing_of(const Field& field) {
+  std::vector<const char*> keys = {"crs", "proj:code", "proj:epsg", "proj:transform",
+                                   "spatial:transform"};
   // A nest that moves has coordinates for each time.
-  if (a.file_attributes.contains("MAP_PROJ") && !a.variable.attributes.contains("coordinates"))
+  const auto is_map = [](const auto& entry) { return entry.second.variable.extents.size() > 2; };
+  if (field.file_attributes.contains("MAP_PROJ") && std::ranges::none_of(field.labels, is_map))
     keys.insert(keys.end(), {"MAP_PROJ", "TRUELAT1", "TRUELAT2", "STAND_LON", "POLE_LAT",
                              "POLE_LON", "CEN_LAT", "CEN_LON", "DX", "DY"});
-  for (const char* key : keys) {
-    if (!a.file_attributes.contains(key) || !b.file_attributes.contains(key)) continue;
+  TypedAttributes placing;
+  for (const char* key : keys)
+    if (field.file_attributes.contains(key)) placing[key] = field.file_attributes.at(key);
+  return placing;
+}
+
+void require_same_placing(const Field& a, const Field& b) {
+  for (const auto& entry : placing_of(a)) {
+    const std::string& key = entry.first;
+    if (!b.file_attributes.contains(key)) continue;
     const auto only_that = [&](const Field& field) {
       return Variable{.name = "attributes", .attributes = {{key, field.file_attributes.at(key)}}};
     };

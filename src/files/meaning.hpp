@@ -11,7 +11,9 @@ inline constexpr const char* kGdalProjectionKey = "_CRS";
 // Whether it has the attributes of a grid mapping.
 bool defines_projection(const Variable& variable);
 
-// Throws if both files' own attributes place the grid, as WRF's do, and in different ways.
+// Those of its file's own attributes that place the grid, as WRF's do.
+TypedAttributes placing_of(const Field& field);
+// Throws if both give one of those, and differ in it.
 void require_same_placing(const Field& a, const Field& b);
 
 // One file may hold as doubles what another holds as floats.

@@ -69,10 +69,14 @@ void merge_attributes(Field& whole, const Field& next, bool is_array, Warnings& 
     warnings.add(R"(the files differ in cell_methods, such as "{}" and "{}")", methods,
                  text_of(others, "cell_methods"));
   }
+  const TypedAttributes placing = placing_of(next);
+  whole.file_attributes.insert(placing.begin(), placing.end());
   if (is_array) return;
+  const TypedAttributes agreed = placing_of(whole);
   const auto is_digest = [](const auto& entry) { return entry.first.starts_with(kDigestPrefix); };
   std::erase_if(whole.file_attributes, [&](const auto& entry) {
-    return !is_digest(entry) && text_of(entry.second) != text_of(next.file_attributes, entry.first);
+    return !is_digest(entry) && !agreed.contains(entry.first) &&
+           text_of(entry.second) != text_of(next.file_attributes, entry.first);
   });
   for (const auto& entry : next.file_attributes)
     if (is_digest(entry)) whole.file_attributes.insert(entry);

@@ -106,7 +106,7 @@ void Source::find_times(Field& field) {
   layout_.clear();
 }
 
-Values Source::read(Region region) const {
+Values Source::read(Region region) const try {
   for (Shape* part : {&region.first, &region.extents})
     part->erase(part->begin(), part->end() - std::ssize(stored_.extents));
   Values values;
@@ -120,6 +120,9 @@ Values Source::read(Region region) const {
     if (values.type != type()) changed();
   });
   return values;
+} catch (const Error&) {
+  stamps_.check();  // A change is the likelier cause.
+  throw;
 }
 
 void Source::check_whole() const {

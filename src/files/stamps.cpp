@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <set>
+
 namespace tarn::files {
 namespace {
 
@@ -11,9 +13,16 @@ std::uint64_t stamp_of_contents(const Path& folder) {
   std::error_code error;
   if (!fs::is_directory(folder, error)) return 0;
   std::uint64_t stamp = 0;
+  std::set<Path> seen;
+  for (Path above = fs::canonical(folder, error); seen.insert(above).second;)
+    above = above.parent_path();
   fs::recursive_directory_iterator entry(folder, fs::directory_options::follow_directory_symlink,
                                          error);
   for (; entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+    // Links may lead in a circle.
+    if (std::error_code dangles;
+        entry->is_directory(dangles) && !seen.insert(fs::canonical(*entry, dangles)).second)
+      entry.disable_recursion_pending();
     const std::string& name = entry->path().native();
     stamp += XXH3_64bits_withSeed(name.data(), name.size(), stamp_of(entry->path()));
   }

@@ -112,6 +112,10 @@ std::optional<DefaultFill> default_fill_of(const Stored& variable,
   const bool is_plain_hdf5 = storage && !chosen && storage->is_filled();
   const bool is_data = size_of(variable.type) == 1 ||  // Any byte is valid.
                        is_plain_hdf5 || (storage && storage->has_comment(netcdf::kAllData));
+  // Earlier exports have no comment. They too are in no-fill mode, and are never packed.
+  const bool is_packed =
+      variable.attributes.contains("scale_factor") || variable.attributes.contains("add_offset");
+  if (!is_data && storage && !storage->is_filled() && !is_packed) return DefaultFill{usual};
   return DefaultFill{usual, is_data ? DefaultFill::Means::data : DefaultFill::Means::missing};
 }
 
@@ -254,6 +258,12 @@ class NetcdfReader : public Reader {
     }
     if (element_type(type)) variable.default_fill = default_fill_of(variable, storage);
     return variable;
+  }
+
+  std::optional<Variable> glance_at(const std::string& name) const override {
+    const netcdf::Lock lock;
+    const auto [group, id] = addresses_.at(name);
+    return Variable{.name = name, .attributes = read_attributes(group, id)};
   }
 
   Values read(const Stored& variable, const Region& region) const override {

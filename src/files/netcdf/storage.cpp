@@ -5,6 +5,7 @@
 #include <hdf5_hl.h>
 
 #include <climits>
+#include <cmath>
 
 #include "files/stamps.hpp"
 
@@ -62,6 +63,33 @@ void unmark_stored(const Cells& cells, Gaps& gaps) {
     set_marks(gaps, places.id, kGap);
   };
   dynamic::for_each_cell(bounds, Shape(chunk.begin(), chunk.begin() + rank), mark_if_absent);
+}
+
+// A virtual dataset's attributes say nothing of its sources' fill values, so a cell that holds one
+// may never have been written.
+void mark_fills(const Cells& cells, Gaps& gaps) {
+  const Hdf5Id type(H5Dget_type(cells.dataset));
+  const Hdf5Id settings(H5Dget_create_plist(cells.dataset));
+  Number fill = 0;
+  if (H5Tget_size(type.id) == 1 || H5Pget_fill_value(settings.id, H5T_NATIVE_LDOUBLE, &fill) < 0 ||
+      fill == 0 || std::isnan(fill))
+    return;
+  const hsize_t count = H5Sget_select_npoints(cells.in_file);
+  std::vector<Number> values(count);
+  checked(H5Dread(cells.dataset, H5T_NATIVE_LDOUBLE,
+                  Hdf5Id(H5Screate_simple(1, &count, nullptr)).id, cells.in_file, H5P_DEFAULT,
+                  values.data()));
+  Gaps marks(count);
+  checked(H5Dgather(cells.in_memory, gaps.data(), H5T_NATIVE_UINT8, count, marks.data(), nullptr,
+                    nullptr));
+  for (hsize_t k = 0; k < count; ++k)
+    if (values[k] == fill) marks[k] = kGap;
+  const auto give = [](const void** bytes, std::size_t* size, void* all) {
+    *bytes = static_cast<Gaps*>(all)->data();
+    *size = static_cast<Gaps*>(all)->size();
+    return 0;
+  };
+  checked(H5Dscatter(give, &marks, H5T_NATIVE_UINT8, cells.in_memory, gaps.data()));
 }
 
 // HDF5 gives zeros for what lies beyond the end of such a file.
@@ -122,7 +150,10 @@ void Storage::note_files(Stamps& stamps) const {
 
 Gaps Storage::gaps(const Region& region) const {
   Gaps gaps(dynamic::count_of(region.extents), kGap);
-  for_each_part(region, nullptr, [&](const Cells& cells) { unmark_stored(cells, gaps); });
+  for_each_part(region, nullptr, [&](const Cells& cells) {
+    unmark_stored(cells, gaps);
+    if (is_virtual()) mark_fills(cells, gaps);
+  });
   return gaps;
 }
 

@@ -46,6 +46,13 @@ bool has_own_codecs(const Json& metadata) {
              : codecs.size() == 2 && codecs.contains(checksum) && codecs.at(checksum) == true;
 }
 
+bool has_own_storage_2(const Json& metadata) {
+  const Json compressor = metadata.value("compressor", Json());
+  const bool holds_floats = metadata.at("dtype") == "<f4" || metadata.at("dtype") == "<f8";
+  return metadata.value("fill_value", Json()) == (holds_floats ? Json("NaN") : Json()) &&
+         (compressor.is_null() || compressor.at("id") == "zstd");
+}
+
 // zarr-python, which is what consolidates metadata, always adds storage_transformers.
 bool has_own_keys(const Json& metadata, bool is_3) {
   using Keys = std::set<std::string>;
@@ -66,11 +73,10 @@ bool is_exported(const Store& store, const Path& folder, const Json& metadata,
   if (attributes.contains(kWholeKey)) {
     const Json& chunk =
         metadata.at(Json::json_pointer(is_3 ? "/chunk_grid/configuration/chunk_shape" : "/chunks"));
-    // Another array may have a copy of the attributes. Editing those rewrites zarr.json, but not
-    // .zarray.
+    // Another array may have a copy of the attributes.
     return attributes.at(kWholeKey) == Json::array({metadata.at("shape"), chunk}).dump() &&
            (is_3 ? has_own_fill(metadata) && has_own_codecs(metadata)
-                 : has_own_style(store, folder / ".zarray"));
+                 : has_own_storage_2(metadata));
   }
   if (!has_own_keys(metadata, is_3)) return false;
   if (!is_3) return has_own_style(store, folder / ".zarray");

@@ -120,12 +120,7 @@ class ZarrReader : public Reader {
 
   std::vector<std::string> names() const override { return contents().arrays; }
 
-  std::map<std::string, std::string> passed_over() const override {
-    std::map<std::string, std::string> all;
-    for (const std::string& name : contents().links)
-      all[name] = "is a link to a group. Import that by its own path";
-    return all;
-  }
+  std::map<std::string, std::string> passed_over() const override { return contents().others; }
 
   TypedAttributes attributes(const std::string& group) const override {
     if (root_.empty()) return {};
@@ -150,6 +145,14 @@ class ZarrReader : public Reader {
     }
     if (!zarr::is_array(*store_, folder_of(name))) return std::nullopt;
     return zarr::read_array(*store_, folder_of(name), name).variable;
+  }
+
+  std::optional<Variable> glance_at(const std::string& name) const override {
+    try {
+      return zarr::read_array(*store_, folder_of(name), name).variable;
+    } catch (const Error&) {
+      return std::nullopt;
+    }
   }
 
   Values read(const Stored& variable, const Region& region) const override {
@@ -188,19 +191,25 @@ class ZarrReader : public Reader {
  private:
   struct StoreContents {
     std::vector<std::string> arrays;
-    std::vector<std::string> links;  // To groups. They might lead in a circle.
+    std::map<std::string, std::string> others;
   };
 
   StoreContents contents() const {
     if (only_name_) return {{*only_name_}};
     StoreContents all;
     for (std::vector<Path> groups{root_}; !groups.empty(); groups.erase(groups.begin())) {
-      for (const Path& node : nodes_in(groups.front())) {
+      for (const Path& node : store_->folders_in(groups.front())) {
+        const std::string name = node.lexically_relative(root_);
+        if (!is_node(node) && node.filename().string().find_first_of("._") == 0) continue;
         if (zarr::is_array(*store_, node)) {
-          all.arrays.push_back(node.lexically_relative(root_));
-        } else if (std::filesystem::is_symlink(node)) {
-          all.links.push_back(node.lexically_relative(root_));
+          for (Path above = name; !above.empty(); above = above.parent_path())
+            all.others.erase(above);
+          all.arrays.push_back(name);
+        } else if (std::filesystem::is_symlink(node)) {  // It might lead in a circle.
+          all.others[name] = "is a link to a group. Import that by its own path";
         } else {
+          if (!is_node(node) && is_node(groups.front()))
+            all.others[name] = "is a folder without Zarr's metadata";
           groups.push_back(node);
         }
       }

@@ -25,7 +25,7 @@ class FolderStore : public Store {
   std::vector<Path> folders_in(const Path& folder) const override {
     std::vector<Path> folders;
     for (const auto& entry : std::filesystem::directory_iterator(folder))
-      if (entry.is_directory()) folders.push_back(entry);
+      if (entry.is_directory() || !entry.exists()) folders.push_back(entry);
     return folders;
   }
 
