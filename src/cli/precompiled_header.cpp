@@ -54,7 +54,9 @@ std::optional<Arguments> flags_for_header(const Arguments& arguments) {
       has_source = true;
     } else if (fits(word, "-Wp,* -fsyntax-only -fdump-* -fopt-info* -g3 -ggdb3 -O0")) {
       return std::nullopt;
-    } else if (fits(word, "-[OgfmWUI]* -w -D_* -DNDEBUG* -std=* -pthread -pedantic* --param=*")) {
+    } else if (fits(
+                   word,
+                   "-[OgfmWUI]* -w -D_* -DTARN_* -DNDEBUG* -std=* -pthread -pedantic* --param=*")) {
       flags.push_back(word);
     } else if (!fits(word, "-c -[oDLl]* -Xlinker* -pie -shared -rdynamic *.[oa] *.so")) {
       return std::nullopt;
