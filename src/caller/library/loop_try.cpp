@@ -4,6 +4,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
 #include "process_state/ambient/exception_flags.hpp"
+#include "process_state/ambient/threads.hpp"
 #include "worker/diagnostics/backtrace.hpp"
 
 namespace tarn::library {

@@ -398,7 +398,7 @@ void BodyFibers::fail_with(Failure failure) {
   if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
   if (state_.kind == Kind::kStaged) return thread_.staged().give_up();
   if (state_.kind == Kind::kPlanned) return thread_.planned().give_up();
-  if (state_.kind == Kind::kCall) return state_.batch->fail(state_.position, std::move(failure));
+  if (state_.kind == Kind::kCall) return state_.batch->fail(state_.position, failure);
   failure.iteration = launch_.pieces()->layout().position_of(context.index);
   launch_.note_failure(failure.iteration);
   // Its thread may never rest, if it has started a later iteration.
