@@ -18,7 +18,7 @@ Status values_have_changed() {
 
 Status validate_all(const std::vector<Unwritten>& claims) {
   for (const Unwritten& claim : claims) {
-    const Status status = validate(claim);
+    Status status = validate(claim);
     if (status.code == Code::kConflict || status.code == Code::kNotFound)
       return values_have_changed();
     if (!status.ok()) return status;
@@ -280,7 +280,7 @@ void ReadSet::guard_open_step() {
   // They are older than the step's snapshot, so their indices hide no change from the step itself.
   open_step()->before_commit([claims, self = shared_from_this()](store::Commit& commit) -> Status {
     for (const Unwritten& claim : claims) merge_claim(commit.reads, *claim);
-    const Status status = validate_all(claims);
+    Status status = validate_all(claims);
     if (status.code != Code::kConflict) return status;
     const std::lock_guard again(self->mutex_);
     self->noted_.conflict = status;
