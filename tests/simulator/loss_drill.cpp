@@ -72,10 +72,8 @@ bool LossDrill::make_counters() {
     if (!array.ok()) return false;
     counters_.push_back({wanted.name, {array->id, 0, GroupId{group}}});
   }
-  if (!ask(&store::Client::change_user, catalog::ChangeUser{.user = kColleague}).ok() ||
-      !ask(&store::Client::share, counters_[0].name, kColleague, Right::write).ok())
-    return false;
-  return true;
+  return ask(&store::Client::change_user, catalog::ChangeUser{.user = kColleague}).ok() &&
+         ask(&store::Client::share, counters_[0].name, kColleague, Right::write).ok();
 }
 
 Caller& LossDrill::start_caller(Routine<> (LossDrill::*routine)(Caller&)) {

@@ -13,6 +13,7 @@ from _nodes import (
     start,
     status,
     until,
+    vouch,
 )
 from _racks import syncs_of_a_hard_disk
 from rig import TARN, Cluster, must, undecided, verdict
@@ -42,6 +43,7 @@ def resumes(misses_split: bool) -> tuple[bool, str]:
     time.sleep(0.5)
     lose_disk(cluster, 2)
     start(cluster, 1, 2)
+    vouch(cluster)  # For groups that had yet to leave node 1. No loss is accepted.
     until(lambda: status(cluster)["serving"], 30)
     stopped = [group["id"] for group in status(cluster)["groups"] if group["leader"] is None]
     print(cluster.tarn("status").stdout, cluster.tarn("recover", "--yes").stderr)
