@@ -7,3 +7,4 @@
 - **Tests:** `xarray/full_disk_changes_a_tasks_answer`.
 - **Cost:** a task can't use files on a node with less room than that.
 - **Not seen,** by reading: a silent failure from a file system's quota or a bad sector, or a disk that fills and is freed by 64 MiB between two looks.
+- **Test changed:** its set-up emptied a node's folder while all nodes were down, which now needs `tarn recover`. It stops only that node.

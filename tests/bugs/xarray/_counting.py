@@ -6,7 +6,7 @@ from rig import Cluster, undecided, verdict
 TRIAL = """
 COUNTER = '''
 import select, sys, time, tarn
-count = 0
+count, end = 0, time.time() + 8
 while not select.select([sys.stdin], [], [], 0.002)[0]:
     try:
         tarn.open(sys.argv[1]).fetch_add((0, 0, 0), 1)
@@ -16,7 +16,7 @@ while not select.select([sys.stdin], [], [], 0.002)[0]:
         continue
     count += 1
     if count == 1: print(flush=True)
-    if count % 10 == 0: time.sleep(0.15)
+    if count % 10 == 0: time.sleep(max(0.15, (time.time() - end) / 4))
 print(count)
 '''
 def trial(name, first, replace):
@@ -24,7 +24,7 @@ def trial(name, first, replace):
     other = subprocess.Popen([sys.executable, "-c", COUNTER, name], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     other.stdout.readline()
     saves, end = 0, time.time() + 8
-    while time.time() < end:
+    while time.time() < end + (0 if saves else 40):
         try:
             replace(tarn.open_dataarray(name), name)
             saves += 1
