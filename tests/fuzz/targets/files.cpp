@@ -63,7 +63,7 @@ bool read_zarr(std::string_view input) {
         reader->read_text(*variable, is_one_letter_each);
       return;
     }
-    files::Decoder decoder(*variable);
+    files::Decoder decoder(*variable, {.fill = Readings::Fill::missing});
     decoder.decode(reader->read(*variable, corner), corner);
     decoder.check_whole();
   });
