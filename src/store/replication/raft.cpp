@@ -143,7 +143,10 @@ std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
   if (restarted_.contains(from) && have_most_restarted()) return std::nullopt;
   const Position position = chunk.part.position;
   const bool passed = position.index <= local_.commit;
-  if (passed && is_of_earlier_epoch()) {
+  // It may have been born with this very state since it asked. The new epoch needs its help to
+  // begin.
+  const bool has_it = position == local_.entries.position(local_.commit);
+  if (passed && !has_it && is_of_earlier_epoch()) {
     if (epoch_of(position.term) <= epoch_of_commit()) return std::nullopt;
   } else if (passed || local_.entries.holds(position)) {
     following_.received = std::max(following_.received, position.index);
