@@ -37,10 +37,14 @@ bool Leases::was_renewed(const CallId& call, Ticks within) const {
   return lease != calls_.end() && !lease->second.lapsed && now_ - lease->second.renewed <= within;
 }
 
+Leases::Holder& Leases::holder_of(const Reader& reader) {
+  return holders_.try_emplace(reader.holder, Holder{.reader = reader}).first->second;
+}
+
 Status Leases::renew(const Reader& holder, std::uint64_t sequence,
                      std::vector<Snapshot> snapshots) {
   if (holders_.size() >= kMaxLeases && !holders_.contains(holder.holder)) return {};
-  Holder& known = holders_.try_emplace(holder.holder, Holder{.reader = holder}).first->second;
+  Holder& known = holder_of(holder);
   if (known.reader.user != holder.user)
     return fault(Code::kDenied, "the snapshots are another user's");
   if (sequence < known.sequence) return {};
@@ -96,8 +100,8 @@ std::vector<Leases::Lent> Leases::list(const std::set<GroupId>& groups) const {
 
 void Leases::adopt(const Lent& lent) {
   if (holders_.size() >= kMaxLeases) return;
-  Holder& known = holders_[lent.reader.holder];
-  if (lent.sequence < known.sequence) return;
+  Holder& known = holder_of(lent.reader);
+  if (known.reader.user != lent.reader.user || lent.sequence < known.sequence) return;
   std::set<Snapshot> all(lent.snapshots.begin(), lent.snapshots.end());
   all.insert(known.snapshots.begin(), known.snapshots.end());
   all.insert(known.taken.begin(), known.taken.end());

@@ -88,6 +88,7 @@ class Leases {
     bool keeps(const OldVersions& versions) const;
   };
 
+  Holder& holder_of(const Reader& reader);
   void release(Holder& holder);
   void drop_holders(Ticks silence);
 
