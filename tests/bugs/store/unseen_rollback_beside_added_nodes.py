@@ -1,7 +1,10 @@
 """After the founders' disks are rolled back in place and not adopted, nodes that were added since undo no later write.
 
 Cause: a group that had moved to the added nodes had two majorities, and one replica's reports let both resume.
+No write is undone now, but in some runs a group is left with no leader.
 """
+
+# Open bug: expected to fail.
 
 from _nodes import client, is_healthy, kill, prepare, roll_back, start, status, until
 from rig import TARN, Cluster, must, undecided, verdict
