@@ -92,7 +92,6 @@ class Release : public StoreTest {
 };
 
 TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
-  keep_vouching();
   start();
   expect_everything();
 
@@ -103,6 +102,7 @@ TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
   ASSERT_THAT(run(caller, &Client::remove, "added"), Gives(true));
   for (const catalog::Member& member : first.members) crash(member.id);
   disk(NodeId{1}).wipe();
+  keep_vouching();
   for (const catalog::Member& member : first.members) start_node(member.id);
   world.run_for(5s);
   expect_everything();
