@@ -89,7 +89,8 @@ class Unpublished {
   bool begin_step(const std::string& name) {
     return call(Effect::kReads, [held = held(), name] {
       const std::lock_guard lock(held->mutex);
-      const library::NamedTry& step = held->step.emplace(library::program("tarn.step"), name);
+      const library::NamedTry& step =
+          held->step.emplace(library::program("tarn.step"), name, library::Language::kPython);
       return !step.is_skipped() && !step.has_bare_mark();
     });
   }

@@ -154,7 +154,9 @@ TEST_F(Calls, AStateOfFormatThreeIsRead) {
   const Buffer old = in_format(3, saved, added());
   ASSERT_TRUE(state.restore(state.applied(), old).ok());
   history = {};
-  EXPECT_EQ(in_format(3, state.save(), added()), old);
+  const Buffer rest = wire::encode_flat(std::tuple(history, Receipts{}));
+  EXPECT_EQ(state.save(), flatten({in_format(kFormatVersion, old, 0), rest,
+                                   saved.slice(saved.size() - later, later)}));
 }
 
 TEST_F(Calls, AReceiptLastsUntilItsWritesGoBackOrItsArrayIsDropped) {

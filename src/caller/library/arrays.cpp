@@ -168,11 +168,17 @@ bool settle(const CallName& id) {
   // The answer may be what the program needs in order to deal with their failure.
   library::await_saves();
   const std::string what = fmt::format("settling {}", id);
-  const bool was_applied =
-      checked(what, program.connection->ask<bool>([&](store::Client& store, auto done) {
-        store.settle(id, std::move(done));
-      }));
-  return was_applied || (!store::parse_call(id) && library::NamedTry(program, id).has_bare_mark());
+  const auto was_applied = [&](const std::string& call) {
+    return checked(what, program.connection->ask<bool>([&](store::Client& store, auto done) {
+      store.settle(call, std::move(done));
+    }));
+  };
+  if (was_applied(id)) return true;
+  if (store::parse_call(id)) return false;
+  const std::string pythons = library::recorded_name(id, library::Language::kPython);
+  return store::check_call_name(pythons).ok() &&
+         (was_applied(pythons) ||
+          library::NamedTry(program, id, library::Language::kPython).has_bare_mark());
 }
 
 }  // namespace tarn

@@ -62,9 +62,11 @@ blocks::Written with_last_names(const catalog::NamesOf::Reply& histories) {
 
 }  // namespace
 
-NamedTry::NamedTry(loops::Program& program, const std::string& name)
+NamedTry::NamedTry(loops::Program& program, const std::string& name, Language language)
     : program_(program),
-      name_(name),
+      given_name_(name),
+      language_(language),
+      name_(recorded_name(name, language)),
       what_(fmt::format("the step named \"{}\"", name)),
       record_(read_record()) {
   while (record_.use != NameUse::kFree && record_.use != NameUse::kLapsed && !was_mark_removed()) {
@@ -105,8 +107,9 @@ bool NamedTry::has_bare_mark() const {
       description_of(*array).extents != std::vector<Index>{1})
     return false;
   if (find_receipts({store::Placed::of(*array, *program_.connection->map())}).holders.empty())
-    return name_now(array->id).has_value();                 // Or else they have just gone with it.
-  if (NamedTry(program_, name_).is_skipped()) return true;  // A rival has just saved it.
+    return name_now(array->id).has_value();  // Or else they have just gone with it.
+  if (NamedTry(program_, given_name_, language_).is_skipped())
+    return true;  // A rival has just saved it.
   raise(what_, record_.epoch > 0 ? store::saved_in_part() : store::saved_in_original());
 }
 
@@ -170,8 +173,8 @@ void NamedTry::survey_one(ArrayId array, const std::vector<std::string>& names,
         continue;
       }
     }
-    found.replaced = name;
     catalog::NamesOf::Reply other = checked(what_, names_of(program_, {now->id}));
+    found.replaced = name;
     if (std::ranges::count(other[now->id], catalog::kRestoredMark) == 0) continue;
     found.is_any_restored = true;
     is_in_place = false;
@@ -226,7 +229,8 @@ std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& writt
 }
 
 std::optional<store::Naming> NamedTry::naming_for(const std::vector<store::Placed>& written) const {
-  store::Naming naming{.is_reused = record_.use != NameUse::kFree,
+  // Settling a user's name would answer for the other language's step too.
+  store::Naming naming{.is_reused = !is_made_up(name_),
                        .attempt = {.begun = record_.as_of,
                                    .is_idle = written.empty(),
                                    .replaces_unlisted = record_.is_unlisted(),
@@ -239,7 +243,7 @@ std::optional<store::Naming> NamedTry::naming_for(const std::vector<store::Place
   const blocks::FindReceipts::Reply found = find_receipts(written);
   const bool is_held = !is_asked_again() && !found.holders.empty();
   // A rival may have just saved it, and its arrays may have been removed since.
-  if (is_held && NamedTry(program_, name_).is_skipped()) return std::nullopt;
+  if (is_held && NamedTry(program_, given_name_, language_).is_skipped()) return std::nullopt;
   naming.wrote = with_last_names(checked(what_, names_of(program_, arrays)));
   const auto is_there = [&](ArrayId array) { return naming.wrote.contains(array); };
   if (is_held && std::ranges::any_of(found.holders, is_there))

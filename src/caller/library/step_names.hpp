@@ -11,15 +11,25 @@
 
 namespace tarn::library {
 
+// Each has its own names for steps.
+enum class Language : std::uint8_t { kCpp, kPython };
+inline constexpr std::string_view kPythonsPrefix = "\tpy\t";
+inline std::string recorded_name(const std::string& step, Language language) {
+  return language == Language::kPython ? std::string(kPythonsPrefix) + step : step;
+}
+
 // A step from Python also saves a tiny array, its *mark*, which a user removes to have it run
 // again. This is its name, unless another array has that.
-inline std::string mark_name_for(const std::string& step) { return "steps/" + step; }
+inline std::string mark_name_for(const std::string& recorded) {
+  return "steps/" + recorded.substr(kPythonsPrefix.size());
+}
 
 // One try at a named step. All members throw if it can be neither skipped nor run.
 class NamedTry {
  public:
-  NamedTry(loops::Program& program, const std::string& name);
+  NamedTry(loops::Program& program, const std::string& name, Language language = Language::kCpp);
 
+  // As it is recorded.
   const std::string& name() const { return name_; }
   bool is_skipped() const { return plan_ == Plan::kSkip; }
   // Its mark was removed, so it may write arrays that hold it already.
@@ -62,6 +72,8 @@ class NamedTry {
   bool are_new(const std::set<ArrayId>& written) const;
 
   loops::Program& program_;
+  const std::string given_name_;
+  const Language language_;
   const std::string name_;
   const std::string what_;
   blocks::NameRecord record_;

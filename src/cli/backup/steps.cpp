@@ -99,7 +99,9 @@ blocks::SavedNames steps_for(const backup::Contents& contents, const Restored& r
       if (restored.contains(array)) {
         step.wrote[restored.at(array).id] = then;
       } else if (then != blocks::kStepMark) {
-        step.wrote.emplace(gone, then);
+        // A name that was free at the backup's instant may have gone to a later step's array.
+        if (std::string& known = step.wrote[gone]; known.empty() && listed.contains(array))
+          known = then;
       } else if (!listed.contains(array)) {  // Nobody has removed a mark that is only left out.
         step.wrote[gone] = then;
       }
@@ -110,22 +112,32 @@ blocks::SavedNames steps_for(const backup::Contents& contents, const Restored& r
   return steps;
 }
 
-// Whether the name now belongs to a step that wrote arrays of other names.
-bool is_another_jobs(const blocks::NameRecord& now, const blocks::SavedName& saved) {
-  if (now.is_idle || saved.is_idle || now.use == blocks::NameUse::kLapsed) return false;
-  std::set<std::string> names;
-  for (const auto& [array, then] : now.wrote)
-    if (then != blocks::kStepMark && !then.empty()) names.insert(then);
-  const auto is_shared = [&](const auto& item) { return names.contains(item.second); };
-  return !names.empty() && std::ranges::none_of(saved.wrote, is_shared);
+// For each restored array, what it was in the backup.
+using Originals = std::map<ArrayId, const catalog::ArrayInfo*>;
+
+// Whether the name now belongs to a step whose arrays the restored ones don't stand in for.
+bool is_another_jobs(const blocks::NameRecord& now, const blocks::SavedName& saved,
+                     const Originals& originals) {
+  if (now.is_idle || saved.is_idle) return false;
+  bool has_results = false;
+  for (const auto& [array, then] : now.wrote) {
+    if (then == blocks::kStepMark) continue;
+    has_results |= !now.gone.contains(array);
+    for (const auto& item : saved.wrote) {
+      const auto old = originals.find(item.first);
+      if (old != originals.end() && (old->second->name == then || old->second->id == array))
+        return false;
+    }
+  }
+  return has_results;
 }
 
 // A job that has taken some of an array's names would skip those that it has yet to reach.
-void leave_names_to_other_jobs(const StepRecords& present, ArrayId gone,
+void leave_names_to_other_jobs(const StepRecords& present, const Originals& originals, ArrayId gone,
                                blocks::SavedNames& steps) {
   std::set<ArrayId> arrays;
   for (const auto& [name, step] : steps) {
-    if (!present.contains(name) || !is_another_jobs(present.at(name), step)) continue;
+    if (!present.contains(name) || !is_another_jobs(present.at(name), step, originals)) continue;
     for (const auto& [array, then] : step.wrote)
       if (array != gone && then != blocks::kStepMark && arrays.insert(array).second)
         fmt::print("Another job uses the names of the steps that wrote {}, and keeps them.\n",
@@ -137,29 +149,47 @@ void leave_names_to_other_jobs(const StepRecords& present, ArrayId gone,
   });
 }
 
-// Python's steps from after the backup must run again, if all that they saved was under the
-// restored prefixes and is gone. No restored array need have the name of any of that.
-Status remove_later_marks(StoreConnection& store, const StepRecords& present,
-                          const backup::Contents& contents,
-                          const std::vector<std::string>& selected) {
-  const auto is_selected = [&](const std::string& name) {
-    return std::ranges::any_of(selected, [&](const std::string& text) {
-      return catalog::Selection(text).is_prefix() && catalog::Selection(text).includes(name, false);
-    });
-  };
-  std::set<ArrayId> marks;
-  for (const auto& [name, step] : present) {
-    const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
-    if (!mark || step.wrote.size() == 1 || contents.steps.contains(name)) continue;
-    const auto is_undone = [&, &gone = step.gone](const auto& item) {
-      return item.first == *mark || (gone.contains(item.first) && is_selected(item.second));
-    };
-    if (std::ranges::all_of(step.wrote, is_undone)) marks.insert(*mark);
+// Whether the restore is of all that the backup has in this array's folder.
+bool is_folder_restored(const std::string& name, const backup::Contents& contents,
+                        const Restored& restored, const std::vector<std::string>& selected) {
+  for (const std::string& text : selected)
+    if (catalog::Selection(text).is_prefix() && catalog::Selection(text).includes(name, false))
+      return true;
+  const std::string folder = name.substr(0, name.rfind('/') + 1);
+  bool has_any = false;
+  for (const catalog::ArrayInfo& array : contents.arrays) {
+    if (folder.empty() || !array.name.starts_with(folder) || array.standing.is_tag) continue;
+    if (!restored.contains(array.id)) return false;
+    has_any = true;
   }
-  const auto named = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, marks);
+  return has_any;
+}
+
+// Python's steps from after the backup must run again, if all that they saved was in restored
+// folders, and has been removed or renamed. No restored array need have the name of any of that.
+Status remove_later_marks(StoreConnection& store, const StepRecords& present,
+                          const backup::Contents& contents, const Restored& restored,
+                          const std::vector<std::string>& selected) {
+  std::vector<const blocks::Written*> later;
+  std::set<ArrayId> arrays;
+  for (const auto& [name, step] : present) {
+    if (!blocks::mark_in(step.wrote) || step.wrote.size() == 1 || contents.steps.contains(name))
+      continue;
+    later.push_back(&step.wrote);
+    for (const auto& item : step.wrote) arrays.insert(item.first);
+  }
+  const auto named = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, arrays);
   if (!named.ok()) return named.status();
-  for (const auto& [mark, names] : *named) {
-    const auto removed = store.ask<bool>(&store::Client::remove, names.back());
+  const auto is_undone = [&](const auto& item) {
+    const bool is_in_place =
+        named->contains(item.first) && named->at(item.first).back() == item.second;
+    return item.second == blocks::kStepMark ||
+           (!is_in_place && is_folder_restored(item.second, contents, restored, selected));
+  };
+  for (const blocks::Written* wrote : later) {
+    const auto mark = named->find(blocks::mark_in(*wrote).value_or(ArrayId{}));
+    if (mark == named->end() || !std::ranges::all_of(*wrote, is_undone)) continue;
+    const auto removed = store.ask<bool>(&store::Client::remove, mark->second.back());
     if (!removed.ok()) return removed.status();
   }
   return {};
@@ -245,9 +275,13 @@ Status restore_steps(StoreConnection& store, const backup::Contents& contents,
   const Result<StepRecords> present = list_records(store, {});
   if (!present.ok()) return present.status();
   blocks::SavedNames chosen = steps_for(contents, restored, gone, selected.empty());
-  if (Status removed = remove_later_marks(store, *present, contents, selected); !removed.ok())
+  if (Status removed = remove_later_marks(store, *present, contents, restored, selected);
+      !removed.ok())
     return removed;
-  leave_names_to_other_jobs(*present, gone, chosen);
+  Originals originals;
+  for (const catalog::ArrayInfo& array : contents.arrays)
+    if (restored.contains(array.id)) originals[restored.at(array.id).id] = &array;
+  leave_names_to_other_jobs(*present, originals, gone, chosen);
   std::map<GroupId, blocks::SavedNames> by_home;
   for (auto& [name, step] : chosen)
     by_home[store::home_of(store.map(), blocks::plain_name(name))][name] = std::move(step);

@@ -28,6 +28,7 @@ std::optional<ArrayId> mark_in(const Written& wrote) {
 }
 
 void Succession::apply_to(Written& wrote, Spread& spread) const {
+  if (!mark_in(wrote)) return;  // Nothing proves that its values came from theirs.
   for (const ArrayId forebear : forebears) {
     auto item = wrote.extract(forebear);
     if (item.empty()) continue;

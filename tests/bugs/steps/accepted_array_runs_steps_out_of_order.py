@@ -45,9 +45,10 @@ if not until(
 accept_arrays(cluster)
 lines = must(jobs, env=cluster.env).splitlines()
 wrong = [line for line in lines if line not in ("right", "threw")]
-must(TARN, "accept", "--resume-steps", "--all", env=cluster.env)
+must(TARN, "accept", "--resume-steps", "a", env=cluster.env)
 if must(jobs, env=cluster.env).count("threw") >= lines.count("threw"):
     verdict(False, "no lost step ran after --resume-steps")
+must(TARN, "accept", "--resume-steps", "--all", env=cluster.env)
 verdict(
     not wrong,
     f"{lines.count('right')} jobs gave x=10 y=1, {lines.count('threw')} threw, and {len(wrong)} went wrong with no error {wrong[:1]}",

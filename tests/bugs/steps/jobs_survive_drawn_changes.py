@@ -113,6 +113,7 @@ class Job:
 
     def replace_by_itself(self) -> None:
         call("replace", self.name, self.name)
+        self.must_resume &= self.is_python
 
     def back_up(self) -> None:
         self.backups.append(spare())
