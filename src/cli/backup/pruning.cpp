@@ -32,8 +32,10 @@ class PruneRun {
     fmt::print("Kept {} of {} backups, and freed {}.\n", counted_.size(),
                counted_.size() + order_.removed.size(), format_bytes(*freed));
     if (const std::size_t others = order_.kept.size() - counted_.size(); others > 0)
-      fmt::print("Left alone {} that other clusters took. --all-clusters prunes those too.\n",
-                 others);
+      fmt::print(
+          "Left alone {} that other clusters or release 0.4.0 took. --all-clusters prunes those "
+          "too.\n",
+          others);
     return {};
   }
 
@@ -44,8 +46,10 @@ class PruneRun {
     counted_.clear();
     for (auto next = shelf.backups().rbegin(); next != shelf.backups().rend(); ++next) {
       const auto& [number, one] = *next;
-      const bool counts = one.author ? wanted_.of_all_clusters || one.author == shelf.self()
-                                     : one.damage.code == Code::kCorrupt;
+      // Format 1 can't tell a cluster from one that was adopted from its copy.
+      const bool is_own = one.author == shelf.self() && one.manifest.later.founding != 0;
+      const bool counts =
+          one.author ? wanted_.of_all_clusters || is_own : one.damage.code == Code::kCorrupt;
       const bool stays = !counts || counted_.size() < wanted_.count;
       (stays ? order_.kept : order_.removed)[number] = one.checksum;
       if (counts && stays) counted_.push_back(number);

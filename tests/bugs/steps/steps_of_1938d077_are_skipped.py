@@ -1,13 +1,8 @@
 """The stores and the backup of release 1938d077 open whole, and their named steps are not saved again."""
 
-import re
-import shutil
-import tarfile
-from pathlib import Path
-
+from _release import RELEASE, adopted
 from rig import TARN, Cluster, must, program, verdict
 
-RELEASE = Path(__file__).parents[2] / "store/release"
 stepper = program((RELEASE / "stepper.cpp").read_text(), "-O0")
 CHECK = """
 import numpy as np, tarn
@@ -30,16 +25,7 @@ def resumed(cluster: Cluster) -> list[str]:
     return [must(*words, env=cluster.env).strip() for words in runs]
 
 
-old, new = Cluster(), Cluster()
-old.down()
-for node in old.dir.glob("node-?"):
-    shutil.rmtree(node)
-with tarfile.open(RELEASE / "1938d077.tar.xz") as archive:
-    archive.extractall(old.dir)
-file = old.dir / "cluster.toml"
-file.write_text(re.sub(r'id = ".*"', f'id = "{1:016}"', file.read_text()))
-must(TARN, "restore", "--adopt", env=old.env)
-old.up()
+old, new = adopted("1938d077"), Cluster()
 must(TARN, "restore", old.dir / "backups", env=new.env)
 said = resumed(old), resumed(new)
 verdict(said == (EXPECTED, EXPECTED), f"upgraded: {said[0]}; restored: {said[1]}")
