@@ -84,7 +84,9 @@ Result<std::vector<Tree::Entry>> Tree::entries_of(const os::Path& folder) const 
   return entries;
 }
 
-bool Tree::has(const os::Path& path) const { return open_at(path, O_RDONLY | O_NONBLOCK).ok(); }
+Status Tree::find(const os::Path& path) const {
+  return open_at(path, O_RDONLY | O_NONBLOCK).status();
+}
 
 Result<OpenFile> Tree::open_file(const os::Path& path) const {
   auto file = open_at(path, O_RDONLY | O_NONBLOCK);

@@ -46,7 +46,8 @@ class Tree {
 
   // One that is missing has none.
   Result<std::vector<Entry>> entries_of(const os::Path& folder) const;
-  bool has(const os::Path& path) const;
+  Status find(const os::Path& path) const;
+  bool has(const os::Path& path) const { return find(path).ok(); }
   Result<OpenFile> open_file(const os::Path& path) const;
 
   // The file must be new, and no larger than can be read. Only its owner can read it. Its contents

@@ -159,7 +159,8 @@ Result<order::Survey::Reply> Folder::begin(const order::Attempt& attempt) const 
 }
 
 Status Folder::check_begun(const order::Attempt& attempt) const {
-  if (tree_.has(claim_of(attempt))) return {};
+  if (Status found = tree_.find(claim_of(attempt)); found.ok() || found.code == Code::kIo)
+    return found;
   if (tree_.has(data_of(attempt.number) / kBegun)) {
     return fault(Code::kConflict,
                  "backup {} was taken for an interrupted one, and another command has ended it",

@@ -69,7 +69,7 @@ Result<BlockIndex> decode_index(const File& file) {
   std::optional<BlockIndex> index = only_value_in<BlockIndex>(file);
   if (!index) return damaged();
   for (const auto& [key, place] : index->blocks)
-    if (place.pack >= index->packs.size()) return damaged();
+    if (place.has_blob() && place.pack >= index->packs.size()) return damaged();
   return std::move(*index);
 }
 

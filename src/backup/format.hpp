@@ -63,14 +63,25 @@ struct BlockIndex {
 
     bool operator==(const Extent&) const = default;
   };
+  // Copies and tags that differ in a few elements share a blob, and each has a patch of its own.
+  struct Overlay {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::string patch;  // An encoded blocks::Patch, or empty.
+    TARN_FIELDS(patch)
+
+    bool operator==(const Overlay&) const = default;
+  };
   struct Place {
     blocks::Fingerprint fingerprint;
     std::uint32_t pack = 0;      // Among `packs`.
     std::uint32_t position = 0;  // Among its blobs.
     std::uint32_t bytes = 0;
     Extent extent;
-    TARN_FIELDS(fingerprint, pack, position, bytes, extent)
+    Overlay overlay;
+    TARN_FIELDS(fingerprint, pack, position, bytes, extent, overlay)
 
+    // Otherwise the patch lies on zeros.
+    bool has_blob() const { return bytes > 0; }
     bool operator==(const Place&) const = default;
   };
   using Key = std::pair<ArrayId, BlockNumber>;

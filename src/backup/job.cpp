@@ -34,12 +34,20 @@ auto perform(Job& job, const order::Finish& order) {
   return job.folder().finish(order.attempt, order.manifest);
 }
 
+// Whether another node may do better.
+bool may_be_own(const Job& job, const Status& failure) {
+  return failure.code == Code::kIo && !job.site().blames_files;
+}
+
 Result<order::ReadManifest::Reply> perform(Job& job, const order::ReadManifest& order) {
-  return job.folder().read_manifest(order.number);
+  order::ReadManifest::Reply reply = job.folder().read_manifest(order.number);
+  if (may_be_own(job, reply.damage)) return reply.damage;
+  return reply;
 }
 
 Result<order::ListPacks::Reply> perform(Job& job, const order::ListPacks& order) {
   Result<BlockIndex> index = job.folder().read_index(order.index);
+  if (may_be_own(job, index.status())) return index.status();
   if (!index.ok()) return order::ListPacks::Reply{.damage = index.status()};
   return order::ListPacks::Reply{std::move(index->packs)};
 }
@@ -48,7 +56,9 @@ Result<order::CheckPacks::Reply> perform(Job& job, const order::CheckPacks& orde
   order::CheckPacks::Reply findings;
   std::size_t checked = 0;
   for (const FileId& pack : order.packs) {
-    findings.push_back(job.folder().check(pack, order.only_sizes).message);
+    const Status whole = job.folder().check(pack, order.only_sizes);
+    if (may_be_own(job, whole)) return whole;
+    findings.push_back(whole.message);
     if (Status wanted = job.note_progress(++checked, order.packs.size()); !wanted.ok())
       return wanted;
   }
@@ -78,12 +88,14 @@ Result<Buffer> carry_out(const Site& site, const Run& run, Signals& signals) {
   return std::visit([&](const auto& one) { return encoded(perform(job, one)); }, *order);
 }
 
-Status Job::note_progress(std::size_t done, std::size_t total) {
+Status Job::note_progress(std::size_t done, std::size_t total, bool is_urgent) {
   // A node has two jobs, which then work for a tenth of the time, as a lower class does.
   constexpr int kRestPerWork = 19;
   signals_.fraction = static_cast<double>(done) / static_cast<double>(total);
   const Time until = site_.loop.now() + kRestPerWork * (site_.loop.now() - rested_at_);
-  while (signals_.gives_way && !signals_.is_abandoned && site_.loop.now() < until)
+  for (++signals_.steps;
+       signals_.gives_way && !is_urgent && !signals_.is_abandoned && site_.loop.now() < until;
+       ++signals_.steps)
     std::this_thread::sleep_for(std::min<Duration>(until - site_.loop.now(), Watch::kInterval));
   rested_at_ = site_.loop.now();
   if (!signals_.is_abandoned) return {};

@@ -12,6 +12,7 @@ namespace tarn::backup {
 // What the job and the node's loop tell each other.
 struct Signals {
   std::atomic<double> fraction = 0;
+  std::atomic<std::uint64_t> steps = 0;
   std::atomic<bool> gives_way = false;
   std::atomic<bool> is_abandoned = false;
 };
@@ -22,6 +23,7 @@ struct Site {
   store::Client& client;
   std::uint64_t founding = 0;
   std::size_t batch_bytes = 0;  // How much of the blocks it may gather before it passes them on.
+  bool blames_files = false;    // As in Run.
 };
 
 // Gives the order's reply, encoded.
@@ -45,7 +47,7 @@ class Job {
 
   // Call it after each piece of work. While the job gives way, it rests for many times as long as
   // that took. It fails once nobody waits for the job.
-  Status note_progress(std::size_t done, std::size_t total);
+  Status note_progress(std::size_t done, std::size_t total, bool is_urgent = false);
 
  private:
   Site site_;

@@ -69,7 +69,8 @@ struct SaveGroup {
   std::vector<ArrayBlocks> arrays;
   std::optional<FileId> base;
   std::set<FileId> damaged;  // Among its packs.
-  TARN_FIELDS(attempt, group, at, arrays, base, damaged)
+  bool is_urgent = false;    // Programs may be waiting for it, so it gives way to none.
+  TARN_FIELDS(attempt, group, at, arrays, base, damaged, is_urgent)
 };
 
 // These write and read one part of a backup's contents.
@@ -161,8 +162,9 @@ struct Load {
   FileId index;
   std::uint32_t first = 0;
   std::uint32_t stride = 1;
-  Buffer targets;  // By the backup's IDs, and encoded, as all of a restore's orders share them.
-  TARN_FIELDS(index, first, stride, targets)
+  Buffer targets;      // By the backup's IDs, and encoded, as all of a restore's orders share them.
+  bool folds = false;  // The groups may lack the memory for the patches.
+  TARN_FIELDS(index, first, stride, targets, folds)
 };
 
 }  // namespace order
@@ -189,14 +191,16 @@ struct Run {
   std::uint64_t groups = 0;    // How many the sender's map has.
   std::string folder;          // From the root.
   std::uint64_t identity = 0;  // That it must have, unless this is 0.
+  bool blames_files = false;   // One that can't be read is damaged, as other nodes have failed too.
   Buffer order;                // Encoded, as it may be too large to decode on the node's loop.
-  TARN_FIELDS(ticket, groups, folder, identity, order)
+  TARN_FIELDS(ticket, groups, folder, identity, blames_files, order)
 };
 
 struct Progress {
   double fraction = 0;
   bool gives_way = false;
-  TARN_FIELDS(fraction, gives_way)
+  std::uint64_t steps = 0;  // It keeps rising unless the job is stuck.
+  TARN_FIELDS(fraction, gives_way, steps)
 };
 
 struct Watch {

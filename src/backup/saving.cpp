@@ -2,7 +2,6 @@
 #include <future>
 
 #include "backup/job.hpp"
-#include "store/blocks/elements.hpp"
 #include "store/client/replicas.hpp"
 
 namespace tarn::backup {
@@ -16,18 +15,6 @@ constexpr std::uint64_t kSparsePart = 4;
 // Whether a new snapshot would get past the fault.
 bool needs_new_snapshot(Code code) {
   return code == Code::kNotFound || code == Code::kSnapshotLost || code == Code::kSplit;
-}
-
-// A backup holds no patches.
-Result<Buffer> folded(const codec::BlockShape& shape, const blocks::BlockContents& contents) {
-  if (contents.patch.offsets.empty() && !contents.encoded.empty()) return contents.encoded;
-  std::vector<std::byte> values(shape.bytes());
-  if (!contents.encoded.empty()) {
-    if (Status status = codec::decode(shape, contents.encoded.bytes(), values); !status.ok())
-      return status;
-  }
-  blocks::apply_patch(contents.patch, shape.type, values);
-  return codec::encode(shape, values);
 }
 
 class GroupSaver {
@@ -86,20 +73,22 @@ class GroupSaver {
       for (const auto& [block, fingerprint] : part->blocks)
         if (block < array.count) listed_[{array.id, block}] = fingerprint;
       next = part->next;
+      if (Status awaited = job_.note_progress(0, 1, true); !awaited.ok()) return awaited;
     }
     unlisted_.erase(array.id);
     return {};
   }
 
-  // Folding a block gives it another fingerprint, but not another stamp. What could not be listed
-  // is kept for the next pass to judge.
+  // Folding a block gives it another fingerprint, but not another stamp. A patch is not kept once
+  // the store has folded it. What could not be listed is kept for the next pass to judge.
   Places find_in_base() {
     Places all;
     for (const auto& [key, place] : base_->blocks) {
       if (unlisted_.contains(key.first)) listed_.emplace(key, place.fingerprint);
       all.emplace(Identity{key.second, place.fingerprint}, place);
       const auto now = listed_.find(key);
-      if (now != listed_.end() && now->second.stamp == place.fingerprint.stamp)
+      if (now != listed_.end() && now->second.stamp == place.fingerprint.stamp &&
+          place.overlay.patch.empty())
         all.emplace(Identity{key.second, now->second}, place);
     }
     Places wanted;
@@ -111,19 +100,31 @@ class GroupSaver {
   void borrow_from_base() {
     if (!base_) return;
     places_ = find_in_base();
-    std::vector<std::uint64_t> used(base_->packs.size());
-    for (const auto& [identity, place] : places_)
-      used[place.pack] += place.bytes + kBlobHeaderBytes;
+    std::map<std::uint32_t, std::uint64_t> used;
+    for (const auto& [blob, bytes] : blob_sizes()) used[blob.first] += bytes + kBlobHeaderBytes;
     std::map<std::uint32_t, std::uint32_t> renumbered;
-    for (std::uint32_t k = 0; k < used.size(); ++k) {
+    for (const auto& [k, bytes] : used) {
       const FileId& pack = base_->packs[k];
-      if (used[k] <= pack.bytes / kSparsePart || order_.damaged.contains(pack)) continue;
+      if (bytes <= pack.bytes / kSparsePart || order_.damaged.contains(pack)) continue;
       renumbered[k] = index_.packs.size();
       index_.packs.push_back(pack);
     }
-    std::erase_if(places_,
-                  [&](const auto& item) { return !renumbered.contains(item.second.pack); });
-    for (auto& [identity, place] : places_) place.pack = renumbered.at(place.pack);
+    std::erase_if(places_, [&](const auto& item) {
+      return item.second.has_blob() && !renumbered.contains(item.second.pack);
+    });
+    for (auto& [identity, place] : places_) {
+      if (!place.has_blob()) continue;
+      place.pack = renumbered.at(place.pack);
+      by_checksum_[{identity.first, place.extent.checksum}] = &place;
+    }
+  }
+
+  // By pack and position.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> blob_sizes() const {
+    std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> sizes;
+    for (const auto& [identity, place] : places_)
+      if (place.has_blob()) sizes[{place.pack, place.position}] = place.bytes;
+    return sizes;
   }
 
   // A block that several arrays share is read from the first.
@@ -139,46 +140,72 @@ class GroupSaver {
   }
 
   Status save_changes(const order::ArrayBlocks& array) {
+    const std::size_t most =
+        std::clamp<std::size_t>(job_.site().batch_bytes / array.shape.bytes(), 1, kBlocksInRead);
     for (std::span rest(changes_[array.id]); !rest.empty();) {
-      const std::span wanted = rest.first(std::min(rest.size(), kBlocksInRead));
+      const std::span wanted = rest.first(std::min(rest.size(), most));
       const auto read = job_.ask<blocks::Read::Reply>([&](store::Client& client, auto done) {
         client.read(order_.group, order_.at, array.id, {wanted.begin(), wanted.end()},
                     std::move(done));
       });
       if (!read.ok()) return read.status();
       for (std::size_t k = 0; k < read->size(); ++k) {
-        if (Status added = add({array.id, wanted[k].block}, array.shape, (*read)[k]); !added.ok())
-          return added;
+        if (Status added = add({array.id, wanted[k].block}, (*read)[k]); !added.ok()) return added;
       }
       rest = rest.subspan(read->size());
       saved_ += read->size();
-      if (Status awaited = job_.note_progress(saved_, changed_); !awaited.ok()) return awaited;
+      if (Status awaited = job_.note_progress(saved_, changed_, order_.is_urgent); !awaited.ok())
+        return awaited;
     }
     return {};
   }
 
   void fill_index() {
-    for (const auto& [identity, place] : places_) reply_.bytes += place.bytes;
+    for (const auto& [blob, bytes] : blob_sizes()) reply_.bytes += bytes;
     for (const auto& [key, fingerprint] : listed_) {
       const auto found = places_.find({key.second, fingerprint});
       if (found != places_.end()) (index_.blocks[key] = found->second).fingerprint = fingerprint;
     }
   }
 
-  Status add(const BlockIndex::Key& key, const codec::BlockShape& shape,
-             const blocks::BlockContents& contents) {
-    const Result<Buffer> bytes = folded(shape, contents);
-    if (!bytes.ok()) return bytes.status();
-    const std::size_t pack = index_.packs.size() + (writing_.valid() ? 1 : 0);
-    const storage::Blob blob = storage::Blob::of(*bytes);
+  // A checksum can be forged, so it compares the bytes.
+  Result<bool> holds(const BlockIndex::Place& place, const Buffer& bytes) {
+    if (place.pack == next_pack()) return pack_[place.position].bytes == bytes;
+    if (place.pack == index_.packs.size())
+      if (Status written = finish_writing(); !written.ok()) return written;
+    Result<Pack> pack = job_.folder().open_pack(index_.packs[place.pack]);
+    const Result<storage::Blob> blob = pack.ok() ? pack->read(place) : pack.status();
+    if (!blob.ok()) return blob.status();
+    return blob->bytes == bytes;
+  }
+
+  std::uint32_t next_pack() const { return index_.packs.size() + (writing_.valid() ? 1 : 0); }
+
+  Status add(const BlockIndex::Key& key, const blocks::BlockContents& contents) {
+    BlockIndex::Place& place = places_[{key.second, listed_.at(key)}];
+    if (!contents.encoded.empty())
+      if (Status put = put_blob(key.second, contents.encoded, place); !put.ok()) return put;
+    place.overlay = {};
+    if (!contents.patch.offsets.empty())
+      place.overlay.patch = wire::encode_flat(contents.patch).text();
+    return {};
+  }
+
+  Status put_blob(BlockNumber block, const Buffer& bytes, BlockIndex::Place& place) {
+    const storage::Blob blob = storage::Blob::of(bytes);
+    if (const auto [like, is_new] = by_checksum_.try_emplace({block, blob.checksum}, &place);
+        !is_new) {
+      const Result<bool> is_same = holds(*like->second, bytes);
+      if (is_same.ok() && *is_same) place = *like->second;
+      if (!is_same.ok() || *is_same) return is_same.status();
+    }
     pack_bytes_ += kBlobHeaderBytes;
-    places_[{key.second, listed_.at(key)}] = {{},
-                                              static_cast<std::uint32_t>(pack),
-                                              static_cast<std::uint32_t>(pack_.size()),
-                                              static_cast<std::uint32_t>(bytes->size()),
-                                              {kFileHeaderBytes + pack_bytes_, blob.checksum}};
+    place = {.pack = next_pack(),
+             .position = static_cast<std::uint32_t>(pack_.size()),
+             .bytes = static_cast<std::uint32_t>(bytes.size()),
+             .extent = {kFileHeaderBytes + pack_bytes_, blob.checksum}};
     pack_.push_back(blob);
-    pack_bytes_ += bytes->size();
+    pack_bytes_ += bytes.size();
     return pack_bytes_ < job_.site().batch_bytes && pack_.size() < kPackBlocks ? Status{}
                                                                                : start_writing();
   }
@@ -213,6 +240,7 @@ class GroupSaver {
   std::size_t changed_ = 0;
   std::size_t saved_ = 0;  // Of those.
   Places places_;
+  std::map<std::pair<BlockNumber, std::uint64_t>, const BlockIndex::Place*> by_checksum_;
   BlockIndex index_;
   Blobs pack_;
   std::size_t pack_bytes_ = 0;

@@ -57,7 +57,7 @@ class Service::Jobs {
     for (Running& job : running_) {
       if (!watch.tickets.contains(job.ticket)) continue;
       job.silent_ticks = 0;
-      reply[job.ticket] = {job.signals.fraction, job.signals.gives_way};
+      reply[job.ticket] = {job.signals.fraction, job.signals.gives_way, job.signals.steps};
     }
     done(std::move(reply));
   }
@@ -69,7 +69,7 @@ class Service::Jobs {
   void start(const Run& run, const Done<Buffer>& done) {
     if (running_.size() == kMostJobs)
       return done(fault(Code::kBusy, "it is still at work on earlier orders"));
-    const Site site{loop_, client_, options_.founding(), batch_bytes()};
+    const Site site{loop_, client_, options_.founding(), batch_bytes(), run.blames_files};
     if (site.founding == 0) return done(fault(Code::kBusy, "it has yet to join the cluster"));
     const auto job = running_.emplace(running_.end());
     job->ticket = run.ticket;

@@ -10,10 +10,13 @@ namespace tarn::cli {
 
 class StoreConnection {
  public:
-  // Needs a majority of the catalog. The map is then current.
-  static Result<std::unique_ptr<StoreConnection>> open(const os::Path& cluster_file);
+  // Needs a majority of the catalog. The map is then current. With a `wait`, it and each operation
+  // wait so long for nodes that are down.
+  static Result<std::unique_ptr<StoreConnection>> open(const os::Path& cluster_file,
+                                                       std::optional<Duration> wait = std::nullopt);
 
-  explicit StoreConnection(std::unique_ptr<Connection> connection);
+  explicit StoreConnection(std::unique_ptr<Connection> connection,
+                           std::optional<Duration> wait = std::nullopt);
 
   Connection& connection() { return *connection_; }
   store::Client& client() { return client_; }

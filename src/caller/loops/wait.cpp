@@ -1,23 +1,18 @@
 #include "caller/loops/wait.hpp"
 
-#include <absl/strings/numbers.h>
 #include <unistd.h>
 
+#include "base/wait_setting.hpp"
 #include "caller/recovery/machine.hpp"
 
 namespace tarn::loops {
 
 Result<Duration> parse_wait(std::string_view text, std::optional<ProgramClass> asked) {
-  constexpr int kMostSeconds = 1'000'000'000;
   constexpr Duration kReservedWait = std::chrono::hours(1);
   if (text.empty()) return asked == ProgramClass::kReserved ? kReservedWait : recovery::kUsualWait;
-  int seconds = 0;
-  if (!absl::SimpleAtoi(std::string(text), &seconds) || seconds < 1 || seconds > kMostSeconds)
-    return fault(
-        Code::kInvalid,
-        "TARN_WAIT is \"{}\", but must be a whole number of seconds from 1 to {}, such as 600",
-        text, kMostSeconds);
-  return Duration(std::chrono::seconds(seconds));
+  const auto seconds = parse_wait_setting(text);
+  if (!seconds.ok()) return seconds.status();
+  return Duration(*seconds);
 }
 
 void Wait::explain(const Status& obstacle) {

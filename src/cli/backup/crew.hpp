@@ -11,13 +11,15 @@ class Crew {
   // kDenied unless the key is the operator's.
   static Result<std::unique_ptr<Crew>> open(const os::Path& cluster_file, const os::Path& folder);
 
-  Crew(std::unique_ptr<StoreConnection> store, std::string folder)
-      : store_(std::move(store)), folder_(std::move(folder)) {}
+  Crew(std::unique_ptr<StoreConnection> store, std::string folder, Duration wait)
+      : store_(std::move(store)), folder_(std::move(folder)), wait_(wait) {}
 
   StoreConnection& store() { return *store_; }
   net::Transport& transport() { return store_->connection().transport(); }
   Scheduler& loop() { return transport().scheduler(); }
   const std::string& folder() const { return folder_; }
+  // How long work that has begun is tried again.
+  Duration patience() const { return std::max<Duration>(wait_, std::chrono::minutes(2)); }
 
   // Gives the replies in order, or else the first fault that another try would not cure. An order
   // that names a group goes to one of its replicas, if any answers. Progress is shown under
@@ -56,7 +58,8 @@ class Crew {
   }
 
   // One try on one node, which goes on whenever the connection's loop runs.
-  void send(NodeId node, std::uint64_t ticket, Buffer order, Done<Buffer> done);
+  void send(NodeId node, std::uint64_t ticket, Buffer order, Done<Buffer> done,
+            bool blames_files = false);
   // Runs `task` on the loop at this interval, from now on.
   void repeat(Duration interval, const Task& task);
 
@@ -73,6 +76,7 @@ class Crew {
 
   std::unique_ptr<StoreConnection> store_;
   std::string folder_;
+  Duration wait_;
   std::uint64_t identity_ = 0;
   std::map<NodeId, Time> suspect_until_;  // After one has failed any order.
 };

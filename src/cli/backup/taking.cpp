@@ -23,7 +23,8 @@ class BackupRun {
       if (Status checked = check_base(found, reuse); !checked.ok()) return checked;
     for (int pass = 0; pass < kMostPasses; ++pass) {
       std::optional<CatalogPause> pause;
-      if (pass >= kPassesBeforePausing) pause.emplace(crew_);
+      is_urgent_ = pass >= kPassesBeforePausing;
+      if (is_urgent_) pause.emplace(crew_);
       if (Status saved = save_snapshot(pass == 0 ? "Backing up" : "Catching up"); !saved.ok())
         return saved;
       pause.reset();
@@ -89,8 +90,8 @@ class BackupRun {
     std::vector<backup::order::SaveGroup> orders;
     for (auto& [group, arrays] : held) {
       if (const LogIndex at = instant.snapshot.index.at(group); at > 0)
-        orders.push_back(
-            {attempt_, group, at, std::move(arrays), base_for(group), damaged_for(group)});
+        orders.push_back({attempt_, group, at, std::move(arrays), base_for(group),
+                          damaged_for(group), is_urgent_});
     }
     return orders;
   }
@@ -151,16 +152,26 @@ class BackupRun {
   std::uint64_t founding_ = 0;
   std::set<backup::FileId> damaged_;
   backup::Manifest manifest_;
+  bool is_urgent_ = false;
   Status lack_;
   std::uint64_t written_bytes_ = 0;
 };
 
-// Each beat goes to the next node, so that one which is down costs only its own.
+// Each beat goes to a node that has answered the last, or else to a few at random.
 void keep_pulse(Crew& crew, const backup::order::Attempt& attempt) {
+  constexpr int kNodesTried = 3;
   const Buffer order = wire::encode_flat(backup::Order(backup::order::Pulse{attempt}));
-  crew.repeat(backup::Watch::kInterval, [&crew, order, beats = std::make_shared<std::size_t>()] {
+  const auto answered = std::make_shared<std::optional<NodeId>>();
+  const auto beat = [&crew, order, answered](NodeId node) {
+    crew.send(node, 0, order, [answered, node](const Result<Buffer>& reply) {
+      if (reply.ok()) *answered = node;
+    });
+  };
+  crew.repeat(backup::Watch::kInterval, [&crew, answered, beat] {
+    if (const std::optional<NodeId> node = std::exchange(*answered, std::nullopt))
+      return beat(*node);
     const std::vector<catalog::Member>& members = crew.store().map().members;
-    crew.send(members[++*beats % members.size()].id, 0, order, [](const Result<Buffer>&) {});
+    for (int k = 0; k < kNodesTried; ++k) beat(members[crew.loop().random() % members.size()].id);
   });
 }
 

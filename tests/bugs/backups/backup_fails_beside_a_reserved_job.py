@@ -1,16 +1,4 @@
-"""No backup succeeds while a reserved job keeps replacing one array.
-
-Promise: docs/operate/backups.md, a backup is "taken while it serves", and "If arrays keep being removed or replaced while
-it runs, it may delay such changes by up to 3 s at a time". tests/promises.md N31, it "goes on while ... arrays are removed".
-What happens: a job writes a new array each cycle, and removes the last. If it is reserved, the backup gives way, so
-each pass outlasts the 3 s for which it can hold the removal back. After 20 passes it fails, and no array is saved.
-Expected: the backup succeeds, as it does beside the same job in the normal class.
-How often: always (2 of 2). It takes about three minutes.
-Cause (read): BackupRun::take, in cli/backup/taking.cpp. A snapshot doesn't keep a removed array's blocks, and
-Job::note_progress (backup/job.cpp) rests for 19 parts in 20 even while the catalog is paused for the pass.
-"""
-
-# Open bug: expected to fail.
+"""A backup succeeds while a job of any class keeps replacing an array."""
 
 import time
 

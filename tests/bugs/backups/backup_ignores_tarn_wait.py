@@ -1,14 +1,4 @@
-"""`tarn backup` fails at once in an outage of two seconds, whatever TARN_WAIT says.
-
-Promise: docs/guarantees.md 5, "Without a majority, operations wait and then fail. TARN_WAIT sets how long they wait."
-What happens: all nodes are down for 2 s. With TARN_WAIT=600, `tarn stats` waits and succeeds, but the night's backup
-fails at once with "cannot reach the cluster".
-Expected: the backup waits, and succeeds.
-How often: always (3 of 3).
-Cause (read): StoreConnection::open, in cli/store_connection.cpp, tries once. Only caller/library/runtime.cpp reads TARN_WAIT.
-"""
-
-# Open bug: expected to fail.
+"""`tarn backup` waits out an outage for as long as TARN_WAIT says."""
 
 import signal
 import time

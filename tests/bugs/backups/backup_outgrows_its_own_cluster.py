@@ -1,15 +1,4 @@
-"""The backup of a cluster whose disks are a third full doesn't fit a new cluster with the same disks.
-
-Promise: docs/operate/backups.md, a backup protects "against the loss of the whole cluster". Nothing says that a restore
-needs more disk than the original had.
-What happens: each day a few elements of every block are changed, and the array is tagged. Each node holds 20 of its
-64 MiB. The backup holds 160 MiB, and its restore into an identical cluster fails with "store is full".
-Expected: it is restored.
-How often: always (3 of 3).
-Cause (read): tags that differ by a patch share one blob, but folded(), in backup/saving.cpp, makes a whole block of each.
-"""
-
-# Open bug: expected to fail.
+"""Tags that differ in a few elements fit a restored cluster with disks like the original's."""
 
 from rig import TARN, Cluster, must, undecided, verdict
 

@@ -1,14 +1,4 @@
-"""Nodes with `--memory 64M` take over 100 MiB in a restore, and about 80 MiB in a backup.
-
-Promise: docs/operate/commands.md, `--memory` is "the memory that each node and its programs share, at least `4M`".
-docs/known-issues.md lists three ways to pass it, and not this one.
-What happens: writing 300 MiB takes a node to about 21 MiB. Restoring the same array takes it far beyond its limit.
-Expected: each node's peak stays within 64 MiB.
-How often: always (3 of 3).
-Cause (read): backup/loading.cpp and saving.cpp hold whole packs of 16 MiB for two jobs at once, outside any budget.
-"""
-
-# Open bug: expected to fail.
+"""Nodes stay within `--memory` during a backup and a restore."""
 
 import re
 from pathlib import Path
