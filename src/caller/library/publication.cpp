@@ -13,7 +13,8 @@ class Publisher {
  public:
   explicit Publisher(const Publication& wanted) : wanted_(wanted) {
     for (const auto& [pending, name] : wanted.pending_and_final) {
-      check_new_name(kWhat, name);
+      if (std::ranges::count(wanted.replaced, name, &Record::name) == 0 || name.starts_with('.'))
+        check_new_name(kWhat, name);
       edit_.renames.push_back({pending, name});
     }
     for (const Record& old : wanted.replaced) edit_.replacing.lengths[old.id] = old.layout.length();

@@ -10,21 +10,29 @@
 namespace tarn::cli {
 namespace {
 
-bool is_selected_by(const std::string& wanted, const catalog::ArrayInfo& array) {
-  return catalog::Selection(wanted).includes(array.name, array.standing.is_tag);
+// The saved arrays are in order of name.
+catalog::Selection selection_in(const Arrays& saved, const std::string& wanted) {
+  const auto named = std::ranges::lower_bound(saved, wanted, {}, &catalog::ArrayInfo::name);
+  return catalog::Selection(
+      wanted, named != saved.end() && named->name == wanted && !named->standing.is_tag);
+}
+
+bool is_selected_by(const Arrays& saved, const std::string& wanted,
+                    const catalog::ArrayInfo& array) {
+  return selection_in(saved, wanted).includes(array.name, array.standing.is_tag);
 }
 
 Status check_selection(const Arrays& saved, const Selection& selection) {
   for (const std::string& wanted : selection.names) {
     if (std::ranges::none_of(saved, [&](const catalog::ArrayInfo& array) {
-          return is_selected_by(wanted, array) && !catalog::is_coordinates(array.name);
+          return is_selected_by(saved, wanted, array) && !catalog::is_coordinates(array.name);
         }))
       return fault(Code::kNotFound, "the backup has no \"{}\"", wanted);
   }
   const std::string& to = selection.new_name;
   if (to.empty()) return {};
   if (selection.names.size() != 1 ||
-      (catalog::Selection(selection.names.front()).is_prefix() && !to.ends_with('/')))
+      (selection_in(saved, selection.names.front()).is_prefix() && !to.ends_with('/')))
     return fault(Code::kInvalid, "--as gives a name to one array, or a prefix to one prefix");
   if (catalog::is_reserved(to) || to.find('@') != std::string::npos)
     return fault(Code::kInvalid, "no new array can be named \"{}\"", to);
@@ -63,14 +71,16 @@ Result<Arrays> choose_arrays(const Arrays& saved, const Selection& selection,
   Arrays chosen;
   std::map<std::string, std::string, std::less<>> coordinates;  // Their old names, and their new.
   for (const catalog::ArrayInfo& array : saved) {
-    const auto selects = [&](const std::string& name) { return is_selected_by(name, array); };
+    const auto selects = [&](const std::string& name) {
+      return is_selected_by(saved, name, array);
+    };
     if (catalog::is_coordinates(array.name) ||
         (!selection.names.empty() && std::ranges::none_of(selection.names, selects)))
       continue;
     catalog::ArrayInfo& copy = chosen.emplace_back(array);
     if (!selection.new_name.empty()) {
       const bool was_tag = std::exchange(copy.standing.is_tag, false);
-      copy.name = catalog::Selection(selection.names.front())
+      copy.name = selection_in(saved, selection.names.front())
                       .moved(array.name, was_tag, selection.new_name);
     }
     if (Status status = catalog::check_name(copy.name); !status.ok()) return status;

@@ -3,6 +3,7 @@
 
 #include "base/layout/layout.hpp"
 #include "cli/backup/steps.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/cluster.hpp"
 
@@ -31,7 +32,20 @@ Result<backup::Contents> read_catalog(StoreConnection& store) {
   return backup::Contents{std::move(*arrays), std::move(*names), store.map().users};
 }
 
+Result<catalog::Edition> read_edition(StoreConnection& store) {
+  const auto part = store.connection().await<catalog::List::Reply>([&](auto done) {
+    store.client().cluster().call(catalog::List{std::string(catalog::kDraftPrefix)},
+                                  std::move(done));  // None is listed.
+  });
+  if (!part.ok()) return part.status();
+  return part->edition;
+}
+
+// The edition shows changes that cancel out. It lags behind steps' changes, which the contents
+// show.
 Result<Instant> try_instant(StoreConnection& store, bool may_omit_idle) {
+  const Result<catalog::Edition> first = read_edition(store);
+  if (!first.ok()) return first.status();
   Result<backup::Contents> before = read_catalog(store);
   if (!before.ok()) return before.status();
   const Buffer catalog_before = wire::encode_flat(*before);
@@ -50,7 +64,9 @@ Result<Instant> try_instant(StoreConnection& store, bool may_omit_idle) {
   if (!added.ok()) return added;
   const Result<backup::Contents> after = read_catalog(store);
   if (!after.ok()) return after.status();
-  if (catalog_before != wire::encode_flat(*after))
+  const Result<catalog::Edition> last = read_edition(store);
+  if (!last.ok()) return last.status();
+  if (*first != *last || catalog_before != wire::encode_flat(*after))
     return fault(Code::kConflict, "arrays keep being created, changed or removed");
   return Instant{std::move(*before), std::move(scope), std::move(*snapshot)};
 }
@@ -74,7 +90,7 @@ Result<Instant> take_instant(Crew& crew) {
   constexpr int kTriesForIdleSteps = 6;
   constexpr std::array kPassing{Code::kConflict, Code::kNotFound, Code::kSplit, Code::kBusy,
                                 Code::kNoMajority};
-  const Time deadline = crew.loop().now() + std::chrono::minutes(2);
+  const Time deadline = crew.loop().now() + crew.patience();
   crew.store().client().set_snapshots_class(ProgramClass::kReserved);
   for (int tries = 0;; ++tries) {
     std::optional<CatalogPause> pause;

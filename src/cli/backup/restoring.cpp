@@ -49,8 +49,8 @@ class RestoreRun {
   Status run() {
     for (const auto step :
          {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
-          &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_users,
-          &RestoreRun::add_receipts, &RestoreRun::add_steps, &RestoreRun::reinstate}) {
+          &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_receipts,
+          &RestoreRun::add_steps, &RestoreRun::check_users_again, &RestoreRun::reinstate}) {
       Status status = (this->*step)();
       if (status.ok()) continue;
       if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
@@ -76,12 +76,7 @@ class RestoreRun {
     const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
     if (!present.ok()) return present.status();
     if (Status free = check_names_are_free(*present); !free.ok()) return free;
-    if (selection_.with_shares && has_keys(store_.map())) {
-      return fault(Code::kDenied,
-                   "--with-shares is only for a cluster in which no user has a key yet, as owners "
-                   "may have stopped shares since the backup");
-    }
-    if (Status fits = check_quotas(chosen_, *present, store_.map()); !fits.ok()) return fits;
+    if (Status status = check_users(*present); !status.ok()) return status;
     for (catalog::ArrayInfo& array : chosen_)
       if (!selection_.with_shares) shares_left_out_ += std::exchange(array.shares, {}).size();
     return lay_out(chosen_, *present, store_.map());
@@ -154,11 +149,18 @@ class RestoreRun {
       targets[chosen_[k].id] = {pending_[k].id, pending_[k].type, pending_[k].layout};
     const Buffer shared = wire::encode_flat(targets);
     std::vector<backup::order::Load> orders;
+    // Patches take memory, so far fewer groups can't be given all that the original had.
+    const bool folds = manifest_.indices.size() > 2 * std::size_t{store_.map().last_tier().count};
+    const auto& spread = manifest_.contents.spread.groups;
     for (const auto& [group, index] : manifest_.indices) {
+      const auto lies_there = [&, group = group](const catalog::ArrayInfo& array) {
+        return !spread.contains(array.id) || spread.at(array.id).contains(number(group));
+      };
+      if (std::ranges::none_of(chosen_, lies_there)) continue;
       const auto stride = static_cast<std::uint32_t>(
           (kOrdersForEachNode * store_.map().members.size() - 1) / manifest_.indices.size() + 1);
       for (std::uint32_t first = 0; first < stride; ++first)
-        orders.push_back({index, first, stride, shared});
+        orders.push_back({index, first, stride, shared, folds});
     }
     return crew_.run_all(orders, "Restoring").status();
   }
@@ -175,22 +177,33 @@ class RestoreRun {
     return status.code == Code::kSplit ? freeze_tags() : status;
   }
 
-  // A user who is made here has no key until the operator issues one.
-  Status add_users() {
-    using Kind = catalog::ChangeUser::Kind;
-    for (const auto& [name, user] : manifest_.contents.users) {
-      if (store_.map().users.contains(name) ||
-          (!selection_.names.empty() &&
-           std::ranges::count(chosen_, name, &catalog::ArrayInfo::owner) == 0))
-        continue;
-      for (const Kind kind :
-           {Kind::kIssueKey, Kind::kRevokeKey, Kind::kSetQuota, Kind::kSetClass}) {
-        const catalog::ChangeUser change{kind, name, user.quota_bytes, user.granted};
-        if (const auto done = store_.ask(&store::Client::change_user, change); !done.ok())
-          return done.status();
-      }
+  std::map<std::string, catalog::User> users_needed() const {
+    std::set<std::string> named;
+    for (const catalog::ArrayInfo& array : chosen_) {
+      named.insert(array.owner);
+      for (const auto& [user, right] : array.shares) named.insert(user);
     }
-    return {};
+    auto users = manifest_.contents.users;
+    if (!selection_.names.empty())
+      std::erase_if(users, [&](const auto& user) { return !named.contains(user.first); });
+    return users;
+  }
+
+  Status check_users(const Arrays& present) const {
+    if (selection_.with_shares && has_keys(store_.map())) {
+      return fault(Code::kDenied,
+                   "--with-shares is only for a cluster in which no user has a key yet, as owners "
+                   "may have stopped shares since the backup");
+    }
+    return check_quotas(chosen_, present, store_.map());
+  }
+
+  // Hours may have passed.
+  Status check_users_again() {
+    const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
+    if (!present.ok()) return present.status();
+    const auto fresh = store_.ask(&store::Client::refresh_map);
+    return fresh.ok() ? check_users(*present) : fresh.status();
   }
 
   Restored restored() const {
@@ -212,7 +225,10 @@ class RestoreRun {
   }
 
   Status reinstate() {
-    catalog::Reinstate edit;
+    constexpr std::size_t kBytesInEdit = std::size_t{1} << 20;
+    catalog::Reinstate edit{.parts = {.only_notes = true}};
+    RangeSet noted;
+    std::size_t bytes = 0;
     for (std::size_t k = 0; k < chosen_.size(); ++k) {
       const catalog::ArrayInfo& array = chosen_[k];
       catalog::Reinstate::Array wanted{pending_[k].name, array.name, array.owner, array.shares};
@@ -223,8 +239,18 @@ class RestoreRun {
       if (!wanted.former_names.empty()) wanted.former_names.pop_back();
       wanted.former_names.emplace_back(catalog::kRestoredMark);
       wanted.is_tag = array.standing.is_tag;
+      bytes += size_of(wire::encode(wanted));
       edit.arrays.push_back(std::move(wanted));
+      noted.add(number(pending_[k].id));
+      if (bytes < kBytesInEdit && k + 1 < chosen_.size()) continue;
+      if (Status sent = send(edit); !sent.ok()) return sent;
+      edit.arrays.clear();
+      bytes = 0;
     }
+    return send({.parts = {.noted = std::move(noted), .users = users_needed()}});
+  }
+
+  Status send(const catalog::Reinstate& edit) {
     return store_.connection()
         .await<catalog::Outcome>([&](auto done) { client().calls().edit(edit, std::move(done)); })
         .status();

@@ -25,8 +25,10 @@ std::vector<library::Record> NewArrays::replace(const std::vector<std::string>& 
 
 Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
   if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
-  if (const Status plain = catalog::check_untagged(name); !plain.ok()) fail("{}", plain.message);
-  if (std::ranges::count(replaced_, name, &library::Record::name) == 0 && find(name))
+  const bool replaces = std::ranges::count(replaced_, name, &library::Record::name) > 0;
+  if (const Status plain = catalog::check_untagged(name); !plain.ok() && !replaces)
+    fail("{}", plain.message);
+  if (!replaces && find(name))
     fail(
         "an array of that name already exists. Choose another name. To replace it with that array "
         "afterwards, use Python's tarn.save(x, name, mode=\"w\")");

@@ -179,7 +179,8 @@ std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const Origin
         return array->id;
   } else if (const auto* start = std::get_if<StartCopy>(&edit)) {
     for (const auto& [array, claim] : later_.claims) {
-      if (Selection(start->from).includes(find(array)->name, false) &&
+      if (Selection(start->from, start->old_names.are_known && start->from == find(array)->name)
+              .includes(find(array)->name, false) &&
           grants_.at(array).right_of(origin.user) != Right::none)
         return array;
     }

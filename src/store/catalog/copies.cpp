@@ -21,7 +21,10 @@ Result<std::vector<ArrayInfo>> Directory::copies_for(const StartCopy& start,
                                                      const std::string& user) const {
   if (is_hidden(start.from) || start.tag.has_value() == start.to.has_value())
     return fault(Code::kInvalid, "\"{}\" can't be copied so", start.from);
-  const Selection selection(start.from);
+  const auto named = entries_.find(start.from);
+  const Selection selection(start.from, start.old_names.are_known && named != entries_.end() &&
+                                            !named->second.array.standing.is_tag);
+  if (Status status = selection.check_target(start.to); !status.ok()) return status;
   if (!selection.is_prefix()) {
     if (const auto one = open(start.from, user); !one.ok()) return one.status();
   }
@@ -37,7 +40,9 @@ Result<std::vector<ArrayInfo>> Directory::copies_for(const StartCopy& start,
                    copies.size());
     ArrayInfo& copy = copies.emplace_back(array);
     copy.name = selection.moved(array.name, array.standing.is_tag, start.to);
-    if (Status status = check_untagged(copy.name); !status.ok() && !start.tag) return status;
+    if (Status status = check_untagged(copy.name);
+        !status.ok() && !start.tag && !start.old_names.are_known)
+      return status;
     if (start.tag) copy.name += '@' + *start.tag;
     if (Status status = check_free(copy.name); !status.ok()) return status;
     copy.owner = user;
@@ -109,7 +114,8 @@ Status Directory::end_copy(const EndCopy& end, const Origin& origin) {
 
 void Directory::outdate_copies_of(const ArrayInfo& array) {
   for (auto& [key, copying] : copies_.under_way) {
-    if (Selection(copying.from).includes(array.name, array.standing.is_tag))
+    if (array.name == copying.from ||
+        Selection(copying.from).includes(array.name, array.standing.is_tag))
       copying.is_outdated = true;
   }
 }

@@ -118,10 +118,18 @@ ListDeleted::Reply Directory::list_deleted(std::string_view prefix, const std::s
   return arrays;
 }
 
+Selection Directory::selection_of(const Undelete& undelete) const {
+  const auto had_the_name = [&](const Deletion& deletion) {
+    return deletion.name == undelete.from && !array_of(deletion).standing.is_tag;
+  };
+  return Selection(undelete.from, undelete.old_names.are_known && !tag_in(undelete.from).empty() &&
+                                      std::ranges::any_of(deleted_.arrays, had_the_name));
+}
+
 // What this user removed goes before what another did.
 std::map<std::string, Deletion> Directory::chosen_by(const Undelete& undelete,
                                                      const std::string& user) const {
-  const Selection selection(undelete.from);
+  const Selection selection = selection_of(undelete);
   std::map<std::string, Deletion> chosen;
   for (const Deletion& deletion : deleted_.arrays) {
     if (!deletion.is_open_to(user) ||
@@ -146,12 +154,15 @@ Result<std::vector<ArrayInfo>> Directory::revived_by(const Undelete& undelete,
   for (const auto& [name, deletion] : chosen_by(undelete, user)) {
     ArrayInfo& array = arrays.emplace_back(array_of(deletion));
     array.standing.deleted_s = 0;
-    const Selection selection(undelete.from);
+    const Selection selection = selection_of(undelete);
+    if (Status status = selection.check_target(undelete.to); !status.ok()) return status;
     if (!undelete.to) {
       array.name = name;
     } else if (!array.standing.is_tag) {
       array.name = selection.moved(name, false, undelete.to);
-      if (Status status = check_untagged(array.name); !status.ok()) return status;
+      if (Status status = check_untagged(undelete.old_names.are_known ? *undelete.to : array.name);
+          !status.ok())
+        return status;
     } else {
       const std::string_view tag = tag_in(*undelete.to);
       if (tag.empty() || !check_tag(tag.substr(1)).ok() ||

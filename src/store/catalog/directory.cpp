@@ -34,7 +34,10 @@ Status extend(ArrayInfo& array, const Extend& change) {
 
 Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   if (entries_.contains(array.name)) return {taken(array.name)};
-  if (bytes_ + weight_of(array) > kMaxCatalogBytes) return {no_room_in_catalog(array.name)};
+  const bool is_restored = origin.has_room_for_restores && origin.user.empty() &&
+                           array.name.starts_with(kRestoringPrefix);
+  if (bytes_ + weight_of(array) > kMaxCatalogBytes + (is_restored ? kMaxCatalogBytes / 4 : 0))
+    return {no_room_in_catalog(array.name)};
   const ArrayId id = next_id();
   array.id = id;
   array.owner = origin.user;
@@ -70,6 +73,7 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   deleted_.released_coordinates.erase(name);
   const ArrayId id = extract(name).id;
   forget_copy_with(id);
+  restoring_.noted.erase(id);
   dropping_.insert(id);
   if (!is_hidden(name)) removals_.names[id] = name;
   removals_.heirs.forget(id);
@@ -191,8 +195,13 @@ Status Directory::check_room(const ArrayInfo& held, const ArrayInfo& changed) co
   return fits ? Status{} : no_room_in_catalog(held.name);
 }
 
+void Directory::note_change(const ArrayInfo& array) {
+  outdate_copies_of(array);
+  if (!is_pending(array.name) && !is_unnamed(array.name)) count_change();
+}
+
 void Directory::replace(ArrayInfo& held, ArrayInfo changed) {
-  outdate_copies_of(held);
+  note_change(held);
   bytes_ = bytes_ - weight_of(held) + weight_of(changed);
   held = std::move(changed);
 }
@@ -203,6 +212,7 @@ Result<std::pair<ArrayId, Right>> Directory::share(const Share& share, const Ori
   Grant& grant = grants_.at(array);
   const Right before = grant.shared_with(share.user);
   grant.share_with(share.user, share.right);
+  count_change();
   return std::pair(array, before);
 }
 
@@ -227,7 +237,7 @@ ArrayInfo Directory::described(ArrayInfo array) const {
 }
 
 std::uint64_t listing_key(const ArrayInfo& array) {
-  return storage::checksum_of(wire::encode_flat(std::tie(array.id, array.name)).bytes());
+  return storage::checksum_of(wire::encode_flat(array).bytes());
 }
 
 List::Reply Directory::list(const List& request, const std::string& user) const {
@@ -240,7 +250,9 @@ List::Reply Directory::list(const List& request, const std::string& user) const 
     if (is_unnamed(array.name) || grants_.at(array.id).right_of(user) == Right::none) continue;
     if (is_coordinates(array.name) && !unlisted) unlisted = coordinates_of_deleted();
     if (unlisted && unlisted->contains(array.name)) continue;
-    if (!reply.gone.empty() && reply.gone.erase(listing_key(array)) > 0) continue;
+    if (!reply.gone.empty() && claim_on(array.id) == nullptr &&
+        reply.gone.erase(listing_key(described(array))) > 0)
+      continue;
     bytes += weight_of(array);
     reply.is_last = bytes <= kMaxListBytes;
     if (reply.is_last) reply.arrays.push_back(described(array));
@@ -267,7 +279,7 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
 }
 
 void Directory::insert(ArrayInfo array, const Origin& origin) {
-  outdate_copies_of(array);
+  note_change(array);
   if (!array.standing.is_deleted()) bytes_ += weight_of(array);
   std::string name = array.name;
   entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
@@ -286,7 +298,7 @@ NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::s
 
 ArrayInfo Directory::extract(const std::string& name) {
   ArrayInfo array = std::move(entries_.extract(name).mapped().array);
-  outdate_copies_of(array);
+  note_change(array);
   if (array.standing.is_deleted()) {
     std::erase_if(deleted_.arrays, [&](const Deletion& one) { return one.array == array.id; });
   } else {

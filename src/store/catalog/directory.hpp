@@ -11,6 +11,7 @@
 #include "store/catalog/former_names.hpp"
 #include "store/catalog/numbering.hpp"
 #include "store/catalog/protocol.hpp"
+#include "store/catalog/selection.hpp"
 
 namespace tarn::catalog {
 
@@ -22,6 +23,8 @@ struct Origin {
   std::string user;  // Empty for the operator.
   std::uint32_t now_s = 0;
   std::uint32_t deleted_s = 0;  // As in entry::Apply, which stores it.
+  // A restore's pending arrays may pass the catalog's limit, as their own names may be shorter.
+  bool has_room_for_restores = false;
   TARN_FIELDS(user, now_s)
 };
 
@@ -61,7 +64,7 @@ using QuotaOf = std::function<std::optional<std::uint64_t>(const std::string& us
 
 ArrayInfo amended(ArrayInfo array, const Amend& amend);
 
-// Stands for an array under its present name.
+// Stands for an array's whole description.
 std::uint64_t listing_key(const ArrayInfo& array);
 
 // The value of kCoordinatesKey, or nothing.
@@ -121,6 +124,9 @@ class Directory {
   Result<ArrayInfo> open(const std::string& name, const std::string& user) const;
   List::Reply list(const List& request, const std::string& user) const;
   NamesOf::Reply names_of(const std::set<ArrayId>& arrays, const std::string& user) const;
+  // As in Edition. It is not stored.
+  std::uint64_t changes() const { return changes_; }
+  void count_change() { ++changes_; }
   Grant grant_of(ArrayId array) const;
   // The weight of all arrays' descriptions.
   std::uint64_t bytes() const { return bytes_; }
@@ -203,7 +209,7 @@ class Directory {
   void sweep_as_format_3(std::uint32_t now_s);
 
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_, copies_,
-              deleted_, removals_, successors_)
+              deleted_, removals_, successors_, restoring_)
 
  private:
   static constexpr std::uint64_t kIdsAhead = 1 << 16;
@@ -262,6 +268,13 @@ class Directory {
     TARN_FIELDS(names, heirs)
   };
 
+  struct Restoring {
+    static constexpr std::uint32_t kSinceFormat = 6;
+
+    std::map<ArrayId, Reinstate::Array> noted;
+    TARN_FIELDS(noted)
+  };
+
   // As they are to be, but with their originals' IDs.
   Result<std::vector<ArrayInfo>> copies_for(const StartCopy& start, const std::string& user) const;
   void outdate_copies_of(const ArrayInfo& array);
@@ -273,6 +286,7 @@ class Directory {
   Outcome keep_as(ArrayId id, const std::string& name, const Origin& origin);
   void bound_deleted();
   const ArrayInfo& array_of(const Deletion& deletion) const;
+  Selection selection_of(const Undelete& undelete) const;
   std::map<std::string, Deletion> chosen_by(const Undelete& undelete,
                                             const std::string& user) const;
   Result<std::vector<ArrayInfo>> revived_by(const Undelete& undelete,
@@ -299,6 +313,7 @@ class Directory {
   void note_use(const ArrayInfo& array, const Origin& origin);
   void release(const std::string& reference, ArrayId array);
   void carry_out(const Amend& amend);
+  void note_change(const ArrayInfo& array);
   void replace(ArrayInfo& held, ArrayInfo changed);
   // With its shares and its doubt.
   ArrayInfo described(ArrayInfo array) const;
@@ -317,6 +332,8 @@ class Directory {
   Deleted deleted_;
   Successors successors_;
   Removals removals_;
+  Restoring restoring_;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace tarn::catalog

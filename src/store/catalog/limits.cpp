@@ -94,8 +94,7 @@ Status check(const Reinstate& reinstate) {
 
 Status check_move(const std::string& from, const std::optional<std::string>& to) {
   if (Status status = check_name(from); !status.ok() || !to) return status;
-  if (Selection(from).is_prefix() && !Selection(*to).is_prefix())
-    return fault(Code::kInvalid, "\"{}\" is a prefix, so the new name must end in / too", from);
+  if (Status status = Selection(from, true).check_target(to); !status.ok()) return status;
   return check_name(*to);
 }
 

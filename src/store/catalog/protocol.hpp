@@ -61,6 +61,17 @@ struct Open {
   TARN_FIELDS(name)
 };
 
+// Two that are equal show that no listed array and no user has changed between them, even back
+// again.
+struct Edition {
+  NodeId leader{};
+  std::int64_t leads_since = 0;
+  std::uint64_t changes = 0;
+  TARN_FIELDS(leader, leads_since, changes)
+
+  bool operator==(const Edition&) const = default;
+};
+
 // The arrays that the caller may read, linearizably, in order of name, up to kMaxListBytes of them.
 // One that is claimed by a step whose group doesn't answer comes as it was before the claim, with
 // the reservation kUndecided.
@@ -69,11 +80,12 @@ struct List {
   static constexpr net::Lane kLane = net::Lane::kBulk;
   struct Reply {
     std::vector<ArrayInfo> arrays;
-    // With `arrays`, the request's `known` are the whole listing, once those that are gone are left
-    // out.
+    // With `arrays`, the request's `known` are the whole listing, once those that are gone or have
+    // changed are left out.
     bool is_last = true;
     std::set<std::uint64_t> gone;
-    TARN_FIELDS(arrays, is_last, gone)
+    Edition edition;
+    TARN_FIELDS(arrays, is_last, gone, edition)
   };
   static constexpr GroupId group = kCatalogGroup;
   std::string prefix;
@@ -271,7 +283,22 @@ struct Reinstate {
     TARN_FIELDS(pending, name, owner, shares, coordinates, former_names, is_tag)
   };
   std::vector<Array> arrays;
-  TARN_FIELDS(arrays)
+  // One entry of the log can't hold the largest restore.
+  struct Parts {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    bool only_notes = false;            // `arrays` are only noted, for as long as they are pending.
+    RangeSet noted;                     // The IDs of those that earlier edits have noted.
+    std::map<std::string, User> users;  // Those that the cluster lacks are added, with no key.
+    TARN_FIELDS(only_notes, noted, users)
+  } parts;
+  TARN_FIELDS(arrays, parts)
+};
+
+// Release 0.3.0 allowed an @ in any name. The catalog's leader sets this in each edit that it logs.
+struct OldNames {
+  static constexpr std::uint32_t kSinceFormat = 6;
+  bool are_known = false;
+  TARN_FIELDS(are_known)
 };
 
 // Makes a hidden *draft* of each array that `from` selects (selection.hpp), for the caller to fill
@@ -282,7 +309,8 @@ struct StartCopy {
   std::optional<std::string> to;   // Either this,
   std::optional<std::string> tag;  // or what follows the @ of tags.
   std::uint64_t token = 0;         // Drawn by the caller.
-  TARN_FIELDS(from, to, tag, token)
+  OldNames old_names;
+  TARN_FIELDS(from, to, tag, token, old_names)
 };
 
 // Gives all the drafts their names, or else removes them.
@@ -297,7 +325,8 @@ struct EndCopy {
 struct Undelete {
   std::string from;
   std::optional<std::string> to;
-  TARN_FIELDS(from, to)
+  OldNames old_names;
+  TARN_FIELDS(from, to, old_names)
 };
 
 using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes,

@@ -17,9 +17,19 @@ ArrayInfo reinstated(ArrayInfo array, const Reinstate::Array& wanted) {
 
 Status Directory::reinstate(const Reinstate& edit, const Origin& origin) {
   if (!origin.user.empty()) return fault(Code::kDenied, "only the operator's key can restore");
+  std::vector<Reinstate::Array> arrays = edit.arrays;
+  RangeSet found;
+  for (const auto& [id, wanted] : restoring_.noted) {
+    if (!edit.parts.noted.contains(number(id))) continue;
+    arrays.push_back(wanted);
+    found.add(number(id));
+  }
+  if (wire::encode_flat(found) != wire::encode_flat(edit.parts.noted))
+    return fault(Code::kNotFound,
+                 "its unfinished arrays have expired, or another restore has removed them");
   std::set<std::string_view> names;
   std::uint64_t bytes = bytes_;
-  for (const Reinstate::Array& wanted : edit.arrays) {
+  for (const Reinstate::Array& wanted : arrays) {
     if (Status status = check_owned(wanted.pending, origin); !status.ok()) return status;
     if (Status status = check_sound(wanted.pending); !status.ok()) return status;
     if (entries_.contains(wanted.name) || !names.insert(wanted.name).second ||
@@ -28,11 +38,17 @@ Status Directory::reinstate(const Reinstate& edit, const Origin& origin) {
     const ArrayInfo& held = entries_.at(wanted.pending).array;
     bytes += weight_of(reinstated(held, wanted)) - weight_of(held);
   }
-  if (bytes > kMaxCatalogBytes) {
+  if (bytes > kMaxCatalogBytes && !edit.parts.only_notes) {
     return fault(Code::kLimit, "the names and attributes of all arrays may take {} MiB",
                  kMaxCatalogBytes >> 20);
   }
-  for (const Reinstate::Array& wanted : edit.arrays) {
+  for (const Reinstate::Array& wanted : arrays) {
+    const ArrayId id = entries_.at(wanted.pending).array.id;
+    if (edit.parts.only_notes) {
+      restoring_.noted[id] = wanted;
+      continue;
+    }
+    restoring_.noted.erase(id);
     ArrayInfo array = reinstated(extract(wanted.pending), wanted);
     grants_[array.id] = {wanted.owner, wanted.shares};
     for (const std::string& name : wanted.former_names) later_.former_names.add(array.id, name);

@@ -41,6 +41,21 @@ Status Roster::change(const ChangeUser& change) {
   return {};
 }
 
+Status Roster::check_room_for(const std::map<std::string, User>& users) const {
+  const auto is_new = [this](const auto& user) { return !map_.users.contains(user.first); };
+  if (map_.users.size() + std::ranges::count_if(users, is_new) <= kMaxUsers) return {};
+  return fault(Code::kLimit, "a cluster can have {} users", kMaxUsers);
+}
+
+void Roster::add_without_keys(const std::map<std::string, User>& users) {
+  using Kind = ChangeUser::Kind;
+  for (const auto& [name, user] : users) {
+    if (map_.users.contains(name)) continue;
+    for (const Kind kind : {Kind::kIssueKey, Kind::kRevokeKey, Kind::kSetQuota, Kind::kSetClass})
+      TARN_CHECK(change(ChangeUser{kind, name, user.quota_bytes, user.granted}).ok());
+  }
+}
+
 void Roster::revoke_all_keys() {
   for (auto& [name, user] : map_.users) user.revoked = true;
   ++map_.version;

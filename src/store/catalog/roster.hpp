@@ -35,6 +35,9 @@ class Roster {
 
   // kNotFound or kLimit, with nothing changed.
   Status change(const ChangeUser& change);
+  // These pass over the users that it has.
+  Status check_room_for(const std::map<std::string, User>& users) const;
+  void add_without_keys(const std::map<std::string, User>& users);
   void revoke_all_keys();
   // Makes nodes forget the rights that they have cached.
   void note_unsharing() { map_.unshared_at = ++map_.version; }

@@ -13,8 +13,9 @@ namespace tarn::catalog {
 // `PREFIX/@TAG`.
 class Selection {
  public:
-  // The text must outlive it.
-  explicit Selection(std::string_view text);
+  // The text must outlive it. It `is_a_name` if an array that is no tag has it, as release 0.3.0
+  // allowed.
+  explicit Selection(std::string_view text, bool is_a_name = false);
 
   bool is_prefix() const { return stem_.ends_with('/'); }
   // Every name that it selects starts with this.
@@ -23,6 +24,8 @@ class Selection {
   // The name that a selected array has under `to`, without any @TAG. One array goes into a prefix
   // as a file does into a folder.
   std::string moved(std::string_view name, bool is_tag, const std::optional<std::string>& to) const;
+  // kInvalid unless `to` suits it.
+  Status check_target(const std::optional<std::string>& to) const;
 
  private:
   std::string_view stem_;

@@ -49,12 +49,14 @@ bool adds_attributes(const Edit& edit) {
 }
 
 // Earlier releases allowed an @, so their logs have such edits, and the operator may restore one.
-Status check_names_given(const Edit& edit) {
+Status check_names_given(const Edit& edit, const Directory& directory) {
   if (const auto* create = std::get_if<Create>(&edit)) return check_untagged(create->array.name);
   if (const auto* rename = std::get_if<Rename>(&edit)) return check_untagged(rename->to);
   if (const auto* publish = std::get_if<Publish>(&edit)) {
     for (const Rename& rename : publish->renames)
-      if (Status status = check_untagged(rename.to); !status.ok()) return status;
+      if (Status status = check_untagged(rename.to);
+          !status.ok() && !directory.open(rename.to, {}).ok())
+        return status;
   }
   return {};
 }
@@ -109,6 +111,7 @@ struct Service::Parts {
         ServiceOptions given)
       : transport(transport),
         host(host),
+        self(self),
         options(std::move(given)),
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
@@ -128,6 +131,7 @@ struct Service::Parts {
   }
 
   void on_leadership() {
+    leads_since = transport.scheduler().now();
     janitor.forget_what_was_spread();
     if (steward) std::exchange(steward, nullptr)->retire();
     if (!replica.leading()) return;
@@ -195,27 +199,36 @@ struct Service::Parts {
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
         });
-    serve_confirmed<List>(
-        [this](const std::string& user, const List& list, const Done<List::Reply>& reply) {
-          const auto done = once_vacated(names_under(list.prefix), reply);
-          List::Reply part = replica.state().directory().list(list, user);
-          std::vector<ArrayInfo> found = std::exchange(part.arrays, {});
-          arbiter.bring_all_up_to_date(
-              std::move(found), [done, part](Result<std::vector<ArrayInfo>> arrays) {
-                arrays.ok() ? done(List::Reply{std::move(*arrays), part.is_last, part.gone})
-                            : done(arrays.status());
-              });
-        });
+    serve_confirmed<List>([this](const std::string& user, const List& list,
+                                 const Done<List::Reply>& reply) {
+      const auto done = once_vacated(names_under(list.prefix), reply);
+      List::Reply part = replica.state().directory().list(list, user);
+      part.edition = {self, leads_since.time_since_epoch().count(),
+                      replica.state().directory().changes()};
+      std::vector<ArrayInfo> found = std::exchange(part.arrays, {});
+      arbiter.bring_all_up_to_date(std::move(found), [done,
+                                                      part](Result<std::vector<ArrayInfo>> arrays) {
+        arrays.ok() ? done(List::Reply{std::move(*arrays), part.is_last, part.gone, part.edition})
+                    : done(arrays.status());
+      });
+    });
   }
 
   void serve_edits() {
     net::serve<Change>(transport, [this](const net::Caller& caller, Change change, auto done) {
       if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
-      if (Status status = check_names_given(change.edit); !status.ok() && !caller.user.empty())
+      if (Status status = check_names_given(change.edit, replica.state().directory());
+          !status.ok() && !caller.user.empty())
         return done(Outcome{status});
       if (Status room = check_room(change); !room.ok()) return done(std::move(room));
-      const auto entry = std::make_shared<const entry::Apply>(entry::Apply{
-          std::move(change), caller.user, purger.keeping(), {.are_coordinates_fixed = true}});
+      if (auto* start = std::get_if<StartCopy>(&change.edit)) start->old_names.are_known = true;
+      if (auto* undelete = std::get_if<Undelete>(&change.edit))
+        undelete->old_names.are_known = true;
+      const auto entry = std::make_shared<const entry::Apply>(
+          entry::Apply{std::move(change),
+                       caller.user,
+                       purger.keeping(),
+                       {.are_coordinates_fixed = true, .has_room_for_restores = true}});
       freezer.prepare_for(*entry, [=, this](const Status& frozen) {
         if (!frozen.ok()) return done(frozen);
         pauses.await(entry->change.edit, entry->user, replica.state().directory(),
@@ -392,6 +405,8 @@ struct Service::Parts {
 
   net::Transport& transport;
   replication::Host& host;
+  NodeId self;
+  Time leads_since{};
   ServiceOptions options;
   MapCache cache;
   blocks::Router router;

@@ -92,7 +92,8 @@ Outcome State::on(const entry::Apply& apply) {
   if (amend != nullptr && amend->new_length > amend->length && must_take_stock() &&
       outcomes_.is_open(change.call))
     return {fault(Code::kBusy, "after a loss, no array can grow until every group has served")};
-  const Origin origin{apply.user, directory_.now_s(), apply.keeping.deleted_s};
+  const Origin origin{apply.user, directory_.now_s(), apply.keeping.deleted_s,
+                      apply.rules.has_room_for_restores};
   const std::optional<ArrayId> claimed = directory_.claimed_against(change.edit, origin);
   if (claimed && outcomes_.is_open(change.call))
     return {fault(Code::kBusy, "the array is being extended"), *claimed};
@@ -257,7 +258,10 @@ Outcome State::edit(const Publish& publish, const Origin& origin) {
 }
 
 Outcome State::edit(const Reinstate& reinstate, const Origin& origin) {
-  return {directory_.reinstate(reinstate, origin)};
+  Status status = roster_.check_room_for(reinstate.parts.users);
+  if (status.ok()) status = directory_.reinstate(reinstate, origin);
+  if (status.ok()) roster_.add_without_keys(reinstate.parts.users);
+  return {status};
 }
 
 Outcome State::edit(const StartCopy& start, const Origin& origin) {
@@ -295,6 +299,7 @@ Outcome State::edit(const ChangeUser& change, const Origin& origin) {
     return {
         fault(Code::kDenied, "only the operator's key can issue keys, revoke them or set quotas")};
   }
+  directory_.count_change();
   return {roster_.change(change)};
 }
 

@@ -64,7 +64,8 @@ struct Apply {
   struct Rules {
     static constexpr std::uint32_t kSinceFormat = 6;
     bool are_coordinates_fixed = false;
-    TARN_FIELDS(are_coordinates_fixed)
+    bool has_room_for_restores = false;  // As in Origin.
+    TARN_FIELDS(are_coordinates_fixed, has_room_for_restores)
   } rules;
   TARN_FIELDS(change, user, keeping, rules)
 };

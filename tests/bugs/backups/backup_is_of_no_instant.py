@@ -1,16 +1,4 @@
-"""A backup can hold a half-rewritten array without the safety copy that existed for all of that time.
-
-Promise: docs/operate/backups.md, "A backup is the whole cluster at one instant, taken while it serves. It holds every array".
-What happens: a job copies `rain` to `rain.old`, rewrites `rain` in two calls, and removes the copy. So at every instant
-`rain` is whole or `rain.old` exists. Each backup is stopped twice for a few milliseconds, while the job does half of that.
-Some succeed, but hold a half-written `rain` and no `rain.old`, so no whole version can be restored from them.
-Expected: each backup has a whole `rain`, or has `rain.old`.
-How often: 5 of 5 runs. With a job like it that ran freely, no signals and 1,000 other arrays, it was 1 backup of 186.
-Cause (read): cli/backup/instant.cpp, try_instant, lists the catalog before and after the snapshot and compares only the
-contents. Edits that cancel out, as a creation and its removal do, pass for no change. Nothing counts the edits.
-"""
-
-# Open bug: expected to fail.
+"""A backup never holds a half-written array without the copy that existed for all of that time."""
 
 import random
 import signal

@@ -1,15 +1,4 @@
-"""A long listing shows a later change of attributes without an earlier one.
-
-Promise: the manual of 0.3.0 (9c2dd48), where a listing was linearizable or failed, though that release had this bug too. docs/guarantees.md now excuses it: "each array's
-attributes and length may be from any moment of the call".
-What happens: a writer marks `run/00` with the day that it has finished, and only then `run/39`. Each array has 900 KB of attributes.
-A reader's `tarn::list` shows `run/39` at a later day than `run/00`, which was never so.
-Expected: the first mark is never behind the second, or an error.
-How often: always (3 of 3).
-Cause: from docs/internals/catalog.md. A listing of over 32 MiB is read in parts, and starts again only if a name changes between two.
-"""
-
-# Open bug: expected to fail.
+"""A listing of over 32 MiB shows no change of attributes without the earlier ones."""
 
 from _bodies import account, program
 from rig import Cluster, undecided, verdict

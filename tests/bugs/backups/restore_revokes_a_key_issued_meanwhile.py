@@ -1,0 +1,47 @@
+"""A restore leaves alone the key, quota and class that a user gets while it runs."""
+
+import os
+import signal
+
+from _nodes import prepare
+from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
+
+old = Cluster()
+must(TARN, "user", "key", "ann", "--to", "old-ann", env=old.env)
+must(TARN, "user", "class", "ann", "reserved", env=old.env)
+prepare(old, "save('ann/a', 100)", env={"TARN_CLUSTER": f"{SCRATCH}/old-ann/cluster.toml"})
+must(TARN, "backup", "backups", env=old.env)
+old.down()
+new = Cluster()
+
+
+def admit() -> None:
+    for words in (
+        ["key", "ann", "--to", "ann"],
+        ["quota", "ann", "1G"],
+        ["class", "ann", "background"],
+    ):
+        must(TARN, "user", *words, env=new.env)
+
+
+if os.environ.get("CONTROL"):
+    admit()
+# The pause stands in for a restore that takes hours.
+WATCH = "import tarn\nprint(tarn.names(), flush=True)\nwhile not tarn.names('.pending/leased/bac0bac0bac0'): pass\nprint(flush=True)"
+watcher = new.start("/usr/bin/python3", "-c", WATCH)
+watcher.stdout.readline()
+restore = new.start(TARN, "restore", "backups", "ann/")
+watcher.stdout.readline()
+restore.send_signal(signal.SIGSTOP)
+if new.tarn("ls").stdout:
+    undecided("the restore was too quick")
+if not os.environ.get("CONTROL"):
+    admit()
+restore.send_signal(signal.SIGCONT)
+if restore.wait(60):
+    undecided(restore.stderr.read())
+used = new.tarn("ls", env={"TARN_CLUSTER": f"{SCRATCH}/ann/cluster.toml"})
+listed = new.tarn("user", "list").stdout.splitlines()[-1]
+verdict(
+    used.returncode == 0 and "background" in listed, f"`tarn user list`: {listed}. {used.stderr}"
+)
