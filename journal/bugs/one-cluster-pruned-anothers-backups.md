@@ -1,0 +1,15 @@
+# An empty cluster pruned the lost one's backups
+
+**Found by** an independent test of backups.
+
+**What happened.** The nightly commands of a new cluster hid the only copy of the data, and then deleted it.
+
+**Cause.** Nothing looked at whose a backup was.
+
+**Fix.** A manifest names its cluster and founding, and a prune counts only its own. A restore asks which backup is meant unless one cluster
+was filled from the other. Refusing other clusters' backups was passed over, as a cluster filled for a drill would still prune the real
+one's.
+
+**Tests.** `backups/empty_clusters_backup_prunes_the_real_ones`.
+
+**Cost.** An earlier cluster's backups stay until a prune has `--all-clusters`.
