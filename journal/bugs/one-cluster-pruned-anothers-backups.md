@@ -10,6 +10,7 @@
 was filled from the other. Refusing other clusters' backups was passed over, as a cluster filled for a drill would still prune the real
 one's.
 
-**Tests.** `backups/empty_clusters_backup_prunes_the_real_ones`.
+**Tests.** `backups/empty_clusters_backup_prunes_the_real_ones` and `backups/adopted_copy_prunes_the_originals_old_backups`. The second showed that guessing the author of a
+backup of format 1, which names no founding, is unsafe for a prune.
 
-**Cost.** An earlier cluster's backups stay until a prune has `--all-clusters`.
+**Cost.** An earlier cluster's backups, and those of format 1, stay until a prune has `--all-clusters`.

@@ -14,6 +14,7 @@
 #include "node/request_rows.hpp"
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
+#include "store/blocks/steps.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/server/founding.hpp"
 
