@@ -4,7 +4,6 @@
 
 import os
 
-from _user_script import script
 from rig import TARN, Cluster, must, verdict
 
 cluster, CONTROL = Cluster(), "CONTROL" in os.environ

@@ -1,7 +1,6 @@
 """Backups and restores end though the backups' file system hangs on one node."""
 
 import os
-import subprocess
 import time
 
 from _nodes import kill, prepare, settle, start
