@@ -9,4 +9,5 @@
 - **Tests:** `test_the_rounding_of_float_days_is_not_kept` and the one after it in `tests/files/test_joining.py`. `python/join_moves_minutes`, and `files.test_time_values`.
 - **Cost:** a program can no longer count on the earliest file's units, and must read them. Float days that need no conversion stay as their files have them.
 - **Tried:** to round up where the nearest double would be read as early. Times that need no conversion are the nearest, so one instant then had two numbers: the difference of two arrays
-  dropped 32 of 576 steps, and a repeated time was stored twice. That was undone. Rounding up only after a first file of integers still gives a join and a series of appends different numbers.
+  dropped 32 of 576 steps, and a repeated time was stored twice. That was undone. Rounding up only after a first file of integers would still give a join and a series of appends different numbers.
+  With neither, `test_a_join_and_appends_store_the_same_times` finds them the same.

@@ -1,8 +1,9 @@
-# `--fill data` doesn't keep the fill value of a Zarr 2 array that names its axes
-
-**Open.**
+# The ones of a `zarr.ones` array that names its axes became NaN
 
 - **Found by:** an independent test of the fixes of imports.
-- **Showed:** `formats/fill_data_is_ignored_for_zarr_ones`. The ones of such an array become NaN, as they do in xarray.
-- **Cause:** xarray keeps its `_FillValue` there, and `--fill` overrides no `_FillValue`.
-- **Tried:** on paper, to let the option win. An import of all variables that needs it for one would then silently make data of the others' -9999.
+- **Showed:** `formats/fill_data_is_ignored_for_zarr_ones`, even with `--fill data`.
+- **Cause:** xarray keeps its `_FillValue` in Zarr 2's `fill_value`, and `--fill` overrides no `_FillValue`.
+- **Fix:** the two fill values that zarr's own constructors give, 0 and 1, are in doubt. `--fill` decides, and an import that meets a 1 without it fails.
+- **Tests:** the case.
+- **Cost:** a store whose `_FillValue` really is 1 needs `--fill missing`.
+- **Tried:** on paper, to let the option win over every such value. An import that needs it for one variable or coordinate would then silently make data of the others' -9999.

@@ -11,7 +11,7 @@ namespace {
 constexpr std::array kEncodingAttributes = {"scale_factor", "add_offset", "missing_value",
                                             "valid_min",    "valid_max",  "valid_range"};
 
-std::optional<Number> packing_number(const Variable& variable, const char* name) {
+std::optional<Number> one_number(const Variable& variable, const char* name) {
   const std::optional<Values> values = values_of(variable, name);
   if (!values) return std::nullopt;
   if (values->size() != 1 || !std::isfinite(values->numbers().front()))
@@ -35,15 +35,16 @@ ElementType float_type_for(const Variable& variable) {
 void read_missing(const Stored& variable, Readings::Fill chosen, Encoding& encoding) {
   std::vector<Number>& missing = encoding.missing;
   const bool is_data = chosen == Readings::Fill::data;
-  // A fill value of 0 is Zarr's default. For floats, xarray's would be NaN.
-  const bool doubts_zero = variable.has_implied_fill &&
-                           variable.attributes.contains("_FillValue") &&
-                           chosen == Readings::Fill::unknown && is_float(variable.type);
+  // zarr.zeros and zarr.ones give these fill values. Only among integers is 0 a usual mark.
+  std::optional<Number> doubted;
+  if (variable.has_implied_fill && chosen == Readings::Fill::unknown)
+    doubted = one_number(variable, "_FillValue");
+  if (doubted == 0 && !is_float(variable.type)) doubted.reset();
   if (is_float(variable.type) && !variable.attributes.contains("_FillValue") && !is_data)
     missing.push_back(NC_FILL_DOUBLE);
   if (variable.has_missing_times) missing.push_back(kNotATime);
   for (const char* name : {"_FillValue", "missing_value"}) {
-    if (((is_data && variable.has_implied_fill) || doubts_zero) &&
+    if (((is_data && variable.has_implied_fill) || doubted) &&
         name == std::string_view("_FillValue"))
       continue;
     const Values given = values_of(variable, name).value_or(Values{});
@@ -57,8 +58,9 @@ void read_missing(const Stored& variable, Readings::Fill chosen, Encoding& encod
         missing.push_back(number);
     }
   }
-  if (doubts_zero && std::ranges::count(missing, 0) == 0 && !encoding.stored_range.excludes(0))
-    encoding.ambiguous_fill = 0;
+  if (doubted && std::ranges::count(missing, *doubted) == 0 &&
+      !encoding.stored_range.excludes(*doubted))
+    encoding.ambiguous_fill = doubted;
 }
 
 void read_default_fill(const Stored& variable, Readings::Fill chosen, Encoding& encoding) {
@@ -122,8 +124,8 @@ std::optional<Values> values_of(const Variable& variable, const char* name) {
 }
 
 Encoding encoding_of(const Stored& variable, const Readings& readings) {
-  Encoding encoding{.scale = packing_number(variable, "scale_factor"),
-                    .offset = packing_number(variable, "add_offset")};
+  Encoding encoding{.scale = one_number(variable, "scale_factor"),
+                    .offset = one_number(variable, "add_offset")};
   read_limits(variable, readings.limits, encoding);
   read_missing(variable, readings.fill, encoding);
   read_default_fill(variable, readings.fill, encoding);

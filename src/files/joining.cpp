@@ -1,6 +1,7 @@
 #include "files/joining.hpp"
 
 #include <cmath>
+#include <regex>
 
 #include "files/calendar.hpp"
 #include "files/decoder.hpp"
@@ -69,6 +70,26 @@ void refine_together(Field& model, const std::vector<const Field*>& parts,
     blank_missing_times(label);
     if (label.variable.attributes.contains("units"))
       label.variable.attributes["units"] = finer->units;
+  }
+}
+
+// An image may give a time for each of its lines. Another image of the same lines doesn't go below
+// it.
+void require_other_places(const Label& axis) {
+  static const std::regex kPlace(
+      "degrees?_?(north|east|N|E)|(grid_)?(lat|long)itude|projection_.*");
+  const auto says_place = [&](const char* key) {
+    return std::regex_match(text_of(axis.variable.attributes, key).substr(0, 40), kPlace);
+  };
+  if (!says_place("units") && !says_place("standard_name")) return;
+  std::vector<Number> places = axis.values.numbers();
+  std::erase_if(places, [](Number place) { return std::isnan(place); });
+  std::ranges::sort(places);
+  if (const auto twice = std::ranges::adjacent_find(places); twice != places.end()) {
+    fail(
+        "the times lie along {}, which holds places, and its {} would come twice. Give each image "
+        "a time dimension of its own",
+        axis.variable.name, *twice);
   }
 }
 
@@ -161,6 +182,7 @@ Label joined_label(const std::vector<const Field*>& parts, const std::string& na
   }
   if (variable.type != ElementType::int8 && is_mask(variable)) variable.attributes.erase("dtype");
   Label joined{variable, std::move(values)};
+  if (name == time) require_other_places(joined);
   if (is_float(variable.type) && are_time_units(TimeScale::of(model, variable).units))
     blank_missing_times(joined);
   return joined;

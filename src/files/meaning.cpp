@@ -10,11 +10,24 @@ namespace {
 
 using labels::text_of;
 
+// The EPSG code with which a WKT or a name such as "epsg:4326" ends, or nothing.
+std::string code_in(const std::string& text) {
+  constexpr std::size_t kEnd = 80;
+  static const std::regex kForm(R"re((?:ID|AUTHORITY)\["EPSG", *"?(\d+)"?\]\s*\]\s*$)re"
+                                R"(|^(?:\+init=|urn:ogc:def:crs:)?EPSG::?(\d+)$)",
+                                std::regex::icase);
+  const std::string end = text.substr(text.size() - std::min(text.size(), kEnd));
+  std::smatch parts;
+  return std::regex_search(end, parts, kForm) ? parts.str(1) + parts.str(2) : "";
+}
+
 void require_same_attribute(const Variable& a, const Variable& b, const std::string& key) {
   const auto numbers_in = [&](const Variable& variable) {
     const auto found = variable.attributes.find(key);
     return found == variable.attributes.end() ? nullptr : std::get_if<Values>(&found->second);
   };
+  const std::string code = code_in(text_of(a.attributes, key));
+  if (!code.empty() && code == code_in(text_of(b.attributes, key))) return;
   const Values* x = numbers_in(a);
   const Values* y = numbers_in(b);
   if (x == nullptr || y == nullptr || !have_same_values(*x, *y))
@@ -24,15 +37,6 @@ void require_same_attribute(const Variable& a, const Variable& b, const std::str
 std::string wkt_of(const Variable& mapping) {
   return text_of(mapping.attributes,
                  mapping.attributes.contains("crs_wkt") ? "crs_wkt" : "spatial_ref");
-}
-
-// The EPSG code with which a WKT ends, or nothing.
-std::string code_in(const std::string& wkt) {
-  constexpr std::size_t kEnd = 80;
-  static const std::regex kForm(R"re((?:ID|AUTHORITY)\["EPSG", *"?(\d+)"?\]\s*\]\s*$)re");
-  const std::string end = wkt.substr(wkt.size() - std::min(wkt.size(), kEnd));
-  std::smatch parts;
-  return std::regex_search(end, parts, kForm) ? parts.str(1) : "";
 }
 
 // Whether its attributes define the projection without its WKT.

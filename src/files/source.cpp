@@ -36,6 +36,14 @@ void declare_missing_times(const Reader& reader, Stored& stored) {
   }
 }
 
+// For a variable of one cell.
+bool is_unwritten(const Reader& reader, const Stored& stored) {
+  return has_gaps(reader, stored) ||
+         (stored.default_fill && stored.default_fill->means != DefaultFill::Means::data &&
+          are_equal(stored.default_fill->value,
+                    reader.read(stored, dynamic::whole(stored.extents))));
+}
+
 }  // namespace
 
 void with_reader(const Path& path, const Readings& readings, Stamps* stamps,
@@ -85,10 +93,15 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
       fail("it has no variable \"{}\". It has: {}", variable, fmt::join(reader.names(), ", "));
     if (!stored->holds.empty()) fail("\"{}\" holds {}", variable, stored->holds);
     if (stored->extents.empty()) fail("\"{}\" is a single value, with no dimensions", variable);
-    stored->has_missing_gaps =
-        readings.fill == Readings::Fill::missing && has_gaps(reader, *stored);
-    if (readings.fill != Readings::Fill::data) declare_missing_times(reader, *stored);
-    source = Source(path, *stored, readings);
+    Readings own = readings;
+    // A grid mapping is only its attributes, so most writers give it no value.
+    if (own.fill == Readings::Fill::unknown && dynamic::count_of(stored->extents) == 1 &&
+        defines_projection(*stored) && is_unwritten(reader, *stored))
+      own.fill = Readings::Fill::missing;
+    stored->has_missing_gaps = own.fill == Readings::Fill::missing && has_gaps(reader, *stored);
+    if (own.fill != Readings::Fill::data && !stored->is_exported)
+      declare_missing_times(reader, *stored);
+    source = Source(path, *stored, own);
     std::optional<Described> noted = described_as_noted(reader, *stored, warnings);
     described =
         noted ? std::move(*noted)

@@ -6,9 +6,11 @@
 #include <udunits2.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <memory>
 #include <mutex>
+#include <regex>
 
 #include "files/dataset.hpp"
 
@@ -62,20 +64,33 @@ Cancelled cancelled_in(const std::string& units) {
   return {};
 }
 
-// Whether they count radians, and whether steradians.
-std::pair<bool, bool> angles_in(const std::string& units) {
-  std::pair<bool, bool> angles;
-  for (const std::string& word : words_in(absl::AsciiStrToLower(units))) {
-    const bool is_solid = word.ends_with("sr") || absl::StrContains(word, "steradian");
-    angles.first |= !is_solid && (word.ends_with("rad") || absl::StrContains(word, "radian"));
-    angles.second |= is_solid;
-  }
-  return angles;
+// Their power of the radian, as in "rad-1". A steradian is "rad2".
+std::string angle_in(const std::string& units) {
+  static const std::regex kAngle(R"(rad-?\d*)");
+  const std::lock_guard lock(mutex);
+  std::array<char, 256> definition{};
+  ut_format(parse(units).get(), definition.data(), definition.size() - 1, UT_DEFINITION);
+  std::cmatch angle;
+  return std::regex_search(definition.data(), angle, kAngle) ? angle.str() : "";
+}
+
+// The first letter of the direction that "degrees_north" and its like have, or nothing.
+std::string direction_in(const std::string& units) {
+  static const std::regex kDirection("degrees?_?([netw])");
+  const std::string lower = absl::AsciiStrToLower(units);
+  std::smatch parts;
+  return std::regex_search(lower, parts, kDirection) ? parts.str(1) : "";
+}
+
+bool differ_in_direction(const std::string& a, const std::string& b) {
+  const std::string x = direction_in(a);
+  const std::string y = direction_in(b);
+  return !x.empty() && !y.empty() && x != y;
 }
 
 // UDUNITS takes a fraction by mass and one by volume both for 1, and so it does an angle.
 bool are_of_one_kind(const std::string& a, const std::string& b) {
-  if (angles_in(a) != angles_in(b)) return false;
+  if (angle_in(a) != angle_in(b) || differ_in_direction(a, b)) return false;
   const Cancelled x = cancelled_in(a);
   const Cancelled y = cancelled_in(b);
   if (x.unit.empty() || y.unit.empty()) return !x.is_repeated && !y.is_repeated;

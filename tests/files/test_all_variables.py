@@ -5,7 +5,9 @@ import subprocess
 from pathlib import Path
 
 import h5py
+import netCDF4
 import numpy as np
+import pytest
 import zarr
 from conftest import TARN, new_name
 from samples import Given, netcdf
@@ -56,3 +58,13 @@ def test_a_link_to_a_group(tmp_path: Path) -> None:
         zarr.open_group(tmp_path / name).array("v", [1.0])
     (tmp_path / "in/g").symlink_to(tmp_path / "other")
     assert outcome(tmp_path / "in") == ({"v"}, {"g"})
+
+
+@pytest.mark.parametrize("form", ["NETCDF3_CLASSIC", "NETCDF4"])
+@pytest.mark.parametrize("kind", ["i1", "i4"])
+def test_a_grid_mapping_with_no_value_and_no_user(tmp_path: Path, form: str, kind: str) -> None:
+    with netCDF4.Dataset(tmp_path / "in", "w", format=form) as root:
+        root.createDimension("one", 1)
+        root.createVariable("v", "f4", "one")[:] = 1
+        root.createVariable("crs", kind, "one").grid_mapping_name = "latitude_longitude"
+    assert outcome(tmp_path / "in") == ({"v", "crs"}, set())

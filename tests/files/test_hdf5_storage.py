@@ -100,3 +100,17 @@ def test_netcdfs_default_fill_is_data_in_plain_hdf5(tmp_path: Path) -> None:
     with h5py.File(tmp_path / "in", "w") as root:
         root["v"] = np.array([1, 65535], "u2")
     assert list(through(tmp_path / "in")[0].v) == [1, 65535]
+
+
+@pytest.mark.parametrize("kind", ["soft", "hard", "external"])
+def test_a_link_to_a_group(tmp_path: Path, kind: str) -> None:
+    def linked(target: str) -> Path:
+        with h5py.File(tmp_path / "in", "w") as root:
+            root["v"] = root["beside/w"] = root["inner/w"] = ROWS
+            links = {"soft": h5py.SoftLink(target), "external": h5py.ExternalLink("in", target)}
+            root["inner/link"] = links.get(kind, root[target])
+        return tmp_path / "in"
+
+    np.testing.assert_array_equal(through(linked("/beside"))[0].v, ROWS)
+    for above in "/", "/inner":
+        assert '"inner/link" is a link to a group that holds it' in refused(linked(above))

@@ -8,7 +8,7 @@ import pytest
 import xarray as xr
 import zarr
 from conftest import TARN, imported, new_name, refusal, run, stats
-from samples import refused, through
+from samples import netcdf, refused, through
 
 NAT = np.iinfo(np.int64).min
 
@@ -109,3 +109,27 @@ def test_a_mask_takes_no_other_numbers(tmp_path: Path) -> None:
     run(TARN, "import", "--append", day(tmp_path, 0, bits, dtype="bool"), *options)
     run(TARN, "import", "--append", day(tmp_path, 1, bits), *options)
     assert "is a mask" in refusal("import", "--append", day(tmp_path, 2, bits * 5), *options)
+
+
+@pytest.mark.parametrize("ending", ["nc", "zarr"])
+def test_an_export_keeps_the_least_integer_among_times(tmp_path: Path, ending: str) -> None:
+    name, values = new_name(), [NAT, 2**60 + 1]
+    file = day(tmp_path, 0, values, units="seconds")
+    run(TARN, "import", file, "--var", "v", "--as", name, "--fill", "data")
+    run(TARN, "export", name, tmp_path / f"export.{ending}")
+    assert through(tmp_path / f"export.{ending}")[0].v.values.tolist() == [values]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_join_and_appends_store_the_same_times(tmp_path: Path, seed: int) -> None:
+    draws, files = np.random.default_rng(seed), []
+    minutes = np.cumsum(draws.integers(1, 3000, 4))
+    for k, minute in enumerate(minutes):
+        unit, length = [("days", 1440), ("hours", 60), ("minutes", 1)][draws.integers(3)]
+        origin = minute if draws.integers(2) else 0
+        units = f"{unit} since {np.datetime64('2020-01-01T00:00') + origin}"
+        time = [(minute - origin) / length] if origin == 0 else [0]
+        files.append(tmp_path / f"{k}.nc")
+        netcdf(files[-1], {"time": ("time", time, {"units": units}), "v": ("time", [k], {})})
+    joined, appended = joined_and_appended(files, decode_times=False)
+    xr.testing.assert_identical(joined.time, appended.time)

@@ -60,3 +60,43 @@ def test_land_points_keep_their_grid(tmp_path: Path) -> None:
         "v": ("land", [1.0, 2.0], {}),
     }
     assert list(through(netcdf(tmp_path / "in", variables))[0].lat) == [10, 20]
+
+
+def days_with(folder: Path, key: str, *texts: str) -> list[Path]:
+    return [
+        netcdf(folder / str(k), {"time": ("time", [k], DAYS), "v": ("time", [1.0], {key: text})})
+        for k, text in enumerate(texts)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("key", "text", "same", "other"),
+    [
+        ("units", "degrees_north", "degree_N", "degrees_east"),
+        ("units", "degreesE", "degrees", "degrees_true"),
+        ("units", "m/rad", "m radian-1", "m rad"),
+        ("units", "rad2 s-1", "sr/s", "rad s-1"),
+        ("units", "m2 s degree-1", "m2 s/degrees", "m2 s"),
+        ("crs", "EPSG:4326", "epsg:4326", "epsg:4269"),
+        ("crs", "+init=epsg:32633", 'PROJCS["UTM 33N",AUTHORITY["EPSG","32633"]]', "EPSG:32634"),
+        ("proj:code", "EPSG:3031", "urn:ogc:def:crs:EPSG::3031", "ESRI:3031"),
+    ],
+)
+def test_only_spellings_of_one_thing_join(
+    tmp_path: Path, key: str, text: str, same: str, other: str
+) -> None:
+    assert through(*days_with(tmp_path, key, text, same))[0].v.attrs[key] == text
+    assert other in refused(*days_with(tmp_path, key, text, other))
+
+
+def test_images_with_a_time_for_each_line(tmp_path: Path) -> None:
+    def image(k: int, lines: list[float]) -> Path:
+        variables: dict[str, Given] = {
+            "y": ("y", lines, {"units": "degrees_north"}),
+            "scanned": ("y", [k, k + 0.5], DAYS),
+            "v": ("y x", np.full((2, 3), k), {"coordinates": "scanned"}),
+        }
+        return netcdf(tmp_path / str(k), variables)
+
+    assert list(through(image(0, [10, 20]), image(1, [30, 40]))[0].y) == [10, 20, 30, 40]
+    assert "would come twice" in refused(image(0, [10, 20]), image(1, [10, 20]))

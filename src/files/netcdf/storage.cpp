@@ -6,6 +6,7 @@
 
 #include <climits>
 #include <cmath>
+#include <set>
 
 #include "files/stamps.hpp"
 
@@ -115,6 +116,36 @@ void note_external_files(hid_t dataset, Stamps& stamps) {
   }
 }
 
+// It follows links as netcdf-c does. `above` has the file and address of each group on the way
+// here.
+void add_datasets(hid_t group, const Path& path, std::set<std::pair<std::uint64_t, haddr_t>> above,
+                  std::vector<std::string>& paths) {
+  H5O_info_t self{};
+  checked(H5Oget_info2(group, &self, H5O_INFO_BASIC));
+  if (!above.emplace(self.fileno, self.addr).second)
+    fail("its \"{}\" is a link to a group that holds it, which NetCDF doesn't allow",
+         path.string());
+  std::vector<std::string> names;
+  const auto add = [](hid_t /*group*/, const char* name, const H5L_info_t* /*link*/, void* all) {
+    static_cast<std::vector<std::string>*>(all)->emplace_back(name);
+    return 0;
+  };
+  if (H5Literate(group, H5_INDEX_NAME, H5_ITER_NATIVE, nullptr, add, &names) < 0)
+    fail("{}", kCannotOpen);
+  for (const std::string& name : names) {
+    const std::string link = path / name;
+    const Hdf5Id object(H5Oopen(group, name.c_str(), H5P_DEFAULT),
+                        fmt::format("its \"{}\" is damaged, or is a link to nothing", link));
+    if (H5Iget_type(object.id) == H5I_GROUP) add_datasets(object.id, link, above, paths);
+    if (H5Iget_type(object.id) != H5I_DATASET) continue;
+    if (H5DSis_scale(object.id) <= 0) {
+      paths.push_back(absl::StrReplaceAll(link, {{kNotACoordinate, ""}}));
+    } else if (extents_of(Hdf5Id(H5Dget_space(object.id)).id).empty()) {
+      fail("its dimension scale \"{}\" has no shape, which NetCDF doesn't allow", link);
+    }
+  }
+}
+
 }  // namespace
 
 Storage::Storage(const Path& file, const std::string& variable)
@@ -182,23 +213,8 @@ void Storage::for_each_part(const Region& region, Stamps* stamps,
 
 std::vector<std::string> datasets_in(const Path& file) {
   const Hdf5Id root(H5Fopen(file.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT), kCannotOpen);
-  std::vector<std::string> links;
-  const auto add = [](hid_t /*group*/, const char* name, const H5L_info_t* /*link*/, void* all) {
-    static_cast<std::vector<std::string>*>(all)->emplace_back(name);
-    return 0;
-  };
-  if (H5Lvisit(root.id, H5_INDEX_NAME, H5_ITER_NATIVE, add, &links) < 0) fail("{}", kCannotOpen);
   std::vector<std::string> paths;
-  for (const std::string& link : links) {
-    const Hdf5Id object(H5Oopen(root.id, link.c_str(), H5P_DEFAULT),
-                        fmt::format("its \"{}\" is damaged, or is a link to nothing", link));
-    if (H5Iget_type(object.id) != H5I_DATASET) continue;
-    if (H5DSis_scale(object.id) <= 0) {
-      paths.push_back(absl::StrReplaceAll(link, {{kNotACoordinate, ""}}));
-    } else if (extents_of(Hdf5Id(H5Dget_space(object.id)).id).empty()) {
-      fail("its dimension scale \"{}\" has no shape, which NetCDF doesn't allow", link);
-    }
-  }
+  add_datasets(root.id, "", {}, paths);
   return paths;
 }
 

@@ -35,7 +35,8 @@ class Storage {
 };
 
 // The paths of a file's datasets, less those that only stand for a dimension. netcdf-c skips those
-// whose types it lacks. Throws for a dimension scale with no shape, on which it would crash.
+// whose types it lacks. Throws for a dimension scale with no shape, on which it would crash, and
+// for links in a circle, which it would follow without end.
 std::vector<std::string> datasets_in(const Path& file);
 
 }  // namespace tarn::files::netcdf

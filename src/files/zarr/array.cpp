@@ -192,7 +192,9 @@ Array read_version_2(const Json& metadata, const Json& attributes, const std::st
   // For xarray, fill_value marks missing values. Elsewhere it may as well be the commonest value.
   if (!fill.is_null() && !fill.is_boolean() && (!names.is_null() || fill == "NaN")) {
     const bool is_implied = array.variable.attributes.try_emplace("_FillValue", array.fill).second;
-    array.variable.has_implied_fill = is_implied && fill == 0;
+    const bool is_a_constructors =
+        fill.is_number() && std::set{0.0, 1.0}.contains(fill.get<double>());
+    array.variable.has_implied_fill = is_implied && is_a_constructors;
   }
 
   array.pipeline = {row_major(array.variable.extents.size()), type.front() == '>'};

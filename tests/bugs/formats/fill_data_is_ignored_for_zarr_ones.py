@@ -1,9 +1,7 @@
 """`--fill data` keeps the ones of a zarr.ones array that has a copy of an export's attributes."""
 
-# Open bug: expected to fail.
-
 import zarr
-from _small_files import netcdf, values_of
+from _small_files import is_refused, netcdf, said, values_of
 from rig import Cluster, undecided, verdict
 
 cluster = Cluster()
@@ -22,4 +20,8 @@ def imported(name, attributes):
 if (control := imported("control", {})) != [0.5, 1, 1]:
     undecided(f"the control gave {control}")
 values = imported("derived", zarr.open_array("export.zarr/v").attrs.asdict())
-verdict(values == [0.5, 1, 1], f"[0.5, 1, 1] with --fill data became {values}")
+unasked = cluster.tarn("import", "derived.zarr", "--var", "w", "--as", "unasked")
+verdict(
+    values == [0.5, 1, 1] and is_refused(cluster, unasked, "unasked"),
+    f"[0.5, 1, 1] with --fill data became {values}. Without it: {said(unasked)}",
+)

@@ -3,7 +3,7 @@
 import os
 
 import h5py
-from _changing import import_while
+from _changing import import_across, import_while
 from _small_files import listed
 from rig import SCRATCH, Cluster, verdict
 
@@ -27,8 +27,10 @@ def is_noticed(name, path, keeps_time):
             if keeps_time:
                 os.utime(year, ns=(before.st_atime_ns, before.st_mtime_ns))
 
-    code, words = import_while(cluster, (path, "--var", "tas", "--as", name), YEARS[1], change)
-    return code == 1 and "changed while" in words and not listed(cluster, name)
+    command = path, "--var", "tas", "--as", name
+    ends = import_while(cluster, command, YEARS[1], change), import_across(cluster, command, change)
+    are_refused = all(code == 1 and "changed while" in words for code, words in ends)
+    return are_refused and not listed(cluster, name)
 
 
 seen = {
