@@ -1,8 +1,8 @@
 #include "files/source.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/strip.h>
 
+#include "caller/library/crash_guard.hpp"
 #include "files/backup_note.hpp"
 #include "files/drafts.hpp"
 #include "files/gaps.hpp"
@@ -14,8 +14,6 @@
 
 namespace tarn::files {
 namespace {
-
-thread_local const char* path_being_read = nullptr;
 
 std::unique_ptr<Reader> open_reader(const Path& path, const Readings& readings, Stamps* stamps) {
   if (std::filesystem::is_directory(path)) return open_zarr(path, readings.is_blanked, stamps);
@@ -48,18 +46,19 @@ bool is_unwritten(const Reader& reader, const Stored& stored) {
 
 void with_reader(const Path& path, const Readings& readings, Stamps* stamps,
                  const std::function<void(const Reader&)>& work) {
-  path_being_read = path.c_str();
-  const absl::Cleanup at_end = [] { path_being_read = nullptr; };
+  const std::string at_crash = fmt::format(
+      "tarn: {}: the library that reads it crashed, so it may be damaged. Nothing was saved from "
+      "it\n",
+      path.string());
   in_context(path.string(), [&] {
     try {
-      work(*open_reader(path, readings, stamps));
+      library::CrashGuard::run_or_exit([&] { work(*open_reader(path, readings, stamps)); },
+                                       at_crash);
     } catch (const std::filesystem::filesystem_error& error) {
       fail("{}", error.what());
     }
   });
 }
-
-const char* file_being_read() { return path_being_read; }
 
 Source::Source(const Path& path, Stored stored, const Readings& readings)
     : path_(path),

@@ -12,9 +12,6 @@ namespace tarn::files {
 void with_reader(const Path& path, const Readings& readings, Stamps* stamps,
                  const std::function<void(const Reader&)>& work);
 
-// The path for which this thread is in with_reader(), or null. A signal's handler may call this.
-const char* file_being_read();
-
 // It holds no file open, so there can be thousands. Its faults name the file.
 class Source {
  public:

@@ -19,6 +19,8 @@ namespace {
 
 constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
 
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::string_view last_words;
+
 // For a handler to run on once the thread's own stack has overflowed.
 class SpareStack {
  public:
@@ -85,6 +87,10 @@ class CrashGuard::Handlers {
     Landing* const own = landing;
     const bool is_from_outside = info->si_code <= 0 && info->si_pid != getpid();
     if (own == nullptr || !own->is_within_reach() || is_from_outside) {
+      if (!last_words.empty() && !is_from_outside) {
+        std::ignore = ::write(STDERR_FILENO, last_words.data(), last_words.size());
+        std::_Exit(EXIT_FAILURE);
+      }
       std::signal(signal, SIG_DFL);
       std::raise(signal);
       return;
@@ -124,6 +130,14 @@ std::optional<std::string> CrashGuard::run(absl::FunctionRef<void()> body) {
                                 : fmt::format("the body crashed with signal {} ({})", own->signal,
                                               sigdescr_np(own->signal));
   return cause + own->backtrace.text();
+}
+
+void CrashGuard::run_or_exit(absl::FunctionRef<void()> work, std::string_view message) {
+  const Handlers handlers;
+  const SpareStack stack;
+  last_words = message;
+  const absl::Cleanup at_end = [] { last_words = {}; };
+  work();
 }
 
 void CrashGuard::note_exit(int code) {

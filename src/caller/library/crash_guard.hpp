@@ -15,6 +15,9 @@ class CrashGuard {
   // Gives the cause if `body` has crashed, in which case none of its destructors has run. It leaves
   // alone the signals that the program handles, other threads, and OpenMP regions within `body`.
   static std::optional<std::string> run(absl::FunctionRef<void()> body);
+  // For a library that may have damaged the heap by the time it crashes. The program then prints
+  // `message`, and exits with a failure.
+  static void run_or_exit(absl::FunctionRef<void()> work, std::string_view message);
   // Returns only if the calling thread is in no such body.
   static void note_exit(int code);
 

@@ -7,7 +7,6 @@
 
 #include <atomic>
 #include <csignal>
-#include <cstring>
 #include <thread>
 
 #include "caller/library/transient_arrays.hpp"
@@ -70,24 +69,6 @@ class Meter {
   bool on_terminal_ = isatty(STDERR_FILENO) != 0;
 };
 
-// The libraries that read files crash on some damaged ones.
-void report_crashes_of_readers() {
-  struct sigaction action {};
-  action.sa_handler = [](int number) {
-    if (file_being_read() == nullptr) {
-      std::raise(number);
-      return;
-    }
-    for (const char* text : {"tarn import: ", file_being_read(),
-                             ": the library that reads it crashed, so it may be damaged. Nothing "
-                             "was imported\n"})
-      std::ignore = ::write(STDERR_FILENO, text, std::strlen(text));
-    ::_exit(EXIT_FAILURE);
-  };
-  action.sa_flags = SA_RESETHAND;
-  for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) sigaction(number, &action, nullptr);
-}
-
 struct ImportArguments {
   std::vector<std::filesystem::path> files;
   std::string variable;
@@ -135,7 +116,6 @@ std::map<std::string, Index> chunk_lengths(const std::vector<std::string>& words
 
 std::vector<Imported> run_import(const ImportArguments& given) {
   const Meter meter("Importing " + given.array);
-  report_crashes_of_readers();
   Import job{given.files, given.array, meter.progress(), given.readings,
              nodes_for("import", given.use)};
   if (!given.variable.empty())
