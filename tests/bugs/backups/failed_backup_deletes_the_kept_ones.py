@@ -4,7 +4,8 @@ import atexit
 import shutil
 
 from _mounts import mount, unmount
-from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
+from _gate import GatedCluster, holding, start_until_held
+from rig import SCRATCH, TARN, must, verdict
 
 MAKE = "import numpy, tarn\ntarn.create('rain', (2000, 4096), block=(1, 4096))[...] = numpy.random.default_rng(1).random((2000, 4096))"
 disk, point = SCRATCH / "disk", SCRATCH / "mnt"
@@ -12,7 +13,7 @@ folder = point / "tarn"
 disk.mkdir()
 point.mkdir()
 atexit.register(unmount, point)
-cluster = Cluster(3)
+cluster = GatedCluster(3)
 must("/usr/bin/python3", "-c", MAKE, env=cluster.env)
 mount(disk, point)
 for night in range(4):
@@ -27,17 +28,14 @@ mount(disk, point)
 must(TARN, "backup", folder, "--verify", env=cluster.env)
 
 unmount(point)
-backup = cluster.start(TARN, "backup", folder)
-while backup.poll() is None and not any(folder.glob("data/000001/[0-9]*")):
-    pass
-mount(disk, point)
+with holding("create */data/000001/[0-9]*/*"):
+    backup = start_until_held(cluster, "backup", folder)
+    mount(disk, point)
 said = "".join(backup.communicate())
 print(said)
 verified = cluster.tarn("backup", folder, "--verify")
 restored = cluster.tarn("restore", folder, "rain", "--backup", 4, "--as", "back")
-if backup.returncode == 0 and verified.returncode == 0:
-    undecided("the backup ended before the disk was mounted")
 verdict(
-    verified.returncode == 0 and restored.returncode == 0,
+    backup.returncode != 0 and verified.returncode == 0 and restored.returncode == 0,
     f"it said '...{said[-34:].strip()}'. {verified.stdout} The restore exited with {restored.returncode}",
 )

@@ -1,11 +1,11 @@
 """A backup that was suspended while others were taken and pruned fails, or counts as the newest."""
 
 import signal
-import time
 
-from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
+from _gate import GatedCluster, holding, interrupt_first_backup, start_until_held
+from rig import SCRATCH, TARN, must, undecided, verdict
 
-cluster = Cluster(3)
+cluster = GatedCluster(3)
 
 
 def python(source: str) -> str:
@@ -18,18 +18,10 @@ def tarn(*words: object) -> str:
 
 def attempt(name: str, prunes: bool) -> tuple[bool, str]:
     folder = SCRATCH / name
-    interrupted = cluster.start(TARN, "backup", folder)
-    while interrupted.poll() is None and not (folder / "data/000001").exists():
-        pass
-    interrupted.kill()
-    if interrupted.wait() == 0:
-        undecided("the first backup ended before it could be killed")
-    time.sleep(1)
-    late = cluster.start(TARN, "backup", folder)
-    time.sleep(2)
-    if late.poll() is not None:
-        undecided("the second backup ended before it could be suspended")
-    late.send_signal(signal.SIGSTOP)
+    interrupt_first_backup(cluster, folder)
+    with holding("open */data/000001/pulse"):
+        late = start_until_held(cluster, "backup", folder)
+        late.send_signal(signal.SIGSTOP)
     for day in 2, 3:
         python(f"tarn.open('rain')[...] = {day}")
         tarn("backup", folder)

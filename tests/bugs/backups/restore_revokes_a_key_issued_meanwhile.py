@@ -1,8 +1,8 @@
 """A restore leaves alone the key, quota and class that a user gets while it runs."""
 
 import os
-import signal
 
+from _gate import GatedCluster, holding, start_until_held
 from _nodes import prepare
 from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 
@@ -12,7 +12,7 @@ must(TARN, "user", "class", "ann", "reserved", env=old.env)
 prepare(old, "save('ann/a', 100)", env={"TARN_CLUSTER": f"{SCRATCH}/old-ann/cluster.toml"})
 must(TARN, "backup", "backups", env=old.env)
 old.down()
-new = Cluster()
+new = GatedCluster()
 
 
 def admit() -> None:
@@ -27,18 +27,11 @@ def admit() -> None:
 if os.environ.get("CONTROL"):
     admit()
 # The pause stands in for a restore that takes hours.
-WATCH = "import tarn\nprint(tarn.names(), flush=True)\nwhile not tarn.names('.pending/leased/bac0bac0bac0'): pass\nprint(flush=True)"
-watcher = new.start("/usr/bin/python3", "-c", WATCH)
-watcher.stdout.readline()
-restore = new.start(TARN, "restore", "backups", "ann/")
-watcher.stdout.readline()
-restore.send_signal(signal.SIGSTOP)
-if new.tarn("ls").stdout:
-    undecided("the restore was too quick")
-if not os.environ.get("CONTROL"):
-    admit()
-restore.send_signal(signal.SIGCONT)
-if restore.wait(60):
+with holding("open */data/000001/[0-9]/*"):
+    restore = start_until_held(new, "restore", "backups", "ann/")
+    if not os.environ.get("CONTROL"):
+        admit()
+if restore.wait():
     undecided(restore.stderr.read())
 used = new.tarn("ls", env={"TARN_CLUSTER": f"{SCRATCH}/ann/cluster.toml"})
 listed = new.tarn("user", "list").stdout.splitlines()[-1]
