@@ -29,8 +29,8 @@ On a one-user cluster, Landlock lets the operator's workers read nearly all of t
 | option | verdict |
 |---|---|
 | hide each folder that a command has named | Reasoned only. It misses a backup that is moved or copied, and Landlock would then also deny new files in every folder above it |
-| the node always opens files for them, and refuses backups by their heading | An open and close in a Python task takes 55 µs, against 4.4. Every program on every local cluster would pay that |
-| **that, from the first backup or restore on** | Chosen. It costs one replay of the steps that are open then |
+| **the node always opens files for them, and refuses backups by their heading** | Chosen. An open and close in a Python task takes 55 µs, against 4.4 |
+| that, from the first backup or restore on | Release 0.4.0 did this, and [left other clusters' backups open](bugs/worker-read-a-backup.md) |
 
 ## Figures
 

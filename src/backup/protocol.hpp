@@ -1,4 +1,4 @@
-// What `tarn backup` and `tarn restore` ask of nodes, methods 580 to 582. Only nodes touch the
+// What `tarn backup` and `tarn restore` ask of nodes, methods 580 and 581. Only nodes touch the
 // folder, so the commands may run anywhere and as any account.
 #pragma once
 
@@ -210,14 +210,6 @@ struct Watch {
   using Reply = std::map<std::uint64_t, Progress>;
   std::set<std::uint64_t> tickets;
   TARN_FIELDS(tickets)
-};
-
-// To every node, before any order. The reply comes once none of its workers can read a backup.
-struct HideFromWorkers {
-  static constexpr net::Method kMethod = 582;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = Nothing;
-  TARN_FIELDS()
 };
 
 }  // namespace tarn::backup

@@ -16,7 +16,6 @@ class Service::Jobs {
         client_(transport, {self}, {.near = self}) {
     serve<Run>(transport);
     serve<Watch>(transport);
-    serve<HideFromWorkers>(transport);
   }
 
  private:
@@ -60,10 +59,6 @@ class Service::Jobs {
       reply[job.ticket] = {job.signals.fraction, job.signals.gives_way, job.signals.steps};
     }
     done(std::move(reply));
-  }
-
-  void answer(const HideFromWorkers&, const Done<>& done) const {
-    options_.hide_backups([done] { done(Nothing{}); });
   }
 
   void start(const Run& run, const Done<Buffer>& done) {

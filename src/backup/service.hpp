@@ -16,8 +16,6 @@ struct ServiceOptions {
   std::function<bool()> must_give_way;
   // Whether workers could read files there. Any thread calls it.
   std::function<bool(const os::Path&)> is_exposed;
-  // Does what HideFromWorkers asks, and then runs the task. It is called on the loop.
-  std::function<void(Task)> hide_backups;
 };
 
 // Serves backup/protocol.hpp. It is used on the transport's loop, and must last as long as the

@@ -18,9 +18,6 @@ inline constexpr std::string_view kPulsePrefix = "pulse-";
 // An empty file, whose name says whose the folder is. A running node holds a lock on it.
 inline constexpr std::string_view kMarkPrefix = "i-am-";
 
-// An empty file, which keeps WorkerOptions::has_backups.
-inline constexpr const char* kBackupsMark = "has-backups";
-
 inline bool has_blobs(const os::Path& folder) {
   std::error_code error;
   return std::filesystem::exists(folder / kStoreFolder / "blobs.data", error);

@@ -64,6 +64,7 @@ bool read_path(const OpenCall& call, PathText& path) {
 os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
   PathText path{};
   if (!read_path(call, path)) return {};
+  if (files.is_trusted() && std::string_view(path.data()).starts_with("/proc/")) return {};
   const auto open_from = [&](int folder) {
     os::Descriptor file = files.open(folder, path.data(), call.flags);
     if (file || files.is_trusted()) return file;
@@ -85,12 +86,28 @@ int tell(int listener, unsigned long request, const void* message) {
   return result;
 }
 
+// A body would take its node's lack of descriptors for a refusal. So it waits, and if the lack
+// lasts, its worker is lost as if the machine had failed.
+os::Descriptor open_when_able(int listener, pid_t worker, const seccomp_notif& notice,
+                              const LentFiles& files) {
+  constexpr int kMostTries = 200;
+  for (int tries = 1;; ++tries) {
+    errno = 0;
+    os::Descriptor file = open_for(open_call_of(notice), files);
+    if (file || (errno != EMFILE && errno != ENFILE) ||
+        tell(listener, SECCOMP_IOCTL_NOTIF_ID_VALID, &notice.id) != 0)
+      return file;
+    if (tries == kMostTries) ::kill(worker, SIGKILL);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
 // A call for a file that is not lent goes on in the worker, where Landlock judges it. So a worker
 // gains nothing by changing the path meanwhile.
-void answer_open(int listener, const seccomp_notif& notice, const LentFiles& files) {
+void answer_open(int listener, pid_t worker, const seccomp_notif& notice, const LentFiles& files) {
   const OpenCall call = open_call_of(notice);
   seccomp_notif_resp response{.id = notice.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
-  if (const os::Descriptor file = open_for(call, files)) {
+  if (const os::Descriptor file = open_when_able(listener, worker, notice, files)) {
     // Linux 5.13 can't add the file and answer in one call.
     const seccomp_notif_addfd loan{.id = notice.id,
                                    .srcfd = static_cast<unsigned>(file.get()),
@@ -104,12 +121,12 @@ void answer_open(int listener, const seccomp_notif& notice, const LentFiles& fil
 // Its threads take turns to listen, so that a slow file holds up no other.
 class Lender : public std::enable_shared_from_this<Lender> {
  public:
-  Lender(os::Descriptor listener, LentFiles files)
-      : listener_(std::move(listener)), files_(std::move(files)) {}
+  Lender(os::Descriptor listener, pid_t worker, LentFiles files)
+      : listener_(std::move(listener)), worker_(worker), files_(std::move(files)) {}
 
   void serve() {
     while (const std::optional<seccomp_notif> notice = take_notice()) {
-      answer_open(listener_.get(), *notice, files_);
+      answer_open(listener_.get(), worker_, *notice, files_);
       --busy_;
     }
   }
@@ -147,6 +164,7 @@ class Lender : public std::enable_shared_from_this<Lender> {
   }
 
   const os::Descriptor listener_;
+  const pid_t worker_;
   const LentFiles files_;
   std::mutex mutex_;
   int threads_ = 1;
@@ -171,7 +189,7 @@ void lend(os::Descriptor socket, Loan loan) {
   const char lends = read_path({worker}, unused) ? 1 : 0;
   if (::send(socket.get(), &lends, 1, MSG_NOSIGNAL) < 0) return;
   socket = {};
-  std::make_shared<Lender>(std::move(listener), std::move(files))->serve();
+  std::make_shared<Lender>(std::move(listener), worker, std::move(files))->serve();
 }
 
 }  // namespace

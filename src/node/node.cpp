@@ -289,12 +289,10 @@ class Node {
     std::vector<os::Path> hidden{options_.folder, cluster_.node_key, cluster_.client_key,
                                  options_.cluster_file.parent_path() / "."};
     if (options_.own_cores) hidden.emplace_back(".");  // The cluster's folder, by any name.
-    std::error_code error;
     const WorkerOptions options{.threads = cluster_.threads,
                                 .memory_bytes = cluster_.memory_bytes,
                                 .disk_bytes = cluster_.disk_bytes,
                                 .one_user = options_.one_user,
-                                .has_backups = std::filesystem::exists(backups_mark(), error),
                                 .prefix = os::install_prefix(),
                                 .readable = options_.readable,
                                 .hidden = std::move(hidden),
@@ -328,25 +326,8 @@ class Node {
             .founding = [this] { return number(server_->host().founding()); },
             .must_give_way =
                 [this] { return supervisor_->has_heavy_load(ProgramClass::kReserved); },
-            .is_exposed = std::bind_front(is_open_to_workers, os::install_prefix()),
-            .hide_backups = [this](Task then) { hide_backups(std::move(then)); }});
+            .is_exposed = std::bind_front(is_open_to_workers, os::install_prefix())});
     return {};
-  }
-
-  // The nodes of a local cluster share it, so it also holds for one that was down or is added.
-  os::Path backups_mark() const {
-    return (options_.own_cores ? "." : options_.folder) / kBackupsMark;
-  }
-
-  void hide_backups(Task then) {
-    if (!options_.one_user || !confinement_.ok()) return then();
-    supervisor_->hide_backups();
-    loop_.offload(
-        [mark = backups_mark()] {
-          if (const auto made = os::open(mark, O_WRONLY | O_CREAT); !made.ok())
-            spdlog::warn("{}", made.status().message);
-        },
-        std::move(then));
   }
 
   Status watch_health() {

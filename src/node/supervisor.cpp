@@ -251,14 +251,6 @@ void Supervisor::keys_changed() {
   }
 }
 
-void Supervisor::hide_backups() {
-  if (std::exchange(options_.has_backups, true)) return;
-  for (const WorkerHandle& worker : all()) {
-    if (worker->pid != 0 && is_trusted(*worker))
-      end(worker, no_worker(*worker, "was stopped, to hide the cluster's first backup from it"));
-  }
-}
-
 void Supervisor::client_closed(const net::Caller& client) {
   for (const WorkerHandle& worker : all()) {
     if (worker->owner.client != client.client || worker->owner.user != client.user) continue;

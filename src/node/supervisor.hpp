@@ -47,8 +47,6 @@ class Supervisor {
   // Ends the workers whose user's key has been revoked or replaced since they started, or whose
   // class has been taken away.
   void keys_changed();
-  // Sets WorkerOptions::has_backups, and ends the workers that could read one.
-  void hide_backups();
   void set_cluster_size(std::size_t nodes) { cluster_size_ = nodes; }
   void time_writes_with(std::shared_ptr<storage::Stopwatch> watch) {
     executables_.time_with(watch);

@@ -19,16 +19,12 @@ constexpr std::array kSystemPaths = {
     "/lib64",    "/etc/ld.so.cache", "/etc/localtime",      "/dev/random",   "/proc",
     "/dev/zero", "/dev/urandom",     "/sys/devices/system", "/sys/kernel/mm"};
 
-// The rest of /usr, such as /usr/local, may hold nodes' folders.
+// The rest of /usr, such as /usr/local, may hold nodes' folders. A backup may lie anywhere.
 std::vector<os::Path> lent_trees(const WorkerOptions& options, const WorkerLaunch& worker) {
   std::vector<os::Path> trees = options.readable;
   trees.emplace_back("/usr");
   if (worker.trusted) trees.emplace_back("/");
   return trees;
-}
-
-bool has_lender(const WorkerOptions& options, const WorkerLaunch& worker) {
-  return !worker.trusted || (options.has_backups && check_confinement().ok());
 }
 
 std::vector<std::string> confinement_arguments(const WorkerOptions& options,
@@ -37,10 +33,9 @@ std::vector<std::string> confinement_arguments(const WorkerOptions& options,
   const auto add = [&](const char* flag, const os::Path& path) {
     arguments.insert(arguments.end(), {flag, os::absolute(path)});
   };
-  const char* const way = has_lender(options, worker) ? "--lent" : "--read";
   if (worker.trusted) arguments.emplace_back("--trusted");
   for (const char* path : kSystemPaths) add("--read", path);
-  for (const os::Path& path : lent_trees(options, worker)) add(way, path);
+  for (const os::Path& path : lent_trees(options, worker)) add("--lent", path);
   add("--read", options.prefix / "lib");
   add("--read", worker.executable);
   for (const os::Path& path : options.hidden) add("--hide", path);
@@ -88,7 +83,8 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
                     "--nice", std::to_string(worker.niceness)},
       .environment = environment_of(options, worker),
       .folder = worker.scratch};
-  if (const Status confinable = check_confinement(); confinable.ok()) {
+  const Status confinable = check_confinement();
+  if (confinable.ok()) {
     const auto walls = confinement_arguments(options, worker);
     launch.arguments.insert(launch.arguments.end(), walls.begin(), walls.end());
   } else if (worker.trusted) {
@@ -114,14 +110,14 @@ Result<StartedWorker> launch_worker(net::EventLoop& loop, const WorkerOptions& o
   launch.descriptors[kBulkSocket] = theirs.bulk.get();
   launch.descriptors[kHandoverSocket] = theirs.handover.get();
   Result<os::Descriptor> lender = os::Descriptor();
-  if (has_lender(options, worker)) {
+  if (confinable.ok()) {
     lender = start_lender({lent_trees(options, worker), options.hidden, worker.trusted});
     if (!lender.ok()) return lender.status();
     static_assert(kLenderSocket == kHandoverSocket + 1);
     launch.descriptors.push_back(lender->get());
   }
   Result<os::Descriptor> file_lender = os::Descriptor();
-  if (has_lender(options, worker) && has_keepers) {
+  if (confinable.ok() && has_keepers) {
     std::ranges::copy(folders_of(worker.user, options.user_reads), std::back_inserter(own_folders));
     file_lender = start_lender(
         {lent_trees(options, worker), options.hidden, worker.trusted, std::move(own_folders)});

@@ -16,9 +16,6 @@ struct WorkerOptions {
   // The operator is the only user. Their workers may read any file that is not hidden, have a
   // looser limit on memory, and run unconfined if the kernel can't confine them.
   bool one_user = false;
-  // The node then opens files for those workers too, as only it can tell a backup wherever that
-  // lies. It is off until the first backup, since it slows each open. See journal/backups.md.
-  bool has_backups = false;
   os::Path prefix;                 // Has bin/tarn-confine, bin/tarn-worker and lib/libtarn.so.
   std::vector<os::Path> readable;  // Beyond the system's programs and libraries.
   std::vector<os::Path> hidden;    // The cluster's data and keys.

@@ -122,7 +122,7 @@ TEST(SharedNodeTest, RefusesAFolderAmongTheLibraries) {
 }
 
 // As in some containers, where the node can't open files for its workers.
-TEST(UnderAnotherListenerTest, TheOneUserStillReadsFilesAfterABackup) {
+TEST(UnderAnotherListenerTest, TheOneUserStillReadsFiles) {
   if (const Status status = check_confinement(); !status.ok()) GTEST_SKIP() << status.message;
   const testing::LocalCluster cluster;
   const testing::Scratch elsewhere;

@@ -41,8 +41,7 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
-      server::OrderFounding{}, health::Report{}, backup::Run{}, backup::Watch{},
-      backup::HideFromWorkers{});
+      server::OrderFounding{}, health::Report{}, backup::Run{}, backup::Watch{});
   add(DiskRefused{});  // Only for workers.
   for (const net::Method method : {net::kLinkProbe, net::kCallBack})
     all.push_back({.method = method});

@@ -224,20 +224,20 @@ Result<std::unique_ptr<Crew>> Crew::open(const os::Path& cluster_file, const os:
   if (!(*store)->connection().user().empty())
     return fault(Code::kDenied, "only the operator's key can back up and restore");
   auto crew = std::make_unique<Crew>(std::move(*store), os::absolute(folder), wait);
-  crew->hide_from_workers();
+  crew->find_silent_nodes();
   return crew;
 }
 
-// A node that is down must not keep the others from a backup.
-void Crew::hide_from_workers() {
+// The first order would otherwise wait for each in turn.
+void Crew::find_silent_nodes() {
   std::ignore = store_->connection().await<Nothing>([this](const Done<>& done) {
     const std::vector<catalog::Member> members = store_->map().members;
     const auto one_done =
         catalog::gather(members.size(), [done](const Status&) { done(Nothing{}); });
     for (const catalog::Member& member : members) {
-      net::call(transport(), {member.id}, backup::HideFromWorkers{},
+      net::call(transport(), {member.id}, backup::Watch{},
                 {.patience = kPatienceWithNode, .timeout = kPatienceWithNode},
-                [this, node = member.id, one_done](const Result<Nothing>& reply) {
+                [this, node = member.id, one_done](const auto& reply) {
                   if (!reply.ok()) suspect_until_[node] = loop().now() + kSuspectFor;
                   one_done({});
                 });

@@ -70,7 +70,7 @@ class Crew {
   class Dispatch;
   using Encode = std::function<Buffer(std::size_t)>;
 
-  void hide_from_workers();
+  void find_silent_nodes();
   Result<std::vector<Buffer>> dispatch(const std::vector<std::optional<GroupId>>& groups,
                                        const Encode& encode, const std::string& label);
 

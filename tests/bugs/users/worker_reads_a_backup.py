@@ -1,15 +1,4 @@
-"""On a one-user cluster, a loop's body can read a backup that was taken before the cluster was set up anew.
-
-Promise: docs/operate/backups.md, "only the nodes' account can read them. The cluster's workers can't".
-docs/operate/confinement.md excuses it: backups are hidden only from the cluster's first backup or restore on.
-What happens: a cluster is backed up, and its workers are refused the files. A second cluster of the account, such as
-one that is set up to be restored, lets the operator's workers open all of them.
-Expected: no worker opens a file of the backup.
-How often: 3 of 3 runs.
-Cause (read in journal/backups.md): the node opens files for the operator's workers only once it has been told to.
-"""
-
-# Open bug: expected to fail.
+"""On a one-user cluster, no loop's body can read a backup, even one from before the cluster was set up."""
 
 from rig import SCRATCH, TARN, Cluster, must, program, undecided, verdict
 
