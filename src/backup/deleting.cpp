@@ -134,8 +134,8 @@ Result<std::uint64_t> Folder::prune(const order::Prune& order) const {
     if (!entries.ok()) return entries.status();
     for (const auto& [path, is_folder] : *entries) {
       const Number backup = number_of(path);
-      const bool is_over =
-          backup == 0 ? token_in(path, kDraftPrefix).has_value() : backup <= order.through;
+      const bool is_over = backup == 0 ? token_in(path, kDraftPrefix).has_value()
+                                       : backup > order.spared && backup <= order.through;
       if (!is_folder || !is_over || path == manifest_of(order.through)) continue;
       if (Status cleared = sweep.clear(path); !cleared.ok()) return cleared;
     }

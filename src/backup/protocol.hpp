@@ -140,7 +140,8 @@ struct Prune {
   std::map<Number, std::uint64_t> removed;
   std::set<FileId> needed;
   bool removes_a_newest = false;  // Of some cluster. That ends any backup that is running.
-  TARN_FIELDS(through, kept, removed, needed, removes_a_newest)
+  Number spared = 0;  // All files of backups up to this one stay, as its needs are unknown.
+  TARN_FIELDS(through, kept, removed, needed, removes_a_newest, spared)
 };
 
 struct NoteHeir {

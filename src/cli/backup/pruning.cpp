@@ -36,6 +36,10 @@ class PruneRun {
           "Left alone {} that other clusters or release 0.4.0 took. --all-clusters prunes those "
           "too.\n",
           others);
+    if (order_.spared != 0)
+      fmt::print(
+          "Left alone all files up to backup {}, as it can't be read to see which it needs.\n",
+          order_.spared);
     return {};
   }
 
@@ -53,6 +57,7 @@ class PruneRun {
       const bool stays = !counts || counted_.size() < wanted_.count;
       (stays ? order_.kept : order_.removed)[number] = one.checksum;
       if (counts && stays) counted_.push_back(number);
+      order_.removes_a_newest |= !stays && !one.author;
     }
     for (const auto& [author, number] : shelf.newest())
       order_.removes_a_newest |= order_.removed.contains(number);
@@ -65,9 +70,12 @@ class PruneRun {
       if (!findings.ok()) return findings.status();
       // Without these, there is no telling what it needs.
       const Shelf::Backup& one = shelf.backups().at(number);
-      if (!one.damage.ok()) return refusal(number, one.damage.message);
+      std::string damage = one.damage.message;
       for (const auto& [group, index] : one.manifest.indices)
-        if (!sizes.files().at(index).empty()) return refusal(number, sizes.files().at(index));
+        if (damage.empty()) damage = sizes.files().at(index);
+      if (damage.empty()) continue;
+      if (std::ranges::count(counted_, number) > 0) return refusal(number, damage);
+      order_.spared = number;
     }
     for (const auto& [file, damage] : sizes.files()) order_.needed.insert(file);
     return {};
