@@ -221,22 +221,21 @@ Result<File> Folder::read_file(const FileId& file) const {
   const Result<Buffer> bytes = opened.ok() ? opened->read_all() : opened.status();
   if (!bytes.ok()) return bytes.status();
   Result<File> decoded = decode_file(*bytes);
-  if (decoded.ok() && digest_of(decoded->blobs) == file.digest &&
-      std::ranges::all_of(decoded->blobs, &storage::Blob::intact))
-    return decoded;
+  if (decoded.ok() && digest_of(decoded->blobs) == file.digest) return decoded;
   return naming<File>(opened->name(), damaged());
 }
 
 Result<Blobs> Folder::read(const FileId& file) const {
   Result<File> read = read_file(file);
   if (!read.ok()) return read.status();
-  return std::move(read->blobs);
+  if (std::ranges::all_of(read->blobs, &storage::Blob::intact)) return std::move(read->blobs);
+  return naming<Blobs>(tree_.name_of(path_of(file)), damaged());
 }
 
-Result<BlockIndex> Folder::read_index(const FileId& file) const {
+Result<BlockIndex> Folder::read_index(const FileId& file, const ArrayFilter& wanted) const {
   const Result<File> read = read_file(file);
   if (!read.ok()) return read.status();
-  return naming(tree_.name_of(path_of(file)), decode_index(*read));
+  return naming(tree_.name_of(path_of(file)), decode_index(*read, wanted));
 }
 
 Result<Pack> Folder::open_pack(const FileId& file) const {

@@ -32,7 +32,7 @@ class Folder {
   Result<FileId> write(const order::Attempt& attempt, GroupId group, const Blobs& blobs) const;
 
   Result<Blobs> read(const FileId& file) const;
-  Result<BlockIndex> read_index(const FileId& file) const;
+  Result<BlockIndex> read_index(const FileId& file, const ArrayFilter& wanted = nullptr) const;
   Result<Pack> open_pack(const FileId& file) const;
   Status check(const FileId& file, bool only_size) const;
 
@@ -47,6 +47,7 @@ class Folder {
   Status plant(const os::Path& path, const os::Path& file, const os::Path& subfolder = {}) const;
   bool has_pulse(Number backup) const;
   Result<OpenFile> open_file(const os::Path& path) const;
+  // Its blobs may not be intact.
   Result<File> read_file(const FileId& file) const;
 
   Result<std::vector<Tree::Entry>> claims_on(Number backup) const;

@@ -23,9 +23,35 @@ std::optional<T> decode_record(const Buffer& bytes, std::uint32_t version) {
 }
 
 template <class T>
+std::optional<T> value_in(const File& file, std::size_t position) {
+  if (position >= file.blobs.size() || !file.blobs[position].intact()) return std::nullopt;
+  return decode_record<T>(file.blobs[position].bytes, file.version);
+}
+
+template <class T>
 std::optional<T> only_value_in(const File& file) {
-  if (file.blobs.size() != 1 || !file.blobs.front().intact()) return std::nullopt;
-  return decode_record<T>(file.blobs.front().bytes, file.version);
+  return file.blobs.size() == 1 ? value_in<T>(file, 0) : std::nullopt;
+}
+
+struct IndexHead {
+  std::vector<FileId> packs;
+  std::vector<ArrayId> arrays;  // Whose places follow.
+  TARN_FIELDS(packs, arrays)
+};
+using PlacesOfArray = std::map<BlockNumber, BlockIndex::Place>;
+
+std::optional<BlockIndex> index_in(const File& file, const ArrayFilter& wanted) {
+  if (file.version == 1) return only_value_in<BlockIndex>(file);
+  std::optional<IndexHead> head = value_in<IndexHead>(file, 0);
+  if (!head || head->arrays.size() + 1 != file.blobs.size()) return std::nullopt;
+  BlockIndex index{std::move(head->packs)};
+  for (std::size_t k = 0; k < head->arrays.size(); ++k) {
+    if (wanted && !wanted(head->arrays[k])) continue;
+    std::optional<PlacesOfArray> places = value_in<PlacesOfArray>(file, k + 1);
+    if (!places) return std::nullopt;
+    for (auto& [block, place] : *places) index.blocks[{head->arrays[k], block}] = std::move(place);
+  }
+  return index;
 }
 
 bool has_valid_arrays(const Contents& contents) {
@@ -65,8 +91,22 @@ Result<File> decode_file(const Buffer& bytes) {
   return file;
 }
 
-Result<BlockIndex> decode_index(const File& file) {
-  std::optional<BlockIndex> index = only_value_in<BlockIndex>(file);
+Blobs encode_index(const BlockIndex& index) {
+  IndexHead head{index.packs};
+  Blobs blobs(1);
+  for (auto next = index.blocks.begin(); next != index.blocks.end();) {
+    const ArrayId array = head.arrays.emplace_back(next->first.first);
+    PlacesOfArray places;
+    for (; next != index.blocks.end() && next->first.first == array; ++next)
+      places[next->first.second] = next->second;
+    blobs.push_back(as_blobs(places).front());
+  }
+  blobs.front() = as_blobs(head).front();
+  return blobs;
+}
+
+Result<BlockIndex> decode_index(const File& file, const ArrayFilter& wanted) {
+  std::optional<BlockIndex> index = index_in(file, wanted);
   if (!index) return damaged();
   for (const auto& [key, place] : index->blocks)
     if (place.has_blob() && place.pack >= index->packs.size()) return damaged();

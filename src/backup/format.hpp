@@ -17,7 +17,8 @@ inline bool is_known_format(std::uint32_t version) {
 // Backups count up from 1 within their folder.
 using Number = std::uint32_t;
 
-// Every file is a list of blobs. A *pack* has one for each block, and the others just one.
+// Every file is a list of blobs. A *pack* has one for each block, an index has a head and one for
+// each array, and the others have just one.
 using Blobs = std::vector<storage::Blob>;
 struct File {
   std::uint32_t version = kFormatVersion;
@@ -132,10 +133,16 @@ Blobs as_blobs(const T& value) {
   return {storage::Blob::of(wire::encode_flat(value))};
 }
 
+Blobs encode_index(const BlockIndex& index);
+
+// Picks the arrays to read from an index, so that damage to the others doesn't count. Null picks
+// all.
+using ArrayFilter = std::function<bool(ArrayId)>;
+
 // These take untrusted bytes. A fault's message completes "the file ...". The first leaves it to
 // its caller to see whether the blobs are intact, and gives kInvalid for an unknown format.
 Result<File> decode_file(const Buffer& bytes);
-Result<BlockIndex> decode_index(const File& file);
+Result<BlockIndex> decode_index(const File& file, const ArrayFilter& wanted = nullptr);
 Result<Manifest> decode_manifest(const File& file);
 Result<Contents> decode_contents(const Buffer& parts);
 

@@ -244,7 +244,8 @@ Status load_in_batches(Job& job, const BlockIndex& index, const LoadedBlocks& bl
 Status perform(Job& job, const order::Load& order) {
   const auto targets = wire::decode<std::map<ArrayId, order::Load::Target>>(order.targets);
   if (!targets || order.stride == 0) return fault(Code::kInvalid, "an order is malformed");
-  const Result<BlockIndex> index = job.folder().read_index(order.index);
+  const Result<BlockIndex> index =
+      job.folder().read_index(order.index, [&](ArrayId array) { return targets->contains(array); });
   if (!index.ok()) return index.status();
   LoadedBlocks blocks;
   for (const auto& [key, place] : index->blocks) {

@@ -39,7 +39,7 @@ class GroupSaver {
       reply_.index = *order_.base;
       return reply_;
     }
-    const Result<FileId> file = write(as_blobs(index_));
+    const Result<FileId> file = write(encode_index(index_));
     if (!file.ok()) return file.status();
     reply_.index = *file;
     reply_.written_bytes += file->bytes;

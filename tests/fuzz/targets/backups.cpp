@@ -5,14 +5,18 @@
 namespace tarn::fuzz {
 namespace {
 
-// The first byte picks a whole file, or the contents of an index, of a manifest or of its parts.
+// The first byte picks a whole file, an index's file, or the contents of a manifest or of its
+// parts.
 bool read_backup(std::string_view input) {
   const std::size_t kind = take_choice(input, 4);
   const Buffer bytes = Buffer::copy_of(input);
   if (kind == 0) return backup::decode_file(bytes).ok();
   if (kind == 3) return backup::decode_contents(bytes).ok();
-  const backup::File file{.blobs = {storage::Blob::of(bytes)}};
-  return kind == 1 ? backup::decode_index(file).ok() : backup::decode_manifest(file).ok();
+  if (kind == 2) return backup::decode_manifest({.blobs = {storage::Blob::of(bytes)}}).ok();
+  Result<backup::File> file = backup::decode_file(bytes);
+  if (!file.ok()) return false;
+  for (storage::Blob& blob : file->blobs) blob = storage::Blob::of(blob.bytes);
+  return backup::decode_index(*file).ok();
 }
 
 Inputs backup_seeds() {
@@ -22,9 +26,8 @@ Inputs backup_seeds() {
                        .names_of_arrays = {{ArrayId{1}, {"a"}}},
                        .users = {{"ann", {}}},
                        .steps = {{"3:ann:first", {{{ArrayId{1}, "a"}}}}}};
-  return {'\0' + std::string(flatten(backup::encode_file(backup::as_blobs(index))).text()),
-          '\1' + std::string(wire::encode_flat(index).text()),
-          '\2' + std::string(wire::encode_flat(manifest).text()),
+  const std::string file(flatten(backup::encode_file(backup::encode_index(index))).text());
+  return {'\0' + file, '\1' + file, '\2' + std::string(wire::encode_flat(manifest).text()),
           '\3' + std::string(wire::encode_flat(manifest.contents).text())};
 }
 
