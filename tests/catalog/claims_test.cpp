@@ -52,6 +52,28 @@ TEST_F(Claims, RivalsAndEditsAreJudgedOnceTheClaimHasEnded) {
   EXPECT_TRUE(apply(2, SetAttributes{"a", {{"x", "1"}}}).status.ok());  // A duplicate.
 }
 
+TEST_F(Claims, NeedTheirInputsToExist) {
+  Amend longer = to_length(20, "first", transaction(1));
+  longer.inputs.arrays = {edit(create("input")).array};
+  edit(Remove{"input"});
+  EXPECT_EQ(edit(longer).status.code, Code::kConflict);
+  longer.inputs.arrays = {edit(create("unshared"), "").array};
+  EXPECT_EQ(edit(longer).status.code, Code::kConflict);
+}
+
+TEST_F(Claims, HoldTheirInputsUntilTheyEnd) {
+  const ArrayId input = edit(Create{{.name = "input", .layout = line(1)}}).array;
+  Amend longer = to_length(20, "first", transaction(1));
+  longer.inputs.arrays = {input};
+  ASSERT_TRUE(edit(longer).status.ok());
+  state = *State::load(flatten(state.save()));
+  const Publish replacement{{{".pending/new", "input"}}, {{{input, 1}}}};
+  EXPECT_EQ(apply(1, replacement).status.code, Code::kBusy);
+  EXPECT_EQ(apply(2, Remove{"input"}).status.code, Code::kBusy);
+  state.apply(entry::Conclude{id, transaction(1), true});
+  EXPECT_TRUE(apply(2, Remove{"input"}).status.ok());
+}
+
 TEST_F(Claims, NewsOfAnEarlierAttemptDoesNotEndALaterOne) {
   edit(to_length(20, "first", transaction(1)));
   EXPECT_TRUE(edit(to_length(20, "first", transaction(2))).status.ok());

@@ -67,6 +67,9 @@ void save_with(loops::Program& program, Change& change, const std::function<void
     commit.naming.wrote.emplace(record.id, record.name);  // So the name's record lasts as it does.
     commit.extends = record.id;
     amend.decider = {name, commit.transaction.id};
+    amend.inputs = {};
+    for (const auto& [input, blocks] : commit.reads.blocks)
+      if (input != record.id) amend.inputs.arrays.insert(input);
     try {
       preparing([&] { check(what, claim_array(program, change)); });
       return {};

@@ -78,6 +78,10 @@ Status Directory::check(const Amend& amend, const Origin& origin) const {
   if (held->layout.length() != amend.length)
     return fault(Code::kConflict, "another program extended \"{}\" meanwhile", held->name);
   if (Status status = check_expected(*held, amend.expected); !status.ok()) return status;
+  for (const ArrayId input : amend.inputs.arrays) {
+    if (find(input) == nullptr || grants_.at(input).right_of(origin.user) == Right::none)
+      return array_is_gone();
+  }
   if (amend.new_length > amend.length &&
       (!held->layout.can_grow() || held->with_length(amend.new_length).size_overflows()))
     return fault(Code::kInvalid, "\"{}\" can't be extended so", held->name);
@@ -174,6 +178,10 @@ std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const Origin
   } else if (const auto* publish = std::get_if<Publish>(&edit)) {
     for (const auto& [array, length] : publish->replacing.lengths)
       if (claim_on(array) != nullptr) return array;
+    for (const auto& [array, claim] : later_.claims) {
+      for (const ArrayId input : claim.amend.inputs.arrays)
+        if (publish->replacing.lengths.contains(input)) return array;
+    }
     for (const auto& [name, seen] : publish->terms.premises.names)
       if (const auto array = open(name, origin.user); array.ok() && claim_on(array->id) != nullptr)
         return array->id;
@@ -187,7 +195,10 @@ std::optional<ArrayId> Directory::claimed_against(const Edit& edit, const Origin
   } else if (const auto* removal = std::get_if<Remove>(&edit)) {
     // Its outcome says which coordinates are in use, and how long the array is that is kept.
     const bool keeps = origin.deleted_s != 0 && !removal->manner.is_final;
+    const auto removed = entries_.find(removal->name);
     for (const auto& [array, claim] : later_.claims) {
+      if (removed != entries_.end() && claim.amend.inputs.arrays.contains(removed->second.array.id))
+        return array;
       if (keeps && find(array)->name == removal->name) return array;
       if (reference_in(claim.amend.changes) == removal->name ||
           reference_in(find(array)->attributes) == removal->name)

@@ -223,6 +223,13 @@ struct Decider {
 // With a decider, this *claims* the array: the changes and the new length take effect if and when
 // that step commits, and nothing can refuse them. Without one, the length is only checked.
 struct Amend {
+  // What the decider has read. kConflict unless they all exist, and none goes while the claim
+  // lasts.
+  struct Inputs {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::set<ArrayId> arrays;
+    TARN_FIELDS(arrays)
+  };
   ArrayId array{};
   Index length = 0;
   Index new_length = 0;
@@ -231,7 +238,8 @@ struct Amend {
   std::optional<Decider> decider;
   std::uint64_t pause = 0;  // The token of the caller's own Pause. It waits only for older ones.
   Index cleared = 0;  // The end of the reservation that the caller has zeroed, if there is one.
-  TARN_FIELDS(array, length, new_length, changes, expected, decider, pause, cleared)
+  Inputs inputs;
+  TARN_FIELDS(array, length, new_length, changes, expected, decider, pause, cleared, inputs)
 };
 
 // Gives pending arrays their names, all or none. Arrays that had the names are removed, and whoever

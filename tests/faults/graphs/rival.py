@@ -22,8 +22,7 @@ READ, WRITE, ADD = 0, 2, 3
 # Each array has two cells. Anybody replaces the shared ones, and each rival one of the others.
 SHARED, RIVALS = 2, 3
 NAMES = [f"rivals/{k}" for k in range(SHARED + RIVALS + 1)]
-# Nobody replaces this one. An append does not yet hold its inputs against that.
-LASTING = len(NAMES) - 1
+LASTING = len(NAMES) - 1  # Nobody replaces this one.
 LOG, LAST_IN_LOG = "rivals/log", 2 * len(NAMES)
 
 
@@ -87,10 +86,11 @@ def append(own: int, value: int, told: Told) -> None:
     def accesses() -> Accesses:
         log = insist(lambda: tarn.open(LOG))
         (result,) = insist(lambda: log[log.coords["by"] == value]).tolist()
-        return [(READ, 2 * LASTING, result - value), (WRITE, LAST_IN_LOG, result)]
+        return [(READ, 2 * source, result - value), (WRITE, LAST_IN_LOG, result)]
 
+    source = random.randrange(len(NAMES))
     told.append(accesses)
-    tarn.save((opened(LASTING)[:1] + value).assign_coords(by=("x", [value])), LOG, append_dim="x")
+    tarn.save((opened(source)[:1] + value).assign_coords(by=("x", [value])), LOG, append_dim="x")
 
 
 def load(own: int, value: int, told: Told) -> None:
