@@ -3,6 +3,8 @@
 import decimal
 import importlib
 import os
+import sys
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -15,7 +17,8 @@ import pandas as pd
 import pytest
 import tarn
 import xarray as xr
-from tarn._graphs import packing
+from conftest import run
+from tarn._graphs import packing, scheduling
 
 MODEL = """
 import abc, dataclasses, enum, functools, logging, threading, typing
@@ -90,6 +93,43 @@ def test_settings_follow_the_program_there_and_back(monkeypatch: pytest.MonkeyPa
                 assert on_cluster(seen) == seen()
         assert on_cluster(lambda: time.localtime(0).tm_min) == 45
     assert on_cluster(seen) == seen()
+
+
+def test_numpy_starts_as_the_programs_did(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As if the program ran on the oldest of processors."""
+    core = next(one for name, one in sys.modules.items() if name.endswith("._multiarray_umath"))
+    newer = [name for name in core.__cpu_dispatch__ if core.__cpu_features__[name]]
+    monkeypatch.setenv("NPY_DISABLE_CPU_FEATURES", " ".join(newer))
+    if np.__version__.startswith("1."):
+        monkeypatch.setenv("NPY_PROMOTION_STATE", "weak")
+    source = """if True:
+        import dask, numpy as np, tarn
+        x = np.linspace(1, 9, 10_000)
+        for task in lambda: (np.exp(x) + np.tan(x)).tobytes(), lambda: (np.float32(3) + 0.1).dtype:
+            print(dask.delayed(task)().compute(scheduler=tarn.scheduler) == task())
+    """
+    assert run(sys.executable, "-c", source).split() == ["True", "True"]
+
+
+def test_threads_that_optimize_at_once_leave_dasks_settings() -> None:
+    """The second tries to begin during the first, and to end after it."""
+    has_begun, may_end, seen = threading.Event(), threading.Event(), list[bool]()
+
+    def optimize(graph: Any, is_first: bool) -> None:
+        if is_first:
+            second.start()
+            has_begun.wait(1)  # In vain, if they take turns.
+        else:
+            has_begun.set()
+            may_end.wait()
+        seen.append(dask.config.get("optimization.fuse.active"))
+
+    wrapper, graph = scheduling._keeping_reads_apart(optimize), {"tarn-read-1": 0}
+    second = threading.Thread(target=wrapper, args=(graph, False))
+    wrapper(graph, True)
+    may_end.set()
+    second.join()
+    assert seen == [False, False] and dask.config.get("optimization.fuse.active") is None
 
 
 def test_an_imported_module_has_the_programs_values(model: Any) -> None:

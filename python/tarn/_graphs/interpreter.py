@@ -263,7 +263,8 @@ class Graph:
         os.chdir("/")  # In its own folder, a write to a relative path would silently be lost.
         with contextlib.suppress(OSError):
             os.chdir(folder)
-        chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
+        with warnings.catch_warnings(action="ignore"):  # Of disabling what this processor lacks.
+            chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
         self.settings, modules, filters = pickle.loads(rest)
         self.settings.apply()
         modules.forget_copied_classes()

@@ -23,6 +23,7 @@ from tarn._array import Array
 from tarn._graphs import interpreter, own_modules, settings
 from tarn._graphs.boxes import Read, Write
 from tarn._lazy import LazyArray, times
+from tarn._lazy.array import NUMPY
 
 LEAST_PART_BYTES = 4096
 FILTERED = "builtins", "numpy", "numpy.exceptions"  # The modules whose warnings' filters travel.
@@ -39,6 +40,8 @@ SETTINGS = {
     "MALLOC_MMAP_THRESHOLD_": 256 << 20,
     "MALLOC_TRIM_THRESHOLD_": 256 << 20,
 }
+# How the variables begin that NumPy and its BLAS read once, before a graph's settings can apply.
+READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_"
 
 # The packages of the program's own that a task has imported by name.
 imported_by_tasks: set[str] = set()
@@ -50,10 +53,21 @@ _registry_lock = threading.Lock()
 Locate = Callable[[Read | Write], tuple[int, list[interpreter.Box]]]
 
 
+def _environment_for_numpy() -> dict[str, str]:
+    """Its variants for different processors round differently, so a node may use none that is
+    newer than the program's.
+    """
+    given = {key: one for key, one in os.environ.items() if key.startswith(READ_AT_IMPORT)}
+    given.pop("NPY_ENABLE_CPU_FEATURES", None)  # NumPy takes only one of the two lists.
+    core = sys.modules[f"numpy.{'core' if NUMPY < '2.0.0' else '_core'}._multiarray_umath"]
+    unused = [name for name in core.__cpu_dispatch__ if not core.__cpu_features__[name]]
+    return given | {"NPY_DISABLE_CPU_FEATURES": " ".join(unused)}
+
+
 @functools.cache
 def command() -> bytes:
     """As src/node/keeper.hpp describes it."""
-    settings = [f"{name}={value}" for name, value in SETTINGS.items()]
+    settings = [f"{name}={value}" for name, value in (_environment_for_numpy() | SETTINGS).items()]
     program = os.path.realpath(sys.executable)
     settings.append(f"TARN_INTERPRETER={inspect.getsource(interpreter)}")
     arguments = sys.executable, "-sBPc", "import os; exec(os.environ.pop('TARN_INTERPRETER'))"
