@@ -13,7 +13,4 @@ checked once, when the results get their names. [The design](../docs/internals/p
 - To validate a local scheduler's reads at its end. It could never finish beside a writer, and `dask.array.store` can't be repeated. It has a real snapshot.
 
 **What stays.** A save by a user who may only read a busy input takes effect as of its snapshot on its second try, because such a user's locks last 5 s. Operations that xarray
-runs in Python give plain NumPy values, which carry no claims. Outside a step, two such operations are of two instants.
-
-By reading, an append can also be saved just after its input was replaced, as the input's groups hear of that a moment later. Its claim in the catalog would have to list its
-inputs. That has not been seen, also in two runs of the fault test whose appends read such arrays. They now read one that is only written.
+runs in Python have [a weaker check](origins-of-results-in-python.md).

@@ -235,6 +235,12 @@ Formula resting_on(const Formula& self, const SharedReadSet& reads) {
   return {self.expression, sources};
 }
 
+Formula with_origins(const Formula& self, const std::vector<SharedOrigin>& origins) {
+  const auto sources = std::make_shared<Sources>(*self.sources);
+  sources->add(sources_of(origins));
+  return {self.expression, sources};
+}
+
 void define_enums(const Scope& module) {
   using enum dynamic::Fold;
   using enum dynamic::Between;
@@ -277,9 +283,11 @@ void define_expressions(const Scope& module) {
       .property("strides", [](const Formula& self) { return self.expression->strides; })
       .property("has_several_sources",
                 [](const Formula& self) {
-                  return self.sources->arrays.size() + self.sources->earlier.size() > 1;
+                  const Sources& all = *self.sources;
+                  return all.arrays.size() + all.earlier.size() + all.origins.size() > 1;
                 })
       .def("resting_on", resting_on)
+      .def("with_origins", with_origins)
       .def("stored_box", stored_box)
       .def("laid_out",
            [](const Formula& self, const Shape& strides) {

@@ -178,7 +178,7 @@ void define_writes(const Scope& type) {
                         const NewElements& given,
                         const std::vector<std::pair<std::string, GivenAttributes>>& described,
                         const std::optional<SharedReadSet>& reads) {
-    reads ? reads->set->note_target(self.record) : allow_change();
+    reads ? reads->set->note_target(self.record) : allow_change(self.record.name);
     const labels::NewElements more = exactly(given);
     Meanings meanings;
     for (const auto& [name, all] : described) meanings.emplace_back(name, attributes_from(all));
@@ -321,7 +321,7 @@ void define_names(const Scope& module) {
   module.def("create", [](const std::string& name, const std::string& type, const Shape& extents,
                           Attributes attributes, Distribution distribution, const Shape& block,
                           const std::optional<Handle>& like) {
-    allow_change();
+    allow_change(name);
     if (like) {
       Attributes models = like->record.attributes;
       models.erase("dtype");  // With it, xarray would take the new array's numbers for booleans.
@@ -355,7 +355,7 @@ void define_names(const Scope& module) {
     return names;
   });
   module.def("remove", [](const std::string& name, bool now) {
-    allow_change();
+    allow_change(name);
     return call(kWrites, [=] { return labels::remove_with_field(name, now); });
   });
   module.def("selected", [](const std::string& prefix) {
@@ -373,19 +373,19 @@ void define_names(const Scope& module) {
     return names;
   });
   module.def("copy", [](const std::string& from, const std::string& to) {
-    allow_change();
+    allow_change(to);
     run(kWrites, [=] { tarn::copy(from, to); });
   });
   module.def("create_tag", [](const std::string& from, const std::string& tag) {
-    allow_change();
+    allow_change(from + "@" + tag);
     run(kWrites, [=] { create_tag(from, tag); });
   });
   module.def("undelete", [](const std::string& name, const std::optional<std::string>& to) {
-    allow_change();
+    allow_change(to.value_or(name));
     run(kWrites, [=] { undelete(name, to); });
   });
   module.def("rename", [](const std::string& from, const std::string& to) {
-    allow_change();
+    allow_change(from);
     run(kWrites, [=] { rename(from, to); });
   });
   module.def("settle",

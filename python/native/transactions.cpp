@@ -21,8 +21,8 @@ bool is_unseen(ArrayId array) {
   return unseen_arrays().ids.contains(array);
 }
 
-Object ask_python(const char* function) {
-  return call_python(Object::imported("tarn._transactions").attribute(function));
+Object ask_python(const char* function, const auto&... arguments) {
+  return call_python(Object::imported("tarn._transactions").attribute(function), arguments...);
 }
 
 ReadSet::All sets_from(const char* function) {
@@ -48,6 +48,12 @@ Sources sources_of(const Handle& handle) {
   return {{Sources::Handle(handle.record, handle.array.slot())}};
 }
 
+Sources sources_of(const std::vector<SharedOrigin>& origins) {
+  Sources sources;
+  for (const SharedOrigin& one : origins) sources.origins.insert(one.origin);
+  return sources;
+}
+
 void run_reading(Sources sources, std::function<void()> work, Effect effect) {
   std::erase_if(sources.arrays, [](const Sources::Handle& array) { return is_unseen(array.id); });
   run(effect, [sets = sets_from("readers"), sources = std::move(sources), work = std::move(work)] {
@@ -66,16 +72,25 @@ void run_getting(Sources sources, std::function<void(const ReadSet::Get&)> work)
 
 ReadSet::All catalog_readers() { return sets_from("catalog_readers"); }
 
-void allow_change() { ask_python("allow_change"); }
+void allow_change(const std::string& name) { ask_python("allow_change_to", name); }
 
 void run_writing(const Handle& handle, std::function<void()> work) {
   if (catalog::is_pending(handle.record.name))
     return run(Effect::kWrites, [work = std::move(work)] { library::preparing(work); });
-  allow_change();
+  allow_change(handle.record.name);
   run(Effect::kWrites, std::move(work));
 }
 
 void define_transactions(const Scope& module) {
+  module.add_class<SharedOrigin>("tarn._native.Origin")
+      .property("id", [](const SharedOrigin& self) { return number(self.origin->array.id); })
+      .property("name", [](const SharedOrigin& self) { return self.origin->array.name; })
+      .property("is_waived", [](const SharedOrigin& self) { return self.origin->is_waived.load(); })
+      .def("waive", [](const SharedOrigin& self) { self.origin->is_waived = true; })
+      .def("set_state", [](const SharedOrigin& self, Index state) { self.origin->state = state; })
+      .def("is_unchanged", [](const SharedOrigin& self) {
+        return call(Effect::kReads, [self] { return self.origin->is_unchanged(); });
+      });
   module.add_class<SharedReadSet>("tarn._native.ReadSet")
       .def("__new__",
            [](const Object& /*type*/, bool shares_snapshot) {
@@ -95,6 +110,16 @@ void define_transactions(const Scope& module) {
            [](const SharedReadSet& self) {
              const auto next = call(Effect::kReads, [self] { return self.set->for_next_try(); });
              return next ? std::optional(SharedReadSet{next}) : std::nullopt;
+           })
+      .def("note_origins",
+           [](const SharedReadSet& self, const std::vector<SharedOrigin>& origins) {
+             ReadSet::note_read({self.set}, sources_of(origins));
+           })
+      .def("origins",
+           [](const SharedReadSet& self) {
+             std::vector<SharedOrigin> all;
+             for (const auto& origin : self.set->origins()) all.push_back({origin});
+             return all;
            })
       .def("unlock", [](const SharedReadSet& self) { self.set->unlock(); })
       .def("end", [](const SharedReadSet& self) { self.set->end(); });

@@ -16,6 +16,10 @@ struct SharedReadSet {
   std::shared_ptr<ReadSet> set;
 };
 
+struct SharedOrigin {
+  std::shared_ptr<library::Origin> origin;
+};
+
 // While this lives, nobody else can see the array, so no transaction need hear of its use.
 class Unseen {
  public:
@@ -28,6 +32,7 @@ class Unseen {
 };
 
 Sources sources_of(const Handle& handle);
+Sources sources_of(const std::vector<SharedOrigin>& origins);
 
 // Like run(), for work that reads the sources in one snapshot, and writes only hidden arrays.
 void run_reading(Sources sources, std::function<void()> work, Effect effect = Effect::kReads);
@@ -37,7 +42,8 @@ void run_getting(Sources sources, std::function<void(const ReadSet::Get&)> work)
 ReadSet::All catalog_readers();
 
 // Comes before any change but those of `Unpublished`. It throws, or may wait for a step to end.
-void allow_change();
+// `name` is that of the array which it changes or makes.
+void allow_change(const std::string& name);
 // Like run(), for work that writes to the array.
 void run_writing(const Handle& handle, std::function<void()> work);
 

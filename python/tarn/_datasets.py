@@ -9,6 +9,7 @@ import xarray as xr
 import tarn
 from tarn import _native
 from tarn._attributes import native_attributes, native_numbers
+from tarn._carrying import origins_in
 from tarn._chunking import wrap_chunk
 from tarn._early_reads import wrap_operations
 from tarn._foreign_code import wrap_foreign_calls
@@ -17,6 +18,7 @@ from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._members import keep_other_variables, split
 from tarn._near_times import wrap_alignment
+from tarn._origins import natives, refuse_two_states, waive_origins
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
 from tarn._time_variables import (
@@ -139,6 +141,7 @@ def _save(
                 raise tarn.Error(
                     f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
                 )
+        reads.note_origins(origins)
         grows = append_dim is not None
         arrays = [
             _new_array(_ready_to_grow(dataset, key, append_dim) if grows else dataset, key, name)
@@ -156,16 +159,29 @@ def _save(
     def save_alone(reads: _native.ReadSet) -> Labelled | tarn.Array:
         (name, (dataset, key)), *_ = members.items()
         if append_dim is not None and mode != "w" and _native.exists(name):
+            reads.note_origins(origins)
             return append_to(tarn.open(name), dataset, key, append_dim, reads)
         made = _native.Unpublished()
         result = add(made, reads)
         made.publish(reads)
         return result
 
-    step = own_step()
+    def waive() -> None:
+        for name in members:
+            waive_origins(name)
+        for origin in origins:  # Other threads may have computed them.
+            if origin.name in members:
+                origin.waive()
+
+    refuse_two_states(origins_in(members))
+    step, origins = own_step(), natives(origins_in(members))
     if append_dim is not None and (len(members) > 1 or step):
         raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")
     result = add(step.made, step.reads) if step else saved_alone(save_alone)
+    if step:
+        step.once_saved.append(waive)
+    else:
+        waive()
     return opened([result]) if isinstance(result, tarn.Array) else result
 
 

@@ -1,6 +1,7 @@
 """Some of xarray's operations read values at once, such as a mask or the places of a selection.
 
 Each reads them at one instant, and what it leaves to be computed depends on their being unchanged.
+What it computes in the program remembers where they came from.
 """
 
 import functools
@@ -10,16 +11,24 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
+from xarray.core import accessor_dt
 
 from tarn import _native
+from tarn._carrying import depending, mark, origins_in
+from tarn._engine_cache import CurrentCache
 from tarn._lazy import LazyArray, lazy
-from tarn._together import chunked_in, computed_in
-from tarn._transactions import at_one_instant
+from tarn._origins import Origin, natives, refuse_two_states
+from tarn._transactions import at_one_instant, open_computation
 
 OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals curvefit diff differentiate
     drop_isel drop_sel dropna equals groupby groupby_bins identical integrate interp interp_like
     interpolate_na isel pad polyfit quantile query reduce reindex reindex_like roll sel shift sortby
     stack to_array to_dataarray to_stacked_array where""".split()
+# The other ways in which a Variable's values get into new memory, or change in place.
+COPYING = """_getitem_with_mask _stack_once _to_numeric _unravel_argminmax _unstack_once
+    _unstack_once_full chunk coarsen coarsen_reshape rank rolling_window set_dims""".split()
+IN_PLACE = "__setitem__", "_inplace_binary_op"
+OF_DATES = "_get_date_field", "_round_field"
 # Of the objects that `groupby`, `resample`, `weighted`, `coarsen` and `rolling` give.
 REDUCTIONS = """_binary_op all any argmax argmin count cumprod cumsum first last max mean median min
     prod quantile reduce std sum sum_of_squares sum_of_weights var""".split()
@@ -35,16 +44,13 @@ def _resting_on(result: Any, reads: _native.ReadSet) -> Any:
     if type(result).__module__ == "xarray.core.groupby":
         for name in filter(functools.partial(hasattr, result), GROUPED):
             setattr(result, name, _resting_on(getattr(result, name), reads))
-    if not computed_in(result) and not chunked_in(result):
-        return result
-    result = result.copy(deep=False)  # It may share its variables with an operand.
-    for variable in computed_in(result):
-        variable.data = variable.data.resting_on(reads)
-    for variable in chunked_in(result):
-        from tarn._graphs import reading_too
+    return depending(result, lambda values: values.resting_on(reads))
 
-        variable.data = reading_too(variable.data, lazy([]).resting_on(reads))
-    return result
+
+def _origins_of(reads: _native.ReadSet) -> list[Origin]:
+    computation, by_array = open_computation(), {one.id: one for one in reads.origins()}
+    assert computation is not None
+    return [computation.copied.get(key) or Origin(one) for key, one in by_array.items()]
 
 
 def _is_programs_code(argument: Any) -> bool:
@@ -55,12 +61,32 @@ def _is_programs_code(argument: Any) -> bool:
     return str(getattr(argument, "__module__", "")).partition(".")[0] not in PURE
 
 
-def reading_early(operation: Callable[..., Any], may_repeat: bool = True) -> Callable[..., Any]:
+def reading_early(
+    operation: Callable[..., Any], may_repeat: bool = True, is_in_place: bool = False
+) -> Callable[..., Any]:
     @functools.wraps(operation)
     def wrapper(*arguments: Any, **options: Any) -> Any:
-        work = functools.partial(operation, *arguments, **options)
+        def pass_on(origins: list[Origin], result: Any) -> None:
+            mark(arguments[0], origins) if is_in_place else mark(result, origins, operands)
+
+        def work() -> Any:
+            if (computation := open_computation()) and is_outermost:
+                computation.given = origins_in(operands)
+            return operation(*arguments, **options)
+
+        def resting_on(result: Any, reads: _native.ReadSet) -> Any:
+            pass_on(_origins_of(reads), result)
+            return result if is_in_place else _resting_on(result, reads)
+
+        operands, is_outermost = (arguments, options), open_computation() is None
         is_pure = may_repeat and not any(map(_is_programs_code, (*arguments, *options.values())))
-        return at_one_instant(work, _resting_on, is_pure)
+        result = at_one_instant(work, resting_on, is_pure)
+        if given := origins_in(operands):
+            pass_on(given, result)
+            if is_outermost and not is_in_place:
+                result = depending(result, lambda values: values.with_origins(natives(given)))
+        refuse_two_states(origins_in(arguments[0] if is_in_place else result))
+        return result
 
     return wrapper
 
@@ -86,8 +112,46 @@ def _kinds_with_reductions() -> Iterator[type]:
         yield from (getattr(module, holder + kind) for holder in ("DataArray", "Dataset"))
 
 
+def _copying(method: Callable[..., Any]) -> Callable[..., Any]:
+    """A shallow copy shares its values, and one that is given others owes nothing to them."""
+
+    @functools.wraps(method)
+    def wrapper(self: Any, deep: bool = True, data: Any = None, **options: Any) -> Any:
+        if data is None and isinstance(self._data, CurrentCache):
+            data = self._data.copied(deep)
+        result = method(self, deep, data, **options)
+        if deep and data is None and (origins := origins_in(self)):
+            mark(result, origins, self)
+        return result
+
+    return wrapper
+
+
+def _replacing(method: Callable[..., Any]) -> Callable[..., Any]:
+    """Older versions copy the values unless they are given others."""
+    reading = reading_early(method)
+
+    @functools.wraps(method)
+    def wrapper(self: Any, *arguments: Any, **options: Any) -> Any:
+        has_others = len(arguments) > 1 or "data" in options
+        return (method if has_others else reading)(self, *arguments, **options)
+
+    return wrapper
+
+
+def _joining(concat: Callable[..., Any]) -> Callable[..., Any]:
+    """It may be given an iterator."""
+    carried = reading_early(concat)
+
+    @functools.wraps(concat)
+    def wrapper(kind: type, variables: Any, *arguments: Any, **options: Any) -> Any:
+        return carried(kind, list(variables), *arguments, **options)
+
+    return reading_early(wrapper, may_repeat=False)
+
+
 def _wrap(kind: type, name: str) -> None:
-    method = reading_early(getattr(kind, name))
+    method = reading_early(getattr(kind, name), name not in IN_PLACE, name in IN_PLACE)
     # It may have been inherited, and is pickled by this name.
     method.__module__, method.__qualname__ = kind.__module__, f"{kind.__qualname__}.{name}"
     setattr(kind, name, method)
@@ -104,5 +168,10 @@ def wrap_operations() -> None:
     for kind in _kinds_with_reductions():
         for name in filter(functools.partial(hasattr, kind), REDUCTIONS):
             _wrap(kind, name)
-    concat = vars(xr.Variable)["concat"].__func__  # It may be given an iterator.
-    setattr(xr.Variable, "concat", classmethod(reading_early(concat, may_repeat=False)))
+    for name in *COPYING, *IN_PLACE:
+        _wrap(xr.Variable, name)
+    for name in OF_DATES:
+        setattr(accessor_dt, name, reading_early(getattr(accessor_dt, name)))
+    setattr(xr.Variable, "_copy", _copying(xr.Variable._copy))
+    setattr(xr.Variable, "_replace", _replacing(xr.Variable._replace))
+    setattr(xr.Variable, "concat", classmethod(_joining(vars(xr.Variable)["concat"].__func__)))

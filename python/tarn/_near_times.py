@@ -10,7 +10,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from tarn._together import chunked_in, computed_in
+from tarn._carrying import chunked_in, computed_in
 
 # A float64 of days is within this of its time, even if it counts from 4713 BC.
 FLOAT64_ERROR_NS = 100_000

@@ -2,17 +2,18 @@
 
 import contextlib
 import functools
-import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import xarray as xr
 
 from tarn import _native
+from tarn._carrying import chunked_in, computed_in, make_programs_own, origins_in, variables_of
 from tarn._errors import Conflict
-from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, read_together
+from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
+from tarn._origins import natives
 from tarn._staging import staged, wrap_writer
-from tarn._transactions import at_one_instant, begin_output
+from tarn._transactions import at_one_instant, begin_output, open_computation
 
 # With these, xarray reads the variables one after another. It has no hook to read them together.
 METHODS = ("to_netcdf", "to_zarr", "to_dataframe", "to_dict", "to_pandas", "as_numpy")
@@ -20,30 +21,10 @@ READING_LESS = (("DataArray", "to_pandas"), ("DataTree", "to_dict"))
 STORABLE = "?bBhHiIlLqQfd"  # NumPy's codes for these types.
 
 
-def _variables_of(data: Any) -> list[xr.Variable]:
-    if isinstance(data, xr.Variable):
-        variables = [data]
-    elif isinstance(data, xr.DataArray):
-        variables = [data.variable, *data.coords.variables.values()]
-    else:
-        parts = [data] if isinstance(data, xr.Dataset) else getattr(data, "subtree", [])
-        variables = [one for part in parts for one in part.variables.values()]
-    return variables
-
-
-def computed_in(data: Any) -> list[xr.Variable]:
-    # To ask for `data` would read a variable of a file.
-    return [one for one in _variables_of(data) if isinstance(one._data, LazyArray)]
-
-
-def chunked_in(data: Any) -> list[xr.Variable]:
-    """Those whose values are Dask's, and come from the cluster's."""
-    graphs = sys.modules.get("tarn._graphs")
-    return [
-        one
-        for one in _variables_of(data)
-        if graphs and is_dasks(one._data) and graphs.reads_cluster(one.data.dask)
-    ]
+def _note_origins(data: Any) -> None:
+    computation, origins = open_computation(), origins_in(data)
+    assert computation is not None
+    computation.reads.note_origins(natives(origins))
 
 
 def _read_into(computed: Sequence[xr.Variable]) -> None:
@@ -62,7 +43,7 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
                 f"these values would take {needed >> 20} MiB in Python, which may use "
                 f"{memory >> 20}. Keep them on the cluster with tarn.save(), or load a part"
             )
-        unread = [(one, one._data) for one in _variables_of(self)]
+        unread = [(one, one._data) for one in variables_of(self)]
 
         def unload() -> None:
             for variable, data in unread:
@@ -70,15 +51,19 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
 
         def load() -> Any:
             unload()
+            _note_origins(self)
             if computed:
                 _read_into(computed)
             return method(self, *arguments, **options)
 
         try:
-            return at_one_instant(load)
+            result = at_one_instant(load)
         except Conflict:
             unload()
             raise
+        if open_computation() is None:
+            make_programs_own(self)
+        return result
 
     return wrapper
 
@@ -149,6 +134,7 @@ def _method_on_one_snapshot(method: Callable[..., Any]) -> Callable[..., Any]:
         return at_one_instant(functools.partial(call, self, *arguments, **options))
 
     def call(self: Any, /, *arguments: Any, **options: Any) -> Any:
+        _note_origins(self)
         name = method.__name__
         if name not in ("to_netcdf", "to_zarr"):
             is_outline = name == "to_dict" and False in (*arguments[:1], options.get("data"))
@@ -180,6 +166,7 @@ def wrap_xarray() -> None:
         given = list(datasets)
 
         def call() -> Any:
+            _note_origins(given)
             with _chunks_held(given, options.get("compute", True)) as held:
                 ready = settled(held)
                 begin_output()

@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
+from tarn._origins import Origin, waive_origins
 
 T = TypeVar("T")
 MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
@@ -29,6 +30,7 @@ class Step:
         self.made = made
         self.has_ended = threading.Event()
         self.is_saved = False
+        self.once_saved: list[Callable[[], None]] = []
         self._thread = threading.get_ident()
         self.has_refused = False
 
@@ -59,7 +61,8 @@ class Computation:
         self.saves = saves
         self.may_repeat = may_repeat
         self.has_read = False
-        self.undo = contextlib.ExitStack()  # What a conflict must take back.
+        self.given: list[Origin] = []  # Those of its operands.
+        self.copied: dict[int, Origin] = {}  # Those of the engine's copies that it has used.
         self.staged: dict[int, Any] = {}  # As in tarn._graphs.local_graphs.
 
 
@@ -122,6 +125,8 @@ def new_step(made: _native.Unpublished) -> Iterator[Step]:
         _open_steps.add(step)
         with _setting(_step, step), _setting(_computation, None), _explained(step.reads):
             yield step
+        for call in step.once_saved if step.is_saved else []:
+            call()
     finally:
         _open_steps.discard(step)
         step.has_ended.set()
@@ -164,6 +169,11 @@ def allow_change() -> None:
         step.wait()
 
 
+def allow_change_to(name: str) -> None:
+    allow_change()
+    waive_origins(name)
+
+
 @contextlib.contextmanager
 def _explained(reads: _native.ReadSet) -> Iterator[None]:
     """A failure may come of a state that never was, or of an array that has been replaced."""
@@ -187,7 +197,6 @@ def _run(computation: Computation, work: Callable[[], T]) -> T:
             try:
                 return work()
             except Conflict:
-                computation.undo.close()
                 is_worth_it = computation.may_repeat and computation.has_read and tries < MOST_TRIES
                 if not is_worth_it or not (reads := computation.reads.for_next_try()):
                     raise

@@ -16,9 +16,10 @@ from xarray.core import indexing
 import tarn
 from tarn import _native
 from tarn._attributes import attributes_of, numbers_of
+from tarn._engine_cache import CurrentCache, checksum_of_values
 from tarn._lazy import MOST_IMPLICIT_BYTES
 from tarn._stored_times import refuse_missing_dates, with_plain_zone
-from tarn._transactions import as_chunk, is_called_for_chunk, open_computation
+from tarn._transactions import as_chunk, is_called_for_chunk
 
 SCHEME = "tarn://"  # With it, xarray does not look for a file of that name when it makes chunks.
 # An array's values are decoded already, whatever its attributes say.
@@ -189,9 +190,7 @@ def members_of(name: str) -> list[tarn.Array]:
 
 
 def checksum_of(variable: xr.Variable) -> int:
-    values = variable.values
-    plain = values.astype(str) if values.dtype == object else values
-    return _native.checksum(np.frombuffer(plain.tobytes(), np.uint8))
+    return checksum_of_values(variable.values)
 
 
 def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
@@ -224,23 +223,6 @@ class VariableWithOwnKeys(xr.Variable):
         return super().chunk(*arguments, **options)
 
 
-class UndoableCache(indexing.MemoryCachedArray):
-    """Forgets the values that were read for a try that then conflicted."""
-
-    __slots__ = ()
-
-    def _cache(self) -> Any:
-        if computation := open_computation():
-            computation.undo.callback(setattr, self, "array", self.array)
-        return super()
-
-    def __array__(self, *arguments: Any, **options: Any) -> Any:
-        return self._cache().__array__(*arguments, **options)
-
-    def get_duck_array(self) -> Any:
-        return self._cache().get_duck_array()
-
-
 def _close() -> None:
     """There is nothing to close, but open_mfdataset needs a function for it."""
 
@@ -255,7 +237,7 @@ class DatasetBeingOpened(xr.Dataset):
             if isinstance(variable, VariableWithOwnKeys):
                 cast(Any, variable).__class__ = xr.Variable
                 if isinstance(variable._data, indexing.MemoryCachedArray):
-                    variable._data = UndoableCache(variable._data.array)
+                    variable._data = CurrentCache(variable._data.array)
         cast(Any, self).__class__ = xr.Dataset
         self.set_close(close or _close)
 

@@ -17,6 +17,7 @@ from tarn._lazy import times, views
 from tarn._lazy.aliases import Aliased, Step
 from tarn._lent_copies import check_lent_copies, lend
 from tarn._native import Expression
+from tarn._origins import natives, origins_of, owner_of
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
 from tarn._transactions import as_programs_own, at_one_instant
@@ -299,6 +300,9 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
         """The same values, which can be computed only while what was read is unchanged."""
         return self._view(lambda expression: expression.resting_on(reads))
 
+    def with_origins(self, origins: list[_native.Origin]) -> "LazyArray":
+        return self._view(lambda expression: expression.with_origins(origins))
+
     def _selected(self, key: object) -> "LazyArray":
         selection = Selection(key, self.shape)
         view = self.viewed(*views.indexed(self.shape, selection))
@@ -482,6 +486,7 @@ def lazy(value: Any) -> LazyArray:
         distinct = times.microseconds_of(np.asarray(distinct))
     doubles = np.ascontiguousarray(distinct, np.float64)
     values = Expression.of_values(stored, distinct.shape, doubles)
+    values = values.with_origins(natives(origins_of([owner_of(given)])))
     array = broadcast_to(LazyArray(values, given.dtype), given.shape)
     return array.laid_out([stride // given.itemsize for stride in given.strides])
 

@@ -26,6 +26,18 @@ Status validate_all(const std::vector<Unwritten>& claims) {
   return {};
 }
 
+Status origin_has_changed() {
+  return fault(Code::kConflict,
+               "another program or thread has changed an array since your Python computed some of "
+               "these values from it. Nothing was saved. Compute them again, or call .load() on "
+               "them to use them as they are");
+}
+
+Status validate_origins(const std::vector<Unwritten>& claims) {
+  const Status status = validate_all(claims);
+  return status.code == Code::kConflict ? origin_has_changed() : status;
+}
+
 Status validate_all(const catalog::Premises& premises) {
   for (const auto& [name, seen] : premises.names) {
     const std::optional<Record> now = find_record(name);
@@ -70,6 +82,13 @@ std::vector<Unwritten> joined(std::vector<Unwritten> first, const std::vector<Un
 void Sources::add(const Sources& more) {
   arrays.insert(more.arrays.begin(), more.arrays.end());
   earlier.insert(more.earlier.begin(), more.earlier.end());
+  origins.insert(more.origins.begin(), more.origins.end());
+}
+
+bool Origin::is_unchanged() const {
+  const Status status = validate_all(claims);
+  if (status.code != Code::kConflict) check(kChecking, status);
+  return status.ok();
 }
 
 // Of all the arrays that the program had open when it was taken.
@@ -117,6 +136,22 @@ void ReadSet::Noted::begin_read() {
   is_confirmed = false;
 }
 
+std::vector<Unwritten> ReadSet::Noted::claims_of_origins(
+    const std::map<ArrayId, std::string>& replaced) const {
+  const std::set<ArrayId> read = with_arrays({}, joined(others, latest)).arrays;
+  std::vector<Unwritten> claims;
+  for (const auto& origin : origins) {
+    const ArrayId id = origin->array.id;
+    const auto is_other_state = [&](const std::shared_ptr<Origin>& other) {
+      return other->array.id == id && other->state != origin->state && !other->is_waived;
+    };
+    if (!origin->is_waived && (replaced.contains(id) ||
+                               std::ranges::any_of(origins, is_other_state) || read.contains(id)))
+      claims = joined(std::move(claims), origin->claims);
+  }
+  return claims;
+}
+
 void ReadSet::Noted::see(std::map<std::string, catalog::Fingerprint>& seen, const std::string& key,
                          catalog::Fingerprint now, const Status& otherwise) {
   begin_read();
@@ -139,6 +174,8 @@ void ReadSet::note_read(const All& sets, const Sources& sources) {
   for (const auto& set : sets) {
     const std::lock_guard lock(set->mutex_);
     Noted& noted = set->noted_;
+    noted.origins.insert(sources.origins.begin(), sources.origins.end());
+    noted.is_confirmed &= sources.origins.empty();
     for (const Reads& reads : sources.earlier) {
       if (!noted.earlier.insert(reads).second) continue;
       const bool is_first = noted.latest.empty() && !noted.has_own_snapshots;
@@ -211,6 +248,7 @@ void ReadSet::confirm() {
   const Noted all = noted();
   if (all.is_confirmed) return;
   check(kChecking, all.conflict);
+  check(kChecking, validate_origins(all.claims_of_origins()));
   check(kChecking, validate_all(all.others));
   const catalog::Premises premises = with_arrays(all.premises, joined(all.others, all.latest));
   check(kChecking, validate_all(premises.arrays.size() > 1 ? premises : all.premises));
@@ -249,6 +287,21 @@ Reads ReadSet::reads() const {
   return std::make_shared<std::vector<Unwritten>>(joined(all.others, all.latest));
 }
 
+Origins ReadSet::origins() const {
+  const Noted all = noted();
+  Origins origins;
+  for (const Sources::Handle& array : all.arrays) {
+    std::vector<Unwritten> claims;
+    for (const Unwritten& claim : joined(all.others, all.latest)) {
+      if (const auto own = claim->blocks.find(array.id); own != claim->blocks.end())
+        claims.push_back(
+            std::make_shared<store::Unchanged>(store::Unchanged{claim->since, {*own}, claim->own}));
+    }
+    origins.emplace(new Origin{array, std::move(claims)});
+  }
+  return origins;
+}
+
 std::pair<Unwritten, catalog::Premises> ReadSet::conditions() {
   std::unique_lock lock(mutex_);
   const Noted all = noted_;
@@ -266,7 +319,18 @@ std::pair<Unwritten, catalog::Premises> ReadSet::conditions() {
     if (all.premises.names.at(target->second) != array.description)
       raise(kChecking, catalog::name_has_changed(target->second));
   }
-  const auto claims = is_of_snapshot && !reads_target ? all.others : joined(all.others, all.latest);
+  for (const auto& origin : all.origins) {
+    for (const auto& [id, name] : all.targets) {
+      const bool is_replaced = id == origin->array.id || name == origin->array.name;
+      if (is_replaced && !origin->is_waived &&
+          all.premises.names.at(name) != origin->array.description)
+        raise(kChecking, origin_has_changed());
+    }
+  }
+  std::vector<Unwritten> claims = all.claims_of_origins(all.targets);
+  check(kChecking, validate_origins(claims));
+  claims = joined(std::move(claims), all.others);
+  if (!is_of_snapshot || reads_target) claims = joined(std::move(claims), all.latest);
   const auto merged = std::make_shared<store::Unchanged>();
   for (const Unwritten& claim : claims) merge_claim(*merged, *claim);
   if (claims.size() > 1) check(kChecking, validate_all(claims));
@@ -276,7 +340,8 @@ std::pair<Unwritten, catalog::Premises> ReadSet::conditions() {
 void ReadSet::guard_open_step() {
   const std::lock_guard lock(mutex_);
   const auto claims =
-      locks_ && locks_->brief ? noted_.others : joined(noted_.others, noted_.latest);
+      joined(noted_.claims_of_origins(),
+             locks_ && locks_->brief ? noted_.others : joined(noted_.others, noted_.latest));
   // They are older than the step's snapshot, so their indices hide no change from the step itself.
   open_step()->before_commit([claims, self = shared_from_this()](store::Commit& commit) -> Status {
     for (const Unwritten& claim : claims) merge_claim(commit.reads, *claim);
@@ -301,7 +366,7 @@ std::shared_ptr<ReadSet> ReadSet::for_next_try() {
   }
   const auto holds = [](const Reads& reads) { return validate_all(*reads).ok(); };
   if (all.arrays.empty() || !std::ranges::all_of(all.earlier, holds) ||
-      !validate_all(all.premises).ok())
+      !validate_all(all.claims_of_origins(all.targets)).ok() || !validate_all(all.premises).ok())
     return nullptr;
   Result<loops::Basis> basis = loops::take_basis(running, reach, locked, {}, false);
   if (basis.code() == Code::kNotFound) return nullptr;

@@ -4,6 +4,7 @@
 // end, all those snapshots were equal. docs/internals/python-transactions.md has the design.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 #include <span>
@@ -20,22 +21,41 @@ namespace tarn::library {
 // The claims of reads that were all of one instant.
 using Reads = std::shared_ptr<const std::vector<Unwritten>>;
 
+struct Origin;
+using Origins = std::set<std::shared_ptr<Origin>>;
+
 // What some values depend on.
 struct Sources {
   struct Handle {
     Handle(const Record& record, detail::Slot slot)
-        : id(record.id), slot(slot), description(catalog::fingerprint_of(record)) {}
+        : id(record.id),
+          slot(slot),
+          description(catalog::fingerprint_of(record)),
+          name(record.name) {}
     auto operator<=>(const Handle&) const = default;
 
     ArrayId id;
     detail::Slot slot;
     catalog::Fingerprint description;
+    std::string name;
   };
 
   std::set<Handle> arrays;  // That are read to compute them.
   std::set<Reads> earlier;  // That were made to build their formula.
+  Origins origins;          // Of the values in their formula that the program holds.
 
   void add(const Sources& more);
+};
+
+// An array as it was when values that the program now holds were computed from it. A transaction
+// that uses those values needs it unchanged only if it also reads the array, or replaces it.
+struct Origin {
+  Sources::Handle array;
+  std::vector<Unwritten> claims;  // On that array alone.
+  std::atomic<Index> state = 0;   // The same for those between which the array was not written.
+  std::atomic<bool> is_waived = false;
+
+  bool is_unchanged() const;
 };
 
 // Any thread may call it.
@@ -65,6 +85,7 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
   void explain_failure() const;
   // Once they are confirmed.
   Reads reads() const;
+  Origins origins() const;
 
   // What must hold at the instant at which the results are saved. Throws Conflict if it doesn't
   // now.
@@ -85,6 +106,7 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
   struct Noted {
     std::set<Sources::Handle> arrays;
     std::set<Reads> earlier;
+    Origins origins;
     // The latest read's instant can stand for them all, so only a save needs its own claims.
     std::vector<Unwritten> latest;
     std::vector<Unwritten> others;
@@ -95,6 +117,9 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
     Status conflict;  // One that is known already.
 
     void begin_read();
+    // Of the origins whose arrays it has read, has in two states, or replaces.
+    std::vector<Unwritten> claims_of_origins(
+        const std::map<ArrayId, std::string>& replaced = {}) const;
     void see(std::map<std::string, catalog::Fingerprint>& seen, const std::string& key,
              catalog::Fingerprint now, const Status& otherwise);
   };

@@ -1,9 +1,7 @@
 """Outside a step, replacing an array by `xr.apply_ufunc` of itself keeps a write made meanwhile.
 
-Without chunks, the function runs in the program, and its plain result carries no record of the read.
+Without chunks, the function runs in the program, and gives one of NumPy's arrays.
 """
-
-# Open bug: expected to fail.
 
 from _user_script import script
 from rig import Cluster, undecided, verdict

@@ -1,0 +1,94 @@
+"""Passes the origins of values in the program's memory from xarray's operands to its results."""
+
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from xarray.core.indexing import ExplicitlyIndexed
+
+from tarn._lazy import LazyArray, is_dasks, lazy
+from tarn._origins import Origin, add_origins, are_any_held, origins_of, owner_of
+
+# Where the objects that `groupby`, `rolling`, `weighted` and the like give have their values.
+OPERANDS = "_obj", "_original_obj", "obj", "weights"
+
+
+def variables_of(data: Any) -> list[xr.Variable]:
+    if isinstance(data, xr.Variable):
+        return [data]
+    if isinstance(data, xr.DataArray):
+        return [data.variable, *data.coords.variables.values()]
+    is_tree = isinstance(data, getattr(xr, "DataTree", ()))
+    parts = [data] if isinstance(data, xr.Dataset) else data.subtree if is_tree else []
+    return [one for part in parts for one in part.variables.values()]
+
+
+def computed_in(data: Any) -> list[xr.Variable]:
+    # To ask for `data` would read a variable of a file.
+    return [one for one in variables_of(data) if isinstance(one._data, LazyArray)]
+
+
+def chunked_in(data: Any) -> list[xr.Variable]:
+    """Those whose values are Dask's, and come from the cluster's."""
+    graphs = sys.modules.get("tarn._graphs")
+    return [
+        one
+        for one in variables_of(data)
+        if graphs and is_dasks(one._data) and graphs.reads_cluster(one.data.dask)
+    ]
+
+
+def depending(result: Any, make_depend: Callable[[LazyArray], LazyArray]) -> Any:
+    """Adds a condition to whatever the cluster has still to compute in the result."""
+    if not computed_in(result) and not chunked_in(result):
+        return result
+    result = result.copy(deep=False)  # It may share its variables with an operand.
+    for variable in computed_in(result):
+        variable.data = make_depend(variable.data)
+    for variable in chunked_in(result):
+        from tarn._graphs import reading_too
+
+        variable.data = reading_too(variable.data, make_depend(lazy([])))
+    return result
+
+
+def _holders_in(value: Any) -> Iterator[object]:
+    """NumPy's arrays that own memory, and the layers of Dask's graphs. It reads nothing."""
+    if isinstance(value, np.ndarray):
+        yield owner_of(value)
+    elif isinstance(value, ExplicitlyIndexed):
+        yield from _holders_in(getattr(value, "array", None))
+    elif isinstance(value, list | tuple | dict):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _holders_in(item)
+    elif variables := variables_of(value):
+        for data in (one._data for one in variables):
+            layers = getattr(data.dask, "layers", {}) if is_dasks(data) else {}
+            yield from layers.values() or _holders_in(data)
+    elif type(value).__module__.startswith("xarray."):
+        yield from _holders_in([getattr(value, name, None) for name in OPERANDS])
+
+
+def origins_in(value: Any) -> list[Origin]:
+    return origins_of(_holders_in(value)) if are_any_held() else []
+
+
+def _by_id(value: Any) -> dict[int, object]:
+    return {id(holder): holder for holder in _holders_in(value)}
+
+
+def mark(result: Any, origins: list[Origin], operands: Any = ()) -> None:
+    """What the result shares with its operands stays as it was."""
+    shared = _by_id(operands)
+    for key, holder in _by_id(result).items():
+        if key not in shared:
+            add_origins(holder, origins)
+
+
+def make_programs_own(data: Any) -> None:
+    """Its variables keep their memory, but no longer lead to its owner, which has the origins."""
+    for variable in variables_of(data):
+        if isinstance(variable._data, np.ndarray) and origins_in(variable):
+            variable.data = np.lib.stride_tricks.as_strided(variable.data)

@@ -1,0 +1,109 @@
+"""Remembers which arrays the values in the program's memory were computed from, and when.
+
+NumPy's arrays have no room for that, so it is kept beside them. docs/internals/python-transactions.md
+says what depends on it.
+"""
+
+import itertools
+import threading
+import weakref
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from tarn import _native
+from tarn._errors import Conflict
+
+_ticks = itertools.count()
+
+
+class _Noted(threading.local):
+    def __init__(self) -> None:
+        self.by_name: dict[str, weakref.WeakSet[Origin]] = {}
+
+
+class State:
+    """An array's values between two writes."""
+
+    def __init__(self, first_read: _native.Origin) -> None:
+        self.first_read, self.number = first_read, next(_ticks)
+
+
+class Origin:
+    def __init__(self, native: _native.Origin) -> None:
+        self.native, self.state, self.tick = native, _state_of(native), next(_ticks)
+        native.set_state(self.state.number)
+        _noted.by_name.setdefault(native.name, weakref.WeakSet()).add(self)
+
+
+_noted = _Noted()
+_by_holder: dict[int, list[Origin]] = {}
+_latest_states = weakref.WeakValueDictionary[int, State]()
+_states_lock = threading.Lock()
+
+
+def _state_of(read: _native.Origin) -> State:
+    own, outdated = State(read), None
+    while True:
+        with _states_lock:
+            if (latest := _latest_states.get(read.id)) is None or latest is outdated:
+                _latest_states[read.id] = own
+                return own
+        if latest.first_read.is_unchanged():
+            return latest if read.is_unchanged() else own
+        outdated = latest
+
+
+def are_any_held() -> bool:
+    return bool(_by_holder)
+
+
+def waive_origins(name: str) -> None:
+    """This thread changes the array itself, so it knows that its earlier results are of the past."""
+    for origin in _noted.by_name.pop(name, ()):
+        origin.native.waive()
+
+
+def owner_of(values: Any) -> Any:
+    """The array that has the memory, which its views share."""
+    while isinstance(values.base, np.ndarray):
+        values = values.base
+    return values
+
+
+def _earliest(origins: Iterable[Origin]) -> list[Origin]:
+    """For each state."""
+    latest_first = sorted(origins, key=lambda one: -one.tick)
+    return list({one.state: one for one in latest_first if not one.native.is_waived}.values())
+
+
+def refuse_two_states(origins: list[Origin]) -> None:
+    states: dict[int, State] = {}
+    for one in origins:
+        if states.setdefault(one.native.id, one.state) is not one.state:
+            raise Conflict(
+                f"another program or thread wrote to {one.native.name!r} between two reads that "
+                f"this result is computed from. Compute it again, or call .load() on its parts to "
+                f"use them as they are"
+            )
+
+
+def origins_of(holders: Iterable[object]) -> list[Origin]:
+    return _earliest(one for holder in holders for one in _by_holder.get(id(holder), ()))
+
+
+def _forget(key: int) -> None:
+    _by_holder.pop(key, None)
+
+
+def add_origins(holder: object, origins: list[Origin]) -> None:
+    if not origins:
+        return
+    if id(holder) not in _by_holder:
+        weakref.finalize(holder, _forget, id(holder))
+    _by_holder[id(holder)] = _earliest([*origins_of([holder]), *origins])
+
+
+def natives(origins: Iterable[Origin]) -> list[_native.Origin]:
+    return [one.native for one in origins]
