@@ -29,7 +29,7 @@ from tarn._time_variables import (
     keep_on_cluster,
 )
 from tarn._together import wrap_xarray
-from tarn._transactions import own_step, saved_alone
+from tarn._transactions import needed_by_step, own_step, saved_alone
 from tarn._xarray import ENCODING, RESOLUTION, UNLISTED, members_of, merged
 
 Labelled = TypeVar("Labelled", xr.Dataset, xr.DataArray)
@@ -88,6 +88,7 @@ def load(data: Labelled) -> Labelled:
     return data.compute()
 
 
+@needed_by_step()
 def save(
     data: Labelled,
     name: str,

@@ -5,7 +5,7 @@ import inspect
 from collections.abc import Callable, Iterator
 
 from tarn import _native
-from tarn._errors import Error, OutcomeUnknown
+from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._transactions import new_step, own_step
 
 
@@ -38,6 +38,11 @@ def step(function: Callable[[], object], name: str | None = None) -> bool:
     try:
         with new_step(made) as own:
             _call(function)
+            if failure := own.failure:
+                kind = Conflict if isinstance(failure, Conflict) else Error
+                raise kind(
+                    f"the step has saved nothing, as one of its saves failed: {failure}"
+                ) from failure
             if own.has_refused:
                 raise Error(
                     "the step has saved nothing, as it refused a change by a thread that may have "

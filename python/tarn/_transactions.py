@@ -33,6 +33,7 @@ class Step:
         self.once_saved: list[Callable[[], None]] = []
         self._thread = threading.get_ident()
         self.has_refused = False
+        self.failure: BaseException | None = None  # Of a change, which the function may not see.
 
     def wait(self) -> None:
         """For a thread that has no step. Nothing shows whether it works for this one, but if it
@@ -92,6 +93,22 @@ def own_step() -> Step | None:
     return _step.get() or (parent if parent in _open_steps else None)
 
 
+def _served_step() -> Step | None:
+    """A thread that a step has started stays that step's if it fails."""
+    parent = _started_in.get(threading.current_thread())
+    return _step.get() or (parent if parent and not parent.is_saved else None)
+
+
+@contextlib.contextmanager
+def needed_by_step() -> Iterator[None]:
+    try:
+        yield
+    except BaseException as error:
+        if step := own_step():
+            step.failure = step.failure or error
+        raise
+
+
 @functools.cache
 def _wrap_threads() -> None:
     """The threads that a step starts, and the work that it gives to a pool, are part of it."""
@@ -100,7 +117,7 @@ def _wrap_threads() -> None:
     @functools.wraps(start)
     def start_in_step(thread: threading.Thread) -> None:
         is_pools = sys._getframe(1).f_globals.get("__name__") == ThreadPoolExecutor.__module__
-        if (step := own_step()) and not is_pools:
+        if (step := _served_step()) and not is_pools:
             _started_in[thread] = step
         start(thread)
 
@@ -110,7 +127,7 @@ def _wrap_threads() -> None:
             with _setting(_step, step):
                 return function(*arguments, **options)
 
-        step = own_step()
+        step = _served_step()
         return submit(pool, work) if step else submit(pool, function, *arguments, **options)
 
     setattr(threading.Thread, "start", start_in_step)
@@ -156,6 +173,7 @@ def catalog_readers() -> list[_native.ReadSet]:
     return _sets_with(_open_save())
 
 
+@needed_by_step()
 def allow_change() -> None:
     if own_step():
         raise Error(
@@ -167,6 +185,11 @@ def allow_change() -> None:
             computation.may_repeat = False
     for step in list(_open_steps):
         step.wait()
+    if _served_step():
+        raise Error(
+            "nothing was changed, as this thread was started by a step that has failed. Start "
+            "another, or give this one a tarn.step of its own"
+        )
 
 
 def allow_change_to(name: str) -> None:

@@ -16,6 +16,7 @@ import importlib
 import io
 import math
 import mmap
+import operator
 import os
 import pickle
 import random
@@ -72,6 +73,14 @@ def may_keep_state(value: object) -> bool:
     return str(module).partition(".")[0] not in STATELESS or value is exec
 
 
+def reference_to(value: object) -> tuple[Any, ...] | None:
+    """A copy of a global generator would lack the task's seed, and give each the same numbers."""
+    for module in map(sys.modules.get, ("random", "numpy.random")):
+        if module and value is getattr(module.random, "__self__", None):
+            return operator.attrgetter("random.__self__"), (module,)
+    return None
+
+
 def _places(sizes: Sequence[int]) -> list[int]:
     places = [(8 * len(sizes) + 16 + 63) // 64 * 64]
     for size in sizes:
@@ -89,7 +98,7 @@ def pack(value: object, allocate: Callable[[int], Any], check: Callable[..., Any
         def reducer_override(self, one: object) -> Any:
             check(one)
             self.is_stateful |= may_keep_state(one)
-            return super().reducer_override(one)
+            return reference_to(one) or super().reducer_override(one)
 
     text, buffers = io.BytesIO(), list[Any]()
     pickler = Pickler(text, 5, buffer_callback=lambda one: buffers.append(one.raw()))

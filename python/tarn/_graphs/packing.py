@@ -182,4 +182,4 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
             self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0
             return interpreter.part, (number,)
         self._is_stateful |= is_stateful
-        return super().reducer_override(value)
+        return interpreter.reference_to(value) or super().reducer_override(value)
