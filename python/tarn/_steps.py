@@ -38,6 +38,7 @@ def step(function: Callable[[], object], name: str | None = None) -> bool:
     try:
         with new_step(made) as own:
             _call(function)
+            own.finish_work()
             if failure := own.failure:
                 kind = Conflict if isinstance(failure, Conflict) else Error
                 raise kind(

@@ -8,10 +8,11 @@ import contextlib
 import functools
 import sys
 import threading
+import time
 import traceback
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
@@ -22,6 +23,7 @@ from tarn._origins import Origin, waive_origins
 T = TypeVar("T")
 MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
 PATIENCE_SECONDS, GLANCE_SECONDS = 5, 0.05
+SECONDS_FOR_WORK = 30  # That a step's function has begun, and not waited for.
 
 
 class Step:
@@ -34,6 +36,21 @@ class Step:
         self._thread = threading.get_ident()
         self.has_refused = False
         self.failure: BaseException | None = None  # Of a change, which the function may not see.
+        self.threads: set[threading.Thread] = set()
+        self.futures: set[Future[Any]] = set()
+
+    def finish_work(self) -> None:
+        end = time.monotonic() + SECONDS_FOR_WORK
+        while True:
+            self.threads -= {one for one in list(self.threads) if not one.is_alive()}
+            if not self.futures and not self.threads:
+                return
+            if time.monotonic() > end:
+                raise Error(
+                    "the step has saved nothing, as a thread or a pool's work that it began is still "
+                    "under way. Wait for that in the step's function, or begin it outside the step"
+                )
+            time.sleep(GLANCE_SECONDS)
 
     def wait(self) -> None:
         """For a thread that has no step. Nothing shows whether it works for this one, but if it
@@ -116,10 +133,12 @@ def _wrap_threads() -> None:
 
     @functools.wraps(start)
     def start_in_step(thread: threading.Thread) -> None:
-        is_pools = sys._getframe(1).f_globals.get("__name__") == ThreadPoolExecutor.__module__
-        if (step := _served_step()) and not is_pools:
+        starter = str(sys._getframe(1).f_globals.get("__name__"))
+        if (step := _served_step()) and starter != ThreadPoolExecutor.__module__:
             _started_in[thread] = step
         start(thread)
+        if step and not thread.daemon and not starter.startswith("concurrent.futures"):
+            step.threads.add(thread)
 
     @functools.wraps(submit)
     def submit_in_step(pool: Any, function: Any, /, *arguments: Any, **options: Any) -> Any:
@@ -128,7 +147,11 @@ def _wrap_threads() -> None:
                 return function(*arguments, **options)
 
         step = _served_step()
-        return submit(pool, work) if step else submit(pool, function, *arguments, **options)
+        if step is None:
+            return submit(pool, function, *arguments, **options)
+        step.futures.add(future := submit(pool, work))
+        future.add_done_callback(step.futures.discard)
+        return future
 
     setattr(threading.Thread, "start", start_in_step)
     setattr(ThreadPoolExecutor, "submit", submit_in_step)

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import cloudpickle
-import dask
+import dask.array
 import numpy as np
 import pandas as pd
 import pytest
@@ -130,6 +130,14 @@ def test_threads_that_optimize_at_once_leave_dasks_settings() -> None:
     may_end.set()
     second.join()
     assert seen == [False, False] and dask.config.get("optimization.fuse.active") is None
+
+
+@pytest.mark.parametrize("name", ["a", "a" * 200])  # Fusion cuts a long name short.
+def test_a_store_reaches_the_programs_own_target(name: str) -> None:
+    target, ones = np.zeros(4), dask.array.ones(4, chunks=2).rechunk(-1)
+    with dask.config.set(scheduler=tarn.scheduler):
+        dask.array.store(ones.map_blocks(np.negative, name=f"{name}z-1")[::-1], target)
+    assert target.tolist() == [-1] * 4
 
 
 def test_an_imported_module_has_the_programs_values(model: Any) -> None:

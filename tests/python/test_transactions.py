@@ -131,6 +131,23 @@ def test_a_steps_threads_and_pools_save_in_it() -> None:
     assert tarn.step(night) and len(tarn.names(folder)) == 2
 
 
+@pytest.mark.parametrize("in_pool", [False, True])
+def test_a_step_is_not_saved_before_its_work_has_ended(monkeypatch: Any, in_pool: bool) -> None:
+    monkeypatch.setattr("tarn._transactions.SECONDS_FOR_WORK", 0, raising=False)
+    name, pool, may_end = new_name(), ThreadPoolExecutor(), threading.Event()
+
+    def night() -> None:
+        tarn.save(PLAIN, name)
+        pool.submit(may_end.wait) if in_pool else threading.Thread(target=may_end.wait).start()
+
+    try:
+        with pytest.raises(tarn.Error, match="still under way"):
+            tarn.step(night)
+    finally:
+        may_end.set()
+    assert not tarn.names(name)
+
+
 def test_a_step_that_has_refused_a_change_saves_nothing() -> None:
     with ThreadPool(1) as pool, pytest.raises(tarn.Error, match="refused a change"):
         name = new_name()

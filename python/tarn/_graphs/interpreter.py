@@ -250,6 +250,13 @@ def part(number: int) -> Any:
     return value
 
 
+class Category(type):
+    """Stands for classes of warnings by their names, so that their modules need not be imported."""
+
+    def __subclasscheck__(cls, kind: type) -> bool:
+        return any((one.__module__, one.__name__) in vars(cls)["names"] for one in kind.__mro__)
+
+
 class Graph:
     """What a graph's bundles have in common."""
 
@@ -278,7 +285,10 @@ class Graph:
         self.settings.apply()
         modules.forget_copied_classes()
         warnings.resetwarnings()
-        vars(warnings)["filters"] += filters
+        vars(warnings)["filters"] += [
+            (*one[:2], Category("Named", (Warning,), {"names": one[2]}), *one[3:])
+            for one in filters
+        ]
         self.modules = modules
 
 

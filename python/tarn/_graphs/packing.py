@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import cloudpickle
+import dask.array.core
 import numpy as np
 
 from tarn import _fitting, _native
@@ -26,7 +27,7 @@ from tarn._lazy import LazyArray, times
 from tarn._lazy.array import NUMPY
 
 LEAST_PART_BYTES = 4096
-FILTERED = "builtins", "numpy", "numpy.exceptions"  # The modules whose warnings' filters travel.
+STORING = [one for name, one in vars(dask.array.core).items() if name.endswith("store_chunk")]
 SETTINGS = {
     "PYTHONHASHSEED": 0,
     "PYTHONFAULTHANDLER": 1,
@@ -114,11 +115,16 @@ def own_modules_by_value() -> contextlib.AbstractContextManager[None]:
     return _pickled_by_value([times, _fitting, *_own_modules()])
 
 
+def _names_of(category: Any) -> set[tuple[str, str]]:
+    kinds = category if isinstance(category, tuple) else [category]
+    return {(kind.__module__, kind.__name__) for kind in kinds}
+
+
 def common(seed: int) -> bytes:
     """As `interpreter.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = _installed()
     paths = [os.path.abspath(path) for path in sys.path]
-    filters = [one for one in warnings.filters if one[2].__module__ in FILTERED]
+    filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
     expected = interpreter.packages(installed)
     names = [module.__name__ for module in _own_modules()]
     sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
@@ -152,6 +158,10 @@ def _refuse_handle(value: object) -> None:
         )
 
 
+class StoresInProgram(Exception):
+    """The graph is one of `dask.array.store`, whose targets would only be copied."""
+
+
 class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def __init__(self, parts: Parts, locate: Locate) -> None:
         super().__init__(file := io.BytesIO(), 5)
@@ -174,6 +184,8 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
                 else (interpreter.write, value.target)
             )
             return functools.partial, (verb, array, values.dtype, value.extents, boxes)
+        if any(value is function for function in STORING):
+            raise StoresInProgram
         _refuse_handle(value)
         is_stateful = interpreter.may_keep_state(value)
         is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES

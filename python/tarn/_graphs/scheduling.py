@@ -1,5 +1,6 @@
 """Has Dask compute on the cluster whatever reads the cluster's arrays."""
 
+import contextlib
 import functools
 import threading
 from collections.abc import Callable, Hashable, Mapping
@@ -11,6 +12,7 @@ from dask.delayed import Delayed
 from dask.highlevelgraph import MaterializedLayer
 
 from tarn._graphs.boxes import PREFIX
+from tarn._graphs.packing import StoresInProgram
 from tarn._graphs.running import run
 from tarn._graphs.tasks import Graph, Task, listed, name_of
 from tarn._local_schedulers import wrap_local_schedulers
@@ -37,8 +39,14 @@ def _tasks_in(graph: Any) -> Mapping[Hashable, Any]:
 def scheduler(graph: Any, keys: Any, **options: Any) -> Any:
     """A scheduler for Dask, which computes any graph on the cluster, from one snapshot."""
     given = dask.utils.ensure_dict(_tasks_in(graph))
-    if _has_task_named("store-map", given):  # Its targets are in this process, or are files.
-        return dask.threaded.get(given, keys, **options)
+    # A store's targets are in this process, or are files. Fusion may have renamed its tasks.
+    if not any("store-map" in name_of(key) for key in given):
+        with contextlib.suppress(StoresInProgram):
+            return _on_cluster(given, keys)
+    return dask.threaded.get(given, keys, **options)
+
+
+def _on_cluster(given: Mapping[Hashable, Any], keys: Any) -> Any:
     nodes = Graph(given)
     flat = list(dask.core.flatten([keys]))
     # These only put a result's chunks together, which is for the process that will hold it.
