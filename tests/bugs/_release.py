@@ -19,7 +19,9 @@ def adopted(commit: str) -> Cluster:
     with tarfile.open(RELEASE / f"{commit}.tar.xz") as archive:
         archive.extractall(cluster.dir)
     file = cluster.dir / "cluster.toml"
-    file.write_text(re.sub(r'id = ".*"', f'id = "{1:016}"', file.read_text()))
+    (member,) = cluster.dir.glob("node-0/store/*.member")
+    identity = re.findall(r"of-cluster-(\w+)", member.name)[0]
+    file.write_text(re.sub(r'id = ".*"', f'id = "{identity}"', file.read_text()))
     must(TARN, "restore", "--adopt", env=cluster.env)
     cluster.up()
     return cluster

@@ -6,6 +6,7 @@
 #include "caller/library/pause.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "store/blocks/receipts.hpp"
 #include "store/catalog/directory.hpp"
 #include "tarn/step.hpp"
 
@@ -61,7 +62,7 @@ void save_with(loops::Program& program, Change& change, const std::function<void
   const Record& record = change.record;
   catalog::Amend& amend = change.amend;
   const std::string what = extending(record.name);
-  const CallName name = hidden_name("extension ");
+  const CallName name = hidden_name(blocks::kExtensionsPrefix);
   std::exception_ptr refusal;
   const auto claim = [&](store::Commit& commit) -> Status {
     commit.naming.wrote.emplace(record.id, record.name);  // So the name's record lasts as it does.

@@ -49,6 +49,7 @@ class Publisher {
     const std::optional<store::Naming> naming = wanted_.step->naming_for(written);
     if (!naming) return false;
     holder_.attempt = naming->attempt;
+    edit_.terms.is_new_step = !wanted_.step->is_asked_again();
     note_written(mark, blocks::kStepMark);
     return true;
   }
@@ -61,7 +62,7 @@ class Publisher {
   const store::ReceiptKeys& receipts_of(const store::Placed& array) {
     if (!receipts_.contains(array.array)) {
       const auto read = [&](store::Client& store, auto done) {
-        store::read_receipts(store.cluster(), array, std::move(done));
+        store::read_receipts(store.cluster(), array, {}, std::move(done));
       };
       Result<store::ReceiptKeys> keys = program_.connection->ask<store::ReceiptKeys>(read);
       // If the array is gone, the edit will conflict.
@@ -113,7 +114,7 @@ class Publisher {
   Status send_with_mark() {
     const NamedTry& step = *wanted_.step;
     std::string& name =
-        edit_.renames.emplace_back(catalog::Rename{wanted_.mark, mark_name_for(step.name())}).to;
+        edit_.renames.emplace_back(catalog::Rename{wanted_.mark, step.usual_mark_name()}).to;
     check_new_name(kWhat, name);
     if (const std::optional<ArrayId> old = step.mark()) {
       name = name_now(*old).value_or(name);
@@ -130,7 +131,7 @@ class Publisher {
             !is_taken(name))
           return status;
       }
-      name = fmt::format("{}~{}", mark_name_for(step.name()), number);
+      name = fmt::format("{}~{}", step.usual_mark_name(), number);
     }
     return send(step.name());
   }

@@ -36,6 +36,16 @@ Status after_accepted_loss(const std::string& name) {
                name);
 }
 
+Status perhaps_undone(const std::string& mark) {
+  return fault(
+      Code::kInvalid,
+      "it was saved before, by a release that kept no list of its results, and arrays have "
+      "since been restored as they were before it. So it can neither be skipped nor run "
+      "again. If it saved any of those, remove \"{}\" to have it run again. Otherwise "
+      "leave it out",
+      mark);
+}
+
 template <class Message>
 Result<typename Message::Reply> ask_group(loops::Program& program, const Message& message) {
   return program.connection->ask<typename Message::Reply>(
@@ -100,13 +110,14 @@ std::optional<ArrayId> NamedTry::mark() const {
 
 bool NamedTry::has_bare_mark() const {
   if (mark()) return false;
-  const Result<Record> array = open_named(program_, mark_name_for(name_));
+  const Result<Record> array = open_named(program_, usual_mark_name());
   for (const Code code : {Code::kNotFound, Code::kDenied, Code::kInvalid, Code::kLimit})
     if (array.code() == code) return false;
-  if (checked(what_, array).owner != program_.connection->user() ||
-      description_of(*array).extents != std::vector<Index>{1})
+  if (checked(what_, array).owner != program_.connection->user() || !store::may_be_mark(*array))
     return false;
-  if (find_receipts({store::Placed::of(*array, *program_.connection->map())}).holders.empty())
+  const auto held = find_receipts({store::Placed::of(*array, *program_.connection->map())});
+  if (!held.undone.empty()) raise(what_, perhaps_undone(array->name));
+  if (held.holders.empty())
     return name_now(array->id).has_value();  // Or else they have just gone with it.
   if (NamedTry(program_, given_name_, language_).is_skipped())
     return true;  // A rival has just saved it.
@@ -136,7 +147,7 @@ std::optional<NamedTry::Survey> NamedTry::survey() {
     // The recording group may have gone back to before it heard of a removal.
     if (seen.epoch > 0) record_.gone.insert(array);
   }
-  Survey found;
+  Survey found{.is_undone = is_mark_undone()};
   for (const auto& [array, then] : seen.wrote)
     if (then != blocks::kStepMark) survey_one(array, histories[array], found);
   if (!found.replaced && !is_any_missing) return found;
@@ -163,23 +174,48 @@ void NamedTry::survey_one(ArrayId array, const std::vector<std::string>& names,
       after_then == names.begin() && (since.contains(catalog::kForgottenMark) ||
                                       names.size() > catalog::FormerNames::kMostForArray);
   bool is_in_place = !record_.gone.contains(array);
+  found.is_any_at_home |= is_in_place && !names.empty() && names.back() == then;
   for (const std::string& name : since) {
-    const Result<Record> now = open_named(program_, name);
-    if (now.code() == Code::kNotFound || checked(what_, now).id == array) continue;
-    if (mark()) {  // The name still stands, so a copy that holds the step is as good.
-      const auto held = find_receipts({store::Placed::of(*now, *program_.connection->map())});
-      if (!held.holders.empty() && held.accepted.empty()) {
-        is_in_place = true;
-        continue;
-      }
+    if (catalog::FormerNames::is_mark(name)) continue;
+    const Holder holder = holder_of(name, array, found.is_undone);
+    if (holder == Holder::kNone || holder == Holder::kLaterResult) continue;
+    if (holder == Holder::kCopy) {
+      is_in_place = found.is_any_at_home = true;
+      continue;
     }
-    catalog::NamesOf::Reply other = checked(what_, names_of(program_, {now->id}));
     found.replaced = name;
-    if (std::ranges::count(other[now->id], catalog::kRestoredMark) == 0) continue;
+    if (holder == Holder::kOther) continue;
     found.is_any_restored = true;
     is_in_place = false;
   }
   found.is_any_in_place |= is_in_place;
+}
+
+NamedTry::Holder NamedTry::holder_of(const std::string& name, ArrayId own, bool is_undone) const {
+  const Result<Record> now = open_named(program_, name);
+  if (now.code() == Code::kNotFound || checked(what_, now).id == own) return Holder::kNone;
+  std::vector<std::string> names = checked(what_, names_of(program_, {now->id}))[now->id];
+  if (names.empty() || names.back() != name) return holder_of(name, own, is_undone);
+  const bool is_restored = std::erase(names, catalog::kRestoredMark) > 0;
+  if (mark()) {  // The name still stands, whatever has become of the results.
+    const auto held = find_receipts({store::Placed::of(*now, *program_.connection->map())});
+    if (held.accepted.empty() && !held.holders.empty()) return Holder::kCopy;
+    const bool is_result = names.size() > 1 && names.end()[-2] == catalog::kStepsResultMark;
+    if (held.accepted.empty() && !is_undone && is_result) return Holder::kLaterResult;
+  }
+  return is_restored ? Holder::kRestored : Holder::kOther;
+}
+
+bool NamedTry::is_mark_undone() const {
+  const std::optional<ArrayId> array = mark();
+  if (!array) return false;
+  // A restore may have put it in a record that doesn't list its groups.
+  const catalog::GroupRange tier = program_.connection->map()->last_tier();
+  RangeSet groups;
+  groups.add(tier.first, tier.end());
+  if (record_.spread.contains(*array)) groups = record_.spread.at(*array);
+  return !find_receipts({{*array, store::heirs_of(*program_.connection->map(), groups)}})
+              .undone.empty();
 }
 
 NamedTry::Plan NamedTry::plan_for(const Survey& found) const {
@@ -196,7 +232,8 @@ NamedTry::Plan NamedTry::plan_for(const Survey& found) const {
     return is_as_before && !record_.wrote.empty() ? Plan::kSkip : Plan::kRun;
   }
   if (record_.gone.size() == record_.wrote.size() ||
-      (found.is_any_restored && !found.is_any_in_place))
+      (found.is_any_restored && !found.is_any_in_place) ||
+      (found.is_undone && !found.is_any_at_home))
     return Plan::kRunOnOthers;
   if (!record_.gone.empty() && !mark()) raise(what_, partly_lapsed());
   if (record_.has_lost_writes) raise(what_, store::saved_in_part());

@@ -13,15 +13,8 @@ namespace tarn::library {
 
 // Each has its own names for steps.
 enum class Language : std::uint8_t { kCpp, kPython };
-inline constexpr std::string_view kPythonsPrefix = "\tpy\t";
 inline std::string recorded_name(const std::string& step, Language language) {
-  return language == Language::kPython ? std::string(kPythonsPrefix) + step : step;
-}
-
-// A step from Python also saves a tiny array, its *mark*, which a user removes to have it run
-// again. This is its name, unless another array has that.
-inline std::string mark_name_for(const std::string& recorded) {
-  return "steps/" + recorded.substr(kPythonsPrefix.size());
+  return language == Language::kPython ? std::string(blocks::kPythonsPrefix) + step : step;
 }
 
 // One try at a named step. All members throw if it can be neither skipped nor run.
@@ -36,6 +29,7 @@ class NamedTry {
   bool is_asked_again() const { return plan_ == Plan::kRunAgain; }
   // That of the saved step, if it is still there.
   std::optional<ArrayId> mark() const;
+  std::string usual_mark_name() const { return store::kMarksPrefix + given_name_; }
   // Whether it has only a mark, which is all that Python recorded before format 6.
   bool has_bare_mark() const;
 
@@ -56,6 +50,8 @@ class NamedTry {
     std::optional<std::string> replaced;  // A name that one has had, and another array has now.
     bool is_any_restored = false;
     bool is_any_in_place = false;  // It is there, and no restored array has its name.
+    bool is_any_at_home = false;   // It, or a copy, has the name that it was saved under.
+    bool is_undone = false;        // Its mark has Receipts::kUndone.
     bool lacks_names = false;
     bool is_any_unfinished = false;
   };
@@ -63,6 +59,10 @@ class NamedTry {
   // Empty if the record has changed meanwhile.
   std::optional<Survey> survey();
   void survey_one(ArrayId array, const std::vector<std::string>& names, Survey& found) const;
+  // What now has a name that one of them has had.
+  enum class Holder : std::uint8_t { kNone, kCopy, kLaterResult, kRestored, kOther };
+  Holder holder_of(const std::string& name, ArrayId own, bool is_undone) const;
+  bool is_mark_undone() const;
   Plan plan_for(const Survey& found) const;
   bool was_mark_removed() const;
   blocks::NameRecord read_record() const;

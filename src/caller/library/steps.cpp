@@ -257,13 +257,22 @@ bool step(const StepOptions& options, const std::function<void()>& closure) {
 Saving step_async(const StepOptions& options, const std::function<void()>& closure) {
   loops::Program& program = library::program("tarn::step_async");
   if (library::open_step() != nullptr) throw Error("tarn::step_async can't be used inside a step");
+  thread_local std::uint64_t calls = 0;
+  const std::uint64_t number = ++calls;
   library::Begun ran = library::run_closure(program, options, true, closure);
   if (!ran.chain) return library::skipped_save();
   const bool may_grow = options.locked.empty() && ran.step->number + 1 < library::kLongestChain;
   if (!library::has_stepping_thread_ended)
     library::this_thread.chain = may_grow ? ran.chain : nullptr;
-  return library::start_save(
-      [&program, ran = std::move(ran)] { return library::save(program, ran); });
+  // Its failure may be told by any later call.
+  std::string which = options.name.empty()
+                          ? fmt::format("this thread's step_async number {}", number)
+                          : fmt::format("the step named \"{}\"", options.name);
+  return library::start_save([&program, ran = std::move(ran), which = std::move(which)] {
+    Status status = library::save(program, ran);
+    if (!status.ok()) status.message += ". That was " + which;
+    return status;
+  });
 }
 
 }  // namespace tarn

@@ -1,6 +1,7 @@
 // Restores a backup. The nodes fill pending arrays, and one edit then gives those their names.
 #include "base/layout/layout.hpp"
 #include "cli/backup/choosing.hpp"
+#include "cli/backup/marks.hpp"
 #include "cli/backup/shelf.hpp"
 #include "cli/backup/steps.hpp"
 #include "cli/survey.hpp"
@@ -47,10 +48,10 @@ class RestoreRun {
       : crew_(crew), store_(crew.store()), manifest_(manifest), selection_(selection) {}
 
   Status run() {
-    for (const auto step :
-         {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
-          &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_receipts,
-          &RestoreRun::add_steps, &RestoreRun::check_users_again, &RestoreRun::reinstate}) {
+    for (const auto step : {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
+                            &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_receipts,
+                            &RestoreRun::add_steps, &RestoreRun::check_users_again,
+                            &RestoreRun::review_marks, &RestoreRun::reinstate}) {
       Status status = (this->*step)();
       if (status.ok()) continue;
       if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
@@ -76,10 +77,23 @@ class RestoreRun {
     const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
     if (!present.ok()) return present.status();
     if (Status free = check_names_are_free(*present); !free.ok()) return free;
+    if (is_by_name()) choose_marks(*present);
     if (Status status = check_users(*present); !status.ok()) return status;
     for (catalog::ArrayInfo& array : chosen_)
       if (!selection_.with_shares) shares_left_out_ += std::exchange(array.shares, {}).size();
     return lay_out(chosen_, *present, store_.map());
+  }
+
+  // Some arrays go back to their own places.
+  bool is_by_name() const { return !selection_.names.empty() && selection_.new_name.empty(); }
+
+  void choose_marks(const Arrays& present) {
+    std::set<std::string> taken;
+    for (const catalog::ArrayInfo& array : present) taken.insert(array.name);
+    for (const catalog::ArrayInfo& array : chosen_) taken.insert(array.name);
+    const RestoredPlaces places(manifest_.contents, chosen_, selection_.names);
+    for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps())
+      if (!taken.contains(mark.name)) chosen_.push_back(mark);
   }
 
   Status check_names_are_free(const Arrays& present) const {
@@ -221,7 +235,17 @@ class RestoreRun {
                                                      catalog::ArrayInfo{.name = pending_name("")});
     if (!gone.ok()) return gone.status();
     if (Status removed = remove({*gone}); !removed.ok()) return removed;
-    return restore_steps(store_, manifest_.contents, restored(), gone->id, selection_.names);
+    return restore_steps(store_, manifest_.contents, restored(), gone->id,
+                         selection_.names.empty());
+  }
+
+  Status review_marks() {
+    if (!is_by_name()) return {};
+    const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
+    if (!present.ok()) return present.status();
+    const Status noted = note_missing_marks(store_, manifest_.contents, restored(), *present);
+    return noted.ok() ? undo_later_steps(store_, manifest_, chosen_, selection_.names, *present)
+                      : noted;
   }
 
   Status reinstate() {
@@ -237,6 +261,7 @@ class RestoreRun {
       const auto& histories = manifest_.contents.names_of_arrays;
       if (histories.contains(array.id)) wanted.former_names = histories.at(array.id);
       if (!wanted.former_names.empty()) wanted.former_names.pop_back();
+      if (!selection_.new_name.empty()) std::erase(wanted.former_names, catalog::kStepsResultMark);
       wanted.former_names.emplace_back(catalog::kRestoredMark);
       wanted.is_tag = array.standing.is_tag;
       bytes += size_of(wire::encode(wanted));

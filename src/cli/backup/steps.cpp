@@ -1,7 +1,8 @@
 #include "cli/backup/steps.hpp"
 
+#include "cli/backup/marks.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/numbering.hpp"
-#include "store/catalog/selection.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/committer.hpp"
 #include "store/client/steps.hpp"
@@ -95,12 +96,15 @@ blocks::SavedNames steps_for(const backup::Contents& contents, const Restored& r
   for (const auto& [name, saved] : contents.steps) {
     const blocks::SavedName& old = saved.wrote.empty() && !saved.is_idle ? unlisted : saved;
     blocks::SavedName step{.is_idle = old.is_idle};
+    const bool has_mark = restored.contains(blocks::mark_in(old.wrote).value_or(ArrayId{}));
     for (const auto& [array, then] : old.wrote) {
       if (restored.contains(array)) {
         step.wrote[restored.at(array).id] = then;
       } else if (then != blocks::kStepMark) {
-        // A name that was free at the backup's instant may have gone to a later step's array.
-        if (std::string& known = step.wrote[gone]; known.empty() && listed.contains(array))
+        // A name that was free at the backup's instant may have gone to a later step's array. Only
+        // a step that has a mark can tell that.
+        if (std::string& known = step.wrote[gone];
+            known.empty() && (has_mark || listed.contains(array)))
           known = then;
       } else if (!listed.contains(array)) {  // Nobody has removed a mark that is only left out.
         step.wrote[gone] = then;
@@ -149,50 +153,38 @@ void leave_names_to_other_jobs(const StepRecords& present, const Originals& orig
   });
 }
 
-// Whether the restore is of all that the backup has in this array's folder.
-bool is_folder_restored(const std::string& name, const backup::Contents& contents,
-                        const Restored& restored, const std::vector<std::string>& selected) {
-  for (const std::string& text : selected)
-    if (catalog::Selection(text).is_prefix() && catalog::Selection(text).includes(name, false))
-      return true;
-  const std::string folder = name.substr(0, name.rfind('/') + 1);
-  bool has_any = false;
-  for (const catalog::ArrayInfo& array : contents.arrays) {
-    if (folder.empty() || !array.name.starts_with(folder) || array.standing.is_tag) continue;
-    if (!restored.contains(array.id)) return false;
-    has_any = true;
-  }
-  return has_any;
+Status give_receipts(StoreConnection& store, const store::Placed& array, store::ReceiptKeys keys) {
+  const auto add = [&](const Done<>& done) {
+    store::add_receipts(store.client().cluster(), array, std::move(keys), done);
+  };
+  return store.connection().await(add).status();
 }
 
-// Python's steps from after the backup must run again, if all that they saved was in restored
-// folders, and has been removed or renamed. No restored array need have the name of any of that.
-Status remove_later_marks(StoreConnection& store, const StepRecords& present,
-                          const backup::Contents& contents, const Restored& restored,
-                          const std::vector<std::string>& selected) {
-  std::vector<const blocks::Written*> later;
-  std::set<ArrayId> arrays;
-  for (const auto& [name, step] : present) {
-    if (!blocks::mark_in(step.wrote) || step.wrote.size() == 1 || contents.steps.contains(name))
-      continue;
-    later.push_back(&step.wrote);
-    for (const auto& item : step.wrote) arrays.insert(item.first);
-  }
-  const auto named = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, arrays);
-  if (!named.ok()) return named.status();
-  const auto is_undone = [&](const auto& item) {
-    const bool is_in_place =
-        named->contains(item.first) && named->at(item.first).back() == item.second;
-    return item.second == blocks::kStepMark ||
-           (!is_in_place && is_folder_restored(item.second, contents, restored, selected));
+Status set_undone(StoreConnection& store, const catalog::ArrayInfo& mark, bool is_undone) {
+  const auto placed = store::Placed::of(mark, store.map());
+  const auto clear = [&](const Done<>& done) {
+    store::resume_steps(store.client().cluster(), placed, done);
   };
-  for (const blocks::Written* wrote : later) {
-    const auto mark = named->find(blocks::mark_in(*wrote).value_or(ArrayId{}));
-    if (mark == named->end() || !std::ranges::all_of(*wrote, is_undone)) continue;
-    const auto removed = store.ask<bool>(&store::Client::remove, mark->second.back());
-    if (!removed.ok()) return removed.status();
+  const Status status = is_undone ? give_receipts(store, placed, {blocks::Receipts::kUndone})
+                                  : store.connection().await(clear).status();
+  return status.code == Code::kNotFound ? Status{} : status;
+}
+
+// Nothing shows what their steps wrote, so any that the backup lacks may have been undone.
+std::vector<ArrayId> later_bare_marks(const backup::Manifest& manifest, bool is_of_this_cluster,
+                                      const Arrays& chosen, const Arrays& present,
+                                      const StepRecords& records) {
+  const auto saved = bare_marks_in(manifest.contents.arrays, manifest.contents.steps);
+  std::set<std::string> owners;
+  for (const catalog::ArrayInfo& array : chosen)
+    if (!array.standing.is_tag && !catalog::is_coordinates(array.name)) owners.insert(array.owner);
+  std::vector<ArrayId> later;
+  bool is_same_history = is_of_this_cluster;
+  for (const auto& [name, mark] : bare_marks_in(present, records)) {
+    is_same_history |= saved.contains(name);
+    if (!saved.contains(name) && owners.contains(mark.owner)) later.push_back(mark.id);
   }
-  return {};
+  return is_same_history ? later : std::vector<ArrayId>{};
 }
 
 }  // namespace
@@ -257,27 +249,71 @@ Status restore_receipts(StoreConnection& store, const backup::Contents& contents
   for (auto& keys : receipts) {
     if (!restored.contains(keys.first)) continue;
     const auto array = store::Placed::of(restored.at(keys.first), store.map());
-    const auto added = store.connection().await([&](const Done<>& done) {
-      store::add_receipts(store.client().cluster(), array, std::move(keys.second), done);
-    });
-    if (!added.ok()) return added.status();
+    if (Status added = give_receipts(store, array, std::move(keys.second)); !added.ok())
+      return added;
+  }
+  return {};
+}
+
+Status note_missing_marks(StoreConnection& store, const backup::Contents& contents,
+                          const Restored& restored, const Arrays& present) {
+  std::map<std::string, store::ReceiptKeys> by_owner;
+  for (const auto& [name, mark] : bare_marks_in(contents.arrays, contents.steps)) {
+    if (restored.contains(mark.id) ||
+        std::ranges::binary_search(present, name, {}, &catalog::ArrayInfo::name))
+      continue;
+    const std::string step = std::string(blocks::kPythonsPrefix) + name.substr(name.find('/') + 1);
+    if (const auto key = blocks::Receipts::key_of(blocks::private_name(step, mark.owner)))
+      by_owner[mark.owner].insert(*key);
+  }
+  for (const catalog::ArrayInfo& array : contents.arrays) {
+    if (!restored.contains(array.id) || store::may_be_mark(array)) continue;
+    const auto placed = store::Placed::of(restored.at(array.id), store.map()).in_one_group();
+    if (Status added = give_receipts(store, placed, by_owner[array.owner]); !added.ok())
+      return added;
+  }
+  return {};
+}
+
+Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest,
+                        const Arrays& chosen, const std::vector<std::string>& selected,
+                        const Arrays& present) {
+  const Result<StepRecords> records = list_steps(store, {.arrays = present});
+  if (!records.ok()) return records.status();
+  std::set<ArrayId> results;
+  for (const auto& [name, step] : *records) {
+    if (!blocks::mark_in(step.wrote)) continue;
+    for (const auto& [array, then] : step.wrote) results.insert(array);
+  }
+  const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, results);
+  if (!names.ok()) return names.status();
+  const RestoredPlaces places(manifest.contents, chosen, selected);
+  const auto bare =
+      later_bare_marks(manifest, manifest.cluster == store.file().id, chosen, present, *records);
+  std::set<ArrayId> undone(bare.begin(), bare.end());
+  for (const auto& [name, step] : *records) {
+    const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
+    if (mark && places.undoes(name, step.wrote, *names)) undone.insert(*mark);
+  }
+  std::set<std::pair<std::string, std::string>> back;  // An earlier restore may have undone them.
+  for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps())
+    back.emplace(mark.name, mark.owner);
+  for (const catalog::ArrayInfo& array : present) {
+    if (!undone.contains(array.id) && !back.contains({array.name, array.owner})) continue;
+    if (Status set = set_undone(store, array, undone.contains(array.id)); !set.ok()) return set;
   }
   return {};
 }
 
 Status restore_steps(StoreConnection& store, const backup::Contents& contents,
-                     const Restored& restored, ArrayId gone,
-                     const std::vector<std::string>& selected) {
+                     const Restored& restored, ArrayId gone, bool is_whole) {
   constexpr std::size_t kBytesInRequest = std::size_t{256} << 10;
   blocks::Spread spread;
   for (const auto& [old, array] : restored)
     spread[array.id] = store::Placed::of(array, store.map()).group_numbers();
   const Result<StepRecords> present = list_records(store, {});
   if (!present.ok()) return present.status();
-  blocks::SavedNames chosen = steps_for(contents, restored, gone, selected.empty());
-  if (Status removed = remove_later_marks(store, *present, contents, restored, selected);
-      !removed.ok())
-    return removed;
+  blocks::SavedNames chosen = steps_for(contents, restored, gone, is_whole);
   Originals originals;
   for (const catalog::ArrayInfo& array : contents.arrays)
     if (restored.contains(array.id)) originals[restored.at(array.id).id] = &array;

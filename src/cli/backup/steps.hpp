@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backup/format.hpp"
+#include "cli/backup/choosing.hpp"
 #include "cli/store_connection.hpp"
 
 namespace tarn::cli {
@@ -24,10 +25,19 @@ Status restore_receipts(StoreConnection& store, const backup::Contents& contents
                         const Restored& restored);
 
 // Gives the arrays their steps' names, which lapse again if they go. `gone` is an array that has
-// been removed, and stands for all others that those steps wrote. With nothing `selected`, it also
+// been removed, and stands for all others that those steps wrote. If it `is_whole`, it also
 // restores the names that have no array left.
 Status restore_steps(StoreConnection& store, const backup::Contents& contents,
-                     const Restored& restored, ArrayId gone,
-                     const std::vector<std::string>& selected);
+                     const Restored& restored, ArrayId gone, bool is_whole);
+
+// Before format 6 a Python step left only its mark. If that stays in the backup, the step gets a
+// receipt in each array that it may have saved.
+Status note_missing_marks(StoreConnection& store, const backup::Contents& contents,
+                          const Restored& restored, const Arrays& present);
+
+// Gives Receipts::kUndone to the marks of the Python steps that the restore takes back.
+Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest,
+                        const Arrays& chosen, const std::vector<std::string>& selected,
+                        const Arrays& present);
 
 }  // namespace tarn::cli

@@ -1,1 +1,1 @@
-tarn_part(blocks tarn_base tarn_blobs tarn_codec tarn_layout)
+tarn_part(blocks tarn_base tarn_blobs tarn_codec tarn_layout OpenSSL::Crypto)

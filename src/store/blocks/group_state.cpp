@@ -170,7 +170,8 @@ Outcome GroupState::on(CommitAlone entry) {
 Outcome GroupState::on(const Resolve& entry) {
   const CallId& id = entry.transaction;
   finish(id, entry.commit && transactions_.is_prepared(id) ? Fate::kApplied : Fate::kAborted);
-  if (!entry.commit || calls_.find(id).value_or(Record{}).fate != Fate::kAborted) return {};
+  const Fate contrary = entry.commit ? Fate::kAborted : Fate::kApplied;
+  if (calls_.find(id).value_or(Record{}).fate != contrary) return {};
   return {{Code::kConflict, "one group had lost its part when a loss was accepted"}};
 }
 

@@ -63,6 +63,8 @@ class GroupState {
   Status check_resolved(const std::string& name) const;
   Result<bool> has_writes(const HasWrites& request, bool has_gone_back) const;
   Result<FindReceipts::Reply> find_receipts(const FindReceipts& request) const;
+  // That of the last receipt which the array's values at `at` may hold.
+  LogIndex index_for_receipts(ArrayId array, LogIndex at) const;
   Receipts::Keys receipts_at(LogIndex at) const;
 
   // The first birth that the entry would give after `place`, even if the group has retired.

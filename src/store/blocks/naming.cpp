@@ -141,13 +141,17 @@ Outcome GroupState::on(const AddReceipts& entry) {
 Outcome GroupState::on(const ResumeSteps& entry) {
   if (Status exists = check_exists(entry.array); !exists.ok()) return {exists};
   receipts_.erase(entry.array, Receipts::kAcceptedLoss);
+  receipts_.erase(entry.array, Receipts::kUndone);
   return {};
 }
 
 // A restore in format 5 gave receipts a later index than their blocks.
+LogIndex GroupState::index_for_receipts(ArrayId array, LogIndex at) const {
+  return versions_.last_changed(array) <= at ? applied_ : at;
+}
+
 Receipts::Keys GroupState::receipts_at(LogIndex at) const {
-  return receipts_.keys_at(
-      [&](ArrayId array) { return versions_.last_changed(array) <= at ? applied_ : at; });
+  return receipts_.keys_at([&](ArrayId array) { return index_for_receipts(array, at); });
 }
 
 bool GroupState::has_receipt(const std::string& name, const BlockSets& blocks) const {
@@ -174,6 +178,7 @@ Result<FindReceipts::Reply> GroupState::find_receipts(const FindReceipts& reques
   for (const ArrayId array : request.arrays) {
     if (key && receipts_.find(array, *key).has_value()) found.holders.insert(array);
     if (receipts_.find(array, Receipts::kAcceptedLoss).has_value()) found.accepted.insert(array);
+    if (receipts_.find(array, Receipts::kUndone).has_value()) found.undone.insert(array);
   }
   return found;
 }

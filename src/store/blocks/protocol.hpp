@@ -260,7 +260,8 @@ struct CommitAlone {
 // Applies or drops a transaction's writes, and lets its unused blobs be deleted. It can't be staged
 // or prepared here afterwards. `commit` is the recorded decision; a caller that has never asked to
 // commit, and never will, may abort without recording one.
-// kConflict: it is to commit, and the group has gone back to before it prepared.
+// kConflict: it is to commit, and the group has gone back to before it prepared. Or it is to
+// abort, and the group has applied it.
 struct Resolve {
   static constexpr net::Method kMethod = 308;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -1,15 +1,34 @@
 #include "store/blocks/receipts.hpp"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
 #include <span>
 
+#include "base/check.hpp"
+#include "store/blocks/backups.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/storage/checksum.hpp"
 
 namespace tarn::blocks {
+namespace {
+
+ReceiptKey::Kind kind_of(const std::string& private_name) {
+  const std::string name = plain_name(private_name);
+  if (catalog::is_token_under(kExtensionsPrefix, name)) return ReceiptKey::Kind::kExtension;
+  return name.starts_with(kPythonsPrefix) ? ReceiptKey::Kind::kPython : ReceiptKey::Kind::kCpp;
+}
+
+}  // namespace
 
 std::optional<Receipts::Key> Receipts::key_of(const std::string& name) {
   if (name.empty()) return std::nullopt;
-  return storage::checksum_of(std::as_bytes(std::span(name)));
+  Key key{storage::checksum_of(std::as_bytes(std::span(name))), {.kind = kind_of(name)}};
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  TARN_CHECK(SHA256(reinterpret_cast<const std::uint8_t*>(name.data()), name.size(),
+                    digest.data()) != nullptr);
+  std::copy_n(digest.begin(), key.exact.digest.size(), key.exact.digest.begin());
+  return key;
 }
 
 void Receipts::spoil_after(ArrayId array, LogIndex index) {
@@ -23,19 +42,21 @@ void Receipts::spoil_after(ArrayId array, LogIndex index) {
 std::optional<bool> Receipts::find(ArrayId array, Key name) const {
   const auto receipts = arrays_.find(array);
   if (receipts == arrays_.end()) return std::nullopt;
-  const auto found = receipts->second.find(name);
+  auto found = receipts->second.find(name);
+  if (found == receipts->second.end()) found = receipts->second.find({name.checksum});
   return found == receipts->second.end() ? std::nullopt : std::optional(found->second.is_whole);
 }
 
 bool Receipts::contains(Key name) const {
   return std::ranges::any_of(arrays_,
-                             [name](const auto& item) { return item.second.contains(name); });
+                             [&](const auto& item) { return find(item.first, name).has_value(); });
 }
 
-std::vector<Receipts::Key> Receipts::keys_of(ArrayId array) const {
+std::vector<Receipts::Key> Receipts::keys_of(ArrayId array, LogIndex at) const {
   std::vector<Key> keys;
   if (!arrays_.contains(array)) return keys;
-  for (const auto& [name, receipt] : arrays_.at(array)) keys.push_back(name);
+  for (const auto& [name, receipt] : arrays_.at(array))
+    if (receipt.index <= at) keys.push_back(name);
   return keys;
 }
 

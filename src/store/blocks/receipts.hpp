@@ -3,6 +3,7 @@
 // log as its writes, and is lost exactly when they are.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -14,15 +15,40 @@
 
 namespace tarn::blocks {
 
+// These begin the names of Python's steps, and of the steps that extend arrays.
+inline constexpr std::string_view kPythonsPrefix = "\tpy\t";
+inline constexpr std::string_view kExtensionsPrefix = "extension ";
+
+// Stands for a private_name().
+struct ReceiptKey {
+  enum class Kind : std::uint8_t { kUnknown, kCpp, kPython, kExtension };
+
+  std::uint64_t checksum = 0;
+  // Without this, a key stands for every name that has the checksum.
+  struct Exact {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::array<std::uint8_t, 15> digest{};
+    Kind kind = Kind::kUnknown;
+    TARN_FIELDS(digest, kind)
+
+    auto operator<=>(const Exact&) const = default;
+  } exact;
+  TARN_FIELDS(checksum, exact)
+
+  auto operator<=>(const ReceiptKey&) const = default;
+};
+
 class Receipts {
  public:
   static constexpr std::uint32_t kSinceFormat = 4;
 
-  using Key = std::uint64_t;
+  using Key = ReceiptKey;
   using Keys = std::map<ArrayId, std::set<Key>>;
   // No step's, but it goes wherever they do. An array gets it when it is accepted after a loss, as
   // a step that is wholly lost can't be told from a new one.
-  static constexpr Key kAcceptedLoss = 1;
+  static constexpr Key kAcceptedLoss{1};
+  // A Python step's mark gets this if its results' places are restored as they were before it.
+  static constexpr Key kUndone{2};
   // Empty for an empty name.
   static std::optional<Key> key_of(const std::string& name);
 
@@ -44,7 +70,7 @@ class Receipts {
   std::optional<bool> find(ArrayId array, Key name) const;
   // Whether any array has one.
   bool contains(Key name) const;
-  std::vector<Key> keys_of(ArrayId array) const;
+  std::vector<Key> keys_of(ArrayId array, LogIndex at) const;
   Keys keys_at(const std::function<LogIndex(ArrayId)>& index_for) const;
 
   TARN_FIELDS(arrays_)

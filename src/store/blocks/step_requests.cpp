@@ -42,9 +42,11 @@ void answer(Replica& replica, FindReceipts request, Done<FindReceipts::Reply> do
 void answer(Replica& replica, ReadReceipts request, Done<ReadReceipts::Reply> done) {
   BlockSets whole;
   whole[request.array].add(0, std::numeric_limits<BlockNumber>::max());
-  const auto look = [&replica, array = request.array]() -> Result<ReadReceipts::Reply> {
-    if (Status exists = replica.state().check_exists(array); !exists.ok()) return exists;
-    return replica.state().receipts().keys_of(array);
+  const auto look = [&replica, request]() -> Result<ReadReceipts::Reply> {
+    const GroupState& state = replica.state();
+    if (Status exists = state.check_exists(request.array); !exists.ok()) return exists;
+    return state.receipts().keys_of(request.array,
+                                    state.index_for_receipts(request.array, request.at));
   };
   reply_with(replica, std::move(done), look, std::move(whole));
 }

@@ -15,7 +15,8 @@ struct FindReceipts {
   struct Reply {
     std::set<ArrayId> holders;   // They have its receipt.
     std::set<ArrayId> accepted;  // They have Receipts::kAcceptedLoss.
-    TARN_FIELDS(holders, accepted)
+    std::set<ArrayId> undone;    // They have Receipts::kUndone.
+    TARN_FIELDS(holders, accepted, undone)
   };
   GroupId group{};
   std::string name;
@@ -23,14 +24,16 @@ struct FindReceipts {
   TARN_FIELDS(group, name, arrays)
 };
 
-// Gives an array's receipts, at a moment when no prepared transaction writes it. kNotFound.
+// Gives the receipts that an array had at an index, once no prepared transaction writes it.
+// kNotFound.
 struct ReadReceipts {
   static constexpr net::Method kMethod = 381;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   using Reply = std::vector<Receipts::Key>;
   GroupId group{};
   ArrayId array{};
-  TARN_FIELDS(group, array)
+  LogIndex at = UINT64_MAX;
+  TARN_FIELDS(group, array, at)
 };
 
 // Gives an array these receipts. kNotFound.
@@ -45,7 +48,7 @@ struct AddReceipts {
   TARN_FIELDS(group, array, keys)
 };
 
-// Takes Receipts::kAcceptedLoss from an array. kNotFound.
+// Takes Receipts::kAcceptedLoss and kUndone from an array. kNotFound.
 struct ResumeSteps {
   static constexpr net::Method kMethod = 382;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -140,6 +140,8 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
         replace(successor, std::move(owned));
       }
       grant.inherit(grants_.at(remove_or_keep(to, origin).array));
+    } else if (publish.terms.is_new_step) {
+      later_.former_names.add(entries_.at(from).array.id, kStepsResultMark);
     }
     rename(from, to, origin);
   }

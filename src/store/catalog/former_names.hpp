@@ -14,10 +14,16 @@ namespace tarn::catalog {
 // These stand among an array's former names, for good. No array can really have had them.
 inline constexpr const char* kRestoredMark = ".pending/restored";
 inline constexpr const char* kForgottenMark = ".pending/forgotten";  // For its oldest names.
+// A named Python step gave it the name that follows.
+inline constexpr const char* kStepsResultMark = ".pending/result";
 
 class FormerNames {
  public:
   static constexpr std::size_t kMostForArray = 16;
+
+  static bool is_mark(const std::string& name) {
+    return name == kRestoredMark || name == kForgottenMark || name == kStepsResultMark;
+  }
 
   void add(ArrayId array, const std::string& name) {
     std::vector<std::string>& names = names_[array];
@@ -43,9 +49,6 @@ class FormerNames {
  private:
   static constexpr std::size_t kMostBytesForArray = 1100;
 
-  static bool is_mark(const std::string& name) {
-    return name == kRestoredMark || name == kForgottenMark;
-  }
   static bool is_too_long(const std::vector<std::string>& names) {
     std::size_t bytes = 0;
     for (const std::string& name : names) bytes += name.size();

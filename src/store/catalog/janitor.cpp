@@ -45,7 +45,8 @@ void Janitor::answer(const blocks::AskDoubts& question, Done<blocks::Doubts> don
     if (!confirmed.ok()) return done(confirmed.status());
     const Directory& directory = replica_.state().directory();
     const blocks::Doubts doubts = directory.doubts();
-    entry::Suspect suspect{question.known, directory.left_undecided(question)};
+    entry::Suspect suspect{
+        question.known, directory.left_undecided(question), {.changes_map = true}};
     suspect.losses.insert(question.latest);
     std::erase_if(suspect.losses, [&](const blocks::Loss& loss) { return !doubts.lacks(loss); });
     if (suspect.losses.empty() && suspect.undecided.empty()) return done(doubts);

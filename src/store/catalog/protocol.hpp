@@ -258,7 +258,8 @@ struct Publish {
     bool keeps_owners = false;
     // New arrays that take over the old ones' named steps, and the groups that have the receipts.
     std::map<ArrayId, RangeSet> successors;
-    TARN_FIELDS(premises, keeps_owners, successors)
+    bool is_new_step = false;  // Arrays that take free names get kStepsResultMark.
+    TARN_FIELDS(premises, keeps_owners, successors, is_new_step)
   };
   std::vector<Rename> renames;
   Replacing replacing;

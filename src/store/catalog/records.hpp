@@ -86,8 +86,13 @@ struct ClusterMap {
   std::uint64_t unshared_at = 0;  // The last version in which a right to some array was taken away.
   Admissions admissions;
   Splits splits;
+  struct LastLoss {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::uint64_t version = 0;  // The first that came after it.
+    TARN_FIELDS(version)
+  } last_loss;
   TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving, users,
-              unshared_at, admissions, splits)
+              unshared_at, admissions, splits, last_loss)
 
   // The groups that hold blocks.
   GroupRange last_tier() const {

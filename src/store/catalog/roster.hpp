@@ -41,6 +41,9 @@ class Roster {
   void revoke_all_keys();
   // Makes nodes forget the rights that they have cached.
   void note_unsharing() { map_.unshared_at = ++map_.version; }
+  // Follows a change of the map in the same entry.
+  void note_loss() { map_.last_loss.version = map_.version; }
+  void begin_version() { ++map_.version; }
 
   // Starts or redirects moves, unless the map has changed since `version`.
   void start(std::uint64_t version, const Moves& moves);

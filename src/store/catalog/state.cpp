@@ -58,6 +58,7 @@ Outcome State::on(const entry::Begin& begin) {
   roster_.resume(begin.epoch, *begin.newest);
   if (!loss.casts_doubt()) return {};
   roster_.revoke_all_keys();
+  roster_.note_loss();
   directory_.note_loss(loss, map());
   return {};
 }
@@ -68,6 +69,10 @@ Outcome State::on(const entry::Suspect& suspect) {
       directory_.end_all_shares();
       roster_.revoke_all_keys();
       roster_.note_unsharing();
+      roster_.note_loss();
+    } else if (suspect.terms.changes_map && directory_.doubts().lacks(loss)) {
+      roster_.begin_version();
+      roster_.note_loss();
     }
     directory_.note_loss(loss, map());
   }

@@ -128,7 +128,12 @@ struct Abandon {
 struct Suspect {
   std::set<blocks::Loss> losses;
   std::set<ArrayId> undecided;
-  TARN_FIELDS(losses, undecided)
+  struct Terms {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    bool changes_map = false;  // Older entries must be replayed as they were first applied.
+    TARN_FIELDS(changes_map)
+  } terms;
+  TARN_FIELDS(losses, undecided, terms)
 };
 
 // Retires the last tier, and gives each of its groups this many children.

@@ -1,6 +1,5 @@
 #include "store/client/call_text.hpp"
 
-#include <array>
 #include <charconv>
 #include <iomanip>
 #include <sstream>
@@ -15,6 +14,29 @@ constexpr std::string_view kCallPrefix = "call";
 
 constexpr int kHexadecimal = 16;
 
+struct Parsed {
+  std::optional<CallId> id;
+  std::optional<Dispersal> dispersal;
+};
+
+Parsed parsed(const std::string& text) {
+  constexpr std::size_t kFieldsOfId = 4;
+  if (!text.starts_with(kCallPrefix)) return {};
+  std::vector<std::uint64_t> fields;
+  const char* const end = text.data() + text.size();
+  for (const char* at = text.data() + kCallPrefix.size(); at != end;)
+    at = std::from_chars(at + 1, end, fields.emplace_back(), kHexadecimal).ptr;
+  if (fields.size() < kFieldsOfId) return {};
+  const CallId id{fields[0], fields[1], static_cast<std::uint32_t>(fields[2]),
+                  static_cast<GroupId>(fields[3])};
+  RangeSet groups;
+  for (std::size_t k = kFieldsOfId + 1; k + 1 < fields.size(); k += 2)
+    if (fields[k] < fields[k + 1]) groups.add(fields[k], fields[k + 1]);
+  std::optional<Dispersal> dispersal;
+  if (fields.size() > kFieldsOfId) dispersal = {fields[kFieldsOfId], std::move(groups)};
+  return text_of(id, dispersal) == text ? Parsed{id, dispersal} : Parsed{};
+}
+
 }  // namespace
 
 std::string text_of(const CallId& id) {
@@ -22,19 +44,17 @@ std::string text_of(const CallId& id) {
                      number(id.group));
 }
 
-std::optional<CallId> parse_call(const std::string& text) {
-  if (!text.starts_with(kCallPrefix)) return std::nullopt;
-  std::array<std::uint64_t, 4> fields{};
-  const char* at = text.data() + kCallPrefix.size();
-  const char* const end = text.data() + text.size();
-  for (std::uint64_t& field : fields) {
-    if (at == end) return std::nullopt;
-    at = std::from_chars(at + 1, end, field, kHexadecimal).ptr;
-  }
-  const CallId id{fields[0], fields[1], static_cast<std::uint32_t>(fields[2]),
-                  static_cast<GroupId>(fields[3])};
-  return text_of(id) == text ? std::optional(id) : std::nullopt;
+std::string text_of(const CallId& id, const std::optional<Dispersal>& dispersal) {
+  if (!dispersal) return text_of(id);
+  std::string text = fmt::format("{}-{:x}", text_of(id), dispersal->map_version);
+  for (const auto& [first, end] : dispersal->groups.runs())
+    text += fmt::format("-{:x}-{:x}", first, end);
+  return text;
 }
+
+std::optional<CallId> parse_call(const std::string& text) { return parsed(text).id; }
+
+std::optional<Dispersal> dispersal_in(const std::string& text) { return parsed(text).dispersal; }
 
 Status check_call_name(const std::string& name) {
   if (name.empty()) return fault(Code::kInvalid, "a call ID can't be empty");

@@ -43,6 +43,27 @@ std::map<GroupId, blocks::Part> parts_of(const catalog::ClusterMap& map, const U
   return parts;
 }
 
+// Passes on the recording group's answer, if no loss has been accepted since the call, or if every
+// group that it wrote agrees.
+void confirm(Cluster& cluster, const CallId& call, const Dispersal& dispersal, bool applied,
+             const Done<bool>& done) {
+  cluster.refresh_map([=, &cluster](const Result<Nothing>& refreshed) {
+    if (!refreshed.ok()) return done(refreshed.status());
+    if (cluster.map().last_loss.version <= dispersal.map_version) return done(applied);
+    const Status parted{Code::kInvalid,
+                        "it was applied, and its writes may have gone back in part when a loss was "
+                        "accepted. So neither answer is sure. Check its arrays"};
+    std::vector<blocks::Resolve> requests;
+    for (std::uint32_t group = 0; group < cluster.map().groups.size(); ++group)
+      if (dispersal.groups.contains(group)) requests.push_back({GroupId{group}, call, applied});
+    if (requests.empty()) return applied ? done(parted) : done(false);
+    cluster.call_all(requests, [=](const Result<std::vector<Nothing>>& agreed) {
+      if (agreed.ok()) return done(applied);
+      done(agreed.code() == Code::kConflict ? parted : agreed.status());
+    });
+  });
+}
+
 }  // namespace
 
 Calls::Calls(Cluster& cluster, Leases& leases, Background& background)
@@ -51,12 +72,13 @@ Calls::Calls(Cluster& cluster, Leases& leases, Background& background)
 // After a fault such as a full disk, an earlier copy may have been applied all the same. So the
 // fault is passed on only once the call has been settled as not applied.
 template <class Message>
-void Calls::send_once(Message message, Done<typename Message::Reply> done) {
+void Calls::send_once(Message message, Done<typename Message::Reply> done,
+                      const std::optional<Dispersal>& dispersal) {
   using Reply = Result<typename Message::Reply>;
   message.oldest = sessions_.oldest(message.call);
   const auto sent = std::make_shared<const Message>(std::move(message));
-  const auto unknown = [this, sent, done](const Status& cause) {
-    done(leave_unknown(sent->call, cause));
+  const auto unknown = [this, sent, done, dispersal](const Status& cause) {
+    done(leave_unknown(sent->call, dispersal, cause));
   };
   cluster_.call(*sent, [=, this](Reply reply) {
     if (is_final(reply.code())) return done(std::move(reply));
@@ -73,9 +95,10 @@ void Calls::send_once(Message message, Done<typename Message::Reply> done) {
   });
 }
 
-Status Calls::leave_unknown(const CallId& call, const Status& cause) {
+Status Calls::leave_unknown(const CallId& call, const std::optional<Dispersal>& dispersal,
+                            const Status& cause) {
   sessions_.keep_record(call);
-  return outcome_unknown(text_of(call), cause.message);
+  return outcome_unknown(text_of(call, dispersal), cause.message);
 }
 
 void Calls::element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bits> done) {
@@ -135,16 +158,22 @@ void Calls::send_edit(const CallId& call, catalog::Edit edit, const Done<catalog
   std::vector<ArrayId> replaced;
   if (const auto* publish = std::get_if<catalog::Publish>(&edit))
     for (const auto& [array, length] : publish->replacing.lengths) replaced.push_back(array);
-  send_once(catalog::Change{.call = call, .edit = std::move(edit)},
-            [=, this](const Result<catalog::Outcome>& outcome) {
-              if (outcome.ok() && !outcome->status.ok()) return done(outcome->status);
-              if (!outcome.ok()) return done(outcome);
-              finish_removals(
-                  removes ? std::vector{outcome->array} : replaced,
-                  [=, this](const Result<Nothing>& dropped) {
-                    done(dropped.ok() ? outcome : leave_unknown(call, dropped.status()));
-                  });
+  std::optional<Dispersal> dispersal;  // These stand for the writes that filled their arrays.
+  if (std::holds_alternative<catalog::Publish>(edit) ||
+      std::holds_alternative<catalog::EndCopy>(edit))
+    dispersal = Dispersal{cluster_.map().version};
+  send_once(
+      catalog::Change{.call = call, .edit = std::move(edit)},
+      [=, this](const Result<catalog::Outcome>& outcome) {
+        if (outcome.ok() && !outcome->status.ok()) return done(outcome->status);
+        if (!outcome.ok()) return done(outcome);
+        finish_removals(
+            removes ? std::vector{outcome->array} : replaced,
+            [=, this](const Result<Nothing>& dropped) {
+              done(dropped.ok() ? outcome : leave_unknown(call, dispersal, dropped.status()));
             });
+      },
+      dispersal);
 }
 
 void Calls::finish_removals(std::vector<ArrayId> arrays, const Done<>& done) {
@@ -163,6 +192,12 @@ void Calls::settle(const CallId& call, Done<bool> done) {
 
 void Calls::settle(const std::string& call, Done<bool> done) {
   if (const auto id = parse_call(call)) {
+    if (const auto dispersal = dispersal_in(call)) {
+      done = [this, id = *id, dispersal = *dispersal,
+              done = std::move(done)](const Result<bool>& applied) {
+        applied.ok() ? confirm(cluster_, id, dispersal, *applied, done) : done(applied);
+      };
+    }
     if (catalog::has_group(cluster_.map(), id->group)) return settle(*id, std::move(done));
     return cluster_.refresh_map([this, call, id = *id, done](const Result<Nothing>& refreshed) {
       if (catalog::has_group(cluster_.map(), id.group)) return settle(id, done);

@@ -6,6 +6,7 @@
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/client/background.hpp"
+#include "store/client/call_text.hpp"
 #include "store/client/cluster.hpp"
 #include "store/client/leases.hpp"
 #include "store/client/sessions.hpp"
@@ -32,9 +33,11 @@ class Calls {
   // Waits until no handle on them works.
   void finish_removals(std::vector<ArrayId> arrays, const Done<>& done);
   template <class Message>
-  void send_once(Message message, Done<typename Message::Reply> done);
+  void send_once(Message message, Done<typename Message::Reply> done,
+                 const std::optional<Dispersal>& dispersal = {});
   void settle(const CallId& call, Done<bool> done);
-  Status leave_unknown(const CallId& call, const Status& cause);
+  Status leave_unknown(const CallId& call, const std::optional<Dispersal>& dispersal,
+                       const Status& cause);
 
   Cluster& cluster_;
   Leases& leases_;

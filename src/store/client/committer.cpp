@@ -34,14 +34,18 @@ std::set<GroupId> groups_of(const Commit& commit) {
   return groups;
 }
 
-// A name that lists no arrays expires, and its receipts would not.
-RangeSet groups_with_receipts(const Commit& commit) {
+RangeSet groups_written(const Commit& commit) {
   RangeSet groups;
-  if (commit.transaction.name.empty() || commit.naming.wrote.empty()) return groups;
   for (const auto& [group, staged] : commit.staged) {
     if (!staged.writes.empty() || staged.logged_batches > 0) groups.add(number(group));
   }
   return groups;
+}
+
+// A name that lists no arrays expires, and its receipts would not.
+RangeSet groups_with_receipts(const Commit& commit) {
+  return commit.transaction.name.empty() || commit.naming.wrote.empty() ? RangeSet{}
+                                                                        : groups_written(commit);
 }
 
 // Batches that are in the log may write any of the arrays.
@@ -82,6 +86,7 @@ struct Committer::Attempt {
   Done<> done;
   Naming naming;
   Time began{};
+  Dispersal dispersal;
 
   const CallId& id() const { return transaction.id; }
   GroupId home() const { return transaction.id.group; }
@@ -90,6 +95,12 @@ struct Committer::Attempt {
     std::vector<GroupId> others(groups.begin(), groups.end());
     std::erase(others, home());
     return others;
+  }
+
+  // What is to be settled if its outcome is unknown.
+  std::string text() const {
+    if (!transaction.name.empty() && !naming.is_reused) return transaction.name;
+    return others().empty() || dispersal.groups.empty() ? text_of(id()) : text_of(id(), dispersal);
   }
 };
 
@@ -124,9 +135,14 @@ void Committer::commit(Commit commit, Done<> done) {
   Duration busy_for{};
   if (!commit.reads.own.empty()) busy_for = kInsistence;
   if (commit.locks) busy_for = kInsistenceWithLocks;
-  const auto attempt = std::make_shared<Attempt>(Attempt{commit.transaction, groups_of(commit),
-                                                         busy_for, std::move(done), commit.naming,
-                                                         cluster_.scheduler().now()});
+  const auto attempt =
+      std::make_shared<Attempt>(Attempt{commit.transaction,
+                                        groups_of(commit),
+                                        busy_for,
+                                        std::move(done),
+                                        commit.naming,
+                                        cluster_.scheduler().now(),
+                                        {cluster_.map().version, groups_written(commit)}});
   if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
 
   std::vector<blocks::Prepare> requests;
@@ -225,13 +241,17 @@ void Committer::conclude(const AttemptPtr& attempt, const Status& outcome, bool 
     const Done<> done = is_in_doubt ? std::exchange(attempt->done, nullptr) : nullptr;
     cluster_.call_all(
         requests, [this, forget, done, hold = std::move(hold), committed = outcome.ok(),
+                   call = is_in_doubt ? attempt->text() : "",
                    finished = background_.start()](const Result<std::vector<Nothing>>& resolved) {
           if (resolved.ok() && committed) forget_soon(forget);
           finished();
           if (!done) return;
           if (resolved.code() != Code::kConflict) return done(Nothing{});
-          done(fault(Code::kOutcomeUnknown, "it was saved only in part, as {}. Check its arrays",
-                     resolved.status().message));
+          Status parted =
+              fault(Code::kOutcomeUnknown, "it was saved only in part, as {}. Check its arrays",
+                    resolved.status().message);
+          parted.subject = call;
+          done(parted);
         });
   }
   if (!is_in_doubt) std::exchange(attempt->done, nullptr)(catalog::result_of(outcome));
@@ -254,9 +274,7 @@ void Committer::forget_now() {
 void Committer::leave_unknown(const AttemptPtr& attempt, const Status& cause) {
   sessions_.keep_record(attempt->id());
   attempt->transaction.hold.reset();
-  const std::string& name = attempt->transaction.name;
-  attempt->done(outcome_unknown(
-      name.empty() || attempt->naming.is_reused ? text_of(attempt->id()) : name, cause.message));
+  attempt->done(outcome_unknown(attempt->text(), cause.message));
 }
 
 }  // namespace tarn::store

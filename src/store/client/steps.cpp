@@ -21,17 +21,29 @@ Status unrecorded() {
       "holds writes of a step of this name. Nothing shows that they are all of its writes");
 }
 
+template <class Message>
+using MessageFor = std::function<Message(GroupId)>;
+
+template <class Message>
+MessageFor<Message> to_each(Message message) {
+  return [message = std::move(message)](GroupId group) mutable {
+    message.group = group;
+    return message;
+  };
+}
+
 // Passes each group's reply to `take`. The first `asked` groups have replied already.
 template <class Message>
-void ask_heirs(Cluster& cluster, const Message& message, const std::vector<GroupId>& groups,
+void ask_heirs(Cluster& cluster, const MessageFor<Message>& message,
+               const std::vector<GroupId>& groups,
                const std::function<void(const typename Message::Reply&)>& take, Done<> done,
                std::size_t asked = 0) {
   // Most groups have the same receipts, which would fill memory.
   constexpr std::size_t kAtOnce = Message::kLane == net::Lane::kBulk ? 64 : SIZE_MAX;
   if (groups.empty()) return cluster.give(std::move(done), Nothing{});
   if (asked == groups.size()) return done(Nothing{});
-  std::vector<Message> requests(std::min(kAtOnce, groups.size() - asked), message);
-  for (Message& request : requests) request.group = groups[asked++];
+  std::vector<Message> requests(std::min(kAtOnce, groups.size() - asked));
+  for (Message& request : requests) request = message(groups[asked++]);
   cluster.call_all(requests, [=, &cluster](const auto& replies) {
     if (replies.code() == Code::kSplit) {
       const RangeSet numbers = Placed{.groups = groups}.group_numbers();
@@ -91,6 +103,11 @@ std::vector<GroupId> heirs_of(const catalog::ClusterMap& map, const RangeSet& gr
 Placed Placed::of(const catalog::ArrayInfo& array, const catalog::ClusterMap& map) {
   if (!layout::reaching(array.layout, 0)) return {array.id};  // It can have no block.
   return {array.id, layout::Layout(catalog::in_last_tier(map, array.layout)).groups()};
+}
+
+bool may_be_mark(const catalog::ArrayInfo& array) {
+  return array.name.starts_with(kMarksPrefix) && !array.standing.is_tag && array.layout.rank == 1 &&
+         array.layout.length() == 1;
 }
 
 RangeSet Placed::group_numbers() const {
@@ -165,17 +182,24 @@ void find_receipts(Cluster& cluster, const std::string& name, const std::vector<
   const auto take = [all](const Reply& found) {
     all->holders.insert(found.holders.begin(), found.holders.end());
     all->accepted.insert(found.accepted.begin(), found.accepted.end());
+    all->undone.insert(found.undone.begin(), found.undone.end());
   };
-  ask_heirs(cluster, request, {groups.begin(), groups.end()}, take,
+  ask_heirs(cluster, to_each(std::move(request)), {groups.begin(), groups.end()}, take,
             [all, done = std::move(done)](const Result<Nothing>& asked) {
               asked.ok() ? done(std::move(*all)) : done(asked.status());
             });
 }
 
-void read_receipts(Cluster& cluster, const Placed& array, Done<ReceiptKeys> done) {
+void read_receipts(Cluster& cluster, const Placed& array, const std::map<GroupId, LogIndex>& at,
+                   Done<ReceiptKeys> done) {
+  const MessageFor<blocks::ReadReceipts> request = [id = array.array, at](GroupId group) {
+    blocks::ReadReceipts one{group, id};
+    if (at.contains(group)) one.at = at.at(group);
+    return one;
+  };
   const auto all = std::make_shared<ReceiptKeys>();
   ask_heirs(
-      cluster, blocks::ReadReceipts{.array = array.array}, array.groups,
+      cluster, request, array.groups,
       [all](const auto& keys) { all->insert(keys.begin(), keys.end()); },
       [all, done = std::move(done)](const Result<Nothing>& asked) {
         asked.ok() ? done(std::move(*all)) : done(asked.status());
@@ -188,7 +212,7 @@ void add_receipts(Cluster& cluster, const Placed& array, ReceiptKeys keys, Done<
   while (!keys.empty() && request.keys.size() < blocks::AddReceipts::kMostKeys)
     request.keys.push_back(keys.extract(keys.begin()).value());
   ask_heirs(
-      cluster, request, array.groups, [](Nothing) {},
+      cluster, to_each(std::move(request)), array.groups, [](Nothing) {},
       [&cluster, array, rest = std::make_shared<ReceiptKeys>(std::move(keys)),
        done = std::move(done)](const Result<Nothing>& added) {
         added.ok() ? add_receipts(cluster, array, std::move(*rest), done) : done(added);
@@ -197,7 +221,7 @@ void add_receipts(Cluster& cluster, const Placed& array, ReceiptKeys keys, Done<
 
 void resume_steps(Cluster& cluster, const Placed& array, Done<> done) {
   ask_heirs(
-      cluster, blocks::ResumeSteps{.array = array.array}, array.groups, [](Nothing) {},
+      cluster, to_each(blocks::ResumeSteps{.array = array.array}), array.groups, [](Nothing) {},
       std::move(done));
 }
 

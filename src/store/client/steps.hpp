@@ -14,10 +14,17 @@ struct Placed {
 
   static Placed of(const catalog::ArrayInfo& array, const catalog::ClusterMap& map);
   RangeSet group_numbers() const;
+  // That is enough for a receipt that no record looks for.
+  Placed in_one_group() const { return groups.empty() ? *this : Placed{array, {groups.front()}}; }
 };
 
 // The groups that now have these groups' blocks.
 std::vector<GroupId> heirs_of(const catalog::ClusterMap& map, const RangeSet& groups);
+
+// A step from Python also saves a tiny array, its *mark*, which a user removes to have it run
+// again. This and the step's name make up its name, unless another array has that.
+inline constexpr const char* kMarksPrefix = "steps/";
+bool may_be_mark(const catalog::ArrayInfo& array);
 
 using ReceiptKeys = std::set<blocks::Receipts::Key>;
 
@@ -33,8 +40,10 @@ std::vector<blocks::HasWrites> questions_about(const std::string& name,
 // Each sends its message of blocks/steps.hpp to all the groups, or to their heirs.
 void find_receipts(Cluster& cluster, const std::string& name, const std::vector<Placed>& arrays,
                    Done<blocks::FindReceipts::Reply> done);
-void read_receipts(Cluster& cluster, const Placed& array, Done<ReceiptKeys> done);
 void add_receipts(Cluster& cluster, const Placed& array, ReceiptKeys keys, Done<> done);
 void resume_steps(Cluster& cluster, const Placed& array, Done<> done);
+// A group that has no index in `at` gives its latest.
+void read_receipts(Cluster& cluster, const Placed& array, const std::map<GroupId, LogIndex>& at,
+                   Done<ReceiptKeys> done);
 
 }  // namespace tarn::store

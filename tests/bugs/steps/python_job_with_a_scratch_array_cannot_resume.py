@@ -1,7 +1,5 @@
 """A Python job resumes, though its steps pass on one scratch array."""
 
-# Open bug: expected to fail.
-
 import os
 
 from _user_script import script

@@ -1,7 +1,5 @@
 """After its folder is restored, a Python job that saves an array a day runs the later days again."""
 
-# Open bug: expected to fail.
-
 import os
 
 from _user_script import script

@@ -61,6 +61,20 @@ TEST(OverlappedSteps, AreCoveredByTheWaitOfOneThatIsSkipped) {
   EXPECT_FALSE(skipped.wait());
 }
 
+TEST(OverlappedSteps, ThatFailAreNamedInTheError) {
+  const Line a = fresh<Index>("a", spread(100));
+  step_async(named("the conflicting day"), [&] {
+    a(0) = a(0) + 100;
+    from_outside([&] { a(0) += 1; });
+  });
+  const Saving last = save_ending_in({Code::kInvalid, "it began on top of that"});
+  EXPECT_THAT(error_from([&] { last.wait(); }), HasSubstr("\"the conflicting day\""));
+  std::thread([&] {
+    step_async([&] { a(1) = 1; }).wait();
+    EXPECT_THAT(error_from([&] { conflicting_save(a).wait(); }), HasSubstr("step_async number 2"));
+  }).join();
+}
+
 TEST(OverlappedSteps, TellOfAnUnknownOutcomeButThrowItOnlyForItsOwnStep) {
   const Line a = fresh<Index>("a", spread(100));
   const Status unknown{
