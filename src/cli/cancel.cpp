@@ -37,9 +37,12 @@ Status cancel(const CancelOptions& options) {
   const auto id = find_program(*state, options.program);
   if (!id.ok()) return id.status();
 
-  // One node's refusal is enough to make the program give up, but that one might fail first.
+  // One node's refusal is enough to make the program give up, but its next loop may use any.
+  std::vector<NodeId> nodes;
+  for (const auto& [node, status] : state->nodes)
+    if (status.ok()) nodes.push_back(node);
   const ProgramSurvey& program = state->programs.at(*id);
-  const auto replies = (*connection)->ask_each(program.nodes, node::CancelProgram{*id});
+  const auto replies = (*connection)->ask_each(nodes, node::CancelProgram{*id});
   const bool is_refused =
       std::ranges::any_of(replies, [](const auto& entry) { return entry.second.ok(); });
   Status refusal = is_refused ? Status{} : replies.begin()->second.status();

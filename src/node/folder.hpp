@@ -18,6 +18,10 @@ inline constexpr std::string_view kPulsePrefix = "pulse-";
 // An empty file, whose name says whose the folder is. A running node holds a lock on it.
 inline constexpr std::string_view kMarkPrefix = "i-am-";
 
+// A line for each program, with its ID and who cancelled it. The name ends with the format's
+// version.
+inline constexpr const char* kCancellationsFile = "cancellations-1";
+
 inline bool has_blobs(const os::Path& folder) {
   std::error_code error;
   return std::filesystem::exists(folder / kStoreFolder / "blobs.data", error);

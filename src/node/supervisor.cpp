@@ -80,7 +80,8 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
       class_of_(std::move(class_of)),
       executables_(loop, folder, kExecutableCacheBytes, used),
       pulse_(loop, folder),
-      shortage_(loop, folder) {
+      shortage_(loop, folder),
+      cancellations_(loop, folder) {
   using net::Caller;
   net::serve<StartWorker>(transport, [this](const Caller& caller, StartWorker message, auto done) {
     start(caller, std::move(message), std::move(done));
@@ -98,7 +99,7 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
   });
   net::serve<CancelProgram>(transport,
                             [this](const Caller& caller, CancelProgram message, auto done) {
-                              reply(done, cancel(caller, message.program));
+                              cancel(caller, message.program, std::move(done));
                             });
 }
 
@@ -123,7 +124,8 @@ std::vector<pid_t> Supervisor::processes() const {
 }
 
 void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> done) {
-  if (message.program == ProgramId{} || caller.role == net::Caller::Role::kWorker) {
+  if (message.program == ProgramId{} || caller.role == net::Caller::Role::kWorker ||
+      message.earlier_ids.size() > StartWorker::kMostEarlierIds) {
     return done(fault(Code::kInvalid, "only a program can start its workers"));
   }
   // Not even the operator may, as the worker would be theirs and the program would not notice.
@@ -132,6 +134,9 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   if (!key)
     return done(
         fault(Code::kUnreachable, "node {} has heard that this key was revoked", number(self_)));
+  for (const ProgramId earlier : message.earlier_ids)
+    if (Status cancellation = cancellations_.check(earlier); !cancellation.ok())
+      return done(std::move(cancellation));
   auto found = find(caller, message.program);
   if (found.code() == Code::kDenied) return done(found.status());
   if (found.ok()) {
@@ -225,19 +230,12 @@ Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
   return worker.code() == Code::kDenied ? worker.status() : Status{};
 }
 
-Status Supervisor::cancel(const net::Caller& caller, ProgramId program) {
+void Supervisor::cancel(const net::Caller& caller, ProgramId program, Done<> done) {
   const auto worker = find(caller, program);
-  const Status reason =
-      fault(Code::kDenied, Reason::kCancelled, "the program was cancelled by {} with `tarn cancel`",
-            caller.user.empty() ? "the operator" : caller.user);
-  if (worker.ok()) {
-    end(*worker, reason);
-  } else if (worker.code() != Code::kDenied) {
-    remember(program, reason);
-  } else if (worker.status().reason != Reason::kCancelled) {
-    return worker.status();
-  }
-  return {};
+  if (worker.code() == Code::kDenied && worker.status().reason != Reason::kCancelled)
+    return done(worker.status());
+  cancellations_.add(program, caller.user, std::move(done));
+  if (worker.ok()) end(*worker, cancellations_.check(program));
 }
 
 // A program that reaches this node through others has no connection here that could be closed.
@@ -265,10 +263,9 @@ Result<Supervisor::WorkerHandle> Supervisor::find(const net::Caller& caller,
     return anothers(program);
   }
   if (!caller.user.empty() && !is_program_of(caller.user, program)) return anothers(program);
-  for (const auto* known : {&cancellations_, &endings_}) {
-    const auto ending = std::ranges::find(*known, program, &std::pair<ProgramId, Status>::first);
-    if (ending != known->end()) return ending->second;
-  }
+  if (Status cancellation = cancellations_.check(program); !cancellation.ok()) return cancellation;
+  const auto ending = std::ranges::find(endings_, program, &std::pair<ProgramId, Status>::first);
+  if (ending != endings_.end()) return ending->second;
   return fault(Code::kNoWorker, "the program has no worker on node {}", number(self_));
 }
 
@@ -510,21 +507,14 @@ void Supervisor::end(const WorkerHandle& worker, const Status& reason) {
   workers_.erase(worker->program);
   if (worker->pid != 0) ::kill(worker->pid, SIGKILL);
   if (worker->executable) transport_.detach_worker(worker->program, reason);
-  if (reason.code == Code::kNoWorker || reason.code == Code::kDenied) {
-    remember(worker->program, reason);
-  }
+  if (reason.code == Code::kNoWorker) endings_.emplace_front(worker->program, reason);
+  if (endings_.size() > kMaxEndings) endings_.pop_back();
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(reason);
 }
 
 Status Supervisor::no_worker(const Worker& worker, std::string_view what_happened) const {
   return fault(Code::kNoWorker, "the worker of {} on node {} {}", worker.label, number(self_),
                what_happened);
-}
-
-void Supervisor::remember(ProgramId program, const Status& reason) {
-  auto& known = reason.code == Code::kDenied ? cancellations_ : endings_;
-  known.emplace_front(program, reason);
-  if (known.size() > kMaxEndings) known.pop_back();
 }
 
 }  // namespace tarn::node

@@ -10,6 +10,7 @@
 #include "net/sockets.hpp"
 #include "node/admin_protocol.hpp"
 #include "node/admission.hpp"
+#include "node/cancellations.hpp"
 #include "node/disk_pulse.hpp"
 #include "node/disk_shortage.hpp"
 #include "node/executable_cache.hpp"
@@ -96,7 +97,7 @@ class Supervisor {
   void note_demand(Worker& worker, const Demand& demand);
   Result<KeepWorker::Reply> keep(const net::Caller& caller, const KeepWorker& message);
   Status stop(const net::Caller& caller, ProgramId program);
-  Status cancel(const net::Caller& caller, ProgramId program);
+  void cancel(const net::Caller& caller, ProgramId program, Done<> done);
 
   // The program's worker, if the caller may control it. Otherwise, why there is none for them.
   Result<WorkerHandle> find(const net::Caller& caller, ProgramId program) const;
@@ -131,7 +132,6 @@ class Supervisor {
   // Kills the process, and fails all calls to the worker with `reason`.
   void end(const WorkerHandle& worker, const Status& reason);
   Status no_worker(const Worker& worker, std::string_view what_happened) const;
-  void remember(ProgramId program, const Status& reason);
 
   net::EventLoop& loop_;
   net::NodeTransport& transport_;
@@ -144,11 +144,10 @@ class Supervisor {
   ExecutableCache executables_;
   DiskPulse pulse_;
   DiskShortage shortage_;
+  Cancellations cancellations_;
   std::shared_ptr<storage::Stopwatch> watch_ = std::make_shared<storage::Stopwatch>();
   std::map<ProgramId, WorkerHandle> workers_;
-  // The most recent, newest first. Other programs' endings don't push a cancellation out.
-  std::deque<std::pair<ProgramId, Status>> endings_;
-  std::deque<std::pair<ProgramId, Status>> cancellations_;
+  std::deque<std::pair<ProgramId, Status>> endings_;    // The most recent, newest first.
   std::uint64_t own_memory_ = 0;                        // The node's recent peak.
   std::chrono::steady_clock::time_point spares_until_;  // See free_deleted_files().
   double at_once_ = kFewestAtOnce;

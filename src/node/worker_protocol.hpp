@@ -73,7 +73,10 @@ struct StartWorker {
   Buffer executable;      // If empty and the node has not cached it, the reply is kNotFound.
   std::string addresses;  // The caller's, which the worker takes too.
   Demand demand;
-  TARN_FIELDS(program, label, digest, executable, addresses, demand)
+  // The last that the program had. It may have been cancelled under one, and not have heard.
+  std::vector<ProgramId> earlier_ids;
+  static constexpr std::size_t kMostEarlierIds = 16;
+  TARN_FIELDS(program, label, digest, executable, addresses, demand, earlier_ids)
   using Reply = Nothing;
 };
 

@@ -11,6 +11,7 @@
 #include "node/disk_shortage.hpp"
 #include "node/health/protocol.hpp"
 #include "node/program.hpp"
+#include "node/program_ids.hpp"
 #include "node/request_rows.hpp"
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/protocol.hpp"
@@ -183,6 +184,13 @@ TEST_F(RequestsTest, ACancellationOutlastsAWorkersEnd) {
   ASSERT_TRUE(ann_.call(StopWorker{ann_.id()}).ok());
   ASSERT_TRUE(ann_.call(CancelProgram{ann_.id()}).ok());
   EXPECT_THAT(ann_.start().message, HasSubstr("cancelled by ann"));
+}
+
+TEST_F(RequestsTest, ACancellationOutlastsAChangeOfId) {
+  ASSERT_TRUE(ann_.call(CancelProgram{ann_.id()}).ok());
+  const StartWorker renewed{.program = program_id_of("ann", ~number(ann_.id())),
+                            .earlier_ids = {ann_.id()}};
+  EXPECT_THAT(ann_.call(renewed).status().message, HasSubstr("cancelled by ann"));
 }
 
 }  // namespace

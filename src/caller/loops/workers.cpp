@@ -158,7 +158,7 @@ void Workers::note_fault(const Status& status, NodeId node) {
     recovery_.nodes()->note_failed_call(node, connection_.loop().now());
 }
 
-// Nodes forget it when they restart, and know only the ID that the program had at the time.
+// A node that was down at the time doesn't know of it.
 void Workers::note_if_cancelled(const Status& status) {
   if (status.reason == Reason::kCancelled)
     cancellation_ = {Code::kDenied, status.message, status.reason};
@@ -201,7 +201,9 @@ void Workers::stop() {
   const std::lock_guard lock(mutex_);
   for (const auto& [node, start] : std::exchange(running_, {})) idle_.insert(node);
   connection_.tell_each(requests_for(std::exchange(idle_, {}), {}, node::StopWorker{program_}));
-  program_ = new_program_id(connection_.user());
+  std::vector<ProgramId>& earlier = message_.earlier_ids;
+  if (earlier.size() == node::StartWorker::kMostEarlierIds) earlier.erase(earlier.begin());
+  earlier.push_back(std::exchange(program_, new_program_id(connection_.user())));
 }
 
 void Workers::set_activity(node::Activity activity) {

@@ -1,15 +1,4 @@
-"""`tarn cancel` says "Cancelled", but a program that was between loops goes on writing if the nodes restart in turn.
-
-Promise: docs/operate/commands.md, "It kills the program's workers and refuses it new ones, so its loops fail."
-What happens: a program runs a loop now and then, and is cancelled while it rests. The nodes are then restarted one at a
-time. Its next loop succeeds and is saved, and so would all later ones. The control has no restarts, and its loop fails.
-Expected: the loop fails.
-How often: 3 of 3 runs.
-Cause (read): Supervisor::cancellations_ (src/node/supervisor.cpp) is only in memory, and only on the nodes that had a
-worker. The program is told only in an answer, and Workers::keep_alive asks nothing once it has rested for 2 s.
-"""
-
-# Open bug: expected to fail.
+"""A program that is cancelled while it rests stays so, though the nodes restart in turn."""
 
 import signal
 import time
