@@ -20,7 +20,8 @@ struct Reader {
 
 // From a client whose write was refused for lack of disk, to every node. One that has lately been
 // full takes the snapshots from up to `readers` other clients of no higher class: the lowest class
-// first, and then the oldest. Their next Renew fails with kSnapshotLost, and says why.
+// first, and then the oldest. It spares those of the same user and class. Their next Renew fails
+// with kSnapshotLost, and says why.
 struct FreeSpace {
   static constexpr net::Method kMethod = 360;
   static constexpr net::Lane kLane = net::Lane::kControl;

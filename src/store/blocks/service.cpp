@@ -210,7 +210,9 @@ struct Service::Parts {
     std::uint32_t taken = 0;
     for (const Reader& reader : readers()) {
       if (taken == request.readers || reader.program_class > class_of(caller, request)) break;
-      if (reader.holder == request.holder) continue;
+      const bool is_peer =
+          reader.user == caller.user && reader.program_class == class_of(caller, request);
+      if (is_peer || reader.holder == request.holder) continue;
       node.leases.take_snapshots(
           reader.holder,
           fault(Code::kSnapshotLost,

@@ -1,4 +1,7 @@
-"""On full disks a reserved reader keeps its snapshot from a normal writer. A reserved writer takes it, and it is told."""
+"""On full disks a reserved reader keeps its snapshot from a normal writer, and from its own user's.
+
+Another user's reserved writer takes it, and it is told.
+"""
 
 import os
 import subprocess
@@ -45,7 +48,13 @@ if "full" not in refused.stdout:
 status = cluster.tarn("status").stdout
 if "A step of the operator (reserved), open for" not in status:
     rig.verdict(False, f"status does not name the reader: {status}")
-rig.must(program, 3, env=reserved)
+refused = cluster.run(program, 3, env=reserved)
+if "full" not in refused.stdout:
+    rig.verdict(False, f"a reserved writer of the same user got: {refused.stdout}")
+ann = cluster.user("ann")
+rig.must(rig.TARN, "share", "field", "ann", "--write", env=cluster.env)
+rig.must(rig.TARN, "user", "class", "ann", "reserved", env=cluster.env)
+rig.must(program, 3, env=reserved | ann)
 told = reader.stderr.readline()
 reader.kill()
 rig.verdict("a step has lost its snapshot" in told, told)

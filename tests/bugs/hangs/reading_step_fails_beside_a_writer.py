@@ -1,15 +1,4 @@
-"""A step that only reads fails, while its program is connected, because another program keeps overwriting its array.
-
-Promise: docs/program/steps.md of 0.3.0 (9c2dd48), if a step writes nothing, "it sees one snapshot throughout". docs/operate/classes.md now
-excuses it.
-What happens: an analysis holds a step open, while a writer of the same class rewrites a 32 MiB array until the nodes' `--disk` is full of
-its versions. Tarn takes the reader's snapshot, and its next `reduce` throws. Release 0.3.0 refused the writer instead.
-Expected: the same sum twice.
-How often: always (3 of 3).
-Cause: by design, as docs/operate/classes.md says.
-"""
-
-# Open bug: expected to fail.
+"""On full disks, a step that only reads keeps its snapshot against a writer of its user and class."""
 
 from _bodies import program
 from rig import Cluster, undecided, verdict
