@@ -19,6 +19,14 @@ loops::Program& outside_steps(const char* function, std::string_view why) {
   return program;
 }
 
+// The array that had a name may have been renamed before the name's removal. If the catalog doesn't
+// answer, the array's next use will tell.
+bool is_gone(loops::Program& program, ArrayId array) {
+  const auto names = program.connection->ask<catalog::NamesOf::Reply>(
+      [&](store::Client& store, auto done) { store.names_of({array}, std::move(done)); });
+  return names.ok() && names->empty();
+}
+
 bool remove_by(void (store::Client::*removal)(std::string, Done<bool>), const char* function,
                const std::string& name) {
   loops::Program& program =
@@ -29,7 +37,7 @@ bool remove_by(void (store::Client::*removal)(std::string, Done<bool>), const ch
                        program.connection->ask<bool>([&](store::Client& store, auto done) {
                          (store.*removal)(name, std::move(done));
                        }));
-  if (record) program.arrays.forget(record->id);
+  if (record && is_gone(program, record->id)) program.arrays.forget(record->id);
   if (removed) program.note_garbage();
   return removed;
 }
