@@ -19,6 +19,7 @@
 #include "native/expressions.hpp"
 #include "native/graphs.hpp"
 #include "native/transactions.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/selection.hpp"
 
 namespace tarn::python {
@@ -337,6 +338,17 @@ void define_names(const Scope& module) {
   module.def("open", open_noting);
   module.def("reopen", [](const std::string& name, Index least_length) {
     return call(kReads, [=] { return labels::reopen(name, least_length); });
+  });
+  module.def("note_length", [](const Handle& array) {
+    const ReadSet::All sets = catalog_readers();
+    if (sets.empty()) return;
+    run(kReads, [sets, held = array.record] {
+      const std::optional<std::string> name = library::name_now(held.id);
+      if (!name || catalog::is_pending(*name)) return;
+      library::Record expected = held;
+      if (const auto now = library::find_record(*name)) expected.attributes = now->attributes;
+      note_name(sets, *name, expected);
+    });
   });
   module.def("name_of", [](std::uint64_t id) {
     return call(kReads, [=] { return library::name_now(ArrayId{id}); });

@@ -61,6 +61,16 @@ def _unpickled(name: str, identity: int, length: int) -> "Array":
         return _Unopened(name, identity, length)
 
 
+class Reference:
+    """It is unpickled as the array."""
+
+    def __init__(self, array: "Array") -> None:
+        self._arguments = array.name, array._handle.id, len(array)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickled, self._arguments
+
+
 NO_COMPARISON = "an array has no operators. For a == b, write a[...] == b"
 
 
@@ -97,7 +107,8 @@ class Array(Description):
     def __reduce__(self) -> tuple[Any, ...]:
         with as_programs_own():
             self._note_reads_elsewhere()
-        return _unpickled, (self.name, self._handle.id, len(self))
+            _native.note_length(self._handle)  # Another process would read any later rows too.
+        return Reference(self).__reduce__()
 
     def _note_reads_elsewhere(self) -> None:
         """It is being pickled. Another process may read it any number of times."""

@@ -15,6 +15,7 @@ from xarray.core import indexing
 
 import tarn
 from tarn import _native
+from tarn._array import Reference
 from tarn._attributes import attributes_of, numbers_of
 from tarn._engine_cache import CurrentCache, checksum_of_values
 from tarn._lazy import MOST_IMPLICIT_BYTES
@@ -52,7 +53,7 @@ class FileLikeArray(BackendArray):
 
     def __getstate__(self) -> dict[str, Any]:
         self.array._note_reads_elsewhere()
-        return vars(self)
+        return vars(self) | {"array": Reference(self.array)}  # This keeps its own length.
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         with as_chunk() if is_called_for_chunk() else contextlib.nullcontext():

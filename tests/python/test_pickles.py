@@ -30,6 +30,27 @@ def test_it_follows_a_renaming_and_ends_with_a_removal() -> None:
             use(unusable)  # type: ignore[operator]
 
 
+@pytest.mark.parametrize("has_grown", [False, True])
+def test_a_step_depends_on_all_the_rows_that_another_process_sees(has_grown: bool) -> None:
+    array = tarn.create(new_name(), (0, 1), "i4", growing=True).append([[1]])
+    opened, name = xr.open_dataarray(array.name, engine="tarn"), new_name()
+
+    def rival(statement: str) -> None:
+        run(sys.executable, "-c", f"import tarn; a = tarn.open('{array.name}'); {statement}")
+
+    def save_last(values: object, meanwhile: str) -> None:
+        last = int(elsewhere(values, "int(a[-1, 0])"))
+        rival(meanwhile)
+        tarn.save(xr.DataArray([last]), name, mode="w")
+
+    assert tarn.step(lambda: save_last(array, "pass"))
+    if has_grown:
+        rival("a.append([[2]])")
+    with pytest.raises(tarn.Conflict):
+        tarn.step(lambda: save_last(array, "a[-1] = 7" if has_grown else "a.append([[2]])"))
+    assert tarn.step(lambda: save_last(opened, "pass")) and tarn.open(name)[0] == 1
+
+
 def test_a_dataset_keeps_its_length() -> None:
     array = tarn.create(new_name(), (0, 1), "i4", growing=True).append([[1], [2], [3]])
     opened = xr.open_dataset(array.name, engine="tarn", cache=False).v

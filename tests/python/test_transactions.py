@@ -133,7 +133,7 @@ def test_a_steps_threads_and_pools_save_in_it() -> None:
 
 @pytest.mark.parametrize("in_pool", [False, True])
 def test_a_step_is_not_saved_before_its_work_has_ended(monkeypatch: Any, in_pool: bool) -> None:
-    monkeypatch.setattr("tarn._transactions.SECONDS_FOR_WORK", 0, raising=False)
+    monkeypatch.setattr("tarn._transactions.SECONDS_FOR_WORK", 0)
     name, pool, may_end = new_name(), ThreadPoolExecutor(), threading.Event()
 
     def night() -> None:
