@@ -1,7 +1,7 @@
 """A restore is whole though the groups split, and all nodes are killed while a pack is delivered.
 
 A node with little memory delivers the pack in several batches, and is held between two. The nodes return with more
-memory, so the next try has one batch, of which only the first blocks have been written.
+memory, so the next try has one batch, and one of its groups has only some of its blocks.
 """
 
 import re
@@ -12,14 +12,14 @@ from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 
 backups = SCRATCH / "backups"
 source = Cluster(4)
-prepare(source, "save('a', 45)")
+prepare(source, "tarn.create('a', (45 << 17,), 'int64', block=(8192,))[...] = values(45)")
 must(TARN, "backup", backups, env=source.env)
 source.down()
 pack = max((f for f in backups.glob("data/*/*/*") if f.is_file()), key=lambda f: f.stat().st_size)
 
-cluster = GatedCluster(4, "--threads", 1, "--memory", "80M")
+cluster = GatedCluster(4, "--threads", 1, "--memory", "64M")
 cluster.env["TARN_WAIT"] = "200"
-with holding(f"read-[89] {pack}"):
+with holding(f"read-[4-9] {pack}"):
     restore = start_until_held(cluster, "restore", backups)
     must(TARN, "add", env=cluster.env | GATED)
     if not until(
@@ -29,7 +29,7 @@ with holding(f"read-[89] {pack}"):
     early = min(set(range(4)) - replicas(cluster).get("catalog", set()), default=3)
     kill(cluster, *range(5))
 file = cluster.dir / "cluster.toml"
-file.write_text(re.sub(r'memory = "\w+"', 'memory = "256M"', file.read_text()))
+file.write_text(re.sub(r'memory = ".*"', 'memory = "256M"', file.read_text()))
 # Machines don't all boot at once. This one may take the order with a map from before the split.
 with holding(f"open {pack}"):
     start(cluster, early, env=GATED)
