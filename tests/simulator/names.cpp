@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "simulator/caller.hpp"
+#include "store/client/call_text.hpp"
 
 namespace tarn::sim {
 
@@ -30,10 +31,15 @@ Routine<> Caller::settle(Ledger::Entry entry) {
   activity_ = fmt::format("caller {}'s settling of {}", number_, call);
   const auto applied = co_await until<bool>([&](auto done) { client_.settle(call, done); });
   if (applied.ok()) ledger_.note_settlement(entry, *applied);
+  // Nothing shows whether a copy's blocks have outlasted a later loss.
+  const auto dispersal = store::dispersal_in(call);
+  const bool may_be_parted = dispersal && dispersal->groups.empty() &&
+                             dispersal->map_version < client_.map().last_loss.version;
   // A record is kept only while its outcome is in doubt, and only for a day.
   const bool may_be_gone =
       ledger_[entry].outcome != history::Outcome::kUnknown || workload_.plan.lets_sessions_expire();
-  co_return vet(applied.status(), {may_be_gone ? Code::kExpired : Code::kOk});
+  co_return vet(applied.status(), {may_be_gone ? Code::kExpired : Code::kOk,
+                                   may_be_parted ? Code::kInvalid : Code::kOk});
 }
 
 Routine<> Caller::settle_name(std::uint64_t name) {

@@ -62,6 +62,12 @@ Result<Record> open_named(loops::Program& program, const std::string& name) {
       [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
 }
 
+// If so, the array that has the name now may be from the same backup.
+bool had_lost_before_restore(const std::vector<std::string>& names, const std::string& name) {
+  const auto restored = std::ranges::find(names, catalog::kRestoredMark);
+  return restored != names.end() && std::find(restored, names.end(), name) == names.end();
+}
+
 // Any program may have renamed them since this one opened them. It leaves out those that are gone.
 blocks::Written with_last_names(const catalog::NamesOf::Reply& histories) {
   blocks::Written named;
@@ -184,7 +190,7 @@ void NamedTry::survey_one(ArrayId array, const std::vector<std::string>& names,
       continue;
     }
     found.replaced = name;
-    if (holder == Holder::kOther) continue;
+    if (holder == Holder::kOther || had_lost_before_restore(names, name)) continue;
     found.is_any_restored = true;
     is_in_place = false;
   }
@@ -196,14 +202,17 @@ NamedTry::Holder NamedTry::holder_of(const std::string& name, ArrayId own, bool 
   if (now.code() == Code::kNotFound || checked(what_, now).id == own) return Holder::kNone;
   std::vector<std::string> names = checked(what_, names_of(program_, {now->id}))[now->id];
   if (names.empty() || names.back() != name) return holder_of(name, own, is_undone);
-  const bool is_restored = std::erase(names, catalog::kRestoredMark) > 0;
-  if (mark()) {  // The name still stands, whatever has become of the results.
-    const auto held = find_receipts({store::Placed::of(*now, *program_.connection->map())});
-    if (held.accepted.empty() && !held.holders.empty()) return Holder::kCopy;
-    const bool is_result = names.size() > 1 && names.end()[-2] == catalog::kStepsResultMark;
-    if (held.accepted.empty() && !is_undone && is_result) return Holder::kLaterResult;
-  }
-  return is_restored ? Holder::kRestored : Holder::kOther;
+  const auto was_named_by = [&](std::string_view giver) {
+    return names.size() > 1 && names.end()[-2] == giver;
+  };
+  if (!mark()) return was_named_by(catalog::kRestoredMark) ? Holder::kRestored : Holder::kOther;
+  // The step's name still stands, whatever has become of its results.
+  const auto held = find_receipts({store::Placed::of(*now, *program_.connection->map())});
+  if (!held.accepted.empty()) return Holder::kOther;
+  if (!held.holders.empty()) return Holder::kCopy;
+  std::erase(names, catalog::kRestoredMark);
+  return !is_undone && was_named_by(catalog::kStepsResultMark) ? Holder::kLaterResult
+                                                               : Holder::kOther;
 }
 
 bool NamedTry::is_mark_undone() const {

@@ -15,7 +15,9 @@ class RestoredPlaces {
 
   // The backup's marks of the steps whose results are all restored, or had been removed from such
   // places. A job needs them to resume.
-  Arrays marks_of_restored_steps() const;
+  Arrays marks_of_restored_steps(const std::set<std::string>& left_out = {}) const;
+  // By an earlier restore, at the backup's instant.
+  bool was_undone(ArrayId mark) const;
   // Whether this step came after the backup, and must run again unless its results come back.
   // `names` are those of its arrays.
   bool undoes(const std::string& name, const blocks::Written& wrote,
@@ -23,11 +25,13 @@ class RestoredPlaces {
 
  private:
   bool includes(const std::string& name) const;
+  bool backup_holds(const std::string& step) const;
 
   const backup::Contents& contents_;
   std::map<ArrayId, const catalog::ArrayInfo*> saved_;
   std::set<ArrayId> restored_;
   std::set<std::string> names_;
+  std::set<std::string> drafts_;   // Restored results were saved under these, and then renamed.
   std::set<std::string> folders_;  // Without those within them.
   std::vector<std::string> prefixes_;
 };

@@ -77,7 +77,7 @@ class RestoreRun {
     const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
     if (!present.ok()) return present.status();
     if (Status free = check_names_are_free(*present); !free.ok()) return free;
-    if (is_by_name()) choose_marks(*present);
+    if (Status status = choose_marks(*present); !status.ok()) return status;
     if (Status status = check_users(*present); !status.ok()) return status;
     for (catalog::ArrayInfo& array : chosen_)
       if (!selection_.with_shares) shares_left_out_ += std::exchange(array.shares, {}).size();
@@ -87,13 +87,17 @@ class RestoreRun {
   // Some arrays go back to their own places.
   bool is_by_name() const { return !selection_.names.empty() && selection_.new_name.empty(); }
 
-  void choose_marks(const Arrays& present) {
+  Status choose_marks(const Arrays& present) {
+    if (!is_by_name() || manifest_.contents.steps.empty()) return {};
+    const auto left_out = names_of_other_jobs(store_, manifest_.contents, chosen_);
+    if (!left_out.ok()) return left_out.status();
     std::set<std::string> taken;
     for (const catalog::ArrayInfo& array : present) taken.insert(array.name);
     for (const catalog::ArrayInfo& array : chosen_) taken.insert(array.name);
     const RestoredPlaces places(manifest_.contents, chosen_, selection_.names);
-    for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps())
+    for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps(*left_out))
       if (!taken.contains(mark.name)) chosen_.push_back(mark);
+    return {};
   }
 
   Status check_names_are_free(const Arrays& present) const {
@@ -235,7 +239,7 @@ class RestoreRun {
                                                      catalog::ArrayInfo{.name = pending_name("")});
     if (!gone.ok()) return gone.status();
     if (Status removed = remove({*gone}); !removed.ok()) return removed;
-    return restore_steps(store_, manifest_.contents, restored(), gone->id,
+    return restore_steps(store_, manifest_.contents, chosen_, restored(), gone->id,
                          selection_.names.empty());
   }
 
@@ -262,6 +266,7 @@ class RestoreRun {
       if (histories.contains(array.id)) wanted.former_names = histories.at(array.id);
       if (!wanted.former_names.empty()) wanted.former_names.pop_back();
       if (!selection_.new_name.empty()) std::erase(wanted.former_names, catalog::kStepsResultMark);
+      std::erase(wanted.former_names, catalog::kRestoredMark);
       wanted.former_names.emplace_back(catalog::kRestoredMark);
       wanted.is_tag = array.standing.is_tag;
       bytes += size_of(wire::encode(wanted));

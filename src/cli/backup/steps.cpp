@@ -116,41 +116,54 @@ blocks::SavedNames steps_for(const backup::Contents& contents, const Restored& r
   return steps;
 }
 
-// For each restored array, what it was in the backup.
-using Originals = std::map<ArrayId, const catalog::ArrayInfo*>;
-
-// Whether the name now belongs to a step whose arrays the restored ones don't stand in for.
-bool is_another_jobs(const blocks::NameRecord& now, const blocks::SavedName& saved,
-                     const Originals& originals) {
-  if (now.is_idle || saved.is_idle) return false;
+// Whether the name now belongs to a step whose results the restored arrays don't stand in for.
+bool has_other_results(const blocks::NameRecord& now, const blocks::SavedName& saved,
+                       const std::map<ArrayId, std::string>& restored_names) {
+  if (now.is_idle) return false;
   bool has_results = false;
   for (const auto& [array, then] : now.wrote) {
     if (then == blocks::kStepMark) continue;
     has_results |= !now.gone.contains(array);
-    for (const auto& item : saved.wrote) {
-      const auto old = originals.find(item.first);
-      if (old != originals.end() && (old->second->name == then || old->second->id == array))
+    for (const auto& [old, old_name] : saved.wrote) {
+      if (restored_names.contains(old) && (restored_names.at(old) == then || old == array))
         return false;
     }
   }
   return has_results;
 }
 
-// A job that has taken some of an array's names would skip those that it has yet to reach.
-void leave_names_to_other_jobs(const StepRecords& present, const Originals& originals, ArrayId gone,
-                               blocks::SavedNames& steps) {
-  std::set<ArrayId> arrays;
-  for (const auto& [name, step] : steps) {
-    if (!present.contains(name) || !is_another_jobs(present.at(name), step, originals)) continue;
-    for (const auto& [array, then] : step.wrote)
-      if (array != gone && then != blocks::kStepMark && arrays.insert(array).second)
-        fmt::print("Another job uses the names of the steps that wrote {}, and keeps them.\n",
-                   then);
+std::set<std::string> names_to_leave(const StepRecords& present, const backup::Contents& contents,
+                                     const Arrays& chosen) {
+  std::map<ArrayId, std::string> restored_names;
+  for (const catalog::ArrayInfo& array : chosen) restored_names[array.id] = array.name;
+  const auto is_restored = [&](const auto& item) {
+    return item.second != blocks::kStepMark && restored_names.contains(item.first);
+  };
+  const auto user_in = [](const std::string& name) {
+    return name.substr(0, name.size() - blocks::plain_name(name).size());
+  };
+  std::set<std::string> names;
+  std::set<std::string> users;
+  for (const auto& [name, step] : contents.steps) {
+    if (!present.contains(name) || std::ranges::none_of(step.wrote, is_restored) ||
+        !has_other_results(present.at(name), step, restored_names))
+      continue;
+    names.insert(name);
+    if (!step.is_idle) users.insert(user_in(name));
   }
-  std::erase_if(steps, [&](const auto& step) {
-    return std::ranges::any_of(step.second.wrote,
-                               [&](const auto& item) { return arrays.contains(item.first); });
-  });
+  // A job that has taken some of the names would skip those that it has yet to reach.
+  for (const auto& [name, step] : contents.steps)
+    if (users.contains(user_in(name))) names.insert(name);
+  return names;
+}
+
+// A step that wrote nothing is known to be saved for the arrays that are still here, too.
+void keep_open_arrays(const blocks::NameRecord& now, blocks::SavedName& step) {
+  if (!now.is_idle || !step.is_idle) return;
+  for (const auto& item : now.wrote) {
+    if (!now.gone.contains(item.first) && step.wrote.size() < blocks::kMaxNamedArrays)
+      step.wrote.insert(item);
+  }
 }
 
 Status give_receipts(StoreConnection& store, const store::Placed& array, store::ReceiptKeys keys) {
@@ -295,9 +308,12 @@ Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest
     const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
     if (mark && places.undoes(name, step.wrote, *names)) undone.insert(*mark);
   }
+  if (!undone.empty())
+    fmt::print("Python steps from after the backup that no longer count as saved: {}.\n",
+               undone.size());
   std::set<std::pair<std::string, std::string>> back;  // An earlier restore may have undone them.
   for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps())
-    back.emplace(mark.name, mark.owner);
+    if (!places.was_undone(mark.id)) back.emplace(mark.name, mark.owner);
   for (const catalog::ArrayInfo& array : present) {
     if (!undone.contains(array.id) && !back.contains({array.name, array.owner})) continue;
     if (Status set = set_undone(store, array, undone.contains(array.id)); !set.ok()) return set;
@@ -305,7 +321,15 @@ Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest
   return {};
 }
 
-Status restore_steps(StoreConnection& store, const backup::Contents& contents,
+Result<std::set<std::string>> names_of_other_jobs(StoreConnection& store,
+                                                  const backup::Contents& contents,
+                                                  const Arrays& chosen) {
+  const Result<StepRecords> present = list_records(store, {});
+  if (!present.ok()) return present.status();
+  return names_to_leave(*present, contents, chosen);
+}
+
+Status restore_steps(StoreConnection& store, const backup::Contents& contents, const Arrays& arrays,
                      const Restored& restored, ArrayId gone, bool is_whole) {
   constexpr std::size_t kBytesInRequest = std::size_t{256} << 10;
   blocks::Spread spread;
@@ -314,10 +338,13 @@ Status restore_steps(StoreConnection& store, const backup::Contents& contents,
   const Result<StepRecords> present = list_records(store, {});
   if (!present.ok()) return present.status();
   blocks::SavedNames chosen = steps_for(contents, restored, gone, is_whole);
-  Originals originals;
-  for (const catalog::ArrayInfo& array : contents.arrays)
-    if (restored.contains(array.id)) originals[restored.at(array.id).id] = &array;
-  leave_names_to_other_jobs(*present, originals, gone, chosen);
+  std::size_t left_out = 0;
+  for (const std::string& name : names_to_leave(*present, contents, arrays))
+    left_out += chosen.erase(name);
+  if (left_out > 0)
+    fmt::print("Left out the names of {} steps, as another job now uses some of them.\n", left_out);
+  for (auto& [name, step] : chosen)
+    if (present->contains(name)) keep_open_arrays(present->at(name), step);
   std::map<GroupId, blocks::SavedNames> by_home;
   for (auto& [name, step] : chosen)
     by_home[store::home_of(store.map(), blocks::plain_name(name))][name] = std::move(step);
@@ -329,7 +356,7 @@ Status restore_steps(StoreConnection& store, const backup::Contents& contents,
       for (std::size_t bytes = 0; !steps.empty() && bytes < kBytesInRequest;) {
         bytes += size_of(wire::encode(*steps.begin()));
         for (const auto& [array, then] : steps.begin()->second.wrote)
-          if (array != gone) request.terms.spread[array] = spread.at(array);
+          if (spread.contains(array)) request.terms.spread[array] = spread.at(array);
         request.names.insert(steps.extract(steps.begin()));
       }
     }

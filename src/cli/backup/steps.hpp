@@ -24,10 +24,15 @@ using Restored = std::map<ArrayId, catalog::ArrayInfo>;
 Status restore_receipts(StoreConnection& store, const backup::Contents& contents,
                         const Restored& restored);
 
+// The backup's steps that a restore of these arrays must leave out.
+Result<std::set<std::string>> names_of_other_jobs(StoreConnection& store,
+                                                  const backup::Contents& contents,
+                                                  const Arrays& chosen);
+
 // Gives the arrays their steps' names, which lapse again if they go. `gone` is an array that has
 // been removed, and stands for all others that those steps wrote. If it `is_whole`, it also
 // restores the names that have no array left.
-Status restore_steps(StoreConnection& store, const backup::Contents& contents,
+Status restore_steps(StoreConnection& store, const backup::Contents& contents, const Arrays& arrays,
                      const Restored& restored, ArrayId gone, bool is_whole);
 
 // Before format 6 a Python step left only its mark. If that stays in the backup, the step gets a

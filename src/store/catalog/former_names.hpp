@@ -12,9 +12,9 @@
 namespace tarn::catalog {
 
 // These stand among an array's former names, for good. No array can really have had them.
-inline constexpr const char* kRestoredMark = ".pending/restored";
 inline constexpr const char* kForgottenMark = ".pending/forgotten";  // For its oldest names.
-// A named Python step gave it the name that follows.
+// A restore, or a named Python step, gave it the next real name.
+inline constexpr const char* kRestoredMark = ".pending/restored";
 inline constexpr const char* kStepsResultMark = ".pending/result";
 
 class FormerNames {
