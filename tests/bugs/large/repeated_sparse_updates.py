@@ -18,7 +18,7 @@ update = program(
 #include <cstdio>
 #include <tarn/tarn.hpp>
 using tarn::Index;
-constexpr Index kBlocks = 12'000, kSide = 65536, kChanged = 100, kSteps = 8;
+constexpr Index kBlocks = 12'000, kSide = 65536, kChanged = 100, kSteps = 40;
 int main() {
   const auto line = tarn::Domain(kBlocks * kSide).distributed(tarn::Distribution::block, {kSide});
   const auto a = tarn::create<std::int8_t>("a", line);

@@ -115,7 +115,7 @@ TEST_F(Faults, ThatRepeatEveryRequestChangeNoRepeatedLoop) {
   rig->proxy().set_echo([](const net::Header&) { return true; });
   for (int turn = 0; turn < 2; ++turn) rig->start_caller("forecast");
   EXPECT_TRUE(streams_are_used(*rig));
-  for (int round = 0; round < 20; ++round) ASSERT_TRUE(succeeds_again("model read back", 1));
+  EXPECT_TRUE(succeeds_again("model read back", 20));
   expect_no_violation();
 }
 
