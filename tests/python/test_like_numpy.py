@@ -165,3 +165,20 @@ def test_a_write_that_numpy_lets_into_a_read_only_copy_raises_once() -> None:
         unguarded(np.add, row, [0], 1)  # The newest NumPy raises here.
         tarn.save(array, new_name())
     assert array.sum() == 10
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "b = a.astype('u1').quantile([0.3, 1], 'time', method='lower') * np.uint8(20)",
+        "b = ~(a > 9).quantile(0.5, 'x', method='nearest')",
+        "b = (a / 10).astype('f4').quantile(0.3, 'x', method='higher') == 0.1",
+        "b = np.quantile(a.data.astype('i2'), [0, 1], axis=0)",
+        "b = np.nanquantile(a.where(a < 23, np.float32('inf')).data, 1, axis=0)",
+        "b = (a > 9) ** 2 * 100 * 2",
+        "b = a.astype('i1').max() ** 2",
+        "b = ((a > 9).round() + (a > 3).round()).astype(float)",
+    ],
+)
+def test_a_result_goes_on_in_numpys_type(stored: xr.DataArray, statements: str) -> None:
+    assert after(statements, stored) == after(statements, PLAIN)

@@ -195,8 +195,14 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
             )
 
     def __pow__(self, exponent: Any) -> Any:
-        """NumPy takes a square root for `** 0.5`, and that of minus infinity is NaN."""
+        """NumPy takes a square root for `** 0.5`, and that of minus infinity is NaN. It may take a
+        square for `** 2`, which has another type.
+        """
         is_single = np.isscalar(exponent) or isinstance(exponent, np.ndarray) and not exponent.ndim
+        if self.dtype.kind in "biu" and is_single and exponent == 2 and not self._is_number():
+            sample = np.empty(0, self.dtype)
+            if (sample**exponent).dtype == np.square(sample).dtype:
+                return np.square(self)
         is_root = self.dtype.kind == "f" and is_single and exponent == 0.5
         return np.sqrt(self) if is_root else super().__pow__(exponent)
 

@@ -37,6 +37,8 @@ def clip(array: Any, min: Any = None, max: Any = None) -> Any:
 def around(array: Any, decimals: int = 0, out: None = None) -> Any:
     if out is not None:
         raise TypeError("a result on the cluster can't go into an array. Write a = a.round()")
+    if array.dtype == bool:  # NumPy gives floats, which add up as numbers.
+        array = array.astype(float)
     if decimals >= 0:
         return (
             np.rint(array * 10.0**decimals) / 10.0**decimals

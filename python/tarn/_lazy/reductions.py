@@ -71,12 +71,15 @@ def quantile(
     methods = [name for name in Between.__members__ if name != "median"]
     if method not in methods:
         raise ValueError(f"the cluster has only the methods {', '.join(methods)}")
-    between = Between.__members__[method]
+    # NumPy doesn't interpolate for the integers 0 and 1.
+    is_at_ends = method == "linear" and np.asarray(q).dtype.kind in "iu"
+    between = Between.lower if is_at_ends else Between.__members__[method]
+    dtype = np.dtype(float) if between in (Between.linear, Between.midpoint) else lazy(array).dtype
     results = [
         reduce(Fold.quantile, skips_nan, array, axis, ddof=one, between=between, **options)
         for one in np.ravel(q).tolist()
     ]
-    return stack(results).reshape(np.shape(q) + results[0].shape)
+    return stack(results).astype(dtype).reshape(np.shape(q) + results[0].shape)
 
 
 def median(skips_nan: bool, array: Any, axis: Any = None, **options: Any) -> LazyArray:
