@@ -6,4 +6,3 @@
 - **Fix:** the two global generators travel by reference, so a task uses its own.
 - **Test:** `xarray/scripts_generator_gives_every_chunk_the_same_noise`.
 - **Cost:** none.
-- **What stays:** a generator that the program made is copied like any other variable, as with Dask's own processes. To seed it anew would change the streams that a program gives its tasks on purpose.

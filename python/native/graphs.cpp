@@ -29,9 +29,10 @@ struct SharedJob {
   std::shared_ptr<dynamic::GraphJob> job;
 
   void add(const dynamic::Bundle& bundle, std::string code, Shape parts,
-           const std::vector<GivenBox>& boxes) {
+           const std::vector<GivenBox>& boxes, const Shape& more_kept) {
     dynamic::Work& work =
         job->work.emplace_back(dynamic::Work{bundle, std::move(code), std::move(parts)});
+    work.bundle.kept.insert(work.bundle.kept.end(), more_kept.begin(), more_kept.end());
     for (const auto& [array, first, extents] : boxes)
       work.boxes.emplace_back(array, dynamic::Region{first, extents});
   }

@@ -81,6 +81,7 @@ class Computation:
         self.has_read = False
         self.given: list[Origin] = []  # Those of its operands.
         self.copied: dict[int, Origin] = {}  # Those of the engine's copies that it has used.
+        self.undo = contextlib.ExitStack()  # What is taken back before another try.
         self.staged: dict[int, Any] = {}  # As in tarn._graphs.local_graphs.
 
 
@@ -246,6 +247,7 @@ def _run(computation: Computation, work: Callable[[], T]) -> T:
                 is_worth_it = computation.may_repeat and computation.has_read and tries < MOST_TRIES
                 if not is_worth_it or not (reads := computation.reads.for_next_try()):
                     raise
+                computation.undo.close()
                 computation.reads, tries = reads, tries + 1
     finally:
         _computation.reset(token)

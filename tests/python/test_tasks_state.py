@@ -18,6 +18,7 @@ import pytest
 import tarn
 import xarray as xr
 from conftest import run
+from conftest import new_name
 from tarn._graphs import packing, scheduling
 
 MODEL = """
@@ -138,6 +139,14 @@ def test_a_store_reaches_the_programs_own_target(name: str) -> None:
     with dask.config.set(scheduler=tarn.scheduler):
         dask.array.store(ones.map_blocks(np.negative, name=f"{name}z-1")[::-1], target)
     assert target.tolist() == [-1] * 4
+
+
+def test_a_store_within_a_save_reaches_its_target() -> None:
+    target, ones = np.zeros(4), tarn.save(xr.DataArray(np.ones(4)), new_name()).chunk(2)
+    storing = dask.array.store(ones.data, target, lock=False, compute=False, return_stored=True)
+    values = storing[0] if isinstance(storing, tuple) else storing
+    assert tarn.save(ones.copy(data=values + 1), new_name()).values.tolist() == [2] * 4
+    assert target.tolist() == [1] * 4
 
 
 def test_an_imported_module_has_the_programs_values(model: Any) -> None:

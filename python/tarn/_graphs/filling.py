@@ -1,5 +1,6 @@
 """Computes Dask's arrays into hidden arrays."""
 
+import contextlib
 import math
 from collections.abc import Hashable, Sequence
 from typing import Any
@@ -11,6 +12,7 @@ import numpy as np
 from tarn._array import Array
 from tarn._graphs import interpreter
 from tarn._graphs.boxes import Placement, Shape, Write, cells_of
+from tarn._graphs.packing import StoresInProgram
 from tarn._graphs.running import run
 from tarn._graphs.scheduling import reads_cluster, scheduler
 from tarn._graphs.tasks import Graph, Task, listed
@@ -59,14 +61,18 @@ class Filling:
 
     def fill(self, targets: Sequence[Array]) -> None:
         pairs = list(zip(self._arrays, targets))
-        if not self._tasks:
-            sources = [array for array, _ in pairs if array.size]
-            stores = [
-                _Target(target, array.shape, _type_for(array, target))
-                for array, target in pairs
-                if array.size
-            ]
-            return dask.array.store(sources, stores, lock=False, scheduler="threads")
+        if self._tasks:
+            with contextlib.suppress(StoresInProgram):
+                return self._fill_on_cluster(pairs)
+        sources = [array for array, _ in pairs if array.size]
+        stores = [
+            _Target(target, array.shape, _type_for(array, target))
+            for array, target in pairs
+            if array.size
+        ]
+        dask.array.store(sources, stores, lock=False, scheduler="threads")
+
+    def _fill_on_cluster(self, pairs: Sequence[tuple[Any, Array]]) -> None:
         chunks = iter(self._chunks)
         for number, (array, target) in enumerate(pairs):
             stored = lazy(target).reshape(array.shape).standing_for(_type_for(array, target))

@@ -88,7 +88,9 @@ def _places(sizes: Sequence[int]) -> list[int]:
     return places
 
 
-def pack(value: object, allocate: Callable[[int], Any], check: Callable[..., Any] = id) -> Any:
+def pack(
+    value: object, allocate: Callable[[int], Any], refer: Callable[[object], Any] = reference_to
+) -> Any:
     """Pickles a value into new memory, where its arrays are aligned."""
     import cloudpickle
 
@@ -96,9 +98,8 @@ def pack(value: object, allocate: Callable[[int], Any], check: Callable[..., Any
         is_stateful = False
 
         def reducer_override(self, one: object) -> Any:
-            check(one)
             self.is_stateful |= may_keep_state(one)
-            return reference_to(one) or super().reducer_override(one)
+            return refer(one) or super().reducer_override(one)
 
     text, buffers = io.BytesIO(), list[Any]()
     pickler = Pickler(text, 5, buffer_callback=lambda one: buffers.append(one.raw()))
@@ -250,6 +251,10 @@ def part(number: int) -> Any:
     return value
 
 
+def generator(sent: Any) -> Any:
+    return graph.generators.copy_of(sent)
+
+
 class Category(type):
     """Stands for classes of warnings by their names, so that their modules need not be imported."""
 
@@ -264,6 +269,7 @@ class Graph:
         self.common = common
         self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
         self.settings: Any = None  # As in settings.py,
+        self.generators: Any = None  # generators.py
         self.modules: Any = None  # and own_modules.py.
 
     def begin(self) -> None:
@@ -281,9 +287,9 @@ class Graph:
             os.chdir(folder)
         with warnings.catch_warnings(action="ignore"):  # Of disabling what this processor lacks.
             chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
-        self.settings, modules, filters = pickle.loads(rest)
+        self.settings, self.generators, modules, filters = pickle.loads(rest)
         self.settings.apply()
-        modules.forget_copied_classes()
+        modules.begin(generator)
         warnings.resetwarnings()
         vars(warnings)["filters"] += [
             (*one[:2], Category("Named", (Warning,), {"names": one[2]}), *one[3:])
@@ -332,10 +338,10 @@ class Chance:
         def wrapper(loader: Any, module: types.ModuleType) -> None:
             with contextlib.ExitStack() as stack:
                 stack.callback(vars(self).update, dict(vars(self)))
-                generator = sys.modules.get("numpy.random")
-                if generator and hasattr(generator, "seed") and may_keep_state(module):
+                numpys = sys.modules.get("numpy.random")
+                if numpys and hasattr(numpys, "seed") and may_keep_state(module):
                     stack.callback(random.setstate, random.getstate())
-                    stack.callback(generator.set_state, generator.get_state())
+                    stack.callback(numpys.set_state, numpys.get_state())
                     self.seed(module.__name__)
                 self.text, self.count = module.__name__, 0
                 run_module(loader, module)
@@ -481,8 +487,9 @@ class Fork:
 
 
 def run(code: bytes, running: list[Any]) -> None:
+    """The code has a byte that asks for a fork, a pickle, and the number of any report to keep."""
     try:
-        number, tasks = Unpickler(io.BytesIO(memoryview(code)[1:])).load()
+        number, tasks, generators = Unpickler(io.BytesIO(memoryview(code)[1:])).load()
     except NeedsFork:
         fork.enter()
         return run(code, running)
@@ -490,6 +497,7 @@ def run(code: bytes, running: list[Any]) -> None:
     def begin(is_stateful: bool) -> None:
         if is_stateful:
             fork.enter()
+            graph.generators.begin(number, generators)
         chance.seed(f"{graph.seed} {number} {len(running)}")
         chance.seed_numba()
 
@@ -511,6 +519,8 @@ def run(code: bytes, running: list[Any]) -> None:
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
+    if report := int.from_bytes(code[-8:]):
+        worker.keep(report, graph.generators.report())
 
 
 def described(error: BaseException, running: list[Any]) -> bytes:

@@ -1,7 +1,7 @@
 """Has a task that imports one of the program's own modules get what the program has.
 
 Such a module is run from its source, and then given the program's values. Its functions must turn
-out to be the program's. This file travels with the tasks, so it imports nothing of Tarn's.
+out to be the program's. This file travels with the tasks, as does all of Tarn's that it uses.
 """
 
 import contextlib
@@ -10,22 +10,17 @@ import inspect
 import io
 import marshal
 import pickle
-import random
 import sys
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import cloudpickle
-import numpy as np
+
+from tarn._graphs.generators import global_generators
 
 # For each name: a function's code and State, or a class's State, or a value's pickle.
 State = dict[str, tuple[str, Any]]
-
-
-def _generators() -> list[object]:
-    """Each task has its own seeds for these."""
-    return [getattr(draw, "__self__") for draw in (random.random, np.random.normal)]
 
 
 def _copied_classes() -> Any:
@@ -52,10 +47,19 @@ def _value_at(holder: Any, attribute: str) -> Any:
 
 
 class _Contents:
-    """Goes through one module, in the order of its definitions."""
+    """Goes through one module, in the order of its definitions.
 
-    def __init__(self, module: types.ModuleType, own: set[str]) -> None:
-        self._module, self._own = module, own
+    A generator of random numbers leaves the program by `send`, and reaches a task by `receive`.
+    """
+
+    def __init__(
+        self,
+        module: types.ModuleType,
+        own: set[str],
+        send: Callable[[Any], Any] = lambda _: None,
+        receive: Callable[[Any], Any] = lambda _: None,
+    ) -> None:
+        self._module, self._own, self._send, self._receive = module, own, send, receive
         self._earlier: dict[int, str] = {}  # The globals so far, which later values may share.
         self._replaced: dict[str, object] = {}  # What the file gave for those that differed.
 
@@ -77,7 +81,7 @@ class _Contents:
 
     def _pickled(self, value: Any) -> tuple[bytes, list[str]] | None:
         """And the earlier globals that it refers to."""
-        named: dict[int, object] = {id(one): k for k, one in enumerate(_generators())}
+        named: dict[int, object] = {id(one): k for k, one in enumerate(global_generators())}
         shared: list[str] = []
 
         def name_of(one: object) -> object:
@@ -85,6 +89,8 @@ class _Contents:
                 return (one.__name__,)
             if id(one) in self._earlier:
                 shared.append(self._earlier[id(one)])
+            elif sent := self._send(one):
+                return [sent]
             return self._earlier.get(id(one), named.get(id(one)))
 
         for base in pickle.Pickler, cloudpickle.CloudPickler:
@@ -98,7 +104,9 @@ class _Contents:
         def named(_: object, name: Any) -> Any:
             if isinstance(name, tuple):
                 return importlib.import_module(*name)
-            return _generators()[name] if isinstance(name, int) else vars(self._module)[name]
+            if isinstance(name, list):
+                return self._receive(*name)
+            return global_generators()[name] if isinstance(name, int) else vars(self._module)[name]
 
         kind = type("Unpickler", (pickle.Unpickler,), {"persistent_load": named})
         return kind(io.BytesIO(text)).load()
@@ -156,22 +164,26 @@ def _has_code(function: Any, code: bytes) -> bool:
 class OwnModules:
     """A finder and loader. Of the modules `names`, it can load those that are `sent`."""
 
-    def __init__(self, names: Iterable[str], sent: Iterable[str]) -> None:
+    def __init__(
+        self, names: Iterable[str], sent: Iterable[str], send: Callable[[Any], Any]
+    ) -> None:
         self.names = set(names)
-        self._sent = {name: self._described(name) for name in self.names.intersection(sent)}
+        self._sent = {name: self._described(name, send) for name in self.names.intersection(sent)}
         self._unrestored: list[types.ModuleType] = []
         self._depth = 0
         self.missing: str | None = None  # One that a task has asked for in vain.
 
-    def _described(self, name: str) -> tuple[str, Any, bytes, State]:
+    def _described(self, name: str, send: Callable[[Any], Any]) -> tuple[str, Any, bytes, State]:
         module = sys.modules[name]
         path, source = str(module.__file__), b""  # Without one, it fails only if it is imported.
         with contextlib.suppress(OSError), open(path, "rb") as file:
             source = file.read()
-        state = _Contents(module, self.names).state_of(module)
+        state = _Contents(module, self.names, send=send).state_of(module)
         return path, vars(module).get("__path__"), source, state
 
-    def forget_copied_classes(self) -> None:
+    def begin(self, receive: Callable[[Any], Any]) -> None:
+        """In an interpreter."""
+        self._receive = receive
         _copied_classes().clear()
 
     def find_spec(self, name: str) -> Any:
@@ -205,4 +217,5 @@ class OwnModules:
         self._unrestored.append(module)
         while self._unrestored and not self._depth:
             one = self._unrestored.pop(0)
-            _Contents(one, self.names).restore(one, self._sent[one.__name__][3])
+            contents = _Contents(one, self.names, receive=self._receive)
+            contents.restore(one, self._sent[one.__name__][3])

@@ -21,7 +21,7 @@ import numpy as np
 
 from tarn import _fitting, _native
 from tarn._array import Array
-from tarn._graphs import interpreter, own_modules, settings
+from tarn._graphs import generators, interpreter, own_modules, settings
 from tarn._graphs.boxes import Read, Write
 from tarn._lazy import LazyArray, times
 from tarn._lazy.array import NUMPY
@@ -81,14 +81,24 @@ def _installed() -> tuple[str, ...]:
     return tuple(p for p in sys.path if p.startswith(prefixes) or p.endswith("-packages"))
 
 
-def _own_modules() -> list[types.ModuleType]:
+def _stateful_modules(are_installed: bool) -> list[types.ModuleType]:
     installed, modules = _installed(), []
     for name, module in list(sys.modules.items()):
         file = str(vars(module).get("__file__")) if type(module) is types.ModuleType else ""
-        is_own = file.endswith(".py") and not file.startswith(installed)
-        if is_own and name == module.__name__ != "__main__" and interpreter.may_keep_state(module):
+        fits = file.endswith(".py") and file.startswith(installed) == are_installed
+        if fits and name == module.__name__ != "__main__" and interpreter.may_keep_state(module):
             modules.append(module)
     return modules
+
+
+def _own_modules() -> list[types.ModuleType]:
+    return _stateful_modules(False)
+
+
+def libraries() -> list[types.ModuleType]:
+    """The installed modules that may keep state, but for Python's own."""
+    standard = sys.stdlib_module_names
+    return [one for one in _stateful_modules(True) if one.__name__.split(".")[0] not in standard]
 
 
 @contextlib.contextmanager
@@ -120,7 +130,7 @@ def _names_of(category: Any) -> set[tuple[str, str]]:
     return {(kind.__module__, kind.__name__) for kind in kinds}
 
 
-def common(seed: int) -> bytes:
+def common(seed: int, originals: generators.Originals) -> bytes:
     """As `interpreter.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = _installed()
     paths = [os.path.abspath(path) for path in sys.path]
@@ -128,25 +138,46 @@ def common(seed: int) -> bytes:
     expected = interpreter.packages(installed)
     names = [module.__name__ for module in _own_modules()]
     sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
-    state = settings.Settings([*SETTINGS, *interpreter.FOLDERS]), own_modules.OwnModules(
-        names, sent
+    state = (
+        settings.Settings([*SETTINGS, *interpreter.FOLDERS]),
+        originals.begin_run(),
+        own_modules.OwnModules(names, sent, originals.send),
     )
-    with _pickled_by_value([settings, own_modules]):
+    with _pickled_by_value([settings, generators, own_modules]):
         rest = cloudpickle.dumps((*state, filters))
     return pickle.dumps((uuid.uuid4().bytes, paths, installed, expected, os.getcwd(), seed, rest))
+
+
+class _References:
+    """Pickles what must not simply be copied, and notes the numbers of the generators in that."""
+
+    def __init__(self, originals: generators.Originals) -> None:
+        self._originals = originals
+        self.generators: set[int] = set()
+
+    def __call__(self, value: object) -> tuple[Any, ...] | None:
+        _refuse_handle(value)
+        if sent := self._originals.send(value):
+            self.generators.add(sent[0])
+            return interpreter.generator, (sent,)
+        return interpreter.reference_to(value)
 
 
 class Parts:
     """Large arrays, and the user's functions, are pickled once however many bundles use them."""
 
-    def __init__(self) -> None:
+    def __init__(self, originals: generators.Originals) -> None:
+        self.originals = originals
         self.packed: list[bytes] = []
+        self.generators: list[set[int]] = []
         self._known: dict[int, tuple[int, object]] = {}  # Each is kept, so its id stays its own.
 
     def number_of(self, value: object) -> int:
         if id(value) not in self._known:
             self._known[id(value)] = len(self.packed), value
-            self.packed.append(bytes(interpreter.pack(value, bytearray, _refuse_handle)))
+            references = _References(self.originals)
+            self.packed.append(bytes(interpreter.pack(value, bytearray, references)))
+            self.generators.append(references.generators)
         return self._known[id(value)][0]
 
 
@@ -167,12 +198,14 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         super().__init__(file := io.BytesIO(), 5)
         self._file, self._all_parts, self._locate = file, parts, locate
         self._is_stateful = False
+        self._references = _References(parts.originals)
         self.parts: list[int] = []
         self.boxes: "list[_native.GraphBox]" = []
 
-    def code_of(self, bundle: object) -> bytes:
-        self.dump(bundle)
-        return bytes([self._is_stateful]) + self._file.getvalue()
+    def code_of(self, number: int, tasks: object) -> bytes:
+        numbers = self._references.generators  # It fills while the tasks are pickled.
+        self.dump((number, tasks, numbers))
+        return bytes([self._is_stateful or bool(numbers)]) + self._file.getvalue()
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) in (Read, Write):
@@ -186,12 +219,13 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
             return functools.partial, (verb, array, values.dtype, value.extents, boxes)
         if any(value is function for function in STORING):
             raise StoresInProgram
-        _refuse_handle(value)
+        reference = self._references(value)
         is_stateful = interpreter.may_keep_state(value)
         is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES
         if is_large or (is_stateful and callable(value) and not isinstance(value, type)):
             self.parts.append(number := self._all_parts.number_of(value))
             self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0
+            self._references.generators |= self._all_parts.generators[number]
             return interpreter.part, (number,)
         self._is_stateful |= is_stateful
-        return interpreter.reference_to(value) or super().reducer_override(value)
+        return reference or super().reducer_override(value)

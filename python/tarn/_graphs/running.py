@@ -9,6 +9,7 @@ import random
 import re
 import sys
 import traceback
+import weakref
 from collections.abc import Sequence
 from typing import Any
 
@@ -16,12 +17,17 @@ from tarn import _native
 from tarn._errors import Error
 from tarn._graphs import interpreter, packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
+from tarn._graphs.generators import Originals
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
 from tarn._staging import staged
+from tarn._transactions import Computation, open_computation
 
 LIBRARIES = "tarn", "dask", "xarray", "flox", "numpy"
+
+# The seeds of a try that has conflicted, with the first one last. The next try uses them again.
+_spare_seeds = weakref.WeakKeyDictionary[Computation, list[int]]()
 
 
 class _Arrays(contextlib.ExitStack):
@@ -106,20 +112,31 @@ def _runner_of(task: Task) -> Any:
 def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     """Gives the values of the wanted tasks."""
     check_lent_copies()
-    seed = random.getrandbits(64)
+    computation = open_computation()
+    undo = computation.undo if computation else contextlib.ExitStack()
+    spare = _spare_seeds.setdefault(computation, []) if computation else []
+    undo.callback(spare.append, seed := spare.pop() if spare else random.getrandbits(64))
     while True:
         try:
-            return _run_once(tasks, wanted, seed)
+            with contextlib.ExitStack() as draws:
+                originals = Originals(packing.libraries(), draws)
+                while (values := _run_once(tasks, wanted, seed, originals)) is None:
+                    pass
+                undo.push(draws.pop_all())
+                return values
         except _ModuleWasNotSent as missing:
             packing.imported_by_tasks.add(missing.args[0].partition(".")[0])
 
 
-def _run_once(tasks: Sequence[Task], wanted: Sequence[int], seed: int) -> list[Any]:
+def _run_once(
+    tasks: Sequence[Task], wanted: Sequence[int], seed: int, originals: Originals
+) -> list[Any] | None:
+    """None if its bundles drew the same random numbers."""
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
     job = _native.GraphJob(
-        f"the computation{_users_line()}", packing.command(), packing.common(seed)
+        f"the computation{_users_line()}", packing.command(), packing.common(seed, originals)
     )
-    parts, distinct = packing.Parts(), list(dict.fromkeys(wanted))
+    parts, distinct, work = packing.Parts(originals), list(dict.fromkeys(wanted)), []
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
         with packing.own_modules_by_value():
             for number, bundle in enumerate(bundles):
@@ -128,10 +145,16 @@ def _run_once(tasks: Sequence[Task], wanted: Sequence[int], seed: int) -> list[A
                     (k, k in kept, tasks[k].key, tasks[k].inputs, _runner_of(tasks[k]))
                     for k in bundle.tasks
                 ]
-                job.add(bundle, pickler.code_of((number, own)), pickler.parts, pickler.boxes)
+                work.append((pickler.code_of(number, own), pickler.parts, pickler.boxes))
+        reports = [len(tasks) + k for k in range(len(bundles)) if originals.sent]
+        for k, (bundle, (code, used, boxes)) in enumerate(zip(bundles, work)):
+            report = reports[k : k + 1]
+            job.add(bundle, code + sum(report).to_bytes(8), used, boxes, report)
+        del work
+        distinct += reports
         try:
             packed = job.run(arrays.all, parts.packed, distinct, list(arrays.written))
         except Error as error:
             raise _as_raised(error) from None
     values = {k: interpreter.unpack(memoryview(one)) for k, one in zip(distinct, packed)}
-    return [values[k] for k in wanted]
+    return [values[k] for k in wanted] if originals.accept(values[k] for k in reports) else None

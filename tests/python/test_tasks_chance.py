@@ -1,0 +1,108 @@
+"""Tasks draw from the program's generators of random numbers as its own threads would."""
+
+import importlib
+import random
+import sys
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import dask.array
+import numpy as np
+import pytest
+import tarn
+import xarray as xr
+from conftest import new_name, run
+from tarn._graphs import running
+
+KINDS = pytest.mark.parametrize(
+    "kind", [np.random.default_rng, np.random.RandomState, random.Random]
+)
+
+
+def results(*functions: Callable[[], Any]) -> list[Any]:
+    return list(dask.compute(*(dask.delayed(one)() for one in functions), scheduler=tarn.scheduler))
+
+
+@KINDS
+def test_a_shared_generator_gives_no_number_twice(kind: Any) -> None:
+    def drawn(generator: Any) -> list[float]:
+        def first() -> Any:
+            return generator.random()
+
+        given = [dask.delayed(lambda one: one.random())(generator) for _ in range(2)]
+        chain = dask.delayed(lambda x: [x, generator.random()])(dask.delayed(first)())
+        return [
+            *results(first, first, lambda: generator.random(), generator.random),
+            *results(first, first),
+            *dask.compute(*given, scheduler=tarn.scheduler),
+            *chain.compute(scheduler=tarn.scheduler),
+            generator.random(),
+        ]
+
+    assert len(set(numbers := drawn(kind(1)))) == 11
+    assert drawn(kind(1)) == numbers
+
+
+@KINDS
+def test_a_generator_of_one_task_keeps_its_stream(kind: Any) -> None:
+    def drawn(scheduler: Any) -> list[Any]:
+        own, shared = [kind(k) for k in range(3)], kind(9)
+        draw = dask.delayed(lambda k: own[k].random() + 0 * shared.random())
+        runs = [dask.compute(*map(draw, range(3)), scheduler=scheduler) for _ in range(2)]
+        return [*runs, [one.random() for one in own]]
+
+    assert drawn(tarn.scheduler) == drawn("sync")
+
+
+@pytest.mark.parametrize("folder", ["own", "site-packages"])
+def test_a_modules_generator_gives_no_number_twice(
+    folder: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    name = f"noise{uuid.uuid4().hex}"
+    (tmp_path / folder).mkdir()
+    (tmp_path / folder / f"{name}.py").write_text(
+        "import numpy\nrng = numpy.random.default_rng()\ndef draw(f=rng.random): return f()\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path / folder)
+    module = importlib.import_module(name)
+
+    def importing() -> Any:
+        return importlib.import_module(name).draw()
+
+    try:
+        for draw in module.draw, importing:
+            numbers = [*results(draw, draw, draw), *results(draw), *results(draw), draw()]
+            assert len(set(numbers)) == 6
+    finally:
+        del sys.modules[name]
+
+
+def after_first_run(patch: pytest.MonkeyPatch, event: Callable[[], Any]) -> list[Any]:
+    """Gives a list that gets an item for each run of a graph. The first is the event's result."""
+    run_once, runs = running._run_once, list[Any]()
+
+    def wrapper(*arguments: Any) -> Any:
+        values = run_once(*arguments)
+        runs.append(None if runs else event())
+        return values
+
+    patch.setattr(running, "_run_once", wrapper)
+    return runs
+
+
+def test_a_conflict_changes_no_random_number(monkeypatch: pytest.MonkeyPatch) -> None:
+    stored = tarn.save(xr.DataArray(np.zeros(4)), name := new_name()).chunk(2)
+
+    def drawn() -> list[float]:
+        own = np.random.default_rng(1)
+        noisy = stored.data.map_blocks(lambda x: x + random.random() + own.random(), dtype=float)
+        random.seed(1)
+        saved = tarn.save(stored.copy(data=noisy), new_name())
+        return [*saved.values, random.random(), own.random()]
+
+    undisturbed = drawn()
+    write = f"import tarn; tarn.open({name!r})[0] = 0"
+    runs = after_first_run(monkeypatch, lambda: run(sys.executable, "-c", write))
+    assert drawn() == undisturbed and len(runs) == 4
