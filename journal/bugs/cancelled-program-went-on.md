@@ -7,3 +7,4 @@
 - **Tests:** the case, and `RequestsTest.ACancellationOutlastsAChangeOfId`.
 - **Cost:** a new file in each node's folder, and up to 128 more bytes in the request for a worker.
 - **Tried:** on paper, to tell the program at once. A paused program would miss that.
+- **Open:** a node that was down at the time doesn't know, so work that needs only that node goes on (`hangs/cancelled_program_goes_on_at_a_node_that_was_down`). An independent test of the fix found that. A program could ask a majority of the catalog's nodes before it starts workers again. That has not been tried.

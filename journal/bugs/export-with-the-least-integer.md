@@ -1,8 +1,9 @@
-# An export of times that hold the least int64 did not import as it was
+# An import refused an export of times that hold the least int64, and named no way on
 
 - **Found by:** an independent test of exports.
-- **Showed:** the import made floats of the array, or failed if those would round it.
-- **Cause:** that number was taken for xarray's mark of a missing time, in Tarn's own exports too.
-- **Fix:** an export's values are all data. In NetCDF it says so in the comment that it already gave to a default fill value.
-- **Tests:** `test_an_export_keeps_the_least_integer_among_times`.
-- **Cost:** none. Earlier NetCDF exports of such arrays need `--fill data`.
+- **Showed:** the import failed, as floats would round the other times.
+- **Cause:** that number is xarray's mark of a missing time, so the array had to become floats.
+- **Fix:** the error names `--fill data`, which gives the array as it was.
+- **Tests:** `test_an_export_with_the_least_integer_among_times`.
+- **Cost:** none.
+- **Tried:** to take every value of an export for data. An independent test of that fix wrote NaT into an exported store, and it became a date (`formats/nat_written_into_an_export_becomes_a_date`). That was undone.

@@ -22,7 +22,7 @@ Values as_floats(const Values& stored, ElementType type, const Convert& convert)
 [[noreturn]] void inexact(Number number, ElementType type) {
   fail(
       "it holds {:.21}, but must become {}, which would round that. Rewrite the variable in "
-      "that type, or without missing values",
+      "that type, or without missing values. Among times, --fill data keeps NaT as the least int64",
       number, name_of(type));
 }
 

@@ -81,11 +81,17 @@ void require_other_places(const Label& axis) {
   const auto says_place = [&](const char* key) {
     return std::regex_match(text_of(axis.variable.attributes, key).substr(0, 40), kPlace);
   };
-  if (!says_place("units") && !says_place("standard_name")) return;
+  const std::string direction = text_of(axis.variable.attributes, "axis");
+  // A swath's lines have an axis too, but are only counted.
+  const bool is_measured = (direction == "X" || direction == "Y") && is_float(axis.values.type);
+  if (!is_measured && !says_place("units") && !says_place("standard_name")) return;
   std::vector<Number> places = axis.values.numbers();
   std::erase_if(places, [](Number place) { return std::isnan(place); });
   std::ranges::sort(places);
-  if (const auto twice = std::ranges::adjacent_find(places); twice != places.end()) {
+  const auto are_one = [](Number a, Number b) {
+    return a == b || static_cast<float>(a) == b || static_cast<float>(b) == a;
+  };
+  if (const auto twice = std::ranges::adjacent_find(places, are_one); twice != places.end()) {
     fail(
         "the times lie along {}, which holds places, and its {} would come twice. Give each image "
         "a time dimension of its own",

@@ -98,8 +98,7 @@ std::pair<Source, Described> Source::open(const Path& given, const std::string& 
         defines_projection(*stored) && is_unwritten(reader, *stored))
       own.fill = Readings::Fill::missing;
     stored->has_missing_gaps = own.fill == Readings::Fill::missing && has_gaps(reader, *stored);
-    if (own.fill != Readings::Fill::data && !stored->is_exported)
-      declare_missing_times(reader, *stored);
+    if (own.fill != Readings::Fill::data) declare_missing_times(reader, *stored);
     source = Source(path, *stored, own);
     std::optional<Described> noted = described_as_noted(reader, *stored, warnings);
     described =

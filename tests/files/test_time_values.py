@@ -112,12 +112,14 @@ def test_a_mask_takes_no_other_numbers(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("ending", ["nc", "zarr"])
-def test_an_export_keeps_the_least_integer_among_times(tmp_path: Path, ending: str) -> None:
+def test_an_export_with_the_least_integer_among_times(tmp_path: Path, ending: str) -> None:
     name, values = new_name(), [NAT, 2**60 + 1]
     file = day(tmp_path, 0, values, units="seconds")
     run(TARN, "import", file, "--var", "v", "--as", name, "--fill", "data")
     run(TARN, "export", name, tmp_path / f"export.{ending}")
-    assert through(tmp_path / f"export.{ending}")[0].v.values.tolist() == [values]
+    assert "--fill data" in refused(tmp_path / f"export.{ending}")
+    again, _ = through(tmp_path / f"export.{ending}", options="--fill data")
+    assert again.v.values.tolist() == [values]
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -89,14 +89,15 @@ def test_only_spellings_of_one_thing_join(
     assert other in refused(*days_with(tmp_path, key, text, other))
 
 
-def test_images_with_a_time_for_each_line(tmp_path: Path) -> None:
-    def image(k: int, lines: list[float]) -> Path:
+@pytest.mark.parametrize("marks", [{"units": "degrees_north"}, {"units": "m", "axis": "Y"}])
+def test_images_with_a_time_for_each_line(tmp_path: Path, marks: Any) -> None:
+    def image(k: int, lines: Any) -> Path:
         variables: dict[str, Given] = {
-            "y": ("y", lines, {"units": "degrees_north"}),
+            "y": ("y", lines, marks),
             "scanned": ("y", [k, k + 0.5], DAYS),
             "v": ("y x", np.full((2, 3), k), {"coordinates": "scanned"}),
         }
         return netcdf(tmp_path / str(k), variables)
 
     assert list(through(image(0, [10, 20]), image(1, [30, 40]))[0].y) == [10, 20, 30, 40]
-    assert "would come twice" in refused(image(0, [10, 20]), image(1, [10, 20]))
+    assert "would come twice" in refused(image(0, [0.1, 0.2]), image(1, np.array([0.1, 0.2], "f4")))

@@ -36,9 +36,8 @@ inline Values default_fill(ElementType type) {
   return Values::of(type, {kFills.at(static_cast<std::size_t>(type))});
 }
 
-// An export gives this to integers among which is the default fill, or kNotATime. It is HDF5's
-// comment on the dataset, and no attribute, so that it doesn't pass to variables that are made from
-// this one.
+// An export gives this to integers among which is the default fill. It is HDF5's comment on the
+// dataset, and no attribute, so that it doesn't pass to variables that are made from this one.
 inline constexpr const char* kAllData = "Tarn: every value is data";
 
 inline void check(int code) {

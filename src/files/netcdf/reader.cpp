@@ -111,7 +111,7 @@ std::optional<DefaultFill> default_fill_of(const Stored& variable,
   if (is_float(variable.type) || variable.attributes.contains("_FillValue")) return std::nullopt;
   const bool is_plain_hdf5 = storage && !chosen && storage->is_filled();
   const bool is_data = size_of(variable.type) == 1 ||  // Any byte is valid.
-                       is_plain_hdf5 || variable.is_exported;
+                       is_plain_hdf5 || (storage && storage->has_comment(netcdf::kAllData));
   // Earlier exports have no comment. They too are in no-fill mode, and are never packed.
   const bool is_packed =
       variable.attributes.contains("scale_factor") || variable.attributes.contains("add_offset");
@@ -255,7 +255,6 @@ class NetcdfReader : public Reader {
         fail("the shape of \"{}\" is damaged", name);
       if (storage->extents() != variable.extents) variable.written = storage->extents();
       if (!excess_of(variable).empty()) variable.holds = excess_of(variable);
-      variable.is_exported = storage->has_comment(netcdf::kAllData);
     }
     if (element_type(type)) variable.default_fill = default_fill_of(variable, storage);
     return variable;

@@ -37,11 +37,8 @@ std::string other_name(std::string name, const TypedAttributes& taken) {
   return name;
 }
 
-bool may_pass_for_missing(const Values& values) {
+bool has_default_fill(const Values& values) {
   if (is_float(values.type) || size_of(values.type) == 1) return false;
-  if (values.type == ElementType::int64 &&
-      std::ranges::count(values.elements<std::int64_t>(), kNotATime) > 0)
-    return true;
   const Values fill = netcdf::default_fill(values.type);
   return with_element_type(values.type, [&]<class T>(T) {
     return std::ranges::count(values.elements<T>(), fill.elements<T>().front()) > 0;
@@ -70,7 +67,7 @@ class NetcdfWriter : public Writer {
     check_write(nc_enddef(file_.id));
     for (const auto& [name, label] : contents.labels) {
       if (dynamic::count_of(label.variable.extents) == 0) continue;
-      if (!label.text && may_pass_for_missing(label.values))
+      if (!label.text && has_default_fill(label.values))
         with_fill_as_data_.insert(netcdf::name_as_stored(file_.id, name));
       check_write(label.text
                       ? nc_put_var_string(file_.id, ids_.at(name), pointers_to(*label.text).data())
@@ -88,7 +85,7 @@ class NetcdfWriter : public Writer {
   }
 
   void write(const Contents::Main& variable, const Region& region, const Values& values) override {
-    if (may_pass_for_missing(values)) {
+    if (has_default_fill(values)) {
       const netcdf::Lock lock;
       with_fill_as_data_.insert(names_.at(variable.name));
     }
