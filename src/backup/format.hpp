@@ -120,7 +120,8 @@ struct Manifest {
     std::uint64_t founding = 0;  // Of the cluster.
     std::uint64_t arrays = 0;    // How many, without the library's own.
     std::vector<FileId> parts;   // Of the encoded contents, which may be of any size.
-    TARN_FIELDS(founding, arrays, parts)
+    bool is_adopted = false;     // The cluster began as a copy of another.
+    TARN_FIELDS(founding, arrays, parts, is_adopted)
   } later;
   TARN_FIELDS(cluster, taken_s, bytes, contents, indices, later)
 };

@@ -8,7 +8,9 @@ namespace tarn::backup {
 namespace {
 
 Result<order::Survey::Reply> with_founding(const Job& job, Result<order::Survey::Reply> found) {
-  if (found.ok()) found->founding = job.site().founding;
+  if (!found.ok()) return found;
+  found->founding = job.site().founding;
+  found->is_adopted = job.site().is_adopted;
   return found;
 }
 

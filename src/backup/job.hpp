@@ -22,6 +22,7 @@ struct Site {
   Scheduler& loop;
   store::Client& client;
   std::uint64_t founding = 0;
+  bool is_adopted = false;
   std::size_t batch_bytes = 0;  // How much of the blocks it may gather before it passes them on.
   bool blames_files = false;    // As in Run.
 };

@@ -20,7 +20,8 @@ struct Survey {
     bool is_running = false;  // Whether that one still has a pulse.
     std::vector<Heir> heirs;
     std::uint64_t founding = 0;  // Of the cluster that answers.
-    TARN_FIELDS(identity, complete, last, is_running, heirs, founding)
+    bool is_adopted = false;     // That began as a copy of another.
+    TARN_FIELDS(identity, complete, last, is_running, heirs, founding, is_adopted)
   };
   bool takes_pulse = false;  // That takes seconds after a backup was interrupted.
   TARN_FIELDS(takes_pulse)

@@ -64,7 +64,8 @@ class Service::Jobs {
   void start(const Run& run, const Done<Buffer>& done) {
     if (running_.size() == kMostJobs)
       return done(fault(Code::kBusy, "it is still at work on earlier orders"));
-    const Site site{loop_, client_, options_.founding(), batch_bytes(), run.blames_files};
+    const Site site{loop_,         client_,         options_.founding(), options_.is_adopted,
+                    batch_bytes(), run.blames_files};
     if (site.founding == 0) return done(fault(Code::kBusy, "it has yet to join the cluster"));
     const auto job = running_.emplace(running_.end());
     job->ticket = run.ticket;

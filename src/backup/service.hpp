@@ -12,6 +12,7 @@ struct ServiceOptions {
   std::uint64_t memory_bytes = 0;  // The node's, or 0 for no limit.
   // That of the node's store, or 0 while it has none. It is called on the loop.
   std::function<std::uint64_t()> founding;
+  bool is_adopted = false;  // The cluster began as a copy of another.
   // Whether a reserved program is hard at work on the node. It is called on the loop.
   std::function<bool()> must_give_way;
   // Whether workers could read files there. Any thread calls it.

@@ -14,7 +14,7 @@ Result<Shelf> Shelf::read(Crew& crew, const backup::order::Survey::Reply& found)
     read->manifest.contents = {};
     shelf.backups_[number] = {std::move(*read)};
   }
-  shelf.name_authors(crew.store().file().id);
+  shelf.name_authors(crew.store().file().id, found.is_adopted);
   return shelf;
 }
 
@@ -33,16 +33,17 @@ Result<Shelf> Shelf::find(Crew& crew, std::optional<backup::Number> only) {
 
 // Format 1 names no founding. Such a backup goes with the first that has since saved any array
 // under the same cluster file. Until there is one, it is this cluster's if that has saved nothing.
-void Shelf::name_authors(std::uint64_t cluster) {
+// It never goes with an adopted cluster, whose original may have taken it.
+void Shelf::name_authors(std::uint64_t cluster, bool is_adopted) {
   std::map<std::uint64_t, backup::Author> successors;
   for (auto& [number, one] : backups_) {
     const backup::Manifest& manifest = one.manifest;
     if (!one.damage.ok()) continue;
     one.author = backup::author_of(manifest.cluster, manifest.later.founding);
-    if (manifest.later.founding != 0 && manifest.later.arrays > 0)
+    if (manifest.later.founding != 0 && manifest.later.arrays > 0 && !manifest.later.is_adopted)
       successors.emplace(manifest.cluster, *one.author);
   }
-  if (!newest().contains(self_)) successors.emplace(cluster, self_);
+  if (!is_adopted && !newest().contains(self_)) successors.emplace(cluster, self_);
   for (auto& [number, one] : backups_) {
     if (one.author && one.manifest.later.founding == 0 && successors.contains(one.manifest.cluster))
       one.author = successors.at(one.manifest.cluster);

@@ -26,7 +26,7 @@ class Shelf {
   Result<backup::Number> usual(bool fills_cluster) const;
 
  private:
-  void name_authors(std::uint64_t cluster);
+  void name_authors(std::uint64_t cluster, bool is_adopted);
   Status check_none_damaged_after(backup::Number number) const;
 
   std::map<backup::Number, Backup> backups_;

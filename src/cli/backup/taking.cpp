@@ -18,7 +18,7 @@ class BackupRun {
   Status take(const backup::order::Survey::Reply& found, Reuse reuse) {
     constexpr int kPassesBeforePausing = 2;
     constexpr int kMostPasses = 20;
-    founding_ = found.founding;
+    origin_ = {.founding = found.founding, .is_adopted = found.is_adopted};
     if (reuse != Reuse::kNone)
       if (Status checked = check_base(found, reuse); !checked.ok()) return checked;
     for (int pass = 0; pass < kMostPasses; ++pass) {
@@ -120,7 +120,8 @@ class BackupRun {
 
   Status save_contents() {
     constexpr std::size_t kPartBytes = std::size_t{1} << 20;
-    manifest_.later = {founding_, backup::count_arrays(manifest_.contents.arrays)};
+    manifest_.later = origin_;
+    manifest_.later.arrays = backup::count_arrays(manifest_.contents.arrays);
     const Buffer bytes = wire::encode_flat(std::exchange(manifest_.contents, {}));
     if (!backup::decode_contents(bytes).ok())
       return fault(Code::kInvalid, "the catalog has an array that no restore would accept");
@@ -149,7 +150,7 @@ class BackupRun {
   Crew& crew_;
   backup::order::Attempt attempt_;
   Time began_ = crew_.loop().now();
-  std::uint64_t founding_ = 0;
+  backup::Manifest::Later origin_;
   std::set<backup::FileId> damaged_;
   backup::Manifest manifest_;
   bool is_urgent_ = false;
