@@ -2,7 +2,17 @@
 
 namespace tarn::cli {
 
+// A prune deletes the manifest first.
 Result<std::set<std::string>> Inspection::add(const Shelf& shelf, backup::Number number) {
+  auto findings = find_damage(shelf, number);
+  if (!findings.ok() || findings->empty()) return findings;
+  const auto now = crew_.run(backup::order::Survey{});
+  if (!now.ok()) return now.status();
+  if (now->complete.contains(number)) return findings;
+  return fault(Code::kConflict, "backup {} has been pruned meanwhile", number);
+}
+
+Result<std::set<std::string>> Inspection::find_damage(const Shelf& shelf, backup::Number number) {
   const Shelf::Backup& one = shelf.backups().at(number);
   if (!one.damage.ok()) return std::set{one.damage.message};
   std::vector<backup::order::ListPacks> indices;

@@ -11,7 +11,7 @@ class PruneRun {
   PruneRun(Crew& crew, const Pruning& wanted)
       : crew_(crew), wanted_(wanted), contents_(crew, false) {}
 
-  // kConflict if a backup has finished meanwhile.
+  // kConflict if a backup has finished or been pruned meanwhile.
   Status attempt() {
     const auto found = crew_.enter(backup::order::Survey{.takes_pulse = true});
     if (!found.ok()) return found.status();

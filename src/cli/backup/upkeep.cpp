@@ -49,6 +49,10 @@ Status verify_backups(Crew& crew, std::optional<backup::Number> only) {
   for (const auto& [number, one] : shelf->backups()) {
     if (number != only.value_or(number)) continue;
     auto findings = inspection.add(*shelf, number);
+    if (findings.code() == Code::kConflict && !only) {
+      fmt::print("Backup {} has been pruned meanwhile.\n", number);
+      continue;
+    }
     if (!findings.ok()) return findings.status();
     fmt::print("Backup {} is {}.\n", number, findings->empty() ? "whole" : "damaged");
     all.merge(*findings);
