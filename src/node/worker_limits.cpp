@@ -26,28 +26,50 @@ constexpr std::uint64_t kHarmlessFiles = 100;
 constexpr std::uint64_t kSpareThreads = 256;
 constexpr std::uint64_t kBytesPerStatBlock = 512;
 
-void read_status(pid_t worker, WorkerUse& use) {
-  std::ifstream status(fmt::format("/proc/{}/status", worker));
-  for (std::string line; std::getline(status, line);) {
-    const std::string_view key = std::string_view(line).substr(0, line.find(':') + 1);
-    const std::uint64_t value = std::strtoull(line.c_str() + key.size(), nullptr, 10);
-    if (key == "RssAnon:" || key == "RssShmem:" || key == "VmSwap:")
-      use.memory_bytes += value << 10;
-    if (key == "Threads:") use.threads = value;
+// The worker, and then its interpreters and their keepers.
+std::vector<pid_t> family_of(pid_t worker) {
+  std::vector<pid_t> family{worker};
+  for (std::size_t k = 0; k < family.size(); ++k) {
+    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", family[k]));
+    for (pid_t child = 0; children >> child;) family.push_back(child);
   }
+  return family;
 }
 
-void count_files(pid_t worker, const os::Path& scratch, WorkerUse& use) {
+// Several of them may have the same shared or swapped pages, so whichever has most counts.
+void read_status(const std::vector<pid_t>& family, WorkerUse& use) {
+  std::uint64_t most_shared = 0;
+  for (const pid_t process : family) {
+    std::uint64_t shared = 0;
+    std::ifstream status(fmt::format("/proc/{}/status", process));
+    for (std::string line; std::getline(status, line);) {
+      const std::string_view key = std::string_view(line).substr(0, line.find(':') + 1);
+      const std::uint64_t value = std::strtoull(line.c_str() + key.size(), nullptr, 10);
+      if (key == "RssShmem:" || key == "VmSwap:") shared += value << 10;
+      if (process != family.front()) continue;
+      if (key == "RssAnon:") use.memory_bytes += value << 10;
+      if (key == "Threads:") use.threads = value;
+    }
+    most_shared = std::max(most_shared, shared);
+  }
+  use.memory_bytes += most_shared;
+}
+
+void count_files(const std::vector<pid_t>& family, const os::Path& scratch, WorkerUse& use) {
   std::map<ino_t, std::uint64_t> sizes;
   struct stat file {};
   std::error_code error;
   // The link to a file that has lost its name still shows where it was.
-  std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", worker), error);
-  for (; open != end(open); open.increment(error)) {
-    std::error_code closed;
-    if (std::filesystem::read_symlink(*open, closed).native().starts_with(scratch.native() + '/') &&
-        ::stat(open->path().c_str(), &file) == 0)
-      sizes[file.st_ino] = file.st_blocks;
+  for (const pid_t process : family) {
+    std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", process), error);
+    for (; open != end(open); open.increment(error)) {
+      std::error_code closed;
+      if (std::filesystem::read_symlink(*open, closed)
+              .native()
+              .starts_with(scratch.native() + '/') &&
+          ::stat(open->path().c_str(), &file) == 0)
+        sizes[file.st_ino] = file.st_blocks;
+    }
   }
   std::filesystem::recursive_directory_iterator entry(
       scratch, std::filesystem::directory_options::skip_permission_denied, error);
@@ -66,14 +88,15 @@ void count_files(pid_t worker, const os::Path& scratch, WorkerUse& use) {
 
 WorkerUse measure_worker(pid_t worker, const os::Path& scratch) {
   WorkerUse use;
-  read_status(worker, use);
+  const std::vector<pid_t> family = family_of(worker);
+  read_status(family, use);
   const os::Descendants interpreters = os::descendants_of(worker);
   use.memory_bytes += interpreters.bytes;
   use.threads += interpreters.threads;
   std::error_code error;
   const os::Path folder = std::filesystem::canonical(scratch, error);
   if (error) return use;
-  count_files(worker, folder, use);
+  count_files(family, folder, use);
   struct statvfs disk {};
   if (::statvfs(folder.c_str(), &disk) != 0) return use;
   use.disk_bytes = std::uint64_t{disk.f_blocks} * disk.f_frsize;
