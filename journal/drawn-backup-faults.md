@@ -5,6 +5,8 @@ processes, swaps the mount, fills the disk or lets other commands overtake. It a
 
 A round has every episode once, since some bugs need three rare things in a row. The seed fixes the draws, but not the order in which the nodes make their calls.
 
+`EVERY_CALL=1` cuts the power at each call in turn that changes a file. It passed once, with 157 backups, and is too slow for CI.
+
 Each fix below was taken out of a build, and seed 1 then failed. Three of these builds passed at first, and the episodes were sharpened until they failed.
 
 | taken out | what the test saw |
