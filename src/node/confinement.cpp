@@ -296,8 +296,7 @@ Result<bool> refer_opens(os::Descriptor lender) {
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
   Filter filter(SCMP_ACT_ALLOW);
   for (const auto& [call, flags] : kFlagsOfOpens) {
-    filter.add(SCMP_ACT_NOTIFY, call,
-               {has_bits(flags, O_ACCMODE | O_CREAT | O_TRUNC | O_PATH, O_RDONLY)});
+    filter.add(SCMP_ACT_NOTIFY, call, {has_bits(flags, O_ACCMODE | O_TRUNC | O_PATH, O_RDONLY)});
   }
   const int listener = filter.load_with_listener();
   // A process can have only one listener, and some containers have theirs. A bare note says so.

@@ -61,16 +61,31 @@ bool read_path(const OpenCall& call, PathText& path) {
   return false;
 }
 
+// The node's own descriptors are not meant. What the worker's lead to is judged as any path is.
+std::string past_descriptor(pid_t thread, const std::string& path) {
+  for (const std::string_view start : {"/dev/fd/", "/proc/self/fd/"}) {
+    if (!path.starts_with(start)) continue;
+    const std::size_t end = std::min(path.find('/', start.size()), path.size());
+    const std::string number = path.substr(start.size(), end - start.size());
+    std::error_code closed;
+    const auto file =
+        std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", thread, number), closed);
+    if (file.is_absolute()) return file.native() + path.substr(end);
+  }
+  return path;
+}
+
 os::Descriptor open_for(const OpenCall& call, const LentFiles& files) {
-  PathText path{};
-  if (!read_path(call, path)) return {};
-  if (files.is_trusted() && std::string_view(path.data()).starts_with("/proc/")) return {};
+  PathText text{};
+  if ((call.flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL) || !read_path(call, text)) return {};
+  const std::string path = past_descriptor(call.thread, text.data());
+  if (files.is_trusted() && path.starts_with("/proc/")) return {};
   const auto open_from = [&](int folder) {
-    os::Descriptor file = files.open(folder, path.data(), call.flags);
+    os::Descriptor file = files.open(folder, path.c_str(), call.flags);
     if (file || files.is_trusted()) return file;
-    return open_in_proc(call.thread, folder, path.data(), call.flags);
+    return open_in_proc(call.thread, folder, path, call.flags);
   };
-  if (path[0] == '/') return open_from(AT_FDCWD);
+  if (path.starts_with('/')) return open_from(AT_FDCWD);
   const std::string start = call.folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", call.folder);
   const auto folder = os::open(fmt::format("/proc/{}/{}", call.thread, start), O_PATH);
   return folder.ok() ? open_from(folder->get()) : os::Descriptor();
