@@ -33,8 +33,8 @@ class PruneRun {
                counted_.size() + order_.removed.size(), format_bytes(*freed));
     if (const std::size_t others = order_.kept.size() - counted_.size(); others > 0)
       fmt::print(
-          "Left alone {} that other clusters or release 0.4.0 took. --all-clusters prunes those "
-          "too.\n",
+          "Left alone {} that other clusters or release 0.4.0 took, or may have. --all-clusters "
+          "prunes those too.\n",
           others);
     if (order_.spared != 0)
       fmt::print(
@@ -44,8 +44,7 @@ class PruneRun {
   }
 
  private:
-  // Nobody can restore a backup whose manifest is damaged, so any cluster may remove it in its
-  // turn.
+  // A backup whose manifest is damaged may be any cluster's.
   void choose(const Shelf& shelf) {
     counted_.clear();
     for (auto next = shelf.backups().rbegin(); next != shelf.backups().rend(); ++next) {
@@ -53,7 +52,7 @@ class PruneRun {
       // Format 1 can't tell a cluster from one that was adopted from its copy.
       const bool is_own = one.author == shelf.self() && one.manifest.later.founding != 0;
       const bool counts =
-          one.author ? wanted_.of_all_clusters || is_own : one.damage.code == Code::kCorrupt;
+          is_own || (wanted_.of_all_clusters && (one.author || one.damage.code == Code::kCorrupt));
       const bool stays = !counts || counted_.size() < wanted_.count;
       (stays ? order_.kept : order_.removed)[number] = one.checksum;
       if (counts && stays) counted_.push_back(number);

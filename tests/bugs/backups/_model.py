@@ -69,6 +69,7 @@ class Site(GatedCluster):
 class Backup:
     site: Site
     age: int  # In its site's history.
+    excused: int = 0  # How many arrays a flipped byte may have cost it.
     is_whole: bool = True
     may_go: bool = False
     checked_with: object = None  # The files that were there then.
@@ -80,8 +81,9 @@ class Folder:
         self.kept: dict[int, Backup] = {}
         self.gone: dict[int, Backup] = {}
         self.foreign: dict[Path, bytes] = {}
-        # For each flipped byte, the backups that may need it and how many arrays it may cost.
-        self.flips: list[tuple[range, int]] = []
+
+    def is_sound(self) -> bool:
+        return not any(one.excused for one in self.kept.values())
 
     def numbers(self, part: str = "manifests") -> list[int]:
         return sorted(int(path.name) for path in self.path.glob(f"{part}/{'[0-9]' * 6}"))
@@ -143,7 +145,6 @@ class Folder:
 
         error = error_of("")
         one.is_whole = not error
-        excused = sum(arrays for numbers, arrays in self.flips if number in numbers)
-        if error and excused and sum(bool(error_of(name)) for name in ARRAYS) <= excused:
+        if error and one.excused and sum(bool(error_of(name)) for name in ARRAYS) <= one.excused:
             return ""
         return error

@@ -74,7 +74,7 @@ def back_up(site: Site, *flags: str) -> None:
     expect(new and (new.site, new.age + 1) == (site, len(site.history)), f"{said[0]} old values")
     other = sites[1 - sites.index(site)]
     theirs = [one for _, one in sorted(folder.kept.items()) if one.site is other]
-    if theirs and theirs[-1].is_whole and not any(one.may_go for one in folder.kept.values()):
+    if theirs and folder.is_sound() and not any(one.may_go for one in folder.kept.values()):
         found = other.restored(target)
         expect(found == other.history[theirs[-1].age], f"another's newest is hidden: {found}")
 
@@ -83,7 +83,7 @@ def prune(site: Site, count: int, of_all: bool = False) -> None:
     folder, whose = present(), None if of_all else site
     own = [one for one in folder.kept.values() if whose in (None, one.site)]
     had_whole = any(one.is_whole for one in own) and not any(one.may_go for one in own)
-    is_sound = not any(n in numbers for numbers, _ in folder.flips for n in folder.kept)
+    is_sound = folder.is_sound()
     said = run(site, "prune", "--prune", count, *["--all-clusters"] * of_all)
     expect(said or not is_sound, "a prune failed with no fault")
     folder.learn_new()
@@ -215,8 +215,7 @@ def flip_a_byte(site: Site, in_pack: bool) -> None:
     contents[int(draw.random() * len(contents))] ^= 1 << draw.randrange(8)
     path.write_bytes(contents)
     print("  flipped a byte of", path)
-    folder.flips.append((range(number, number + 1), 1 if in_pack else len(ARRAYS)))
-    folder.kept[number].may_go |= path.parent.name == "manifests"  # It is then nobody's.
+    folder.kept[number].excused = 1 if in_pack else len(ARRAYS)
     check()
     prune(site, 1)
     back_up(site)
