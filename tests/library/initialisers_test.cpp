@@ -47,11 +47,7 @@ TEST(Initialisers, LeaveTheirDestructorsToTheProgram) {
 }
 
 TEST(Statics, KeepOnlyTheConstantsOfAFailedLoop) {
-#ifdef __SANITIZE_THREAD__  // Every body calls its library, so serial loops run in the program.
-  EXPECT_EQ(outcome_of("failures").out, "5 0 15000 3 3 30000 6 210\n");
-#else
   EXPECT_EQ(outcome_of("failures").out, "5 0 0 0 3 15000 3 210\n");
-#endif
 }
 
 TEST(Statics, LoseNoUpdateToAnotherThreadsLoop) {

@@ -53,6 +53,8 @@ constexpr const char* kAlikeEverywhere =
     "__cxa_allocate_exception __cxa_free_exception __cxa_begin_catch __cxa_end_catch "
     "__dynamic_cast "
     "__tls_get_addr __errno_location __mul* __div* __udiv* __mod* __umod* __popcount* __powi* "
+    // What a sanitizer adds to every body.
+    "__tsan_* __asan_* __ubsan_* "
     // Memory and text.
     "malloc calloc realloc free aligned_alloc posix_memalign memcpy memmove memset memcmp memchr "
     "__mem* strlen "
