@@ -17,3 +17,4 @@ such builds name the option, and `extent` throws `tarn::Error`.
 **Cost.** In a serial loop, each allocation within the C++ library walks the stack, as it does [in `main`](strings-read-by-main.md).
 
 **Tried.** `tarn c++` does not refuse the two options, since some programs work with them, and all profiled ones do under `TARN_DEBUG`.
+`-static-libstdc++` has since been [made harmless](tarns-threads-wrote-programs-variables.md).

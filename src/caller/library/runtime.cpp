@@ -15,6 +15,7 @@
 #include "caller/library/local_loop.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/saves.hpp"
+#include "caller/library/unfit_builds.hpp"
 #include "net/offloaded_work.hpp"
 #include "process_state/capture.hpp"
 #include "process_state/globals/globals.hpp"
@@ -154,6 +155,7 @@ void check_version(const char* built_with) {
 
 void before_main(const char* built_with) {
   check_version(built_with);
+  if (!runs_bodies_itself()) check_linking();
   globals::mark_start();
   worker::serve_if_worker();
   process_state::watch_program(Crew::run);

@@ -1,6 +1,8 @@
 #include "caller/library/unfit_builds.hpp"
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdlib>
 
 #include "process_state/globals/objects.hpp"
 
@@ -20,13 +22,17 @@ bool has_own_streams() {
 
 }  // namespace
 
+void check_linking() {
+  if (!has_own_streams()) return;
+  fmt::print(stderr,
+             "{} holds a copy of the C++ library, which clashes with Tarn's. Nothing was run; link "
+             "it without libstdc++.a and -static-libstdc++\n",
+             program_invocation_short_name);
+  std::_Exit(EXIT_FAILURE);
+}
+
 Status naming_unfit_build(Status status) {
   if (status.code != Code::kBodyFailed) return status;
-  if (status.reason == Reason::kWorkersKeepEnding && has_own_streams())
-    return fault(status.code,
-                 "the program is linked with -static-libstdc++, and that copy of the C++ library "
-                 "clashes with Tarn's. Leave the option out. So {}",
-                 status.message);
   if (&__gcov_master != nullptr && status.reason == Reason::kUsedCallersMemory)
     return fault(status.code,
                  "the program is built with -fprofile-generate or the like, whose counters can't "

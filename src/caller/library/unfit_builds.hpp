@@ -5,6 +5,9 @@
 
 namespace tarn::library {
 
+// Ends a program whose variables Tarn's own threads would share.
+void check_linking();
+
 // Adds the likely cause to a loop's fault, if it is one of those.
 Status naming_unfit_build(Status status);
 
