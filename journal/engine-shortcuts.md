@@ -12,7 +12,7 @@ This was reading, not proof. "New" marks the checks that it added.
 | streams | each loop runs wholly by its pattern's plan | `PlannedRunner::advance`, and the words in `PlannedLaunch` | replayed loop by loop |
 | | it reads, overwrites and writes where its pattern did | `Streams::add_effects`, against the workers' reports (new) | replayed loop by loop |
 | | a home has as many readers as in the pattern | one more finds its launch gone (`Service::find`) | replayed loop by loop |
-| | the loop can't fail | false for a crash. It is now [not put off past a handler](bugs/streamed-loops-error-missed-its-handler.md) | the step fails |
+| | the loop can't fail | false for a crash. It is now [put off only in a deferred step](bugs/streamed-loops-error-missed-its-handler.md) | the step fails |
 | tiles | they cover each block once | `Draft::note_filled` and `Draft::open` (new) | the worker stops |
 | | a sweep stores all of its tile | only by tests, which now fill fresh blocks with a pattern | |
 | | the body stays within its radius | the sweep notes its real reach | the loop fails |

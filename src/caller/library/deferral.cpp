@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "caller/library/crew.hpp"
-#include "caller/library/handlers.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/steps.hpp"
@@ -100,39 +99,26 @@ void Deferral::add_loop(Entry entry, bool at_once) {
 }
 
 // A body may follow a pointer only for some values, and then its block must have been captured.
-bool Deferral::add_if_proved(const loops::Operation& loop, const decltype(Entry::take)& take) {
+bool Deferral::run_if_proved(const loops::Operation& loop) {
   const Crew::Turn turn;
-  const bool is_reduction = static_cast<bool>(loop.conclude);
-  if (failure_ || (is_reduction && entries_.empty()) || globals::has_left_blocks_out() ||
+  if (loop.conclude || globals::has_left_blocks_out() ||
       !program_.proofs.has_any(loop.job.kernel) || program_.serial_kernels.has(loop.job.kernel))
     return false;
-  const absl::Cleanup restore = [&] { errno = loop.job.ambient.thread.error_number; };
+  const absl::Cleanup restore = [&] {
+    entries_.clear();
+    errno = loop.job.ambient.thread.error_number;
+  };
   errno = loop.job.ambient.thread.error_number;
   std::optional<globals::heap::Untracked> untracked(std::in_place);
-  Entry entry{.kernel = loop.job.kernel,
-              .bytes = loop.job.packed.size(),
-              .state = EarlierState::capture(),
-              .is_only_for_stream = is_reduction};
+  Entry entry{.state = EarlierState::capture()};
   const auto proof =
       program_.proofs.find(loop, entry.state->statics, entry.state->settings, program_.arrays);
-  // It can still crash, and a handler within the step must get that error from this very call.
-  if (!proof || globals::has_left_blocks_out() || !would_error_reach(stack_)) return false;
+  if (!proof || globals::has_left_blocks_out()) return false;
   entry.loop.emplace(loop).proof = proof;
-  share_statics(entry);
-  bool has_run = false;
-  if (is_reduction) {
-    entry.take = [&](std::vector<worker::Partial> partials) {
-      has_run = true;
-      take(std::move(partials));
-    };
-  }
   if (!entry.state->statics.empty()) ambient::note_parallel_loop(0);
-  expected_ += proof->takes.load();
+  entries_.push_back(std::move(entry));
   untracked.reset();
-  add(std::move(entry));
-  if (is_reduction || expected_ > loops::kLongestStream || entries_.size() == kMostLoopsInStream)
-    run_all();
-  return has_run || !is_reduction;
+  return run_stream(1);
 }
 
 void Deferral::share_statics(Entry& entry) const {
@@ -163,7 +149,7 @@ void Deferral::add(Entry entry) {
   error_number_ = errno;
   try {
     while (!entries_.empty()) {
-      if (const std::size_t count = next_stream(); count > (is_asked_for_ ? 1 : 0)) {
+      if (const std::size_t count = next_stream(); count > 1) {
         if (run_stream(count)) continue;
         for (std::size_t k = 0; k < count; ++k) run_alone();
         continue;
@@ -178,7 +164,6 @@ void Deferral::add(Entry entry) {
     entries_.clear();
   }
   bytes_ = 0;
-  expected_ = {};
   errno = error_number_;
 }
 
@@ -199,7 +184,7 @@ void Deferral::note_end() {
 
 void Deferral::run_alone() {
   Entry& entry = entries_.front();
-  if (!entry.is_only_for_stream) {
+  {
     const AsAtCall as_at_call(entry);
     errno = error_number_;
     if (entry.loop) {

@@ -1,5 +1,5 @@
 // The loops and writes that a step has yet to run. A deferred step puts off all that it can, and
-// any other only the loops that have proofs.
+// any other nothing.
 //
 // A loop keeps the program's state as it was at its call. They all run at the next wait, in order,
 // in streams or in convoys, on the thread that waits.
@@ -27,7 +27,6 @@ class Deferral {
 
     std::optional<EarlierState> state;  // Of a loop, unless the program has not moved on since.
     bool ends_step = false;
-    bool is_only_for_stream = false;  // If that fails, its caller runs it.
     femode_t modes{};
     loops::PastUses::Key key;
   };
@@ -43,9 +42,8 @@ class Deferral {
     Deferral* const outer_;
   };
 
-  // In the function that calls the step's closure, and has `local` on its stack.
-  Deferral(loops::Program& program, loops::OpenStep& step, bool is_asked_for, const void* local)
-      : program_(program), step_(step), is_asked_for_(is_asked_for), stack_(local) {}
+  Deferral(loops::Program& program, loops::OpenStep& step, bool is_asked_for)
+      : program_(program), step_(step), is_asked_for_(is_asked_for) {}
 
   // The calling thread's. Null unless it is in a step, and outside that step's entries.
   static Deferral* open();
@@ -59,9 +57,10 @@ class Deferral {
 
   // These don't throw. With `at_once` it is run before the program's state can change.
   void add_loop(Entry entry, bool at_once = false);
-  // For any other step. False if the caller must run the loop itself, after the others.
-  bool add_if_proved(const loops::Operation& loop, const decltype(Entry::take)& take);
   void add_write(std::function<void()> write, std::size_t bytes = 0);
+  // For any other step: runs the loop now, as a stream of one. False if it needs an ordinary
+  // launch.
+  bool run_if_proved(const loops::Operation& loop);
   bool is_settled() const { return entries_.empty() && !failure_; }
   void run_all();
   // Runs all now, if one more element's write would.
@@ -85,10 +84,8 @@ class Deferral {
   loops::Program& program_;
   loops::OpenStep& step_;
   const bool is_asked_for_;
-  const void* const stack_;
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
-  Duration expected_{};   // For the loops that were put off unasked.
   int error_number_ = 0;  // The program's errno, while entries run.
   std::exception_ptr failure_;
 };

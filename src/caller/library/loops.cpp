@@ -60,7 +60,7 @@ void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const
   };
   library::Deferral* const deferral = library::Deferral::open();
   if (library::Deferral::asked_for() == nullptr) {
-    if (deferral != nullptr && deferral->add_if_proved(operation, std::cref(take_first))) return;
+    if (deferral != nullptr && deferral->run_if_proved(operation)) return;
     return take_first(library::open_step() != nullptr
                           ? run(what, program, {}, {operation})
                           : run_alone(what, program, operation, layout));

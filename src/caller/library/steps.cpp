@@ -78,9 +78,7 @@ Status save(loops::Program& program, const Begun& ran) {
 
 void call(const std::function<void()>& closure, loops::Program& program, loops::OpenStep& step,
           const StepOptions& options, bool is_outermost) {
-  // A sanitizer may keep variables elsewhere than on the stack.
-  void* const local = alloca(1);
-  Deferral deferral(program, step, options.is_deferred, local);
+  Deferral deferral(program, step, options.is_deferred);
   const Deferral::Scope scope(&deferral);
   try {
     closure();

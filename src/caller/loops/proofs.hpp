@@ -25,9 +25,7 @@ struct Proof {
   std::vector<std::byte> state;  // With only those words, or else as it is packed.
   std::vector<Slot> arrays;
 
-  // These two follow its latest run.
-  mutable std::atomic<Duration> takes{};
-  mutable std::atomic<bool> is_of_use = true;
+  mutable std::atomic<bool> is_of_use = true;  // This follows its latest run.
 };
 
 bool ran_by_plans(const Operation::Loop& loop, const worker::Outcome& outcome);

@@ -60,8 +60,8 @@ Outcome Streams::run(const Operation& stream, std::uint32_t step, RunAlone run_a
   }
   for (std::size_t k = 0; k < loops.size() && !stream.is_replay; ++k) {
     const Proof& proof = *loops[k].proof;
-    proof.takes = Duration(static_cast<Duration::rep>(each[k].traffic.ran_ns));
-    if (proof.takes.load() > kLongestStream || each[k].has_spilled) proof.is_of_use = false;
+    const Duration taken(static_cast<Duration::rep>(each[k].traffic.ran_ns));
+    if (taken > kLongestStream || each[k].has_spilled) proof.is_of_use = false;
     loops[k].conclude(each[k]);
   }
   return all;

@@ -1,7 +1,5 @@
 """A step's function stops at its loop that fails, however often that loop has run before."""
 
-# Open bug: expected to fail.
-
 from rig import Cluster, program, undecided, verdict
 
 SOURCE = r"""

@@ -1,4 +1,4 @@
-// In a step, a loop that has run by its plan is put off and streamed. Only a crash may show that.
+// In a step, a loop that has run by its plan is streamed. Nothing may show that.
 #include <thread>
 
 #include "twins.hpp"
@@ -125,7 +125,7 @@ void conflict_only_over_what_they_read() {
   until_streamed([&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
 }
 
-[[maybe_unused]] void fail_the_whole_step_by_a_crash() {
+[[maybe_unused]] void fail_at_the_call_by_a_crash() {
   const Words a("a", grid()), out("out", grid());
   const auto divide_often = [&] {
     for (int k = 0; k < 5; ++k)
@@ -134,23 +134,22 @@ void conflict_only_over_what_they_read() {
       });
   };
   until_streamed([&](int) { step(divide_often); });
-  bool failed_at_call = false;
-  const auto crashes = [](const auto& action) {
-    return fails_with("at index (32, 48)", "crashed", action);
-  };
-  const bool step_failed = crashes([&] {
-    step([&] {
-      divide_often();
-      a.array(70, 20) = a.array(33, 48) = 0;
-      // On a slow machine, a loop may have lost its proof.
-      failed_at_call = crashes(divide_often);
-      expect(failed_at_call || crashes([&] { out.array.get(); }));
-    });
+  step([&] {
+    divide_often();
+    a.array(70, 20) = a.array(33, 48) = 0;
+    expect(fails_with("at index (32, 48)", "crashed", divide_often));
   });
-  expect(step_failed ? a.agrees() : failed_at_call);
+  expect(a.array(33, 48) == 0);
+  expect(fails_with("at index (32, 48)", "crashed", [&] {
+    step(deferred, [&] {
+      a.array(70, 20) = 1;
+      divide_often();
+    });
+  }));
+  expect(a.array(70, 20) == 0);
 }
 
-// It is left out of captures until a body needs it, and so the loop can't be put off.
+// It is left out of captures until a body needs it, and so the loop can't be streamed.
 void send_a_table_that_is_needed_late() {
   Words a("a", grid());
   large_table.assign(1 << 18, 9);
@@ -178,7 +177,7 @@ void stream_everything() {
   overlap_saves();
   conflict_only_over_what_they_read();
 #if defined(__x86_64__) && !RUNTIME_IS_SANITIZED
-  fail_the_whole_step_by_a_crash();
+  fail_at_the_call_by_a_crash();
 #endif
   send_a_table_that_is_needed_late();
 }
