@@ -20,8 +20,6 @@ foreach(name malloc calloc realloc aligned_alloc posix_memalign)
   target_compile_options(tarn_program_options INTERFACE -fno-builtin-${name})
 endforeach()
 target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)
-# This leaves nothing for -static-libstdc++ to copy. Tarn's own threads would use that copy, and so write the program's variables.
-target_link_options(tarn_program_options INTERFACE LINKER:--push-state,--no-as-needed,-l:libstdc++.so,--pop-state)
 target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)
   target_compile_options(tarn_program_options INTERFACE -fsanitize=${TARN_SANITIZE})

@@ -121,6 +121,8 @@ Arguments arguments_for(const Compiler& compiler, const Arguments& given) {
            {"-Wl,--push-state,--as-needed", "-ltarn_files", "-ltarn_dynamic", "-Wl,--pop-state"});
     append(command, {"-L", libraries, "-ltarn_main", "-ltarn", "-pthread", "-Xlinker", "-rpath",
                      "-Xlinker", libraries});
+    // This leaves nothing for -static-libstdc++ to copy: see library::check_linking.
+    command.emplace_back("-l:libstdc++.so");
   }
   return command;
 }
