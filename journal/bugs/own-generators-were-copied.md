@@ -7,4 +7,4 @@
 - **Options that lost:** to seed every copy anew needs no second run, but changes right answers, as where each chunk takes its own from a list of seeded generators. A refusal would stop programs that work with Dask's threads.
 - **Test:** `tests/python/test_tasks_chance.py`.
 - **Cost:** a graph whose bundles share a generator runs twice. One that only holds a generator reads a small value for each bundle.
-- **What stays:** these are still copied like other values: a generator that a task returns, a bare `BitGenerator` or `SeedSequence`, and one that an installed package keeps anywhere but in a global of a module that the program has imported.
+- **What stays:** these are still copied like other values: a generator that a task returns, a bare `BitGenerator` or `SeedSequence`, and one that an installed package keeps anywhere but in a global of a module that the program has imported. The first two are in `xarray/shared_seed_sequence_gives_the_same_noise`.
