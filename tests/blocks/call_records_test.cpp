@@ -127,7 +127,8 @@ TEST_F(Calls, EntriesOfFormatsTwoAndThreeAreRead) {
           wire::encode_flat(std::tie(alone->name, alone->wrote)).size() + attempt;
       const std::size_t added =
           wire::encode_flat(std::tie(alone->part.extension, alone->part.handles,
-                                     alone->part.receipt, alone->part.publication))
+                                     alone->part.receipt, alone->part.publication,
+                                     alone->part.used))
               .size();
       older = flatten(
           {bytes.slice(0, bytes.size() - rest - added), bytes.slice(bytes.size() - rest, rest)});

@@ -98,6 +98,41 @@ TEST_F(Replacing, SeesAnExtensionThatTheCatalogHasNotHeardTheEndOf) {
   EXPECT_EQ(named(), old);
 }
 
+TEST_F(Replacing, EndsACommitThatHadPreparedInTheOldArrayAndNotYetInAnInput) {
+  constexpr GroupId kLate{2};
+  const ArrayId input = create(ann, "input");
+  reads = {
+      run(ann, &Client::snapshot, Scope{{input, {kLate}}}, blocks::HandleLengths{}, std::nullopt)
+          ->index};
+  reads.blocks[input].add(0, 3);
+  Commit both = patching(writer.client.begin(kWritten), old, {kWritten}, 7);
+  both.staged.merge(patching(both.transaction, input, {kLate}, 7).staged);
+  writer.tap.loses = [](const net::Request& request) {
+    return request.method == blocks::Prepare::kMethod &&
+           net::parse<blocks::Prepare>(flatten(request.payload))->group == kLate;
+  };
+  std::optional<Code> committed;
+  writer.client.commit(both, [&](const Result<Nothing>& result) { committed = result.code(); });
+  world.run_for(50ms);
+  begin();
+  ASSERT_EQ(end(), Code::kOk);
+  writer.tap.loses = nullptr;
+  ASSERT_TRUE(world.run_until([&] { return committed.has_value(); }, 60s));
+  EXPECT_EQ(committed, Code::kNotFound);
+}
+
+TEST_F(Replacing, ShowsNoneOfItsNamesWhileTheOldArrayTakesWrites) {
+  const std::string other = ".pending/0123456789abcdef0123456f";
+  create(ann, other);
+  ann.tap.lose_requests = {catalog::FinishRemoval::kMethod};
+  ann.client.publish({{{kPending, "a"}, {other, "done"}}, {{{old, 1}}}}, {},
+                     [](const Result<Nothing>&) {});
+  ASSERT_TRUE(
+      world.run_until([&] { return ann.tap.sent[catalog::FinishRemoval::kMethod] > 0; }, 1s));
+  ASSERT_THAT(run(writer, &Client::open, "done"), IsOk());
+  EXPECT_FALSE(writes());
+}
+
 enum class Mishap : std::uint8_t { kPause, kDeath, kDeathAndRestart };
 
 // With the milliseconds that pass first.

@@ -31,6 +31,7 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
                        basis.claim(std::move(saved.depends_on)), basis.locks.id()};
   commit.naming = step.naming;
   commit.lengths = basis.lengths();
+  commit.arrays = effects.arrays_written;
   if (outcome.status.ok() && step.before_commit) outcome.status = step.before_commit(commit);
   if (!outcome.status.ok()) {
     static_cast<void>(connection.ask([&](store::Client& store, const Done<>& done) {

@@ -91,7 +91,9 @@ Outcome GroupState::prepare(Part part) {
   // Obstacles come first: one may be an own transaction, whose writes the claim expects.
   Access access = access_of(part);
   if (obstacle_to(access) != Obstacle::kNone) return busy();
-  const bool dropped = any_dropped(access.footprint.reads) || any_dropped(access.footprint.writes);
+  const bool dropped =
+      any_dropped(access.footprint.reads) || any_dropped(access.footprint.writes) ||
+      std::ranges::any_of(part.used.arrays, std::bind_front(&GroupState::is_dropped, this));
   for (const BlockSets* blocks : {&access.footprint.reads, &access.footprint.writes}) {
     if (Status usable = check_usable(*blocks); !usable.ok() && !dropped) return {usable};
   }

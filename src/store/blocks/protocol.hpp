@@ -195,8 +195,14 @@ struct Part {
         holder;  // In the name's recording group, which keeps the name for it.
     TARN_FIELDS(arrays, holder)
   } publication;
+  // All that the transaction uses in any group. One may be dropped while it waits in this one.
+  struct Used {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::set<ArrayId> arrays;
+    TARN_FIELDS(arrays)
+  } used;
   TARN_FIELDS(transaction, oldest, reads, writes, logged_batches, locks, extension, handles,
-              receipt, publication)
+              receipt, publication, used)
 };
 
 inline bool names_blocks(const Part& part) {

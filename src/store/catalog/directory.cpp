@@ -85,10 +85,12 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
 
 std::vector<ArrayId> Directory::vacating(
     const std::function<bool(std::string_view)>& includes) const {
-  std::vector<ArrayId> arrays;
+  std::set<ArrayId> arrays;
   for (const auto& [array, name] : removals_.names)
-    if (includes(name)) arrays.push_back(array);
-  return arrays;
+    if (includes(name)) arrays.insert(array);
+  for (const auto& [names, replaced] : removals_.replacements)
+    if (std::ranges::any_of(names, includes)) arrays.insert(replaced.begin(), replaced.end());
+  return {arrays.begin(), arrays.end()};
 }
 
 Outcome Directory::rename(const std::string& from, const std::string& to, const Origin& origin) {
@@ -144,6 +146,11 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
       later_.former_names.add(entries_.at(from).array.id, kStepsResultMark);
     }
     rename(from, to, origin);
+  }
+  if (!lengths.empty()) {
+    auto& [given, replaced] = removals_.replacements.emplace_back();
+    for (const auto& [from, to] : publish.renames) given.push_back(to);
+    for (const auto& [array, length] : lengths) replaced.insert(array);
   }
   return {};
 }

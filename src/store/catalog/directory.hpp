@@ -172,8 +172,8 @@ class Directory {
 
   // The arrays that have been removed, and that some group may still hold.
   const std::set<ArrayId>& dropping() const { return dropping_; }
-  // Those among them whose names were among these. Their handles may still work, so nobody may be
-  // told yet that the names are gone.
+  // Those among them whose names were among these, or that were replaced as one of these was given.
+  // Their handles may still work, so nobody may be told of that yet.
   std::vector<ArrayId> vacating(const std::function<bool(std::string_view)>& includes) const;
   // What the groups must hear as they drop one of those.
   blocks::Succession succession_of(ArrayId array) const;
@@ -187,6 +187,8 @@ class Directory {
     doubted_.marks.erase(array);
     deleted_.heirs.erase(array);
     removals_.names.erase(array);
+    for (auto& [names, arrays] : removals_.replacements) arrays.erase(array);
+    std::erase_if(removals_.replacements, [](const auto& one) { return one.second.empty(); });
   }
 
   // Refuses an edit that would leave an array naming coordinates that are not there, or give the
@@ -265,7 +267,9 @@ class Directory {
 
     std::map<ArrayId, std::string> names;  // Of the users' arrays that are being dropped.
     blocks::Heirs heirs;
-    TARN_FIELDS(names, heirs)
+    // The names that one edit gave, and the arrays that it replaced which are still being dropped.
+    std::vector<std::pair<std::vector<std::string>, std::set<ArrayId>>> replacements;
+    TARN_FIELDS(names, heirs, replacements)
   };
 
   struct Restoring {

@@ -83,6 +83,7 @@ struct Commit {
   Naming naming;
   ArrayId extends{};              // The array that it has claimed, and may write beyond its length.
   blocks::HandleLengths lengths;  // Of the arrays that it writes.
+  std::set<ArrayId> arrays;       // That it uses. The client adds those that the fields above show.
 };
 
 // What an upload takes besides its blob, in its sender and in each replica, until it is answered.

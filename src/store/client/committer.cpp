@@ -34,6 +34,12 @@ std::set<GroupId> groups_of(const Commit& commit) {
   return groups;
 }
 
+void add_arrays_shown(Commit& commit) {
+  for (const auto& [array, blocks] : commit.reads.blocks) commit.arrays.insert(array);
+  for (const auto& [group, staged] : commit.staged)
+    for (const blocks::ArrayWrites& writes : staged.writes) commit.arrays.insert(writes.array);
+}
+
 RangeSet groups_written(const Commit& commit) {
   RangeSet groups;
   for (const auto& [group, staged] : commit.staged) {
@@ -122,7 +128,8 @@ blocks::Part Committer::take_part(Commit& commit, GroupId group) const {
           .locks = commit.locks,
           .extension = {commit.extends},
           .handles = {std::move(lengths)},
-          .receipt = {has_receipt ? commit.transaction.name : ""}};
+          .receipt = {has_receipt ? commit.transaction.name : ""},
+          .used = {commit.arrays}};
 }
 
 void Committer::commit(Commit commit, Done<> done) {
@@ -132,6 +139,7 @@ void Committer::commit(Commit commit, Done<> done) {
   }
   commit.naming.attempt.receipts_in = groups_with_receipts(commit);
   commit.reads = coarsened(commit.reads);
+  add_arrays_shown(commit);
   Duration busy_for{};
   if (!commit.reads.own.empty()) busy_for = kInsistence;
   if (commit.locks) busy_for = kInsistenceWithLocks;

@@ -47,7 +47,8 @@ def seconds_with_paused(name: str) -> float:
     time.sleep(1)
     begin = time.monotonic()
     if not send(signal.SIGSTOP, name):
-        undecided("node 2 runs no such process")
+        child.communicate()  # Node 2 may still be set aside, and so nothing has been paused.
+        return seconds_with_paused(name)
     select.select([child.stdout], [], [], LIMIT)
     took = time.monotonic() - begin
     send(signal.SIGCONT)
