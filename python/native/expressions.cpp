@@ -50,7 +50,18 @@ struct Draft {
   labels::Field field;
   std::optional<std::size_t> result;            // Which of the formulas has its values,
   std::map<std::string, std::size_t> computed;  // and those of each label that is computed.
+  Lineage lineage;
 };
+
+// Whether it has values from the program, other than blanks, and single ones beside an array's.
+bool has_programs_values(const Formula& formula) {
+  const std::size_t fewest = formula.sources->arrays.empty() ? 1 : 2;
+  return std::ranges::any_of(dynamic::nodes_of(formula.expression), [&](const auto& node) {
+    return node->values.size() >= fewest && std::ranges::any_of(node->values, [](double one) {
+             return one != 0 && !std::isnan(one);
+           });
+  });
+}
 
 // Adds to `formulas`.
 Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& formulas) {
@@ -60,6 +71,8 @@ Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& form
                 attributes_from(attributes)},
                {},
                attributes_from(file_attributes)}};
+  draft.lineage = lineage_of(*formula.sources);
+  draft.lineage.is_incomplete |= has_programs_values(formula);
   if (!is_filled) {
     draft.result = formulas.size();
     formulas.push_back(formula);
@@ -120,7 +133,7 @@ class Unpublished {
         return library::create(held->reserved[name].text(), element,
                                dynamic::domain_of(extents, Distribution::block, block), {});
       });
-      held->unseen.emplace_back(made.record.id);
+      held->unseen.emplace_back(made.record.id, Lineage{.is_incomplete = true});
       return Handle{{made.record}, {made.handle, element}};
     });
   }
@@ -141,7 +154,7 @@ class Unpublished {
         for (const auto& [label, which] : draft.computed)
           results.read(which, draft.field.labels.at(label).values.bytes);
         handles->push_back(held->add(draft, results));
-        held->unseen.emplace_back(handles->back().record.id);
+        held->unseen.emplace_back(handles->back().record.id, draft.lineage);
         stop_if_abandoned();
       }
     };
@@ -182,6 +195,7 @@ class Unpublished {
         filled.give_up();
         set_attributes(hidden, {stored.begin(), stored.end()});
       };
+      arrays.set_lineage(draft.name, draft.lineage);
       return arrays.add(draft.name, draft.field, make);
     }
   };
@@ -241,6 +255,16 @@ Formula with_origins(const Formula& self, const std::vector<SharedOrigin>& origi
   return {self.expression, sources};
 }
 
+Formula with_lineages(const Formula& self, const std::vector<Lineage>& lineages) {
+  const auto sources = std::make_shared<Sources>(*self.sources);
+  for (const Lineage& lineage : lineages) sources->lineage.add(lineage);
+  return {self.expression, sources};
+}
+
+Lineage lineage_now(const Formula& self) {
+  return call(Effect::kReads, [self] { return lineage_of(*self.sources).as_of_now(); });
+}
+
 void define_enums(const Scope& module) {
   using enum dynamic::Fold;
   using enum dynamic::Between;
@@ -288,6 +312,8 @@ void define_expressions(const Scope& module) {
                 })
       .def("resting_on", resting_on)
       .def("with_origins", with_origins)
+      .def("with_lineages", with_lineages)
+      .def("lineage_now", lineage_now)
       .def("stored_box", stored_box)
       .def("laid_out",
            [](const Formula& self, const Shape& strides) {

@@ -7,7 +7,7 @@ namespace {
 
 struct UnseenArrays {
   std::mutex mutex;
-  std::multiset<ArrayId> ids;
+  std::multimap<ArrayId, Lineage> lineages;
 };
 
 // It is never destroyed, as calls may outlast the interpreter.
@@ -18,7 +18,7 @@ UnseenArrays& unseen_arrays() {
 
 bool is_unseen(ArrayId array) {
   const std::lock_guard lock(unseen_arrays().mutex);
-  return unseen_arrays().ids.contains(array);
+  return unseen_arrays().lineages.contains(array);
 }
 
 Object ask_python(const char* function, const auto&... arguments) {
@@ -32,16 +32,30 @@ ReadSet::All sets_from(const char* function) {
   return sets;
 }
 
+void expose(const ReadSet::All& sets, const Sources& sources) {
+  for (const auto& set : sets) set->note_exposed(lineage_of(sources));
+}
+
 }  // namespace
 
-Unseen::Unseen(ArrayId array) : array_(array) {
+Unseen::Unseen(ArrayId array, Lineage lineage) : array_(array) {
   const std::lock_guard lock(unseen_arrays().mutex);
-  unseen_arrays().ids.insert(array);
+  unseen_arrays().lineages.emplace(array, std::move(lineage));
 }
 
 Unseen::~Unseen() {
   const std::lock_guard lock(unseen_arrays().mutex);
-  unseen_arrays().ids.extract(array_);
+  unseen_arrays().lineages.extract(array_);
+}
+
+Lineage lineage_of(const Sources& sources) {
+  Lineage lineage = sources.lineage;
+  const std::lock_guard lock(unseen_arrays().mutex);
+  for (const Sources::Handle& array : sources.arrays) {
+    const auto unseen = unseen_arrays().lineages.find(array.id);
+    unseen == unseen_arrays().lineages.end() ? lineage.add(array.id) : lineage.add(unseen->second);
+  }
+  return lineage;
 }
 
 Sources sources_of(const Handle& handle) {
@@ -55,16 +69,20 @@ Sources sources_of(const std::vector<SharedOrigin>& origins) {
 }
 
 void run_reading(Sources sources, std::function<void()> work, Effect effect) {
+  const ReadSet::All sets = sets_from("readers");
+  if (effect == Effect::kReads) expose(sets, sources);
   std::erase_if(sources.arrays, [](const Sources::Handle& array) { return is_unseen(array.id); });
-  run(effect, [sets = sets_from("readers"), sources = std::move(sources), work = std::move(work)] {
+  run(effect, [sets, sources = std::move(sources), work = std::move(work)] {
     ReadSet::note_read(sets, sources);
     library::preparing(work);
   });
 }
 
 void run_getting(Sources sources, std::function<void(const ReadSet::Get&)> work) {
+  const ReadSet::All sets = sets_from("readers");
+  expose(sets, sources);
   const Sources::Handle array = sources.arrays.extract(sources.arrays.begin()).value();
-  run(Effect::kReads, [sets = sets_from("readers"), sources, array, work = std::move(work)] {
+  run(Effect::kReads, [sets, sources, array, work = std::move(work)] {
     ReadSet::note_read(sets, sources);
     work(sets.empty() || is_unseen(array.id) ? nullptr : ReadSet::note_boxes(sets, array));
   });
@@ -90,6 +108,12 @@ void define_transactions(const Scope& module) {
       .def("set_state", [](const SharedOrigin& self, Index state) { self.origin->state = state; })
       .def("is_unchanged", [](const SharedOrigin& self) {
         return call(Effect::kReads, [self] { return self.origin->is_unchanged(); });
+      });
+  module.add_class<Lineage>("tarn._native.Lineage")
+      .def("__new__", [](const Object& /*type*/, const std::vector<Lineage>& parts) {
+        Lineage all;
+        for (const Lineage& part : parts) all.add(part);
+        return all;
       });
   module.add_class<SharedReadSet>("tarn._native.ReadSet")
       .def("__new__",
@@ -120,6 +144,10 @@ void define_transactions(const Scope& module) {
              std::vector<SharedOrigin> all;
              for (const auto& origin : self.set->origins()) all.push_back({origin});
              return all;
+           })
+      .def("lineage_now",
+           [](const SharedReadSet& self) {
+             return call(Effect::kReads, [self] { return self.set->exposed().as_of_now(); });
            })
       .def("unlock", [](const SharedReadSet& self) { self.set->unlock(); })
       .def("end", [](const SharedReadSet& self) { self.set->end(); });

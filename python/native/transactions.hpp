@@ -8,6 +8,7 @@
 
 namespace tarn::python {
 
+using library::Lineage;
 using library::ReadSet;
 using library::Sources;
 
@@ -23,7 +24,7 @@ struct SharedOrigin {
 // While this lives, nobody else can see the array, so no transaction need hear of its use.
 class Unseen {
  public:
-  explicit Unseen(ArrayId array);
+  Unseen(ArrayId array, Lineage lineage);
   Unseen(const Unseen&) = delete;
   ~Unseen();
 
@@ -31,6 +32,7 @@ class Unseen {
   const ArrayId array_;
 };
 
+Lineage lineage_of(const Sources& sources);
 Sources sources_of(const Handle& handle);
 Sources sources_of(const std::vector<SharedOrigin>& origins);
 

@@ -8,7 +8,14 @@ from typing import Any
 import xarray as xr
 
 from tarn import _native
-from tarn._carrying import chunked_in, computed_in, make_programs_own, origins_in, variables_of
+from tarn._carrying import (
+    carry_lineages,
+    chunked_in,
+    computed_in,
+    make_programs_own,
+    origins_in,
+    variables_of,
+)
 from tarn._errors import Conflict
 from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
 from tarn._origins import natives
@@ -54,7 +61,10 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
             _note_origins(self)
             if computed:
                 _read_into(computed)
-            return method(self, *arguments, **options)
+            chunked, result = chunked_in(self), method(self, *arguments, **options)
+            if chunked and (computation := open_computation()):
+                carry_lineages(chunked, (), read=computation.reads.lineage_now())
+            return result
 
         try:
             result = at_one_instant(load)

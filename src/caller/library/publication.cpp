@@ -1,5 +1,7 @@
 #include "caller/library/publication.hpp"
 
+#include <numeric>
+
 #include "caller/library/arrays.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
@@ -8,6 +10,16 @@
 
 namespace tarn::library {
 namespace {
+
+// Whether a job could go on with one array in place of the other. It could not with a summary,
+// which would otherwise carry years of receipts.
+bool could_stand_for(const catalog::LayoutSpec& one, const catalog::LayoutSpec& other) {
+  const auto elements = [](const catalog::LayoutSpec& layout) {
+    return std::accumulate(layout.extents.begin(), layout.extents.end(), Index{1},
+                           std::multiplies());
+  };
+  return one.rank >= other.rank || elements(one) == elements(other);
+}
 
 class Publisher {
  public:
@@ -23,6 +35,7 @@ class Publisher {
   bool run() {
     if (wanted_.step != nullptr && !begin_step()) return false;
     for (const auto& [pending, name] : wanted_.pending_and_final) pass_receipts_to(pending, name);
+    for (const Record& old : wanted_.replaced) Ancestor::keep_receipts_of(old.id);
     check(kWhat, wanted_.step != nullptr ? send_with_mark() : send({}));
     for (const auto& [old, length] : edit_.replacing.lengths) program_.arrays.forget(old);
     if (!wanted_.replaced.empty()) program_.note_garbage();
@@ -59,45 +72,63 @@ class Publisher {
     holder_.attempt.terms.spread[array.array] = array.group_numbers();
   }
 
-  const store::ReceiptKeys& receipts_of(const store::Placed& array) {
-    if (!receipts_.contains(array.array)) {
-      const auto read = [&](store::Client& store, auto done) {
-        store::read_receipts(store.cluster(), array, {}, std::move(done));
-      };
-      Result<store::ReceiptKeys> keys = program_.connection->ask<store::ReceiptKeys>(read);
-      // If the array is gone, the edit will conflict.
-      if (keys.code() != Code::kNotFound) receipts_[array.array] = checked(kWhat, std::move(keys));
-    }
-    return receipts_[array.array];
+  const store::ReceiptKeys& receipts_of(const std::shared_ptr<const Ancestor>& ancestor) {
+    const auto key =
+        std::pair(ancestor->array()->spec.id, ancestor->is_fixed() ? ancestor : nullptr);
+    if (!receipts_.contains(key)) receipts_[key] = checked(kWhat, ancestor->receipts());
+    return receipts_[key];
   }
 
-  // An array may hold the steps of any input that has its shape. It also goes on from the array
-  // that it replaces, if that is an input or a named step replaces it, and then takes over their
-  // names.
+  store::ReceiptKeys inherited_by(const Record& made, const Lineage& lineage,
+                                  std::optional<ArrayId> replaced) {
+    store::ReceiptKeys keys;
+    for (const auto& [id, ancestor] : lineage.ancestors) {
+      if (id != replaced && !could_stand_for(made.layout, ancestor->array()->spec.layout)) continue;
+      for (const blocks::ReceiptKey& key : receipts_of(ancestor))
+        if (key.exact.kind != blocks::ReceiptKey::Kind::kExtension) keys.insert(key);
+    }
+    return keys;
+  }
+
+  // The old array's Python steps pass to the new one if that holds them all. They also count as
+  // saved if it is overwritten on purpose: by a later step, or by a transaction that has read it.
+  void pass_names_on(const Record& old, const store::Placed& target, store::ReceiptKeys& keys) {
+    store::ReceiptKeys held =
+        receipts_of(std::make_shared<Ancestor>(program_.arrays.make_unlisted(old)));
+    // Once they are in all groups, they no longer show that a loss took part of a step.
+    if (held.contains(blocks::Receipts::kAcceptedLoss)) return;
+    std::erase_if(
+        held, [](const auto& key) { return key.exact.kind != blocks::ReceiptKey::Kind::kPython; });
+    if (!is_overwritten(old) && !std::ranges::includes(keys, held)) return;
+    edit_.terms.successors[target.array] = target.group_numbers();
+    keys.merge(held);
+  }
+
+  bool is_overwritten(const Record& old) const {
+    return wanted_.step != nullptr || reads_.blocks.contains(old.id);
+  }
+
+  // An array holds the steps of those that its values came from.
   void pass_receipts_to(const std::string& pending, const std::string& name) {
-    if (reads_.blocks.empty() && wanted_.step == nullptr) return;
+    if (!wanted_.lineages.contains(name)) return;
+    Lineage lineage = wanted_.lineages.at(name);
+    if (lineage.is_incomplete) lineage.add(wanted_.exposed);
+    if (lineage.ancestors.empty() && reads_.blocks.empty() && wanted_.step == nullptr) return;
     const Record made = record_of(pending);
     const store::Placed target = placed(made);
-    store::ReceiptKeys keys;
     const auto old = std::ranges::find(wanted_.replaced, name, &Record::name);
-    if (old != wanted_.replaced.end() &&
-        (wanted_.step != nullptr || reads_.blocks.contains(old->id))) {
-      keys = receipts_of(placed(*old));
-      // Once they are in all groups, they no longer show that a loss took part of a step.
-      if (!keys.contains(blocks::Receipts::kAcceptedLoss))
-        edit_.terms.successors[made.id] = target.group_numbers();
-    }
-    for (const auto& [id, blocks] : reads_.blocks) {
-      const loops::Arrays::Pointer input = program_.arrays.find(id);
-      if (!input || input->spec.layout.extents != made.layout.extents) continue;
-      keys.merge(store::ReceiptKeys(receipts_of({id, program_.in_last_tier(input)->groups})));
-    }
+    const bool replaces = old != wanted_.replaced.end();
+    store::ReceiptKeys keys =
+        inherited_by(made, lineage, replaces ? std::optional(old->id) : std::nullopt);
+    if (replaces && (is_overwritten(*old) || lineage.ancestors.contains(old->id)))
+      pass_names_on(*old, target, keys);
     if (wanted_.step != nullptr) {
       note_written(target, name);
       keys.erase(blocks::Receipts::kAcceptedLoss);
       const auto own = blocks::Receipts::key_of(
           blocks::private_name(wanted_.step->name(), program_.connection->user()));
-      if (own && wanted_.step->is_asked_again()) keys.erase(*own);
+      if (own && keys.erase(*own) > 0 && !wanted_.step->is_asked_again())
+        raise(kWhat, store::saved_in_original());
     }
     checked(kWhat, program_.connection->ask([&](store::Client& store, auto done) {
       store::add_receipts(store.cluster(), target, std::move(keys), std::move(done));
@@ -147,7 +178,7 @@ class Publisher {
   const store::Unchanged reads_ = wanted_.inputs ? *wanted_.inputs : store::Unchanged{};
   catalog::Publish edit_{.terms = {wanted_.premises, true}};
   blocks::NameHolder holder_;
-  std::map<ArrayId, store::ReceiptKeys> receipts_;
+  std::map<std::pair<ArrayId, std::shared_ptr<const Ancestor>>, store::ReceiptKeys> receipts_;
 };
 
 }  // namespace

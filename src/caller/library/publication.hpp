@@ -1,6 +1,7 @@
 // Gives new arrays their names, along with what shows which named steps their values hold.
 #pragma once
 
+#include "caller/library/lineage.hpp"
 #include "caller/library/records.hpp"
 
 namespace tarn::library {
@@ -16,6 +17,8 @@ struct Publication {
   // If it saves a named step: the try, and the pending array that is to be its mark.
   const NamedTry* step = nullptr;
   std::string mark;
+  std::map<std::string, Lineage> lineages;  // By final name.
+  Lineage exposed;                          // As in ReadSet.
 };
 
 // All or none. Throws Conflict if an array to be replaced has since lost its name, or grown, or if

@@ -37,13 +37,12 @@ Status after_accepted_loss(const std::string& name) {
 }
 
 Status perhaps_undone(const std::string& mark) {
-  return fault(
-      Code::kInvalid,
-      "it was saved before, by a release that kept no list of its results, and arrays have "
-      "since been restored as they were before it. So it can neither be skipped nor run "
-      "again. If it saved any of those, remove \"{}\" to have it run again. Otherwise "
-      "leave it out",
-      mark);
+  return fault(Code::kInvalid,
+               "it was saved before, but there is no list of its results, and arrays have "
+               "since been restored as they were before it. So it can neither be skipped nor run "
+               "again. If it saved any of those, remove \"{}\" to have it run again. Otherwise "
+               "leave it out",
+               mark);
 }
 
 template <class Message>
@@ -123,6 +122,8 @@ bool NamedTry::has_bare_mark() const {
     return false;
   const auto held = find_receipts({store::Placed::of(*array, *program_.connection->map())});
   if (!held.undone.empty()) raise(what_, perhaps_undone(array->name));
+  // It may have had a record and a receipt, and lost both.
+  if (!held.accepted.empty()) raise(what_, after_accepted_loss(array->name));
   if (held.holders.empty())
     return name_now(array->id).has_value();  // Or else they have just gone with it.
   if (NamedTry(program_, given_name_, language_).is_skipped())

@@ -44,7 +44,7 @@ Opened NewArrays::add(const std::string& name, const Field& field, const Make& m
 void NewArrays::publish(library::ReadSet& reads) {
   if (drafts_.empty()) return reads.confirm();
   const auto [inputs, premises] = reads.conditions();
-  publish(inputs, premises);
+  finish({.inputs = inputs, .premises = premises, .exposed = reads.exposed()});
 }
 
 void NewArrays::publish(const library::Unwritten& inputs, const catalog::Premises& premises) {
@@ -56,8 +56,11 @@ bool NewArrays::publish_as(const library::NamedTry& step, library::ReadSet& read
   library::preparing(
       [&] { library::create_record(mark.text(), ElementType::int64, Domain(1).erased(), {}); });
   const auto [inputs, premises] = reads.conditions();
-  const bool is_saved =
-      finish({.inputs = inputs, .premises = premises, .step = &step, .mark = mark.text()});
+  const bool is_saved = finish({.inputs = inputs,
+                                .premises = premises,
+                                .step = &step,
+                                .mark = mark.text(),
+                                .exposed = reads.exposed()});
   if (is_saved) mark.give_up();
   return is_saved;
 }
@@ -66,6 +69,7 @@ bool NewArrays::finish(library::Publication publication) {
   for (const Draft& draft : drafts_)
     publication.pending_and_final.emplace_back(draft.hidden.text(), draft.name);
   publication.replaced = replaced_;
+  publication.lineages = lineages_;
   if (!library::publish(publication)) return false;
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();

@@ -23,6 +23,11 @@ class NewArrays {
   using Make = std::function<void(const std::string&, const Attributes&)>;
   Opened add(const std::string& name, const Field& field, const Make& make);
 
+  // Says where the values of one of them came from.
+  void set_lineage(const std::string& name, library::Lineage lineage) {
+    lineages_[name] = std::move(lineage);
+  }
+
   // Gives all of them their names. Throws OutcomeUnknown if they may yet take those.
   void publish(const library::Unwritten& inputs = {}, const catalog::Premises& premises = {});
   // The same, but throws Conflict unless all that was read is unchanged at that moment.
@@ -44,6 +49,7 @@ class NewArrays {
 
   std::deque<Draft> drafts_;
   std::vector<library::Record> replaced_;
+  std::map<std::string, library::Lineage> lineages_;
 };
 
 }  // namespace tarn::labels

@@ -1,45 +1,18 @@
-"""Between drawn changes to its array, each run of a counting job ends with the right count or an error.
+"""Between drawn changes to its arrays, each run of a counting job ends with the right count.
 
-It must resume unless a change has put a copy in the array's place, or a loss was accepted. SEED=N draws others.
+It may be refused only where the manual says so: on an array that lacks a saved step, in C++ on any copy,
+and after a loss. It must then resume from a backup, or start afresh. SEED=N draws other changes.
 """
 
+import ast
 import os
 import random
+from typing import NamedTuple
 
+from _drawn_jobs import CPP_JOB, SERVER
 from _nodes import accept_arrays, kill, lose_disk, settle, start, status, until
-from rig import TARN, Cluster, must, program, undecided, verdict
+from rig import TARN, Cluster, must, undecided, verdict
 
-# Each day adds 1 to the next element, so a step that is repeated writes another group.
-CPP_JOB = program(
-    r"""
-#include <cstdio>
-#include <numeric>
-#include <tarn/tarn.hpp>
-int main(int, char** words) try {
-  const std::string name = words[1];
-  const auto log = tarn::open<long, 1>(name);
-  const auto count = [&] { const auto all = log.get(); return std::accumulate(all.begin(), all.end(), 0L); };
-  for (int day = 0; day < std::atoi(words[2]); ++day)
-    tarn::step(tarn::named(name + "/" + std::to_string(day)), [&] { log(count() % 12) += 1; });
-  std::printf("%ld\n", count());
-} catch (const tarn::Error& error) { std::printf("error: %s\n", error.what()); }
-""",
-    "-O0",
-)
-SERVER = """
-import sys, tarn
-from tarn import copy, create_tag, remove, rename, undelete
-def replace(name, source, more=0): tarn.save(tarn.open_dataarray(source) + more, name, mode="w")
-def job(name, days):
-    for day in range(days): tarn.step(lambda: replace(name, name, 1), name=f"{name}/{day}")
-    values = set(tarn.open(name)[...].tolist())
-    return values.pop() if len(values) == 1 else values
-for line in sys.stdin:
-    try:
-        print(eval(line), flush=True)
-    except tarn.Error as error:
-        print("error:", error, flush=True)
-"""
 SEED = int(os.environ.get("SEED", 4))
 draw = random.Random(SEED)
 numbers = iter(range(1 << 30))
@@ -50,14 +23,19 @@ def use(new: Cluster) -> None:
     cluster, server = new, new.start("/usr/bin/python3", "-c", SERVER)
 
 
-def ask(line: str) -> str:
-    print(line, file=server.stdin, flush=True)
+def ask(function: str, *arguments: object) -> str:
+    print(f"{function}(*{arguments!r})", file=server.stdin, flush=True)
     return server.stdout.readline().strip() or undecided(server.stderr.read()[-300:])
 
 
-def call(function: str, *arguments: object) -> None:
-    if (said := ask(f"{function}(*{arguments!r})")).startswith("error"):
+def call(function: str, *arguments: object) -> str:
+    if (said := ask(function, *arguments)).startswith("error"):
         undecided(said)
+    return said
+
+
+def names(prefix: str) -> list[str]:
+    return [name for name in ast.literal_eval(call("names", prefix)) if "@" not in name]
 
 
 def tarn(*words: object) -> None:
@@ -68,77 +46,116 @@ def spare() -> str:
     return f"spare-{next(numbers)}"
 
 
-class Job:
-    def __init__(self, is_python: bool) -> None:
-        self.is_python = is_python
-        self.begin()
+class State(NamedTuple):
+    saved: int = 0  # The days whose steps count as saved.
+    held: int = 0  # Those that the array holds.
+    is_copy: bool = False
+    has_loss: bool = False
 
-    def begin(self) -> None:
-        self.name, self.days, self.story = f"job-{next(numbers)}", 0, []
-        self.backups, self.copies, self.asides, self.must_resume = [], [], [], True
-        ask(f"tarn.create({self.name!r}, 12, 'int64', distribution='cyclic', block=[1]).name")
+
+class Job:
+    def __init__(self, kind: str) -> None:
+        self.kind, self.folder, self.name = kind, f"{kind}/", f"{kind}/total"
+        self.story, self.asides = [], []
+        self.start_afresh()
         self.run()
 
+    def must_resume(self, state: State) -> bool:
+        # A copy of the scratch array lacks the steps that had its name before.
+        is_refused = state.held < state.saved if self.kind == "total" else state.is_copy
+        return not is_refused and not state.has_loss
+
+    def check(self, holds: bool, said: str) -> None:
+        if not holds:
+            print(self.story)
+            verdict(False, f"seed {SEED}, {self.kind}, after {self.story[-5:]}: {said}")
+
     def run(self) -> None:
-        self.days += draw.randint(1, 2)
-        if self.is_python:
-            said = ask(f"job({self.name!r}, {self.days})")
+        self.days = max(self.state.saved, self.state.held) + draw.randint(1, 2)
+        if self.kind == "cpp":
+            said = must(CPP_JOB, self.folder, self.days, env=cluster.env).strip()
         else:
-            said = must(CPP_JOB, self.name, self.days, env=cluster.env).strip()
+            said = ask(self.kind, self.folder, self.days)
         self.story.append(f"run {self.days}")
         if said == str(self.days):
-            if ask(f"tarn.settle('{self.name}/{draw.randrange(self.days)}')") == "True":
-                return
-            said = "settle did not say yes"
-        if self.must_resume or not said.startswith("error"):
-            verdict(False, f"seed {SEED}, Python {self.is_python}, after {self.story}: {said}")
-        self.begin()
+            self.state = State(self.days, self.days, has_loss=self.state.has_loss)
+            settled = ask("settle", f"{self.folder}{draw.randrange(self.days)}")
+            return self.check(settled == "True", f"settle said {settled}")
+        is_refusal = "saved before" in said or "a loss was accepted" in said
+        self.check(is_refusal and not self.must_resume(self.state), said)
+        self.backups = [one for one in self.backups if self.must_resume(one[1])]
+        self.change(
+            Job.remove_and_restore if self.backups and draw.random() < 0.7 else Job.start_afresh
+        )
+        self.run()
 
     def change(self, how) -> None:
         self.story.append(how.__name__)
         how(self)
 
+    def forget_the_past(self) -> None:
+        self.state, self.backups, self.copies = State(), [], []
+
+    def remove_marks(self) -> None:
+        for mark in names("steps/" + self.folder):
+            call("remove", mark)
+
+    def start_afresh(self) -> None:
+        self.asides += names(self.folder)
+        self.remove_the_old()
+        self.remove_marks()
+        if self.kind != "daily":
+            call("create", self.name)
+        self.forget_the_past()
+
+    def reset_in_a_named_step(self) -> None:
+        self.remove_the_old()
+        self.remove_marks()
+        call("reset", self.name, spare())
+        self.forget_the_past()
+        self.run()
+
     def copy(self) -> None:
-        self.copies.append(spare())
-        call("copy", self.name, self.copies[-1])
+        call("copy", self.name, other := spare())
+        self.copies.append((other, self.state))
 
     def tag(self) -> None:
         call("create_tag", self.name, tag := spare())
-        self.copies.append(f"{self.name}@{tag}")
+        self.copies.append((f"{self.name}@{tag}", self.state))
 
     def rename_and_back(self) -> None:
-        names = [self.name, *(spare() for _ in range(draw.choice([1, 20]))), self.name]
-        for old, new in zip(names, names[1:]):
+        name = draw.choice(names(self.folder))
+        path = [name, *(spare() for _ in range(draw.choice([1, 20]))), name]
+        for old, new in zip(path, path[1:]):
             call("rename", old, new)
 
-    def replace_by_itself(self) -> None:
-        call("replace", self.name, self.name)
-        self.must_resume &= self.is_python
-
     def back_up(self) -> None:
-        self.backups.append(spare())
-        tarn("backup", self.backups[-1])
+        tarn("backup", backup := spare())
+        self.backups.append(((backup, names(self.folder)), self.state))
 
-    def some_backup(self) -> str:
-        if not self.backups:
-            self.back_up()
-        return draw.choice(self.backups)
+    def some(self, earlier: list, make) -> tuple:
+        if not earlier:
+            make()
+        return draw.choice(earlier)
 
-    def some_copy(self) -> str:
-        if not self.copies:
-            self.copy()
-        return draw.choice(self.copies)
+    def restore(self, clear) -> None:
+        (backup, arrays), state = self.some(self.backups, self.back_up)
+        for name in names(self.folder):
+            clear(name)
+        if self.state.has_loss:
+            self.remove_marks()
+        tarn("restore", backup, *draw.choice([arrays, [self.folder]]))
+        self.state = state
 
     def remove_and_restore(self) -> None:
-        backup = self.some_backup()
-        call("remove", self.name)
-        tarn("restore", backup, self.name)
+        self.restore(lambda name: call("remove", name))
+
+    def set_aside(self, name: str) -> None:
+        self.asides.append(spare())
+        call("rename", name, self.asides[-1])
 
     def rename_and_restore(self) -> None:
-        backup = self.some_backup()
-        self.asides.append(spare())
-        call("rename", self.name, self.asides[-1])
-        tarn("restore", backup, self.name)
+        self.restore(self.set_aside)
 
     def restore_twice(self) -> None:
         self.remove_and_restore()
@@ -149,53 +166,75 @@ class Job:
         while self.asides:
             call("remove", self.asides.pop())
 
-    def adopt(self, other: str) -> None:
+    def note_copy_of(self, state: State) -> None:
+        self.state = self.state._replace(held=state.held, is_copy=True)
+
+    def adopt(self, other: str, state: State) -> None:
         call("remove", self.name)
         call("rename", other, self.name)
-        self.must_resume = False
+        self.note_copy_of(state)
         self.rename_and_back()
 
     def adopt_a_copy(self) -> None:
-        call("copy", self.some_copy(), other := spare())
-        self.adopt(other)
+        source, state = self.some(self.copies, self.copy)
+        call("copy", source, other := spare())
+        self.adopt(other, state)
 
     def adopt_a_restored(self) -> None:
-        tarn("restore", self.some_backup(), self.name, "--as", other := spare())
-        self.adopt(other)
+        (backup, _), state = self.some(self.backups, self.back_up)
+        tarn("restore", backup, self.name, "--as", other := spare())
+        self.adopt(other, state)
 
     def adopt_a_saved(self) -> None:
-        call("replace", other := spare(), self.name)
-        self.adopt(other)
+        call("replace_padded", other := spare(), self.name)
+        self.adopt(other, self.state)
+
+    def replace_by_itself(self) -> None:
+        call("replace", self.name, self.name)
+        self.note_copy_of(self.state)
+
+    def replace_by_its_loaded_values(self) -> None:
+        call("replace_loaded", self.name, self.name)
+        self.note_copy_of(self.state)
 
     def replace_by_a_copy(self) -> None:
-        call("replace", self.name, self.some_copy())
-        self.must_resume = False
+        source, state = self.some(self.copies, self.copy)
+        call("replace", self.name, source)
+        self.note_copy_of(state)
 
     def undelete(self) -> None:
-        call("remove", self.name)
-        call("undelete", self.name)
-        self.must_resume = False
+        for name in names(self.folder):
+            call("remove", name)
+            call("undelete", name)
+        self.note_copy_of(self.state)
 
 
-HARMLESS = [Job.copy, Job.tag, Job.rename_and_back, Job.replace_by_itself, Job.back_up]
-HARMLESS += [Job.remove_and_restore, Job.rename_and_restore, Job.restore_twice, Job.remove_the_old]
-OTHERS = [Job.adopt_a_copy, Job.adopt_a_restored, Job.adopt_a_saved, Job.replace_by_a_copy]
-OTHERS += [Job.undelete]
+HARMLESS = [Job.rename_and_back, Job.back_up, Job.remove_the_old]
+HARMLESS += [Job.remove_and_restore, Job.rename_and_restore, Job.restore_twice]
+OF_ONE_ARRAY = [Job.copy, Job.tag, Job.adopt_a_copy, Job.adopt_a_restored, Job.adopt_a_saved]
+OF_ONE_ARRAY += [Job.replace_by_itself, Job.replace_by_its_loaded_values, Job.replace_by_a_copy]
+OF_ONE_ARRAY += [Job.reset_in_a_named_step]
 
 
-def go_through(changes: list) -> None:
+def go_through(changes: list, most_after_each: int = 0) -> None:
     for job in jobs:
-        for change in draw.sample(changes, len(changes)):
-            for each in [change, *draw.sample(HARMLESS, draw.randint(0, 1))]:
+        own = [one for one in changes if job.kind != "daily" or one not in OF_ONE_ARRAY]
+        for change in draw.sample(own, len(own)):
+            for each in [change, *draw.sample(own, draw.randint(0, most_after_each))]:
                 job.change(each)
             job.run()
 
 
-def move_to_a_new_cluster() -> None:
+def move_to_a_new_cluster(nodes: int, *selection: str) -> None:
     tarn("backup", backup := spare())
     cluster.down()
-    use(Cluster(6))
-    tarn("restore", backup)
+    use(Cluster(nodes))
+    tarn("restore", backup, *selection)
+    for job in jobs:
+        job.story.append("move")
+        if selection:
+            job.copies, job.asides = [], []
+        job.run()
 
 
 def lose_the_next_runs() -> None:
@@ -212,14 +251,17 @@ def lose_the_next_runs() -> None:
     use(cluster)
     for job in jobs:
         job.story.append("loss")
-        job.must_resume = False
+        job.state = job.state._replace(has_loss=True)
 
 
 use(Cluster(3))
-jobs = [Job(False), Job(True)]
-go_through(HARMLESS + OTHERS)
-move_to_a_new_cluster()
+jobs = [Job("cpp"), Job("total"), Job("daily")]
+go_through([*HARMLESS, *OF_ONE_ARRAY, Job.undelete])
+go_through([*HARMLESS, *OF_ONE_ARRAY, Job.undelete], 2)
+move_to_a_new_cluster(3, *(job.folder for job in jobs))
+move_to_a_new_cluster(6)
 go_through(HARMLESS)
 lose_the_next_runs()
-go_through([draw.choice([Job.rename_and_back, Job.replace_by_itself, Job.undelete])])
-verdict(True, f"seed {SEED}: every run gave the right count, or an error where it may")
+go_through([draw.choice([Job.rename_and_back, Job.undelete])])
+go_through([Job.replace_by_itself])
+verdict(True, f"seed {SEED}: every run gave the right count, or was refused where it may be")

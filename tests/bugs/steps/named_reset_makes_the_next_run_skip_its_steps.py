@@ -1,7 +1,5 @@
 """A job runs all its steps on an array that a named Python step has reset."""
 
-# Open bug: expected to fail.
-
 import os
 
 from _user_script import script

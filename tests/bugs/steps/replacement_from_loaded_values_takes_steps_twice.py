@@ -1,7 +1,5 @@
 """Named steps must not be saved again in an array that was replaced by its loaded values, or a cropped copy."""
 
-# Open bug: expected to fail.
-
 import os
 
 from _user_script import script

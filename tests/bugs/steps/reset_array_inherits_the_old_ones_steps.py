@@ -1,7 +1,5 @@
 """A job runs all its steps on an array that was reset by the step or save that archived it."""
 
-# Open bug: expected to fail.
-
 import os
 
 from _user_script import script

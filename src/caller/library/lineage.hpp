@@ -1,0 +1,53 @@
+// Which arrays some values came from, and so which named steps they may hold.
+#pragma once
+
+#include "caller/library/records.hpp"
+#include "store/client/steps.hpp"
+
+namespace tarn::loops {
+struct KnownArray;
+}
+
+namespace tarn::library {
+
+// An array as it was when values were read from it. Any thread may call it.
+class Ancestor {
+ public:
+  // Without a claim, it is the array as it is whenever it is asked.
+  explicit Ancestor(std::shared_ptr<const loops::KnownArray> array,
+                    const Unwritten& claim = nullptr);
+  Ancestor(const Ancestor&) = delete;
+  ~Ancestor();
+
+  // Call this before an array is removed or replaced, as the program may still hold its values.
+  static void keep_receipts_of(ArrayId array);
+  static bool are_any_fixed();
+
+  const std::shared_ptr<const loops::KnownArray>& array() const { return array_; }
+  bool is_fixed() const { return state_ != nullptr; }
+  bool is_later_than(const Ancestor& other) const { return number_ > other.number_; }
+  // There are none if another program has removed the array.
+  Result<store::ReceiptKeys> receipts() const;
+
+ private:
+  struct State;
+  struct States;
+
+  const std::shared_ptr<const loops::KnownArray> array_;
+  std::uint64_t number_ = UINT64_MAX;
+  std::shared_ptr<State> state_;  // Null without a claim.
+};
+
+struct Lineage {
+  std::map<ArrayId, std::shared_ptr<const Ancestor>> ancestors;  // The latest of each array.
+  // The program's own code gave some values, so they may be any that it has seen.
+  bool is_incomplete = false;
+
+  void add(const Lineage& more);
+  // The array, if it is open.
+  void add(ArrayId array);
+  // For values that have just been read, which the arrays' later steps won't reach.
+  Lineage as_of_now() const;
+};
+
+}  // namespace tarn::library
