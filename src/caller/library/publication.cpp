@@ -62,7 +62,7 @@ class Publisher {
     const std::optional<store::Naming> naming = wanted_.step->naming_for(written);
     if (!naming) return false;
     holder_.attempt = naming->attempt;
-    edit_.terms.is_new_step = !wanted_.step->is_asked_again();
+    edit_.terms.is_new_step = true;
     note_written(mark, blocks::kStepMark);
     return true;
   }
@@ -92,16 +92,19 @@ class Publisher {
 
   // The old array's Python steps pass to the new one if that holds them all. They also count as
   // saved if it is overwritten on purpose: by a later step, or by a transaction that has read it.
-  void pass_names_on(const Record& old, const store::Placed& target, store::ReceiptKeys& keys) {
+  void pass_names_on(const Record& old, const store::Placed& target,
+                     const store::ReceiptKeys& keys) {
     store::ReceiptKeys held =
         receipts_of(std::make_shared<Ancestor>(program_.arrays.make_unlisted(old)));
     // Once they are in all groups, they no longer show that a loss took part of a step.
     if (held.contains(blocks::Receipts::kAcceptedLoss)) return;
     std::erase_if(
         held, [](const auto& key) { return key.exact.kind != blocks::ReceiptKey::Kind::kPython; });
-    if (!is_overwritten(old) && !std::ranges::includes(keys, held)) return;
-    edit_.terms.successors[target.array] = target.group_numbers();
-    keys.merge(held);
+    if (std::ranges::includes(keys, held)) {
+      edit_.terms.successors[target.array] = target.group_numbers();
+    } else if (is_overwritten(old)) {
+      edit_.terms.successors[target.array] = {};
+    }
   }
 
   bool is_overwritten(const Record& old) const {

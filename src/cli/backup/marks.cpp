@@ -34,7 +34,7 @@ RestoredPlaces::RestoredPlaces(const backup::Contents& contents, const Arrays& c
 }
 
 bool RestoredPlaces::includes(const std::string& name) const {
-  return names_.contains(name) || drafts_.contains(name) || folders_.contains(folder_with(name)) ||
+  return names_.contains(name) || folders_.contains(folder_with(name)) ||
          std::ranges::any_of(prefixes_, [&](const std::string& prefix) {
            return catalog::Selection(prefix).includes(name, false);
          });
@@ -43,7 +43,7 @@ bool RestoredPlaces::includes(const std::string& name) const {
 bool RestoredPlaces::backup_holds(const std::string& step) const {
   if (!contents_.steps.contains(step)) return false;
   const std::optional<ArrayId> mark = blocks::mark_in(contents_.steps.at(step).wrote);
-  return !mark || !was_undone(*mark);
+  return !mark || (saved_.contains(*mark) && !was_undone(*mark));
 }
 
 bool RestoredPlaces::was_undone(ArrayId mark) const {
@@ -54,8 +54,9 @@ bool RestoredPlaces::was_undone(ArrayId mark) const {
 Arrays RestoredPlaces::marks_of_restored_steps(const std::set<std::string>& left_out) const {
   const auto is_restored = [&](const auto& item) {
     const auto& [array, then] = item;
-    return then == blocks::kStepMark || restored_.contains(array) ||
-           (!saved_.contains(array) && includes(then));
+    if (then == blocks::kStepMark || restored_.contains(array)) return true;
+    if (!saved_.contains(array)) return includes(then) || drafts_.contains(then);
+    return saved_.at(array)->name != then && includes(then);
   };
   Arrays marks;
   for (const auto& [name, step] : contents_.steps) {
@@ -74,7 +75,7 @@ bool RestoredPlaces::undoes(const std::string& name, const blocks::Written& wrot
   for (const auto& [array, then] : wrote) {
     if (then == blocks::kStepMark) continue;
     if (names_.contains(then)) return true;
-    are_all_away &= includes(then);
+    are_all_away &= includes(then) || drafts_.contains(then);
     if (!names.contains(array)) continue;
     are_all_away &= names.at(array).back() != then && !drafts_.contains(then);
     for (const std::string& former : names.at(array))

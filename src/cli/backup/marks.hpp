@@ -13,7 +13,7 @@ class RestoredPlaces {
   RestoredPlaces(const backup::Contents& contents, const Arrays& chosen,
                  const std::vector<std::string>& selected);
 
-  // The backup's marks of the steps whose results are all restored, or had been removed from such
+  // The backup's marks of the steps whose results are all restored, or had left such
   // places. A job needs them to resume.
   Arrays marks_of_restored_steps(const std::set<std::string>& left_out = {}) const;
   // By an earlier restore, at the backup's instant.

@@ -81,6 +81,13 @@ Result<std::set<std::string>> find_parted(StoreConnection& store, const StepReco
   return parted;
 }
 
+// A Python step's record also passes to an array that overwrites its result.
+bool is_overwritten(const backup::Contents& contents, const std::string& name, ArrayId array) {
+  const auto key = blocks::Receipts::key_of(name);
+  return key && key->exact.kind == blocks::ReceiptKey::Kind::kPython &&
+         !(contents.receipts.contains(array) && contents.receipts.at(array).contains(*key));
+}
+
 // The steps with the restored arrays' new IDs.
 blocks::SavedNames steps_for(const backup::Contents& contents, const Restored& restored,
                              ArrayId gone, bool is_whole) {
@@ -96,7 +103,13 @@ blocks::SavedNames steps_for(const backup::Contents& contents, const Restored& r
   for (const auto& [name, saved] : contents.steps) {
     const blocks::SavedName& old = saved.wrote.empty() && !saved.is_idle ? unlisted : saved;
     blocks::SavedName step{.is_idle = old.is_idle};
-    const bool has_mark = restored.contains(blocks::mark_in(old.wrote).value_or(ArrayId{}));
+    const std::optional<ArrayId> mark = blocks::mark_in(old.wrote);
+    const auto lacks_it = [&, &name = name](const auto& item) {
+      return is_overwritten(contents, name, item.first);
+    };
+    if (!is_whole && mark && !listed.contains(*mark) && std::ranges::all_of(old.wrote, lacks_it))
+      continue;  // Nothing is left of it.
+    const bool has_mark = mark && restored.contains(*mark);
     for (const auto& [array, then] : old.wrote) {
       if (restored.contains(array)) {
         step.wrote[restored.at(array).id] = then;
@@ -258,7 +271,7 @@ Status restore_receipts(StoreConnection& store, const backup::Contents& contents
   // Backups by earlier releases may lack some.
   blocks::Receipts::Keys receipts = contents.receipts;
   for (const auto& [name, step] : contents.steps)
-    if (!step.is_idle) add_receipts_of(name, step.wrote, receipts);
+    if (!step.is_idle && !blocks::mark_in(step.wrote)) add_receipts_of(name, step.wrote, receipts);
   for (auto& keys : receipts) {
     if (!restored.contains(keys.first)) continue;
     const auto array = store::Placed::of(restored.at(keys.first), store.map());
@@ -333,8 +346,20 @@ Status restore_steps(StoreConnection& store, const backup::Contents& contents, c
                      const Restored& restored, ArrayId gone, bool is_whole) {
   constexpr std::size_t kBytesInRequest = std::size_t{256} << 10;
   blocks::Spread spread;
-  for (const auto& [old, array] : restored)
+  std::map<ArrayId, ArrayId> originals;
+  for (const auto& [old, array] : restored) {
     spread[array.id] = store::Placed::of(array, store.map()).group_numbers();
+    originals[array.id] = old;
+  }
+  const auto spread_of = [&](const std::string& name, const blocks::Written& wrote) {
+    blocks::Spread own;
+    for (const auto& [array, then] : wrote) {
+      if (!spread.contains(array)) continue;
+      own[array] =
+          is_overwritten(contents, name, originals.at(array)) ? RangeSet{} : spread.at(array);
+    }
+    return own;
+  };
   const Result<StepRecords> present = list_records(store, {});
   if (!present.ok()) return present.status();
   blocks::SavedNames chosen = steps_for(contents, restored, gone, is_whole);
@@ -355,8 +380,12 @@ Status restore_steps(StoreConnection& store, const backup::Contents& contents, c
       request.terms.supersedes = true;
       for (std::size_t bytes = 0; !steps.empty() && bytes < kBytesInRequest;) {
         bytes += size_of(wire::encode(*steps.begin()));
-        for (const auto& [array, then] : steps.begin()->second.wrote)
-          if (spread.contains(array)) request.terms.spread[array] = spread.at(array);
+        blocks::Spread own = spread_of(steps.begin()->first, steps.begin()->second.wrote);
+        const auto differs = [&all = request.terms.spread](const auto& item) {
+          return all.contains(item.first) && all.at(item.first).empty() != item.second.empty();
+        };
+        if (std::ranges::any_of(own, differs)) break;
+        request.terms.spread.merge(own);
         request.names.insert(steps.extract(steps.begin()));
       }
     }

@@ -114,7 +114,9 @@ Outcome GroupState::on(RestoreNames entry) {
   for (auto& [name, saved] : entry.names) {
     const NameRecord old = record_of(name);
     const bool is_in_use = old.use != NameUse::kFree && old.use != NameUse::kLapsed;
-    if (is_in_use && !(entry.terms.supersedes && has_results(saved.wrote))) continue;
+    const bool has_arrays = std::ranges::any_of(
+        saved.wrote, [this](const auto& item) { return !is_dropped(item.first); });
+    if (is_in_use && !(entry.terms.supersedes && has_arrays)) continue;
     Try attempt{.is_idle = saved.is_idle, .terms = {.supersedes = is_in_use}};
     for (const auto& [array, then] : saved.wrote) {
       const auto groups = entry.terms.spread.find(array);

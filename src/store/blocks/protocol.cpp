@@ -33,8 +33,8 @@ void Succession::apply_to(Written& wrote, Spread& spread) const {
     auto item = wrote.extract(forebear);
     if (item.empty()) continue;
     wrote[array] = std::move(item.mapped());
-    spread.erase(forebear);
-    spread[array] = groups;
+    const auto before = spread.extract(forebear);
+    spread[array] = before && before.mapped().empty() ? RangeSet{} : groups;  // It was overwritten.
   }
 }
 

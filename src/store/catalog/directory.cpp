@@ -157,7 +157,7 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
 
 void Directory::note_successor(ArrayId old, ArrayId successor, const RangeSet& groups) {
   for (auto& [forebear, latest] : successors_.of)
-    if (latest.first == old) latest = {successor, groups};
+    if (latest.first == old) latest = {successor, latest.second.empty() ? RangeSet{} : groups};
   successors_.of[old] = {successor, groups};
   for (const std::string& name : later_.former_names.of(old))
     later_.former_names.add(successor, name);
@@ -169,8 +169,11 @@ blocks::Succession Directory::succession_of(ArrayId array) const {
   const auto found = successors_.of.find(array);
   if (found == successors_.of.end()) return {};
   blocks::Succession succession{.array = found->second.first, .groups = found->second.second};
-  for (const auto& [forebear, latest] : successors_.of)
-    if (latest.first == succession.array) succession.forebears.insert(forebear);
+  for (const auto& [forebear, latest] : successors_.of) {
+    if (latest.first != succession.array) continue;
+    succession.forebears.insert(forebear);
+    if (latest.second.empty()) succession.groups = {};  // Some receipts were not passed on.
+  }
   return succession;
 }
 

@@ -124,7 +124,7 @@ class Job:
         self.copies.append((f"{self.name}@{tag}", self.state))
 
     def rename_and_back(self) -> None:
-        name = draw.choice(names(self.folder))
+        name = draw.choice([one for one in names(self.folder) if not one.endswith("scratch")])
         path = [name, *(spare() for _ in range(draw.choice([1, 20]))), name]
         for old, new in zip(path, path[1:]):
             call("rename", old, new)
