@@ -14,6 +14,6 @@ rolled back.
 operator comes unless a disk has lost data.
 
 **Cost.** Availability. An operator is now needed if one node of a group restarts before another, whose folder was empty, damaged or copied, has
-caught up. That includes replacing one folder of a stopped cluster.
+caught up. [Seals](../seals.md) spare a cluster that was stopped in order.
 
 **Options that lost.** Trusting a third voter that never stopped is not enough, as it may have been cut off while the other two saved the write.

@@ -2,6 +2,7 @@
 
 #include "store/catalog/placement.hpp"
 #include "store/catalog/tiers.hpp"
+#include "store/replication/membership.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -94,7 +95,46 @@ void add_lost_groups(const Survey& survey, server::ForceRecovery& request) {
   }
 }
 
+// Wherever a history forks, an era begins.
+bool are_of_one_history(const replication::ReplicaStatus& one,
+                        const replication::ReplicaStatus& other) {
+  const LogIndex common = std::min(one.commit_index, other.commit_index);
+  return std::equal(one.eras.begin(), one.eras.upper_bound(common), other.eras.begin(),
+                    other.eras.upper_bound(common));
+}
+
 }  // namespace
+
+Result<std::map<NodeId, std::vector<GroupId>>> plan_overruling(const Survey& survey) {
+  std::map<NodeId, std::vector<GroupId>> overruled;
+  for (const GroupSurvey& group : survey.groups) {
+    if (group.leader) continue;
+    const auto logs = reports_on(survey, group.id);
+    const auto proof =
+        std::ranges::find_if(logs, [](const auto& log) { return log.second.is_astray; });
+    if (proof == logs.end()) continue;
+    const auto may_hold_rival = [&](NodeId node) {
+      return logs.contains(node) ? !are_of_one_history(logs.at(node), proof->second)
+                                 : !survey.takes_part(node);
+    };
+    for (const auto& [node, log] : logs) {
+      if (log.leader)
+        return fault(Code::kBusy, "nothing changed, as {} may still have a leader. Try again",
+                     tarn::name_of(group.id));
+    }
+    for (const auto& [node, log] : logs) {
+      if (!may_hold_rival(node)) continue;
+      if (log.is_astray || replication::most_voters(log.members, may_hold_rival)) {
+        return fault(Code::kBusy,
+                     "nothing changed, as {} and {} hold different histories of {}. Start every "
+                     "node, on an empty folder if you give up its history",
+                     name_of({proof->first}), name_of({node}), tarn::name_of(group.id));
+      }
+      overruled[node].push_back(group.id);
+    }
+  }
+  return overruled;
+}
 
 Result<server::ForceRecovery> plan_loss(const Survey& survey) {
   if (Status safe = check_no_better_log(survey); !safe.ok()) return safe;

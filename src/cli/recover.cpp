@@ -100,10 +100,32 @@ Status force_until_serving(Connection& connection, const Survey& first,
   }
 }
 
+// Gives a survey in which no stalled group has a rival to a history that a rollback had lost.
+Result<Survey> overrule_rivals(Connection& connection) {
+  const Scheduler& clock = connection.transport().scheduler();
+  for (const Time deadline = clock.now() + 15s;; connection.sleep(200ms)) {
+    auto state = survey_with_last_map(connection);
+    if (!state.ok()) return state;
+    const auto plan = plan_overruling(*state);
+    if (!plan.ok() && clock.now() < deadline) continue;
+    if (!plan.ok()) return plan.status();
+    if (plan->empty()) return state;
+    if (const auto loss = plan_loss(*state); !loss.ok()) return loss.status();
+    for (const auto& [node, groups] : *plan) {
+      const server::ForceRecovery request{.accept_loss = true, .overruled = groups};
+      if (const auto reply = connection.ask_each({node}, request).at(node); !reply.ok())
+        return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
+      fmt::print("In {} groups, {} gives up what was written since the rollback.\n", groups.size(),
+                 name_of({node}));
+    }
+  }
+}
+
 Status recover(const RecoverOptions& options) {
   const auto connection = Connection::open(options.cluster_file);
   if (!connection.ok()) return connection.status();
-  const auto state = survey_with_last_map(**connection);
+  const auto state =
+      options.accept_loss ? overrule_rivals(**connection) : survey_with_last_map(**connection);
   if (!state.ok()) return state.status();
   const std::string outage = describe_outage(*state);
   if (outage.empty()) {

@@ -101,7 +101,7 @@ Json json_of(const Survey& survey, const GroupSurvey& group) {
     Json replica = {{"node", node},
                     {"role", report ? role_name(report->role) : "silent"},
                     {"complete", is_complete(survey, group, node)}};
-    if (report) replica.update({{"term", report->term}, {"applied", report->applied_index}});
+    if (report) replica.update({{"term", report->term}, {"applied", report->saved_commit}});
     replicas.push_back(replica);
   }
   return {{"id", group.id == kCatalogGroup ? Json("catalog") : Json(group.id)},

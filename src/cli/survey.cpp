@@ -67,17 +67,6 @@ Result<catalog::ClusterMap> newest_map(Connection& connection, const Statuses& n
   return fault(Code::kUnreachable, "the cluster went down while it was being asked");
 }
 
-std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, GroupId id) {
-  std::map<NodeId, replication::ReplicaStatus> reports;
-  for (const auto& [node, status] : survey.nodes) {
-    if (!status.ok()) continue;
-    const auto& held = status->store.replicas;
-    const auto found = std::ranges::find(held, id, &replication::ReplicaStatus::group);
-    if (found != held.end()) reports[node] = *found;
-  }
-  return reports;
-}
-
 // A node that was drained while it was down keeps replicas that their groups have left behind.
 bool is_still_a_voter(const Survey& survey, NodeId node) {
   return survey.answers(node) &&
@@ -160,6 +149,17 @@ void gather_programs(Survey& survey) {
 
 }  // namespace
 
+std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, GroupId id) {
+  std::map<NodeId, replication::ReplicaStatus> reports;
+  for (const auto& [node, status] : survey.nodes) {
+    if (!status.ok()) continue;
+    const auto& held = status->store.replicas;
+    const auto found = std::ranges::find(held, id, &replication::ReplicaStatus::group);
+    if (found != held.end()) reports[node] = *found;
+  }
+  return reports;
+}
+
 // The map doesn't tell a group's voters while it moves, or once the catalog has gone back.
 GroupSurvey survey_group(const Survey& survey, GroupId id) {
   const std::vector<NodeId>& mapped = catalog::replicas_of(survey.map, id);
@@ -167,10 +167,13 @@ GroupSurvey survey_group(const Survey& survey, GroupId id) {
   GroupSurvey group{.id = id, .preferred_leader = mapped.front(), .members = {mapped}};
   std::tuple<std::uint64_t, LogIndex, bool> best;
   std::uint64_t leader_term = 0;
+  // A log that takes no part may be of a history that a rollback has lost.
+  const bool is_led = std::ranges::any_of(
+      reports, [](const auto& report) { return report.second.role == Role::kLeader; });
   for (const auto& [node, report] : reports) {
     const std::tuple last(report.last_term, report.last_index,
                           replication::contains(report.members.voters, node));
-    if (report.last_index > 0 && last > best) {
+    if (report.last_index > 0 && last > best && !(is_led && report.role == Role::kRecovering)) {
       best = last;
       group.members = report.members;
       group.best_log = node;

@@ -57,6 +57,8 @@ struct Survey {
 // Needs no majority. Fails only if no node answers, and then says why.
 Result<Survey> survey(Connection& connection);
 
+// Every replica of the group that a node has reported, whether or not it is a member.
+std::map<NodeId, replication::ReplicaStatus> reports_on(const Survey& survey, GroupId id);
 // From the map and the nodes of `survey`.
 GroupSurvey survey_group(const Survey& survey, GroupId id);
 

@@ -89,7 +89,7 @@ class Node {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([this](std::error_code, int signal) {
-      if (signal == SIGINT || !serving_) leave("it was asked to");
+      if (signal == SIGINT || !serving_) return seal_and_leave("it was asked to");
       stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to again"); });
       health_->begin_stopping();
       stop_in_order(loop_.now());
@@ -99,6 +99,14 @@ class Node {
   }
 
  private:
+  // The seal only spares the operator a question, so a disk that hangs is not awaited.
+  void seal_and_leave(const char* why) {
+    static constexpr Duration kTimeToSeal = std::chrono::seconds(4);
+    if (!serving_ || disk_->longest_wait() > kTimeToSeal) leave(why);
+    server_->seal([why] { leave(why); });
+    loop_.after(kTimeToSeal, [why] { leave(why); });
+  }
+
   // Nobody sets it aside if the others are stopping too, and its work then has nowhere to go.
   void stop_in_order(Time began) {
     using namespace std::chrono_literals;
@@ -113,8 +121,9 @@ class Node {
       });
       const bool is_done =
           waited < kTimeToHandOver ? is_aside && !leads && !has_work : !was_set_aside_ || !has_work;
-      if (is_done) leave("it was asked to");
-      if (waited >= kTimeToSave) leave("it was asked to, and a step is too long to wait for");
+      if (is_done) return seal_and_leave("it was asked to");
+      if (waited >= kTimeToSave)
+        return seal_and_leave("it was asked to, and a step is too long to wait for");
       loop_.after(50ms, [this, began] { stop_in_order(began); });
     });
   }
@@ -219,7 +228,7 @@ class Node {
         [this] {
           if (server_) server_->tidy();
         },
-        [] { leave("no program uses the cluster"); });
+        [this] { seal_and_leave("no program uses the cluster"); });
     return {};
   }
 

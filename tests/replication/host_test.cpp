@@ -235,7 +235,7 @@ TEST(Host, AMemberIsReplaced) {
   EXPECT_EQ(cluster.change_at(1, Kind::kRemove, 0), Code::kOk);
   EXPECT_THAT(cluster.host(1).members(kGroup).voters, ElementsAre(NodeId{1}, NodeId{2}, NodeId{3}));
 
-  cluster.host(0).drop(kGroup);
+  cluster.host(0).drop(kGroup, {});
   cluster.world().run_for(seconds(1));
   cluster.cut_power(0);
   cluster.start(0);

@@ -180,7 +180,7 @@ sim::Disk::Image move_away_and_recall_node_2(Cluster& cluster) {
     EXPECT_EQ(cluster.change_at(0, Kind::kRemove, heir - 2), Code::kOk);
   }
   EXPECT_EQ(cluster.write_at(0), Code::kOk);
-  cluster.host(2).drop(kGroup);
+  cluster.host(2).drop(kGroup, {});
   cluster.cut(2, 0);
   EXPECT_EQ(cluster.change_at(0, Kind::kAddLearner, 2), Code::kOk);
   cluster.world().run_for(seconds(1));
@@ -195,7 +195,7 @@ TEST(Recovery, ANodeThatIsAddedAgainRemembersThatItLeft) {
     Cluster cluster({.nodes = 5});
     const sim::Disk::Image backup = move_away_and_recall_node_2(cluster);
     for (const std::uint32_t node : {0, 3, 4}) cluster.kill(node);
-    if (then == Then::kLeavesAgain) cluster.host(2).drop(kGroup);
+    if (then == Then::kLeavesAgain) cluster.host(2).drop(kGroup, {});
     if (then == Then::kRestarts) {
       cluster.cut_power(2);
       cluster.start(2);

@@ -77,6 +77,8 @@ void Cluster::start(NodeId node) {
     options.catalog.on_map = [this](const catalog::ClusterMap& map) { on_map(map); };
   for (const catalog::Member& member : map_.members) options.nodes.push_back(member.id);
   options.adopted = adopted_;
+  if (splits_ && !plan_.grows()) options.catalog.split_after = std::chrono::milliseconds(200);
+  if (!machines_[number(node)].has_room) options.blobs.max_bytes = 1;
   options.use_order = [this](replication::FoundingId founding) {
     if (!ordered_) ordered_ = founding;
     return ordered_ == founding;
@@ -152,7 +154,7 @@ std::string Cluster::ailment() {
   const bool misses_node =
       std::ranges::any_of(map_.catalog, [this](NodeId node) { return lost(node); });
   if (found.empty() && (!map_.splits.under_way.empty() ||
-                        (plan_.grows() && !misses_node && catalog::children_wanted(map_) > 1)))
+                        (splits_ && !misses_node && catalog::children_wanted(map_) > 1)))
     return "groups are splitting";
   return found;
 }

@@ -62,6 +62,12 @@ class Cluster {
   // From now on their operator leaves them running.
   void keep_drained_nodes() { keeps_drained_nodes_ = true; }
 
+  // These hold for nodes that start from now on.
+  void allow_splits() { splits_ = true; }
+  void set_room_for_blobs(NodeId node, bool has_room) {
+    machines_[number(node)].has_room = has_room;
+  }
+
   // The node and its clock keep this error until it is set again.
   void set_wall_clock_error(NodeId node, std::chrono::seconds error);
 
@@ -77,6 +83,7 @@ class Cluster {
     std::chrono::seconds wall_clock_error{};
     std::set<storage::BlobKey> stored{};
     bool lost = false;
+    bool has_room = true;
     bool on_own_folder = true;
     bool retired = false;  // It has been drained, and its operator has turned it off.
   };
@@ -93,6 +100,7 @@ class Cluster {
   catalog::ClusterMap first_;
   catalog::ClusterMap map_;
   bool keeps_drained_nodes_ = false;
+  bool splits_ = plan_.grows();
   std::optional<replication::FoundingId> ordered_;  // The one that used up the order.
   std::optional<replication::FoundingId> adopted_;
 };

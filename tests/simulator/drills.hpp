@@ -30,6 +30,11 @@ class Drills {
   // The catalog forgets a drain, an array and a key.
   bool take_catalog_back();
   bool accept_arrays();
+  // The groups split for the first time, and a disk is lost at some step, or two are full.
+  bool fail_during_split();
+  bool begin_split();
+  bool lose_disk_in_split(GroupId parent, const std::vector<NodeId>& voters);
+  bool split_on_full_disks(const std::vector<NodeId>& voters);
 
   void restart_on(NodeId node, const Disk::Image& folder, bool own);
   Routine<> keep_reading(Caller& caller);

@@ -13,6 +13,10 @@ void SplitWatch::look() {
     const catalog::GroupRange children = catalog::children_of(map, parent);
     for (std::uint32_t id = children.first; id < children.end(); ++id) {
       look_at(parent, GroupId{id});
+      const std::size_t born = used_[GroupId{id}].size();
+      if (!map.splits.under_way.contains(parent) && born < 2)
+        ledger_.violate("the split of group {} was recorded when group {} had {} replicas",
+                        number(parent), id, born);
       const std::size_t whole = were_whole_[GroupId{id}].size();
       if (!parents_.contains(parent) && whole < 2)
         ledger_.violate("the split of group {} ended when group {} had {} whole replicas",
@@ -24,7 +28,7 @@ void SplitWatch::look() {
 bool SplitWatch::has_ended(GroupId parent) const {
   return std::ranges::any_of(cluster_.nodes(), [&](NodeId node) {
     const server::Server* const server = cluster_.server(node);
-    if (server == nullptr || server->host().leader_of(parent) != node) return false;
+    if (server == nullptr) return false;
     const blocks::Estate estate = server->estates()[parent];
     return estate.children.count > 0 && !estate.is_unsettled;
   });

@@ -1,6 +1,6 @@
-// Checks that a parent logs the end of its split only once most voters of each child have borne it,
-// and stored all the blobs that it inherits. From then on a voter that was away may drop its
-// copies.
+// Checks that the catalog records a split only once most voters of each child have borne it, and
+// that the parent logs its end only once they have stored all the blobs that the child inherits.
+// From then on a voter that was away may drop its copies.
 #pragma once
 
 #include <map>

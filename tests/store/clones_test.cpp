@@ -251,7 +251,11 @@ TEST_F(Clones, CoordinatesThatAreAlreadyInUseAreFrozenSoon) {
   world.on_request = [&](sim::Process&, const net::Request& request) {
     is_frozen |= request.method == blocks::Freeze::kMethod;
   };
+  const replication::Host& leader = servers.at(first.catalog.front())->host();
+  const LogIndex before = leader.status().back().last_index;
+  world.offload_delay = 20ms;
   ann.client.create({.name = name}, [](const Result<catalog::ArrayInfo>&) {});
+  ASSERT_TRUE(world.run_until([&] { return leader.status().back().last_index > before; }, 1s));
   ASSERT_THAT(run(ann, &Client::set_attributes,
                   catalog::SetAttributes{"a", {{catalog::kCoordinatesKey, name}}}),
               IsOk());

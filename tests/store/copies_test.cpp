@@ -65,11 +65,14 @@ class Copies : public StoreTest {
 };
 
 TEST_F(Copies, OneAtATimeCatchUpAndBecomeOriginals) {
-  keep_vouching();
   for (const NodeId node : three) {
     add_everywhere(1, 1 + number(node));
     put_back(monday, {node});
     restart(node == NodeId{1} ? three : std::vector{node});
+    if (node == NodeId{1}) {
+      vouch();
+      world.run_for(3s);
+    }
     EXPECT_THAT(server::provenance_of(disk(node)), Gives(server::Provenance::kOriginal));
   }
   restart(three);
@@ -150,7 +153,6 @@ TEST_F(Copies, OfTwoAgesWaitIfMostAreTheOlderUntilALossIsAccepted) {
 }
 
 TEST_F(Copies, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
-  keep_vouching();
   const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
   for (const int machine : {3, 4}) {
     ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), std::nullopt),
@@ -173,6 +175,8 @@ TEST_F(Copies, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
     EXPECT_EQ(try_to_start(node).code, Code::kInvalid);
     disk(node).wipe();
     restart(three);
+    vouch();
+    world.run_for(3s);
     EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());
   }
 

@@ -136,8 +136,19 @@ Result<blocks::Bits> StoreTest::add(const Caller& caller, ArrayId array, GroupId
   return run(caller, &Client::element, group, op(Kind::kFetchAdd, array, group, amount));
 }
 
-void StoreTest::keep_vouching() {
-  world.after(100ms, [this] { keep_vouching(); });
+void StoreTest::vouch(Duration patience) {
+  const auto is_awaited = [this] {
+    bool is_asked = false;
+    for (const auto& [node, server] : servers) {
+      for (const replication::ReplicaStatus& replica : server->host().status()) {
+        if (!replica.is_whole || replica.role != replication::Role::kRecovering) continue;
+        if (!replica.awaits_operator) return false;
+        is_asked = true;
+      }
+    }
+    return is_asked;
+  };
+  ASSERT_TRUE(world.run_until(is_awaited, patience));
   for (const auto& [node, server] : servers) {
     if (std::ranges::any_of(server->host().status(), &replication::ReplicaStatus::awaits_operator))
       net::call(world.start_client(""), {node}, server::ForceRecovery{}, {}, [](const auto&) {});

@@ -88,8 +88,9 @@ class StoreTest : public testing::Test {
                          blocks::Bits value);
   // Commits a blob that is `value` throughout.
   Status fill(const Caller& caller, ArrayId array, GroupId group, blocks::Bits value);
-  // From now on the operator runs `tarn recover` whenever a group waits beside a lost log.
-  void keep_vouching();
+  // Requires that, within `patience`, groups come to wait beside a lost log, and none for anything
+  // else. The operator then runs `tarn recover`, once.
+  void vouch(Duration patience = 1s);
   // Ends the doubt about every array, after an accepted loss.
   void accept_arrays();
   // Reads the element through a snapshot.

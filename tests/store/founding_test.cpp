@@ -44,7 +44,6 @@ class Founding : public StoreTest {
 };
 
 TEST_F(Founding, EmptyFoldersNeverFoundTheClusterAgain) {
-  keep_vouching();
   found({0, 1, 2});
   const Caller caller = connect("");
   const ArrayId array = create(caller, "a");
@@ -57,6 +56,7 @@ TEST_F(Founding, EmptyFoldersNeverFoundTheClusterAgain) {
   restart_on({{NodeId{1}, real.at(NodeId{1})}});
   EXPECT_EQ(get(caller, array, kGroup).code(), Code::kNoMajority);
   restart_on({{NodeId{2}, real.at(NodeId{2})}});
+  vouch();
   EXPECT_THAT(get(caller, array, kGroup), Gives(7));
   EXPECT_THAT(servers.at(NodeId{0})->status().refusal, IsOk());
 }
@@ -218,7 +218,6 @@ TEST_F(Founding, TwoLostDisksReturnTogetherToAGroupThatHasSavedNothingSince) {
 }
 
 TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
-  keep_vouching();
   found({0, 1, 2, 3, 4, 5});
   const GroupId group{6};
   const std::vector<NodeId> voters = catalog::replicas_of(first, group);
@@ -245,6 +244,7 @@ TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
       if (round % 2 == 0) folders.erase(node);
     }
     restart_on(folders);
+    if (round % 2 == 1) vouch();
     world.run_for(3s);
     EXPECT_THAT(get(caller, array, group), Gives(1));
   }
@@ -320,24 +320,23 @@ TEST_P(Heirs, ThatServeAreHeardAtOnce) {
 }
 
 TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
-  keep_vouching();
   listed = {second, heirs[0], heirs[1]};
   restart_heirs();
   start_on_bad_disk();
+  if (!GetParam()) vouch();
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
 }
 
 TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfItDoesNot) {
-  keep_vouching();
   restart_heirs();
   start_on_bad_disk();
   // They serve once they have given up on the founders that are gone. To connect fails till then.
   world.run_for(net::CallOptions{}.patience + 50ms);
+  if (!GetParam()) vouch();
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
 }
 
 TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
-  keep_vouching();
   for (const NodeId node : heirs) crash(node);
   restore();
   if (GetParam()) bad_disk = disk(second).image();
@@ -349,13 +348,12 @@ TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
   world.run_for(2 * kRepairAfter);
   listed.clear();
   for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
-  world.run_for(10s);
+  GetParam() ? world.run_for(10s) : vouch(10s);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
 // Here nothing checks keys, which would refuse them first.
 TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
-  keep_vouching();
   for (const NodeId node : heirs) world.network().isolate(sim::site_of(node));
   restore();
   if (GetParam()) bad_disk = disk(second).image();
@@ -368,14 +366,13 @@ TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
   EXPECT_EQ(servers.at(second)->host().applied_index(kGroup), applied);
   for (const NodeId node : heirs) crash(node);
   for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
-  world.run_for(10s);
+  GetParam() ? world.run_for(10s) : vouch(10s);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
 INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs, testing::Bool());
 
 TEST_F(Founding, AnEmptiedNodeRejoinsAfterAPowerCutThoughEveryFounderHasLeft) {
-  keep_vouching();
   found({0, 1, 2});
   const ArrayId array = create(connect(""), "a");
   const auto add_node = [&](int machine, std::optional<NodeId> replaced) {
@@ -400,6 +397,7 @@ TEST_F(Founding, AnEmptiedNodeRejoinsAfterAPowerCutThoughEveryFounderHasLeft) {
   for (const std::uint32_t node : {5, 6, 7}) start_node(NodeId{node});
   world.run_for(kRepairAfter / 2);
   start_node(NodeId{3});
+  vouch();
   world.run_for(4s);
   add_everywhere(0, 200);
 }

@@ -253,7 +253,7 @@ TEST_F(LostUndeletes, CanBeRepeatedIfTheCatalogHasLostThem) {
 class LostRemovals : public GoingBack {
  protected:
   // Node 5 misses two writes and two removals, and is then all that is left of its group.
-  LostRemovals() {
+  explicit LostRemovals(decltype(&Client::remove) remove = &Client::remove_now) {
     start_node(NodeId{2});
     const Caller caller = connect("");
     kept = create(caller, "kept");
@@ -266,7 +266,7 @@ class LostRemovals : public GoingBack {
     for (const ArrayId array : {stale, unseen})
       EXPECT_THAT(add(caller, array, kElsewhere, 1), IsOk());
     for (const char* name : {"stale", "unseen"})
-      EXPECT_THAT(run(caller, &Client::remove_now, name), Gives(true));
+      EXPECT_THAT(run(caller, remove, name), Gives(true));
     world.run_for(2s);
     for (const NodeId node : {NodeId{3}, NodeId{4}}) {
       crash(node);
@@ -279,26 +279,45 @@ class LostRemovals : public GoingBack {
     world.run_for(10s);
   }
 
+  void expect_handles_to_give(Code code) {
+    const Caller caller = connect("");
+    for (const bool is_accepted : {false, true}) {
+      if (is_accepted) accept_arrays();
+      for (const ArrayId array : {stale, unseen}) {
+        EXPECT_EQ(get(caller, array, kElsewhere).code(), code);
+        EXPECT_EQ(add(caller, array, kElsewhere, 1).code(), code);
+        EXPECT_EQ(fill(caller, array, kElsewhere, 1).code, code);
+        const auto snapshot = run(caller, &Client::snapshot, Scope{{array, {kElsewhere}}},
+                                  blocks::HandleLengths{}, std::optional<CallId>());
+        EXPECT_EQ(snapshot.code(), code);
+      }
+    }
+    EXPECT_THAT(get(caller, kept, kElsewhere), Gives(7));
+    EXPECT_THAT(add(caller, create(caller, "stale"), kElsewhere, 1), Gives(0));
+  }
+
   ArrayId kept{};
   ArrayId stale{};
   ArrayId unseen{};
 };
 
-TEST_F(LostRemovals, LeaveNoHandleUsable) {
+TEST_F(LostRemovals, LeaveNoHandleUsable) { expect_handles_to_give(Code::kDenied); }
+
+// These keep their arrays for an undelete, and the group makes them again before it serves.
+class LostDeletions : public LostRemovals {
+ protected:
+  LostDeletions() : LostRemovals(&Client::remove) {}
+};
+
+TEST_F(LostDeletions, LeaveNoHandleUsable) { expect_handles_to_give(Code::kNotFound); }
+
+TEST_F(LostDeletions, KeepTheirBlocksOnlyUntilTheyArePurged) {
   const Caller caller = connect("");
-  for (const bool is_accepted : {false, true}) {
-    if (is_accepted) accept_arrays();
-    for (const ArrayId array : {stale, unseen}) {
-      EXPECT_EQ(get(caller, array, kElsewhere).code(), Code::kDenied);
-      EXPECT_EQ(add(caller, array, kElsewhere, 1).code(), Code::kDenied);
-      EXPECT_EQ(fill(caller, array, kElsewhere, 1).code, Code::kDenied);
-      const auto snapshot = run(caller, &Client::snapshot, Scope{{array, {kElsewhere}}},
-                                blocks::HandleLengths{}, std::optional<CallId>());
-      EXPECT_EQ(snapshot.code(), Code::kDenied);
-    }
-  }
-  EXPECT_THAT(get(caller, kept, kElsewhere), Gives(7));
-  EXPECT_THAT(add(caller, create(caller, "stale"), kElsewhere, 1), Gives(0));
+  ASSERT_EQ(servers.at(NodeId{5})->status().blobs.blobs_held, 2);
+  ASSERT_THAT(run(caller, &Client::remove_now, "stale"), IsOk());
+  world.run_for(30s);
+  for (const NodeId node : first.groups[number(kElsewhere)])
+    EXPECT_EQ(servers.at(node)->status().blobs.blobs_held, 1);
 }
 
 TEST_F(LostRemovals, AreMadeAgainWhenStockIsTaken) {
@@ -528,7 +547,7 @@ class Restores : public StoreTest {
 // Nodes 1 and 2 lose one write and a revocation, and resume while node 0 is away.
 class Rollbacks : public Restores {
  protected:
-  void go_on_without(const Task& take_away) {
+  void go_on_without(const Task& take_away, Duration after = 1s) {
     array = create(connect(""), "a");
     ASSERT_THAT(run(connect(""), &Client::change_user, ChangeUser{.user = "ann"}), IsOk());
     const Images monday = restart_on({});
@@ -536,7 +555,7 @@ class Rollbacks : public Restores {
         run(connect(""), &Client::change_user, ChangeUser{ChangeUser::Kind::kRevokeKey, "ann"}),
         IsOk());
     ASSERT_THAT(add(connect(""), array, kGroup, 2), IsOk());
-    world.run_for(1s);
+    world.run_for(after);
     take_away();
     for (const NodeId node : {NodeId{1}, NodeId{2}}) {
       crash(node);
@@ -564,6 +583,40 @@ TEST_F(Rollbacks, AreProvedByANodeThatWasCutOff) {
 TEST_F(Rollbacks, AreProvedByANodeThatWasPaused) {
   go_on_without([&] { world.node(NodeId{0})->pause(); });
   world.node(NodeId{0})->resume();
+  expect_proof();
+}
+
+TEST_F(Rollbacks, AreProvedByANodeThatLostPowerJustAfterTheWrite) {
+  go_on_without([&] { crash(NodeId{0}); }, 10ms);
+  start_node(NodeId{0});
+  expect_proof();
+}
+
+TEST_F(Rollbacks, AreProvedByANodeWhoseGroupHasLeftAllTheVotersThatItKnows) {
+  go_on_without([&] { crash(NodeId{0}); });
+  const auto add_node = [&](int machine, std::optional<NodeId> replaced) {
+    ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), replaced),
+                IsOk());
+    world.run_for(2 * kRepairAfter);
+  };
+  add_node(3, std::nullopt);
+  add_node(4, NodeId{1});
+  add_node(5, NodeId{2});
+  start_node(NodeId{0});
+  world.run_for(20s);
+  expect_proof_on(NodeId{0}, array);
+}
+
+TEST_F(Rollbacks, KeepTheirProofThroughALossThatIsAcceptedInItsAbsence) {
+  go_on_without([&] { crash(NodeId{0}); });
+  start_node(NodeId{0});
+  expect_proof();
+  crash(NodeId{0});
+  ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(3), std::nullopt), IsOk());
+  world.run_for(2 * kRepairAfter);
+  for (const NodeId node : {NodeId{1}, NodeId{2}}) empty(node);
+  vouch_for({NodeId{1}, NodeId{2}, NodeId{3}}, true);
+  start_node(NodeId{0});
   expect_proof();
 }
 

@@ -102,8 +102,8 @@ TEST_F(Release, ItsDataOpensWholeAndAgainAfterNewWrites) {
   ASSERT_THAT(run(caller, &Client::remove, "added"), Gives(true));
   for (const catalog::Member& member : first.members) crash(member.id);
   disk(NodeId{1}).wipe();
-  keep_vouching();
   for (const catalog::Member& member : first.members) start_node(member.id);
+  vouch();
   world.run_for(5s);
   expect_everything();
 }
@@ -156,7 +156,6 @@ TEST_F(Release, ItOpensThoughTheNodesFilesListNoneOfTheirPeers) {
 }
 
 TEST_F(Release, AShortLogOfAnotherClusterLeavesNoTrace) {
-  keep_vouching();
   start("e267bbe/3-1");
   world.run_for(5s);
   crash(NodeId{1});
@@ -267,13 +266,13 @@ TEST_P(InMidMove, MarkingSurvivesPowerCutsAndANodeThatIsAway) {
 }
 
 TEST_P(InMidMove, ALongerLogOfAnotherClusterReplacesNothing) {
-  keep_vouching();
   start(".");
   world.run_for(5s);
   EXPECT_FALSE(servers.at(NodeId{2})->status().refusal.ok());
   crash(NodeId{2});
   disk(NodeId{2}).wipe();
   start_node(NodeId{2});
+  vouch();
   expect_whole();
 }
 

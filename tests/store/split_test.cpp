@@ -101,6 +101,27 @@ TEST_F(Splitting, KeepsASnapshotWhereverItsBlocksGo) {
   }
 }
 
+TEST_F(Splitting, EndsBesideAReplacementThatHoldsAParent) {
+  const std::string pending = ".pending/0123456789abcdef01234567";
+  const catalog::ArrayInfo wanted{.name = pending, .type = kShape.type, .layout = spec()};
+  ASSERT_THAT(run(*user, &Client::create, wanted), IsOk());
+  Unchanged reads{run(*user, &Client::snapshot, Scope{{array, layout.groups()}},
+                      blocks::HandleLengths{}, std::nullopt)
+                      ->index};
+  reads.blocks[array].add(0, kBlocks);
+  user->tap.loses = [&](const net::Request& request) {
+    return request.method == catalog::Change::kMethod && map().splits.under_way.empty();
+  };
+  std::optional<Code> outcome;
+  user->client.publish({{{pending, "a"}}, {{{array, spec().length()}}}}, reads,
+                       [&](const Result<Nothing>& result) { outcome = result.code(); });
+  grow();
+  EXPECT_EQ(outcome, Code::kOk);
+  EXPECT_THAT(map().splits.under_way, testing::IsEmpty());
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    EXPECT_EQ(raise(*user, block, 1).code(), Code::kNotFound);
+}
+
 TEST_F(Splitting, KeepsALockUntilItIsDropped) {
   Result<Locks> locks = run(*user, &Client::lock, Scope{{array, layout.groups()}});
   grow();

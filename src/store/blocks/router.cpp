@@ -90,7 +90,20 @@ void Router::call_each(std::vector<std::pair<GroupId, net::Request>> requests,
                        });
 }
 
-void Router::aim(Call& call) const {
+// A node that has left may have been switched off. One that no map has named yet is a newcomer.
+void Router::forget_leader_if_gone(GroupId group) {
+  const auto leader = leaders_.find(group);
+  if (leader == leaders_.end()) return;
+  if (std::ranges::count(replicas_of_(group), leader->second) > 0) {
+    mapped_leaders_[group] = leader->second;
+  } else if (const auto mapped = mapped_leaders_.extract(group);
+             mapped && mapped.mapped() == leader->second) {
+    leaders_.erase(leader);
+  }
+}
+
+void Router::aim(Call& call) {
+  forget_leader_if_gone(call.group);
   call.request.to = {.node = leader_of(call.group)};
   call.sent = transport_.scheduler().now();
 }

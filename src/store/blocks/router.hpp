@@ -60,7 +60,8 @@ class Router {
   struct Call;
 
   NodeId known_or_first(const std::map<GroupId, NodeId>& known, GroupId group) const;
-  void aim(Call& call) const;
+  void forget_leader_if_gone(GroupId group);
+  void aim(Call& call);
   void attempt(const std::shared_ptr<Call>& call);
   void on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply);
   bool was_silent_within(NodeId node, Duration span) const;
@@ -72,6 +73,7 @@ class Router {
   Duration deadline_;
   OnWait on_wait_;
   std::map<GroupId, NodeId> leaders_;
+  std::map<GroupId, NodeId> mapped_leaders_;  // Those of `leaders_` that a map has named.
   std::map<GroupId, NodeId> last_leaders_;
   std::map<NodeId, Time> silent_at_;
   std::shared_ptr<void> alive_ = std::make_shared<Nothing>();

@@ -2,6 +2,7 @@
 
 #include "store/blocks/lost_blocks.hpp"
 #include "store/blocks/protocol.hpp"
+#include "store/catalog/broadcast.hpp"
 #include "store/catalog/gather.hpp"
 
 namespace tarn::catalog {
@@ -18,27 +19,6 @@ Janitor::Janitor(net::Transport& transport, Replica& replica, const MapCache& ca
       replica_(replica),
       arbiter_(arbiter),
       router_(transport, cache.holders(), kDropDeadline) {}
-
-template <class Message>
-void Janitor::tell_groups(Message message, std::function<void(const Status&)> done) {
-  std::vector<std::pair<GroupId, net::Request>> requests;
-  for (const GroupId group : all_groups(replica_.state().map())) {
-    message.group = group;
-    if (group != kCatalogGroup) requests.emplace_back(group, net::request({}, message));
-  }
-  // A group may have split before it heard, and its children then lack the news.
-  const auto one_done = gather(requests.size(), [this, message, told = requests.size(),
-                                                 done = std::move(done)](const Status& heard) {
-    if (!heard.ok()) return done(heard);
-    replica_.confirm([=, this](const Result<Nothing>& confirmed) {
-      const bool is_all = told == replica_.state().map().groups.size();
-      !confirmed.ok() || is_all ? done(confirmed.status()) : tell_groups(message, done);
-    });
-  });
-  router_.call_each(std::move(requests), [one_done](std::size_t, const Result<Buffer>& reply) {
-    one_done(reply.ok() ? Status{} : Status{Code::kBusy, reply.status().message});
-  });
-}
 
 void Janitor::answer(const blocks::AskDoubts& question, Done<blocks::Doubts> done) {
   replica_.confirm([this, question, done = std::move(done)](const Result<Nothing>& confirmed) {
@@ -63,7 +43,7 @@ void Janitor::spread_doubts(Done<> done) {
   if (!replica_.leading()) return done(replica_.not_leader());
   ++spread_->under_way;
   const std::uint64_t changes = replica_.state().directory().changes_of_doubt();
-  tell_groups(blocks::ReviewDoubts{},
+  tell_groups(replica_, router_, blocks::ReviewDoubts{},
               [this, changes, spread = spread_, done = std::move(done)](const Status& told) {
                 --spread->under_way;
                 if (changes != replica_.state().directory().changes_of_doubt())
@@ -196,7 +176,8 @@ void Janitor::note_idleness() {
 void Janitor::drop_everywhere(ArrayId array) {
   if (!waiting_.try_emplace(array).second) return;
   const std::optional<ArrayId> heir = replica_.state().directory().heir_of(array);
-  tell_groups(blocks::DropArray{.array = array,
+  tell_groups(replica_, router_,
+              blocks::DropArray{.array = array,
                                 .heir = {heir},
                                 .succession = replica_.state().directory().succession_of(array)},
               std::bind_front(&Janitor::report, this, array));

@@ -64,9 +64,6 @@ class Janitor {
     int under_way = 0;
   };
 
-  // Sends the message to every data group. `done` gets kBusy if any fails.
-  template <class Message>
-  void tell_groups(Message message, std::function<void(const Status&)> done);
   void await_removals(const std::vector<ArrayId>& arrays,
                       const std::function<void(const Status&)>& then);
   std::set<ArrayId> coordinates_to_spare();

@@ -600,6 +600,15 @@ struct CheckReplica {
   TARN_FIELDS(group, version, index, needs_blobs)
 };
 
+// Gives whether the group has retired, linearizably.
+struct HasSplit {
+  static constexpr net::Method kMethod = 417;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  using Reply = bool;
+  GroupId group{};
+  TARN_FIELDS(group)
+};
+
 // Gives whether the group has committed to going on without `node`, linearizably.
 struct HasLeft {
   static constexpr net::Method kMethod = 418;

@@ -254,7 +254,8 @@ void Reshaper::drop_if_left(GroupId group) {
   const auto one_done = gather(1 + heirs.count, [this, group](const Status& is_needless) {
     asking_.erase(group);
     if (!is_needless.ok() || !departed().contains(group)) return;
-    if (host_.drop(group) && options_.on_drop) options_.on_drop(group);
+    if (host_.drop(group, replicas_of(cache_.map(), group)) && options_.on_drop)
+      options_.on_drop(group);
   });
   const auto ask = [&](GroupId asked) {
     router_.call(HasLeft{asked, self_}, [=, this](const Result<bool>& left) {
@@ -264,6 +265,13 @@ void Reshaper::drop_if_left(GroupId group) {
   };
   ask(group);
   for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir) ask(GroupId{heir});
+}
+
+void Reshaper::has_split(const HasSplit& request, const Done<bool>& done) {
+  host_.read_index(request.group, [this, request, done](const Result<LogIndex>& applied) {
+    if (!applied.ok()) return done(for_caller(request.group, applied.status()));
+    done(options_.estates()[request.group].children.count > 0);
+  });
 }
 
 void Reshaper::has_left(const HasLeft& request, const Done<bool>& done) {

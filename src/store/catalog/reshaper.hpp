@@ -29,6 +29,7 @@ class Reshaper {
   // These do what their messages ask.
   void reshape(const Reshape& request, const Done<bool>& done);
   void check_replica(const CheckReplica& request, const Done<>& done);
+  void has_split(const HasSplit& request, const Done<bool>& done);
   void has_left(const HasLeft& request, const Done<bool>& done);
 
   // See ProbeReply.

@@ -4,6 +4,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
+#include "store/catalog/broadcast.hpp"
 #include "store/catalog/freezer.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/lengths.hpp"
@@ -78,6 +79,13 @@ bool tells_of(const Edit& edit, std::string_view name) {
     }
   };
   return std::visit(names, edit);
+}
+
+bool vacates_a_name(const Edit& edit, const Directory& directory) {
+  if (const auto* removal = std::get_if<Remove>(&edit))
+    return !is_hidden(removal->name) && directory.open(removal->name, {}).code() != Code::kNotFound;
+  const auto* publish = std::get_if<Publish>(&edit);
+  return publish != nullptr && !publish->replacing.lengths.empty();
 }
 
 auto names_under(std::string_view prefix) {
@@ -229,8 +237,8 @@ struct Service::Parts {
                        caller.user,
                        purger.keeping(),
                        {.are_coordinates_fixed = true, .has_room_for_restores = true}});
-      freezer.prepare_for(*entry, [=, this](const Status& frozen) {
-        if (!frozen.ok()) return done(frozen);
+      prepare_for(entry, [=, this](const Status& ready) {
+        if (!ready.ok()) return done(ready);
         pauses.await(entry->change.edit, entry->user, replica.state().directory(),
                      [=, this] { apply(entry, done); });
       });
@@ -278,6 +286,18 @@ struct Service::Parts {
     return options.check_room(!adds_attributes(change.edit) || is_for_a_result(change.edit) ||
                               state.directory().bytes() + wire::encode_flat(change.edit).size() <=
                                   kTinyBytes);
+  }
+
+  // A removal that some group can't finish would hold up every listing that covers its name.
+  void prepare_for(const std::shared_ptr<const entry::Apply>& entry,
+                   const std::function<void(const Status&)>& then) {
+    const Change& change = entry->change;
+    if (!replica.leading() || !vacates_a_name(change.edit, replica.state().directory()) ||
+        !replica.state().outcomes().is_open(change.call))
+      return freezer.prepare_for(*entry, then);
+    tell_groups(replica, router, HasSplit{}, [=, this](const Status& serve) {
+      serve.ok() ? freezer.prepare_for(*entry, then) : then({Code::kNoMajority, serve.message});
+    });
   }
 
   void apply(const std::shared_ptr<const entry::Apply>& entry, const Done<Outcome>& done) {
@@ -395,6 +415,7 @@ struct Service::Parts {
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);
     });
+    serve_to_nodes<HasSplit>(std::bind_front(&Reshaper::has_split, &reshaper));
     serve_to_nodes<HasLeft>([this](const HasLeft& request, const Done<bool>& done) {
       reshaper.has_left(request, done);
     });

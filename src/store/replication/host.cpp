@@ -7,6 +7,7 @@
 
 #include "store/replication/membership.hpp"
 #include "store/replication/replica.hpp"
+#include "store/replication/seal.hpp"
 #include "store/storage/checksum.hpp"
 #include "store/storage/log.hpp"
 
@@ -58,6 +59,21 @@ class NodeHost final : public Host {
         });
   }
 
+  void seal(Task done) override {
+    Seal seal{runs_.all()};
+    seal.runs[self_] = run_;
+    std::vector<Task> unsent;
+    for (const auto& [group, replica] : replicas_) {
+      if (!replica->raft().caught_up()) continue;
+      seal.groups.insert(group);
+      replica->raft().hurry_update();
+      carry_out(group, unsent);
+    }
+    is_sealed_ = true;
+    if (seal.groups.empty() || !log_.health().ok()) return scheduler_.post(std::move(done));
+    save_label(Label::kSeal, std::string(wire::encode_flat(seal).text()), std::move(done));
+  }
+
   void set_founding(FoundingId founding) override {
     founding_ = founding;
     // What they have said so far went unheard.
@@ -67,7 +83,7 @@ class NodeHost final : public Host {
   FoundingId founding() const override { return founding_; }
 
   void set_label(Label which, std::string label) override {
-    if (std::exchange(labels_[group_of(which)], label) != label) checkpoint(group_of(which));
+    if (this->label(which) != label) save_label(which, std::move(label), [] {});
   }
 
   std::string label(Label which) const override {
@@ -211,9 +227,13 @@ class NodeHost final : public Host {
     return affected;
   }
 
-  bool drop(GroupId group) override {
+  void overrule(GroupId group) override {
+    if (find(group) != nullptr && !find(group)->raft().is_proof()) empty(group);
+  }
+
+  bool drop(GroupId group, const std::vector<NodeId>& successors) override {
     if (find(group) == nullptr) return true;
-    if (find(group)->raft().is_disputed()) return false;
+    if (!touch(group)->raft().may_yield_to(successors)) return false;
     auto entry = replicas_.extract(group);
     for (Task& answer : entry.mapped()->abandon()) {
       scheduler_.post(lifetime_.guard(std::move(answer)));
@@ -225,11 +245,11 @@ class NodeHost final : public Host {
 
  private:
   Status load(const storage::Log::Histories& histories, Provenance provenance) {
+    for (const auto& [group, history] : histories)
+      if (is_label(group)) labels_[group] = label_in(history);
+    const Seal seal = wire::decode<Seal>(Buffer::adopt(label(Label::kSeal))).value_or(Seal{});
     for (const auto& [group, history] : histories) {
-      if (is_label(group)) {
-        labels_[group] = label_in(history);
-        continue;
-      }
+      if (is_label(group)) continue;
       auto stored = replay(history);
       if (!stored.ok()) return stored.status();
       if (history.damaged) {
@@ -245,6 +265,11 @@ class NodeHost final : public Host {
         stored->condition = std::min(stored->condition, Condition::kCopied);
       stored->is_adopted =
           stored->condition == Condition::kIntact && is_copy(*stored, Provenance::kUnknown);
+      for (const NodeId voter : stored->entries.members().voters) {
+        if (seal.groups.contains(group) && seal.runs.contains(voter) &&
+            !histories.at(group_of(Label::kSeal)).damaged)
+          stored->seal[voter] = seal.runs.at(voter);
+      }
       auto machine = factory_(group);
       // An empty state is that of a machine that has applied nothing.
       if (const LogIndex index = stored->entries.base().index; index > 0) {
@@ -268,7 +293,10 @@ class NodeHost final : public Host {
     }
     net::receive<Bundle>(
         transport_, lifetime_.guard([this](const net::Caller& caller, Bundle bundle) {
-          if (caller.role != net::Caller::Role::kNode || bundle.founding != founding_) return;
+          if (caller.role != net::Caller::Role::kNode || bundle.founding != founding_ || is_sealed_)
+            return;
+          runs_.hear(caller.address.node, bundle.run);
+          break_seal();
           for (auto& [group, message] : bundle.messages) {
             receive(caller.address.node, group, std::move(message));
           }
@@ -278,9 +306,25 @@ class NodeHost final : public Host {
     advance();
   }
 
+  void save_label(Label which, std::string label, Task saved) {
+    log_.append(encode_label(group_of(which), label), std::move(saved));
+    labels_[group_of(which)] = std::move(label);
+  }
+
+  // A seal says that the node has helped no peer to resume since, so answers wait until it is gone.
+  void break_seal() {
+    if (label(Label::kSeal).empty()) return;
+    is_breaking_seal_ = true;
+    save_label(Label::kSeal, {}, [this] {
+      is_breaking_seal_ = false;
+      advance_soon();
+    });
+  }
+
   void add(GroupId group, Stored stored, std::unique_ptr<StateMachine> machine) {
     if (const auto dropped = dropped_.extract(group)) stored.tombstone = dropped.mapped();
     stored.origin = origin_;
+    stored.run = run_;
     replicas_[group] = std::make_shared<Replica>(group, self_, options_, scheduler_.random(),
                                                  std::move(stored), std::move(machine));
     touch(group);
@@ -346,6 +390,7 @@ class NodeHost final : public Host {
   }
 
   void empty(GroupId group) {
+    TARN_CHECK(!find(group)->raft().is_proof());
     spdlog::warn("the log of {} is from before an accepted loss, and will be replaced",
                  name_of(group));
     for (Task& answer : replicas_.extract(group).mapped()->abandon())
@@ -373,15 +418,15 @@ class NodeHost final : public Host {
                              [this](NodeId node) { return transport_.avoids(node); });
         raft.set_slow(std::move(slow));
         raft.tick();
-        if (const auto lost = raft.lost_history()) report_rollback(std::pair(group, *lost));
+        if (const Sign sign = raft.lost_history(); sign != 0) report_rollback(sign);
         if (raft.is_of_two_ages()) report_rollback(founding_);
       }
       tick_after(is_resting() ? 2 * options_.tick : options_.tick);
     }));
   }
 
-  template <class Sign>
-  void report_rollback(const Sign& sign) const {
+  template <class T>
+  void report_rollback(const T& sign) const {
     options_.on_rollback(storage::checksum_of(wire::encode_flat(sign).bytes()));
   }
 
@@ -403,6 +448,7 @@ class NodeHost final : public Host {
   }
 
   void advance() {
+    if (is_sealed_) return;
     std::vector<Task> answers;
     const std::uint64_t records_before = records_;
     carry_out_touched(answers);
@@ -410,18 +456,23 @@ class NodeHost final : public Host {
     if (records_ != records_before) {
       for (const GroupId group : std::set(lingering_)) {
         Replica* replica = find(group);
-        if (replica == nullptr || !replica->raft().holds_update()) continue;
+        if (replica == nullptr || !replica->raft().holds_record()) continue;
         replica->raft().hurry_update();
         carry_out(group, answers);
       }
     }
     hurry_later();
+    if (!is_breaking_seal_ || !log_.health().ok()) send_bundles();
+    for (const Task& answer : answers) answer();
+  }
+
+  void send_bundles() {
     for (auto& [destination, bundle] : std::exchange(bundles_, {})) {
       bundle.founding = founding_;
+      bundle.run = run_;
       const auto [node, lane] = destination;
       transport_.send({{node}, Bundle::kMethod, lane, wire::encode(bundle)});
     }
-    for (const Task& answer : answers) answer();
   }
 
   // A large commit or a checkpoint takes each group long, and all have theirs at once. So the rest
@@ -511,6 +562,10 @@ class NodeHost final : public Host {
   storage::Log log_;
 
   bool started_ = false;
+  Run run_ = scheduler_.random();
+  LatestRuns runs_;
+  bool is_breaking_seal_ = false;
+  bool is_sealed_ = false;
   FoundingId founding_{};
   std::map<GroupId, std::string> labels_;
   std::set<GroupId> saved_;

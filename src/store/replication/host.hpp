@@ -23,7 +23,7 @@ enum class FoundingId : std::uint64_t {};
 inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
 
 // What the log keeps for its owner.
-enum class Label : std::uint32_t { kMark = 0xfffffffe, kMap = 0xfffffffd };
+enum class Label : std::uint32_t { kMark = 0xfffffffe, kMap = 0xfffffffd, kSeal = 0xfffffffc };
 
 class Entries;
 
@@ -143,8 +143,12 @@ struct ReplicaStatus {
       false;  // It has committed entries that its group has lost, and is kept as it is.
   // It has heard from all voters, and some of them but not most are damaged or copied.
   bool awaits_operator = false;
+  LogIndex saved_commit = 0;  // Its disk says that the entries up to here are committed.
+  // While it knows no leader: the token of each committed era, by the index at which that began.
+  std::map<LogIndex, std::uint64_t> eras;
   TARN_FIELDS(group, role, leader, term, last_index, commit_index, applied_index, members,
-              waiting_for, last_term, is_copy, older_backups, is_whole, is_astray, awaits_operator)
+              waiting_for, last_term, is_copy, older_backups, is_whole, is_astray, awaits_operator,
+              saved_commit, eras)
 };
 
 // The high bits of a term. They rise when a group resumes after a loss, so that its new entries are
@@ -195,6 +199,10 @@ class Host {
   // copy.
   virtual void start(Provenance provenance, Done<> done) = 0;
   void start(Done<> done) { start(Provenance::kUnknown, std::move(done)); }
+
+  // Ends all part in the groups, and logs that. `done` is called once that is saved, or at once if
+  // it can't be. The node should then exit.
+  virtual void seal(Task done) = 0;
 
   // Says which founding of the cluster the log belongs to. Only hosts with the same hear each
   // other.
@@ -279,10 +287,15 @@ class Host {
   // may know nothing of it, and would resume from a worse log.
   virtual void expect_voters(const std::map<GroupId, std::vector<NodeId>>& groups) = 0;
 
+  // For a group that is to resume from another history: replaces the replica by an empty, damaged
+  // one.
+  virtual void overrule(GroupId group) = 0;
+
   // Destroys the replica and its state machine. Call it only once the removal is committed.
   // The disk remembers, so bootstrap() does not bring it back. Being added again does.
-  // False, changing nothing, while the replica may be all that is left of a lost history.
-  virtual bool drop(GroupId group) = 0;
+  // False, changing nothing, while the replica may be all that is left of a lost history. One that
+  // has not caught up first compares its log with those of `successors`, who hold the group now.
+  virtual bool drop(GroupId group, const std::vector<NodeId>& successors) = 0;
 };
 
 // Serves methods 100 to 199, and names its files "log.*". `transport` and `disk`

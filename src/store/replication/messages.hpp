@@ -15,6 +15,9 @@ using Term = std::uint64_t;
 using Round = std::uint64_t;        // Ties a reply to requests sent at or after some moment.
 using Incarnation = std::uint64_t;  // Random. Names one replica from its start to its crash.
 using Stamp = std::uint64_t;        // A replica's changes whenever it learns that a peer restarted.
+using Run = std::uint64_t;          // Random. Names one node from its start to its end.
+using Runs = std::map<NodeId, Run>;
+using Sign = std::uint64_t;  // Random. Names one discovery of a rollback, and 0 none.
 
 // Of two logs, the one that ends at the greater position is the more up to date.
 struct Position {
@@ -171,8 +174,9 @@ struct Report {
   Position dropped;
   Excerpt log;
   bool contradicts = false;  // The asker's log, as the query showed it.
-  bool is_astray = false;
-  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, is_astray)
+  Sign proof = 0;            // See Raft::is_proof.
+  Runs seal;                 // Of its voters, if its node last stopped in order. See seal.hpp.
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, proof, seal)
 };
 
 // The sender hears another incarnation of the receiver's replica than this one.
@@ -204,7 +208,8 @@ struct Bundle {
   static constexpr net::Method kMethod = 100;
   FoundingId founding{};
   std::vector<std::pair<GroupId, Message>> messages;
-  TARN_FIELDS(founding, messages)
+  Run run = 0;  // The sender's.
+  TARN_FIELDS(founding, messages, run)
 };
 
 }  // namespace tarn::replication

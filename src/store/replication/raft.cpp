@@ -18,6 +18,9 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       written_era_(era_of_commit()),
       written_(local_.entries.last().index),
       needs_checkpoint_(stored.needs_checkpoint),
+      proof_(stored.proof),
+      next_sign_(stored.run),
+      seal_(std::move(stored.seal)),
       recovery_(Recovery{.survey = Survey(stored.is_adopted),
                          .is_of_copy = condition_ == Condition::kCopied}) {
   local_.saved = written_;
@@ -32,9 +35,6 @@ void Raft::send(NodeId to, Message::Body body) {
 void Raft::tick() {
   following_.reply_due |= following_.reply_due_at_tick;
   ++ticks_since_voter_started_;
-  // Only an entry that is known to be committed can prove that its group has lost it.
-  update_due_ |= std::exchange(commit_at_last_tick_, local_.commit) == local_.commit &&
-                 written_commit_ < local_.commit && local_.can_write;
   recovery_ ? tick_recovery() : question_restarted();
   leader_ ? leader_->tick() : tick_election();
   settle();
@@ -218,6 +218,7 @@ void Raft::on_saved() {
   writes_.pop_front();
   saved_term_ = write.term;
   is_stored_whole_ = write.is_whole;
+  saved_commit_ = write.commit;
   local_.saved = std::max(local_.saved, write.last);
   following_.reply_due = true;
   if (write.ends_recovery && recovery_) end_recovery();
@@ -322,10 +323,12 @@ Update Raft::begin_write(LogIndex kept) {
   // An entry up to the floor may bear a group whose log was lost too. It would be born intact.
   const Condition stored = unapplied_floor_ ? condition_at_start_ : shown_condition();
   writes_.back().is_whole = stored >= Condition::kIntact;
+  writes_.back().commit = local_.commit;
   const storage::Origin origin =
       stored == Condition::kCopied || is_adopted ? storage::Origin::kElsewhere : origin_;
   return {local_.term, stored != Condition::kDamaged, local_.commit,
-          kept,        local_.entries.copy(kept + 1), {origin}};
+          kept,        local_.entries.copy(kept + 1), {origin},
+          {proof_}};
 }
 
 Record Raft::take_checkpoint(Buffer state) {
@@ -344,7 +347,9 @@ bool Raft::holds_update() const {
 }
 
 void Raft::hurry() {
-  hurry_update();
+  // While commits keep coming, the next entries carry them to the disk.
+  const bool has_paused = std::exchange(commit_at_last_hurry_, local_.commit) == local_.commit;
+  if (has_paused || holds_update()) hurry_update();
   if (leader_) leader_->hurry();
 }
 
@@ -394,7 +399,12 @@ ReplicaStatus Raft::status() const {
                        .members = local_.entries.members(),
                        .last_term = local_.entries.last().term,
                        .is_whole = is_stored_whole_,
-                       .is_astray = is_astray()};
+                       .is_astray = is_proof(),
+                       .saved_commit = saved_commit_};
+  if (!status.leader) {
+    for (const auto& [index, era] : local_.entries.lineage().eras)
+      if (index <= local_.commit) status.eras[index] = era.token;
+  }
   if (recovery_) {
     status.role = Role::kRecovering;
     status.is_copy = recovery_->is_of_copy;

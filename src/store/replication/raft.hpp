@@ -31,7 +31,7 @@ class Raft {
   // The oldest record that was taken and not yet saved is now durable.
   void on_saved();
   // Lets go of the record, or of that and the messages, that lingers() speaks of.
-  void hurry_update() { update_due_ |= holds_update(); }
+  void hurry_update() { update_due_ |= holds_record(); }
   void hurry();
   void set_can_write(bool can_write) { local_.can_write = can_write; }
   void set_slow(std::vector<NodeId> voters) { local_.slow = std::move(voters); }
@@ -51,6 +51,8 @@ class Raft {
   }
   // See Host::force_recovery. False if it changes nothing.
   bool force_recovery(bool accept_loss);
+  // See Host::drop.
+  bool may_yield_to(const std::vector<NodeId>& successors);
 
   // Requests to a leader. Each is done once the index returned is committed in this term.
 
@@ -73,8 +75,8 @@ class Raft {
   // Frees committed entries that no follower is likely to ask for.
   void trim();
   // Whether it has held back anything that nobody waits for. Call hurry() soon.
-  bool lingers() const { return holds_update() || (leader_ && leader_->lingers()); }
-  bool holds_update() const;
+  bool lingers() const { return holds_record() || (leader_ && leader_->lingers()); }
+  bool holds_record() const { return holds_update() || holds_commit(); }
 
   Term term() const { return local_.term; }
   LogIndex commit() const { return local_.commit; }
@@ -86,8 +88,11 @@ class Raft {
   bool is_astray() const;
   // and whether they have also accepted a loss since. It must then begin again.
   bool is_written_off() const;
-  // The last commit and era of a log that is astray: its own, or one that holds up its recovery.
-  std::optional<std::pair<Position, std::uint64_t>> lost_history() const;
+  // Whether it has been found astray, and not written off. It then stays as it is, through restarts
+  // and accepted losses, until its group resumes from this very history.
+  bool is_proof() const { return proof_ != 0; }
+  // The sign of a log that is astray: its own, or one that holds up its recovery.
+  Sign lost_history() const;
   // Whether it has been waiting for a while on Survey::older_backups.
   bool is_of_two_ages() const {
     return recovery_ && recovery_->ticks_of_two_ages > 2 * options_.election_ticks;
@@ -109,6 +114,7 @@ class Raft {
     LogIndex last = 0;
     bool ends_recovery = false;
     bool is_whole = false;
+    LogIndex commit = 0;
   };
 
   struct Recovery {
@@ -176,6 +182,9 @@ class Raft {
   Result<LogIndex> step_aside();
   Snapshot snapshot_of(Buffer state) const;
   Update begin_write(LogIndex kept);
+  bool holds_update() const;
+  // Only an entry that is known to be committed can prove that its group has lost it.
+  bool holds_commit() const { return written_commit_ < local_.commit && local_.can_write; }
 
   // raft_election.cpp
   void tick_election();
@@ -222,6 +231,7 @@ class Raft {
   bool is_contradicted_by(const Report& report) const;
   bool weigh_against_log(NodeId from, const Report& report);
   bool is_overruled_by(const Membership& members) const;
+  void set_proof(Sign proof);
   bool have_most_restarted() const;
   void question_restarted();
   void hear_restarted(NodeId from, const Report& report);
@@ -248,11 +258,16 @@ class Raft {
   std::uint64_t written_era_;  // Of the last commit that was taken for the log.
   LogIndex written_;           // The entries after this have not been taken for the log.
   LogIndex written_commit_ = local_.commit;
-  LogIndex commit_at_last_tick_ = 0;
+  LogIndex saved_commit_ = local_.commit;
+  LogIndex commit_at_last_hurry_ = 0;
   bool update_due_ = false;
   bool needs_checkpoint_;
   std::deque<Write> writes_;
 
+  Sign proof_;
+  // Replicas that start together find the same rollback, which must cast its doubt only once.
+  Sign next_sign_;
+  Runs seal_;  // Without the voters that have started more than once since.
   std::optional<Recovery> recovery_;
   std::map<NodeId, Restart> restarted_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.

@@ -6,6 +6,9 @@
 namespace tarn::replication {
 
 bool Raft::is_contradicted_by(const Report& report) const {
+  const auto loss = report.log.losses.upper_bound(epoch_of_commit());
+  if (is_proof() && loss != report.log.losses.end() && loss->second.first < local_.commit)
+    return true;
   return report.contradicts ||
          compare(local_.entries, local_.commit, report.log) == Likeness::kContradictory;
 }
@@ -42,12 +45,12 @@ bool Raft::is_astray() const {
          });
 }
 
-std::optional<std::pair<Position, std::uint64_t>> Raft::lost_history() const {
-  if (!is_disputed() || is_written_off()) return std::nullopt;
-  if (is_astray()) return std::pair(local_.entries.position(local_.commit), era_of_commit());
+Sign Raft::lost_history() const {
+  if (!is_disputed() || is_written_off()) return 0;
+  if (is_proof()) return proof_;
   for (const auto& [node, report] : recovery_->rivals)
-    if (report.is_astray) return std::pair(report.log.commit, report.log.era);
-  return std::nullopt;
+    if (report.proof != 0) return report.proof;
+  return 0;
 }
 
 bool Raft::is_written_off() const {
@@ -56,9 +59,24 @@ bool Raft::is_written_off() const {
            std::ranges::none_of(local_.entries.lineage().eras,
                                 [epoch](const auto& era) { return era.second.epoch == epoch; });
   };
-  return is_astray() && std::ranges::any_of(recovery_->against, [&](const auto& voter) {
-           return is_new(voter.second);
-         });
+  return !is_proof() && is_astray() &&
+         std::ranges::any_of(recovery_->against,
+                             [&](const auto& voter) { return is_new(voter.second); });
+}
+
+void Raft::set_proof(Sign proof) { update_due_ |= std::exchange(proof_, proof) != proof; }
+
+// The voters that it knows may all have left too, and then have no log to contradict this one.
+bool Raft::may_yield_to(const std::vector<NodeId>& successors) {
+  if (is_proof()) return false;
+  if (!recovery_ || recovery_->verdict || local_.commit == 0) return true;
+  Survey& survey = recovery_->survey;
+  for (const NodeId node : successors) survey.include(node);
+  const auto bears_it_out = [&](NodeId node) {
+    const Report* report = survey.report_of(node);
+    return report != nullptr && report->condition == Condition::kTrusted;
+  };
+  return !is_disputed() && (successors.empty() || std::ranges::any_of(successors, bears_it_out));
 }
 
 // The voters of a history that was left behind may have no log, or not exist. So a majority of

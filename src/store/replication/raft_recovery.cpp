@@ -20,7 +20,10 @@ Report Raft::report(Incarnation asker) const {
           entries.position(last),
           entries.members_at(last),
           std::max(tombstone_ ? tombstone_->last : Position{}, latest_of_strangers()),
-          {.commit = entries.position(local_.commit)}};
+          {.commit = entries.position(local_.commit)},
+          false,
+          proof_,
+          seal_};
 }
 
 // Until an epoch records an accepted loss, the damage is the only sign of it.
@@ -59,6 +62,7 @@ Tombstone Raft::tombstone() const {
 }
 
 void Raft::tick_recovery() {
+  if (!is_proof() && is_astray() && !is_written_off()) set_proof(next_sign_ | 1U);
   recovery_->survey.age_reports();
   recovery_->survey.record(local_.self, local_.term, report(incarnation_));
   const Survey& survey = recovery_->survey;
@@ -85,6 +89,7 @@ void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
   const auto [known, added] = incarnations_.try_emplace(node, incarnation);
   if (!added && std::exchange(known->second, incarnation) == incarnation) return;
   ++stamp_;
+  if (!added) seal_.erase(node);
   if (!contains(local_.entries.members().voters, node)) return;
   ticks_since_voter_started_ = 0;
   if (recovery_) return;
@@ -113,8 +118,9 @@ void Raft::on(NodeId from, const Unheard& unheard) {
 void Raft::recover_again(NodeId peer) {
   incarnation_ = incarnation_ * random_() + random_();
   restarted_.clear();
+  seal_.clear();
   if (is_stored_whole_) condition_at_start_ = Condition::kIntact;
-  stamp_ = incarnation_;
+  stamp_ = next_sign_ = incarnation_;
   introduced_to_.clear();
   outbox_.clear();
   enter_term(local_.term);
@@ -142,7 +148,6 @@ void Raft::on(NodeId from, const Query& query) {
   Report answer = report(query.asker);
   answer.log = excerpt_of(local_.entries, local_.commit);
   answer.contradicts = contradicts;
-  answer.is_astray = is_astray();
   answer.dropped =
       std::max(tombstone_ ? tombstone_->last_for(query.log) : Position{}, latest_of_strangers());
   send(from, std::move(answer));
@@ -167,7 +172,7 @@ void Raft::on_report(NodeId from, Term term, Report report) {
   // Its query is on the way, and a change of stamp then could spoil the first election.
   note_incarnation(from, report.reporter);
   Survey& survey = recovery_->survey;
-  const bool is_ignored = weigh_against_log(from, report) && !survey.accepts_loss();
+  const bool is_ignored = weigh_against_log(from, report) && (is_proof() || !survey.accepts_loss());
   if (const auto known = recovery_->strangers.find(from); known != recovery_->strangers.end())
     known->second = is_ignored ? Position{} : report.log.commit;
   if (is_ignored) return;
@@ -207,6 +212,7 @@ void Raft::check_floor() {
   if (recovery.reached_floor || !recovery.verdict) return;
   if (local_.entries.last() < recovery.verdict->floor) return;
   recovery.reached_floor = update_due_ = true;
+  set_proof(0);
   if (condition_ < Condition::kIntact) unapplied_floor_ = recovery.verdict->floor;
   condition_ = std::max(condition_, Condition::kIntact);
 }

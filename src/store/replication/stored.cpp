@@ -6,8 +6,9 @@ namespace tarn::replication {
 namespace {
 
 // Version 2 adds Revival. Version 3 adds Swap, eras, and epochs in terms. Version 4 adds origins.
+// Version 5 adds seals, and marks the proofs of a rollback.
 constexpr std::uint8_t kFirstVersion = 1;
-constexpr std::uint8_t kVersion = 4;
+constexpr std::uint8_t kVersion = 5;
 
 bool replay_update(Update update, Stored& stored) {
   Entries& entries = stored.entries;
@@ -16,6 +17,7 @@ bool replay_update(Update update, Stored& stored) {
   for (Entry& entry : update.entries) entries.append(std::move(entry));
   stored.term = update.term;
   stored.origin = update.place.origin;
+  stored.proof = update.standing.proof;
   stored.commit = std::clamp(update.commit, stored.commit, entries.last().index);
   stored.condition = update.whole ? Condition::kIntact : Condition::kDamaged;
   return true;

@@ -22,7 +22,13 @@ struct Update {
   LogIndex kept = 0;  // The entries after this index are replaced.
   std::vector<Entry> entries;
   Place place;
-  TARN_FIELDS(term, whole, commit, kept, entries, place)
+  struct Standing {
+    static constexpr std::uint32_t kSinceFormat = 5;
+
+    Sign proof = 0;  // See Raft::is_proof.
+    TARN_FIELDS(proof)
+  } standing;
+  TARN_FIELDS(term, whole, commit, kept, entries, place, standing)
 };
 
 struct Checkpoint {
@@ -65,7 +71,8 @@ storage::LogRecord encode_record(GroupId group, const Record& record);
 // Each label is the checkpoint of a group that doesn't exist, so it is renewed like any other.
 constexpr GroupId group_of(Label label) { return GroupId{number(label)}; }
 constexpr bool is_label(GroupId group) {
-  return group == group_of(Label::kMark) || group == group_of(Label::kMap);
+  return group == group_of(Label::kMark) || group == group_of(Label::kMap) ||
+         group == group_of(Label::kSeal);
 }
 storage::LogRecord encode_label(GroupId group, const std::string& label);
 // Empty if it is lost.
@@ -83,6 +90,9 @@ struct Stored {
   bool needs_checkpoint = true;
   storage::Origin origin = storage::Origin::kUnknown;  // As in Update.
   bool is_adopted = false;  // It is from a backup, and has not caught up since.
+  Sign proof = 0;           // As in Update.
+  Run run = 0;              // In which it starts.
+  Runs seal;                // As in Report.
 };
 
 // Fails with kDenied if a record has an unknown version.

@@ -71,6 +71,7 @@ class Survey {
   bool at_least(NodeId node, Condition condition) const;
   std::optional<Position> trusted_floor() const;
   bool all_have_reported() const;
+  bool are_most_sealed() const;
   bool best_of_all_suffices(bool is_vouched_for) const;
 
   std::map<NodeId, Answer> answers_;

@@ -86,8 +86,10 @@ struct ForceRecovery {
     TARN_FIELDS(forebear, holder, voters)
   };
   std::map<GroupId, Orphan> orphans;
+  // If there are any, it only has the node give up its replicas of these: see Host::overrule.
+  std::vector<GroupId> overruled;
   TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, revived_groups,
-              newest_map, orphans)
+              newest_map, orphans, overruled)
 };
 
 }  // namespace tarn::server

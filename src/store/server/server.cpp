@@ -95,6 +95,11 @@ struct Server::Parts {
       if (door.is_open()) catalog.recall_map();
       return {};
     }
+    if (!request.overruled.empty()) {
+      for (const GroupId group : request.overruled)
+        if (request.accept_loss && door.is_open()) host->overrule(group);
+      return {};
+    }
     founding.vouch();
     if (!door.is_open()) return {};
     if (request.accept_loss && request.newest_map) catalog.recall_map(*request.newest_map);
@@ -186,6 +191,8 @@ void Server::start(Done<> done) {
         done(std::move(started));
       });
 }
+
+void Server::seal(Task done) { parts_->host->seal(std::move(done)); }
 
 const catalog::ClusterMap& Server::map() const { return parts_->catalog.map(); }
 

@@ -1,7 +1,5 @@
 """restoring.md's steps to keep "what that node has" keep it, also if the node was replaced while it was away."""
 
-# Open bug: expected to fail.
-
 import time
 
 from _nodes import (

@@ -1,7 +1,5 @@
 """While one data group lacks a majority, a removal doesn't stop listings, which need only the catalog."""
 
-# Open bug: expected to fail.
-
 import itertools
 
 from _nodes import client, kill, prepare, replicas, settle

@@ -1,7 +1,5 @@
 """A node that returns with a saved write proves a rollback, even if it died just after that write."""
 
-# Open bug: expected to fail.
-
 import time
 
 from _nodes import applied, client, kill, prepare, roll_back, settle, start, until, vouch

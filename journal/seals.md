@@ -1,0 +1,26 @@
+# Resuming beside an empty disk
+
+Voters A and B look whole, and C is empty. B and C may have saved a write without A, and B may have been rolled back since. When can the group rule
+that out, and so resume with no operator?
+
+**After a stop in order, it can.** Each node logs a [seal](../docs/internals/replication.md#seals) that names the runs of its peers. If A's and B's
+agree, B has not caught up since, because it would have needed A's report.
+
+One history passes unseen. The cluster is stopped, and A stays down while `tarn recover` resumes B and C. Then B is rolled back to that very stop,
+and C is emptied. The three disks then hold the same bytes as after a plain stop and a new disk, so every design treats the two alike.
+
+**After a crash, no design can.** Compare two histories in which A never stops:
+
+1. B crashes. Later C loses its disk. Both start again.
+2. B is paused, and a snapshot is taken of its disk. Later A is cut off, B wakes, and B and C save a write. B is rolled back, C loses its disk, and
+   both start again.
+
+A gets the same messages in both, and all disks end with the same bytes. So a group that resumes unasked in the first loses a write in the second,
+to one rollback. The first is the original form of `recovery/missed_split_and_one_lost_disk_stop_groups`, and the second is of the kind that
+`recovery/one_rollback_beside_a_new_disk_loses_writes` forbids. We keep the write, so the former case runs a plain `tarn recover`.
+
+| option that lost | why |
+|---|---|
+| a flag for a clean stop, with equal logs | B is stopped, copied and started, and then A is stopped while idle. Both have the flag and the same log |
+| a token that `tarn down` gives to all nodes | Nodes on several machines are stopped one by one |
+| taking a refused connection for proof that B had died | A firewall or a proxy refuses connections too |
