@@ -1,12 +1,12 @@
 # The limits that remain between users
 
-[users.md](../docs/operate/users.md#limits) and [confinement.md](../docs/operate/confinement.md#limits) list ways in which one user could harm another. Three are mended:
-[old versions that pushed out deleted arrays](bugs/scratch-saves-purged-anothers-arrays.md), [command lines](bugs/worker-read-command-lines.md) and
-[keys without a heading](bugs/key-without-its-heading-was-lent.md). These remain.
+[users.md](../docs/operate/users.md#limits) and [confinement.md](../docs/operate/confinement.md#limits) list ways in which one user could harm another. Four are mended:
+[old versions that pushed out deleted arrays](bugs/scratch-saves-purged-anothers-arrays.md), [command lines](bugs/worker-read-command-lines.md),
+[Python tasks' uncounted memory and files](bugs/task-passed-its-workers-limits.md) and [keys without a heading](bugs/key-without-its-heading-was-lent.md). These remain.
 
 ## Tried, and dropped
 
-Each wall was tried on Debian's Python under a filter or limit of its own, and not in a worker.
+Each wall was tried on Debian's Python under a filter or limit of its own, and not in a worker. `users/worker_passes_its_walls` shows all four limits, and is expected to fail.
 
 | limit | what was tried | what happened |
 |---|---|---|
@@ -18,14 +18,19 @@ Each wall was tried on Debian's Python under a filter or limit of its own, and n
 Control groups would bound memory, threads and processor time exactly, and a mount namespace would hide paths. A node needs neither root nor
 [namespaces](worker-confinement.md), so it has neither. Processor time is shared by [paces and priorities](../docs/operate/classes.md), and `tarn cancel` ends a program.
 
-## Only reasoned about
+**A client that bypasses the library can exceed its quota.** `Rights.NoBlockIsStoredOutsideItsArray` shows one way, and is expected to fail. Two checks were built into the nodes' gate,
+and run on three nodes with two users. Each refused a program that is right.
 
-**A client that bypasses the library can exceed its quota.** `Rights.NoBlockIsStoredOutsideItsArray` shows one way. No fix was built.
+| what was tried | what happened |
+|---|---|
+| refusing a block beyond its array's layout | A user's `append` failed. It [writes the new blocks](../docs/internals/layout.md#extending-an-array) before the catalog hears of the new length |
+| holding a call's uploads to its user's quota | A user with 1 MiB could not write another's shared array of 16 MiB. An upload names no array, so it can't be charged to the owner |
 
-- Checking each write against its array's layout would close that way alone. Uploads name no array until they are saved, and last while their caller renews them.
-- A cap on the bytes that a user has uploaded would close both. But it would refuse a user with a small quota who writes another's large array, or whose old blocks live on in another's copy.
+A fix needs appends to claim their length first, and uploads to name their array. That changes the commit protocol, and was not built.
 
 Such a client, like a loop that spills, can fill a disk, and so cost others their deleted arrays. It can't touch their live ones.
+
+## Only reasoned about
 
 **A reader delays a write by up to 5 s.** Without that lock, a writer could starve every reader.
 

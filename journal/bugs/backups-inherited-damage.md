@@ -11,5 +11,5 @@ blobs and indices that it needs.
 
 **Tests.** `backups/nightly_backups_inherit_damage`, `new_backup_reuses_a_damaged_file`.
 
-**Cost.** A backup, and a prune that removes one, each read a whole backup, as `--verify` does. That [ran at 2,021
-MiB/s](../backups.md#rates) before this change, and was not timed again. `--sizes-only` skips it.
+**Cost.** A backup, and a prune that removes one, each read a whole backup, as `--verify` does. On three nodes that shared three cores of a busy machine, a backup of 500 MiB
+that had not changed took 0.34 s (0.31 to 0.35, five runs), against 0.04 s (0.03 to 0.05) without the reading. `--sizes-only` skips it.
