@@ -91,7 +91,7 @@ Result<Instant> take_instant(Crew& crew) {
   constexpr std::array kPassing{Code::kConflict, Code::kNotFound, Code::kSplit, Code::kBusy,
                                 Code::kNoMajority};
   const Time deadline = crew.loop().now() + crew.patience();
-  crew.store().client().set_snapshots_class(ProgramClass::kReserved);
+  crew.store().client().mark_as_backup();
   for (int tries = 0;; ++tries) {
     std::optional<CatalogPause> pause;
     if (tries >= kTriesBeforePausing) pause.emplace(crew);

@@ -408,7 +408,8 @@ struct Renew {
   // be sent only that, as `is_repeat`, and says kNotFound if it has forgotten the list.
   std::uint64_t list = 0;
   bool is_repeat = false;
-  TARN_FIELDS(snapshots, calls, holder, sequence, program_class, list, is_repeat)
+  bool is_backup = false;  // See FreeSpace.
+  TARN_FIELDS(snapshots, calls, holder, sequence, program_class, list, is_repeat, is_backup)
 };
 
 // How many more elements the patches of each of a node's replicas should take. It is only advice: a

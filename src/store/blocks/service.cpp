@@ -174,8 +174,11 @@ struct Service::Parts {
           snapshots.emplace_back(group, array, index->second);
       }
     }
-    const Status news = node.leases.renew({request.holder, caller.user, class_of(caller, request)},
-                                          request.sequence, std::move(snapshots));
+    const Reader reader{.holder = request.holder,
+                        .user = caller.user,
+                        .program_class = class_of(caller, request),
+                        .is_backup = request.is_backup};
+    const Status news = node.leases.renew(reader, request.sequence, std::move(snapshots));
     news.ok() ? done(Nothing{}) : done(news);
   }
 
@@ -207,12 +210,23 @@ struct Service::Parts {
     if (caller.role == net::Caller::Role::kWorker)
       return done(fault(Code::kDenied, "only a program can ask for space"));
     if (!node.blobs.was_full_lately()) return done(false);
+    const ProgramClass own_class = class_of(caller, request);
+    const auto is_peer = [&](const Reader& reader) {
+      return reader.program_class == own_class && !reader.is_backup;
+    };
+    std::vector<Reader> others = readers();
+    std::erase_if(others, [&](const Reader& reader) { return reader.holder == request.holder; });
+    std::uint64_t own_bytes = 0;
+    for (const Reader& reader : others)
+      if (is_peer(reader) && reader.user == caller.user)
+        own_bytes = std::max(own_bytes, reader.bytes);
+    std::map<std::string, std::uint64_t> bytes_of;
+    for (const Reader& reader : others) bytes_of[reader.user] += reader.bytes;
     std::uint32_t taken = 0;
-    for (const Reader& reader : readers()) {
-      if (taken == request.readers || reader.program_class > class_of(caller, request)) break;
-      const bool is_peer =
-          reader.user == caller.user && reader.program_class == class_of(caller, request);
-      if (is_peer || reader.holder == request.holder) continue;
+    for (const Reader& reader : others) {
+      if (taken == request.readers || reader.program_class > own_class) break;
+      if (is_peer(reader) && (reader.user == caller.user || bytes_of[reader.user] < own_bytes))
+        continue;
       node.leases.take_snapshots(
           reader.holder,
           fault(Code::kSnapshotLost,

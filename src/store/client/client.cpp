@@ -289,6 +289,11 @@ void Client::set_snapshots_class(ProgramClass program_class) {
   parts_->leases.set_class(program_class);
 }
 
+void Client::mark_as_backup() {
+  parts_->leases.set_class(ProgramClass::kReserved);
+  parts_->leases.mark_as_backup();
+}
+
 void Client::free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done) {
   parts_->leases.free_space(program_class, readers, std::move(done));
 }

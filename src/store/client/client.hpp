@@ -134,6 +134,8 @@ class Client {
 
   // The class of its snapshots, from their next renewal.
   void set_snapshots_class(ProgramClass program_class);
+  // Its snapshots are then reserved, but give way to any reserved writer.
+  void mark_as_backup();
   // See blocks::FreeSpace. Gives whether any node took a snapshot.
   void free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done);
 

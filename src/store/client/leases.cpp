@@ -129,7 +129,8 @@ std::set<NodeId> Leases::nodes_of(const Lease& lease) const {
 
 void Leases::renew(Duration timeout, Task done) {
   const Time now = cluster_.scheduler().now();
-  blocks::Renew message{.sequence = sequence_ + 1, .program_class = class_};
+  blocks::Renew message{
+      .sequence = sequence_ + 1, .program_class = class_, .is_backup = is_backup_};
   std::set<NodeId> nodes;
   for (const auto& [key, lease] : leases_) {
     if (now < lease.due) continue;

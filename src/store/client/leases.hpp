@@ -32,6 +32,7 @@ class Leases {
 
   // As in Client.
   void set_class(ProgramClass program_class) { class_ = program_class; }
+  void mark_as_backup() { is_backup_ = true; }
   void free_space(ProgramClass program_class, std::uint32_t readers, Done<bool> done);
 
  private:
@@ -64,6 +65,7 @@ class Leases {
   std::uint64_t last_key_ = 0;
   std::uint64_t holder_ = 0;
   ProgramClass class_ = ProgramClass::kNormal;
+  bool is_backup_ = false;
   std::uint64_t sequence_ = 0;
   std::map<NodeId, Told> told_;
   Buffer list_;  // The snapshots that it last named.
