@@ -5,4 +5,5 @@
 - **Cause:** the result was one of NumPy's arrays, which had no record of the read.
 - **Fix:** [such results remember their origins](../origins-of-results-in-python.md).
 - **Tests:** `xarray/replacement_by_own_function_loses_a_write`, and `tests/python/test_origins.py`.
-- **Cost:** two more rounds for a read while an earlier result of its array is held. A program that means to compare such results across another program's write must `.load()` the earlier one.
+- **Tried:** to waive an origin at any change by its own thread. An independent test showed that rivals' writes were then dropped again (`xarray/own_noop_lets_a_replacement_drop_anothers_write`).
+- **Cost:** two more rounds for a read or a write while an earlier result of its array is held. A program that means to compare such results across another program's write must `.load()` the earlier one.

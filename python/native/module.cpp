@@ -179,7 +179,7 @@ void define_writes(const Scope& type) {
                         const NewElements& given,
                         const std::vector<std::pair<std::string, GivenAttributes>>& described,
                         const std::optional<SharedReadSet>& reads) {
-    reads ? reads->set->note_target(self.record) : allow_change(self.record.name);
+    reads ? reads->set->note_target(self.record) : allow_change();
     const labels::NewElements more = exactly(given);
     Meanings meanings;
     for (const auto& [name, all] : described) meanings.emplace_back(name, attributes_from(all));
@@ -322,7 +322,7 @@ void define_names(const Scope& module) {
   module.def("create", [](const std::string& name, const std::string& type, const Shape& extents,
                           Attributes attributes, Distribution distribution, const Shape& block,
                           const std::optional<Handle>& like) {
-    allow_change(name);
+    allow_change();
     if (like) {
       Attributes models = like->record.attributes;
       models.erase("dtype");  // With it, xarray would take the new array's numbers for booleans.
@@ -367,7 +367,7 @@ void define_names(const Scope& module) {
     return names;
   });
   module.def("remove", [](const std::string& name, bool now) {
-    allow_change(name);
+    allow_change();
     return call(kWrites, [=] {
       if (library::Ancestor::are_any_fixed()) {
         if (const auto record = library::find_record(name))
@@ -391,19 +391,19 @@ void define_names(const Scope& module) {
     return names;
   });
   module.def("copy", [](const std::string& from, const std::string& to) {
-    allow_change(to);
+    allow_change();
     run(kWrites, [=] { tarn::copy(from, to); });
   });
   module.def("create_tag", [](const std::string& from, const std::string& tag) {
-    allow_change(from + "@" + tag);
+    allow_change();
     run(kWrites, [=] { create_tag(from, tag); });
   });
   module.def("undelete", [](const std::string& name, const std::optional<std::string>& to) {
-    allow_change(to.value_or(name));
+    allow_change();
     run(kWrites, [=] { undelete(name, to); });
   });
   module.def("rename", [](const std::string& from, const std::string& to) {
-    allow_change(from);
+    allow_change();
     run(kWrites, [=] { rename(from, to); });
   });
   module.def("settle",

@@ -21,8 +21,8 @@ bool is_unseen(ArrayId array) {
   return unseen_arrays().lineages.contains(array);
 }
 
-Object ask_python(const char* function, const auto&... arguments) {
-  return call_python(Object::imported("tarn._transactions").attribute(function), arguments...);
+Object ask_python(const char* function) {
+  return call_python(Object::imported("tarn._transactions").attribute(function));
 }
 
 ReadSet::All sets_from(const char* function) {
@@ -90,12 +90,12 @@ void run_getting(Sources sources, std::function<void(const ReadSet::Get&)> work)
 
 ReadSet::All catalog_readers() { return sets_from("catalog_readers"); }
 
-void allow_change(const std::string& name) { ask_python("allow_change_to", name); }
+void allow_change() { ask_python("allow_change"); }
 
 void run_writing(const Handle& handle, std::function<void()> work) {
   if (catalog::is_pending(handle.record.name))
     return run(Effect::kWrites, [work = std::move(work)] { library::preparing(work); });
-  allow_change(handle.record.name);
+  allow_change();
   run(Effect::kWrites, std::move(work));
 }
 
@@ -103,6 +103,8 @@ void define_transactions(const Scope& module) {
   module.add_class<SharedOrigin>("tarn._native.Origin")
       .property("id", [](const SharedOrigin& self) { return number(self.origin->array.id); })
       .property("name", [](const SharedOrigin& self) { return self.origin->array.name; })
+      .property("description",
+                [](const SharedOrigin& self) { return self.origin->array.description; })
       .property("is_waived", [](const SharedOrigin& self) { return self.origin->is_waived.load(); })
       .def("waive", [](const SharedOrigin& self) { self.origin->is_waived = true; })
       .def("set_state", [](const SharedOrigin& self, Index state) { self.origin->state = state; })
@@ -134,6 +136,11 @@ void define_transactions(const Scope& module) {
            [](const SharedReadSet& self) {
              const auto next = call(Effect::kReads, [self] { return self.set->for_next_try(); });
              return next ? std::optional(SharedReadSet{next}) : std::nullopt;
+           })
+      .def("note_array",
+           [](const SharedReadSet& self, const Handle& array) {
+             run(Effect::kReads,
+                 [self, sources = sources_of(array)] { ReadSet::note_read({self.set}, sources); });
            })
       .def("note_origins",
            [](const SharedReadSet& self, const std::vector<SharedOrigin>& origins) {

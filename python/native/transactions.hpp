@@ -44,8 +44,7 @@ void run_getting(Sources sources, std::function<void(const ReadSet::Get&)> work)
 ReadSet::All catalog_readers();
 
 // Comes before any change but those of `Unpublished`. It throws, or may wait for a step to end.
-// `name` is that of the array which it changes or makes.
-void allow_change(const std::string& name);
+void allow_change();
 // Like run(), for work that writes to the array.
 void run_writing(const Handle& handle, std::function<void()> work);
 

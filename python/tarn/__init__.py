@@ -12,6 +12,7 @@ from tarn import _native
 from tarn._array import Array, create, open
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._lazy import LazyArray
+from tarn._origins import waive_origins
 from tarn._programs import prefix
 from tarn._steps import step
 
@@ -67,7 +68,9 @@ def names(prefix: str = "") -> list[str]:
 
 def remove(name: str, *, now: bool = False) -> bool:
     """Deletes an array, and returns whether there was one. With `now`, none can be undeleted."""
-    return _native.remove(name, now)
+    was_there = _native.remove(name, now)
+    waive_origins(name)
+    return was_there
 
 
 def undelete(name: str, to: str | None = None) -> None:
@@ -96,6 +99,7 @@ def create_tag(source: str, tag: str) -> None:
 def rename(old: str, new: str) -> None:
     """Raises Error if there is no array `old`, or there is one `new`."""
     _native.rename(old, new)
+    waive_origins(old)
 
 
 def settle(call_id: str) -> bool:

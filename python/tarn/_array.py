@@ -23,6 +23,7 @@ from tarn._errors import Error
 from tarn._fitting import fitted
 from tarn._lineage import add_lineages
 from tarn._local_schedulers import wrap_local_schedulers
+from tarn._origins import writing_to
 from tarn._selection import Selection
 from tarn._sources import unmasked
 from tarn._stored_times import as_stored
@@ -184,8 +185,11 @@ class Array(Description):
         while given.ndim > len(shape) and given.shape[0] == 1:
             given = given[0, ...]
         values = np.broadcast_to(given, shape)
-        if values.size == 0:
-            return
+        if values.size > 0:
+            with writing_to(self._handle):
+                self._write(selection, given, values)
+
+    def _write(self, selection: Selection, given: NDArray[Any], values: NDArray[Any]) -> None:
         if selection.has_arrays or not selection.is_box:
             self._handle.scatter(selection.places(), np.ascontiguousarray(values))
         elif values.size == 1:
@@ -231,7 +235,8 @@ class Array(Description):
             if self.compare_exchange(index, held, int(held) + increment)[0]:
                 return held
         pair = np.resize(self._converted(increment).reshape(()), 2)
-        self._handle.fetch_add(self._element(index), pair)
+        with writing_to(self._handle):
+            self._handle.fetch_add(self._element(index), pair)
         return pair[0]
 
     def compare_exchange(self, index: Index, expected: float, desired: float) -> tuple[bool, Any]:
@@ -241,7 +246,8 @@ class Array(Description):
         """
         pair = np.stack([self._converted(value).reshape(()) for value in (expected, desired)])
         wanted = pair[0].tobytes()
-        self._handle.compare_exchange(self._element(index), pair)
+        with writing_to(self._handle):
+            self._handle.compare_exchange(self._element(index), pair)
         return pair[0].tobytes() == wanted, pair[0]
 
     # The reductions run on the cluster. An axis is given by its number or its name.

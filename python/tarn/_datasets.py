@@ -181,7 +181,7 @@ def _save(
     result = add(step.made, step.reads) if step else saved_alone(save_alone)
     if step:
         step.once_saved.append(waive)
-    else:
+    elif not isinstance(result, tarn.Array):  # An append leaves the array its name.
         waive()
     return opened([result]) if isinstance(result, tarn.Array) else result
 

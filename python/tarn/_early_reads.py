@@ -20,10 +20,10 @@ from tarn._lazy import LazyArray, lazy
 from tarn._origins import Origin, natives, refuse_two_states
 from tarn._transactions import at_one_instant, open_computation
 
-OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals curvefit diff differentiate
-    drop_isel drop_sel dropna equals groupby groupby_bins identical integrate interp interp_like
-    interpolate_na isel pad polyfit quantile query reduce reindex reindex_like roll sel shift sortby
-    stack to_array to_dataarray to_stacked_array where""".split()
+OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals cumulative_integrate curvefit diff
+    differentiate drop_isel drop_sel dropna equals groupby groupby_bins identical integrate interp
+    interp_like interpolate_na isel pad polyfit quantile query reduce reindex reindex_like roll sel
+    shift sortby stack to_array to_dataarray to_stacked_array where""".split()
 # The other ways in which a Variable's values get into new memory, or change in place.
 COPYING = """_getitem_with_mask _stack_once _to_numeric _unravel_argminmax _unstack_once
     _unstack_once_full chunk coarsen coarsen_reshape rank rolling_window set_dims""".split()
@@ -176,6 +176,8 @@ def wrap_operations() -> None:
             _wrap(kind, name)
     for name in *COPYING, *IN_PLACE:
         _wrap(xr.Variable, name)
+    for name in "real", "imag":
+        setattr(xr.Variable, name, property(reading_early(getattr(xr.Variable, name).fget)))
     for name in OF_DATES:
         setattr(accessor_dt, name, reading_early(getattr(accessor_dt, name)))
     setattr(xr.Variable, "_copy", _copying(xr.Variable._copy))

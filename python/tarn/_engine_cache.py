@@ -1,16 +1,17 @@
 """xarray keeps a file's variable once it has read all of it. An array, unlike a file, may change."""
 
 import functools
+import os
 from collections.abc import Callable
 from copy import deepcopy
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from tarn import _native
-from tarn._array import Array
 from tarn._origins import Origin, add_origins, origins_of, owner_of
 from tarn._transactions import (
     Computation,
@@ -24,8 +25,9 @@ PARTS = "__getitem__", "_oindex_get", "_vindex_get", "transpose"
 ASSIGNMENTS = "__setitem__", "_oindex_set", "_vindex_set"
 
 
-def _array_under(wrapper: Any) -> Array | None:
-    while wrapper is not None and not isinstance(wrapper, Array):
+def _stored_under(wrapper: Any) -> Any:
+    """The engine's FileLikeArray, or None."""
+    while wrapper is not None and not isinstance(wrapper, BackendArray):
         wrapper = getattr(wrapper, "array", None)
     return wrapper
 
@@ -38,22 +40,25 @@ def checksum_of_values(values: NDArray[Any]) -> int:
 class _Copy:
     def __init__(self, values: NDArray[Any], origin: Origin) -> None:
         self.values, self.origin, self._checksum = values, origin, checksum_of_values(values)
+        self.read, self.process = origin.native, os.getpid()
 
     def is_edited(self) -> bool:
         return checksum_of_values(self.values) != self._checksum
 
-    def can_serve(self, computation: Computation, array: Array) -> bool:
+    def can_serve(self, computation: Computation, stored: Any) -> bool:
+        if self.read.is_waived:
+            return False
         if not own_step() and any(one.state is self.origin.state for one in computation.given):
             return True  # As in `a - a.mean()`, which is then of the mean's instant.
-        if self.origin.native.is_waived or not self.origin.native.is_unchanged():
+        if not self.read.is_unchanged():
             return False
-        _native.note_read(_native.Expression.of_array(array._handle))
-        return self.origin.native.is_unchanged()  # Only then is it what that read would give.
+        stored.note_read()
+        return self.read.is_unchanged()  # Only then is it what that read would give.
 
 
 class CurrentCache(indexing.MemoryCachedArray):
     """Gives its copy only while the array is unchanged. The copy takes the array's place once the
-    program has edited it, or outside a step if the array is gone.
+    program has edited it or forked, or outside a step if the array is gone.
     """
 
     __slots__ = ("_copy",)
@@ -65,34 +70,38 @@ class CurrentCache(indexing.MemoryCachedArray):
     def copied(self, deep: bool) -> "CurrentCache":
         if not deep:
             return CurrentCache(self.array, self._copy)
-        self._array_in_use()
+        self._stored_in_use()
         other = CurrentCache(self.array)
         if isinstance(self.array, indexing.NumpyIndexingAdapter):
             other.array = indexing.NumpyIndexingAdapter(values := self.array.array.copy())
             add_origins(values, origins_of([owner_of(self.array.array)]))
         elif self._copy:
-            other._copy = _Copy(self._copy.values.copy(), self._copy.origin)
+            other._adopt(_Copy(self.get_duck_array().copy(), self._copy.origin))
         else:
             other.array = deepcopy(self.array)
         return other
 
-    def _array_in_use(self) -> Array | None:
-        array = _array_under(self.array)
-        if array is None or (copy := self._copy) is None:
-            return array
-        if copy.is_edited() or (not own_step() and _native.name_of(array._handle.id) is None):
+    def _stored_in_use(self) -> Any:
+        stored = _stored_under(self.array)
+        if stored is None or (copy := self._copy) is None:
+            return stored
+        if (
+            copy.process != os.getpid()
+            or copy.is_edited()
+            or (not own_step() and _native.name_of(stored.array._handle.id) is None)
+        ):
             self._adopt(copy)
             return None
-        return array
+        return stored
 
     def _adopt(self, copy: _Copy) -> None:
         add_origins(owner_of(copy.values), [copy.origin])
         self.array = indexing.NumpyIndexingAdapter(copy.values)
 
-    def _values_of(self, array: Array) -> NDArray[Any]:
-        computation, identity = open_computation(), array._handle.id
+    def _values_of(self, stored: Any) -> NDArray[Any]:
+        computation, identity = open_computation(), stored.array._handle.id
         assert computation is not None
-        if (copy := self._copy) is None or not copy.can_serve(computation, array):
+        if (copy := self._copy) is None or not copy.can_serve(computation, stored):
             values = np.asarray(self.array)
             reads = [one for one in computation.reads.origins() if one.id == identity]
             if not reads:  # There are no values.
@@ -102,17 +111,17 @@ class CurrentCache(indexing.MemoryCachedArray):
         return copy.values
 
     def get_duck_array(self) -> Any:
-        array = self._array_in_use()
-        if array is None or is_called_for_chunk():  # A chunk is of its graph's snapshot.
+        stored = self._stored_in_use()
+        if stored is None or is_called_for_chunk():  # A chunk is of its graph's snapshot.
             return np.asarray(self.array)
-        return at_one_instant(functools.partial(self._values_of, array))
+        return at_one_instant(functools.partial(self._values_of, stored))
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
         values = np.asarray(self.get_duck_array(), dtype)
         return values.copy() if copy else values
 
     def __reduce__(self) -> tuple[Any, ...]:
-        self._array_in_use()
+        self._stored_in_use()
         return CurrentCache, (self.array,)
 
 
@@ -121,7 +130,7 @@ def _wrap(name: str) -> None:
 
     @functools.wraps(method)
     def wrapper(self: CurrentCache, *arguments: Any) -> Any:
-        if self._array_in_use() is not None and name in ASSIGNMENTS:
+        if self._stored_in_use() is not None and name in ASSIGNMENTS:
             self.get_duck_array()
             if self._copy:
                 self._adopt(self._copy)

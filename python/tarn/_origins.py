@@ -4,16 +4,17 @@ NumPy's arrays have no room for that, so it is kept beside them. docs/internals/
 says what depends on it.
 """
 
+import contextlib
 import itertools
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
 
 from tarn import _native
-from tarn._errors import Conflict
+from tarn._errors import Conflict, Error
 
 _ticks = itertools.count()
 
@@ -60,9 +61,29 @@ def are_any_held() -> bool:
 
 
 def waive_origins(name: str) -> None:
-    """This thread changes the array itself, so it knows that its earlier results are of the past."""
+    """This thread has itself taken the name from its array."""
     for origin in _noted.by_name.pop(name, ()):
         origin.native.waive()
+
+
+@contextlib.contextmanager
+def writing_to(array: _native.Handle) -> Iterator[None]:
+    """A thread knows of its own write, so its origins that held until then go on from there."""
+    held = [one for one in _noted.by_name.get(array.name, ()) if one.native.id == array.id]
+    current: set[State] = set()
+    with contextlib.suppress(Error):  # They will conflict, but the write needs none of this.
+        current = {
+            state for state in {one.state for one in held} if state.first_read.is_unchanged()
+        }
+    yield
+    with contextlib.suppress(Error):
+        if current:
+            (reads := _native.ReadSet(False)).note_array(array)
+            now = Origin(reads.origins()[0])
+            for one in held:
+                if one.state in current and one.native.description == now.native.description:
+                    one.native.waive()
+                    one.native, one.state = now.native, now.state
 
 
 def owner_of(values: Any) -> Any:

@@ -10,6 +10,7 @@ import xarray as xr
 
 from tarn._lazy import LazyArray
 from tarn._lazy.times import in_unit_of
+from tarn._origins import origins_of, owner_of
 
 
 def _plain(value: Any) -> Any:
@@ -60,6 +61,8 @@ def wrap_variables() -> None:
     @functools.wraps(values.fget)
     def read(self: xr.Variable) -> Any:
         found = values.fget(self)
+        if isinstance(found, np.ndarray) and origins_of([owner_of(found)]):
+            return np.lib.stride_tricks.as_strided(found)  # These are the program's own.
         is_copy = isinstance(self._data, LazyArray) and isinstance(found, np.ndarray)
         return found.view(ReadValues) if is_copy and found.ndim else found
 

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
-from tarn._origins import Origin, waive_origins
+from tarn._origins import Origin
 
 T = TypeVar("T")
 MOST_TRIES = 4  # Only a fault can make one fail that has its arrays locked.
@@ -37,7 +37,7 @@ class Step:
         self.has_refused = False
         self.failure: BaseException | None = None  # Of a change, which the function may not see.
         self.threads: set[threading.Thread] = set()
-        self.futures: set[Future[Any]] = set()
+        self.futures: set[object] = set()  # And their callbacks.
 
     def finish_work(self) -> None:
         end = time.monotonic() + SECONDS_FOR_WORK
@@ -131,6 +131,7 @@ def needed_by_step() -> Iterator[None]:
 def _wrap_threads() -> None:
     """The threads that a step starts, and the work that it gives to a pool, are part of it."""
     start, submit = threading.Thread.start, ThreadPoolExecutor.submit
+    add_callback = Future.add_done_callback
 
     @functools.wraps(start)
     def start_in_step(thread: threading.Thread) -> None:
@@ -151,10 +152,26 @@ def _wrap_threads() -> None:
         if step is None:
             return submit(pool, function, *arguments, **options)
         step.futures.add(future := submit(pool, work))
-        future.add_done_callback(step.futures.discard)
+        add_callback(future, step.futures.discard)
         return future
 
+    @functools.wraps(add_callback)
+    def add_in_step(future: Future[Any], fn: Callable[..., object]) -> None:
+        if (step := _served_step()) is None:
+            return add_callback(future, fn)
+
+        def call(done: Future[Any]) -> None:
+            try:
+                with _setting(_step, step):
+                    fn(done)
+            finally:
+                unfinished.discard(call)
+
+        (unfinished := step.futures).add(call)
+        add_callback(future, call)
+
     setattr(threading.Thread, "start", start_in_step)
+    setattr(Future, "add_done_callback", add_in_step)
     setattr(ThreadPoolExecutor, "submit", submit_in_step)
 
 
@@ -214,11 +231,6 @@ def allow_change() -> None:
             "nothing was changed, as this thread was started by a step that has failed. Start "
             "another, or give this one a tarn.step of its own"
         )
-
-
-def allow_change_to(name: str) -> None:
-    allow_change()
-    waive_origins(name)
 
 
 @contextlib.contextmanager

@@ -1,10 +1,11 @@
 """The engine behind `xarray.open_dataset(name, engine="tarn")`."""
 
 import contextlib
+import copy
 import re
 import uuid
 import warnings
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, cast
 
 import numpy as np
@@ -55,9 +56,25 @@ class FileLikeArray(BackendArray):
         self.array._note_reads_elsewhere()
         return vars(self) | {"array": Reference(self.array)}  # This keeps its own length.
 
+    def _with_handle(self, work: Callable[[], Any]) -> Any:
+        """The handle ends when the program extends the array, or opens it longer."""
+        try:
+            return work()
+        except tarn.Error:
+            longer: Any = copy.copy(Reference(self.array))
+            if type(longer) is not tarn.Array or len(longer) == len(self.array):
+                raise
+        self.array = longer
+        return work()
+
+    def note_read(self) -> None:
+        self._with_handle(
+            lambda: _native.note_read(_native.Expression.of_array(self.array._handle))
+        )
+
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         with as_chunk() if is_called_for_chunk() else contextlib.nullcontext():
-            values = self._read(key)
+            values = self._with_handle(lambda: self._read(key))
         if self.is_for_cftime and np.isnan(values).any():
             refuse_missing_dates(self.array.name)
         if values.nbytes > MOST_IMPLICIT_BYTES:

@@ -193,7 +193,7 @@ def test_the_engine_gives_no_outdated_copy() -> None:
     assert both.u.max() == 5
     for key in "uv":
         write(f"{folder}/{key}")
-    assert both.u[0, 0] == pickle.loads(pickle.dumps(both.u)).max() == 9
+    assert both.v.copy().max() == both.u[0, 0] == pickle.loads(pickle.dumps(both.u)).max() == 9
     assert not (both.u - both.v).any()
 
 
