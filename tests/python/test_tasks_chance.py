@@ -56,6 +56,23 @@ def test_a_generator_of_one_task_keeps_its_stream(kind: Any) -> None:
     assert drawn(tarn.scheduler) == drawn("sync")
 
 
+@KINDS
+def test_a_generator_that_a_task_made_is_shared_or_keeps_its_stream(kind: Any) -> None:
+    draw = dask.delayed(lambda generators, k: generators[k].random())
+    made = dask.delayed(lambda: [kind(1), kind(1), kind(2)])()
+    numbers = dask.compute(*(draw(made, k) for k in (0, 1, 2, 2, 2)), scheduler=tarn.scheduler)
+    assert numbers[:2] == (kind(1).random(),) * 2 and len(set(numbers)) == 4
+
+
+def test_dasks_random_arrays_keep_their_numbers() -> None:
+    def drawn(scheduler: Any) -> Any:
+        source = getattr(dask.array.random, "default_rng", dask.array.random.RandomState)(1)
+        noise = source.normal(size=4, chunks=1) + source.choice(99, size=4, chunks=1)
+        return [noise.compute(scheduler=scheduler).tolist() for _ in range(2)]
+
+    assert drawn(tarn.scheduler) == drawn("sync")
+
+
 @pytest.mark.parametrize("folder", ["own", "site-packages"])
 def test_a_modules_generator_gives_no_number_twice(
     folder: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -2,7 +2,7 @@
 
 Each bundle gets a copy of a generator, and reports if it has drawn from it. If one bundle has, the
 original goes on where that left off. If several have, they drew the same numbers. The graph then
-runs again, with a stream for each bundle.
+runs again, with a stream for each bundle. So it does for a generator in a task's result.
 
 This file travels with the tasks, so it imports nothing of Tarn's.
 """
@@ -23,7 +23,16 @@ import numpy as np
 # A generator's number, its pickle, the seed of its streams, and the installed module and the name
 # that hold it.
 Sent = tuple[int, bytes, int | None, tuple[str, str] | None]
-Report = dict[int, bytes]  # The states of those that a bundle has drawn from, by number.
+Place = tuple[int, int]  # A task, and a position among the generators in its result.
+# Those that a bundle has drawn from: the program's, with their states, and those in results.
+Report = tuple[dict[int, bytes], list[Place]]
+KINDS = (
+    random.Random,
+    np.random.Generator,
+    np.random.RandomState,
+    np.random.BitGenerator,
+    np.random.SeedSequence,
+)
 
 _lock = threading.Lock()
 
@@ -35,7 +44,7 @@ def global_generators() -> list[object]:
 
 def _is_own(value: object) -> bool:
     return (
-        issubclass(type(value), (random.Random, np.random.Generator, np.random.RandomState))
+        issubclass(type(value), KINDS)
         and not isinstance(value, random.SystemRandom)
         and value not in global_generators()
     )
@@ -46,20 +55,40 @@ def _core_of(generator: Any) -> Any:
 
 
 def _state_of(generator: Any) -> bytes:
+    if isinstance(generator, np.random.SeedSequence):
+        return pickle.dumps(generator.state)
     return pickle.dumps(_core_of(generator).__getstate__())
+
+
+def _set_state(generator: Any, state: bytes) -> None:
+    if isinstance(generator, np.random.SeedSequence):
+        np.random.SeedSequence.__init__(generator, **pickle.loads(state))
+    else:
+        _core_of(generator).__setstate__(pickle.loads(state))
 
 
 def _moved(generator: Any, start: bytes, end: bytes) -> bool:
     """Gives it the state `end`, unless something has drawn from it since `start`."""
     with _lock:
         if is_unused := _state_of(generator) == start:
-            _core_of(generator).__setstate__(pickle.loads(end))
+            _set_state(generator, end)
         return is_unused
 
 
-def _seed(generator: Any, seed: int) -> None:
+def _seed_from(generator: Any) -> int:
+    if isinstance(generator, np.random.SeedSequence):
+        generator = np.random.default_rng(*generator.spawn(1))
+    elif isinstance(generator, np.random.BitGenerator):
+        generator = np.random.Generator(generator)
+    return int(generator.random() * 2**53)
+
+
+def _seed(generator: Any, bundle: int, seed: int) -> None:
+    seed |= bundle << 53
     if isinstance(generator, random.Random):
         generator.seed(seed)
+    elif isinstance(generator, np.random.BitGenerator | np.random.SeedSequence):
+        _set_state(generator, _state_of(type(generator)(seed)))
     else:
         generator.__init__(type(generator._bit_generator)(seed))
 
@@ -76,6 +105,8 @@ class Originals:
         }
         self._undo = undo
         self._seeds: dict[int, int] = {}
+        self._shared_results: set[Place] = set()
+        self.are_results_drawn_from = False
         self.sent: dict[int, tuple[Any, bytes, Sent]] = {}  # In this run, with its state, by id.
 
     def send(self, value: object) -> Sent | None:
@@ -90,14 +121,20 @@ class Originals:
 
     def begin_run(self) -> "Copies":
         self.sent = {}
-        return Copies([sent for value, _ in self._homes.values() if (sent := self.send(value))])
+        installed = [sent for value, _ in self._homes.values() if (sent := self.send(value))]
+        return Copies(installed, self._shared_results)
 
     def accept(self, reports: Iterable[Report]) -> bool:
         """Whether the run counts, as no numbers were drawn twice."""
         ends = collections.defaultdict[int, list[bytes]](list)
-        for report in reports:
+        draws = collections.Counter[Place]()
+        for report, places in reports:
+            draws.update(places)
             for number in report.keys() - self._seeds.keys():
                 ends[number].append(report[number])
+        if new := {place for place, count in draws.items() if count > 1} - self._shared_results:
+            self._shared_results |= new
+            return False
         sent = list(self.sent.values())
         with contextlib.ExitStack() as moves:
             shared = []
@@ -112,16 +149,16 @@ class Originals:
         with _lock:
             for number, generator in shared:
                 start = _state_of(generator)
-                self._seeds[number] = int(generator.random() * 2**53)
+                self._seeds[number] = _seed_from(generator)
                 self._undo.callback(_moved, generator, _state_of(generator), start)
         return not shared
 
 
 class Copies:
-    """In an interpreter. Only its forks draw from them, each for one bundle."""
+    """In an interpreter. Only its forks draw from the program's, each for one bundle."""
 
-    def __init__(self, installed: list[Sent]) -> None:
-        self._installed = installed
+    def __init__(self, installed: list[Sent], shared_results: set[Place]) -> None:
+        self._installed, self._shared_results = installed, shared_results
         self._known: dict[int, tuple[Any, Sent]] = {}
         self._bundle: int | None = None
         self._starts: dict[int, bytes] = {}
@@ -152,11 +189,21 @@ class Copies:
             return
         generator, (_, text, seed, _) = self._known[number]
         if seed is None:
-            _core_of(generator).__setstate__(_core_of(pickle.loads(text)).__getstate__())
+            _set_state(generator, _state_of(pickle.loads(text)))
         else:
-            _seed(generator, self._bundle << 53 | seed)
+            _seed(generator, self._bundle, seed)
         self._starts[number] = _state_of(generator)
 
-    def report(self) -> Report:
+    is_own = staticmethod(_is_own)
+
+    def in_result(self, bundle: int, task: int, found: list[Any]) -> list[tuple[Place, Any, bytes]]:
+        """Readies those in a value that passes between bundles, and gives their states."""
+        for k, generator in enumerate(found):
+            if (task, k) in self._shared_results:
+                _seed(generator, bundle, _seed_from(generator))
+        return [((task, k), one, _state_of(one)) for k, one in enumerate(found)]
+
+    def report(self, in_results: Iterable[tuple[Place, Any, bytes]]) -> Report:
         ends = {number: _state_of(self._known[number][0]) for number in self._starts}
-        return {number: end for number, end in ends.items() if end != self._starts[number]}
+        drawn = {number: end for number, end in ends.items() if end != self._starts[number]}
+        return drawn, [place for place, one, start in in_results if _state_of(one) != start]

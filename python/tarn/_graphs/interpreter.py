@@ -179,9 +179,18 @@ class Worker:
         self.ask(TAKE, value, self.offset, memory.size)
         return memory
 
-    def keep(self, task: int, value: object) -> None:
-        memory = pack(value, self.allocate)
+    def keep(self, task: int, value: object) -> list[Any]:
+        """Keeps it with a list of the generators of random numbers in it, and gives that."""
+        found: list[Any] = []  # It fills while the value is pickled.
+
+        def refer(one: object) -> Any:
+            if graph.generators.is_own(one):
+                found.append(one)
+            return reference_to(one)
+
+        memory = pack((value, found), self.allocate, refer)
         self.ask(KEEP, task, self.offset, memory.size)
+        return found
 
     def finish(self, failure: bytes) -> None:
         offset = len(self.memory) - len(failure)
@@ -397,6 +406,10 @@ class NeedsFork(ImportError):
     """One of the program's own modules was asked for, and must not outlast the bundle."""
 
 
+class NeedsReports(Exception):
+    """A task has drawn from a generator in another's result, and other bundles may have too."""
+
+
 class Fork:
     """Runs the rest of a bundle in a copy of this process. So that the next copy is quicker, this
     one then imports and compiles what that one did.
@@ -502,7 +515,7 @@ def run(code: bytes, running: list[Any]) -> None:
         chance.seed_numba()
 
     begin(code[0] != 0)
-    values: dict[int, Any] = {}
+    values, in_results = dict[int, Any](), list[Any]()
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
     for task, is_kept, key, inputs, function in tasks:
         running.append(key)
@@ -510,17 +523,21 @@ def run(code: bytes, running: list[Any]) -> None:
             if one not in values:
                 if (memory := worker.take(one))[0]:
                     begin(True)
-                values[one] = unpack(memory)
+                values[one], found = unpack(memory)
                 del memory
+                in_results += graph.generators.in_result(number, one, found)
         values[task] = function({key: values[one] for key, one in inputs.items()})
         if is_kept:
-            worker.keep(task, values[task])
+            in_results += graph.generators.in_result(number, task, worker.keep(task, values[task]))
         uses.subtract(inputs.values())
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
-    if report := int.from_bytes(code[-8:]):
-        worker.keep(report, graph.generators.report())
+    report = graph.generators.report(in_results)
+    if place := int.from_bytes(code[-8:]):
+        worker.keep(place, report)
+    elif any(report):
+        raise NeedsReports
 
 
 def described(error: BaseException, running: list[Any]) -> bytes:

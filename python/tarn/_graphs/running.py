@@ -92,6 +92,8 @@ def _as_raised(error: Error) -> BaseException:
     whole, summary, key, frames, missing = pickle.loads(base64.b64decode(found[1]))
     if missing:
         return _ModuleWasNotSent(missing)
+    if summary == f"{interpreter.NeedsReports.__name__}: ":
+        return interpreter.NeedsReports()
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
         if isinstance(own := interpreter.unpack(memoryview(bytearray(whole))), Exception):
@@ -120,8 +122,12 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
         try:
             with contextlib.ExitStack() as draws:
                 originals = Originals(packing.libraries(), draws)
-                while (values := _run_once(tasks, wanted, seed, originals)) is None:
-                    pass
+                values = None
+                while values is None:
+                    try:
+                        values = _run_once(tasks, wanted, seed, originals)
+                    except interpreter.NeedsReports:
+                        originals.are_results_drawn_from = True
                 undo.push(draws.pop_all())
                 return values
         except _ModuleWasNotSent as missing:
@@ -146,7 +152,8 @@ def _run_once(
                     for k in bundle.tasks
                 ]
                 work.append((pickler.code_of(number, own), pickler.parts, pickler.boxes))
-        reports = [len(tasks) + k for k in range(len(bundles)) if originals.sent]
+        has_reports = originals.sent or originals.are_results_drawn_from
+        reports = [len(tasks) + k for k in range(len(bundles)) if has_reports]
         for k, (bundle, (code, used, boxes)) in enumerate(zip(bundles, work)):
             report = reports[k : k + 1]
             job.add(bundle, code + sum(report).to_bytes(8), used, boxes, report)
@@ -156,5 +163,5 @@ def _run_once(
             packed = job.run(arrays.all, parts.packed, distinct, list(arrays.written))
         except Error as error:
             raise _as_raised(error) from None
-    values = {k: interpreter.unpack(memoryview(one)) for k, one in zip(distinct, packed)}
+    values = {k: interpreter.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
     return [values[k] for k in wanted] if originals.accept(values[k] for k in reports) else None
