@@ -100,5 +100,29 @@ TEST_F(Seals, SayNothingOfASecondRestart) {
   expect_no_loss_unasked(snapshot);
 }
 
+TEST_F(Seals, AreNotShownToAnEmptiedNodeByOneThatHasRunSince) {
+  stop({kA, kB, kC});
+  const sim::Disk::Image snapshot = disk(kB).image();
+  start({kA, kB, kC});
+  world.network().isolate(sim::site_of(kA));
+  ASSERT_THAT(add(*user, array, kGroup, 1), Gives(1));
+  for (const NodeId node : {kB, kC}) crash(node);
+  disk(kB).restore(snapshot);
+  disk(kC).wipe();
+  world.network().heal();
+  start({kC});
+  start({kB});
+  EXPECT_EQ(get(*user, array, kGroup).code(), Code::kNoMajority);
+}
+
+TEST_F(Seals, OutlastAStartWithoutTheThirdNode) {
+  stop({kA, kB, kC});
+  start({kA, kB});
+  stop({kA, kB});
+  disk(kC).wipe();
+  start({kA, kB, kC});
+  EXPECT_THAT(get(*user, array, kGroup), Gives(1));
+}
+
 }  // namespace
 }  // namespace tarn::store

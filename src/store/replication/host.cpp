@@ -64,7 +64,7 @@ class NodeHost final : public Host {
     seal.runs[self_] = run_;
     std::vector<Task> unsent;
     for (const auto& [group, replica] : replicas_) {
-      if (!replica->raft().caught_up()) continue;
+      if (!replica->raft().may_seal()) continue;
       seal.groups.insert(group);
       replica->raft().hurry_update();
       carry_out(group, unsent);

@@ -82,6 +82,8 @@ class Raft {
   LogIndex commit() const { return local_.commit; }
   const Entries& entries() const { return local_.entries; }
   bool caught_up() const { return !recovery_; }
+  // Whether it is known to hold all that it has promised.
+  bool may_seal() const { return !recovery_ || recovery_->survey.do_seals_vouch_for(local_.self); }
   // Whether some voter has shown that its log is of another history,
   bool is_disputed() const;
   // whether most have,
@@ -267,7 +269,7 @@ class Raft {
   Sign proof_;
   // Replicas that start together find the same rollback, which must cast its doubt only once.
   Sign next_sign_;
-  Runs seal_;  // Without the voters that have started more than once since.
+  Runs seal_;  // Until a peer starts that may have been part of the resumed group.
   std::optional<Recovery> recovery_;
   std::map<NodeId, Restart> restarted_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.

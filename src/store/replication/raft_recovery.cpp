@@ -87,9 +87,11 @@ void Raft::ask_for_report(NodeId node) {
 
 void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
   const auto [known, added] = incarnations_.try_emplace(node, incarnation);
-  if (!added && std::exchange(known->second, incarnation) == incarnation) return;
+  const Incarnation before = std::exchange(known->second, incarnation);
+  if (!added && before == incarnation) return;
   ++stamp_;
-  if (!added) seal_.erase(node);
+  // A seal speaks only of the time before its group next resumes. 0 is a node with no replica.
+  if (added ? !recovery_ : before != 0) seal_.clear();
   if (!contains(local_.entries.members().voters, node)) return;
   ticks_since_voter_started_ = 0;
   if (recovery_) return;

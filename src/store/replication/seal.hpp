@@ -11,7 +11,7 @@ namespace tarn::replication {
 
 struct Seal {
   Runs runs;                 // Its own, and the latest that it has heard of each peer.
-  std::set<GroupId> groups;  // Those whose replicas had caught up.
+  std::set<GroupId> groups;  // Those whose replicas were known to be whole.
   TARN_FIELDS(runs, groups)
 };
 

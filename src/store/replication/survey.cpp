@@ -94,20 +94,22 @@ bool Survey::all_have_reported() const {
          std::ranges::all_of(voters, [this](NodeId voter) { return heard_from(voter); });
 }
 
+bool Survey::has_agreeing_seal(NodeId voter) const {
+  const auto is_sealed = [this](NodeId node) {
+    return at_least(node, Condition::kIntact) && report_of(node)->seal.contains(node);
+  };
+  const auto is_named = [&](NodeId other) {
+    const Runs& seal = report_of(voter)->seal;
+    return !is_sealed(other) ||
+           (seal.contains(other) && seal.at(other) == report_of(other)->seal.at(other));
+  };
+  return is_sealed(voter) && std::ranges::all_of(members().voters, is_named);
+}
+
 // None of them can have caught up again without a report from another, whose seal would then be
 // gone or name that later run. So none was rolled back, unless all were.
 bool Survey::are_most_sealed() const {
-  const auto is_sealed = [this](NodeId voter) {
-    return at_least(voter, Condition::kIntact) && report_of(voter)->seal.contains(voter);
-  };
-  return most_voters(members(), [&](NodeId voter) {
-    const auto is_named = [&](NodeId other) {
-      const Runs& seal = report_of(voter)->seal;
-      return !is_sealed(other) ||
-             (seal.contains(other) && seal.at(other) == report_of(other)->seal.at(other));
-    };
-    return is_sealed(voter) && std::ranges::all_of(members().voters, is_named);
-  });
+  return most_voters(members(), [this](NodeId voter) { return has_agreeing_seal(voter); });
 }
 
 bool Survey::are_all_waiting() const {
