@@ -333,6 +333,7 @@ class Node {
         backup::ServiceOptions{
             .memory_bytes = cluster_.memory_bytes,
             .founding = [this] { return number(server_->host().founding()); },
+            .is_adopted = adopted_.has_value(),
             .must_give_way =
                 [this] { return supervisor_->has_heavy_load(ProgramClass::kReserved); },
             .is_exposed = std::bind_front(is_open_to_workers, os::install_prefix())});

@@ -1,7 +1,5 @@
 """A backup by an adopted copy hides none that the original took with 1938d077."""
 
-# Open bug: expected to fail.
-
 from _nodes import prepare
 from _release import adopted
 from rig import TARN, Cluster, must, verdict
