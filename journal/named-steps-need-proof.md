@@ -12,3 +12,22 @@ These options lost, all on paper.
 - **A flag in the catalog for accepted arrays.** Copies, undeletes, replacements and backups would each have to carry it, and
   backups would need a new format. A receipt goes those ways already.
 - **Copy receipts from every input of a save.** A mean over years of appends would carry a receipt for each of them.
+
+## What counts as new data
+
+Values lose their steps in a file, in an assignment to another array's elements, and in plain NumPy outside a step. So do loaded
+values whose array another program removes, and a direct read of less than half an array.
+
+An export could carry its receipts. But "run, export, remove, import, run" is also how a model goes from one month's restart file
+to the next under the same names, which 0.4.0's manual allows. A job that meant to resume makes the very same calls, so no answer
+suits both, and a refusal would stop the first.
+
+## Checking the seeded test
+
+`steps/jobs_survive_drawn_changes` was run with each of these taken out in turn, and failed each time:
+
+- the look for receipts before a save, the check for a parted step, and the refusal after an accepted loss;
+- the receipts of a save's inputs, of loaded ones, and of those of another shape, and their absence from a reset array;
+- the rules for a scratch array and for an array that was renamed aside;
+- a restore's receipts, its marks, and its notes on later marks;
+- `settle` for Python's names.

@@ -6,4 +6,4 @@
 - **Fix:** a C++ step's name no longer passes to a new array, so such a step throws and is never skipped. Python's names are apart again, and `settle` asks for both. A restore goes by the names that it restores. It also undoes later Python steps whose arrays were renamed aside, or if it names all of a folder's arrays.
 - **Tests:** `steps/python_step_is_skipped_for_a_cpp_steps_name` and `restoring_an_earlier_run_stops_the_present_one`. `jobs_survive_drawn_changes` now lets a C++ job throw after a replacement, as the manual does.
 - **Cost:** a named step's `OutcomeUnknown` has a call's ID, and no longer its name.
-- **Left, as expected failures:** a job on an array that was reset in those ways is refused, as is the one with a scratch array. The first needs each result's own origins. And a restore from a backup that has no steps leaves later Python steps skipped.
+- **Later:** each result got [a lineage of its own](saves-misjudged-which-steps-they-hold.md).

@@ -6,4 +6,4 @@
 - **Fix:** the mark is gone, and every group of every written array is asked. A save from Python copies its inputs' receipts, and a successor takes over the names. A receipt has the index of its array's last change, and a restore also makes receipts from the names, for backups that lack them. Former names are limited for each array and no longer for the cluster, and a gap in them is recorded.
 - **Tests:** `steps/renamed_copy_takes_a_step_twice`, `replaced_array_takes_a_step_twice`, `backup_of_a_restored_array_takes_steps_twice` and `jobs_survive_drawn_changes`.
 - **Cost:** a named step makes one more round, to all groups of the arrays that it writes, which must serve. A save from Python makes one for each input of its shape, and another if there are receipts. Neither was timed. New fields in format 6.
-- **Left:** values that pass through a file or a program's memory can't be told from new ones.
+- **Later:** each result got [a lineage of its own](saves-misjudged-which-steps-they-hold.md).

@@ -1,87 +1,104 @@
 #include "cli/backup/marks.hpp"
 
-#include "store/catalog/selection.hpp"
+#include "cli/backup/restored_places.hpp"
+#include "store/catalog/hidden_names.hpp"
 
 namespace tarn::cli {
 namespace {
 
-std::string folder_with(const std::string& name) { return name.substr(0, name.rfind('/') + 1); }
+// Those that are in no step's record, by name. Releases before format 6 saved only these.
+template <class Records>
+std::map<std::string, catalog::ArrayInfo> bare_marks_in(const Arrays& arrays,
+                                                        const Records& steps) {
+  std::set<ArrayId> recorded;
+  for (const auto& [name, step] : steps)
+    for (const auto& [array, then] : step.wrote) recorded.insert(array);
+  std::map<std::string, catalog::ArrayInfo> bare;
+  for (const catalog::ArrayInfo& array : arrays)
+    if (store::may_be_mark(array) && !recorded.contains(array.id)) bare[array.name] = array;
+  return bare;
+}
+
+Status set_undone(StoreConnection& store, const catalog::ArrayInfo& mark, bool is_undone) {
+  const auto placed = store::Placed::of(mark, store.map());
+  const auto clear = [&](const Done<>& done) {
+    store::resume_steps(store.client().cluster(), placed, done);
+  };
+  const Status status = is_undone ? give_receipts(store, placed, {blocks::Receipts::kUndone})
+                                  : store.connection().await(clear).status();
+  return status.code == Code::kNotFound ? Status{} : status;
+}
+
+// Nothing shows what their steps wrote, so any that the backup lacks may have been undone.
+std::vector<ArrayId> later_bare_marks(const backup::Manifest& manifest, bool is_of_this_cluster,
+                                      const Arrays& chosen, const Arrays& present,
+                                      const StepRecords& records) {
+  const auto saved = bare_marks_in(manifest.contents.arrays, manifest.contents.steps);
+  std::set<std::string> owners;
+  for (const catalog::ArrayInfo& array : chosen)
+    if (!array.standing.is_tag && !catalog::is_coordinates(array.name)) owners.insert(array.owner);
+  std::vector<ArrayId> later;
+  bool is_same_history = is_of_this_cluster;
+  for (const auto& [name, mark] : bare_marks_in(present, records)) {
+    is_same_history |= saved.contains(name);
+    if (!saved.contains(name) && owners.contains(mark.owner)) later.push_back(mark.id);
+  }
+  return is_same_history ? later : std::vector<ArrayId>{};
+}
 
 }  // namespace
 
-// A folder counts as restored if it is selected, or all that Python's steps had saved in it is.
-RestoredPlaces::RestoredPlaces(const backup::Contents& contents, const Arrays& chosen,
-                               const std::vector<std::string>& selected)
-    : contents_(contents) {
-  for (const catalog::ArrayInfo& array : chosen) {
-    restored_.insert(array.id);
-    names_.insert(array.name);
+Status note_missing_marks(StoreConnection& store, const backup::Contents& contents,
+                          const Restored& restored, const Arrays& present) {
+  std::map<std::string, store::ReceiptKeys> by_owner;
+  for (const auto& [name, mark] : bare_marks_in(contents.arrays, contents.steps)) {
+    if (restored.contains(mark.id) ||
+        std::ranges::binary_search(present, name, {}, &catalog::ArrayInfo::name))
+      continue;
+    const std::string step = std::string(blocks::kPythonsPrefix) + name.substr(name.find('/') + 1);
+    if (const auto key = blocks::Receipts::key_of(blocks::private_name(step, mark.owner)))
+      by_owner[mark.owner].insert(*key);
   }
-  for (const std::string& text : selected)
-    if (catalog::Selection(text).is_prefix()) prefixes_.push_back(text);
-  for (const catalog::ArrayInfo& array : contents.arrays) saved_[array.id] = &array;
-  std::set<std::string> incomplete;
-  for (const auto& [name, step] : contents.steps) {
+  for (const catalog::ArrayInfo& array : contents.arrays) {
+    if (!restored.contains(array.id) || store::may_be_mark(array)) continue;
+    const auto placed = store::Placed::of(restored.at(array.id), store.map()).in_one_group();
+    if (Status added = give_receipts(store, placed, by_owner[array.owner]); !added.ok())
+      return added;
+  }
+  return {};
+}
+
+Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest,
+                        const Arrays& chosen, const std::vector<std::string>& selected,
+                        const Arrays& present) {
+  const Result<StepRecords> records = list_steps(store, {.arrays = present});
+  if (!records.ok()) return records.status();
+  std::set<ArrayId> results;
+  for (const auto& [name, step] : *records) {
     if (!blocks::mark_in(step.wrote)) continue;
-    for (const auto& [array, then] : step.wrote) {
-      if (then == blocks::kStepMark || !saved_.contains(array)) continue;
-      const std::string& now = saved_.at(array)->name;
-      (restored_.contains(array) ? folders_ : incomplete).insert(folder_with(now));
-      if (restored_.contains(array) && now != then) drafts_.insert(then);
-    }
+    for (const auto& [array, then] : step.wrote) results.insert(array);
   }
-  for (const std::string& folder : incomplete) folders_.erase(folder);
-}
-
-bool RestoredPlaces::includes(const std::string& name) const {
-  return names_.contains(name) || folders_.contains(folder_with(name)) ||
-         std::ranges::any_of(prefixes_, [&](const std::string& prefix) {
-           return catalog::Selection(prefix).includes(name, false);
-         });
-}
-
-bool RestoredPlaces::backup_holds(const std::string& step) const {
-  if (!contents_.steps.contains(step)) return false;
-  const std::optional<ArrayId> mark = blocks::mark_in(contents_.steps.at(step).wrote);
-  return !mark || (saved_.contains(*mark) && !was_undone(*mark));
-}
-
-bool RestoredPlaces::was_undone(ArrayId mark) const {
-  return contents_.receipts.contains(mark) &&
-         contents_.receipts.at(mark).contains(blocks::Receipts::kUndone);
-}
-
-Arrays RestoredPlaces::marks_of_restored_steps(const std::set<std::string>& left_out) const {
-  const auto is_restored = [&](const auto& item) {
-    const auto& [array, then] = item;
-    if (then == blocks::kStepMark || restored_.contains(array)) return true;
-    if (!saved_.contains(array)) return includes(then) || drafts_.contains(then);
-    return saved_.at(array)->name != then && includes(then);
-  };
-  Arrays marks;
-  for (const auto& [name, step] : contents_.steps) {
+  const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, results);
+  if (!names.ok()) return names.status();
+  const RestoredPlaces places(manifest.contents, chosen, selected);
+  const auto bare =
+      later_bare_marks(manifest, manifest.cluster == store.file().id, chosen, present, *records);
+  std::set<ArrayId> undone(bare.begin(), bare.end());
+  for (const auto& [name, step] : *records) {
     const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
-    if (mark && saved_.contains(*mark) && step.wrote.size() > 1 && !left_out.contains(name) &&
-        std::ranges::all_of(step.wrote, is_restored))
-      marks.push_back(*saved_.at(*mark));
+    if (mark && places.undoes(name, step.wrote, *names)) undone.insert(*mark);
   }
-  return marks;
-}
-
-bool RestoredPlaces::undoes(const std::string& name, const blocks::Written& wrote,
-                            const catalog::NamesOf::Reply& names) const {
-  if (backup_holds(name)) return false;
-  bool are_all_away = wrote.size() > 1;
-  for (const auto& [array, then] : wrote) {
-    if (then == blocks::kStepMark) continue;
-    if (names_.contains(then)) return true;
-    are_all_away &= includes(then) || drafts_.contains(then);
-    if (!names.contains(array)) continue;
-    are_all_away &= names.at(array).back() != then && !drafts_.contains(then);
-    for (const std::string& former : names.at(array))
-      if (names_.contains(former)) return true;
+  if (!undone.empty())
+    fmt::print("Python steps from after the backup that no longer count as saved: {}.\n",
+               undone.size());
+  std::set<std::pair<std::string, std::string>> back;  // An earlier restore may have undone them.
+  for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps())
+    if (!places.was_undone(mark.id)) back.emplace(mark.name, mark.owner);
+  for (const catalog::ArrayInfo& array : present) {
+    if (!undone.contains(array.id) && !back.contains({array.name, array.owner})) continue;
+    if (Status set = set_undone(store, array, undone.contains(array.id)); !set.ok()) return set;
   }
-  return are_all_away;
+  return {};
 }
 
 }  // namespace tarn::cli

@@ -2,6 +2,7 @@
 #include "base/layout/layout.hpp"
 #include "cli/backup/choosing.hpp"
 #include "cli/backup/marks.hpp"
+#include "cli/backup/restored_places.hpp"
 #include "cli/backup/shelf.hpp"
 #include "cli/backup/steps.hpp"
 #include "cli/survey.hpp"
@@ -234,13 +235,16 @@ class RestoreRun {
 
   // The names come first, so that no job finds its arrays without them. They lapse if those go.
   Status add_steps() {
-    if (manifest_.contents.steps.empty() || !selection_.new_name.empty()) return {};
+    if (!selection_.new_name.empty()) return {};
+    const auto is_prefix = [](const std::string& name) { return name.ends_with('/'); };
+    if (manifest_.contents.steps.empty() && std::ranges::none_of(selection_.names, is_prefix))
+      return {};
     const auto gone = store_.ask<catalog::ArrayInfo>(&store::Client::create,
                                                      catalog::ArrayInfo{.name = pending_name("")});
     if (!gone.ok()) return gone.status();
     if (Status removed = remove({*gone}); !removed.ok()) return removed;
     return restore_steps(store_, manifest_.contents, chosen_, restored(), gone->id,
-                         selection_.names.empty());
+                         selection_.names);
   }
 
   Status review_marks() {

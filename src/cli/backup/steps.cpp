@@ -1,7 +1,6 @@
 #include "cli/backup/steps.hpp"
 
-#include "cli/backup/marks.hpp"
-#include "store/catalog/hidden_names.hpp"
+#include "cli/backup/restored_places.hpp"
 #include "store/catalog/numbering.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/committer.hpp"
@@ -145,29 +144,68 @@ bool has_other_results(const blocks::NameRecord& now, const blocks::SavedName& s
   return has_results;
 }
 
-std::set<std::string> names_to_leave(const StepRecords& present, const backup::Contents& contents,
-                                     const Arrays& chosen) {
+struct Contest {
+  std::set<std::string> lost;  // The backup's names that other jobs keep.
+  // Those jobs may have yet to reach these, which must not then be skipped.
+  std::set<std::string> open;
+};
+
+Contest contest_for(const StepRecords& present, const backup::Contents& contents,
+                    const Arrays& chosen) {
   std::map<ArrayId, std::string> restored_names;
   for (const catalog::ArrayInfo& array : chosen) restored_names[array.id] = array.name;
   const auto is_restored = [&](const auto& item) {
     return item.second != blocks::kStepMark && restored_names.contains(item.first);
   };
-  const auto user_in = [](const std::string& name) {
-    return name.substr(0, name.size() - blocks::plain_name(name).size());
+  const auto user_and_is_python = [](const std::string& name) {
+    const std::string plain = blocks::plain_name(name);
+    return std::pair(name.substr(0, name.size() - plain.size()),
+                     plain.starts_with(blocks::kPythonsPrefix));
   };
-  std::set<std::string> names;
-  std::set<std::string> users;
+  Contest contest;
+  std::set<std::pair<std::string, bool>> rivals;
   for (const auto& [name, step] : contents.steps) {
     if (!present.contains(name) || std::ranges::none_of(step.wrote, is_restored) ||
         !has_other_results(present.at(name), step, restored_names))
       continue;
-    names.insert(name);
-    if (!step.is_idle) users.insert(user_in(name));
+    contest.lost.insert(name);
+    if (!step.is_idle) rivals.insert(user_and_is_python(name));
   }
-  // A job that has taken some of the names would skip those that it has yet to reach.
-  for (const auto& [name, step] : contents.steps)
-    if (users.contains(user_in(name))) names.insert(name);
-  return names;
+  for (const auto& [name, step] : contents.steps) {
+    // All that a Python step writes is new, so that would not show whose it is.
+    if (const auto own = user_and_is_python(name); rivals.contains(own))
+      (own.second ? contest.lost : contest.open).insert(name);
+  }
+  return contest;
+}
+
+// Its function will run, and it will be skipped only if it then writes just these arrays.
+blocks::SavedName only_for(blocks::Written arrays, ArrayId gone) {
+  arrays.try_emplace(gone);
+  return {std::move(arrays), true};
+}
+
+// The names that a later C++ step's arrays had may be free now, for its job to make them anew.
+Status free_later_names(StoreConnection& store, const StepRecords& present,
+                        const RestoredPlaces& places, ArrayId gone, blocks::SavedNames& steps) {
+  std::set<ArrayId> arrays;
+  for (const auto& [name, step] : present)
+    for (const auto& [array, then] : step.wrote)
+      if (!step.gone.contains(array)) arrays.insert(array);
+  const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, arrays);
+  if (!names.ok()) return names.status();
+  const auto is_taken = [&](const auto& item) { return places.has_array_named(item.second); };
+  StepRecords later;
+  for (const auto& [name, step] : present) {
+    if (!step.is_idle && !blocks::mark_in(step.wrote) && step.gone.size() < step.wrote.size() &&
+        !std::ranges::all_of(step.wrote, is_taken) && places.has_cleared(name, step.wrote, *names))
+      later.emplace(name, step);
+  }
+  const auto parted = find_parted(store, later);
+  if (!parted.ok()) return parted.status();
+  for (const auto& [name, step] : later)
+    if (!parted->contains(name)) steps.emplace(name, only_for(step.wrote, gone));
+  return {};
 }
 
 // A step that wrote nothing is known to be saved for the arrays that are still here, too.
@@ -177,40 +215,6 @@ void keep_open_arrays(const blocks::NameRecord& now, blocks::SavedName& step) {
     if (!now.gone.contains(item.first) && step.wrote.size() < blocks::kMaxNamedArrays)
       step.wrote.insert(item);
   }
-}
-
-Status give_receipts(StoreConnection& store, const store::Placed& array, store::ReceiptKeys keys) {
-  const auto add = [&](const Done<>& done) {
-    store::add_receipts(store.client().cluster(), array, std::move(keys), done);
-  };
-  return store.connection().await(add).status();
-}
-
-Status set_undone(StoreConnection& store, const catalog::ArrayInfo& mark, bool is_undone) {
-  const auto placed = store::Placed::of(mark, store.map());
-  const auto clear = [&](const Done<>& done) {
-    store::resume_steps(store.client().cluster(), placed, done);
-  };
-  const Status status = is_undone ? give_receipts(store, placed, {blocks::Receipts::kUndone})
-                                  : store.connection().await(clear).status();
-  return status.code == Code::kNotFound ? Status{} : status;
-}
-
-// Nothing shows what their steps wrote, so any that the backup lacks may have been undone.
-std::vector<ArrayId> later_bare_marks(const backup::Manifest& manifest, bool is_of_this_cluster,
-                                      const Arrays& chosen, const Arrays& present,
-                                      const StepRecords& records) {
-  const auto saved = bare_marks_in(manifest.contents.arrays, manifest.contents.steps);
-  std::set<std::string> owners;
-  for (const catalog::ArrayInfo& array : chosen)
-    if (!array.standing.is_tag && !catalog::is_coordinates(array.name)) owners.insert(array.owner);
-  std::vector<ArrayId> later;
-  bool is_same_history = is_of_this_cluster;
-  for (const auto& [name, mark] : bare_marks_in(present, records)) {
-    is_same_history |= saved.contains(name);
-    if (!saved.contains(name) && owners.contains(mark.owner)) later.push_back(mark.id);
-  }
-  return is_same_history ? later : std::vector<ArrayId>{};
 }
 
 }  // namespace
@@ -266,6 +270,13 @@ Status add_steps_in(StoreConnection& store, const store::Snapshot& snapshot, Ste
   return {};
 }
 
+Status give_receipts(StoreConnection& store, const store::Placed& array, store::ReceiptKeys keys) {
+  const auto add = [&](const Done<>& done) {
+    store::add_receipts(store.client().cluster(), array, std::move(keys), done);
+  };
+  return store.connection().await(add).status();
+}
+
 Status restore_receipts(StoreConnection& store, const backup::Contents& contents,
                         const Restored& restored) {
   // Backups by earlier releases may lack some.
@@ -281,69 +292,17 @@ Status restore_receipts(StoreConnection& store, const backup::Contents& contents
   return {};
 }
 
-Status note_missing_marks(StoreConnection& store, const backup::Contents& contents,
-                          const Restored& restored, const Arrays& present) {
-  std::map<std::string, store::ReceiptKeys> by_owner;
-  for (const auto& [name, mark] : bare_marks_in(contents.arrays, contents.steps)) {
-    if (restored.contains(mark.id) ||
-        std::ranges::binary_search(present, name, {}, &catalog::ArrayInfo::name))
-      continue;
-    const std::string step = std::string(blocks::kPythonsPrefix) + name.substr(name.find('/') + 1);
-    if (const auto key = blocks::Receipts::key_of(blocks::private_name(step, mark.owner)))
-      by_owner[mark.owner].insert(*key);
-  }
-  for (const catalog::ArrayInfo& array : contents.arrays) {
-    if (!restored.contains(array.id) || store::may_be_mark(array)) continue;
-    const auto placed = store::Placed::of(restored.at(array.id), store.map()).in_one_group();
-    if (Status added = give_receipts(store, placed, by_owner[array.owner]); !added.ok())
-      return added;
-  }
-  return {};
-}
-
-Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest,
-                        const Arrays& chosen, const std::vector<std::string>& selected,
-                        const Arrays& present) {
-  const Result<StepRecords> records = list_steps(store, {.arrays = present});
-  if (!records.ok()) return records.status();
-  std::set<ArrayId> results;
-  for (const auto& [name, step] : *records) {
-    if (!blocks::mark_in(step.wrote)) continue;
-    for (const auto& [array, then] : step.wrote) results.insert(array);
-  }
-  const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, results);
-  if (!names.ok()) return names.status();
-  const RestoredPlaces places(manifest.contents, chosen, selected);
-  const auto bare =
-      later_bare_marks(manifest, manifest.cluster == store.file().id, chosen, present, *records);
-  std::set<ArrayId> undone(bare.begin(), bare.end());
-  for (const auto& [name, step] : *records) {
-    const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
-    if (mark && places.undoes(name, step.wrote, *names)) undone.insert(*mark);
-  }
-  if (!undone.empty())
-    fmt::print("Python steps from after the backup that no longer count as saved: {}.\n",
-               undone.size());
-  std::set<std::pair<std::string, std::string>> back;  // An earlier restore may have undone them.
-  for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps())
-    if (!places.was_undone(mark.id)) back.emplace(mark.name, mark.owner);
-  for (const catalog::ArrayInfo& array : present) {
-    if (!undone.contains(array.id) && !back.contains({array.name, array.owner})) continue;
-    if (Status set = set_undone(store, array, undone.contains(array.id)); !set.ok()) return set;
-  }
-  return {};
-}
-
 Result<std::set<std::string>> names_of_other_jobs(StoreConnection& store,
                                                   const backup::Contents& contents,
                                                   const Arrays& chosen) {
   const Result<StepRecords> present = list_records(store, {});
   if (!present.ok()) return present.status();
-  return names_to_leave(*present, contents, chosen);
+  return contest_for(*present, contents, chosen).lost;
 }
 
 Status restore_steps(StoreConnection& store, const backup::Contents& contents, const Arrays& arrays,
-                     const Restored& restored, ArrayId gone, bool is_whole) {
+                     const Restored& restored, ArrayId gone,
+                     const std::vector<std::string>& selected) {
   constexpr std::size_t kBytesInRequest = std::size_t{256} << 10;
   blocks::Spread spread;
   std::map<ArrayId, ArrayId> originals;
@@ -362,14 +321,22 @@ Status restore_steps(StoreConnection& store, const backup::Contents& contents, c
   };
   const Result<StepRecords> present = list_records(store, {});
   if (!present.ok()) return present.status();
-  blocks::SavedNames chosen = steps_for(contents, restored, gone, is_whole);
+  blocks::SavedNames chosen = steps_for(contents, restored, gone, selected.empty());
+  const Contest contest = contest_for(*present, contents, arrays);
   std::size_t left_out = 0;
-  for (const std::string& name : names_to_leave(*present, contents, arrays))
-    left_out += chosen.erase(name);
+  for (const std::string& name : contest.lost) left_out += chosen.erase(name);
   if (left_out > 0)
     fmt::print("Left out the names of {} steps, as another job now uses some of them.\n", left_out);
-  for (auto& [name, step] : chosen)
+  for (auto& [name, step] : chosen) {
     if (present->contains(name)) keep_open_arrays(present->at(name), step);
+    if (contest.open.contains(name)) step = only_for(std::move(step.wrote), gone);
+  }
+  if (!selected.empty()) {
+    if (Status status =
+            free_later_names(store, *present, {contents, arrays, selected}, gone, chosen);
+        !status.ok())
+      return status;
+  }
   std::map<GroupId, blocks::SavedNames> by_home;
   for (auto& [name, step] : chosen)
     by_home[store::home_of(store.map(), blocks::plain_name(name))][name] = std::move(step);

@@ -4,6 +4,7 @@
 #include "backup/format.hpp"
 #include "cli/backup/choosing.hpp"
 #include "cli/store_connection.hpp"
+#include "store/client/steps.hpp"
 
 namespace tarn::cli {
 
@@ -20,6 +21,7 @@ Status add_steps_in(StoreConnection& store, const store::Snapshot& snapshot, Ste
 // The pending arrays of a restore, by their IDs in the backup.
 using Restored = std::map<ArrayId, catalog::ArrayInfo>;
 
+Status give_receipts(StoreConnection& store, const store::Placed& array, store::ReceiptKeys keys);
 // Blocks are spread anew, so each of an array's groups gets all its receipts.
 Status restore_receipts(StoreConnection& store, const backup::Contents& contents,
                         const Restored& restored);
@@ -30,19 +32,10 @@ Result<std::set<std::string>> names_of_other_jobs(StoreConnection& store,
                                                   const Arrays& chosen);
 
 // Gives the arrays their steps' names, which lapse again if they go. `gone` is an array that has
-// been removed, and stands for all others that those steps wrote. If it `is_whole`, it also
+// been removed, and stands for all others that those steps wrote. With nothing `selected`, it also
 // restores the names that have no array left.
 Status restore_steps(StoreConnection& store, const backup::Contents& contents, const Arrays& arrays,
-                     const Restored& restored, ArrayId gone, bool is_whole);
-
-// Before format 6 a Python step left only its mark. If that stays in the backup, the step gets a
-// receipt in each array that it may have saved.
-Status note_missing_marks(StoreConnection& store, const backup::Contents& contents,
-                          const Restored& restored, const Arrays& present);
-
-// Gives Receipts::kUndone to the marks of the Python steps that the restore takes back.
-Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest,
-                        const Arrays& chosen, const std::vector<std::string>& selected,
-                        const Arrays& present);
+                     const Restored& restored, ArrayId gone,
+                     const std::vector<std::string>& selected);
 
 }  // namespace tarn::cli

@@ -12,7 +12,7 @@ int main(int, char** words) try {
   const std::string folder = words[1];
   const auto log = tarn::open<long, 1>(folder + "total");
   const auto count = [&] { const auto all = log.get(); return std::accumulate(all.begin(), all.end(), 0L); };
-  for (int day = 0; day < std::atoi(words[2]); ++day)
+  for (int day = words[3] ? std::atoi(words[3]) : 0; day < std::atoi(words[2]); ++day)
     tarn::step(tarn::named(folder + std::to_string(day)), [&] { log(count() % 12) += 1; });
   std::printf("%ld\n", count());
 } catch (const tarn::Error& error) { std::printf("error: %s\n", error.what()); }

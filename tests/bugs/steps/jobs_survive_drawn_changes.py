@@ -70,13 +70,15 @@ class Job:
             print(self.story)
             verdict(False, f"seed {SEED}, {self.kind}, after {self.story[-5:]}: {said}")
 
+    def count_to(self, days: int) -> str:
+        self.story.append(f"run {days}")
+        if self.kind == "cpp":
+            return must(CPP_JOB, self.folder, days, env=cluster.env).strip()
+        return ask(self.kind, self.folder, days)
+
     def run(self) -> None:
         self.days = max(self.state.saved, self.state.held) + draw.randint(1, 2)
-        if self.kind == "cpp":
-            said = must(CPP_JOB, self.folder, self.days, env=cluster.env).strip()
-        else:
-            said = ask(self.kind, self.folder, self.days)
-        self.story.append(f"run {self.days}")
+        said = self.count_to(self.days)
         if said == str(self.days):
             self.state = State(self.days, self.days, has_loss=self.state.has_loss)
             settled = ask("settle", f"{self.folder}{draw.randrange(self.days)}")
@@ -238,9 +240,12 @@ def move_to_a_new_cluster(nodes: int, *selection: str) -> None:
 
 
 def lose_the_next_runs() -> None:
+    cpp = jobs[0]
+    cpp.change(Job.start_afresh)  # Its array then lies on all the nodes.
+    cpp.change(Job.back_up)
     settle(cluster)
     kill(cluster, 5)
-    for job in jobs * 4:
+    for job in [*jobs, cpp, cpp] * 4:
         job.run()
     lose_disk(cluster, 3, 4)
     start(cluster, 3, 4, 5)
@@ -252,6 +257,11 @@ def lose_the_next_runs() -> None:
     for job in jobs:
         job.story.append("loss")
         job.state = job.state._replace(has_loss=True)
+    said = must(CPP_JOB, cpp.folder, cpp.days + 1, cpp.days, env=cluster.env)
+    cpp.check("--resume-steps" in said, f"a new step on an accepted array gave {said}")
+    tarn("accept", "--resume-steps", cpp.name)
+    said = cpp.count_to(cpp.days)
+    cpp.check(said == str(cpp.days) or "saved before" in said, said)
 
 
 use(Cluster(3))
