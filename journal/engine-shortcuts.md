@@ -23,7 +23,7 @@ This was reading, not proof. "New" marks the checks that it added.
 | stand-ins | the silent node holds no writes, and has exchanged no work | `WorkerGroup::needs`, and each worker's record of its real calls (`Peers`) | the step is replayed |
 | early uploads | a finished block won't be written again | writing to a page drops its upload (`Pager::hold`), and the save takes only a durable one of its own transaction | it is uploaded again |
 | kept copies | the last launch didn't write that array | that launch's real writes (`LaunchBlocks::keep_copies_of`) | they are dropped |
-| prefetches | the loop reads what it did last time | values are fetched in this launch, and [only those are given](bugs/prefetch-gave-a-value-it-lacked.md) (new) | an ordinary read |
+| prefetches | the loop reads what it did last time | values are fetched in this launch, and a place is empty until its reply has come (`Prefetch::find`) | an ordinary read |
 | footprints | a lone loop touches the same groups as last time | a block outside the snapshot has no home (`LaunchBlocks::home_of`) | a wider snapshot |
 | overlapped steps | the shared snapshot is still current | [`Chain::check_is_current`](bugs/stale-read-after-an-overlapped-step.md) (new), and the commit's claim | the step waits for a new one |
 

@@ -23,7 +23,7 @@ std::optional<Bits> Prefetch::find(std::uint64_t address, std::uint32_t& hint) c
   std::size_t at = hint - std::min(hint, kNear);
   while (at < end && addresses_[at] != address) ++at;
   if (at >= end) at = std::ranges::lower_bound(addresses_, address) - addresses_.begin();
-  if (at == addresses_.size() || addresses_[at] != address || !is_fetched_[at]) return std::nullopt;
+  if (at == addresses_.size() || addresses_[at] != address) return std::nullopt;
   hint = static_cast<std::uint32_t>(at);
   return values_[at];
 }
@@ -52,7 +52,6 @@ void Prefetch::learn_from(Prefetch& last) {
   addresses_.erase(std::unique(addresses_.begin(), addresses_.end()), addresses_.end());
   if (addresses_.size() < kFewestAddresses) addresses_.clear();
   values_.resize(addresses_.size());
-  is_fetched_.resize(addresses_.size());
 }
 
 // Homes may have changed since the last launch, and its snapshot may have had more groups.
@@ -75,10 +74,7 @@ std::size_t Prefetch::start(const std::shared_ptr<Prefetch>& self, Launch& launc
       lists.emplace_back();
       ++self->awaited_;
     }
-    for (count += end - at; at < end; ++at) {
-      lists.back().push_back(at);
-      self->is_fetched_[at] = true;
-    }
+    for (count += end - at; at < end; ++at) lists.back().push_back(at);
   }
   for (auto& [node, lists] : requests) {
     for (std::vector<std::uint32_t>& positions : lists) {

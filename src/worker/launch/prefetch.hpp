@@ -42,7 +42,6 @@ class Prefetch {
   std::size_t most_ = 0;                  // Addresses.
   std::vector<std::uint64_t> addresses_;  // In order.
   std::vector<std::optional<Bits>> values_;
-  std::vector<bool> is_fetched_;  // Not if its block is here, which a stand-in can change.
   std::atomic<std::size_t> awaited_ = 0;
   std::uint32_t pause_ = 0;  // Launches until it learns again, after a guess that was of no use.
   std::uint32_t next_pause_ = 1;
