@@ -171,11 +171,10 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
   if (std::optional<process_state::Collected>& collected = *result) {
     outcome.thread = collected->left.state;
     outcome.statics = std::move(collected->statics);
-    const bool is_divided = segments::divide(message);
     if (collected->left.has_unseen_state || collected->left.has_used_files ||
-        (!is_divided && !message.job.is_replay && ambient::has_made_foreign_call()))
+        (!message.job.is_replay && ambient::has_made_foreign_call()))
       outcome.status = {Code::kNeedsSerial};
-    if (is_divided) segments::conclude(launch, collected->left, outcome);
+    if (segments::divide(message)) segments::conclude(launch, collected->left, outcome);
   }
 }
 

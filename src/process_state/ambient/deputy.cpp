@@ -84,6 +84,11 @@ void send_to_program_now() {
     refuse_from_body(kNeedsProgram);
 }
 
+bool go_on_as_trial() {
+  if (is_appointed) note_foreign_call();
+  return is_appointed;
+}
+
 void note_synchronisation() {
   if (program_has_threads) send_to_program_now();
 }

@@ -16,5 +16,8 @@ void send_to_program();
 // which these make it do at once, if it is in a body's code.
 void send_to_program_now();
 void note_synchronisation();  // If the program has other threads.
+// The launch goes on, but only its failure can be kept, which leaves the program as it was. False
+// unless this worker is a deputy.
+bool go_on_as_trial();
 
 }  // namespace tarn::ambient::deputy

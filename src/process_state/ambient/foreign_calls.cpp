@@ -98,11 +98,13 @@ void watch_foreign_calls() {
     tarn_watched_functions[count - 1] = function;
     return globals::address_of(tarn_call_watchers) + (count - 1) * TARN_WATCHER_BYTES;
   });
-  are_all_watched = count <= tarn_watched_functions.size();
+  are_all_watched = count <= tarn_watched_functions.size() && !globals::has_unwrapped_calls();
 #endif
 }
 
 bool has_made_foreign_call() { return !are_all_watched || tarn_made_foreign_call; }
+
+void note_foreign_call() { tarn_made_foreign_call = true; }
 
 void forget_foreign_calls() { tarn_made_foreign_call = false; }
 

@@ -8,6 +8,7 @@ namespace tarn::ambient {
 void watch_foreign_calls();
 
 bool has_made_foreign_call();
+void note_foreign_call();
 void forget_foreign_calls();
 
 }  // namespace tarn::ambient

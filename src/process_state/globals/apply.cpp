@@ -129,6 +129,8 @@ class Installation {
       if (!arena.claim(block)) std::_Exit(EXIT_FAILURE);
       arena.pin(block.begin);
     }
+    // A body may order or hash its pointers, so a replay must give it the same ones.
+    arena.forget_history(Zone::kBodies);
   }
 
   Status make_room(Arena& arena, const Changes& changes) {

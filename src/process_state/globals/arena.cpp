@@ -71,6 +71,16 @@ bool Arena::release(Address block) {
   return true;
 }
 
+void Arena::forget_history(Zone zone) {
+  for (Region& region :
+       std::span(regions_).subspan(static_cast<std::size_t>(zone) * kSizes, kSizes)) {
+    region.free.clear();
+    for (std::size_t number = region.slots.size(); number-- > 0;) {
+      if (!region.slots[number].live) region.free.push_back(static_cast<std::uint32_t>(number));
+    }
+  }
+}
+
 std::optional<Range> Arena::find(Address pointer) const {
   const Slot* slot = live_slot(pointer);
   if (slot == nullptr) return std::nullopt;

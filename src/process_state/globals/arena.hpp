@@ -31,6 +31,8 @@ class Arena {
   bool claim(const Range& block);
   // False, with no effect, if the block is pinned or was never this process's.
   bool release(Address block);
+  // From now on, the zone's new addresses depend only on which blocks it has, and not on its past.
+  void forget_history(Zone zone);
 
   std::optional<Range> find(Address pointer) const;
   std::vector<Range> blocks_in(Zone zone) const;

@@ -5,7 +5,9 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/check.hpp"
@@ -147,6 +149,29 @@ void apply_to(const Object& object, const Redirects& functions) {
   protect_tables(object, 0, PROT_READ);
 }
 
+// Looks for x86-64's `call *slot(%rip)`. The code that starts and ends a program always has two.
+bool calls_past_jump_table(const Object& object) {
+  constexpr std::string_view kCall = "\xff\x15";
+  const std::span symbols = object.symbols();
+  std::set<Address> slots;
+  for (const Elf64_Rela& entry : object.relocations()) {
+    if (ELF64_R_TYPE(entry.r_info) != kTableRelocation) continue;
+    const std::string_view name = object.name_of(symbols[ELF64_R_SYM(entry.r_info)]);
+    if (name != "__libc_start_main" && name != "__cxa_finalize")
+      slots.insert(object.base() + entry.r_offset);
+  }
+  for (const Range& pages : object.code_pages()) {
+    std::int32_t distance = 0;
+    const std::string_view code(reinterpret_cast<const char*>(pages.begin),
+                                pages.size() - sizeof distance);
+    for (auto at = code.find(kCall); at != std::string_view::npos; at = code.find(kCall, at + 1)) {
+      std::memcpy(&distance, code.data() + at + kCall.size(), sizeof distance);
+      if (slots.contains(pages.begin + at + kCall.size() + sizeof distance + distance)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void move_objects(const std::vector<Move>& moves) {
@@ -204,6 +229,8 @@ void wrap_calls(absl::FunctionRef<Address(std::string_view, Address)> wrap) {
     protect_tables(object, 0, PROT_READ);
   }
 }
+
+bool has_unwrapped_calls() { return std::ranges::any_of(own_objects(), calls_past_jump_table); }
 
 void redirect_pointers(const std::map<Address, Address>& functions) {
   const auto change = [&](Address place) {

@@ -34,6 +34,8 @@ void redirect(const Object& object, std::string_view name, Address function);
 // For each function of another object that the program's own modules call through a jump table:
 // makes those calls go to what `wrap` gives for its name and its address.
 void wrap_calls(absl::FunctionRef<Address(std::string_view, Address)> wrap);
+// Whether that misses some, as it does in code that was compiled with -fno-plt.
+bool has_unwrapped_calls();
 
 // In a worker, after mark_start(): where the data of the program or a system library was loaded
 // with a pointer to a function that is a key here, it has its value from now on.

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <cwchar>
 
+#include "process_state/ambient/deputy.hpp"
 #include "process_state/globals/start.hpp"
 #include "process_state/interposed/interposed.hpp"
 
@@ -13,6 +14,11 @@ namespace {
 // Only the program itself has that state.
 void ask_for_program(const void* code, const char* cause) {
   if (descriptors_of(code) != nullptr) ask_for_caller(cause);
+}
+
+// The call overwrites its whole buffer, so a worker's result is the program's.
+void note_buffer(const void* code, const char* cause) {
+  if (descriptors_of(code) != nullptr && !deputy::go_on_as_trial()) ask_for_caller(cause);
 }
 
 void read_zone_for(const void* code) {
@@ -76,17 +82,19 @@ void refuse_listing(const void* code, const char* name) {
 
 #define TARN_SHARES(name) \
   "the body calls " #name ", whose buffer all threads share. Use " #name "_r, or another function"
-#define TARN_BUFFERED(Result, name, parameters, arguments)                             \
+#define TARN_BUFFERED(Result, name, parameters, arguments)                         \
+  TARN_INTERPOSE(Result, name, parameters, note_buffer(caller, TARN_SHARES(name)); \
+                 return real arguments)
+#define TARN_STATEFUL(Result, name, parameters, arguments)                             \
   TARN_INTERPOSE(Result, name, parameters, ask_for_program(caller, TARN_SHARES(name)); \
                  return real arguments)
-#define TARN_SPLITS_TIME(Result, name, note_zone)            \
-  TARN_INTERPOSE(Result, name, (const std::time_t* time),    \
-                 ask_for_program(caller, TARN_SHARES(name)); \
-                 note_zone(); return real(time))
+#define TARN_SPLITS_TIME(Result, name, note_zone)                                                 \
+  TARN_INTERPOSE(Result, name, (const std::time_t* time), note_buffer(caller, TARN_SHARES(name)); \
+                 note_zone; return real(time))
 
-TARN_SPLITS_TIME(std::tm*, gmtime, note_zone_used)
-TARN_SPLITS_TIME(std::tm*, localtime, note_zone_read)
-TARN_SPLITS_TIME(char*, ctime, note_zone_read)
+TARN_SPLITS_TIME(std::tm*, gmtime, note_zone_used())
+TARN_SPLITS_TIME(std::tm*, localtime, read_zone_for(caller))
+TARN_SPLITS_TIME(char*, ctime, read_zone_for(caller))
 TARN_BUFFERED(char*, asctime, (const std::tm* parts), (parts))
 TARN_BUFFERED(char*, ecvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
 TARN_BUFFERED(char*, fcvt, (double x, int digits, int* point, int* sign), (x, digits, point, sign))
@@ -95,11 +103,11 @@ TARN_BUFFERED(char*, qecvt, (long double x, int digits, int* point, int* sign),
 TARN_BUFFERED(char*, qfcvt, (long double x, int digits, int* point, int* sign),
               (x, digits, point, sign))
 TARN_BUFFERED(char*, l64a, (long number), (number))
-TARN_BUFFERED(std::tm*, getdate, (const char* text), (text))
-TARN_BUFFERED(char*, tmpnam, (char* out), (out))
+TARN_STATEFUL(std::tm*, getdate, (const char* text), (text))
+TARN_STATEFUL(char*, tmpnam, (char* out), (out))
 TARN_BUFFERED(char*, ether_ntoa, (const void* address), (address))
 TARN_BUFFERED(void*, ether_aton, (const char* text), (text))
-TARN_BUFFERED(char*, strtok, (char* text, const char* separators), (text, separators))
+TARN_STATEFUL(char*, strtok, (char* text, const char* separators), (text, separators))
 
 TARN_INTERPOSE(void, tzset, (), read_zone_for(caller); real())
 TARN_INTERPOSE(std::tm*, localtime_r, (const std::time_t* time, std::tm* parts),
