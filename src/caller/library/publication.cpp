@@ -128,8 +128,12 @@ class Publisher {
     if (wanted_.step != nullptr) {
       note_written(target, name);
       keys.erase(blocks::Receipts::kAcceptedLoss);
-      const auto own = blocks::Receipts::key_of(
-          blocks::private_name(wanted_.step->name(), program_.connection->user()));
+      const auto key_of = [this](const std::string& step) {
+        return blocks::Receipts::key_of(blocks::private_name(step, program_.connection->user()));
+      };
+      for (const std::string& result : wanted_.step->redone())
+        if (const auto key = key_of(result)) keys.insert(*key);
+      const auto own = key_of(wanted_.step->name());
       if (own && keys.erase(*own) > 0 && !wanted_.step->is_asked_again())
         raise(kWhat, store::saved_in_original());
     }

@@ -61,6 +61,8 @@ Result<Record> open_named(loops::Program& program, const std::string& name) {
       [&](store::Client& store, auto done) { store.open(name, std::move(done)); });
 }
 
+std::string redoing_of(ArrayId result) { return fmt::format("\tredone\t{}", number(result)); }
+
 // If so, the array that has the name now may be from the same backup.
 bool had_lost_before_restore(const std::vector<std::string>& names, const std::string& name) {
   const auto restored = std::ranges::find(names, catalog::kRestoredMark);
@@ -102,10 +104,22 @@ blocks::NameRecord NamedTry::read_record() const {
 
 blocks::FindReceipts::Reply NamedTry::find_receipts(
     const std::vector<store::Placed>& arrays) const {
+  return find_receipts(arrays, name_);
+}
+
+blocks::FindReceipts::Reply NamedTry::find_receipts(const std::vector<store::Placed>& arrays,
+                                                    const std::string& name) const {
   return checked(what_, program_.connection->ask<blocks::FindReceipts::Reply>(
                             [&](store::Client& store, auto done) {
-                              store::find_receipts(store.cluster(), name_, arrays, std::move(done));
+                              store::find_receipts(store.cluster(), name, arrays, std::move(done));
                             }));
+}
+
+std::vector<std::string> NamedTry::redone() const {
+  std::vector<std::string> names;
+  for (const auto& [array, then] : record_.wrote)
+    if (is_asked_again() && then != blocks::kStepMark) names.push_back(redoing_of(array));
+  return names;
 }
 
 std::optional<ArrayId> NamedTry::mark() const {
@@ -208,12 +222,14 @@ NamedTry::Holder NamedTry::holder_of(const std::string& name, ArrayId own, bool 
   };
   if (!mark()) return was_named_by(catalog::kRestoredMark) ? Holder::kRestored : Holder::kOther;
   // The step's name still stands, whatever has become of its results.
-  const auto held = find_receipts({store::Placed::of(*now, *program_.connection->map())});
+  const std::vector placed{store::Placed::of(*now, *program_.connection->map())};
+  const auto held = find_receipts(placed);
   if (!held.accepted.empty()) return Holder::kOther;
   if (!held.holders.empty()) return Holder::kCopy;
   std::erase(names, catalog::kRestoredMark);
-  return !is_undone && was_named_by(catalog::kStepsResultMark) ? Holder::kLaterResult
-                                                               : Holder::kOther;
+  const bool is_later = !is_undone && was_named_by(catalog::kStepsResultMark) &&
+                        find_receipts(placed, redoing_of(own)).holders.empty();
+  return is_later ? Holder::kLaterResult : Holder::kOther;
 }
 
 bool NamedTry::is_mark_undone() const {

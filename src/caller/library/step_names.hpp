@@ -27,6 +27,9 @@ class NamedTry {
   bool is_skipped() const { return plan_ == Plan::kSkip; }
   // Its mark was removed, so it may write arrays that hold it already.
   bool is_asked_again() const { return plan_ == Plan::kRunAgain; }
+  // Then its new results get a receipt of each of these names. That tells the steps which went on
+  // from its old results that the new ones are no later step's.
+  std::vector<std::string> redone() const;
   // That of the saved step, if it is still there.
   std::optional<ArrayId> mark() const;
   std::string usual_mark_name() const { return store::kMarksPrefix + given_name_; }
@@ -67,6 +70,8 @@ class NamedTry {
   bool was_mark_removed() const;
   blocks::NameRecord read_record() const;
   blocks::FindReceipts::Reply find_receipts(const std::vector<store::Placed>& arrays) const;
+  blocks::FindReceipts::Reply find_receipts(const std::vector<store::Placed>& arrays,
+                                            const std::string& name) const;
   std::optional<store::Naming> idle_naming(store::Naming naming) const;
   // False if the arrays are just those for which the step is known to be saved.
   bool are_new(const std::set<ArrayId>& written) const;

@@ -27,6 +27,7 @@ def replace(name, source, more=0): save(open_dataarray(source) + more, name, mod
 def replace_loaded(name, source): save(open_dataarray(source).load() * 1, name, mode="w")
 def replace_padded(name, source): save(open_dataarray(source).pad(x=(0, 1), constant_values=0), name, mode="w")
 def reset(name, step): tarn.step(lambda: save(xr.DataArray(np.zeros(12, int), dims="x"), name, mode="w"), name=step)
+def values(name): return tarn.open(name)[...].tolist()
 def create(name): tarn.create(name, 12, "int64", distribution="cyclic", block=[1], dims=["x"])
 
 def total(folder, days):

@@ -38,6 +38,10 @@ def names(prefix: str) -> list[str]:
     return [name for name in ast.literal_eval(call("names", prefix)) if "@" not in name]
 
 
+def values(name: str) -> list[int]:
+    return ast.literal_eval(call("values", name))
+
+
 def tarn(*words: object) -> None:
     must(TARN, *words, env=cluster.env)
 
@@ -260,8 +264,10 @@ def lose_the_next_runs() -> None:
     said = must(CPP_JOB, cpp.folder, cpp.days + 1, cpp.days, env=cluster.env)
     cpp.check("--resume-steps" in said, f"a new step on an accepted array gave {said}")
     tarn("accept", "--resume-steps", cpp.name)
-    said = cpp.count_to(cpp.days)
-    cpp.check(said == str(cpp.days) or "saved before" in said, said)
+    for day in [day for day, count in enumerate(values(cpp.name)) if count == 0]:
+        before = sum(values(cpp.name))
+        said = must(CPP_JOB, cpp.folder, day + 1, day, env=cluster.env).strip()
+        cpp.check(said == str(before + 1) or "saved before" in said, f"lost day {day} gave {said}")
 
 
 use(Cluster(3))
