@@ -100,10 +100,13 @@ class Filter {
   // As load(), with a flag that libseccomp lacks: no signal interrupts a call that the listener has
   // taken up. Linux has that from 5.19. Gives the listener, or -1 and errno.
   int load_with_listener() {
-    const os::Descriptor file(::memfd_create("filter", MFD_CLOEXEC));
-    if (!write_to(file.get()).ok()) return errno = -error_, -1;
+    std::array<int, 2> ends{};  // A limit on the size of files would bind one in memory too.
+    if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return -1;
+    const os::Descriptor from(ends[0]);
+    const os::Descriptor to(ends[1]);
+    if (!write_to(to.get()).ok()) return errno = -error_, -1;
     std::vector<sock_filter> code(BPF_MAXINSNS);
-    const ssize_t bytes = ::pread(file.get(), code.data(), code.size() * sizeof code[0], 0);
+    const ssize_t bytes = ::read(from.get(), code.data(), code.size() * sizeof code[0]);
     if (bytes < 0) return -1;
     const sock_fprog program{static_cast<std::uint16_t>(bytes / sizeof code[0]), code.data()};
     const auto load_with = [&](std::uint64_t flag) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <seccomp.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -85,6 +86,14 @@ TEST_P(ConfinementTest, HidesABackupWhereverItGoes) {
   cluster_.kill(0);
   cluster_.restart();
   check(program_);
+}
+
+TEST_P(ConfinementTest, IsSetUpWhileNoFileMayGrow) {
+  const rlimit none{0, RLIM_INFINITY};
+  Program other(cluster_, GetParam());
+  ASSERT_EQ(::prlimit(cluster_.pid(0), RLIMIT_FSIZE, &none, nullptr), 0);
+  ASSERT_EQ(other.start().message, "");
+  EXPECT_EQ(other.probe("thread"), "ok");
 }
 
 TEST_P(ConfinementTest, ChangesNoFileOutsideItsFolder) {
