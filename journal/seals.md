@@ -7,7 +7,8 @@ that out, and so resume with no operator?
 agree, B has not caught up since, because it would have needed A's report.
 
 One history passes unseen. The cluster is stopped, and A stays down while `tarn recover` resumes B and C. Then B is rolled back to that very stop,
-and C is emptied. The three disks then hold the same bytes as after a plain stop and a new disk, so every design treats the two alike.
+and C is emptied. The three disks then hold the same bytes as after a plain stop and a new disk, so every design treats the two alike. The same holds if A
+ran meanwhile, but could write nothing. To keep A silent until it can would let one full disk stop the cluster's start.
 
 **After a crash, no design can.** Compare two histories in which A never stops:
 

@@ -13,7 +13,10 @@ same reason, a replica whose voters had all left the group was dropped without b
 its log with its successors' before it is dropped. The replicas that a node starts with report a rollback once between them, so a late one doesn't
 end the new keys again.
 
-**Tests.** That case, and `store.Rollbacks`.
+A second test found that a split since the rollback still erased the kept history, as the other history's children stayed. They are now emptied too,
+and begin again from the kept parent. If one of them still serves, the command refuses and changes nothing.
+
+**Tests.** That case, `recovery/keeping_the_true_history_after_a_split_erases_it`, and `store.Rollbacks`.
 
 **Cost.** Version 5 of the log's records. A returned node frees a replaced replica a few seconds later.
 

@@ -18,4 +18,5 @@ a parent until the children have left it. A node is `up`, and a learner is promo
 
 **The case changed.** It expected the groups to resume with no operator. But one that has yet to leave node 1 then has a restarted voter beside an empty one,
 which [must wait](empty-disk-vouched-for-a-rollback.md). So the case runs a plain `tarn recover`, which was refused before the fix. With the rule about forebears
-taken out, about 1,700 seeds of the simulator still passed, so its ordinary run doesn't guard this fix.
+taken out, about 1,700 seeds of the simulator still passed, so its ordinary run doesn't guard this fix. Nor did 650 seeds catch that once a drill lost a
+disk after a missed split.

@@ -103,10 +103,31 @@ bool are_of_one_history(const replication::ReplicaStatus& one,
                     other.eras.upper_bound(common));
 }
 
+using Overruled = std::map<NodeId, std::vector<GroupId>>;
+
+// Groups that have come of the other history must begin again, from their forebear's blocks.
+Status overrule_offspring(const Survey& survey, GroupId parent, Overruled& overruled) {
+  const catalog::GroupRange children = catalog::children_of(survey.map, parent);
+  for (std::uint32_t id = children.first; id < children.end(); ++id) {
+    const GroupId child{id};
+    if (survey_group(survey, child).leader) {
+      return fault(Code::kBusy,
+                   "nothing changed, as {} has split since the rollback, and {} still serves what "
+                   "was written since. Put the emptied nodes' folders back, or also empty those "
+                   "of its nodes that `tarn status` doesn't name as holding lost writes",
+                   tarn::name_of(parent), tarn::name_of(child));
+    }
+    for (const auto& [node, log] : reports_on(survey, child))
+      if (log.last_index > 0 && !log.is_astray) overruled[node].push_back(child);
+    if (Status later = overrule_offspring(survey, child, overruled); !later.ok()) return later;
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<std::map<NodeId, std::vector<GroupId>>> plan_overruling(const Survey& survey) {
-  std::map<NodeId, std::vector<GroupId>> overruled;
+Result<Overruled> plan_overruling(const Survey& survey) {
+  Overruled overruled;
   for (const GroupSurvey& group : survey.groups) {
     if (group.leader) continue;
     const auto logs = reports_on(survey, group.id);
@@ -132,6 +153,8 @@ Result<std::map<NodeId, std::vector<GroupId>>> plan_overruling(const Survey& sur
       }
       overruled[node].push_back(group.id);
     }
+    if (!survey.nodes.at(proof->first)->store.undivided.contains(group.id)) continue;
+    if (Status later = overrule_offspring(survey, group.id, overruled); !later.ok()) return later;
   }
   return overruled;
 }

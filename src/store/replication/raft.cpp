@@ -401,6 +401,8 @@ ReplicaStatus Raft::status() const {
                        .is_whole = is_stored_whole_,
                        .is_astray = is_proof(),
                        .saved_commit = saved_commit_};
+  // A learner never stands for election, and so would name a dead leader for ever.
+  if (!loyal() && !contains(status.members.voters, local_.self)) status.leader.reset();
   if (!status.leader) {
     for (const auto& [index, era] : local_.entries.lineage().eras)
       if (index <= local_.commit) status.eras[index] = era.token;

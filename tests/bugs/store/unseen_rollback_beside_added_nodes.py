@@ -1,6 +1,7 @@
 """After the founders' disks are rolled back in place and not adopted, nodes that were added since undo no later write.
 
 Cause: a group that had moved to the added nodes had two majorities, and one replica's reports let both resume.
+That is fixed. But a retired group may now outlast the rollback on the added nodes, and its children are then led by nodes that no program calls.
 """
 
 # Open bug: expected to fail.
