@@ -41,6 +41,8 @@ def exchange():
     swapped, seen = False, 0
     while not swapped: swapped, seen = hot.compare_exchange(1, seen, seen + 1)
 def made(): return len(tarn.names(fresh))
+def gone(): return 1 - made()
+def make(): tarn.create(fresh + "a", 1)
 def length(): return len(tarn.open(own + "log"))
 
 for name in "a", "b": exactly_once(lambda: tarn.save(row(0), own + name))
@@ -59,6 +61,11 @@ run, count = {
     "save-growing": (lambda: tarn.save(row(0), fresh + "a", "a", append_dim="time"), made),
     "replace": (lambda: add("a"), lambda: all_of("a")),
     "named-step": (lambda: tarn.step(lambda: add("a"), name=fresh + "step"), lambda: all_of("a")),
+    "copy": (lambda: tarn.copy(own + "a", fresh + "a"), made),
+    "tag": (lambda: tarn.create_tag(fresh + "a", "v"), made),
+    "rename": (lambda: tarn.rename(fresh + "a", f"{own}renamed-{tries}"), gone),
+    "remove": (lambda: tarn.remove(fresh + "a"), gone),
+    "undelete": (lambda: tarn.undelete(fresh + "a"), made),
 }[sys.argv[1]]
 tries, end = 0, time.monotonic() + 120
 
@@ -66,6 +73,8 @@ def attempt(messages):
     global fresh, before, tries
     tries += 1
     fresh = f"{own}new-{tries}/"
+    if sys.argv[1] in ("tag", "rename", "remove", "undelete"): exactly_once(make)
+    if sys.argv[1] == "undelete": exactly_once(lambda: tarn.remove(fresh + "a"))
     before = surely(count)
     first = outage.messages_sent()
     outage.cut_after(messages)
