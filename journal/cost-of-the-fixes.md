@@ -1,0 +1,24 @@
+# What the fixes since 0.4.0 cost
+
+Release 0.4.0 (1938d077) and 2c48f36d ran in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each cell has the three runs in order.
+
+| `./run bench` | figure | 1938d077 | 2c48f36d |
+|---|---|---|---|
+| `nightly medium tarn 3 16 1` | seconds, the median of three rounds | 3.12, 3.04, 3.01 | 3.23, 3.23, 3.24 |
+| `serial` | seconds for "assignments", the last of four | 1.05, 0.91, 1.00 | 4.30, 4.25, 4.73 |
+| `serial` | the same for "reads" | 0.093, 0.091, 0.081 | 0.085, 0.088, 0.106 |
+| `serial` | the same for "50 loops of 10" | 0.31, 0.36, 0.34 | 0.14, 0.13, 0.14 |
+| `programs small shallow_water` | seconds as `forall` | 0.56, 0.70, 1.57 | 1.35, 1.46, 1.51 |
+| `programs small shallow_water` | seconds as stencils | 1.59, 1.77, 1.82 | 1.80, 1.85, 1.91 |
+| `programs small cg` | seconds | 0.64, 0.63, 0.57 | 0.72, 0.75, 0.78 |
+| `backup 3 1000` | MiB/s of a first backup | 1,685, 1,468, 1,378 | 1,620, 1,520, 1,280 |
+| `backup 3 1000` | seconds after 1% has changed | 0.04, 0.04, 0.04 | 0.71, 0.71, 0.76 |
+| `backup 3 1000` | MiB/s of a restore | 724, 632, 614 | 754, 761, 623 |
+| `backup 3 1000` | seconds of a normal nightly run beside backups, the median of three | 6.28, 5.49, 5.85 | 6.90, 7.05, 7.51 |
+
+The nightly run is 6% slower by the medians. At 5173e31a it was 2% slower: 3.24, 3.14, 3.19 and 2.99 s, in turn with 3.15, 3.09, 3.10 and 2.98.
+
+No fix was timed alone. The likely causes of the three large costs are that [serial loops run on a worker](serial-loops-on-a-worker.md), that
+[only deferred steps put loops off](bugs/streamed-loops-error-missed-its-handler.md), and that a backup reads the files that it reuses.
+
+Each run also had `python` and `import` last. Those of 2c48f36d reached the runs' limit of 200 s before them, so they have no figures.
