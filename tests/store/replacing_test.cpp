@@ -133,6 +133,24 @@ TEST_F(Replacing, ShowsNoneOfItsNamesWhileTheOldArrayTakesWrites) {
   EXPECT_FALSE(writes());
 }
 
+TEST_F(Replacing, IsNotSettledWhileTheOldArrayTakesWrites) {
+  CallId call;
+  ann.tap.loses = [&](const net::Request& request) {
+    if (request.method == catalog::Change::kMethod)
+      call = net::parse<catalog::Change>(flatten(request.payload))->call;
+    return request.method == catalog::FinishRemoval::kMethod;
+  };
+  reads = {};
+  begin();
+  ASSERT_TRUE(
+      world.run_until([&] { return ann.tap.sent[catalog::FinishRemoval::kMethod] > 0; }, 1s));
+  std::optional<Result<bool>> applied;
+  writer.client.settle(text_of(call), [&](const Result<bool>& result) { applied = result; });
+  ASSERT_TRUE(world.run_until([&] { return applied && applied->ok() && **applied; }, 60s));
+  EXPECT_FALSE(writes());
+  ann.tap.loses = nullptr;
+}
+
 enum class Mishap : std::uint8_t { kPause, kDeath, kDeathAndRestart };
 
 // With the milliseconds that pass first.

@@ -249,10 +249,12 @@ struct Service::Parts {
       done(Pause::Reply{pauses.is_behind(pause, user)});
     });
     net::serve<Settle>(transport, [this](const net::Caller&, Settle request, auto done) {
-      replica.propose(entry::Settle{request.call}, [done](const Result<Outcome>& outcome) {
+      replica.propose(entry::Settle{request.call}, [this, done](const Result<Outcome>& outcome) {
         if (!outcome.ok()) return done(outcome.status());
         if (outcome->status.code == Code::kExpired) return done(outcome->status);
-        done(outcome->status.ok());
+        if (!outcome->status.ok() || outcome->array != ArrayId{}) return done(outcome->status.ok());
+        // It may have replaced arrays, and its outcome doesn't say which.
+        once_vacated<bool>(names_under(""), done)(true);
       });
     });
     net::serve<TakeStock>(transport, [this](const net::Caller& caller, TakeStock, auto done) {
