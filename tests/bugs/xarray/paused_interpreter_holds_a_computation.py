@@ -1,10 +1,11 @@
 """A Dask computation goes on without a node whose interpreters are paused."""
 
 import contextlib
-import os
 import select
+import os
 import signal
 import time
+from pathlib import Path
 
 from rig import Cluster, children, undecided, verdict
 
@@ -34,7 +35,7 @@ def send(number: int, name: str = "") -> int:
     count = 0
     for pid in descendants(cluster.pid(2)):
         with contextlib.suppress(OSError):
-            if name in os.path.basename(os.readlink(f"/proc/{pid}/exe")):
+            if name in Path(f"/proc/{pid}/cmdline").read_text():
                 os.kill(pid, number)
                 count += 1
     return count
@@ -62,7 +63,7 @@ def seconds_with_paused(name: str) -> float:
 
 if (control := seconds_with_paused("")) > LIMIT / 2:
     undecided(f"with the whole worker paused it took {control:.1f} s")
-took = seconds_with_paused("python")
+took = seconds_with_paused("TARN_INTERPRETER")
 verdict(
     took < LIMIT,
     f"with the whole worker paused it ended after {control:.1f} s; with only its interpreter paused, "
