@@ -6,3 +6,5 @@
 - **Fix:** it uses a pipe.
 - **Test:** `ConfinementTest.IsSetUpWhileNoFileMayGrow`.
 - **Cost:** none.
+- **Under ThreadSanitizer** the test is skipped, as that runtime itself writes and maps a file in `$TMPDIR` as a process starts. On a full disk it then dies of SIGBUS, so
+  there `test_nodes_restart_on_a_full_disk` frees some room before it starts workers. Other builds run both tests unchanged.

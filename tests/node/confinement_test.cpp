@@ -89,6 +89,9 @@ TEST_P(ConfinementTest, HidesABackupWhereverItGoes) {
 }
 
 TEST_P(ConfinementTest, IsSetUpWhileNoFileMayGrow) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "this sanitizer writes a file as each process starts";
+#endif
   const rlimit none{0, RLIM_INFINITY};
   Program other(cluster_, GetParam());
   ASSERT_EQ(::prlimit(cluster_.pid(0), RLIMIT_FSIZE, &none, nullptr), 0);

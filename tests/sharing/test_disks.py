@@ -70,6 +70,8 @@ def test_nodes_restart_on_a_full_disk(tmp_path: Path) -> None:
         assert "No space" in disk.refusal("cp", "/dev/zero", disk.folder / "filler")
         disk.run(TARN, "up", "--dir", disk.nodes)
         disk.run(TENANT, "rewrite", "a")  # Enough to outgrow the logs' files.
+        if os.environ.get("TARN_SANITIZE") == "thread":  # It writes a file as each worker starts.
+            disk.run("truncate", "--size=-100M", disk.folder / "filler")
         assert '"mean": 2' in disk.run(TARN, "stats", "a", "--json")
         disk.run(TARN, "rm", "a")
         disk.run("rm", disk.folder / "filler")
