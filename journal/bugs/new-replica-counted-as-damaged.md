@@ -12,11 +12,15 @@ was called complete just before it was stored as whole, so the next disk was emp
 **Fix.** Messages name a group's forebears, and a replica starts intact if its node has a whole replica of one that has not split. A silent node keeps
 a parent until the children have left it. A node is `up`, and a learner is promoted, only once a restart would find its replicas intact.
 
-**Tests.** That case, and the simulator. A seed cannot be replayed after a change, so these six were not.
+**Seed 7115943** was replayed on 1938d077, with added traces. Node 1 missed the first split, and made its replica of group 6 as a damaged one when that
+group called. It was cut off during the second split, and so bore group 18 as damaged too. Node 0's disk was emptied, which made two. The seed passes
+there once node 1 starts such replicas intact. The other five seeds were not replayed.
+
+**Tests.** That case, and `store.Splitting.AVoterThatMissedItCountsAsWholeBesideALostDisk`. The simulator's planted bug is `missed-split-counts-as-damage`.
 
 **Cost.** A few bytes in each message between replicas.
 
 **The case changed.** It expected the groups to resume with no operator. But one that has yet to leave node 1 then has a restarted voter beside an empty one,
-which [must wait](empty-disk-vouched-for-a-rollback.md). So the case runs a plain `tarn recover`, which was refused before the fix. With the rule about forebears
-taken out, about 1,700 seeds of the simulator still passed, so its ordinary run doesn't guard this fix. Nor did 650 seeds catch that once a drill lost a
-disk after a missed split.
+which [must wait](empty-disk-vouched-for-a-rollback.md). So the case runs a plain `tarn recover`, which was refused before the fix. The simulator at first
+missed the bug when it was put back, because its operator vouched for the parent, which then bore the children intact. The drill now keeps the operator
+away until every group serves or can be vouched for.

@@ -57,6 +57,7 @@ void Audit::recover_from_lost_node() {
 // are whole, no operator comes. Nor does one vouch for a disk that may have been rolled back.
 void Audit::keep_vouching() {
   world_.after(1s, [this] { keep_vouching(); });
+  if (is_operator_away_) return;
   const Plan& plan = workload_.plan;
   if (!has_emptied_a_disk_ && !plan.replaces_disks && std::ranges::none_of(plan.faults, loses_data))
     return;

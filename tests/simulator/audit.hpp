@@ -29,6 +29,9 @@ class Audit {
   bool cluster_survives_disaster();
   bool removed_arrays_are_collected();
 
+  // Meanwhile, nobody vouches for a replica that waits beside a lost log.
+  void set_operator_away(bool is_away) { is_operator_away_ = is_away; }
+
  private:
   // Runs until `obstacle` is empty. It is a violation if that takes more than ample time.
   bool await(const char* goal, const std::function<std::string()>& obstacle);
@@ -51,6 +54,7 @@ class Audit {
   Ledger& ledger_;
   Cluster& cluster_;
   Process* operators_process_ = nullptr;
+  bool is_operator_away_ = false;
   bool has_emptied_a_disk_ = false;
 };
 

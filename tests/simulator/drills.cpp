@@ -163,10 +163,26 @@ bool Drills::fail_during_swap() {
 
   std::vector<NodeId> failed{random_.chance(0.2) ? heir.id : random_.pick(voters)};
   if (random_.chance(0.25)) failed = {going, heir.id};
+  return do_without(failed);
+}
+
+bool Drills::do_without(const std::vector<NodeId>& failed) {
   for (const NodeId node : failed) cluster_.crash(node, true);
+  audit_.set_operator_away(true);
+  if (!world_.run_until([&] { return cluster_.map().splits.under_way.empty(); }, kAmpleDrillTime)) {
+    ledger_.violate("a split never ended without {} nodes of one rack", failed.size());
+    cluster_.log_status();
+  }
   if (!audit_.everything_can_be_read() || !audit_.everything_can_be_written()) return false;
+  // Damage that a log may still hide would make a second loss.
+  if (!workload_.plan.has(Fault::kCorruptSector) && random_.chance(0.5)) {
+    ledger_.reach("drill: failed nodes return empty");
+    for (const NodeId node : failed) cluster_.disk(node).wipe();
+  }
   for (const NodeId node : failed) cluster_.start(node);
-  return true;
+  const bool has_recovered = audit_.cluster_recovers();
+  audit_.set_operator_away(false);
+  return has_recovered;
 }
 
 bool Drills::take_catalog_back() {

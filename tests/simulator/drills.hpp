@@ -30,12 +30,19 @@ class Drills {
   // The catalog forgets a drain, an array and a key.
   bool take_catalog_back();
   bool accept_arrays();
-  // The groups split for the first time, and a disk is lost at some step, or two are full.
+  // The groups split for the first time, and a disk or a rack is lost at some step, or two disks
+  // are full.
   bool fail_during_split();
-  bool begin_split();
+  // Each added node has one of `racks`, or else its own.
+  bool begin_split(const std::vector<std::string>& racks = {});
+  void take_steps(unsigned most_doublings);
+  bool lose_rack_in_split(NodeId voter);
+  bool needs_no_loss();
   bool lose_disk_in_split(GroupId parent, const std::vector<NodeId>& voters);
   bool split_on_full_disks(const std::vector<NodeId>& voters);
 
+  // All must work with no operator while those nodes are down, and once they return, perhaps empty.
+  bool do_without(const std::vector<NodeId>& failed);
   void restart_on(NodeId node, const Disk::Image& folder, bool own);
   Routine<> keep_reading(Caller& caller);
   // Gives the IDs that the catalog hands out for a new array and a new key.

@@ -175,6 +175,19 @@ bool LossDrill::begin_split() {
   return true;
 }
 
+// Stops just as the node learns that one of its groups has retired.
+void LossDrill::return_after_split(NodeId node) {
+  ledger_.reach("drill: loss as a voter returns after a split");
+  world_.run_for(random_.between(0s, 8s));
+  cluster_.start(node);
+  if (!world_.run_until([&] { return cluster_.server(node) != nullptr; }, 5s)) return;
+  const auto retired = [&] {
+    return std::ranges::count_if(cluster_.server(node)->estates(),
+                                 [](const auto& held) { return !held.second.is_undivided; });
+  };
+  world_.run_until([&, before = retired()] { return retired() > before; }, 2s);
+}
+
 void LossDrill::undelete_some() {
   for (auto left = random_.below(4); left > 0; --left) {
     ledger_.reach("drill: undelete before a loss");
@@ -197,12 +210,17 @@ void LossDrill::lose_disks() {
   if (std::ranges::all_of(map.catalog, is_lost) || random_.chance(0.7)) std::erase(lost, lagging);
 
   world_.run_for(random_.between(0ms, 500ms));
-  if (begin_split() || random_.chance(0.7)) cluster_.crash(lagging, true);
+  const bool splits = begin_split();
+  if (splits || random_.chance(0.7)) cluster_.crash(lagging, true);
   if (2 * std::ranges::count_if(map.catalog, is_lost) < std::ssize(map.catalog)) undelete_some();
   world_.run_for(random_.between(0ms, 2s));
   // It may get the log in time, and not the blobs.
-  if (random_.chance(0.3)) cluster_.start(lagging);
-  world_.run_for(random_.between(0ms, 300ms));
+  if (splits && random_.chance(0.4)) {
+    return_after_split(lagging);
+  } else {
+    if (random_.chance(0.3)) cluster_.start(lagging);
+    world_.run_for(random_.between(0ms, 300ms));
+  }
   for (const NodeId node : lost) {
     cluster_.crash(node, true);
     cluster_.disk(node).wipe();

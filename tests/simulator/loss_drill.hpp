@@ -34,6 +34,7 @@ class LossDrill {
   void check_read(const Counter& counter, history::Value saved, const Result<blocks::Bits>& read);
 
   bool begin_split();
+  void return_after_split(NodeId node);
   void undelete_some();
   void lose_disks();
   server::ForceRecovery plan_loss();

@@ -69,6 +69,7 @@ Status StoreTest::try_to_start(NodeId node) {
     return ordered == founding;
   };
   const server::ServerOptions options{
+      .replication = log_options,
       .catalog = {.repair_after = kRepairAfter, .split_after = split_after},
       .cluster = cluster_id,
       .nodes = listed,

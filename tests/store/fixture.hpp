@@ -101,6 +101,7 @@ class StoreTest : public testing::Test {
   catalog::ClusterMap first;
   std::vector<NodeId> listed;  // In the file of each node that starts. By default, the founders.
   std::uint64_t cluster_id = 0;
+  replication::HostOptions log_options;
   std::optional<Duration> split_after;  // Most tests name groups by hand, so none splits.
   std::optional<replication::FoundingId> ordered;  // The founding that has used up the order.
   std::optional<replication::FoundingId> adopted;  // In the key of each node that starts.

@@ -52,6 +52,18 @@ class Splitting : public StoreTest {
         [&](auto done) { caller.client.element_in(layout, raising(block, amount), done); });
   }
 
+  // The node is down from the moment that the split begins, and the added ones are down after it,
+  // so that no child can leave the node.
+  void split_without(NodeId node) {
+    add_nodes();
+    const auto has_begun = [](const auto& up) { return !up.second->map().splits.firsts.empty(); };
+    ASSERT_TRUE(world.run_until([&] { return std::ranges::any_of(servers, has_begun); }, 10s));
+    crash(node);
+    for (std::uint32_t added = 3; added < 12; ++added) crash(NodeId{added});
+    ASSERT_TRUE(world.run_until(
+        [&] { return !map().splits.firsts.empty() && map().splits.under_way.empty(); }, 10s));
+  }
+
   const layout::Layout layout{spec()};
   std::optional<Caller> user;
   ArrayId array{};
@@ -174,6 +186,52 @@ TEST_F(Splitting, GoesOnWithAVoterDownAndOutlastsTheLossOfAnotherDisk) {
   crash(NodeId{1});
   disk(NodeId{1}).wipe();
   start_node(NodeId{1});
+  EXPECT_THAT(raise(*user, 7, 1), Gives(6));
+}
+
+// If both other disks were lost at any such moment, an accepted loss would find the blocks nowhere.
+TEST_F(Splitting, AVoterThatMissedItHoldsEveryBlockAtEachStepOfItsReturn) {
+  const NodeId away{2};
+  log_options.snapshot_after_bytes = 1;
+  log_options.snapshot_chunk_bytes = 64;
+  for (const NodeId node : {NodeId{0}, NodeId{1}, away}) crash(node);
+  for (const NodeId node : {NodeId{0}, NodeId{1}, away}) start_node(node);
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    ASSERT_THAT(raise(*user, block, 5), Gives(0));
+  split_without(away);
+  world.run_for(15s);
+  start_node(away);
+
+  const auto holds_all = [&] {
+    const std::map<GroupId, blocks::Estate> estates = servers.at(away)->estates();
+    for (std::uint32_t child = 6; child < 6 + kBlocks; ++child) {
+      const blocks::Estate& parent = estates.at(GroupId{(child - 6) / 4});
+      if (!parent.is_undivided && !parent.is_unsettled &&
+          servers.at(away)->host().applied_index(GroupId{child}) == 0)
+        return false;
+    }
+    return true;
+  };
+  EXPECT_FALSE(world.run_until([&] { return !holds_all(); }, 15s));
+  for (const auto& [group, estate] : servers.at(away)->estates()) {
+    EXPECT_EQ(estate.is_undivided, map().last_tier().contains(group));
+    EXPECT_FALSE(estate.is_unsettled);
+  }
+}
+
+TEST_F(Splitting, AVoterThatMissedItCountsAsWholeBesideALostDisk) {
+  ASSERT_THAT(raise(*user, 7, 5), Gives(0));
+  split_without(NodeId{2});
+  ASSERT_THAT(raise(*user, 7, 1), Gives(5));
+  crash(NodeId{1});
+  disk(NodeId{1}).wipe();
+  start_node(NodeId{1});
+  start_node(NodeId{2});
+  world.run_for(5s);
+  const auto replicas = servers.at(NodeId{2})->host().status();
+  EXPECT_EQ(std::ranges::count_if(replicas, &replication::ReplicaStatus::awaits_operator),
+            map().groups.size() + 1);
+  vouch();
   EXPECT_THAT(raise(*user, 7, 1), Gives(6));
 }
 

@@ -15,8 +15,8 @@
 namespace tarn::blocks {
 
 // From the catalog to a retired group's leader. Succeeds once the group has split, and most voters
-// of each child have saved its state. kBusy until then. If they hold its blobs too, the group logs
-// EndSplit.
+// of each child have saved its state. kBusy until then. If all have, and most hold its blobs too,
+// the group logs EndSplit.
 struct Divide {
   static constexpr net::Method kMethod = 345;
   static constexpr net::Lane kLane = net::Lane::kControl;

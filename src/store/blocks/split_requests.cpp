@@ -59,54 +59,63 @@ class Division : public std::enable_shared_from_this<Division> {
     });
   }
 
-  // Until they have their blobs, a voter that is sent the parent's snapshot must still get the
-  // children from it, and keep its copies. They may have to move first, as off a full disk.
+  // A voter that is sent the parent's snapshot gives up the parent's blocks, so it must get the
+  // children from it unless it has them. They may have to move first, as off a full or dead node.
   void check_children() {
     const Family& family = replica_->state().family();
     if (family.children != request_.children)
       return done_(fault(Code::kInvalid, "{} has split in another way", name_of(request_.group)));
     if (!estate_of(*replica_).is_unsettled) return done_(Nothing{});
-    check_all(true, [self = shared_from_this()](const Status& whole) {
-      if (whole.ok()) return self->propose(EndSplit{});
-      self->check_all(false, [self](const Status& born) { self->done_(catalog::result_of(born)); });
-    });
-  }
+    for (const auto& [heir, voters] : request_.heirs) children_[heir] = {{voters}};
+    for (const replication::Birth& birth : family.births)
+      if (request_.heirs.empty()) children_[birth.group] = {birth.members};
 
-  void check_all(bool needs_blobs, std::function<void(const Status&)> done) {
-    const auto& births = replica_->state().family().births;
-    const bool is_under_way = request_.heirs.empty();
-    const auto one_done = catalog::gather(
-        1 + (is_under_way ? births.size() : request_.heirs.size()), std::move(done));
-    for (const auto& [heir, voters] : request_.heirs)
-      check_child(heir, {voters}, needs_blobs, one_done);
-    for (const replication::Birth& birth : births)
-      if (is_under_way) check_child(birth.group, birth.members, needs_blobs, one_done);
-    one_done({});
-  }
-
-  void check_child(GroupId child, const replication::Membership& members, bool needs_blobs,
-                   std::function<void(const Status&)> done) {
-    const auto whole = std::make_shared<std::set<NodeId>>();
-    const auto one_done = catalog::gather(
-        members.voters.size(), [whole, members, done = std::move(done)](const Status& failure) {
-          const auto is_whole = [&](NodeId voter) { return whole->contains(voter); };
-          done(replication::most_voters(members, is_whole) ? Status{}
-                                                           : Status{Code::kBusy, failure.message});
-        });
-    for (const NodeId voter : members.voters) {
-      net::call(replica_->node().transport, {.node = voter},
-                catalog::CheckReplica{.group = child, .index = 1, .needs_blobs = needs_blobs}, {},
-                [whole, voter, one_done](const Result<Nothing>& checked) {
-                  if (checked.ok()) whole->insert(voter);
+    std::vector<std::pair<NodeId, catalog::CheckReplica>> checks;
+    for (const auto& [group, child] : children_) {
+      for (const NodeId voter : child.members.voters) {
+        for (const bool needs_blobs : {false, true})
+          checks.push_back({voter, {.group = group, .index = 1, .needs_blobs = needs_blobs}});
+      }
+    }
+    const auto self = shared_from_this();
+    const auto one_done =
+        catalog::gather(1 + checks.size(), std::bind_front(&Division::conclude, self));
+    for (const auto& [voter, check] : checks) {
+      net::call(replica_->node().transport, {.node = voter}, check, {},
+                [self, voter = voter, check = check, one_done](const Result<Nothing>& checked) {
+                  Child& child = self->children_.at(check.group);
+                  if (checked.ok()) (check.needs_blobs ? child.whole : child.born).insert(voter);
                   one_done(checked.status());
                 });
     }
+    one_done({});
   }
+
+  void conclude(const Status& failure) {
+    bool stand_alone = true;
+    for (const auto& [group, child] : children_) {
+      if (!child.are_most(child.born)) return done_(Status{Code::kBusy, failure.message});
+      stand_alone = stand_alone && child.are_most(child.whole) &&
+                    child.born.size() == child.members.voters.size();
+    }
+    stand_alone ? propose(EndSplit{}) : done_(Nothing{});
+  }
+
+  struct Child {
+    replication::Membership members;
+    std::set<NodeId> born{};   // The voters that have saved its log,
+    std::set<NodeId> whole{};  // and those that have its blobs too.
+
+    bool are_most(const std::set<NodeId>& voters) const {
+      return replication::most_voters(members, [&](NodeId node) { return voters.contains(node); });
+    }
+  };
 
   std::shared_ptr<Replica> replica_;
   Divide request_;
   Done<> done_;
   int looks_ = 0;
+  std::map<GroupId, Child> children_;
 };
 
 }  // namespace
