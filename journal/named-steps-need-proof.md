@@ -15,12 +15,8 @@ These options lost, all on paper.
 
 ## What counts as new data
 
-Values lose their steps in a file, in an assignment to another array's elements, and in plain NumPy outside a step. So do loaded
+Values lose their steps in a file that Tarn did not export, in an assignment to another array's elements, and in plain NumPy outside a step. So do loaded
 values whose array another program removes, and a direct read of less than half an array.
-
-An export could carry its receipts. But "run, export, remove, import, run" is also how a model goes from one month's restart file
-to the next under the same names, which 0.4.0's manual allows. A job that meant to resume makes the very same calls, so no answer
-suits both, and a refusal would stop the first.
 
 ## Checking the seeded test
 

@@ -7,4 +7,4 @@
 - **Tests:** `steps/restored_daily_job_skips_later_days`, `old_python_steps_are_wrong_after_a_restore`, `undone_restore_makes_python_steps_count_twice`, `daily_job_cannot_resume_after_renaming_aside`, and the other cases there whose names speak of restoring.
 - **Cost:** a restore by name lists all steps, and makes a write for each mark that it touches. After a restore from before the upgrade, the user's later Python steps of 0.4.0 throw, whatever they wrote.
 - **Tried:** taking a folder for restored if all its steps' results were. That repeated an unrelated job's steps, and missed a job that shared its folder. Leaving out all a user's names after one clash stopped their other jobs.
-- **Left:** nothing tells a result that its job consumed from one that the operator cleared away. So a later Python step whose results are gone is undone by [a stated rule](../../docs/operate/backups.md#resuming-a-job), and is otherwise still skipped.
+- **Later:** it still [knew a job by its steps' names](restore-guessed-jobs-by-digits.md).

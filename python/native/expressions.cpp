@@ -3,6 +3,7 @@
 #include "caller/dynamic/expressions/compute.hpp"
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
+#include "caller/library/jobs.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "files/labels/new_array.hpp"
@@ -104,6 +105,7 @@ class Unpublished {
       const std::lock_guard lock(held->mutex);
       const library::NamedTry& step =
           held->step.emplace(library::program("tarn.step"), name, library::Language::kPython);
+      library::begin_job(step.name());
       return !step.is_skipped() && !step.has_bare_mark();
     });
   }

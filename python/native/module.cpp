@@ -6,6 +6,7 @@
 #include "base/os/process.hpp"
 #include "caller/dynamic/copy.hpp"
 #include "caller/dynamic/loops.hpp"
+#include "caller/library/jobs.hpp"
 #include "files/additions.hpp"
 #include "files/agreement.hpp"
 #include "files/calendar.hpp"
@@ -196,6 +197,7 @@ void define_writes(const Scope& type) {
                        "\" has been extended or replaced since it was opened, so nothing was "
                        "appended. Open it again");
       check_additions(now, more, meanings);
+      library::leave_trace(held, held.name);
       const auto fill = [&](const dynamic::Array& longer, Index first) {
         if (reads) reads->set->guard_open_step();
         dynamic::Region box = dynamic::whole(extents);

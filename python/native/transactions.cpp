@@ -1,5 +1,6 @@
 #include "native/transactions.hpp"
 
+#include "caller/library/jobs.hpp"
 #include "store/catalog/hidden_names.hpp"
 
 namespace tarn::python {
@@ -96,7 +97,10 @@ void run_writing(const Handle& handle, std::function<void()> work) {
   if (catalog::is_pending(handle.record.name))
     return run(Effect::kWrites, [work = std::move(work)] { library::preparing(work); });
   allow_change();
-  run(Effect::kWrites, std::move(work));
+  run(Effect::kWrites, [array = handle.record, work = std::move(work)] {
+    library::leave_trace(array, array.name);
+    work();
+  });
 }
 
 void define_transactions(const Scope& module) {

@@ -29,6 +29,7 @@ class Source {
   const Shape& chunk() const { return chunk_; }
   // What an export recorded of its array's layout, or nothing.
   const std::string& layout() const { return layout_; }
+  const std::string& steps() const { return steps_; }  // Likewise.
   const Decoder& decoder() const { return decoder_; }
   // Of all the files that it and its labels are read from.
   const Stamps& stamps() const { return stamps_; }
@@ -39,7 +40,7 @@ class Source {
   void check_whole() const;
 
   TARN_FIELDS(path_, readings_.fill, readings_.limits, readings_.is_blanked, stored_, extents_,
-              chunk_, layout_, stamps_)
+              chunk_, layout_, steps_, stamps_)
   void read_from(wire::Reader& reader);
 
  private:
@@ -52,6 +53,7 @@ class Source {
   Shape chunk_ = stored_.chunk;
   Decoder decoder_;
   std::string layout_;
+  std::string steps_;
   Stamps stamps_;
 };
 

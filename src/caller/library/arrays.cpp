@@ -5,10 +5,12 @@
 
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
+#include "caller/library/jobs.hpp"
 #include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "caller/library/steps.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/client/call_text.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
@@ -122,6 +124,9 @@ void rename(const std::string& from, const std::string& to) {
   library::finish_saves();
   const std::string what = fmt::format(R"(renaming "{}" to "{}")", from, to);
   library::check_new_name(what, to);
+  if (library::is_in_job() && !catalog::is_pending(to)) {
+    if (const auto array = library::find_record(from)) library::leave_trace(*array, to);
+  }
   checked(what, program.connection->ask([&](store::Client& store, auto done) {
     store.rename(from, to, std::move(done));
   }));

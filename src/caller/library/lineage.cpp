@@ -97,7 +97,13 @@ Result<store::ReceiptKeys> Ancestor::receipts() const {
   return keys;
 }
 
+bool goes_with_values(const blocks::ReceiptKey& key) {
+  using enum blocks::ReceiptKey::Kind;
+  return key.exact.kind != kExtension && key.exact.kind != kJob;
+}
+
 void Lineage::add(const Lineage& more) {
+  from_files.insert(more.from_files.begin(), more.from_files.end());
   is_incomplete |= more.is_incomplete;
   for (const auto& [array, ancestor] : more.ancestors) {
     std::shared_ptr<const Ancestor>& own = ancestors[array];

@@ -38,10 +38,14 @@ class Ancestor {
   std::shared_ptr<State> state_;  // Null without a claim.
 };
 
+// Whether an array that is made from another's values gets this receipt of it.
+bool goes_with_values(const blocks::ReceiptKey& key);
+
 struct Lineage {
   std::map<ArrayId, std::shared_ptr<const Ancestor>> ancestors;  // The latest of each array.
   // The program's own code gave some values, so they may be any that it has seen.
   bool is_incomplete = false;
+  store::ReceiptKeys from_files;  // Of the exported arrays that they came from.
 
   void add(const Lineage& more);
   // The array, if it is open.

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "caller/library/arrays.hpp"
+#include "caller/library/jobs.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
 #include "caller/library/step_names.hpp"
@@ -34,7 +35,10 @@ class Publisher {
 
   bool run() {
     if (wanted_.step != nullptr && !begin_step()) return false;
-    for (const auto& [pending, name] : wanted_.pending_and_final) pass_receipts_to(pending, name);
+    for (const auto& [pending, name] : wanted_.pending_and_final) {
+      pass_receipts_to(pending, name);
+      if (wanted_.step == nullptr && is_in_job()) leave_trace(record_of(pending), name);
+    }
     for (const Record& old : wanted_.replaced) Ancestor::keep_receipts_of(old.id);
     check(kWhat, wanted_.step != nullptr ? send_with_mark() : send({}));
     for (const auto& [old, length] : edit_.replacing.lengths) program_.arrays.forget(old);
@@ -64,6 +68,7 @@ class Publisher {
     holder_.attempt = naming->attempt;
     edit_.terms.is_new_step = true;
     note_written(mark, blocks::kStepMark);
+    leave_badge(mark);
     return true;
   }
 
@@ -79,13 +84,13 @@ class Publisher {
     return receipts_[key];
   }
 
-  store::ReceiptKeys inherited_by(const Record& made, const Lineage& lineage,
-                                  std::optional<ArrayId> replaced) {
-    store::ReceiptKeys keys;
+  store::ReceiptKeys inherited_by(const Record& made, const std::string& name,
+                                  const Lineage& lineage, std::optional<ArrayId> replaced) {
+    store::ReceiptKeys keys = lineage.from_files;
     for (const auto& [id, ancestor] : lineage.ancestors) {
       if (id != replaced && !could_stand_for(made.layout, ancestor->array()->spec.layout)) continue;
       for (const blocks::ReceiptKey& key : receipts_of(ancestor))
-        if (key.exact.kind != blocks::ReceiptKey::Kind::kExtension) keys.insert(key);
+        if (goes_with_values(key) || key == blocks::Receipts::trace_of(key, name)) keys.insert(key);
     }
     return keys;
   }
@@ -116,13 +121,15 @@ class Publisher {
     if (!wanted_.lineages.contains(name)) return;
     Lineage lineage = wanted_.lineages.at(name);
     if (lineage.is_incomplete) lineage.add(wanted_.exposed);
-    if (lineage.ancestors.empty() && reads_.blocks.empty() && wanted_.step == nullptr) return;
+    if (lineage.ancestors.empty() && lineage.from_files.empty() && reads_.blocks.empty() &&
+        wanted_.step == nullptr)
+      return;
     const Record made = record_of(pending);
     const store::Placed target = placed(made);
     const auto old = std::ranges::find(wanted_.replaced, name, &Record::name);
     const bool replaces = old != wanted_.replaced.end();
     store::ReceiptKeys keys =
-        inherited_by(made, lineage, replaces ? std::optional(old->id) : std::nullopt);
+        inherited_by(made, name, lineage, replaces ? std::optional(old->id) : std::nullopt);
     if (replaces && (is_overwritten(*old) || lineage.ancestors.contains(old->id)))
       pass_names_on(*old, target, keys);
     if (wanted_.step != nullptr) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "caller/library/jobs.hpp"
 #include "caller/library/records.hpp"
 #include "caller/library/runtime.hpp"
 #include "store/catalog/former_names.hpp"
@@ -42,6 +43,15 @@ Status perhaps_undone(const std::string& mark) {
                "since been restored as they were before it. So it can neither be skipped nor run "
                "again. If it saved any of those, remove \"{}\" to have it run again. Otherwise "
                "leave it out",
+               mark);
+}
+
+Status perhaps_taken_back(const std::string& mark) {
+  return fault(Code::kInvalid,
+               "it was saved before, but its results have been removed or renamed, and a restore "
+               "may have taken back what was made of them. So it can neither be skipped nor run "
+               "again. Restore all the job's arrays, or remove \"{0}\" to have it run again, or "
+               "run `tarn accept --resume-steps \"{0}\"` to have it skipped",
                mark);
 }
 
@@ -168,7 +178,9 @@ std::optional<NamedTry::Survey> NamedTry::survey() {
     // The recording group may have gone back to before it heard of a removal.
     if (seen.epoch > 0) record_.gone.insert(array);
   }
-  Survey found{.is_undone = is_mark_undone()};
+  const blocks::FindReceipts::Reply noted = notes_on_mark();
+  Survey found{.is_undone = !noted.undone.empty(),
+               .is_perhaps_undone = !noted.perhaps_undone.empty()};
   for (const auto& [array, then] : seen.wrote)
     if (then != blocks::kStepMark) survey_one(array, histories[array], found);
   if (!found.replaced && !is_any_missing) return found;
@@ -232,16 +244,15 @@ NamedTry::Holder NamedTry::holder_of(const std::string& name, ArrayId own, bool 
   return is_later ? Holder::kLaterResult : Holder::kOther;
 }
 
-bool NamedTry::is_mark_undone() const {
+blocks::FindReceipts::Reply NamedTry::notes_on_mark() const {
   const std::optional<ArrayId> array = mark();
-  if (!array) return false;
+  if (!array) return {};
   // A restore may have put it in a record that doesn't list its groups.
   const catalog::GroupRange tier = program_.connection->map()->last_tier();
   RangeSet groups;
   groups.add(tier.first, tier.end());
   if (record_.spread.contains(*array)) groups = record_.spread.at(*array);
-  return !find_receipts({{*array, store::heirs_of(*program_.connection->map(), groups)}})
-              .undone.empty();
+  return find_receipts({{*array, store::heirs_of(*program_.connection->map(), groups)}});
 }
 
 NamedTry::Plan NamedTry::plan_for(const Survey& found) const {
@@ -261,6 +272,9 @@ NamedTry::Plan NamedTry::plan_for(const Survey& found) const {
       (found.is_any_restored && !found.is_any_in_place) ||
       (found.is_undone && !found.is_any_at_home))
     return Plan::kRunOnOthers;
+  if (const std::optional<ArrayId> own = mark();
+      own && found.is_perhaps_undone && !found.is_any_at_home)
+    raise(what_, perhaps_taken_back(name_now(*own).value_or(usual_mark_name())));
   if (!record_.gone.empty() && !mark()) raise(what_, partly_lapsed());
   if (record_.has_lost_writes) raise(what_, store::saved_in_part());
   if (found.replaced)
@@ -288,7 +302,10 @@ std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& writt
     for (std::uint32_t group = tier.first; group < tier.end(); ++group)
       placed.groups.push_back(GroupId{group});
   }
-  return naming_for(arrays);
+  std::optional<store::Naming> naming = naming_for(arrays);
+  for (const store::Placed& array : arrays)
+    if (naming && !is_made_up(name_) && !naming->wrote.at(array.array).empty()) leave_badge(array);
+  return naming;
 }
 
 std::optional<store::Naming> NamedTry::naming_for(const std::vector<store::Placed>& written) const {

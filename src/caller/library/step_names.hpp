@@ -55,6 +55,7 @@ class NamedTry {
     bool is_any_in_place = false;  // It is there, and no restored array has its name.
     bool is_any_at_home = false;   // It, or a copy, has the name that it was saved under.
     bool is_undone = false;        // Its mark has Receipts::kUndone.
+    bool is_perhaps_undone = false;
     bool lacks_names = false;
     bool is_any_unfinished = false;
   };
@@ -65,7 +66,7 @@ class NamedTry {
   // What now has a name that one of them has had.
   enum class Holder : std::uint8_t { kNone, kCopy, kLaterResult, kRestored, kOther };
   Holder holder_of(const std::string& name, ArrayId own, bool is_undone) const;
-  bool is_mark_undone() const;
+  blocks::FindReceipts::Reply notes_on_mark() const;
   Plan plan_for(const Survey& found) const;
   bool was_mark_removed() const;
   blocks::NameRecord read_record() const;

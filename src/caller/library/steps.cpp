@@ -5,6 +5,7 @@
 #include "base/os/signals.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
+#include "caller/library/jobs.hpp"
 #include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
@@ -92,6 +93,7 @@ void call(const std::function<void()>& closure, loops::Program& program, loops::
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
                   const std::function<void()>& closure) {
   std::optional<NamedTry> named;
+  if (!options.name.empty() && !is_made_up(options.name)) begin_job(options.name);
   if (!options.name.empty() && named.emplace(program, options.name).is_skipped()) return {};
 
   Begun begun = begin_step(program, options, {.name = options.name, .overlapped = overlapped});

@@ -170,6 +170,11 @@ void Chain::restore_dependencies(Step& step, blocks::BlockSets earlier) {
   step.log.set_reads(std::move(earlier));
 }
 
+store::Unchanged Chain::claim(blocks::BlockSets blocks) {
+  const Lock lock = runner_.lock_to_drop();
+  return footing_.basis().claim(std::move(blocks));
+}
+
 Status Chain::save(Step& step) {
   Lock lock = runner_.lock();
   const auto note_transaction = [this](const CallId& id) {

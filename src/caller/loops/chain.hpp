@@ -42,6 +42,9 @@ class Chain {
   void restore_dependencies(Step& step, blocks::BlockSets earlier);
   bool has_read_unsaved(const Step& step);
 
+  // The claim that these blocks are still as its steps see them.
+  store::Unchanged claim(blocks::BlockSets blocks);
+
   // Each ends a step: the oldest, and the newest. If a step isn't saved, no later one is.
   Status save(Step& step);
   // Returns whether an earlier step had failed.

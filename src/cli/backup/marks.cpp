@@ -6,6 +6,8 @@
 namespace tarn::cli {
 namespace {
 
+using Fate = LaterSteps::Fate;
+
 // Those that are in no step's record, by name. Releases before format 6 saved only these.
 template <class Records>
 std::map<std::string, catalog::ArrayInfo> bare_marks_in(const Arrays& arrays,
@@ -19,13 +21,15 @@ std::map<std::string, catalog::ArrayInfo> bare_marks_in(const Arrays& arrays,
   return bare;
 }
 
-Status set_undone(StoreConnection& store, const catalog::ArrayInfo& mark, bool is_undone) {
+Status set_fate(StoreConnection& store, const catalog::ArrayInfo& mark, Fate fate) {
   const auto placed = store::Placed::of(mark, store.map());
   const auto clear = [&](const Done<>& done) {
     store::resume_steps(store.client().cluster(), placed, done);
   };
-  const Status status = is_undone ? give_receipts(store, placed, {blocks::Receipts::kUndone})
-                                  : store.connection().await(clear).status();
+  const blocks::ReceiptKey note =
+      fate == Fate::kUndone ? blocks::Receipts::kUndone : blocks::Receipts::kPerhapsUndone;
+  const Status status = fate == Fate::kKept ? store.connection().await(clear).status()
+                                            : give_receipts(store, placed, {note});
   return status.code == Code::kNotFound ? Status{} : status;
 }
 
@@ -78,25 +82,47 @@ Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest
     if (!blocks::mark_in(step.wrote)) continue;
     for (const auto& [array, then] : step.wrote) results.insert(array);
   }
-  const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, results);
+  auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, results);
   if (!names.ok()) return names.status();
+  Result<blocks::Receipts::Keys> receipts = blocks::Receipts::Keys{};
+  if (!results.empty()) receipts = list_receipts(store);
+  if (!receipts.ok()) return receipts.status();
   const RestoredPlaces places(manifest.contents, chosen, selected);
-  const auto bare =
-      later_bare_marks(manifest, manifest.cluster == store.file().id, chosen, present, *records);
-  std::set<ArrayId> undone(bare.begin(), bare.end());
+  const LaterSteps later(places, *records, std::move(*names), present, std::move(*receipts));
+  const bool is_of_this_cluster = manifest.cluster == store.file().id;
+  std::set<std::string> owners;
+  for (const catalog::ArrayInfo& array : chosen)
+    if (is_of_this_cluster && !array.standing.is_tag) owners.insert(array.owner);
+  std::set<ArrayId> related;
+  for (const catalog::ArrayInfo& array : present)
+    if (owners.contains(array.owner)) related.insert(array.id);
+
+  std::map<ArrayId, Fate> fates;  // By mark.
+  for (const ArrayId mark :
+       later_bare_marks(manifest, is_of_this_cluster, chosen, present, *records))
+    fates[mark] = Fate::kUndone;
   for (const auto& [name, step] : *records) {
     const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
-    if (mark && places.undoes(name, step.wrote, *names)) undone.insert(*mark);
+    if (!mark || step.gone.contains(*mark)) continue;
+    if (const Fate fate = later.fate_of(name, step.wrote, related.contains(*mark));
+        fate != Fate::kKept)
+      fates[*mark] = fate;
   }
-  if (!undone.empty())
-    fmt::print("Python steps from after the backup that no longer count as saved: {}.\n",
-               undone.size());
+  for (const auto& [fate, text] : {std::pair(Fate::kUndone, "no longer count as saved"),
+                                   {Fate::kUnknown, "may have been undone, and will throw"}}) {
+    if (const auto count = std::ranges::count(fates, fate, &decltype(fates)::value_type::second))
+      fmt::print("Python steps from after the backup that {}: {}.\n", text, count);
+  }
   std::set<std::pair<std::string, std::string>> back;  // An earlier restore may have undone them.
-  for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps())
-    if (!places.was_undone(mark.id)) back.emplace(mark.name, mark.owner);
+  for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps()) {
+    if (!places.had_receipt(mark.id, blocks::Receipts::kUndone) &&
+        !places.had_receipt(mark.id, blocks::Receipts::kPerhapsUndone))
+      back.emplace(mark.name, mark.owner);
+  }
   for (const catalog::ArrayInfo& array : present) {
-    if (!undone.contains(array.id) && !back.contains({array.name, array.owner})) continue;
-    if (Status set = set_undone(store, array, undone.contains(array.id)); !set.ok()) return set;
+    if (back.contains({array.name, array.owner})) fates.try_emplace(array.id, Fate::kKept);
+    if (!fates.contains(array.id)) continue;
+    if (Status set = set_fate(store, array, fates.at(array.id)); !set.ok()) return set;
   }
   return {};
 }

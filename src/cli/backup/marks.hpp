@@ -10,7 +10,7 @@ namespace tarn::cli {
 Status note_missing_marks(StoreConnection& store, const backup::Contents& contents,
                           const Restored& restored, const Arrays& present);
 
-// Gives Receipts::kUndone to the marks of the Python steps that the restore takes back.
+// Notes on the marks of Python's steps which of them the restore takes back, or may.
 Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest,
                         const Arrays& chosen, const std::vector<std::string>& selected,
                         const Arrays& present);

@@ -1,18 +1,39 @@
 #include "cli/backup/restored_places.hpp"
 
-#include <absl/strings/ascii.h>
-
 #include "store/catalog/selection.hpp"
 
 namespace tarn::cli {
 namespace {
 
-// The same for a user's steps whose names differ only in their digits.
-std::string series_of(const std::string& step) {
-  std::string plain = blocks::plain_name(step);
-  const std::string user = step.substr(0, step.size() - plain.size());
-  std::erase_if(plain, absl::ascii_isdigit);
-  return user + plain;
+using blocks::Receipts;
+
+const store::ReceiptKeys& receipts_of(const Receipts::Keys& receipts, ArrayId array) {
+  static const store::ReceiptKeys kNone;
+  return receipts.contains(array) ? receipts.at(array) : kNone;
+}
+
+Jobs jobs_of_step(const Receipts::Keys& receipts, const blocks::Written& wrote) {
+  const std::optional<ArrayId> mark = blocks::mark_in(wrote);
+  Jobs jobs;
+  for (const auto& [array, then] : wrote) {
+    if (mark && array != mark) continue;
+    const store::ReceiptKeys& keys = receipts_of(receipts, array);
+    jobs.insert(keys.begin(), keys.lower_bound(Receipts::kAcceptedLoss));  // Badges sort first.
+  }
+  return jobs;
+}
+
+// Those that have changed it under this name, outside their steps.
+Jobs jobs_traced_in(const Receipts::Keys& receipts, ArrayId array, const std::string& name) {
+  Jobs jobs;
+  for (const blocks::ReceiptKey& key : receipts_of(receipts, array))
+    if (const auto job = Receipts::job_of(key); job && key == Receipts::trace_of(*job, name))
+      jobs.insert(*job);
+  return jobs;
+}
+
+bool has_any_of(const Jobs& all, const Jobs& wanted) {
+  return std::ranges::any_of(wanted, [&](const auto& job) { return all.contains(job); });
 }
 
 }  // namespace
@@ -21,88 +42,133 @@ RestoredPlaces::RestoredPlaces(const backup::Contents& contents, const Arrays& c
                                const std::vector<std::string>& selected)
     : contents_(contents) {
   store::ReceiptKeys held;
+  Jobs traced;
   for (const catalog::ArrayInfo& array : chosen) {
     if (array.standing.is_tag || store::may_be_mark(array)) continue;
     restored_.insert(array.id);
     names_.insert(array.name);
-    if (contents.receipts.contains(array.id))
-      held.merge(store::ReceiptKeys(contents.receipts.at(array.id)));
+    held.merge(store::ReceiptKeys(receipts_of(contents.receipts, array.id)));
+    jobs_.merge(jobs_of_step(contents.receipts, {{array.id, array.name}}));
+    traced.merge(jobs_traced_in(contents.receipts, array.id, array.name));
   }
   for (const std::string& text : selected)
     if (catalog::Selection(text).is_prefix()) prefixes_.push_back(text);
   for (const catalog::ArrayInfo& array : contents.arrays) saved_[array.id] = &array;
-  std::set<std::string> incomplete;
+  Jobs incomplete;
   for (const auto& [name, step] : contents.steps) {
     if (step.is_idle || !backup_holds(name)) continue;
-    const std::string series = series_of(name);
-    if (const auto key = blocks::Receipts::key_of(name); key && held.contains(*key))
-      series_.insert(series);
+    const bool is_python = blocks::mark_in(step.wrote).has_value();
+    const auto add_to = [&, &wrote = step.wrote](Jobs& jobs) {
+      jobs.merge(jobs_of_step(contents.receipts, wrote));
+    };
+    if (const auto key = Receipts::key_of(name); is_python && key && held.contains(*key))
+      add_to(jobs_);
     for (const auto& [array, then] : step.wrote) {
       if (then == blocks::kStepMark || !saved_.contains(array)) continue;
-      const bool is_renamed = saved_.at(array)->name != then;
-      if (restored_.contains(array)) series_.insert(series);
-      if (restored_.contains(array) && is_renamed) renaming_.insert(series);
-      if (!restored_.contains(array) && !is_renamed) incomplete.insert(series);
+      const std::string& last = saved_.at(array)->name;
+      if (last != then && restored_.contains(array))
+        renaming_.merge(jobs_traced_in(contents.receipts, array, last));
+      if (is_python && restored_.contains(array)) add_to(jobs_);
+      if (is_python && !restored_.contains(array) && last == then) add_to(incomplete);
     }
   }
-  for (const std::string& series : incomplete) series_.erase(series);
+  std::ranges::set_difference(jobs_, incomplete, std::inserter(resumed_, resumed_.end()));
+  resumed_.insert(traced.begin(), traced.end());
+  jobs_.merge(traced);
 }
 
-bool RestoredPlaces::includes(const std::string& step, const std::string& result) const {
-  return names_.contains(result) || series_.contains(series_of(step)) ||
-         std::ranges::any_of(prefixes_, [&](const std::string& prefix) {
-           return catalog::Selection(prefix).includes(result, false);
-         });
+bool RestoredPlaces::is_under_prefix(const std::string& name) const {
+  return std::ranges::any_of(prefixes_, [&](const std::string& prefix) {
+    return catalog::Selection(prefix).includes(name, false);
+  });
 }
 
 bool RestoredPlaces::backup_holds(const std::string& step) const {
   if (!contents_.steps.contains(step)) return false;
   const std::optional<ArrayId> mark = blocks::mark_in(contents_.steps.at(step).wrote);
-  return !mark || (saved_.contains(*mark) && !was_undone(*mark));
+  return !mark || (saved_.contains(*mark) && !had_receipt(*mark, Receipts::kUndone));
 }
 
-bool RestoredPlaces::was_undone(ArrayId mark) const {
-  return contents_.receipts.contains(mark) &&
-         contents_.receipts.at(mark).contains(blocks::Receipts::kUndone);
+bool RestoredPlaces::had_receipt(ArrayId array, blocks::ReceiptKey key) const {
+  return receipts_of(contents_.receipts, array).contains(key);
 }
 
 Arrays RestoredPlaces::marks_of_restored_steps(const std::set<std::string>& left_out) const {
   Arrays marks;
   for (const auto& [name, step] : contents_.steps) {
-    const auto is_restored = [&, &name = name](const auto& item) {
+    const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
+    if (!mark || !saved_.contains(*mark) || step.wrote.size() == 1 || left_out.contains(name))
+      continue;
+    const bool is_resumed = has_any_of(resumed_, jobs_of_step(contents_.receipts, step.wrote));
+    const auto is_restored = [&](const auto& item) {
       const auto& [array, then] = item;
       if (then == blocks::kStepMark || restored_.contains(array)) return true;
-      return (!saved_.contains(array) || saved_.at(array)->name != then) && includes(name, then);
+      return (!saved_.contains(array) || saved_.at(array)->name != then) &&
+             (is_resumed || has_array_named(then) || is_under_prefix(then));
     };
-    const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
-    if (mark && saved_.contains(*mark) && step.wrote.size() > 1 && !left_out.contains(name) &&
-        std::ranges::all_of(step.wrote, is_restored))
-      marks.push_back(*saved_.at(*mark));
+    if (std::ranges::all_of(step.wrote, is_restored)) marks.push_back(*saved_.at(*mark));
   }
   return marks;
 }
 
-bool RestoredPlaces::has_cleared(const std::string& name, const blocks::Written& wrote,
-                                 const catalog::NamesOf::Reply& names) const {
-  const auto is_away = [&](const auto& item) {
-    const auto& [array, then] = item;
-    if (then == blocks::kStepMark) return wrote.size() > 1;
-    return includes(name, then) &&
-           (!names.contains(array) ||
-            (names.at(array).back() != then && !renaming_.contains(series_of(name))));
-  };
-  return !backup_holds(name) && std::ranges::all_of(wrote, is_away);
+LaterSteps::LaterSteps(const RestoredPlaces& places, const StepRecords& steps,
+                       catalog::NamesOf::Reply names, const Arrays& present,
+                       Receipts::Keys receipts)
+    : places_(places), names_(std::move(names)), receipts_(std::move(receipts)) {
+  for (const catalog::ArrayInfo& array : present)
+    if (!places.has_array_named(array.name))
+      with_traces_.merge(jobs_traced_in(receipts_, array.id, array.name));
+  for (const auto& [name, step] : steps) {
+    if (!blocks::mark_in(step.wrote) || !has_result_in_place(step.wrote)) continue;
+    with_results_.merge(jobs_of_step(receipts_, step.wrote));
+    if (!places.backup_holds(name)) with_later_results_.merge(jobs_of_step(receipts_, step.wrote));
+  }
 }
 
-bool RestoredPlaces::undoes(const std::string& name, const blocks::Written& wrote,
-                            const catalog::NamesOf::Reply& names) const {
-  const auto is_taken = [&](const std::string& one) { return has_array_named(one); };
+bool LaterSteps::has_result_in_place(const blocks::Written& wrote) const {
+  Jobs renaming = jobs_of_step(receipts_, wrote);
+  std::erase_if(renaming, [&](const auto& job) { return !places_.renaming_jobs().contains(job); });
+  return std::ranges::any_of(wrote, [&](const auto& item) {
+    const auto& [result, then] = item;
+    if (then == blocks::kStepMark || !names_.contains(result)) return false;
+    const std::string& now = names_.at(result).back();
+    return now == then || has_any_of(renaming, jobs_traced_in(receipts_, result, now));
+  });
+}
+
+bool LaterSteps::is_later_and_away(const std::string& name, const blocks::Written& wrote) const {
+  const auto is_result = [](const auto& item) { return item.second != blocks::kStepMark; };
+  return !places_.backup_holds(name) && std::ranges::any_of(wrote, is_result) &&
+         !has_result_in_place(wrote);
+}
+
+bool LaterSteps::was_under_prefix(const blocks::Written& wrote) const {
+  return std::ranges::all_of(wrote, [&](const auto& item) {
+    return item.second == blocks::kStepMark || places_.is_under_prefix(item.second);
+  });
+}
+
+bool LaterSteps::has_cleared(const std::string& name, const blocks::Written& wrote) const {
+  return is_later_and_away(name, wrote) &&
+         (was_under_prefix(wrote) || has_any_of(places_.jobs(), jobs_of_step(receipts_, wrote)));
+}
+
+LaterSteps::Fate LaterSteps::fate_of(const std::string& name, const blocks::Written& wrote,
+                                     bool may_be_related) const {
+  const auto is_taken = [&](const std::string& one) { return places_.has_array_named(one); };
   const auto is_displaced = [&](const auto& item) {
     return is_taken(item.second) ||
-           (names.contains(item.first) && std::ranges::any_of(names.at(item.first), is_taken));
+           (names_.contains(item.first) && std::ranges::any_of(names_.at(item.first), is_taken));
   };
-  return has_cleared(name, wrote, names) ||
-         (!backup_holds(name) && std::ranges::any_of(wrote, is_displaced));
+  if (!places_.backup_holds(name) && std::ranges::any_of(wrote, is_displaced)) return Fate::kUndone;
+  if (!is_later_and_away(name, wrote)) return Fate::kKept;
+  const Jobs jobs = jobs_of_step(receipts_, wrote);
+  const bool may_be_held = has_any_of(with_traces_, jobs);
+  if (!has_cleared(name, wrote))
+    return may_be_held || has_any_of(with_results_, jobs) || !may_be_related ? Fate::kKept
+                                                                             : Fate::kUnknown;
+  const bool goes_on = !was_under_prefix(wrote) && has_any_of(with_later_results_, jobs);
+  return may_be_held || goes_on ? Fate::kUnknown : Fate::kUndone;
 }
 
 }  // namespace tarn::cli

@@ -194,11 +194,15 @@ Status free_later_names(StoreConnection& store, const StepRecords& present,
       if (!step.gone.contains(array)) arrays.insert(array);
   const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, arrays);
   if (!names.ok()) return names.status();
+  if (arrays.empty()) return {};
+  auto receipts = list_receipts(store);
+  if (!receipts.ok()) return receipts.status();
+  const LaterSteps judge(places, present, *names, {}, std::move(*receipts));
   const auto is_taken = [&](const auto& item) { return places.has_array_named(item.second); };
   StepRecords later;
   for (const auto& [name, step] : present) {
     if (!step.is_idle && !blocks::mark_in(step.wrote) && step.gone.size() < step.wrote.size() &&
-        !std::ranges::all_of(step.wrote, is_taken) && places.has_cleared(name, step.wrote, *names))
+        !std::ranges::all_of(step.wrote, is_taken) && judge.has_cleared(name, step.wrote))
       later.emplace(name, step);
   }
   const auto parted = find_parted(store, later);
@@ -236,6 +240,14 @@ Result<StepRecords> list_steps(StoreConnection& store, const backup::Contents& c
     if (!heard.ok()) return heard.status();
   }
   return list_records(store, listed);
+}
+
+Result<blocks::Receipts::Keys> list_receipts(StoreConnection& store) {
+  const catalog::GroupRange tier = store.map().last_tier();
+  store::Snapshot now;
+  for (std::uint32_t group = tier.first; group < tier.end(); ++group)
+    now.index[GroupId{group}] = std::numeric_limits<LogIndex>::max();
+  return receipts_in(store, now);
 }
 
 // A step that was saved about then has left receipts beside its writes, so those tell.

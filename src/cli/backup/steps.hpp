@@ -13,6 +13,9 @@ using StepRecords = std::map<std::string, blocks::NameRecord>;  // By blocks::pr
 // The saved steps. `contents` must have the arrays that the catalog has just listed.
 Result<StepRecords> list_steps(StoreConnection& store, const backup::Contents& contents);
 
+// Those that all arrays have now.
+Result<blocks::Receipts::Keys> list_receipts(StoreConnection& store);
+
 // Adds the steps that the snapshot holds, and the receipts. `before` were listed before it.
 // kConflict if a step that wrote nothing was saved about then, unless `may_omit_idle`.
 Status add_steps_in(StoreConnection& store, const store::Snapshot& snapshot, StepRecords before,

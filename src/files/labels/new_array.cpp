@@ -1,5 +1,6 @@
 #include "files/labels/new_array.hpp"
 
+#include "files/labels/steps_note.hpp"
 #include "store/catalog/selection.hpp"
 
 namespace tarn::labels {
@@ -23,7 +24,7 @@ std::vector<library::Record> NewArrays::replace(const std::vector<std::string>& 
   return {replaced_.begin() + earlier, replaced_.end()};
 }
 
-Opened NewArrays::add(const std::string& name, const Field& field, const Make& make) {
+Opened NewArrays::add(const std::string& name, Field field, const Make& make) {
   if (name.empty() || name.starts_with('.')) fail("a name may not be empty, or start with a dot");
   const bool replaces = std::ranges::count(replaced_, name, &library::Record::name) > 0;
   if (const Status plain = catalog::check_untagged(name); !plain.ok() && !replaces)
@@ -32,6 +33,10 @@ Opened NewArrays::add(const std::string& name, const Field& field, const Make& m
     fail(
         "an array of that name already exists. Choose another name. To replace it with that array "
         "afterwards, use Python's tarn.save(x, name, mode=\"w\")");
+  if (field.variable.attributes.contains(kStepsKey)) {
+    lineages_[name].from_files = receipts_in_note(text_of(field.variable.attributes, kStepsKey));
+    field.variable.attributes.erase(kStepsKey);
+  }
   Attributes attributes = plain_attributes(field);
   const Draft& draft = drafts_.emplace_back(name, field);
   attributes[kFieldKey] = draft.packed.reference();

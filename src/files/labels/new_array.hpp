@@ -19,9 +19,10 @@ class NewArrays {
                                        library::ReadSet& reads);
 
   // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
-  // `name`. It never throws OutcomeUnknown, since nobody can see what it has done.
+  // `name`. It never throws OutcomeUnknown, since nobody can see what it has done. A
+  // note of steps among the attributes becomes its receipts.
   using Make = std::function<void(const std::string&, const Attributes&)>;
-  Opened add(const std::string& name, const Field& field, const Make& make);
+  Opened add(const std::string& name, Field field, const Make& make);
 
   // Says where the values of one of them came from.
   void set_lineage(const std::string& name, library::Lineage lineage) {

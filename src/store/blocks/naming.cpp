@@ -144,6 +144,7 @@ Outcome GroupState::on(const ResumeSteps& entry) {
   if (Status exists = check_exists(entry.array); !exists.ok()) return {exists};
   receipts_.erase(entry.array, Receipts::kAcceptedLoss);
   receipts_.erase(entry.array, Receipts::kUndone);
+  receipts_.erase(entry.array, Receipts::kPerhapsUndone);
   return {};
 }
 
@@ -181,6 +182,8 @@ Result<FindReceipts::Reply> GroupState::find_receipts(const FindReceipts& reques
     if (key && receipts_.find(array, *key).has_value()) found.holders.insert(array);
     if (receipts_.find(array, Receipts::kAcceptedLoss).has_value()) found.accepted.insert(array);
     if (receipts_.find(array, Receipts::kUndone).has_value()) found.undone.insert(array);
+    if (receipts_.find(array, Receipts::kPerhapsUndone).has_value())
+      found.perhaps_undone.insert(array);
   }
   return found;
 }

@@ -31,6 +31,19 @@ std::optional<Receipts::Key> Receipts::key_of(const std::string& name) {
   return key;
 }
 
+Receipts::Key Receipts::badge_of(const std::string& first_step) {
+  return {0, {key_of(first_step).value_or(Key{}).exact.digest, Key::Kind::kJob}};
+}
+
+Receipts::Key Receipts::trace_of(Key badge, const std::string& array) {
+  return {storage::checksum_of(std::as_bytes(std::span(array))) | 1,
+          {badge.exact.digest, Key::Kind::kJob}};
+}
+
+std::optional<Receipts::Key> Receipts::job_of(Key key) {
+  return key.exact.kind == Key::Kind::kJob ? std::optional(Key{0, key.exact}) : std::nullopt;
+}
+
 void Receipts::spoil_after(ArrayId array, LogIndex index) {
   const auto found = arrays_.find(array);
   if (found == arrays_.end()) return;

@@ -21,7 +21,7 @@ inline constexpr std::string_view kExtensionsPrefix = "extension ";
 
 // Stands for a private_name().
 struct ReceiptKey {
-  enum class Kind : std::uint8_t { kUnknown, kCpp, kPython, kExtension };
+  enum class Kind : std::uint8_t { kUnknown, kCpp, kPython, kExtension, kJob };
 
   std::uint64_t checksum = 0;
   // Without this, a key stands for every name that has the checksum.
@@ -49,8 +49,17 @@ class Receipts {
   static constexpr Key kAcceptedLoss{1};
   // A Python step's mark gets this if its results' places are restored as they were before it.
   static constexpr Key kUndone{2};
+  // Or this, if a restore can't tell whether it has taken the step back.
+  static constexpr Key kPerhapsUndone{3};
   // Empty for an empty name.
   static std::optional<Key> key_of(const std::string& name);
+  // Programs that begin with the same named step are one *job*. Its badge goes on the marks of its
+  // Python steps, and on the arrays that its C++ steps write.
+  static Key badge_of(const std::string& first_step);
+  // What it leaves on an array that it changes under this name, outside its named steps.
+  static Key trace_of(Key badge, const std::string& array);
+  // The badge, if the key is a badge or a trace.
+  static std::optional<Key> job_of(Key key);
 
   void add(ArrayId array, Key name, LogIndex index) { arrays_[array][name] = {index}; }
   // Some block of the array has gone back to what it was at `index`.

@@ -16,7 +16,8 @@ struct FindReceipts {
     std::set<ArrayId> holders;   // They have its receipt.
     std::set<ArrayId> accepted;  // They have Receipts::kAcceptedLoss.
     std::set<ArrayId> undone;    // They have Receipts::kUndone.
-    TARN_FIELDS(holders, accepted, undone)
+    std::set<ArrayId> perhaps_undone;
+    TARN_FIELDS(holders, accepted, undone, perhaps_undone)
   };
   GroupId group{};
   std::string name;
@@ -48,7 +49,7 @@ struct AddReceipts {
   TARN_FIELDS(group, array, keys)
 };
 
-// Takes Receipts::kAcceptedLoss and kUndone from an array. kNotFound.
+// Takes Receipts::kAcceptedLoss, kUndone and kPerhapsUndone from an array. kNotFound.
 struct ResumeSteps {
   static constexpr net::Method kMethod = 382;
   static constexpr net::Lane kLane = net::Lane::kControl;

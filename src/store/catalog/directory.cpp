@@ -78,6 +78,7 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   if (!is_hidden(name)) removals_.names[id] = name;
   removals_.heirs.forget(id);
   later_.former_names.forget(id);
+  std::erase_if(successors_.left_by_results, [&](const auto& left) { return left.second == id; });
   later_.claims.erase(id);
   std::erase_if(later_.replaced, [&](const Replaced& old) { return old.array == id; });
   return {.array = id};
@@ -100,7 +101,10 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   if (entries_.contains(to)) return {taken(to)};
   ArrayInfo array = extract(from);
   const ArrayId id = array.id;
-  if (!from.starts_with(kPendingPrefix)) later_.former_names.add(id, from);
+  if (!from.starts_with(kPendingPrefix)) {
+    if (later_.former_names.is_named_by_step(id)) successors_.left_by_results[from] = id;
+    later_.former_names.add(id, from);
+  }
   array.name = to;
   insert(std::move(array), origin);
   return {.array = id};
@@ -143,7 +147,7 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
       }
       grant.inherit(grants_.at(remove_or_keep(to, origin).array));
     } else if (publish.terms.is_new_step) {
-      later_.former_names.add(entries_.at(from).array.id, kStepsResultMark);
+      later_.former_names.set_named_by_step(entries_.at(from).array.id);
     }
     rename(from, to, origin);
   }
@@ -293,6 +297,9 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
 void Directory::insert(ArrayInfo array, const Origin& origin) {
   note_change(array);
   if (!array.standing.is_deleted()) bytes_ += weight_of(array);
+  if (const auto left = successors_.left_by_results.extract(array.name);
+      left && left.mapped() == array.id)
+    later_.former_names.set_named_by_step(array.id);
   std::string name = array.name;
   entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
 }

@@ -249,7 +249,9 @@ class Directory {
 
     // Of arrays that are being dropped: the latest, and its groups.
     std::map<ArrayId, std::pair<ArrayId, RangeSet>> of;
-    TARN_FIELDS(of)
+    // Names that steps gave to their results, and that no array has had since those were renamed.
+    std::map<std::string, ArrayId> left_by_results;
+    TARN_FIELDS(of, left_by_results)
   };
 
   struct Deleted {

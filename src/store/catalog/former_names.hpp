@@ -36,6 +36,17 @@ class FormerNames {
     }
   }
 
+  // Whether a named Python step gave it the name that it has now.
+  bool is_named_by_step(ArrayId array) const {
+    std::vector<std::string> names = of(array);
+    std::erase(names, kRestoredMark);
+    return !names.empty() && names.back() == kStepsResultMark;
+  }
+  void set_named_by_step(ArrayId array) {
+    std::erase(names_[array], kStepsResultMark);
+    add(array, kStepsResultMark);
+  }
+
   void forget(ArrayId array) { names_.erase(array); }
 
   // Oldest first.

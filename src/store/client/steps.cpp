@@ -183,6 +183,7 @@ void find_receipts(Cluster& cluster, const std::string& name, const std::vector<
     all->holders.insert(found.holders.begin(), found.holders.end());
     all->accepted.insert(found.accepted.begin(), found.accepted.end());
     all->undone.insert(found.undone.begin(), found.undone.end());
+    all->perhaps_undone.insert(found.perhaps_undone.begin(), found.perhaps_undone.end());
   };
   ask_heirs(cluster, to_each(std::move(request)), {groups.begin(), groups.end()}, take,
             [all, done = std::move(done)](const Result<Nothing>& asked) {

@@ -1,17 +1,30 @@
-"""Named steps are not saved again in an array that was exported, removed and imported.
-
-A job that starts its next run from a restart file makes the same calls, and must take them all.
-"""
-
-# Open bug: expected to fail.
+"""Named steps are not saved again in an array that was exported, removed and imported."""
 
 from _job import run_job, tarn
+from _user_script import script
 from rig import Cluster, verdict
 
-cluster = Cluster()
+cluster, totals = Cluster(), {}
 run_job(cluster, 2)
-tarn(cluster, "export", "total", "total.nc")
-tarn(cluster, "rm", "total")
-tarn(cluster, "import", "total.nc", "--var", "total", "--as", "total")
-ran, total, _ = run_job(cluster, 2)
-verdict(total == 2, f"{ran} steps ran again, and two days total {total}")
+for file in "total.nc", "total.zarr", "by-xarray.nc":
+    tarn(cluster, "export", "total", file)
+    tarn(cluster, "rm", "total")
+    if "xarray" in file:
+        script(cluster, f"tarn.save(xr.open_dataset('{file}').total, 'total'); say()")
+    else:
+        tarn(cluster, "import", file, "--var", "total", "--as", "total")
+    totals[file] = run_job(cluster, 2)[1]
+
+# A Python job goes on from the import, as from any copy.
+JOB = """
+if not tarn.names("count"): tarn.save(xr.DataArray([0]), "count")
+for day in range(%d): tarn.step(lambda: tarn.save(tarn.open_dataarray("count") + 1, "count", mode="w"), name=f"{day}")
+say(count=int(tarn.open("count")[0]))
+"""
+script(cluster, JOB % 1)
+tarn(cluster, "export", "count", "count.nc")
+tarn(cluster, "rm", "count")
+tarn(cluster, "import", "count.nc", "--var", "count", "--as", "count")
+if set(totals.values()) == {2}:
+    totals["Python"] = script(cluster, JOB % 2)["count"]
+verdict(set(totals.values()) == {2}, f"two days total {totals}")

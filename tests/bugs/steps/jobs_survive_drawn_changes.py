@@ -19,11 +19,13 @@ numbers = iter(range(1 << 30))
 
 
 def use(new: Cluster) -> None:
-    global cluster, server
-    cluster, server = new, new.start("/usr/bin/python3", "-c", SERVER)
+    """The daily job is a program of its own."""
+    global cluster, servers
+    cluster, servers = new, [new.start("/usr/bin/python3", "-c", SERVER) for _ in range(2)]
 
 
 def ask(function: str, *arguments: object) -> str:
+    server = servers[function == "daily"]
     print(f"{function}(*{arguments!r})", file=server.stdin, flush=True)
     return server.stdout.readline().strip() or undecided(server.stderr.read()[-300:])
 
@@ -130,10 +132,10 @@ class Job:
         self.copies.append((f"{self.name}@{tag}", self.state))
 
     def rename_and_back(self) -> None:
-        name = draw.choice([one for one in names(self.folder) if not one.endswith("scratch")])
-        path = [name, *(spare() for _ in range(draw.choice([1, 20]))), name]
-        for old, new in zip(path, path[1:]):
-            call("rename", old, new)
+        for name in draw.choice(names(self.folder)), *names(self.folder + "scratch"):
+            path = [name, *(spare() for _ in range(draw.choice([1, 20]))), name]
+            for old, new in zip(path, path[1:]):
+                call("rename", old, new)
 
     def back_up(self) -> None:
         tarn("backup", backup := spare())

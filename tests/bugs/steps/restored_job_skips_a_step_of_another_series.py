@@ -1,7 +1,5 @@
 """A Python job whose arrays are restored one by one runs its later steps again, whatever their names."""
 
-# Open bug: expected to fail.
-
 from _job import tarn
 from _user_script import script
 from rig import Cluster, verdict
