@@ -145,8 +145,12 @@ class GroupSaver {
     for (std::span rest(changes_[array.id]); !rest.empty();) {
       const std::span wanted = rest.first(std::min(rest.size(), most));
       const auto read = job_.ask<blocks::Read::Reply>([&](store::Client& client, auto done) {
-        client.read(order_.group, order_.at, array.id, {wanted.begin(), wanted.end()},
-                    std::move(done));
+        client.replicas().read({.group = order_.group,
+                                .at = order_.at,
+                                .array = array.id,
+                                .wanted = {wanted.begin(), wanted.end()},
+                                .for_backup = true},
+                               std::move(done));
       });
       if (!read.ok()) return read.status();
       for (std::size_t k = 0; k < read->size(); ++k) {

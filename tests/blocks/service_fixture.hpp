@@ -109,8 +109,8 @@ class ServiceTest : public testing::Test {
     upload({id}, values);
     ask(CommitAlone{kHome, part(id, replacing(block, {id}))});
   }
-  Result<Values> read(std::uint32_t node, LogIndex at, BlockNumber block) {
-    const auto reply = ask_node(node, Read{kHome, at, kArray, {{block}}});
+  Result<Values> read(std::uint32_t node, LogIndex at, BlockNumber block, bool for_backup = false) {
+    const auto reply = ask_node(node, Read{kHome, at, kArray, {{block}}, for_backup});
     if (!reply.ok()) return reply.status();
     const BlockContents& contents = reply->at(0);
     Values values{};

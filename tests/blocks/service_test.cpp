@@ -93,6 +93,33 @@ TEST_F(Serving, ALeasedSnapshotOutlastsCheckpointsAndARestartOfAllNodes) {
   }
 }
 
+TEST_F(Serving, OnlyABackupReadsADroppedArrayAndOnlyUntilItEnds) {
+  replace(call(1), 0, counting_from(100));
+  const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
+  leases.snapshots = {{{kArray}, {{kHome, at}}}};
+  leases.is_backup = true;
+  world.run_for(1s);
+  replace(call(2), 0, counting_from(200));
+  replace(call(3), 1, counting_from(300));
+  ask(DropArray{kHome, kArray});
+  world.run_for(60s);
+  for (std::uint32_t node = 0; node < 3; ++node) {
+    const auto values = read(node, at, 0, true);
+    ASSERT_TRUE(values.ok()) << values.status().message;
+    EXPECT_EQ(*values, counting_from(100));
+    EXPECT_EQ(*read(node, at, 1, true), Values{});
+    EXPECT_EQ(read(node, at, 0).code(), Code::kNotFound);
+    EXPECT_EQ(read(node, at + 1, 0, true).code(), Code::kSnapshotLost);
+    EXPECT_EQ(blobs_on(node), 1);
+  }
+  leases.snapshots.clear();
+  world.run_for(10s);
+  for (std::uint32_t node = 0; node < 3; ++node) {
+    EXPECT_EQ(read(node, at, 0, true).code(), Code::kSnapshotLost);
+    EXPECT_EQ(blobs_on(node), 0);
+  }
+}
+
 TEST_F(Serving, QueuedReadsOutlastAFoldThatDeletesTheirBlob) {
   replace(call(1), 0, counting_from(100));
   world.run_for(3s);

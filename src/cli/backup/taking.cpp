@@ -1,5 +1,5 @@
 // Takes a backup, in *passes*. Each saves a new snapshot, but for what the last one has saved. A
-// second is needed only if an array is removed, or the snapshot lost, before it has been read.
+// second is needed only if the snapshot is lost before it has been read.
 #include "base/layout/layout.hpp"
 #include "cli/backup/actions.hpp"
 #include "cli/backup/inspection.hpp"

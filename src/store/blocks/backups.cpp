@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "store/blocks/array_view.hpp"
 #include "store/blocks/requests.hpp"
 
 namespace tarn::blocks {
@@ -29,23 +30,24 @@ Outcome GroupState::on(const Freeze& entry) {
 
 void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done) {
   static constexpr std::size_t kBlocksInReply = 2048;
-  when_readable(replica, request.at, [&replica, request, done = std::move(done)](Status status) {
-    if (status.ok()) status = check_readable(replica, request.array, request.at);
-    if (!status.ok()) return done(status);
-    const Versions& versions = replica.state().versions();
-    const auto written = versions.written_from({request.array, request.first}, kBlocksInReply);
-    ListStamps::Reply reply;
-    for (const BlockNumber block : written) {
-      const auto version = versions.at({request.array, block}, request.at);
-      if (!version) return done(version_is_gone(request.group, {request.array, block}, request.at));
-      if (version->stamp == Stamp{}) continue;
-      const Patch patch = version->patch.copy();
-      const Buffer makeup = wire::encode_flat(std::tie(version->shape, version->blob, patch));
-      reply.blocks.push_back({block, {version->stamp, storage::checksum_of(makeup.bytes())}});
-    }
-    if (written.size() == kBlocksInReply) reply.next = written.back() + 1;
-    done(std::move(reply));
-  });
+  when_readable(
+      replica, request.at, [&replica, request, done = std::move(done)](const Status& serves) {
+        if (!serves.ok()) return done(serves);
+        const auto view = ArrayView::of(replica, request.array, request.at, true);
+        if (!view.ok()) return done(view.status());
+        const auto written = view->written_from(request.first, kBlocksInReply);
+        ListStamps::Reply reply;
+        for (const BlockNumber block : written) {
+          const auto version = view->version_of(block);
+          if (!version.ok()) return done(version.status());
+          if (version->stamp == Stamp{}) continue;
+          const Patch patch = version->patch.copy();
+          const Buffer makeup = wire::encode_flat(std::tie(version->shape, version->blob, patch));
+          reply.blocks.push_back({block, {version->stamp, storage::checksum_of(makeup.bytes())}});
+        }
+        if (written.size() == kBlocksInReply) reply.next = written.back() + 1;
+        done(std::move(reply));
+      });
 }
 
 }  // namespace tarn::blocks

@@ -13,6 +13,7 @@ constexpr std::size_t kBlobsPerSlice = 1024;
 
 void Collector::tick() {
   move_horizon();
+  replica_->collect_remains();
   if (!collecting_) collect();
   if (replica_->node().host.caught_up(replica_->group())) abandon_lapsed();
   count_hours();
@@ -24,6 +25,7 @@ void Collector::hurry() {
     while (replica_->collect_slice(applied_at_ticks_.end()[-2])) {
     }
   }
+  replica_->collect_remains();
   while (erase_slice()) {
   }
   if (replica_->node().host.caught_up(replica_->group())) abandon_lapsed();

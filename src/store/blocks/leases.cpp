@@ -160,4 +160,16 @@ bool Leases::any_snapshot(GroupId group, ArrayId array, LogIndex since, LogIndex
   return first != snapshots_.end() && *first < std::tuple(group, array, until);
 }
 
+std::set<LogIndex> Leases::of_backups(GroupId group, ArrayId array) const {
+  std::set<LogIndex> indices;
+  for (const auto& [id, holder] : holders_) {
+    if (!holder.reader.is_backup || !holder.reader.user.empty()) continue;
+    const std::vector<Snapshot>& all = holder.snapshots;
+    const auto end = std::ranges::upper_bound(all, Snapshot{group, array, UINT64_MAX});
+    for (auto at = std::ranges::lower_bound(all, Snapshot{group, array, 0}); at != end; ++at)
+      indices.insert(std::get<LogIndex>(*at));
+  }
+  return indices;
+}
+
 }  // namespace tarn::blocks

@@ -67,6 +67,8 @@ class Leases {
   bool knows_holders() const { return was_idle_ || now_ > options_.lease; }
   // Whether a leased snapshot reads the array at an index in [since, until).
   bool any_snapshot(GroupId group, ArrayId array, LogIndex since, LogIndex until) const;
+  // The indices at which the operator's backups read the array.
+  std::set<LogIndex> of_backups(GroupId group, ArrayId array) const;
 
  private:
   struct Call {

@@ -124,7 +124,8 @@ struct Read {
   LogIndex at = 0;
   ArrayId array{};
   std::vector<BlockWanted> wanted;
-  TARN_FIELDS(group, at, array, wanted)
+  bool for_backup = false;  // It can then read the Remains of a dropped array.
+  TARN_FIELDS(group, at, array, wanted, for_backup)
 };
 
 // That `blocks` have not changed after index `since`, except by the `own` transactions.

@@ -1,6 +1,7 @@
 #include "store/blocks/replica.hpp"
 
 #include <spdlog/spdlog.h>
+#include "store/blocks/array_view.hpp"
 #include "store/catalog/gather.hpp"
 
 namespace tarn::blocks {
@@ -57,6 +58,7 @@ Buffer Replica::apply(LogIndex index, const Buffer& bytes) {
   node_.room.count(bytes.size());
   const bool wakes = lets_go(*entry);
   const bool splits = std::holds_alternative<Split>(*entry);
+  if (const auto* drop = std::get_if<DropArray>(&*entry)) keep_for_backups(drop->array);
   const Outcome outcome = state_.apply(index, std::move(*entry));
   if (splits) births_ = state_.family().births;
   if (wakes) waiters_.wake();
@@ -69,6 +71,7 @@ Status Replica::restore(LogIndex index, const Buffer& saved) {
   for (const auto& [forebear, last] : state_.family().forebears)
     node_.blobs.inherit(group_, forebear, *blobs);
   node_.blobs.set_references(group_, *blobs);
+  remains_.clear();
   births_ = state_.family().births;
   restored_at_ = state_.applied();
   return {};
@@ -274,6 +277,20 @@ bool Replica::collect_slice(LogIndex horizon) {
   if (!knows_holders()) return false;
   return state_.collect_slice(
       horizon, leased(), [this](const BlobId& blob) { return node_.blobs.is_gone(group_, blob); });
+}
+
+void Replica::keep_for_backups(ArrayId dropped) {
+  for (const LogIndex at : node_.leases.of_backups(group_, dropped))
+    if (ArrayView::of(*this, dropped, at, false).ok())
+      remains_.keep({dropped, at}, state_.versions());
+}
+
+void Replica::collect_remains() {
+  remains_.collect(
+      [this](Remains::Key key) {
+        return node_.leases.of_backups(group_, key.first).contains(key.second);
+      },
+      [this](const BlobId& blob) { return node_.blobs.is_gone(group_, blob); });
 }
 
 // What is written later is on two other replicas, if it is not here.

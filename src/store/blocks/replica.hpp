@@ -8,6 +8,7 @@
 #include "store/blocks/block_cache.hpp"
 #include "store/blocks/group_state.hpp"
 #include "store/blocks/leases.hpp"
+#include "store/blocks/remains.hpp"
 #include "store/blocks/room.hpp"
 #include "store/blocks/router.hpp"
 #include "store/blocks/waiters.hpp"
@@ -56,6 +57,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   GroupId group() const { return group_; }
   Surroundings& node() const { return node_; }
   const GroupState& state() const { return state_; }
+  const Remains& remains() const { return remains_; }
   const Waiters& waiters() const { return waiters_; }
   // The index of the last entry applied. Unlike the state's, it is the same on all replicas, as
   // that counts Raft's own entries only where a snapshot ends with one.
@@ -94,6 +96,8 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   // Forgets the versions superseded at or before `horizon` that no leased snapshot sees, as far
   // as Versions::collect_slice() goes.
   bool collect_slice(LogIndex horizon);
+  // Forgets the remains that no backup has leased.
+  void collect_remains();
 
   // Notes the blobs and uploads that it lacks, once it has caught up with the log for the first
   // time. Call it from time to time until has_taken_stock().
@@ -106,6 +110,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   struct Write;
 
   Versions::Wanted leased() const;
+  void keep_for_backups(ArrayId dropped);
   void begin_leading();
   void copy_leases();
   bool knows_holders() const;
@@ -123,6 +128,7 @@ class Replica final : public std::enable_shared_from_this<Replica>, private Blob
   GroupId group_;
   Surroundings& node_;
   GroupState state_;
+  Remains remains_{*this};
   Waiters waiters_;
   LogIndex restored_at_ = 0;
   std::vector<NodeId> lenders_;  // The voters whose leases it has copied.

@@ -17,9 +17,6 @@ void answer(Replica& replica, Validate request, Done<> done);
 
 // Gives the replica a moment to reach `at`. Unless the fault is kNotLeader, it then serves reads.
 void when_readable(Replica& replica, LogIndex at, std::function<void(const Status&)> then);
-// Whether it can tell what the array held at that index, if it has kept the versions.
-Status check_readable(const Replica& replica, ArrayId array, LogIndex at);
-Status version_is_gone(GroupId group, BlockKey key, LogIndex at);
 
 // In backups.cpp.
 void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply> done);

@@ -195,6 +195,11 @@ struct Service::Parts {
           [&, group = group](ArrayId array, LogIndex since, LogIndex until, const BlobId& blob) {
             bytes[{array, since, until}] += node.blobs.size_of(group, blob);
           });
+      for (const auto& [key, blocks] : member.replica->remains().all()) {
+        const auto [array, at] = key;
+        for (const auto& [block, version] : blocks)
+          if (version.blob) bytes[{array, at, at + 1}] += node.blobs.size_of(group, *version.blob);
+      }
       std::vector groups{group};
       for (const auto& [forebear, last] : member.replica->state().family().forebears)
         groups.push_back(forebear);

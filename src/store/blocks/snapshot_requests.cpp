@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "store/blocks/array_view.hpp"
 #include "store/blocks/requests.hpp"
 #include "store/storage/checksum.hpp"
 
@@ -40,11 +41,12 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
 
   // A blob's size isn't known here, so the decoded size stands in for it.
   Status choose_versions() {
-    if (Status can = check_readable(*replica_, request_.array, request_.at); !can.ok()) return can;
+    const auto view = ArrayView::of(*replica_, request_.array, request_.at, request_.for_backup);
+    if (!view.ok()) return view.status();
     const LossDigest losses = digest_of(replica_->state().doubts().losses);
     for (std::size_t i = 0; i < request_.wanted.size() && bytes_ < kReadReplyBytes; ++i) {
-      const auto version = replica_->state().versions().at(key_at(i), request_.at);
-      if (!version) return snapshot_lost(i);
+      const auto version = view->version_of(request_.wanted[i].block);
+      if (!version.ok()) return version.status();
       BlockContents& contents =
           reply_.emplace_back(BlockContents{.stamp = version->stamp, .losses = losses});
       bytes_ += kBytesPerBlock;
@@ -80,7 +82,8 @@ class BlockReader : public std::enable_shared_from_this<BlockReader> {
 
   Status explain(std::size_t position, const BlobId& blob, const Status& failure) const {
     if (failure.code != Code::kNotFound && failure.code != Code::kCorrupt) return failure;
-    if (Status exists = replica_->state().check_exists(request_.array); !exists.ok()) return exists;
+    if (Status exists = replica_->state().check_exists(request_.array); !exists.ok())
+      return request_.for_backup ? snapshot_lost(position) : exists;
     const BlockKey key = key_at(position);
     if (replica_->state().versions().current(key).blob != blob) return snapshot_lost(position);
     if (failure.code == Code::kCorrupt) return failure;
@@ -174,26 +177,6 @@ void answer(const std::vector<Replica*>& replicas, const Poll& request, Done<Pol
     });
   }
   polling->finish_one();
-}
-
-Status check_readable(const Replica& replica, ArrayId array, LogIndex at) {
-  if (Status exists = replica.state().check_exists(array); !exists.ok()) return exists;
-  const GroupState& state = replica.state();
-  if (state.eras().has_skipped(at) || Eras::is_far_beyond(at, state.applied())) {
-    return fault(Code::kSnapshotLost,
-                 "group {} has gone back to before this snapshot, as it was restored from "
-                 "backups or a loss was accepted",
-                 number(replica.group()));
-  }
-  if (at > state.applied()) return replica.not_leader();
-  return {};
-}
-
-Status version_is_gone(GroupId group, BlockKey key, LogIndex at) {
-  return fault(Code::kSnapshotLost,
-               "block {} of array {} has changed since index {} of group {}, and this replica no "
-               "longer has the old version",
-               key.block, number(key.array), at, number(group));
 }
 
 void when_readable(Replica& replica, LogIndex at, std::function<void(const Status&)> then) {

@@ -1,7 +1,5 @@
 """A backup fails if a job replaces an array more often than the backups' disk can take one."""
 
-# Open bug: expected to fail.
-
 from _gate import GatedCluster, holding, is_held
 from rig import TARN, verdict
 
