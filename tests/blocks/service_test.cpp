@@ -96,12 +96,17 @@ TEST_F(Serving, ALeasedSnapshotOutlastsCheckpointsAndARestartOfAllNodes) {
 TEST_F(Serving, OnlyABackupReadsADroppedArrayAndOnlyUntilItEnds) {
   replace(call(1), 0, counting_from(100));
   const LogIndex at = ask(Observe{kHome, {kArray}}).changed;
-  leases.snapshots = {{{kArray}, {{kHome, at}}}};
-  leases.is_backup = true;
-  world.run_for(1s);
+  sim::Process& backup = world.start_client("");
+  const auto lease = [&](std::vector<SnapshotLease> snapshots) {
+    const Renew renew{.snapshots = std::move(snapshots), .holder = 1, .is_backup = true};
+    for (const NodeId node : replicas_of(kHome)) backup.send(net::request({node}, renew));
+    world.run_for(10s);
+  };
+  lease({{{kArray}, {{kHome, at}}}});
   replace(call(2), 0, counting_from(200));
   replace(call(3), 1, counting_from(300));
-  ask(DropArray{kHome, kArray});
+  net::call(*world.node(NodeId{1}), {NodeId{0}}, DropArray{kHome, kArray}, {},
+            [](const Result<Nothing>&) {});
   world.run_for(60s);
   for (std::uint32_t node = 0; node < 3; ++node) {
     const auto values = read(node, at, 0, true);
@@ -112,8 +117,7 @@ TEST_F(Serving, OnlyABackupReadsADroppedArrayAndOnlyUntilItEnds) {
     EXPECT_EQ(read(node, at + 1, 0, true).code(), Code::kSnapshotLost);
     EXPECT_EQ(blobs_on(node), 1);
   }
-  leases.snapshots.clear();
-  world.run_for(10s);
+  lease({});
   for (std::uint32_t node = 0; node < 3; ++node) {
     EXPECT_EQ(read(node, at, 0, true).code(), Code::kSnapshotLost);
     EXPECT_EQ(blobs_on(node), 0);

@@ -69,6 +69,24 @@ TEST_F(Rights, GroupsRefuseAPrivateArray) {
   EXPECT_THAT(get(admin, array, kGuardedGroup), Gives(7));
 }
 
+TEST_F(Rights, OfAWaitingRequestAreCheckedAtEachChange) {
+  std::optional lock(run(ann, &Client::lock, scope()));
+  share(Right::write);
+  const auto write = op(blocks::ElementOp::Kind::kWrite, array, kGuardedGroup, 1);
+  std::map<std::string, Code> ends;
+  ann.client.element(kGuardedGroup, write, [&](const auto& end) { ends["ann"] = end.code(); });
+  bob.client.element(kGuardedGroup, write, [&](const auto& end) { ends["write"] = end.code(); });
+  bob.client.lock(scope(), [&](const auto& end) { ends["lock"] = end.code(); });
+  for (int change = 0; change < 201; ++change) {
+    world.run_for(2s);
+    share(change % 2 == 0 ? Right::read : Right::none);
+  }
+  EXPECT_EQ(ends, (decltype(ends){{"write", Code::kDenied}, {"lock", Code::kDenied}}));
+  lock.reset();
+  world.run_for(5s);
+  EXPECT_EQ(ends.at("ann"), Code::kOk);
+}
+
 TEST_F(Rights, AnArrayThatDoesNotExistYetCantBeWritten) {
   const ArrayId next{number(array) + 1};
   EXPECT_EQ(add(bob, next, kGuardedGroup, 1).code(), Code::kDenied);

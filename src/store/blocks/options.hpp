@@ -44,6 +44,9 @@ struct ServiceOptions {
   std::size_t cache_bytes = std::size_t{32} << 20;     // Of decoded blocks, on each node.
   std::size_t loading_bytes = std::size_t{512} << 20;  // Of blobs being read, on each node.
 
+  // It changes whenever a user may have lost a right. Requests that are waiting then get
+  // kNotLeader.
+  std::function<std::uint64_t()> rights_version = [] { return 0; };
   // The highest that a user's clients may claim.
   std::function<ProgramClass(const std::string& user)> highest_class = [](const std::string&) {
     return ProgramClass::kNormal;

@@ -258,7 +258,10 @@ void Replica::read(BlockSets blocks, Waiters::Resume resume) {
   if (!leading_) return resume(not_leader());
   node_.host.read_index(group_,
                         [self = shared_from_this(), blocks = std::move(blocks),
+                         rights = node_.options.rights_version(),
                          resume = std::move(resume)](const Result<LogIndex>& index) mutable {
+                          if (rights != self->node_.options.rights_version())
+                            return resume(rights_have_changed());
                           if (index.code() == Code::kBusy) return resume(index.status());
                           if (!index.ok()) return resume(self->not_leader());
                           self->read_unconfirmed(std::move(blocks), std::move(resume));

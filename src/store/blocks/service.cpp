@@ -127,8 +127,10 @@ struct Service::Parts {
     if ((handles.lengths.empty() && !handles.claim) || !check_handles)
       return answer(*replica, std::move(request), std::move(done));
     const std::optional<Handles::Claim> claim = handles.claim;
-    check_handles(std::move(handles), [replica, claim, request = std::move(request),
+    check_handles(std::move(handles), [replica, claim, rights = node.options.rights_version(),
+                                       request = std::move(request),
                                        done = std::move(done)](const Status& fits) mutable {
+      if (rights != replica->node().options.rights_version()) return done(rights_have_changed());
       if (fits.ok()) return answer(*replica, std::move(request), std::move(done));
       if (fits.code != Code::kConflict || !claim) return done(fits);
       // Only the log can say that no other copy of the request has taken effect.

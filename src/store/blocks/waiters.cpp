@@ -19,6 +19,15 @@ bool needs(const Access& access, ArrayId array) {
 
 }  // namespace
 
+Status rights_have_changed() {
+  return {Code::kNotLeader, "rights have changed while the request waited"};
+}
+
+void Waiters::notice_rights() {
+  const std::uint64_t version = options_.rights_version();
+  if (std::exchange(rights_version_, version) != version) fail_all(rights_have_changed());
+}
+
 bool Waiters::is_stopped(const Access& access, bool by_brief_lock) const {
   return std::ranges::any_of(state_.locks().holders(), [&](const auto& item) {
     const auto& [array, holder] = item;
@@ -85,6 +94,8 @@ Obstacle Waiters::obstacle_to(std::uint64_t number, const Access& access) const 
 }
 
 void Waiters::admit(Ticket ticket, Access access, Resume resume) {
+  notice_rights();
+  if (ticket.rights_version != rights_version_) return resume(rights_have_changed());
   const Obstacle obstacle = examine(ticket.number, access);
   if (obstacle == Obstacle::kNone) return resume({});
   // Those behind a lock can't fill the room that its holder needs.
@@ -96,6 +107,7 @@ void Waiters::admit(Ticket ticket, Access access, Resume resume) {
 }
 
 void Waiters::wake() {
+  notice_rights();
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const std::uint64_t number = next->first;
     if (examine(number, next->second.access) == Obstacle::kNone) {
@@ -133,6 +145,7 @@ void Waiters::begin_leading() {
 }
 
 void Waiters::tick() {
+  notice_rights();
   const auto is_over = [this](const auto& item) { return item.second <= scheduler_.now(); };
   std::erase_if(writers_expected_until_, is_over);
   std::erase_if(excepted_until_, is_over);

@@ -10,6 +10,9 @@
 
 namespace tarn::blocks {
 
+// For a request that must have its rights checked again.
+Status rights_have_changed();
+
 // Requests go on oldest first. Transactions that overlap each other could keep one waiting for
 // ever, so once it has waited a little, later prepares that would be in its way queue behind it.
 // Readers' brief locks could do the same, so a request that one has stopped goes before the next.
@@ -19,13 +22,14 @@ class Waiters {
   struct Ticket {
     std::uint64_t number = 0;
     Time issued{};
+    std::uint64_t rights_version = 0;
   };
   using Resume = std::function<void(Status)>;
 
   Waiters(const GroupState& state, const Scheduler& scheduler, const ServiceOptions& options)
       : state_(state), scheduler_(scheduler), options_(options) {}
 
-  Ticket issue_ticket() { return {next_number_++, scheduler_.now()}; }
+  Ticket issue_ticket() { return {next_number_++, scheduler_.now(), options_.rights_version()}; }
 
   // Calls `resume` at a moment when nothing is in the way, which may be now. kBusy if too many
   // wait.
@@ -52,6 +56,7 @@ class Waiters {
     Resume resume;
   };
 
+  void notice_rights();
   Obstacle obstacle_to(std::uint64_t number, const Access& access) const;
   // The same, and it notes a request that a brief lock stops, or a write that any lock stops.
   Obstacle examine(std::uint64_t number, const Access& access);
@@ -63,6 +68,7 @@ class Waiters {
   const Scheduler& scheduler_;
   const ServiceOptions& options_;
   std::uint64_t next_number_ = 0;
+  std::uint64_t rights_version_ = 0;  // Of all who wait.
   std::map<std::uint64_t, Waiter> waiters_;
   std::map<std::uint64_t, Access> owed_;  // Stopped as examine() notes, and not yet answered.
   std::map<ArrayId, Time> writers_expected_until_;

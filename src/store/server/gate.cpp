@@ -6,6 +6,7 @@
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/readers.hpp"
 #include "store/blocks/steps.hpp"
+#include "store/blocks/waiters.hpp"
 #include "store/catalog/rights.hpp"
 
 namespace tarn::server {
@@ -181,26 +182,51 @@ void Gate::serve(net::Method method, net::Handler handler) {
                             std::move(respond));
     };
   }
-  transport_.serve(method, [this, rule = rule_for(method), handler = std::move(handler)](
-                               const net::Caller& caller, Buffer bytes, net::Responder respond) {
-    if (caller.role == net::Caller::Role::kNode && caller.user.empty())
-      return handler(caller, std::move(bytes), std::move(respond));
-    Result<Demand> demand = rule(bytes);
-    if (caller.user.empty()) {
-      return catalog_().rights().check(
-          {}, demand.ok() ? std::move(demand->needs) : catalog::Needs{},
-          [=](const Status& own) { own.ok() ? handler(caller, bytes, respond) : respond(own); });
-    }
-    if (!demand.ok()) return respond(demand.status());
-    // A node that has just started knows no users, and is still sent their requests by other nodes.
-    demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
-    const auto pass = [=, this, calls = std::move(demand->calls)](const Status& allowed) {
-      Status status = allowed;
-      if (status.ok()) status = check_calls(catalog_().map(), caller.user, calls);
-      status.ok() ? handler(caller, bytes, respond) : respond(status);
-    };
-    catalog_().rights().check(caller.user, std::move(demand->needs), pass);
-  });
+  const auto guarded = std::make_shared<net::Handler>(
+      [this, rule = rule_for(method), handler = std::move(handler)](
+          const net::Caller& caller, Buffer bytes, net::Responder respond) {
+        if (caller.role == net::Caller::Role::kNode && caller.user.empty())
+          return handler(caller, std::move(bytes), std::move(respond));
+        Result<Demand> demand = rule(bytes);
+        if (caller.user.empty()) {
+          return catalog_().rights().check(
+              {}, demand.ok() ? std::move(demand->needs) : catalog::Needs{},
+              [=](const Status& own) {
+                own.ok() ? handler(caller, bytes, respond) : respond(own);
+              });
+        }
+        if (!demand.ok()) return respond(demand.status());
+        // A node that has just started knows no users, and is still sent their requests by other
+        // nodes.
+        demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
+        const auto pass = [=, this, rights = rights_version(),
+                           calls = std::move(demand->calls)](const Status& allowed) {
+          Status status = allowed;
+          if (status.ok() && rights != rights_version()) status = blocks::rights_have_changed();
+          if (status.ok()) status = check_calls(catalog_().map(), caller.user, calls);
+          status.ok() ? handler(caller, bytes, respond) : respond(status);
+        };
+        catalog_().rights().check(caller.user, std::move(demand->needs), pass);
+      });
+  transport_.serve(method, std::bind_front(&Gate::run_until_rights_hold, this, guarded));
+}
+
+std::uint64_t Gate::rights_version() const {
+  const catalog::ClusterMap& map = catalog_().map();
+  return map.users.empty() ? 0 : map.version;
+}
+
+void Gate::run_until_rights_hold(const std::shared_ptr<net::Handler>& guarded,
+                                 const net::Caller& caller, const Buffer& bytes,
+                                 net::Responder respond) {
+  if (rights_version() == 0) return (*guarded)(caller, bytes, std::move(respond));
+  (*guarded)(
+      caller, bytes,
+      [=, this, rights = rights_version(), respond = std::move(respond)](Result<Payload> reply) {
+        if (reply.code() != Code::kNotLeader || rights == rights_version())
+          return respond(std::move(reply));
+        run_until_rights_hold(guarded, caller, bytes, respond);
+      });
 }
 
 }  // namespace tarn::server

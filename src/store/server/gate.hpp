@@ -17,6 +17,8 @@ class Gate final : public net::Transport {
       : transport_(transport), catalog_(std::move(catalog)), locked_by_(std::move(locked_by)) {}
 
   void serve(net::Method method, net::Handler handler) override;
+  // As in blocks::ServiceOptions. A request that its change turns away is examined again.
+  std::uint64_t rights_version() const;
 
   Scheduler& scheduler() override { return transport_.scheduler(); }
   void call(net::Request request, net::CallOptions options, Done<Buffer> done) override {
@@ -30,6 +32,10 @@ class Gate final : public net::Transport {
   bool avoids(NodeId node) const override { return transport_.avoids(node); }
 
  private:
+  void run_until_rights_hold(const std::shared_ptr<net::Handler>& guarded,
+                             const net::Caller& caller, const Buffer& bytes,
+                             net::Responder respond);
+
   net::Transport& transport_;
   std::function<catalog::Service&()> catalog_;
   LockedBy locked_by_;

@@ -34,7 +34,7 @@ struct Server::Parts {
         catalog(transport, *host, self, first, with_hooks(options.catalog, options.nodes)),
         blocks(
             self, transport, *host, blobs, [this](GroupId group) { return replicas_of(group); },
-            options.blocks,
+            with_rights(options.blocks),
             [this](auto handles, auto then) {
               catalog.lengths().check(std::move(handles), std::move(then));
             },
@@ -44,6 +44,11 @@ struct Server::Parts {
 
   blobs::ServiceOptions with_recovery(blobs::ServiceOptions options) {
     options.caught_up = [this](GroupId group) { return host->caught_up(group); };
+    return options;
+  }
+
+  blocks::ServiceOptions with_rights(blocks::ServiceOptions options) {
+    options.rights_version = [this] { return transport.rights_version(); };
     return options;
   }
 
