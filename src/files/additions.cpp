@@ -19,7 +19,7 @@ bool mean_the_same(const UnitsAndCalendar& own, const UnitsAndCalendar& given) {
   if (!has_origin(own.first)) return are_same_units(own.first, given.first);
   if (!calendars_agree(own.second, given.second)) return false;
   const TimeUnits from(given.first, given.second);
-  const TimeUnits to(own.first, given.second);
+  const TimeUnits to(own.first, own.second);
   return from.convert(0, to) == 0 && from.convert(1, to) == 1;
 }
 

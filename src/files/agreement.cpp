@@ -183,6 +183,10 @@ void Agreement::compare_label(const Field& one, const Field& other, const std::s
   if (!is_converted || !calendars_agree(calendar, other_calendar))
     require_same("calendars", calendar, other_calendar);
   if (!is_converted) require_same_units(name + " units", units, other_units);
+  if (!is_time) {  // Ferret may give the origin apart from the units.
+    require_same(name + " origins", labels::text_of(a.variable.attributes, "time_origin"),
+                 labels::text_of(b.variable.attributes, "time_origin"));
+  }
   if (!changes && !have_same_elements(a, b) && (is_time || !differ_only_by_rounding(a, b)))
     fail("they have different values of the coordinate \"{}\"{}", name, difference_text(a, b));
   compare_formulas(one, other, name);

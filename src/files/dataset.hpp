@@ -153,4 +153,7 @@ decltype(auto) in_context(const std::string& context, Work&& work) {
   }
 }
 
+// Whether netcdf-c gives such a name to an axis that has no dimension scale.
+inline bool is_made_up(std::string_view dimension) { return dimension.starts_with("phony_dim_"); }
+
 }  // namespace tarn::files

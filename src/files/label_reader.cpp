@@ -329,9 +329,12 @@ class LabelReader {
         return fmt::format("its dimension {} has another length", dimension);
       if (has_namesake_of(label, dimension))
         return fmt::format("its dimension {} is another group's", dimension);
-      if (dimension == labels::default_dimension(axis) && name != dimension &&
-          label.extents.size() < main_.extents.size() &&
-          std::ranges::count(main_.extents, label.extents[axis]) > 1)
+      const auto alike = std::ranges::count(main_.extents, label.extents[axis]);
+      if (name != dimension &&
+          (is_made_up(dimension) ? alike > std::ranges::count(label.extents, label.extents[axis]) &&
+                                       dimension_of(label, axis).id == 0
+                                 : dimension == labels::default_dimension(axis) && alike > 1 &&
+                                       label.extents.size() < main_.extents.size()))
         return "its dimensions have no names to tell which axes it lies along";
     }
     return {};

@@ -123,15 +123,18 @@ Values Source::read(Region region) const try {
   for (Shape* part : {&region.first, &region.extents})
     part->erase(part->begin(), part->end() - std::ssize(stored_.extents));
   Values values;
-  with_reader(path_, readings_, nullptr, [&](const Reader& reader) {
-    const std::optional<Stored> now = reader.find(stored_.name);
-    const auto changed = [] { fail("it changed while it was being read"); };
-    if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();
-    const Gaps gaps = reader.gaps(*now, region);
-    values = with_gaps_settled(decoder_.decode(reader.read(*now, region), region), gaps, now->name,
-                               readings_.fill);
-    if (values.type != type()) changed();
-  });
+  Stamps reached;  // On another machine, an HDF5 file may lead to other files.
+  with_reader(path_, readings_, std::filesystem::is_regular_file(path_) ? &reached : nullptr,
+              [&](const Reader& reader) {
+                const std::optional<Stored> now = reader.find(stored_.name);
+                const auto changed = [] { fail("it changed while it was being read"); };
+                if (!now || now->type != stored_.type || now->extents != stored_.extents) changed();
+                if (!stamps_.has_paths_of(reached)) fail("it now leads to other files than it did");
+                const Gaps gaps = reader.gaps(*now, region);
+                values = with_gaps_settled(decoder_.decode(reader.read(*now, region), region), gaps,
+                                           now->name, readings_.fill);
+                if (values.type != type()) changed();
+              });
   return values;
 } catch (const Error&) {
   stamps_.check();  // A change is the likelier cause.

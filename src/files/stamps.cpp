@@ -58,6 +58,11 @@ void Stamps::merge(const Stamps& later) {
     if (stamps_.try_emplace(path, stamp).first->second != stamp) report_change(path);
 }
 
+bool Stamps::has_paths_of(const Stamps& other) const {
+  return std::ranges::all_of(other.stamps_,
+                             [this](const auto& item) { return stamps_.contains(item.first); });
+}
+
 void Stamps::check() const {
   check_briefly();
   for (const auto& [path, stamp] : stamps_)

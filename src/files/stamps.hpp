@@ -16,6 +16,7 @@ class Stamps {
   void merge(const Stamps& later);
 
   std::size_t size() const { return stamps_.size(); }
+  bool has_paths_of(const Stamps& other) const;
   // Throws if anything is not as it was noted.
   void check() const;
   // The same, without looking into folders.

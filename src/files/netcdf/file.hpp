@@ -51,6 +51,15 @@ inline std::vector<std::size_t> sizes_of(const Shape& shape) {
   return sizes;
 }
 
+// Calls one of netcdf-c's functions that list IDs.
+inline std::vector<int> ids_in(int group, int (*inquire)(int, int*, int*)) {
+  int count = 0;
+  check(inquire(group, &count, nullptr));
+  std::vector<int> ids(count);
+  if (count > 0) check(inquire(group, &count, ids.data()));
+  return ids;
+}
+
 // NetCDF composes the accents in a variable's name. The caller holds a Lock.
 std::string name_as_stored(int file, const std::string& name);
 

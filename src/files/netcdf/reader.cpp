@@ -1,3 +1,4 @@
+#include "files/netcdf/axes.hpp"
 #include "files/netcdf/classic_length.hpp"
 #include "files/netcdf/storage.hpp"
 
@@ -7,7 +8,9 @@
 namespace tarn::files {
 namespace {
 
+using netcdf::Address;
 using netcdf::check;
+using netcdf::ids_in;
 using netcdf::Storage;
 using Name = std::array<char, NC_MAX_NAME + 1>;
 
@@ -59,35 +62,6 @@ TypedAttributes read_attributes(int group, int owner) {
       attributes.emplace(name.data(), std::move(*value));
   }
   return attributes;
-}
-
-// Calls one of netcdf-c's functions that list IDs.
-std::vector<int> ids_in(int group, int (*inquire)(int, int*, int*)) {
-  int count = 0;
-  check(inquire(group, &count, nullptr));
-  std::vector<int> ids(count);
-  if (count > 0) check(inquire(group, &count, ids.data()));
-  return ids;
-}
-
-struct Address {
-  int group = 0;
-  int id = 0;
-};
-
-void read_axes(Address address, Stored& variable) {
-  int rank = 0;
-  check(nc_inq_varndims(address.group, address.id, &rank));
-  std::vector<int>& dimensions = variable.dimension_ids;
-  dimensions.resize(rank);
-  check(nc_inq_vardimid(address.group, address.id, dimensions.data()));
-  for (const int dimension : dimensions) {
-    Name name{};
-    std::size_t extent = 0;
-    check(nc_inq_dim(address.group, dimension, name.data(), &extent));
-    variable.dimensions.emplace_back(name.data());
-    variable.extents.push_back(static_cast<Index>(extent));
-  }
 }
 
 // What stands for a cell that was never written.
@@ -193,11 +167,19 @@ Region written_part(const Stored& variable, const Region& region) {
   return dynamic::intersection(region, dynamic::whole(variable.written.value_or(variable.extents)));
 }
 
+// In netcdf-c's eyes, which then can't read it.
+bool has_other_shape(Address address, const Stored& variable) {
+  return !std::ranges::equal(netcdf::axes_at(address), variable.extents, {}, &netcdf::Axis::extent);
+}
+
 class NetcdfReader : public Reader {
  public:
-  // netcdf-c would take some relative paths for addresses on the network.
+  // netcdf-c would take some relative paths for addresses on the network. A link keeps its
+  // name, as HDF5 looks beside it for the files that it refers to.
   NetcdfReader(const Path& path, Stamps* stamps)
-      : path_(std::filesystem::canonical(path)), stamps_(stamps) {
+      : path_(std::filesystem::canonical(std::filesystem::absolute(path).parent_path()) /
+              path.filename()),
+        stamps_(stamps) {
     check_classic_length(path);
     const netcdf::Lock lock;
     netcdf::register_filters();
@@ -207,6 +189,9 @@ class NetcdfReader : public Reader {
     if (code == NC_ENOTNC) fail("it is not a NetCDF file, or is truncated at its very start");
     check(code);
     add_variables(file_.id, "");
+    int format = 0;
+    check(nc_inq_format_extended(file_.id, &format, nullptr));
+    if (format == NC_FORMATX_NC_HDF5) scales_.emplace(path_, groups_);
   }
 
   std::vector<std::string> names() const override {
@@ -243,7 +228,12 @@ class NetcdfReader : public Reader {
     Stored variable{{.name = name,
                      .type = element.value_or(ElementType::int8),
                      .attributes = read_attributes(group, id)}};
-    read_axes(found->second, variable);
+    for (netcdf::Axis& axis :
+         scales_ ? scales_->axes_of(name, found->second) : netcdf::axes_at(found->second)) {
+      variable.dimensions.push_back(std::move(axis.name));
+      variable.extents.push_back(axis.extent);
+      variable.dimension_ids.push_back(axis.id);
+    }
     variable.chunk = chunk_of(found->second, variable.extents);
     if (!element) variable.holds = "text or records, not numbers";
     if (type == NC_CHAR) variable.attributes.erase("_FillValue");
@@ -251,8 +241,6 @@ class NetcdfReader : public Reader {
     const std::optional<Storage> storage = storage_of(variable);
     if (storage) {
       if (stamps_ != nullptr) storage->note_files(*stamps_);
-      if (storage->extents().size() != variable.extents.size())
-        fail("the shape of \"{}\" is damaged", name);
       if (storage->extents() != variable.extents) variable.written = storage->extents();
       if (!excess_of(variable).empty()) variable.holds = excess_of(variable);
     }
@@ -278,7 +266,7 @@ class NetcdfReader : public Reader {
     const bool has_own_fill = !is_text && storage && storage->is_filled();
     Values part =
         filled_with(has_own_fill ? storage->fill(variable.type).value_or(zero) : fill, written);
-    if (storage && storage->is_virtual()) {
+    if (storage && (storage->is_virtual() || has_other_shape(address, variable))) {
       storage->read(written, part);
     } else if (!part.bytes.empty()) {
       read_written(address, variable, written, part);
@@ -311,7 +299,7 @@ class NetcdfReader : public Reader {
     {
       const netcdf::Lock lock;
       type = type_at(address);
-      if (type == NC_STRING)
+      if (type == NC_STRING && !has_other_shape(address, variable))
         text.lines = read_strings(address, region, written_part(variable, region));
     }
     if (type == NC_CHAR) {
@@ -327,9 +315,7 @@ class NetcdfReader : public Reader {
  private:
   // None in the classic formats.
   std::optional<Storage> storage_of(const Stored& variable) const {
-    int format = 0;
-    check(nc_inq_format_extended(file_.id, &format, nullptr));
-    if (format != NC_FORMATX_NC_HDF5) return std::nullopt;
+    if (!scales_) return std::nullopt;
     return std::optional<Storage>(std::in_place, path_, variable.name);
   }
 
@@ -379,6 +365,7 @@ class NetcdfReader : public Reader {
   netcdf::File file_;
   std::map<std::string, int> groups_;
   std::map<std::string, Address> addresses_;
+  std::optional<netcdf::Scales> scales_;  // None in the classic formats.
 };
 
 }  // namespace

@@ -20,7 +20,8 @@ Path source_file(const Path& user, const Path& name) {
        absl::StrSplit(absl::NullSafeStringView(prefixes), ':', absl::SkipEmpty()))
     places.push_back(absl::StrReplaceAll(prefix, {{"${ORIGIN}", user.parent_path().native()}}) /
                      relative);
-  places.insert(places.end(), {user.parent_path() / relative, relative});
+  places.insert(places.end(), {user.parent_path() / relative, relative,
+                               std::filesystem::canonical(user).parent_path() / relative});
   for (const Path& place : places)
     if (std::filesystem::exists(place)) return place;
   fail("there is no such file");

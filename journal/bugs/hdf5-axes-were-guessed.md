@@ -1,0 +1,8 @@
+# Coordinates landed on the wrong axes of an HDF5 dataset
+
+- **Found by:** an independent test of imports.
+- **Showed:** on a square grid, y and x were swapped if the first axis had no dimension scale. In a file with links to two others, one's variable got the other's coordinates.
+- **Cause:** netcdf-c ignores attached scales unless the first axis has one, and guesses by length. It also takes dimensions of linked files for one if their numbers are equal.
+- **Fix:** Tarn reads each axis's attached scale itself. It keeps a guess only if the length fits one axis and one scale. Any other axis has no name.
+- **Tests:** `formats/hdf5_scales_land_on_other_axes` and `files.test_hdf5_scales`.
+- **Cost:** unattached scales, and coordinates without dimensions, no longer label a square grid.
