@@ -15,8 +15,17 @@ Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path
   if (!key.ok()) return key.status();
   std::unique_ptr<Connection> connection(new Connection(cluster_file, *cluster, *key, deadline));
   if (Status connected = connection->connect(); !connected.ok()) return connected;
-  const Result<ProgramClass> chosen =
-      choose_class(asked, catalog::highest_class(*connection->map(), key->user), key->user);
+  const auto granted = [&] { return catalog::highest_class(*connection->map(), key->user); };
+  if (asked > granted()) {  // The node that answered may have an old map.
+    const Result<Nothing> fresh = connection->ask([&](store::Client& store, const Done<>& done) {
+      store.refresh_map([&, done](const Result<Nothing>& result) {
+        if (result.ok()) connection->learn(store.map());
+        done(result);
+      });
+    });
+    if (!fresh.ok()) return fresh.status();
+  }
+  const Result<ProgramClass> chosen = choose_class(asked, granted(), key->user);
   if (!chosen.ok()) return chosen.status();
   connection->class_ = *chosen;
   if (*chosen != ProgramClass::kNormal) connection->count_backups(0);

@@ -28,4 +28,23 @@ std::string name_as_stored(int file, const std::string& name) {
 
 void note_failed_close() { at_exit.is_safe = false; }
 
+labels::Strings take_strings(std::vector<char*>& lines) {
+  labels::Strings strings;
+  for (const char* line : lines) strings.emplace_back(line != nullptr ? line : "");
+  nc_free_string(lines.size(), lines.data());
+  return strings;
+}
+
+labels::Strings lines_of(const Values& characters, Index count) {
+  labels::Strings lines(count);
+  if (characters.bytes.empty()) return lines;
+  const std::size_t width = characters.bytes.size() / lines.size();
+  for (std::size_t k = 0; k < lines.size(); ++k) {
+    const auto* start = reinterpret_cast<const char*>(&characters.bytes[k * width]);
+    lines[k].assign(start, std::find(start, start + width, '\0'));
+    lines[k].erase(lines[k].find_last_not_of(' ') + 1);
+  }
+  return lines;
+}
+
 }  // namespace tarn::files::netcdf

@@ -60,6 +60,11 @@ inline std::vector<int> ids_in(int group, int (*inquire)(int, int*, int*)) {
   return ids;
 }
 
+// Copies and frees what netcdf-c or HDF5 allocated.
+labels::Strings take_strings(std::vector<char*>& lines);
+// Each line is padded.
+labels::Strings lines_of(const Values& characters, Index count);
+
 // NetCDF composes the accents in a variable's name. The caller holds a Lock.
 std::string name_as_stored(int file, const std::string& name);
 

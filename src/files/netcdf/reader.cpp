@@ -1,3 +1,6 @@
+#include <cmath>
+
+#include "files/encoding.hpp"
 #include "files/netcdf/axes.hpp"
 #include "files/netcdf/classic_length.hpp"
 #include "files/netcdf/storage.hpp"
@@ -11,21 +14,15 @@ namespace {
 using netcdf::Address;
 using netcdf::check;
 using netcdf::ids_in;
+using netcdf::lines_of;
 using netcdf::Storage;
+using netcdf::take_strings;
 using Name = std::array<char, NC_MAX_NAME + 1>;
 
 std::optional<ElementType> element_type(nc_type type) {
   const auto* found = std::ranges::find(netcdf::kTypes, type);
   if (found == netcdf::kTypes.end()) return std::nullopt;
   return static_cast<ElementType>(found - netcdf::kTypes.begin());
-}
-
-// Copies and frees what netcdf-c allocated.
-labels::Strings take_strings(std::vector<char*>& lines) {
-  labels::Strings strings;
-  for (const char* line : lines) strings.emplace_back(line != nullptr ? line : "");
-  nc_free_string(lines.size(), lines.data());
-  return strings;
 }
 
 // None for a type of the user's own, such as a compound.
@@ -93,6 +90,25 @@ std::optional<DefaultFill> default_fill_of(const Stored& variable,
   return DefaultFill{usual, is_data ? DefaultFill::Means::data : DefaultFill::Means::missing};
 }
 
+// netcdf-c gives float16 as float32. A mark such as -9999 was rounded when it was stored.
+void round_marks_to_half(Variable& variable) {
+  constexpr int kDigits = 11;
+  constexpr int kLeastExponent = -24;
+  constexpr Number kMost = 65504;
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    const std::optional<Values> given = values_of(variable, name);
+    if (!given) continue;
+    std::vector<Number> marks = given->numbers();
+    for (Number& mark : marks) {
+      if (!std::isnormal(mark)) continue;
+      const int exponent = std::max(std::ilogb(mark) + 1 - kDigits, kLeastExponent);
+      mark = std::ldexp(std::rint(std::ldexp(mark, -exponent)), exponent);
+      if (std::abs(mark) > kMost) mark *= std::numeric_limits<Number>::infinity();
+    }
+    variable.attributes[name] = Values::of(ElementType::float32, marks);
+  }
+}
+
 Values filled_with(const Values& fill, const Region& region) {
   Values values = Values::zeros(fill.type, dynamic::count_of(region.extents));
   with_element_type(fill.type, [&]<class T>(T) {
@@ -101,41 +117,10 @@ Values filled_with(const Values& fill, const Region& region) {
   return values;
 }
 
-// The rest of the region is empty lines.
-labels::Strings read_strings(Address address, const Region& region, const Region& written) {
-  std::vector<char*> pointers(dynamic::count_of(written.extents));
-  labels::Strings lines(dynamic::count_of(region.extents));
-  if (pointers.empty()) return lines;
-  check(nc_get_vara_string(address.group, address.id, netcdf::sizes_of(written.first).data(),
-                           netcdf::sizes_of(written.extents).data(), pointers.data()));
-  const Shape strides = dynamic::strides_of(region.extents);
-  for (Index k = 0; std::string & line : take_strings(pointers)) {
-    Index place = 0;
-    for (Index axis = std::ssize(strides) - 1, rest = k++; axis >= 0;
-         rest /= written.extents[axis--])
-      place += rest % written.extents[axis] * strides[axis];
-    lines[place] = std::move(line);
-  }
-  return lines;
-}
-
 nc_type type_at(Address address) {
   nc_type type = NC_NAT;
   check(nc_inq_vartype(address.group, address.id, &type));
   return type;
-}
-
-// Each line is padded.
-labels::Strings lines_of(const Values& characters, Index count) {
-  labels::Strings lines(count);
-  if (characters.bytes.empty()) return lines;
-  const std::size_t width = characters.bytes.size() / lines.size();
-  for (std::size_t k = 0; k < lines.size(); ++k) {
-    const auto* start = reinterpret_cast<const char*>(&characters.bytes[k * width]);
-    lines[k].assign(start, std::find(start, start + width, '\0'));
-    lines[k].erase(lines[k].find_last_not_of(' ') + 1);
-  }
-  return lines;
 }
 
 // netcdf-c 4.9.0 enlarges a cache of the default size for a chunk that doesn't fit, and then opens
@@ -244,6 +229,7 @@ class NetcdfReader : public Reader {
       if (storage->extents() != variable.extents) variable.written = storage->extents();
       if (!excess_of(variable).empty()) variable.holds = excess_of(variable);
     }
+    if (storage && type == NC_FLOAT && storage->element_bytes() == 2) round_marks_to_half(variable);
     if (element_type(type)) variable.default_fill = default_fill_of(variable, storage);
     return variable;
   }
@@ -299,8 +285,7 @@ class NetcdfReader : public Reader {
     {
       const netcdf::Lock lock;
       type = type_at(address);
-      if (type == NC_STRING && !has_other_shape(address, variable))
-        text.lines = read_strings(address, region, written_part(variable, region));
+      if (type == NC_STRING) text.lines = Storage(path_, variable.name).read_strings(region);
     }
     if (type == NC_CHAR) {
       Shape extents = region.extents;

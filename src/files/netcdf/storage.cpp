@@ -13,12 +13,19 @@
 namespace tarn::files::netcdf {
 namespace {
 
+constexpr std::size_t kMostStringBytes = std::size_t{1} << 30;
+
 // In the order of ElementType.
 hid_t memory_type(ElementType type) {
   return std::array{H5T_NATIVE_INT8,  H5T_NATIVE_UINT8,  H5T_NATIVE_INT16, H5T_NATIVE_UINT16,
                     H5T_NATIVE_INT32, H5T_NATIVE_UINT32, H5T_NATIVE_INT64, H5T_NATIVE_UINT64,
                     H5T_NATIVE_FLOAT, H5T_NATIVE_DOUBLE}
       .at(static_cast<std::size_t>(type));
+}
+
+void read_cells(const Cells& cells, hid_t type, void* memory) {
+  if (H5Dread(cells.dataset, type, cells.in_memory, cells.in_file, H5P_DEFAULT, memory) < 0)
+    fail("its values are truncated or damaged, or need a filter that HDF5_PLUGIN_PATH lacks");
 }
 
 Sizes hdf5_sizes(const Shape& shape) {
@@ -192,10 +199,26 @@ void Storage::read(const Region& region, Values& values) const {
   const Hdf5Id own_type(H5Dget_type(dataset_.id));
   const bool is_letters = H5Tget_class(own_type.id) == H5T_STRING && H5Tget_size(own_type.id) == 1;
   for_each_part(region, nullptr, [&](const Cells& cells) {
-    if (H5Dread(cells.dataset, is_letters ? own_type.id : memory_type(values.type), cells.in_memory,
-                cells.in_file, H5P_DEFAULT, values.bytes.data()) < 0)
-      fail("its values are truncated or damaged, or need a filter that HDF5_PLUGIN_PATH lacks");
+    read_cells(cells, is_letters ? own_type.id : memory_type(values.type), values.bytes.data());
   });
+}
+
+labels::Strings Storage::read_strings(const Region& region) const {
+  const Hdf5Id type(H5Dget_type(dataset_.id));
+  const auto read_into = [&](void* memory) {
+    for_each_part(region, nullptr, [&](const Cells& cells) { read_cells(cells, type.id, memory); });
+  };
+  const Index count = dynamic::count_of(region.extents);
+  if (checked(H5Tis_variable_str(type.id)) > 0) {
+    std::vector<char*> pointers(count);
+    read_into(pointers.data());
+    return take_strings(pointers);
+  }
+  if (count * element_bytes() > kMostStringBytes)
+    fail("its strings take over {} MiB", kMostStringBytes >> 20);
+  Values characters = Values::zeros(ElementType::int8, count * static_cast<Index>(element_bytes()));
+  read_into(characters.bytes.data());
+  return lines_of(characters, count);
 }
 
 void Storage::for_each_part(const Region& region, Stamps* stamps,

@@ -13,6 +13,7 @@ class Storage {
   // Its own, which may differ from those of its dimensions.
   Shape extents() const { return extents_of(Hdf5Id(H5Dget_space(dataset_.id)).id); }
   bool is_virtual() const { return H5Pget_layout(settings_.id) == H5D_VIRTUAL; }
+  std::size_t element_bytes() const { return H5Tget_size(Hdf5Id(H5Dget_type(dataset_.id)).id); }
   // False in NetCDF's no-fill mode.
   bool is_filled() const;
   // None unless its writer chose one.
@@ -24,6 +25,8 @@ class Storage {
   Gaps gaps(const Region& region) const;
   // Leaves alone the values for which a virtual dataset has no source.
   void read(const Region& region, Values& values) const;
+  // Those that it doesn't store are empty. netcdf-c garbles strings of a fixed length.
+  labels::Strings read_strings(const Region& region) const;
 
  private:
   void for_each_part(const Region& region, Stamps* stamps,
