@@ -10,5 +10,8 @@
 - **What failed:** counting alone took a day that has only codes for unpacked values (`files/few_values_decide_the_limits`). A few close
   values beyond the limits now always raise the question. In Zarr, a few real values beyond unpacked limits are still blanked
   (`files/zarr_limits_blank_rare_values`): to ask would refuse every store that has stored limits and codes.
-- **Not done:** asking about float limits within the packing's reach. NCEP's files have those, in unpacked units, and import rightly. If
-  such limits are meant as stored, codes beyond them stay data unless `--limits stored` is given.
+- **Float limits within the packing's reach** are taken as unpacked, as NCEP's are meant. If they are meant as stored, codes beside the data raise the
+  question (`test_codes_beyond_float_limits_within_reach_are_not_data`).
+- **What no reader can tell:** two such files have the very bytes of sound ones with unpacked limits. One holds only a few codes, far from its limits
+  and its type's ends, like an even field. The other has over 16 codes, and more of them than other values, like a wind that passes through zero.
+  To ask would refuse the sound files, so these need `--limits stored`.

@@ -170,3 +170,13 @@ def test_only_absent_records_are_missing(tmp_path: Path, options: str) -> None:
         file["v"].ancillary_variables = "flag"
     check(tmp_path / "in.nc", options, [5, NAN, NAN])
     check(tmp_path / "in.nc", options, [255, 1, NAN], "flag")
+
+
+@pytest.mark.parametrize("codes", [[1200], [5000], [32000, -9000], range(2000, 2040)])
+def test_codes_beyond_float_limits_within_reach_are_not_data(tmp_path: Path, codes: Any) -> None:
+    stored = np.array([*range(0, 1000, 10), *codes], "i2")
+    packing = {"scale_factor": 0.1, "valid_range": np.array([0, 1000], "f4")}
+    file = netcdf(tmp_path / "f", {"v": ("x", stored, packing)})
+    wanted = np.where(np.isin(stored, codes), NAN, stored / 10)
+    check(file, "--limits stored", wanted)
+    check(file, "", wanted if 32000 in codes else ASKS)
