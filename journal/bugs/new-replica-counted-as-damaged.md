@@ -12,6 +12,9 @@ was called complete just before it was stored as whole, so the next disk was emp
 **Fix.** Messages name a group's forebears, and a replica starts intact if its node has a whole replica of one that has not split. A silent node keeps
 a parent until the children have left it. A node is `up`, and a learner is promoted, only once a restart would find its replicas intact.
 
+That first fix looked only at the message that made the replica. An emptied voter knows no forebears, so if it called first, the replica was still
+damaged. The simulator found that in one of about 2,500 seeds, once it checked for it. Now any message that names them makes an unborn replica intact.
+
 **Seed 7115943** was replayed on 1938d077, with added traces. Node 1 missed the first split, and made its replica of group 6 as a damaged one when that
 group called. It was cut off during the second split, and so bore group 18 as damaged too. Node 0's disk was emptied, which made two. The seed passes
 there once node 1 starts such replicas intact. The other five seeds were not replayed.

@@ -226,13 +226,74 @@ TEST_F(Splitting, AVoterThatMissedItCountsAsWholeBesideALostDisk) {
   crash(NodeId{1});
   disk(NodeId{1}).wipe();
   start_node(NodeId{1});
+  // It first hears of the children from the emptied node, which doesn't know whose they are.
+  world.network().cut(sim::site_of(NodeId{0}), sim::site_of(NodeId{2}));
   start_node(NodeId{2});
+  world.run_for(3s);
+  world.network().heal();
   world.run_for(5s);
   const auto replicas = servers.at(NodeId{2})->host().status();
   EXPECT_EQ(std::ranges::count_if(replicas, &replication::ReplicaStatus::awaits_operator),
             map().groups.size() + 1);
   vouch();
   EXPECT_THAT(raise(*user, 7, 1), Gives(6));
+}
+
+// Nobody would ever read what it saved.
+TEST_F(Splitting, AParentThatBeginsAgainTakesNoWriteOfACallerWithAnOldMap) {
+  grow();
+  const auto found = std::ranges::find_if(map().groups, [&](const std::vector<NodeId>& nodes) {
+    return std::ranges::find_first_of(nodes, map().catalog) == nodes.end();
+  });
+  const auto parent = static_cast<GroupId>(found - map().groups.begin());
+  ASSERT_TRUE(catalog::is_retired(map(), parent));
+  const std::vector<NodeId> voters = *found;
+  for (const NodeId node : voters) crash(node);
+  for (const NodeId node : voters) disk(node).wipe();
+  for (const NodeId node : voters) start_node(node);
+  world.run_for(10s);
+  const server::ForceRecovery request{.accept_loss = true, .lost_groups = {{parent, voters}}};
+  const auto leader = [&] {
+    return std::ranges::find_if(
+        voters, [&](NodeId node) { return servers.at(node)->estates()[parent].leads; });
+  };
+  for (int tries = 0; !world.run_until([&] { return leader() != voters.end(); }, 200ms); ++tries) {
+    ASSERT_LT(tries, 100);
+    for (const auto& [node, server] : servers)
+      net::call(user->process, {node}, request, {}, [](const auto&) {});
+  }
+  const ArrayId fresh = create(*user, "fresh");
+  ASSERT_TRUE(servers.at(*leader())->estates()[parent].is_undivided);
+  EXPECT_EQ(add(*user, fresh, parent, 1).code(), Code::kSplit);
+}
+
+TEST_F(Splitting, VouchingForVotersThatHaveYetToBearTheChildrenLosesNothing) {
+  ASSERT_THAT(raise(*user, 0, 5), Gives(0));
+  add_nodes();
+  ASSERT_TRUE(world.run_until(
+      [&] { return servers.at(NodeId{0})->host().applied_index(GroupId{6}) > 0; }, 10s));
+  const std::vector others{NodeId{1}, NodeId{2}};
+  for (const NodeId node : others) crash(node);
+  world.run_for(100ms);
+  crash(NodeId{0});
+  // Node 0 calls them, and they reach nobody.
+  for (const NodeId node : others) {
+    for (const catalog::Member& peer : first.members)
+      if (peer.id != node) world.network().cut(sim::site_of(node), sim::site_of(peer.id));
+  }
+  for (const catalog::Member& member : first.members) start_node(member.id);
+  world.run_for(1s);
+  for (const NodeId node : others) {
+    ASSERT_TRUE(servers.at(node)->estates()[GroupId{0}].is_undivided);
+    net::call(user->process, {node}, server::ForceRecovery{}, {}, [](const auto&) {});
+  }
+  world.run_for(1s);
+  world.network().latency = 100ms;  // So that reports come before any election ends.
+  world.network().heal();
+  world.run_for(2s);
+  world.network().latency = 1ms;
+  world.run_for(5s);
+  EXPECT_THAT(raise(*user, 0, 1), Gives(5));
 }
 
 }  // namespace

@@ -44,7 +44,13 @@ struct Doubts {
     std::set<ArrayId> arrays;
     TARN_FIELDS(arrays)
   } tags;
-  TARN_FIELDS(arrays, losses, as_of, heirs, tags)
+  // The group's children have its blocks, though it may have gone back to before their birth.
+  struct Retirement {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    bool is_recorded = false;
+    TARN_FIELDS(is_recorded)
+  } retirement;
+  TARN_FIELDS(arrays, losses, as_of, heirs, tags, retirement)
 
   bool lacks(const Loss& loss) const { return loss.casts_doubt() && !losses.contains(loss); }
 };
@@ -62,7 +68,8 @@ struct AskDoubts {
   // The arrays that its prepared transactions write, by the group that records their decision. A
   // loss there that is not `known` may have taken a decision to commit.
   std::map<GroupId, std::set<ArrayId>> undecided;
-  TARN_FIELDS(latest, known, undecided)
+  GroupId asker = kCatalogGroup;  // The group that will log the reply, if any.
+  TARN_FIELDS(latest, known, undecided, asker)
 };
 
 // From the catalog to a group's leader. Succeeds once the group has logged the reply to an

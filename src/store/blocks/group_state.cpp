@@ -74,7 +74,7 @@ Outcome GroupState::on(const ElementWrite& entry) {
 Outcome GroupState::on(Stage entry) {
   if (transactions_.is_prepared(entry.transaction)) return {};
   if (const auto record = calls_.find(entry.transaction)) return outcome_of(*record);
-  if (family_.is_retired()) return {has_split()};
+  if (has_given_blocks_away()) return {has_split()};
   return {transactions_.stage(entry.transaction, entry.batch, std::move(entry.writes))};
 }
 
@@ -86,7 +86,7 @@ Outcome GroupState::prepare(Part part) {
   if (transactions_.is_prepared(id)) return {};
   if (const auto record = calls_.find(id)) return outcome_of(*record);
 
-  if (family_.is_retired() && names_blocks(part)) return {has_split()};
+  if (has_given_blocks_away() && names_blocks(part)) return {has_split()};
 
   // Obstacles come first: one may be an own transaction, whose writes the claim expects.
   Access access = access_of(part);
@@ -280,7 +280,7 @@ Obstacle GroupState::obstacle_to(const Access& access) const {
   if (access.call && (is_closed(*access.call) || transactions_.is_prepared(*access.call))) {
     return Obstacle::kNone;
   }
-  if (family_.is_retired() && access.to_lock.empty()) return Obstacle::kNone;  // It is refused.
+  if (has_given_blocks_away() && access.to_lock.empty()) return Obstacle::kNone;  // It is refused.
   if (locks_.stop(access)) return Obstacle::kLock;
   return transactions_.hold_any_of(access.footprint) ? Obstacle::kPrepared : Obstacle::kNone;
 }
@@ -308,7 +308,7 @@ bool GroupState::any_dropped(const BlockSets& blocks) const {
 
 Status GroupState::check_exists(ArrayId array) const {
   if (is_dropped(array)) return status_of(Fate::kArrayDropped);
-  return family_.is_retired() ? has_split() : Status{};
+  return has_given_blocks_away() ? has_split() : Status{};
 }
 
 Status GroupState::check_usable(ArrayId array) const {

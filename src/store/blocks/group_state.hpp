@@ -88,6 +88,10 @@ class GroupState {
   const std::map<CallId, std::vector<GroupId>>& unresolved() const { return unresolved_; }
 
  private:
+  bool has_given_blocks_away() const {
+    return family_.is_retired() || doubts_.retirement.is_recorded;
+  }
+
   Outcome on(const ElementWrite& entry);
   Outcome on(Stage entry);
   Outcome on(Prepare entry);

@@ -101,7 +101,7 @@ void Replica::begin_leading() {
 
 void Replica::review_doubts(const Loss& latest, Done<> done) {
   if (!elected_) return done(not_leader());
-  AskDoubts question{latest, state_.doubts().losses};
+  AskDoubts question{latest, state_.doubts().losses, {}, group_};
   for (const auto& [id, prepared] : state_.transactions().prepared()) {
     for (const auto& [array, blocks] : prepared.footprint.writes)
       question.undecided[id.group].insert(array);

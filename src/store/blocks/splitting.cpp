@@ -69,6 +69,7 @@ Outcome GroupState::on(const Split& entry) {
     child.eras_ = eras_;
     child.receipts_ = receipts_;
     child.doubts_ = doubts_;
+    child.doubts_.retirement = {};
     child.heirs_ = heirs_;
     child.family_.forebears = family_.forebears;
     child.family_.forebears[entry.group] = applied_;

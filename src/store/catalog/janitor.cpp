@@ -4,6 +4,7 @@
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/broadcast.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -24,7 +25,9 @@ void Janitor::answer(const blocks::AskDoubts& question, Done<blocks::Doubts> don
   replica_.confirm([this, question, done = std::move(done)](const Result<Nothing>& confirmed) {
     if (!confirmed.ok()) return done(confirmed.status());
     const Directory& directory = replica_.state().directory();
-    const blocks::Doubts doubts = directory.doubts();
+    const ClusterMap& map = replica_.state().map();
+    blocks::Doubts doubts = directory.doubts();
+    doubts.retirement = {is_retired(map, question.asker) && !is_splitting(map, question.asker)};
     entry::Suspect suspect{
         question.known, directory.left_undecided(question), {.changes_map = true}};
     suspect.losses.insert(question.latest);

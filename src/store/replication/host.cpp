@@ -367,10 +367,10 @@ class NodeHost final : public Host {
   void receive(NodeId from, GroupId group, Message message) {
     if (from == self_) return;
     if (find(group) == nullptr && calls_for_replica(message, dropped_.contains(group))) {
-      const bool is_new = !dropped_.contains(group) && is_yet_to_be_born(message.forebears);
-      add(group, {.condition = is_new ? Condition::kIntact : Condition::kDamaged}, factory_(group));
+      add(group, {}, factory_(group));
     }
     if (Replica* replica = touch(group)) {
+      if (is_yet_to_be_born(message.forebears)) replica->raft().expect_birth();
       replica->receive(from, std::move(message));
       if (replica->raft().is_written_off()) empty(group);
     } else if (const auto* query = std::get_if<Query>(&message.body)) {

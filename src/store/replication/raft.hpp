@@ -39,6 +39,8 @@ class Raft {
   void assume_voters(std::vector<NodeId> voters, bool whole);
   // Whether it has no log, and never had one that it knows of.
   bool is_unborn() const { return recovery_ && local_.entries.last().index == 0 && !tombstone_; }
+  // A replica that is_unborn() has lost nothing, as its node has merely missed a split.
+  void expect_birth();
   // Starts the log of a replica that is_unborn(), once the state machine has the birth's state.
   void assume_birth(const Birth& birth, Condition condition);
   // The condition of a replica that is born of this one's entry at `index`.

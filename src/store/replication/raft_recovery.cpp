@@ -258,6 +258,11 @@ void Raft::assume_voters(std::vector<NodeId> voters, bool whole) {
   ask_for_reports();
 }
 
+void Raft::expect_birth() {
+  if (condition_ < Condition::kIntact && local_.entries.members().voters.empty())
+    assume_voters({}, true);
+}
+
 void Raft::assume_birth(const Birth& birth, Condition condition) {
   const Position base = birth.state.empty() ? Position{} : Position{1, birth.index};
   if (local_.term < base.term) enter_term(base.term);
@@ -294,8 +299,10 @@ bool Raft::force_recovery(bool accept_loss) {
   if (!recovery_ || recovery_->reached_floor || is_astray()) return false;
   const bool was_awaited = recovery_->survey.would_vouching_suffice();
   recovery_->survey.vouch();
-  const bool vouched =
-      condition_ == Condition::kIntact && recovery_->survey.older_backups().empty();
+  // Most voters may be unborn, and their empty logs must not then pass for the group's.
+  const bool vouched = condition_ == Condition::kIntact &&
+                       !local_.entries.members().voters.empty() &&
+                       recovery_->survey.older_backups().empty();
   if (vouched) condition_ = Condition::kTrusted;
   if (accept_loss) recovery_->survey.accept_loss();
   review_survey();
