@@ -2,6 +2,7 @@
 #include <random>
 
 #include "blocks/state_fixture.hpp"
+#include "store/blobs/protocol.hpp"
 #include "store/blocks/elements.hpp"
 
 namespace tarn::blocks {
@@ -28,6 +29,15 @@ TEST_F(History, AFoldKeepsTheStampAndLaterWrites) {
   EXPECT_EQ(state.versions().last_changed(kArray), changed);
   EXPECT_TRUE(state.versions().to_fold(1, 100).empty());
   EXPECT_EQ(state.versions().to_fold(1, 0).size(), 1U);
+}
+
+TEST_F(History, ABlockThatWasGivenUpTakesNoOthersTurnToBeFolded) {
+  succeed(put(call(1), 0, 10));
+  succeed(Fold{kArray, 0, std::nullopt, state.applied(), blobs::given_up(call(1, 9))});
+  succeed(put(call(2), 0, 10, 0));
+  succeed(put(call(3), 0, 10, 1));
+  succeed(put(call(4), 1, 10));
+  EXPECT_EQ(state.versions().to_fold(1, 0), (std::vector<BlockKey>{{kArray, 1}}));
 }
 
 TEST_F(History, AnUnknownFormatIsRefusedAndChangesNothing) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "store/blobs/protocol.hpp"
+
 namespace tarn::blocks {
 namespace {
 
@@ -198,7 +200,8 @@ std::vector<BlockKey> Versions::to_fold(std::size_t count, std::size_t patch_bud
   std::vector<BlockKey> keys;
   for (const auto& [how_full, key] : by_fullness_) {
     if (keys.size() == count || how_full < least) break;
-    keys.push_back(key);
+    const std::optional<BlobId> blob = current(key).blob;
+    if (!blob || !blobs::is_given_up(*blob)) keys.push_back(key);
   }
   return keys;
 }
