@@ -288,5 +288,55 @@ INSTANTIATE_TEST_SUITE_P(Release, InMidMove,
                                                           "9c2dd48"),
                                           testing::Values(1, 3), testing::Range(1, 4)));
 
+// A folder of release/splitter.cpp.
+class InMidSplit : public StoreTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void expect_whole() {
+    const Caller caller = connect("");
+    const auto array = run(caller, &Client::open, "a");
+    ASSERT_THAT(array, IsOk());
+    const layout::Layout layout(array->layout);
+    for (blocks::ElementOp read{.array = array->id, .shape = kShape}; read.block < 24;
+         ++read.block) {
+      ASSERT_THAT(
+          world.await<Bits>([&](auto done) { caller.client.element_in(layout, read, done); }),
+          Gives(GetParam() == "loss" ? 0 : 100 + read.block));
+    }
+  }
+
+  bool has_grown() {
+    server::Server& added = *servers.at(NodeId{3});
+    return added.map().splits.under_way.empty() && added.map().moves.empty() &&
+           added.estates().size() > 6;
+  }
+};
+
+TEST_P(InMidSplit, TheClusterOpensWholeAndUsesTheAddedNode) {
+  split_after = 1s;
+  const auto fill_disk = [](NodeId node, sim::Disk& disk) {
+    load("splits/" + GetParam(), node, disk);
+    if (GetParam() == "full" && (node == NodeId{1} || node == NodeId{2}))
+      disk.set_capacity(disk.bytes_stored() + (8 << 20));
+  };
+  found({0, 1, 2}, fill_disk);
+  start_new_node(3, fill_disk);
+  if (GetParam() == "missed-and-lost") vouch(5s);
+  ASSERT_TRUE(world.run_until([&] { return has_grown(); }, 90s));
+  // That release had begun the children with nothing, and deleted the blobs.
+  if (GetParam() == "loss") {
+    ASSERT_THAT(*run(connect(""), &Client::list_doubted), testing::SizeIs(1));
+    accept_arrays();
+  }
+  expect_whole();
+  for (const catalog::Member& member : first.members) disk(member.id).unlimit_capacity();
+  world.run_for(20s);
+  crash(NodeId{0});
+  expect_whole();
+}
+
+INSTANTIATE_TEST_SUITE_P(, InMidSplit,
+                         testing::Values("born-0", "born-8", "born-24", "born-36", "missed",
+                                         "missed-and-lost", "full", "loss"));
+
 }  // namespace
 }  // namespace tarn::store
