@@ -252,5 +252,23 @@ TEST_F(Membership, EveryFounderIsReplacedAndCannotComeBackEmpty) {
   EXPECT_TRUE(value.ok() ? *value == 100 : value.code() == Code::kNoMajority);
 }
 
+// An open bug: see journal/bugs/removal-stopped-listings.md.
+TEST_F(Membership, AListingOutlastsAGroupThatStopsInMidRemoval) {
+  begin({0, 1, 2, 3});
+  const auto outside = [&](NodeId node) { return !catalog::contains(first.catalog, node); };
+  const auto group =
+      std::ranges::find_if(first.groups, outside, [](const auto& of) { return of[0]; });
+  ASSERT_NE(group, first.groups.end());
+  user->tap.lose_requests = {catalog::FinishRemoval::kMethod};
+  user->client.remove("blobs", [](const auto&) {});
+  ASSERT_TRUE(
+      world.run_until([&] { return user->tap.sent[catalog::FinishRemoval::kMethod] > 0; }, 1s));
+  for (const NodeId node : {group->at(0), group->at(1)}) crash(node);
+  ASSERT_THAT(run(*admin, &Client::list, "counters"), IsOk());
+  const auto listed = run(*admin, &Client::list, "");
+  if (!listed.ok()) GTEST_SKIP() << "expected to fail: " << listed.status().message;
+  EXPECT_EQ(listed->size(), 1);
+}
+
 }  // namespace
 }  // namespace tarn::store
