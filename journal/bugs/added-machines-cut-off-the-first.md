@@ -5,4 +5,4 @@
 - **Cause:** peers on a node's own machine didn't count, and machines that had never run counted as lost.
 - **Fix:** they count until the node has heard another machine.
 - **Tests:** the case.
-- **Cost:** several nodes that start on a machine which is cut off don't say so. Programs find it out by their calls. Hosts that were added by mistake still can't all be drained.
+- **Cost:** several nodes that start on a machine which is cut off don't say so. Programs find it out by their calls.

@@ -9,17 +9,20 @@ namespace {
 
 struct DrainOptions {
   os::Path cluster_file;
-  NodeId node{};
+  std::vector<NodeId> nodes;
 };
 
 Status drain(const DrainOptions& options) {
   const auto membership = Membership::open(options.cluster_file);
   if (!membership.ok()) return membership.status();
-  Status status = (*membership)->drain(options.node);
+  const std::set<NodeId> nodes(options.nodes.begin(), options.nodes.end());
+  Status status = (*membership)->drain(nodes);
   if (status.ok()) status = (*membership)->await_departures();
   if (!status.ok()) return status;
-  fmt::print("Node {} has left the cluster. Once it is stopped, its folder may be deleted.\n",
-             number(options.node));
+  for (const NodeId node : nodes) {
+    fmt::print("Node {} has left the cluster. Once it is stopped, its folder may be deleted.\n",
+               number(node));
+  }
   return {};
 }
 
@@ -28,7 +31,7 @@ Status drain(const DrainOptions& options) {
 Action define_drain(CLI::App& command) {
   const auto options = std::make_shared<DrainOptions>();
   add_cluster_options(command, options->cluster_file);
-  node::add_number_option(command, "node", options->node, "The node's id")
+  node::add_number_option(command, "node", options->nodes, "The ids of one or more nodes")
       ->type_name("K")
       ->required();
   return [options] { return drain(*options); };

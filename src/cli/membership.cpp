@@ -7,8 +7,9 @@
 #include <set>
 
 #include "cli/local_cluster.hpp"
-#include "cli/survey.hpp"
+#include "cli/move_watch.hpp"
 #include "node/members.hpp"
+#include "store/catalog/placement.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -20,42 +21,15 @@ std::size_t replicas_leaving(const catalog::ClusterMap& map) {
   return count;
 }
 
-// Notices that moves have come to rest on nodes with no room.
-class RoomWatch {
- public:
-  Status check(Connection& connection, const catalog::ClusterMap& map) {
-    const Time now = connection.transport().scheduler().now();
-    if (now < next_look_) return {};
-    next_look_ = now + kBetweenLooks;
-    std::set<NodeId> targets;
-    for (const auto& [group, replicas] : map.moves)
-      targets.insert(replicas.begin(), replicas.end());
-    std::vector<NodeId> full;
-    std::uint64_t copied = 0;
-    for (const auto& [node, status] :
-         connection.ask_each({targets.begin(), targets.end()}, node::GetStatus{})) {
-      if (!status.ok()) continue;
-      copied += status->store.blobs.blobs_copied_in;
-      if (status->store.is_full && status->store.blobs.total_missing() > 0) full.push_back(node);
-    }
-    const std::pair progress(map.version, copied);
-    if (std::exchange(progress_, progress) != progress || full.empty()) still_looks_ = 0;
-    if (++still_looks_ <= kMostStillLooks) return {};
-    return fault(Code::kNoSpace,
-                 "there is no room on {} for the replicas that are left to move. They stay where "
-                 "they are, so keep their node running. The move goes on by itself once you remove "
-                 "arrays, or add disk or a node",
-                 name_of(full));
-  }
-
- private:
-  static constexpr Duration kBetweenLooks = std::chrono::seconds(3);
-  static constexpr int kMostStillLooks = 5;
-
-  Time next_look_{};
-  std::pair<std::uint64_t, std::uint64_t> progress_;
-  int still_looks_ = 0;
-};
+// The nodes on other machines, if the first machine still has every replica.
+std::set<NodeId> unused_hosts(const catalog::ClusterMap& map) {
+  const std::string& first = map.members.front().machine;
+  std::set<NodeId> nodes;
+  if (!catalog::has_all_replicas(map, first)) return nodes;
+  for (const catalog::Member& member : map.members)
+    if (member.machine != first) nodes.insert(member.id);
+  return nodes;
+}
 
 }  // namespace
 
@@ -95,18 +69,28 @@ Result<NodeId> Membership::add(std::vector<catalog::Member> members,
   return members.front().id;
 }
 
-Status Membership::drain(NodeId node) { return change({}, node); }
+Status Membership::drain(const std::set<NodeId>& nodes) {
+  const auto changed = store_->ask(&store::Client::drain_members, nodes);
+  if (changed.ok()) return refresh();
+  Status refusal = changed.status();
+  const std::set<NodeId> unused = unused_hosts(map());
+  if (refusal.code == Code::kInvalid && unused != nodes && std::ranges::includes(unused, nodes)) {
+    refusal.message += ". To take away all the hosts that were added, run: tarn drain";
+    for (const NodeId node : unused) refusal.message += fmt::format(" {}", number(node));
+  }
+  return refusal;
+}
 
 Status Membership::await_departures() {
   std::size_t reported = 0;
-  RoomWatch room;
+  MoveWatch watch{std::chrono::seconds(file_.repair_after_s)};
   while (!map().leaving.empty()) {
     if (const std::size_t left = replicas_leaving(map()); std::exchange(reported, left) != left) {
       fmt::print(stderr, "Replicas left to move: {}\n", left);
     }
     store_->connection().sleep(std::chrono::milliseconds(250));
     if (Status refreshed = refresh(); !refreshed.ok()) return refreshed;
-    if (Status fits = room.check(connection(), map()); !fits.ok()) return fits;
+    if (Status moving = watch.check(connection(), map()); !moving.ok()) return moving;
   }
   return stop_former_members();
 }

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "cli/store_connection.hpp"
 
@@ -23,10 +24,11 @@ class Membership {
   // Each returns once the catalog has recorded the change. add() chooses consecutive IDs above the
   // first member's, and gives the first.
   Result<NodeId> add(std::vector<catalog::Member> members, std::optional<NodeId> replaced);
-  Status drain(NodeId node);
+  Status drain(const std::set<NodeId>& nodes);
 
   // Returns once no node is leaving, however long that takes, unless the nodes that stay have no
-  // room. A local cluster's nodes that have left are then stopped.
+  // room, or a silent one can't be replaced. A local cluster's nodes that have left are then
+  // stopped.
   Status await_departures();
 
  private:

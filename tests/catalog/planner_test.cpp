@@ -313,5 +313,38 @@ TEST(Reshaper, EveryStepSurvivesTheLossOfAnyMachine) {
               ElementsAre(Kind::kAddLearner, Kind::kSwap, Kind::kRemove));
 }
 
+TEST(Reshaper, NoStepOfAnyMoveBetweenThreeRacksHasAMajorityInOne) {
+  ClusterMap map;
+  for (std::uint32_t node = 0; node < 8; ++node)
+    map.members.push_back(
+        {.id = NodeId{node}, .machine = std::to_string(node), .rack = std::to_string(node / 2)});
+  for (std::uint32_t choice = 0; choice < 8 * 8 * 8; ++choice) {
+    const std::vector wanted{NodeId{choice % 8}, NodeId{choice / 8 % 8}, NodeId{choice / 64}};
+    if (std::set{choice % 8 / 2, choice / 16 % 4, choice / 128}.size() < 3) continue;
+    replication::Membership members{{NodeId{0}, NodeId{2}, NodeId{4}}};
+    while (const auto change = next_change(map, members, wanted)) {
+      members = *replication::changed(members, *change);
+      for (std::uint32_t rack = 0; rack < 4; ++rack) {
+        const auto survives = [&](NodeId node) { return number(node) / 2 != rack; };
+        ASSERT_TRUE(replication::most_voters(members, survives)) << choice;
+      }
+    }
+  }
+}
+
+TEST(Roster, TakesAddedMachinesAwayTogetherUnlessTheyHoldAReplica) {
+  for (const bool holds : {false, true}) {
+    Roster roster = roster_of({3});
+    const std::vector<Member> added{{.id = NodeId{3}, .machine = "x"},
+                                    {.id = NodeId{4}, .machine = "y"}};
+    ASSERT_TRUE(roster.change({.more = {added}}).ok());
+    if (holds)
+      roster.start(roster.map().version, {{GroupId{0}, {NodeId{0}, NodeId{1}, NodeId{3}}}});
+    EXPECT_FALSE(roster.change({.drain = NodeId{4}}).ok());
+    EXPECT_EQ(roster.change({.more_drained = {{NodeId{3}, NodeId{4}}}}).ok(), !holds);
+    EXPECT_EQ(on_one_machine(roster.map()), !holds);
+  }
+}
+
 }  // namespace
 }  // namespace tarn::catalog

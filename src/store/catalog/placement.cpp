@@ -133,6 +133,14 @@ Result<ClusterMap> first_map(std::vector<Member> members) {
 
 bool on_one_machine(const ClusterMap& map) { return Topology(map.members).machines() == 1; }
 
+bool has_all_replicas(const ClusterMap& map, const std::string& machine) {
+  return std::ranges::all_of(all_groups(map), [&](GroupId group) {
+    return std::ranges::all_of(holders_of(map, group), [&](NodeId node) {
+      return find_member(map, node)->machine == machine;
+    });
+  });
+}
+
 bool has_group(const ClusterMap& map, GroupId group) {
   return group == kCatalogGroup || number(group) < map.groups.size();
 }

@@ -25,6 +25,8 @@ Status check_viable(const std::vector<Member>& members);
 
 // True if all members share a machine, whose loss the cluster therefore doesn't survive.
 bool on_one_machine(const ClusterMap& map);
+// Whether no replica is on another machine than this, or on its way to one.
+bool has_all_replicas(const ClusterMap& map, const std::string& machine);
 
 bool has_group(const ClusterMap& map, GroupId group);
 

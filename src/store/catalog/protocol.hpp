@@ -159,7 +159,19 @@ struct ChangeMembers {
     std::vector<Member> members;
     TARN_FIELDS(members)
   } more;
-  TARN_FIELDS(add, drain, more)
+  // Further nodes to drain with `drain`.
+  struct MoreDrained {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::set<NodeId> nodes;
+    TARN_FIELDS(nodes)
+  } more_drained;
+  TARN_FIELDS(add, drain, more, more_drained)
+
+  std::set<NodeId> drained() const {
+    std::set<NodeId> all = more_drained.nodes;
+    if (drain) all.insert(*drain);
+    return all;
+  }
 
   std::vector<Member> added() const {
     std::vector<Member> all = more.members;

@@ -103,7 +103,7 @@ Status Roster::change(const ChangeMembers& change) {
     map_.members.push_back(member);
     highest_id_ = member.id;
   }
-  if (change.drain) map_.leaving.insert(*change.drain);
+  map_.leaving.merge(change.drained());
   publish();
   return {};
 }
@@ -118,21 +118,27 @@ Status Roster::check(const ChangeMembers& change) const {
     }
     highest = member.id;
   }
-  if (change.drain && find_member(map_, *change.drain) == nullptr) {
+  const std::set<NodeId> drained = change.drained();
+  for (const NodeId node : drained) {
+    if (find_member(map_, node) != nullptr) continue;
     return fault(Code::kNotFound, "node {} is not a member. `tarn status` lists those that are",
-                 number(*change.drain));
+                 number(node));
   }
   std::vector<Member> staying = map_.members;
   staying.insert(staying.end(), added.begin(), added.end());
   const std::size_t machines_meanwhile = Topology(staying).machines();
   std::erase_if(staying, [&](const Member& member) {
-    return member.id == change.drain || map_.leaving.contains(member.id);
+    return drained.contains(member.id) || map_.leaving.contains(member.id);
   });
   Status status = check_viable(staying);
   if (status.ok() && on_one_machine(map_) && machines_meanwhile == 2) {
     status =
         fault(Code::kInvalid,
               "a cluster can leave its one machine only for two or more others, added at once");
+  }
+  if (status.ok() && drained.size() > 1 && Topology(staying).machines() == 1 &&
+      !has_all_replicas(map_, staying.front().machine)) {
+    status = fault(Code::kInvalid, "replicas on several machines can't be moved to one");
   }
   if (!status.ok()) status.message = "the members were not changed: " + status.message;
   return status;

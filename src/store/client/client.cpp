@@ -253,6 +253,11 @@ void Client::add_members(std::vector<catalog::Member> added, std::optional<NodeI
                      ignoring_value<Outcome>(std::move(done)));
 }
 
+void Client::drain_members(std::set<NodeId> drained, Done<> done) {
+  parts_->calls.edit(catalog::ChangeMembers{.more_drained = {std::move(drained)}},
+                     ignoring_value<Outcome>(std::move(done)));
+}
+
 void Client::refresh_map(Done<> done) { parts_->cluster.refresh_map(std::move(done)); }
 
 void Client::element(GroupId group, blocks::ElementOp op, Done<blocks::Bits> done) {

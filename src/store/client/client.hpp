@@ -187,6 +187,7 @@ class Client {
   // may be stopped once it is no longer in the map.
   void change_members(std::optional<catalog::Member> add, std::optional<NodeId> drain, Done<> done);
   void add_members(std::vector<catalog::Member> added, std::optional<NodeId> drain, Done<> done);
+  void drain_members(std::set<NodeId> drained, Done<> done);
   // Brings map() up to date, linearizably. Otherwise it is refreshed only after a failed request,
   // and while something is held.
   void refresh_map(Done<> done);
