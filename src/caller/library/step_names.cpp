@@ -145,7 +145,8 @@ bool NamedTry::has_bare_mark() const {
   if (checked(what_, array).owner != program_.connection->user() || !store::may_be_mark(*array))
     return false;
   const auto held = find_receipts({store::Placed::of(*array, *program_.connection->map())});
-  if (!held.undone.empty()) raise(what_, perhaps_undone(array->name));
+  if (!held.undone.empty() || !held.being_restored.empty())
+    raise(what_, perhaps_undone(array->name));
   // It may have had a record and a receipt, and lost both.
   if (!held.accepted.empty()) raise(what_, after_accepted_loss(array->name));
   if (held.holders.empty())
@@ -179,8 +180,11 @@ std::optional<NamedTry::Survey> NamedTry::survey() {
     if (seen.epoch > 0) record_.gone.insert(array);
   }
   const blocks::FindReceipts::Reply noted = notes_on_mark();
-  Survey found{.is_undone = !noted.undone.empty(),
-               .is_perhaps_undone = !noted.perhaps_undone.empty()};
+  const bool is_unsure = !noted.being_restored.empty();
+  Survey found{.is_undone = !is_unsure && !noted.undone.empty(),
+               .is_perhaps_undone = is_unsure || !noted.perhaps_undone.empty()};
+  if (const std::optional<ArrayId> own = mark(); own && histories.contains(*own))
+    found.is_any_unfinished = catalog::is_pending(histories.at(*own).back());
   for (const auto& [array, then] : seen.wrote)
     if (then != blocks::kStepMark) survey_one(array, histories[array], found);
   if (!found.replaced && !is_any_missing) return found;
@@ -309,8 +313,8 @@ std::optional<store::Naming> NamedTry::naming_for(const std::set<ArrayId>& writt
 }
 
 std::optional<store::Naming> NamedTry::naming_for(const std::vector<store::Placed>& written) const {
-  // Settling a user's name would answer for the other language's step too.
-  store::Naming naming{.is_reused = !is_made_up(name_),
+  // Settling a name would answer for the other language's step too, and only for its user's.
+  store::Naming naming{.is_reused = true,
                        .attempt = {.begun = record_.as_of,
                                    .is_idle = written.empty(),
                                    .replaces_unlisted = record_.is_unlisted(),

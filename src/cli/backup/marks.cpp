@@ -1,6 +1,5 @@
 #include "cli/backup/marks.hpp"
 
-#include "cli/backup/restored_places.hpp"
 #include "store/catalog/hidden_names.hpp"
 
 namespace tarn::cli {
@@ -19,18 +18,6 @@ std::map<std::string, catalog::ArrayInfo> bare_marks_in(const Arrays& arrays,
   for (const catalog::ArrayInfo& array : arrays)
     if (store::may_be_mark(array) && !recorded.contains(array.id)) bare[array.name] = array;
   return bare;
-}
-
-Status set_fate(StoreConnection& store, const catalog::ArrayInfo& mark, Fate fate) {
-  const auto placed = store::Placed::of(mark, store.map());
-  const auto clear = [&](const Done<>& done) {
-    store::resume_steps(store.client().cluster(), placed, done);
-  };
-  const blocks::ReceiptKey note =
-      fate == Fate::kUndone ? blocks::Receipts::kUndone : blocks::Receipts::kPerhapsUndone;
-  const Status status = fate == Fate::kKept ? store.connection().await(clear).status()
-                                            : give_receipts(store, placed, {note});
-  return status.code == Code::kNotFound ? Status{} : status;
 }
 
 // Nothing shows what their steps wrote, so any that the backup lacks may have been undone.
@@ -72,24 +59,54 @@ Status note_missing_marks(StoreConnection& store, const backup::Contents& conten
   return {};
 }
 
-Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest,
-                        const Arrays& chosen, const std::vector<std::string>& selected,
-                        const Arrays& present) {
+Result<Arrays> marks_to_restore(StoreConnection& store, const backup::Contents& contents,
+                                const Arrays& chosen, const std::vector<std::string>& selected,
+                                const Arrays& present) {
+  const auto left_out = names_of_other_jobs(store, contents, chosen);
+  if (!left_out.ok()) return left_out.status();
   const Result<StepRecords> records = list_steps(store, {.arrays = present});
+  if (!records.ok()) return records.status();
+  std::map<std::string, std::string> owners;  // By name.
+  std::set<std::optional<ArrayId>> here;
+  for (const catalog::ArrayInfo& array : present) here.insert(array.id);
+  for (const Arrays* arrays : {&present, &chosen})
+    for (const catalog::ArrayInfo& array : *arrays) owners[array.name] = array.owner;
+  Arrays marks;
+  for (auto [step, mark] :
+       RestoredPlaces(contents, chosen, selected).marks_of_restored_steps(*left_out)) {
+    const std::string usual = mark.name;
+    if ((records->contains(step) && here.contains(blocks::mark_in(records->at(step).wrote))) ||
+        (owners.contains(usual) && owners.at(usual) == mark.owner))
+      continue;
+    for (int number = 2; !owners.emplace(mark.name, mark.owner).second; ++number)
+      mark.name = fmt::format("{}~{}", usual, number);
+    marks.push_back(std::move(mark));
+  }
+  return marks;
+}
+
+Status MarkReview::begin(const backup::Manifest& manifest, const Arrays& chosen,
+                         const std::vector<std::string>& selected, const Arrays& present) {
+  const Result<StepRecords> records = list_steps(store_, {.arrays = present});
   if (!records.ok()) return records.status();
   std::set<ArrayId> results;
   for (const auto& [name, step] : *records) {
     if (!blocks::mark_in(step.wrote)) continue;
     for (const auto& [array, then] : step.wrote) results.insert(array);
   }
-  auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, results);
+  auto names = store_.ask<catalog::NamesOf::Reply>(&store::Client::names_of, results);
   if (!names.ok()) return names.status();
   Result<blocks::Receipts::Keys> receipts = blocks::Receipts::Keys{};
-  if (!results.empty()) receipts = list_receipts(store);
+  if (!results.empty()) receipts = list_receipts(store_);
   if (!receipts.ok()) return receipts.status();
+  std::set<ArrayId> noted;  // By an earlier restore, or after a loss.
+  for (const auto& [array, keys] : *receipts)
+    if (keys.lower_bound(blocks::Receipts::kAcceptedLoss) !=
+        keys.upper_bound(blocks::Receipts::kBeingRestored))
+      noted.insert(array);
   const RestoredPlaces places(manifest.contents, chosen, selected);
   const LaterSteps later(places, *records, std::move(*names), present, std::move(*receipts));
-  const bool is_of_this_cluster = manifest.cluster == store.file().id;
+  const bool is_of_this_cluster = manifest.cluster == store_.file().id;
   std::set<std::string> owners;
   for (const catalog::ArrayInfo& array : chosen)
     if (is_of_this_cluster && !array.standing.is_tag) owners.insert(array.owner);
@@ -113,16 +130,37 @@ Status undo_later_steps(StoreConnection& store, const backup::Manifest& manifest
     if (const auto count = std::ranges::count(fates, fate, &decltype(fates)::value_type::second))
       fmt::print("Python steps from after the backup that {}: {}.\n", text, count);
   }
-  std::set<std::pair<std::string, std::string>> back;  // An earlier restore may have undone them.
-  for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps()) {
-    if (!places.had_receipt(mark.id, blocks::Receipts::kUndone) &&
+  // An earlier restore may have undone these.
+  for (const auto& [name, mark] : places.marks_of_restored_steps()) {
+    const auto now =
+        records->contains(name) ? blocks::mark_in(records->at(name).wrote) : std::nullopt;
+    if (now && !places.had_receipt(mark.id, blocks::Receipts::kUndone) &&
         !places.had_receipt(mark.id, blocks::Receipts::kPerhapsUndone))
-      back.emplace(mark.name, mark.owner);
+      fates.try_emplace(*now, Fate::kKept);
   }
   for (const catalog::ArrayInfo& array : present) {
-    if (back.contains({array.name, array.owner})) fates.try_emplace(array.id, Fate::kKept);
-    if (!fates.contains(array.id)) continue;
-    if (Status set = set_fate(store, array, fates.at(array.id)); !set.ok()) return set;
+    if (!fates.contains(array.id) ||
+        (fates.at(array.id) == Fate::kKept && !noted.contains(array.id)))
+      continue;
+    marks_.emplace_back(store::Placed::of(array, store_.map()), fates.at(array.id));
+    Status status = give_receipts(store_, marks_.back().first, {blocks::Receipts::kBeingRestored});
+    if (!status.ok() && status.code != Code::kNotFound) return status;
+  }
+  return {};
+}
+
+Status MarkReview::end(bool are_arrays_restored) {
+  for (const auto& [mark, fate] : marks_) {
+    const bool is_cleared = are_arrays_restored && fate == Fate::kKept;
+    const blocks::ReceiptKey note =
+        fate == Fate::kUndone ? blocks::Receipts::kUndone : blocks::Receipts::kPerhapsUndone;
+    Status status =
+        are_arrays_restored && !is_cleared ? give_receipts(store_, mark, {note}) : Status{};
+    const auto resume = [&, &mark = mark](const Done<>& done) {
+      store::resume_steps(store_.client().cluster(), mark, done, !is_cleared);
+    };
+    if (status.ok()) status = store_.connection().await(resume).status();
+    if (!status.ok() && status.code != Code::kNotFound) return status;
   }
   return {};
 }

@@ -93,8 +93,9 @@ bool RestoredPlaces::had_receipt(ArrayId array, blocks::ReceiptKey key) const {
   return receipts_of(contents_.receipts, array).contains(key);
 }
 
-Arrays RestoredPlaces::marks_of_restored_steps(const std::set<std::string>& left_out) const {
-  Arrays marks;
+std::map<std::string, catalog::ArrayInfo> RestoredPlaces::marks_of_restored_steps(
+    const std::set<std::string>& left_out) const {
+  std::map<std::string, catalog::ArrayInfo> marks;
   for (const auto& [name, step] : contents_.steps) {
     const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
     if (!mark || !saved_.contains(*mark) || step.wrote.size() == 1 || left_out.contains(name))
@@ -106,7 +107,7 @@ Arrays RestoredPlaces::marks_of_restored_steps(const std::set<std::string>& left
       return (!saved_.contains(array) || saved_.at(array)->name != then) &&
              (is_resumed || has_array_named(then) || is_under_prefix(then));
     };
-    if (std::ranges::all_of(step.wrote, is_restored)) marks.push_back(*saved_.at(*mark));
+    if (std::ranges::all_of(step.wrote, is_restored)) marks[name] = *saved_.at(*mark);
   }
   return marks;
 }

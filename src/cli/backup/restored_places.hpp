@@ -17,8 +17,9 @@ class RestoredPlaces {
                  const std::vector<std::string>& selected);
 
   // The backup's marks of the steps whose results are all restored, or had left such
-  // places. A job needs them to resume.
-  Arrays marks_of_restored_steps(const std::set<std::string>& left_out = {}) const;
+  // places, by step. A job needs them to resume.
+  std::map<std::string, catalog::ArrayInfo> marks_of_restored_steps(
+      const std::set<std::string>& left_out = {}) const;
   // Whether the array had it at the backup's instant.
   bool had_receipt(ArrayId array, blocks::ReceiptKey key) const;
   bool backup_holds(const std::string& step) const;

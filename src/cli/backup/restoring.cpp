@@ -2,7 +2,6 @@
 #include "base/layout/layout.hpp"
 #include "cli/backup/choosing.hpp"
 #include "cli/backup/marks.hpp"
-#include "cli/backup/restored_places.hpp"
 #include "cli/backup/shelf.hpp"
 #include "cli/backup/steps.hpp"
 #include "cli/survey.hpp"
@@ -57,11 +56,18 @@ class RestoreRun {
       if (status.ok()) continue;
       if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
         return reworded(status, "{}. Either all arrays were restored, or none", status.message);
-      if (status.code != Code::kNoMajority && status.code != Code::kUnreachable)
+      if (status.code != Code::kNoMajority && status.code != Code::kUnreachable) {
+        std::ignore = marks_.end(false);
         std::ignore = remove(pending_);
+      }
       return reworded(status, "{}. No array was restored", status.message);
     }
-    return {};
+    Status status = marks_.end(true);
+    if (status.ok()) return status;
+    return reworded(status,
+                    "{}. The arrays were restored, but their jobs' Python steps will throw. Remove "
+                    "the arrays, and restore them again",
+                    status.message);
   }
 
   const Arrays& chosen() const { return chosen_; }
@@ -90,14 +96,10 @@ class RestoreRun {
 
   Status choose_marks(const Arrays& present) {
     if (!is_by_name() || manifest_.contents.steps.empty()) return {};
-    const auto left_out = names_of_other_jobs(store_, manifest_.contents, chosen_);
-    if (!left_out.ok()) return left_out.status();
-    std::set<std::string> taken;
-    for (const catalog::ArrayInfo& array : present) taken.insert(array.name);
-    for (const catalog::ArrayInfo& array : chosen_) taken.insert(array.name);
-    const RestoredPlaces places(manifest_.contents, chosen_, selection_.names);
-    for (const catalog::ArrayInfo& mark : places.marks_of_restored_steps(*left_out))
-      if (!taken.contains(mark.name)) chosen_.push_back(mark);
+    const auto marks =
+        marks_to_restore(store_, manifest_.contents, chosen_, selection_.names, present);
+    if (!marks.ok()) return marks.status();
+    chosen_.insert(chosen_.end(), marks->begin(), marks->end());
     return {};
   }
 
@@ -123,7 +125,8 @@ class RestoreRun {
     std::set<std::string> stems;
     for (const catalog::ArrayInfo& array : chosen_) stems.insert(pending_stem(array.name));
     std::erase_if(*left, [&](const catalog::ArrayInfo& array) {
-      return !stems.contains(array.name.substr(0, array.name.size() - kRandomDigits));
+      return !selection_.names.empty() &&
+             !stems.contains(array.name.substr(0, array.name.size() - kRandomDigits));
     });
     return remove(*left);
   }
@@ -252,8 +255,7 @@ class RestoreRun {
     const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
     if (!present.ok()) return present.status();
     const Status noted = note_missing_marks(store_, manifest_.contents, restored(), *present);
-    return noted.ok() ? undo_later_steps(store_, manifest_, chosen_, selection_.names, *present)
-                      : noted;
+    return noted.ok() ? marks_.begin(manifest_, chosen_, selection_.names, *present) : noted;
   }
 
   Status reinstate() {
@@ -294,6 +296,7 @@ class RestoreRun {
   StoreConnection& store_;
   const backup::Manifest& manifest_;
   const Selection& selection_;
+  MarkReview marks_{store_};
   Arrays chosen_;
   Arrays pending_;  // One for each of those.
   std::size_t shares_left_out_ = 0;

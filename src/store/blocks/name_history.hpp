@@ -20,7 +20,8 @@ struct NameHistory {
   struct Taking {
     LogIndex at = 0;
     Spread spread;
-    TARN_FIELDS(at, spread)
+    std::uint64_t map_version = 0;
+    TARN_FIELDS(at, spread, map_version)
   };
   struct Later {
     static constexpr std::uint32_t kSinceFormat = 6;

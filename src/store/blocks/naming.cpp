@@ -9,8 +9,10 @@ void GroupState::take_name(const std::string& name, NameHolder holder) {
   if (!holder.attempt.terms.supersedes || !has_results(record_of(name).wrote))
     return set_holder(name, std::move(holder));
   const NameRecord old = record_of(name);
-  history_.later.superseded[name].push_back(
-      {old.wrote, {.is_idle = old.is_idle, .receipts_in = old.receipts_in, .terms = {old.spread}}});
+  history_.later.superseded[name].push_back({old.wrote,
+                                             {.is_idle = old.is_idle,
+                                              .receipts_in = old.receipts_in,
+                                              .terms = {old.spread, false, old.map_version}}});
   set_holder(name, std::move(holder));
 }
 
@@ -23,7 +25,8 @@ void GroupState::set_holder(const std::string& name, NameHolder holder) {
   history_.receipts_in.erase(name);
   if (!attempt.receipts_in.empty()) history_.receipts_in[name] = std::move(attempt.receipts_in);
   if (attempt.is_idle) history_.idle[name] = applied_;
-  history_.later.taken[name] = {applied_, std::move(attempt.terms.spread)};
+  history_.later.taken[name] = {applied_, std::move(attempt.terms.spread),
+                                attempt.terms.map_version};
 }
 
 bool GroupState::has_results(const Written& wrote) const {
@@ -93,7 +96,10 @@ NameRecord GroupState::record_of(const std::string& name) const {
       .use = use_of(name), .is_idle = history_.idle.contains(name), .as_of = applied_ + 1};
   if (written_under_.contains(name)) record.wrote = written_under_.at(name);
   if (history_.receipts_in.contains(name)) record.receipts_in = history_.receipts_in.at(name);
-  if (history_.later.taken.contains(name)) record.spread = history_.later.taken.at(name).spread;
+  if (const auto taken = history_.later.taken.find(name); taken != history_.later.taken.end()) {
+    record.spread = taken->second.spread;
+    record.map_version = taken->second.map_version;
+  }
   for (const auto& [array, then] : record.wrote)
     if (is_dropped(array)) record.gone.insert(array);
   return record;
@@ -142,6 +148,8 @@ Outcome GroupState::on(const AddReceipts& entry) {
 
 Outcome GroupState::on(const ResumeSteps& entry) {
   if (Status exists = check_exists(entry.array); !exists.ok()) return {exists};
+  receipts_.erase(entry.array, Receipts::kBeingRestored);
+  if (entry.only_from_restore) return {};
   receipts_.erase(entry.array, Receipts::kAcceptedLoss);
   receipts_.erase(entry.array, Receipts::kUndone);
   receipts_.erase(entry.array, Receipts::kPerhapsUndone);
@@ -179,11 +187,12 @@ Result<FindReceipts::Reply> GroupState::find_receipts(const FindReceipts& reques
   const std::optional<Receipts::Key> key = Receipts::key_of(request.name);
   FindReceipts::Reply found;
   for (const ArrayId array : request.arrays) {
-    if (key && receipts_.find(array, *key).has_value()) found.holders.insert(array);
-    if (receipts_.find(array, Receipts::kAcceptedLoss).has_value()) found.accepted.insert(array);
-    if (receipts_.find(array, Receipts::kUndone).has_value()) found.undone.insert(array);
-    if (receipts_.find(array, Receipts::kPerhapsUndone).has_value())
-      found.perhaps_undone.insert(array);
+    const auto has = [&](Receipts::Key one) { return receipts_.find(array, one).has_value(); };
+    if (key && has(*key)) found.holders.insert(array);
+    if (has(Receipts::kAcceptedLoss)) found.accepted.insert(array);
+    if (has(Receipts::kUndone)) found.undone.insert(array);
+    if (has(Receipts::kPerhapsUndone)) found.perhaps_undone.insert(array);
+    if (has(Receipts::kBeingRestored)) found.being_restored.insert(array);
   }
   return found;
 }
@@ -203,7 +212,7 @@ Result<bool> GroupState::has_writes(const HasWrites& request, bool has_gone_back
   if (are_whole) return *are_whole;
   if (dropped > 0 && dropped == request.arrays.size()) return true;
   if (Status resolved = check_resolved(request.name); !resolved.ok()) return resolved;
-  return (dropped > 0 || request.wrote_others) && !has_gone_back;
+  return (dropped > 0 || request.wrote_others) && (!has_gone_back || request.follows_losses);
 }
 
 }  // namespace tarn::blocks

@@ -364,8 +364,9 @@ struct HasWrites {
   GroupId group{};
   std::string name;
   std::vector<ArrayId> arrays;
-  bool wrote_others = false;  // So it may have written none of these here.
-  TARN_FIELDS(group, name, arrays, wrote_others)
+  bool wrote_others = false;    // So it may have written none of these here.
+  bool follows_losses = false;  // None has been accepted since it began to write.
+  TARN_FIELDS(group, name, arrays, wrote_others, follows_losses)
 };
 
 // From a node. Deletes an array's blocks for good. Whatever names it afterwards fails with

@@ -51,6 +51,8 @@ class Receipts {
   static constexpr Key kUndone{2};
   // Or this, if a restore can't tell whether it has taken the step back.
   static constexpr Key kPerhapsUndone{3};
+  // And this while a restore that would change those has yet to end.
+  static constexpr Key kBeingRestored{4};
   // Empty for an empty name.
   static std::optional<Key> key_of(const std::string& name);
   // Programs that begin with the same named step are one *job*. Its badge goes on the marks of its

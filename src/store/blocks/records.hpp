@@ -110,8 +110,9 @@ struct Try {
   struct Terms {
     static constexpr std::uint32_t kSinceFormat = 6;
     Spread spread;
-    bool supersedes = false;  // It may take the name from one that took it before `begun`.
-    TARN_FIELDS(spread, supersedes)
+    bool supersedes = false;        // It may take the name from one that took it before `begun`.
+    std::uint64_t map_version = 0;  // The cluster's map had reached this before it wrote anything.
+    TARN_FIELDS(spread, supersedes, map_version)
   } terms;
   TARN_FIELDS(begun, is_idle, replaces_unlisted, has_prepared, receipts_in, terms)
 };
@@ -154,8 +155,10 @@ struct NameRecord {
   bool has_lost_writes = false;
   std::uint64_t epoch = 0;  // The recording group's. It is 0 unless that has had a loss.
   Spread spread;
-  std::set<ArrayId> gone;  // Those of `wrote` that have been dropped.
-  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes, epoch, spread, gone)
+  std::set<ArrayId> gone;         // Those of `wrote` that have been dropped.
+  std::uint64_t map_version = 0;  // As in Try.
+  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes, epoch, spread, gone,
+              map_version)
 
   // A release before format 4 applied it, and kept no list of its arrays.
   bool is_unlisted() const { return use == NameUse::kApplied && wrote.empty() && !is_idle; }

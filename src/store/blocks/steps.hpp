@@ -17,7 +17,8 @@ struct FindReceipts {
     std::set<ArrayId> accepted;  // They have Receipts::kAcceptedLoss.
     std::set<ArrayId> undone;    // They have Receipts::kUndone.
     std::set<ArrayId> perhaps_undone;
-    TARN_FIELDS(holders, accepted, undone, perhaps_undone)
+    std::set<ArrayId> being_restored;
+    TARN_FIELDS(holders, accepted, undone, perhaps_undone, being_restored)
   };
   GroupId group{};
   std::string name;
@@ -49,14 +50,15 @@ struct AddReceipts {
   TARN_FIELDS(group, array, keys)
 };
 
-// Takes Receipts::kAcceptedLoss, kUndone and kPerhapsUndone from an array. kNotFound.
+// Takes from an array the receipts from Receipts::kAcceptedLoss to kBeingRestored. kNotFound.
 struct ResumeSteps {
   static constexpr net::Method kMethod = 382;
   static constexpr net::Lane kLane = net::Lane::kControl;
   using Reply = Nothing;
   GroupId group{};
   ArrayId array{};
-  TARN_FIELDS(group, array)
+  bool only_from_restore = false;  // Takes only the last of those.
+  TARN_FIELDS(group, array, only_from_restore)
 };
 
 }  // namespace tarn::blocks

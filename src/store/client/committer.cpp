@@ -138,6 +138,7 @@ void Committer::commit(Commit commit, Done<> done) {
     return cluster_.give(std::move(done), status);
   }
   commit.naming.attempt.receipts_in = groups_with_receipts(commit);
+  commit.naming.attempt.terms.map_version = cluster_.map().version;
   commit.reads = coarsened(commit.reads);
   add_arrays_shown(commit);
   Duration busy_for{};

@@ -55,16 +55,21 @@ void ask_heirs(Cluster& cluster, const MessageFor<Message>& message,
   });
 }
 
+// Only a fresh map can show that every loss was before the step.
 void check_writes(Cluster& cluster, const std::string& name, const blocks::NameRecord& record,
-                  const Done<blocks::NameRecord>& done) {
-  const std::vector<blocks::HasWrites> requests = questions_about(name, record, cluster.map());
+                  const Done<blocks::NameRecord>& done, bool is_map_fresh = false) {
+  std::vector<blocks::HasWrites> requests = questions_about(name, record, cluster.map());
   if (requests.empty()) return done(record);
-  cluster.call_all(requests,
-                   [record = record, done](const Result<std::vector<bool>>& found) mutable {
-                     if (!found.ok()) return done(found.status());
-                     record.has_lost_writes = std::ranges::count(*found, false) > 0;
-                     done(record);
-                   });
+  for (blocks::HasWrites& request : requests) request.follows_losses &= is_map_fresh;
+  cluster.call_all(requests, [=, &cluster](const Result<std::vector<bool>>& found) {
+    if (!found.ok()) return done(found.status());
+    blocks::NameRecord checked = record;
+    checked.has_lost_writes = std::ranges::count(*found, false) > 0;
+    if (!checked.has_lost_writes || is_map_fresh || record.gone.empty()) return done(checked);
+    cluster.refresh_map([=, &cluster](const Result<Nothing>& refreshed) {
+      refreshed.ok() ? check_writes(cluster, name, record, done, true) : done(refreshed.status());
+    });
+  });
 }
 
 // The record may have been lost, or have expired, or not have been restored.
@@ -133,7 +138,8 @@ std::vector<blocks::HasWrites> questions_about(const std::string& name,
   }
   if (written.empty()) return requests;
   for (const GroupId group : heirs_of(map, record.receipts_in))
-    requests.push_back({group, name, written, written.size() < record.wrote.size()});
+    requests.push_back({group, name, written, written.size() < record.wrote.size(),
+                        record.map_version > 0 && map.last_loss.version <= record.map_version});
   return requests;
 }
 
@@ -184,6 +190,7 @@ void find_receipts(Cluster& cluster, const std::string& name, const std::vector<
     all->accepted.insert(found.accepted.begin(), found.accepted.end());
     all->undone.insert(found.undone.begin(), found.undone.end());
     all->perhaps_undone.insert(found.perhaps_undone.begin(), found.perhaps_undone.end());
+    all->being_restored.insert(found.being_restored.begin(), found.being_restored.end());
   };
   ask_heirs(cluster, to_each(std::move(request)), {groups.begin(), groups.end()}, take,
             [all, done = std::move(done)](const Result<Nothing>& asked) {
@@ -220,10 +227,11 @@ void add_receipts(Cluster& cluster, const Placed& array, ReceiptKeys keys, Done<
       });
 }
 
-void resume_steps(Cluster& cluster, const Placed& array, Done<> done) {
+void resume_steps(Cluster& cluster, const Placed& array, Done<> done, bool only_from_restore) {
   ask_heirs(
-      cluster, to_each(blocks::ResumeSteps{.array = array.array}), array.groups, [](Nothing) {},
-      std::move(done));
+      cluster,
+      to_each(blocks::ResumeSteps{.array = array.array, .only_from_restore = only_from_restore}),
+      array.groups, [](Nothing) {}, std::move(done));
 }
 
 }  // namespace tarn::store

@@ -41,7 +41,8 @@ std::vector<blocks::HasWrites> questions_about(const std::string& name,
 void find_receipts(Cluster& cluster, const std::string& name, const std::vector<Placed>& arrays,
                    Done<blocks::FindReceipts::Reply> done);
 void add_receipts(Cluster& cluster, const Placed& array, ReceiptKeys keys, Done<> done);
-void resume_steps(Cluster& cluster, const Placed& array, Done<> done);
+void resume_steps(Cluster& cluster, const Placed& array, Done<> done,
+                  bool only_from_restore = false);
 // A group that has no index in `at` gives its latest.
 void read_receipts(Cluster& cluster, const Placed& array, const std::map<GroupId, LogIndex>& at,
                    Done<ReceiptKeys> done);
