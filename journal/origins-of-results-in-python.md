@@ -11,6 +11,4 @@ dropped, or two states of one array would meet. [The design](../docs/internals/p
 - To check every origin, as a selection's places are checked. Nothing could be saved from an array that is being written, or after a scratch array's removal.
 - To keep xarray's cache for the file engine. A step could use values that it had never read, and two variables could be of two instants.
 
-**What stays.** Results of separate operations on different arrays are each of their own instant, so `f(u) - f(v)` may be of none. To tell, the first read would have to claim
-arrays that are not yet known. In a step, or as one operation on a `Dataset`, it is of one. Origins don't pass through NumPy's own functions on `.values`.
-A rival's write that comes during the thread's own write to the same array is taken for part of that. Only the groups could tell the two apart.
+**What stays.** Origins don't pass through NumPy's own functions on `.values`.

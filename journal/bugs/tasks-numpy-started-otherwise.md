@@ -6,4 +6,4 @@
 - **Fix:** interpreters start with the program's variables for NumPy and BLAS, and without the instructions that the program's NumPy doesn't use.
 - **Test:** `test_numpy_starts_as_the_programs_did`. No test has had really unlike processors.
 - **Cost:** nodes that are newer than the program's machine may be slower.
-- **What stays:** a node that lacks some of the program's instructions can round differently, and BLAS chooses its own kernels. To refuse such nodes, as C++ does, would stop every graph on a cluster of like nodes behind a newer login machine, whose answers are right.
+- **Later:** nodes that lack some of those instructions [refuse](tasks-rounded-by-their-nodes-processor.md).

@@ -63,7 +63,9 @@ Object dict_of(const labels::TypedAttributes& attributes) {
 template <class Operation>
 auto element_method(Operation operation) {
   return [=](const Handle& handle, const Shape& index, const Object& values) {
-    run_writing(handle, [=, array = handle.array, memory = Memory(values, true)] {
+    run_writing(handle, [=, array = handle.array, memory = Memory(values, true),
+                         given = copy_of<std::byte>(values)] {
+      std::ranges::copy(given, memory.bytes().begin());  // This may be a second try.
       array.visit([&]<class T>(const Array<T, kMaxRank>& typed) {
         if (memory.bytes().size() != 2 * sizeof(T)) throw Error("an element takes two values");
         operation(typed[dynamic::widened(index, 0)], reinterpret_cast<T*>(memory.bytes().data()));

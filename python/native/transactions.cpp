@@ -6,6 +6,10 @@
 namespace tarn::python {
 namespace {
 
+struct SharedOwnWrite {
+  std::shared_ptr<library::OwnWrite> write;
+};
+
 struct UnseenArrays {
   std::mutex mutex;
   std::multimap<ArrayId, Lineage> lineages;
@@ -97,9 +101,11 @@ void run_writing(const Handle& handle, std::function<void()> work) {
   if (catalog::is_pending(handle.record.name))
     return run(Effect::kWrites, [work = std::move(work)] { library::preparing(work); });
   allow_change();
-  run(Effect::kWrites, [array = handle.record, work = std::move(work)] {
+  const auto own = from_python<std::optional<SharedOwnWrite>>(
+      call_python(Object::imported("tarn._origins").attribute("own_write")));
+  run(Effect::kWrites, [own, array = handle.record, work = std::move(work)] {
     library::leave_trace(array, array.name);
-    work();
+    own ? own->write->make(work) : work();
   });
 }
 
@@ -112,8 +118,21 @@ void define_transactions(const Scope& module) {
       .property("is_waived", [](const SharedOrigin& self) { return self.origin->is_waived.load(); })
       .def("waive", [](const SharedOrigin& self) { self.origin->is_waived = true; })
       .def("set_state", [](const SharedOrigin& self, Index state) { self.origin->state = state; })
+      .def("renewed",
+           [](const SharedOrigin& self, const SharedOrigin& now) {
+             self.origin->renew(*now.origin);
+             return SharedOrigin{self.origin->next};
+           })
       .def("is_unchanged", [](const SharedOrigin& self) {
         return call(Effect::kReads, [self] { return self.origin->is_unchanged(); });
+      });
+  module.add_class<SharedOwnWrite>("tarn._native.OwnWrite")
+      .def("__new__",
+           [](const Object& /*type*/, const SharedOrigin& before) {
+             return SharedOwnWrite{std::make_shared<library::OwnWrite>(*before.origin)};
+           })
+      .def("was_alone", [](const SharedOwnWrite& self) {
+        return call(Effect::kReads, [self] { return self.write->was_alone(); });
       });
   module.add_class<Lineage>("tarn._native.Lineage")
       .def("__new__", [](const Object& /*type*/, const std::vector<Lineage>& parts) {
@@ -125,6 +144,10 @@ void define_transactions(const Scope& module) {
       .def("__new__",
            [](const Object& /*type*/, bool shares_snapshot) {
              return SharedReadSet{std::make_shared<ReadSet>(shares_snapshot)};
+           })
+      .def("note_outset",
+           [](const SharedReadSet& self) {
+             run(Effect::kReads, [self] { self.set->note_outset(); });
            })
       .def("confirm",
            [](const SharedReadSet& self) { run(Effect::kReads, [self] { self.set->confirm(); }); })

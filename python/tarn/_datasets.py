@@ -18,7 +18,7 @@ from tarn._indexers import wrap_indexing
 from tarn._lazy import LazyArray, is_dasks, lazy
 from tarn._members import keep_other_variables, split
 from tarn._near_times import wrap_alignment
-from tarn._origins import natives, refuse_two_states, waive_origins
+from tarn._origins import natives, refuse_two_instants, waive_origins
 from tarn._sharing import wrap_variables
 from tarn._staging import add_computed
 from tarn._time_variables import (
@@ -174,7 +174,7 @@ def _save(
             if origin.name in members:
                 origin.waive()
 
-    refuse_two_states(origins_in(members))
+    refuse_two_instants(origins_in(members))
     step, origins = own_step(), natives(origins_in(members))
     if append_dim is not None and (len(members) > 1 or step):
         raise ValueError("arrays grow one at a time, and outside a step. Append each by itself")

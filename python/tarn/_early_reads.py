@@ -17,7 +17,7 @@ from tarn import _native
 from tarn._carrying import carry_lineages, depending, mark, origins_in
 from tarn._engine_cache import CurrentCache
 from tarn._lazy import LazyArray, lazy
-from tarn._origins import Origin, natives, refuse_two_states
+from tarn._origins import Origin, natives, refuse_two_instants
 from tarn._transactions import at_one_instant, open_computation
 
 OPERATIONS = """__getitem__ _binary_op _unary_op broadcast_equals cumulative_integrate curvefit diff
@@ -89,7 +89,7 @@ def reading_early(
             pass_on(given, result)
             if is_outermost and not is_in_place:
                 result = depending(result, lambda values: values.with_origins(natives(given)))
-        refuse_two_states(origins_in(arguments[0] if is_in_place else result))
+        refuse_two_instants(origins_in(arguments[0] if is_in_place else result))
         return result
 
     return wrapper

@@ -102,6 +102,7 @@ class CurrentCache(indexing.MemoryCachedArray):
         computation, identity = open_computation(), stored.array._handle.id
         assert computation is not None
         if (copy := self._copy) is None or not copy.can_serve(computation, stored):
+            computation.gives_origins = True
             values = np.asarray(self.array)
             reads = [one for one in computation.reads.origins() if one.id == identity]
             if not reads:  # There are no values.

@@ -22,6 +22,7 @@ _ticks = itertools.count()
 class _Noted(threading.local):
     def __init__(self) -> None:
         self.by_name: dict[str, weakref.WeakSet[Origin]] = {}
+        self.write: _native.OwnWrite | None = None
 
 
 class State:
@@ -46,6 +47,8 @@ _states_lock = threading.Lock()
 
 def _state_of(read: _native.Origin) -> State:
     own, outdated = State(read), None
+    if not read.is_unchanged():
+        return own
     while True:
         with _states_lock:
             if (latest := _latest_states.get(read.id)) is None or latest is outdated:
@@ -66,24 +69,32 @@ def waive_origins(name: str) -> None:
         origin.native.waive()
 
 
+def own_write() -> _native.OwnWrite | None:
+    """The binding makes a write with this."""
+    return _noted.write
+
+
 @contextlib.contextmanager
 def writing_to(array: _native.Handle) -> Iterator[None]:
-    """A thread knows of its own write, so its origins that held until then go on from there."""
+    """A thread knows of its own write, so its origins go on from there if that is the only one."""
     held = [one for one in _noted.by_name.get(array.name, ()) if one.native.id == array.id]
-    current: set[State] = set()
+    current: list[State] = []
     with contextlib.suppress(Error):  # They will conflict, but the write needs none of this.
-        current = {
+        current = [
             state for state in {one.state for one in held} if state.first_read.is_unchanged()
-        }
-    yield
+        ]
+    write = _noted.write = _native.OwnWrite(current[0].first_read) if current else None
+    try:
+        yield
+    finally:
+        _noted.write = None
     with contextlib.suppress(Error):
-        if current:
+        if write:
             (reads := _native.ReadSet(False)).note_array(array)
             now = Origin(reads.origins()[0])
-            for one in held:
+            for one in held if write.was_alone() else ():
                 if one.state in current and one.native.description == now.native.description:
-                    one.native.waive()
-                    one.native, one.state = now.native, now.state
+                    one.native, one.state = one.native.renewed(now.native), now.state
 
 
 def owner_of(values: Any) -> Any:
@@ -99,7 +110,7 @@ def _earliest(origins: Iterable[Origin]) -> list[Origin]:
     return list({one.state: one for one in latest_first if not one.native.is_waived}.values())
 
 
-def refuse_two_states(origins: list[Origin]) -> None:
+def refuse_two_instants(origins: list[Origin]) -> None:
     states: dict[int, State] = {}
     for one in origins:
         if states.setdefault(one.native.id, one.state) is not one.state:
@@ -108,6 +119,9 @@ def refuse_two_states(origins: list[Origin]) -> None:
                 f"this result is computed from. Compute it again, or call .load() on its parts to "
                 f"use them as they are"
             )
+    if len(states) > 1:
+        (reads := _native.ReadSet(False)).note_origins(natives(origins))
+        reads.confirm()
 
 
 def origins_of(holders: Iterable[object]) -> list[Origin]:

@@ -18,7 +18,7 @@ from tarn._carrying import (
 )
 from tarn._errors import Conflict
 from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
-from tarn._origins import natives
+from tarn._origins import natives, refuse_two_instants
 from tarn._staging import staged, wrap_writer
 from tarn._transactions import at_one_instant, begin_output, open_computation
 
@@ -31,6 +31,7 @@ STORABLE = "?bBhHiIlLqQfd"  # NumPy's codes for these types.
 def _note_origins(data: Any) -> None:
     computation, origins = open_computation(), origins_in(data)
     assert computation is not None
+    refuse_two_instants(origins)
     computation.reads.note_origins(natives(origins))
 
 

@@ -14,6 +14,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
+from multiprocessing.pool import TERMINATE, ThreadPool
 from typing import Any, TypeVar
 
 from tarn import _native
@@ -38,12 +39,18 @@ class Step:
         self.failure: BaseException | None = None  # Of a change, which the function may not see.
         self.threads: set[threading.Thread] = set()
         self.futures: set[object] = set()  # And their callbacks.
+        self.pools: list[Any] = []  # Each is a ThreadPool that it has made.
+        # The threads of pools, which have none of its work left once it is saved.
+        self.lent = weakref.WeakSet[threading.Thread]()
 
     def finish_work(self) -> None:
         end = time.monotonic() + SECONDS_FOR_WORK
         while True:
             self.threads -= {one for one in list(self.threads) if not one.is_alive()}
-            if not self.futures and not self.threads:
+            is_busy = any(pool._cache and pool._state != TERMINATE for pool in self.pools)
+            if not is_busy and not self.futures and not self.threads:
+                for pool in self.pools:
+                    self.lent.update([] if pool._cache else [*pool._pool, pool._result_handler])
                 return
             if time.monotonic() > end:
                 raise Error(
@@ -79,6 +86,7 @@ class Computation:
         self.saves = saves
         self.may_repeat = may_repeat
         self.has_read = False
+        self.gives_origins = False
         self.given: list[Origin] = []  # Those of its operands.
         self.copied: dict[int, Origin] = {}  # Those of the engine's copies that it has used.
         self.undo = contextlib.ExitStack()  # What is taken back before another try.
@@ -107,14 +115,14 @@ def open_computation() -> Computation | None:
 
 
 def own_step() -> Step | None:
-    parent = _started_in.get(threading.current_thread()) if _open_steps else None
-    return _step.get() or (parent if parent in _open_steps else None)
+    step = _served_step() if _open_steps else None
+    return step if step in _open_steps else None
 
 
 def _served_step() -> Step | None:
-    """A thread that a step has started stays that step's if it fails."""
-    parent = _started_in.get(threading.current_thread())
-    return _step.get() or (parent if parent and not parent.is_saved else None)
+    """A thread that a step has started stays that step's when it has ended."""
+    parent = _started_in.get(thread := threading.current_thread())
+    return _step.get() or (None if parent and parent.is_saved and thread in parent.lent else parent)
 
 
 @contextlib.contextmanager
@@ -131,7 +139,7 @@ def needed_by_step() -> Iterator[None]:
 def _wrap_threads() -> None:
     """The threads that a step starts, and the work that it gives to a pool, are part of it."""
     start, submit = threading.Thread.start, ThreadPoolExecutor.submit
-    add_callback = Future.add_done_callback
+    add_callback, make_pool = Future.add_done_callback, ThreadPool.__init__
 
     @functools.wraps(start)
     def start_in_step(thread: threading.Thread) -> None:
@@ -139,8 +147,16 @@ def _wrap_threads() -> None:
         if (step := _served_step()) and starter != ThreadPoolExecutor.__module__:
             _started_in[thread] = step
         start(thread)
-        if step and not thread.daemon and not starter.startswith("concurrent.futures"):
+        if step and starter.startswith("concurrent.futures"):
+            step.lent.add(thread)
+        elif step and not thread.daemon:
             step.threads.add(thread)
+
+    @functools.wraps(make_pool)
+    def make_in_step(pool: ThreadPool, /, *arguments: Any, **options: Any) -> None:
+        make_pool(pool, *arguments, **options)
+        if step := own_step():
+            step.pools.append(pool)
 
     @functools.wraps(submit)
     def submit_in_step(pool: Any, function: Any, /, *arguments: Any, **options: Any) -> Any:
@@ -171,6 +187,7 @@ def _wrap_threads() -> None:
         add_callback(future, call)
 
     setattr(threading.Thread, "start", start_in_step)
+    setattr(ThreadPool, "__init__", make_in_step)
     setattr(Future, "add_done_callback", add_in_step)
     setattr(ThreadPoolExecutor, "submit", submit_in_step)
 
@@ -188,6 +205,7 @@ def new_step(made: _native.Unpublished) -> Iterator[Step]:
     finally:
         _open_steps.discard(step)
         step.has_ended.set()
+        step.pools.clear()
         step.made.discard()
 
 
@@ -198,6 +216,8 @@ def _sets_with(computation: Computation | None) -> list[_native.ReadSet]:
     if computation is None:
         return sets
     computation.has_read = True
+    if computation.gives_origins:
+        computation.reads.note_outset()
     return [computation.reads, *sets]
 
 
@@ -228,8 +248,8 @@ def allow_change() -> None:
         step.wait()
     if _served_step():
         raise Error(
-            "nothing was changed, as this thread was started by a step that has failed. Start "
-            "another, or give this one a tarn.step of its own"
+            "nothing was changed, as this thread was started by a step that has ended. Start "
+            "it outside the step, or give it a tarn.step of its own"
         )
 
 
@@ -279,6 +299,7 @@ def at_one_instant(
     if _computation.get():
         return work()
     computation = Computation(False, may_repeat and not own_step())
+    computation.gives_origins = resting_on is not None
 
     def confirmed() -> T:
         result = work()

@@ -216,12 +216,14 @@ def is_readable():
         return False
 try:
     print(dask.delayed(is_readable)().compute(scheduler=tarn.scheduler))
+except PermissionError as error:
+    print(error.filename)
 except tarn.Error as error:
     print(error)
 """
     key = f"TARN_CLUSTER={tmp_path / 'ann/cluster.toml'}"
     said = run("env", key, sys.executable, "-c", script)
-    assert said == "False\n" if sys.prefix == "/usr" else "--allow-read" in said
+    assert said == f"{secret}\n" if sys.prefix == "/usr" else "--allow-read" in said
 
 
 def test_a_notebook_shows_progress() -> None:

@@ -1,5 +1,6 @@
 """What xarray computes in the program neither drops a rival's write nor mixes two states."""
 
+import contextlib
 import copy
 import pickle
 import sys
@@ -12,6 +13,7 @@ import pytest
 import tarn
 import xarray as xr
 from conftest import TARN, new_name, run
+from tarn import _native
 
 PLAIN = xr.DataArray(
     [[1.0, 5], [4, 2], [0, 0], [3, 3]], {"time": [0, 1, 2, 3], "x": [0, 1]}, ("time", "x")
@@ -128,7 +130,7 @@ def test_no_way_of_saving_drops_any_kind_of_change(kind: str) -> None:
 
 @pytest.mark.parametrize("chunks", [None, 1])
 def test_a_mask_is_of_the_state_that_it_is_applied_to(chunks: Any) -> None:
-    mask = computed_here(name := stored()) < 5
+    other, mask = stored(), computed_here(name := stored()) < 5
     masked = tarn.open_dataarray(name, chunks).where(mask)
     assert masked.max() == 4
     rival(write, name)
@@ -136,7 +138,7 @@ def test_a_mask_is_of_the_state_that_it_is_applied_to(chunks: Any) -> None:
     for use in uses:
         with pytest.raises(tarn.Conflict):
             use(masked)
-    assert tarn.open_dataarray(stored(), chunks).where(mask).max() == 4
+    assert tarn.open_dataarray(other, chunks).where(mask).max() == 4
 
 
 @pytest.mark.parametrize("source", [computed_here, as_file])
@@ -214,3 +216,66 @@ def test_the_engines_copy_lasts_if_it_is_edited_or_the_array_is_gone() -> None:
         with pytest.raises(tarn.Conflict):
             tarn.save(outdated, name, mode="w")
     assert orphan.equals(PLAIN)
+
+
+OWN_WRITES: dict[str, Callable[[Any], object]] = {
+    "write": lambda a: a.__setitem__((1, 1), 7),
+    "fill": lambda a: a.__setitem__(1, 7),
+    "write_box": lambda a: a.__setitem__(1, [6, 7]),
+    "scatter": lambda a: a.__setitem__(([1, 3], [1, 0]), 7),
+    "fetch_add": lambda a: a.fetch_add((1, 1), 5),
+    "compare_exchange": lambda a: a.compare_exchange((1, 1), 2, 7),
+}
+
+
+@pytest.mark.parametrize("when", ["before", "after", "never"])
+@pytest.mark.parametrize("kind", OWN_WRITES)
+def test_a_rivals_write_is_not_taken_for_ones_own(kind: str, when: str, monkeypatch: Any) -> None:
+    result, method = computed_here(name := stored()), getattr(_native.Handle, kind)
+    formula = tarn.open_dataarray(stored()) + result
+
+    def beside_rival(*arguments: Any) -> None:
+        monkeypatch.undo()
+        if when == "before":
+            rival(write, name)
+        method(*arguments)
+        if when == "after":
+            rival(write, name)
+
+    monkeypatch.setattr(_native.Handle, kind, beside_rival)
+    OWN_WRITES[kind](array := tarn.open(name))
+    assert array[1, 1] == 7
+    if when == "never":
+        assert (tarn.open_dataarray(name) - formula)[1, 1] == 3
+        rival(write, name)
+    for values in result, formula:
+        with pytest.raises(tarn.Conflict):
+            tarn.save(values, name, mode="w")
+
+
+MEETINGS: dict[str, Callable[[Any, Any], object]] = {
+    "difference": lambda u, v: (u - v).values,
+    "load": lambda u, v: xr.Dataset({"u": u, "v": v}).compute(),
+    "save": lambda u, v: tarn.save(xr.Dataset({"u": u, "v": v}), new_name()),
+}
+
+
+@pytest.mark.parametrize("source", [computed_here, as_file, tarn.open_dataarray])
+@pytest.mark.parametrize("kind", MEETINGS)
+def test_results_of_two_arrays_meet_only_if_they_share_an_instant(kind: str, source: Any) -> None:
+    for written in list[int](), [0], [1], [0, 1]:
+        names = stored(), stored()
+        first = computed_here(names[0])
+        for k in written:
+            rival(write, names[k])
+        with contextlib.ExitStack() as stack:
+            if len(written) == 2:
+                stack.enter_context(pytest.raises(tarn.Conflict))
+            MEETINGS[kind](first, source(names[1]))
+
+
+def test_later_writes_leave_results_of_one_instant_usable() -> None:
+    first, second = map(computed_here, names := (stored(), stored()))
+    for name in names:
+        rival(write, name)
+    assert not (first - second).any()

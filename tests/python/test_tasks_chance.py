@@ -64,6 +64,37 @@ def test_a_generator_that_a_task_made_is_shared_or_keeps_its_stream(kind: Any) -
     assert numbers[:2] == (kind(1).random(),) * 2 and len(set(numbers)) == 4
 
 
+@KINDS
+@pytest.mark.parametrize("is_programs", [True, False])
+def test_a_generator_that_tasks_pass_on_gives_no_number_twice(kind: Any, is_programs: bool) -> None:
+    source = [kind(1)] if is_programs else dask.delayed(lambda: [kind(1)])()
+    holders = [dask.delayed(lambda held: held[:])(source) for _ in range(4)]
+    together = dask.delayed(lambda *each: [held[0].random() for held in each])(*holders)
+    assert len(set(together.compute(scheduler=tarn.scheduler))) == 4
+
+
+def test_a_generator_deep_in_a_package_gives_no_number_twice(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (site := tmp_path / "site-packages").mkdir()
+    (site / f"{(name := 'noise' + uuid.uuid4().hex)}.py").write_text(
+        """from numpy.random import default_rng
+class Slotted:
+    __slots__ = ["rng"]
+    shared = [default_rng(1)]
+(held := Slotted()).rng = default_rng(2)
+draws = [lambda: held.rng.random(), lambda: held.shared[0].random()]
+draws += [(lambda rng: lambda: rng.random())(default_rng(3)), lambda f=default_rng(4).random: f()]
+def draw(): return [one() for one in draws]
+"""
+    )
+    monkeypatch.syspath_prepend(site)
+    try:
+        assert len(np.unique(results(*[importlib.import_module(name).draw] * 3))) == 12
+    finally:
+        del sys.modules[name]
+
+
 def test_dasks_random_arrays_keep_their_numbers() -> None:
     def drawn(scheduler: Any) -> Any:
         source = getattr(dask.array.random, "default_rng", dask.array.random.RandomState)(1)

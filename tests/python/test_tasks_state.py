@@ -3,9 +3,11 @@
 import decimal
 import importlib
 import os
+import pickle
 import sys
 import threading
 import time
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -110,6 +112,34 @@ def test_numpy_starts_as_the_programs_did(monkeypatch: pytest.MonkeyPatch) -> No
             print(dask.delayed(task)().compute(scheduler=tarn.scheduler) == task())
     """
     assert run(sys.executable, "-c", source).split() == ["True", "True"]
+
+
+def test_a_node_that_lacks_the_programs_instructions_refuses() -> None:
+    source = """if True:
+        import dask, tarn
+        from tarn._graphs import interpreter, packing
+        older = {"NPY_DISABLE_CPU_FEATURES": " ".join(interpreter.numpys_core().__cpu_dispatch__)}
+        packing._environment_for_numpy = lambda: older
+        try:
+            dask.delayed(abs)(1).compute(scheduler=tarn.scheduler)
+            print(not interpreter.kernels()[0])
+        except RuntimeError as error:
+            print(all(name in str(error) for name in interpreter.kernels()[0]))
+    """
+    assert run(sys.executable, "-c", source).split() == ["True"]
+
+
+def test_a_task_can_pickle_its_filters_of_warnings() -> None:
+    def task() -> list[bool]:
+        from dask.array import PerformanceWarning as kind
+
+        filters = pickle.loads(pickle.dumps(warnings.filters))
+        return [issubclass(kind, one[2]) for one in filters if "Ours" in str(one[1])]
+
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Ours", BytesWarning)
+        warnings.filterwarnings("ignore", "Ours", dask.array.PerformanceWarning)
+        assert dask.delayed(task)().compute(scheduler=tarn.scheduler) == [True, False]
 
 
 def test_threads_that_optimize_at_once_leave_dasks_settings() -> None:

@@ -148,6 +148,41 @@ def test_a_step_is_not_saved_before_its_work_has_ended(monkeypatch: Any, in_pool
     assert not tarn.names(name)
 
 
+def test_a_steps_daemon_thread_saves_nothing_after_it() -> None:
+    name, go, errors = new_name(), threading.Event(), list[Exception]()
+
+    def late() -> None:
+        go.wait()
+        try:
+            tarn.save(PLAIN, name)
+        except tarn.Error as error:
+            errors.append(error)
+        tarn.step(lambda: tarn.save(PLAIN, name + "-own"))
+
+    tarn.step((thread := threading.Thread(target=late, daemon=True)).start)
+    go.set()
+    thread.join()
+    assert len(errors) == 1 and tarn.names(name) == [name + "-own"]
+
+
+def test_a_step_waits_for_its_thread_pool_which_is_then_free(monkeypatch: Any) -> None:
+    name, pools, go = new_name(), list[ThreadPool](), threading.Event()
+
+    def night() -> None:
+        pools.append(ThreadPool(1))
+        pools[-1].apply_async(lambda: (go.wait(), tarn.save(PLAIN, name)))
+
+    with monkeypatch.context() as patch, pytest.raises(tarn.Error, match="still under way"):
+        patch.setattr("tarn._transactions.SECONDS_FOR_WORK", 0)
+        tarn.step(night)
+    go.set()
+    pools[0].close()
+    pools[0].join()
+    assert not tarn.names(name) and tarn.step(night) and tarn.names(name)
+    with pools[1] as pool:
+        assert pool.apply(tarn.remove, [name])
+
+
 def test_a_step_that_has_refused_a_change_saves_nothing() -> None:
     with ThreadPool(1) as pool, pytest.raises(tarn.Error, match="refused a change"):
         name = new_name()

@@ -9,23 +9,26 @@ This file travels with the tasks, so it imports nothing of Tarn's.
 
 import collections
 import contextlib
+import functools
 import importlib
 import pickle
 import random
 import threading
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import cloudpickle
 import numpy as np
 
-# A generator's number, its pickle, the seed of its streams, and the installed module and the name
-# that hold it.
-Sent = tuple[int, bytes, int | None, tuple[str, str] | None]
-Place = tuple[int, int]  # A task, and a position among the generators in its result.
-# Those that a bundle has drawn from: the program's, with their states, and those in results.
-Report = tuple[dict[int, bytes], list[Place]]
+Path = tuple[Any, ...]  # An installed module's name, and keys of `_parts_of`.
+Sent = tuple[int, bytes, int | None, Path | None]  # A number, a pickle, its streams' seed, a home.
+# Where a generator first was: in a task's result, at a position among the generators there, or in
+# the PROGRAM, with a number.
+Place = tuple[int, int]
+PROGRAM = -1
+# Those that a bundle has drawn from: the program's, with their last states, and all, with their first.
+Report = tuple[dict[int, bytes], list[tuple[Place, bytes]]]
 KINDS = (
     random.Random,
     np.random.Generator,
@@ -33,6 +36,18 @@ KINDS = (
     np.random.BitGenerator,
     np.random.SeedSequence,
 )
+
+PLAIN = {str, bytes, int, float, bool, type(None), types.ModuleType}
+# The attributes in which these keep values.
+HOLDERS: dict[type, tuple[str, ...]] = {
+    types.FunctionType: ("__defaults__", "__kwdefaults__", "__closure__"),
+    types.CellType: ("cell_contents",),
+    types.MethodType: ("__self__",),
+    types.BuiltinMethodType: ("__self__",),
+    staticmethod: ("__func__",),
+    classmethod: ("__func__",),
+    functools.partial: ("func", "args", "keywords"),
+}
 
 _lock = threading.Lock()
 
@@ -93,16 +108,61 @@ def _seed(generator: Any, bundle: int, seed: int) -> None:
         generator.__init__(type(generator._bit_generator)(seed))
 
 
+def _parts_of(value: Any) -> Mapping[Any, Any]:
+    """It runs none of a library's own code."""
+    kind = type(value)
+    if issubclass(kind, dict):
+        return {key: one for key, one in list(dict.items(value)) if type(key) in (str, int)}
+    if issubclass(kind, list | tuple):
+        return dict(
+            enumerate(list.copy(value) if issubclass(kind, list) else tuple.__iter__(value))
+        )
+    if issubclass(kind, type):
+        return dict(type.__getattribute__(value, "__dict__"))
+    slots = [
+        name
+        for base in kind.__mro__
+        if "__slots__" in vars(base)
+        for name, one in vars(base).items()
+        if type(one) is types.MemberDescriptorType
+    ]
+    parts = {}
+    for name in HOLDERS.get(kind) or ("__dict__", *slots):
+        with contextlib.suppress(Exception):
+            parts[name] = object.__getattribute__(value, name)
+    return parts
+
+
+def paths_to_generators(modules: Iterable[types.ModuleType]) -> Iterator[Path]:
+    """The shortest to each."""
+    queue = collections.deque[tuple[Any, Path]]((one, (one.__name__,)) for one in modules)
+    seen: dict[int, object] = {}
+    while queue:
+        value, path = queue.popleft()
+        if _is_own(value):
+            yield path
+        for key, part in () if issubclass(type(value), KINDS) else _parts_of(value).items():
+            if type(part) not in PLAIN and id(part) not in seen:
+                seen[id(part)] = part
+                queue.append((part, (*path, key)))
+
+
+def _generator_at(path: Path) -> Any:
+    value = importlib.import_module(path[0])
+    for key in path[1:]:
+        value = _parts_of(value)[key]
+    return value
+
+
 class Originals:
     """In the program, for all the runs of one graph. `undo` takes back what they drew."""
 
-    def __init__(self, installed: Iterable[types.ModuleType], undo: contextlib.ExitStack) -> None:
-        self._homes = {
-            id(value): (value, (module.__name__, name))
-            for module in installed
-            for name, value in list(vars(module).items())
-            if _is_own(value)
-        }
+    def __init__(self, homes: Iterable[Path], undo: contextlib.ExitStack) -> None:
+        self._homes: dict[int, tuple[Any, Path]] = {}
+        for path in homes:
+            with contextlib.suppress(KeyError):
+                value = _generator_at(path)
+                self._homes[id(value)] = value, path
         self._undo = undo
         self._seeds: dict[int, int] = {}
         self._shared_results: set[Place] = set()
@@ -122,19 +182,22 @@ class Originals:
     def begin_run(self) -> "Copies":
         self.sent = {}
         installed = [sent for value, _ in self._homes.values() if (sent := self.send(value))]
-        return Copies(installed, self._shared_results)
+        return Copies(installed, self._shared_results | {(PROGRAM, one) for one in self._seeds})
 
     def accept(self, reports: Iterable[Report]) -> bool:
         """Whether the run counts, as no numbers were drawn twice."""
         ends = collections.defaultdict[int, list[bytes]](list)
-        draws = collections.Counter[Place]()
+        draws = collections.Counter[tuple[Place, bytes]]()
         for report, places in reports:
             draws.update(places)
             for number in report.keys() - self._seeds.keys():
                 ends[number].append(report[number])
-        if new := {place for place, count in draws.items() if count > 1} - self._shared_results:
+        repeated = {place for (place, _), count in draws.items() if count > 1}
+        if new := {place for place in repeated if place[0] != PROGRAM} - self._shared_results:
             self._shared_results |= new
             return False
+        for number in {number for task, number in repeated if task == PROGRAM} - self._seeds.keys():
+            ends[number] = []
         sent = list(self.sent.values())
         with contextlib.ExitStack() as moves:
             shared = []
@@ -162,17 +225,21 @@ class Copies:
         self._known: dict[int, tuple[Any, Sent]] = {}
         self._bundle: int | None = None
         self._starts: dict[int, bytes] = {}
+        self._as_sent: dict[int, bytes] = {}  # The states of those that need no readying.
+        self._numbers: dict[int, int] = {}  # By id.
+        self._in_results: dict[int, tuple[Place, Any, bytes]] = {}  # The bundle's, likewise.
 
     def copy_of(self, sent: Sent) -> Any:
-        number, text, _, home = sent
+        number, text, seed, home = sent
         if number not in self._known:
             generator = pickle.loads(text)
             if home:
                 with contextlib.suppress(Exception):  # No task may need that module.
-                    own = getattr(importlib.import_module(home[0]), home[1])
-                    if type(_core_of(own)) is type(_core_of(generator)):
+                    if type(_core_of(own := _generator_at(home))) is type(_core_of(generator)):
                         generator = own
-            self._known[number] = generator, sent
+            elif seed is None:
+                self._as_sent[number] = _state_of(generator)
+            self._known[number], self._numbers[id(generator)] = (generator, sent), number
         self._ready(number)
         return self._known[number][0]
 
@@ -188,22 +255,34 @@ class Copies:
         if self._bundle is None or number in self._starts:
             return
         generator, (_, text, seed, _) = self._known[number]
-        if seed is None:
-            _set_state(generator, _state_of(pickle.loads(text)))
-        else:
+        if seed is not None:
             _seed(generator, self._bundle, seed)
-        self._starts[number] = _state_of(generator)
+        elif number not in self._as_sent:
+            _set_state(generator, _state_of(pickle.loads(text)))
+        self._starts[number] = self._as_sent.get(number) or _state_of(generator)
 
     is_own = staticmethod(_is_own)
 
-    def in_result(self, bundle: int, task: int, found: list[Any]) -> list[tuple[Place, Any, bytes]]:
-        """Readies those in a value that passes between bundles, and gives their states."""
-        for k, generator in enumerate(found):
-            if (task, k) in self._shared_results:
-                _seed(generator, bundle, _seed_from(generator))
-        return [((task, k), one, _state_of(one)) for k, one in enumerate(found)]
+    def begin_results(self) -> None:
+        self._in_results = {}
 
-    def report(self, in_results: Iterable[tuple[Place, Any, bytes]]) -> Report:
+    def place_of(self, generator: Any, task: int, position: int) -> Place:
+        """Of one in a result that the bundle keeps."""
+        if id(generator) in self._numbers:
+            return PROGRAM, self._numbers[id(generator)]
+        new = (task, position), generator, _state_of(generator)
+        return self._in_results.setdefault(id(generator), new)[0]
+
+    def receive(self, bundle: int, task: int, found: list[tuple[Place, Any]]) -> None:
+        """Readies those in another bundle's result."""
+        for place, generator in found:
+            if place in self._shared_results:
+                _seed(generator, bundle | (task + 1) << 32, _seed_from(generator))
+            self._in_results[id(generator)] = place, generator, _state_of(generator)
+
+    def report(self) -> Report:
         ends = {number: _state_of(self._known[number][0]) for number in self._starts}
         drawn = {number: end for number, end in ends.items() if end != self._starts[number]}
-        return drawn, [place for place, one, start in in_results if _state_of(one) != start]
+        starts = [((PROGRAM, number), self._starts[number]) for number in drawn]
+        others = self._in_results.values()
+        return drawn, starts + [(at, start) for at, one, start in others if _state_of(one) != start]

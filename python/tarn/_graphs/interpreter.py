@@ -6,8 +6,10 @@ user's, or of any library but a few, runs in a fork. What it does to modules the
 
 import base64
 import bisect
+import builtins
 import collections
 import contextlib
+import copyreg
 import ctypes
 import errno
 import gc
@@ -48,6 +50,9 @@ FOLDERS = "HOME", "TMPDIR", "NUMBA_CACHE_DIR"  # These name the only one that it
 DISK_FAULTS = errno.ENOSPC, errno.EDQUOT
 LEAST_FREE_BYTES = 64 << 20  # More than a task can write between two looks.
 SECONDS_BETWEEN_LOOKS = 0.005
+OPENBLAS_PROCESSOR = [f"{a}openblas_get_corename{b}" for a in ("", "scipy_") for b in ("", "64_")]
+# These look for files only to import a module, or to show its source.
+LOOKING_FOR_CODE = "importlib", "_frozen_importlib", "zipimport", "linecache", "pkgutil", "numba."
 C_LIBRARY = ctypes.CDLL(None)
 
 Box = tuple[Sequence[int], Sequence[int]]
@@ -61,6 +66,22 @@ def packages(paths: Iterable[str]) -> set[str]:
             names = [os.path.splitext(name) for name in os.listdir(path)]
             found.update(name for name, kind in names if kind in (".dist-info", ".egg-info"))
     return found
+
+
+def numpys_core() -> Any:
+    is_old = sys.modules["numpy"].__version__.startswith("1.")
+    return sys.modules[f"numpy.{'core' if is_old else '_core'}._multiarray_umath"]
+
+
+def kernels() -> tuple[set[str], str]:
+    """The sets of instructions that NumPy uses, and the processor that its OpenBLAS is set for."""
+    core, processor = numpys_core(), ""
+    library = ctypes.CDLL(core.__file__)
+    for name in OPENBLAS_PROCESSOR:
+        if ask := getattr(library, name, None):
+            ask.restype = ctypes.c_char_p
+            processor = ask().decode()
+    return {name for name in core.__cpu_dispatch__ if core.__cpu_features__[name]}, processor
 
 
 def may_keep_state(value: object) -> bool:
@@ -179,18 +200,17 @@ class Worker:
         self.ask(TAKE, value, self.offset, memory.size)
         return memory
 
-    def keep(self, task: int, value: object) -> list[Any]:
-        """Keeps it with a list of the generators of random numbers in it, and gives that."""
+    def keep(self, task: int, value: object) -> None:
+        """Keeps it with a list of the generators of random numbers in it."""
         found: list[Any] = []  # It fills while the value is pickled.
 
         def refer(one: object) -> Any:
             if graph.generators.is_own(one):
-                found.append(one)
+                found.append((graph.generators.place_of(one, task, len(found)), one))
             return reference_to(one)
 
         memory = pack((value, found), self.allocate, refer)
         self.ask(KEEP, task, self.offset, memory.size)
-        return found
 
     def finish(self, failure: bytes) -> None:
         offset = len(self.memory) - len(failure)
@@ -271,6 +291,15 @@ class Category(type):
         return any((one.__module__, one.__name__) in vars(cls)["names"] for one in kind.__mro__)
 
 
+def category_named(names: set[tuple[str, str]]) -> Any:
+    if len(names) == 1 and min(names)[0] == "builtins" and hasattr(builtins, min(names)[1]):
+        return getattr(builtins, min(names)[1])
+    return Category("Named", (Warning,), {"names": names})
+
+
+copyreg.pickle(Category, lambda kind: (category_named, (vars(kind)["names"],)))
+
+
 class Graph:
     """What a graph's bundles have in common."""
 
@@ -296,13 +325,20 @@ class Graph:
             os.chdir(folder)
         with warnings.catch_warnings(action="ignore"):  # Of disabling what this processor lacks.
             chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
-        self.settings, self.generators, modules, filters = pickle.loads(rest)
+        self.settings, self.generators, modules, filters, wanted, self.unreadable = pickle.loads(
+            rest
+        )
+        if (own := kernels()) != wanted:
+            raise RuntimeError(
+                f"a node's processor would round differently from yours. Start your program with "
+                f"NPY_DISABLE_CPU_FEATURES='{' '.join(sorted(wanted[0] - own[0]))}', and with "
+                f"OPENBLAS_CORETYPE set to a processor that every node can stand for, such as Haswell"
+            )
         self.settings.apply()
         modules.begin(generator)
         warnings.resetwarnings()
         vars(warnings)["filters"] += [
-            (*one[:2], Category("Named", (Warning,), {"names": one[2]}), *one[3:])
-            for one in filters
+            (*one[:2], category_named(one[2]), *one[3:]) for one in filters
         ]
         self.modules = modules
 
@@ -398,6 +434,35 @@ class Disk:
         return self.was_opened
 
 
+class UsedClosedPath(Exception):
+    """The argument is that path."""
+
+
+class Paths:
+    """Those that a bundle has tried to read. `glob` and many others take a refusal for absence."""
+
+    def __init__(self) -> None:
+        self.tried: set[str] = set()
+
+    def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
+        is_read = event == "open" and not arguments[2] & os.O_ACCMODE
+        if not is_read and event not in ("os.scandir", "os.listdir"):
+            return
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            if str(frame.f_globals.get("__name__")).startswith(LOOKING_FOR_CODE):
+                return
+        if not isinstance(arguments[0], int):
+            self.tried.add(os.path.abspath(os.fsdecode(arguments[0] or ".")))
+
+    def check(self) -> None:
+        for path in sorted(self.tried - graph.unreadable):
+            try:
+                os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+            except OSError as error:
+                if error.errno == errno.EACCES and not path.startswith(("/proc/", "/sys/")):
+                    raise UsedClosedPath(path) from None
+
+
 class ForkHasEnded(BaseException):
     """It has run the rest of the bundle. The argument is its failure, if any."""
 
@@ -440,6 +505,7 @@ class Fork:
         self.pipe, self.modules = writing, list(sys.modules)
         self._forbid_forks()
         sys.addaudithook(disk.hear)
+        sys.addaudithook(paths.hear)
         if event := sys.modules.get("numba.core.event"):
             self.recorder = event.RecordingListener()
             event.register("numba:compile", self.recorder)
@@ -515,7 +581,8 @@ def run(code: bytes, running: list[Any]) -> None:
         chance.seed_numba()
 
     begin(code[0] != 0)
-    values, in_results = dict[int, Any](), list[Any]()
+    graph.generators.begin_results()
+    values = dict[int, Any]()
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
     for task, is_kept, key, inputs, function in tasks:
         running.append(key)
@@ -525,15 +592,15 @@ def run(code: bytes, running: list[Any]) -> None:
                     begin(True)
                 values[one], found = unpack(memory)
                 del memory
-                in_results += graph.generators.in_result(number, one, found)
+                graph.generators.receive(number, one, found)
         values[task] = function({key: values[one] for key, one in inputs.items()})
         if is_kept:
-            in_results += graph.generators.in_result(number, task, worker.keep(task, values[task]))
+            worker.keep(task, values[task])
         uses.subtract(inputs.values())
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
-    report = graph.generators.report(in_results)
+    report = graph.generators.report()
     if place := int.from_bytes(code[-8:]):
         worker.keep(place, report)
     elif any(report):
@@ -568,6 +635,7 @@ def serve() -> NoReturn:
                 graph = Graph(common)
                 graph.begin()
             run(code, running)
+            paths.check()
             if graph.modules.missing:  # The task has gone on without it.
                 raise ImportError(graph.modules.missing)
         except ForkHasEnded as ending:
@@ -582,4 +650,5 @@ def serve() -> NoReturn:
 
 if __name__ == "__main__":
     worker, graph, fork, chance, disk = Worker(), Graph(), Fork(), Chance(), Disk()
+    paths = Paths()
     serve()

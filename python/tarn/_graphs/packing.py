@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import gc
 import inspect
 import io
 import os
@@ -24,7 +25,6 @@ from tarn._array import Array
 from tarn._graphs import generators, interpreter, own_modules, settings
 from tarn._graphs.boxes import Read, Write
 from tarn._lazy import LazyArray, times
-from tarn._lazy.array import NUMPY
 
 LEAST_PART_BYTES = 4096
 STORING = [one for name, one in vars(dask.array.core).items() if name.endswith("store_chunk")]
@@ -46,6 +46,8 @@ READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_"
 
 # The packages of the program's own that a task has imported by name.
 imported_by_tasks: set[str] = set()
+# The paths that a task could not read.
+closed_to_tasks: set[str] = set()
 # cloudpickle has one registry for all threads. These count those that need each module there.
 _by_value = collections.Counter[types.ModuleType]()
 _registry_lock = threading.Lock()
@@ -60,7 +62,9 @@ def _environment_for_numpy() -> dict[str, str]:
     """
     given = {key: one for key, one in os.environ.items() if key.startswith(READ_AT_IMPORT)}
     given.pop("NPY_ENABLE_CPU_FEATURES", None)  # NumPy takes only one of the two lists.
-    core = sys.modules[f"numpy.{'core' if NUMPY < '2.0.0' else '_core'}._multiarray_umath"]
+    if processor := interpreter.kernels()[1]:
+        given["OPENBLAS_CORETYPE"] = processor
+    core = interpreter.numpys_core()
     unused = [name for name in core.__cpu_dispatch__ if not core.__cpu_features__[name]]
     return given | {"NPY_DISABLE_CPU_FEATURES": " ".join(unused)}
 
@@ -95,10 +99,20 @@ def _own_modules() -> list[types.ModuleType]:
     return _stateful_modules(False)
 
 
-def libraries() -> list[types.ModuleType]:
-    """The installed modules that may keep state, but for Python's own."""
+@functools.lru_cache(1)
+def _search(modules: tuple[types.ModuleType, ...], _: frozenset[object]) -> list[generators.Path]:
+    return list(generators.paths_to_generators(modules))
+
+
+def libraries_generators() -> list[generators.Path]:
+    """In the installed modules but Python's own. The search is slow, so it is repeated only once
+    there are other modules or generators.
+    """
     standard = sys.stdlib_module_names
-    return [one for one in _stateful_modules(True) if one.__name__.split(".")[0] not in standard]
+    modules = [one for one in _stateful_modules(True) if one.__name__.split(".")[0] not in standard]
+    objects = gc.get_objects()
+    kinds = {kind for kind in set(map(type, objects)) if issubclass(kind, generators.KINDS)}
+    return _search(tuple(modules), frozenset(one for one in objects if type(one) in kinds))
 
 
 @contextlib.contextmanager
@@ -138,13 +152,14 @@ def common(seed: int, originals: generators.Originals) -> bytes:
     expected = interpreter.packages(installed)
     names = [module.__name__ for module in _own_modules()]
     sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
+    unreadable = {path for path in list(closed_to_tasks) if not os.access(path, os.R_OK)}
     state = (
         settings.Settings([*SETTINGS, *interpreter.FOLDERS]),
         originals.begin_run(),
         own_modules.OwnModules(names, sent, originals.send),
     )
     with _pickled_by_value([settings, generators, own_modules]):
-        rest = cloudpickle.dumps((*state, filters))
+        rest = cloudpickle.dumps((*state, filters, interpreter.kernels(), unreadable))
     return pickle.dumps((uuid.uuid4().bytes, paths, installed, expected, os.getcwd(), seed, rest))
 
 

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import errno
 import functools
 import os
 import pickle
@@ -94,6 +95,9 @@ def _as_raised(error: Error) -> BaseException:
         return _ModuleWasNotSent(missing)
     if summary == f"{interpreter.NeedsReports.__name__}: ":
         return interpreter.NeedsReports()
+    kind, _, path = summary.partition(": ")
+    if kind == interpreter.UsedClosedPath.__name__:
+        return interpreter.UsedClosedPath(path)
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
         if isinstance(own := interpreter.unpack(memoryview(bytearray(whole))), Exception):
@@ -121,7 +125,7 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     while True:
         try:
             with contextlib.ExitStack() as draws:
-                originals = Originals(packing.libraries(), draws)
+                originals = Originals(packing.libraries_generators(), draws)
                 values = None
                 while values is None:
                     try:
@@ -132,6 +136,11 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
                 return values
         except _ModuleWasNotSent as missing:
             packing.imported_by_tasks.add(missing.args[0].partition(".")[0])
+        except interpreter.UsedClosedPath as used:
+            if os.access(path := used.args[0], os.R_OK):
+                advice = "a task may not read this. Ask the operator for `tarn node --allow-read`"
+                raise PermissionError(errno.EACCES, advice, path) from None
+            packing.closed_to_tasks.add(path)
 
 
 def _run_once(

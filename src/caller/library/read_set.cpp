@@ -86,12 +86,6 @@ void Sources::add(const Sources& more) {
   lineage.add(more.lineage);
 }
 
-bool Origin::is_unchanged() const {
-  const Status status = validate_all(claims);
-  if (status.code != Code::kConflict) check(kChecking, status);
-  return status.ok();
-}
-
 // Of all the arrays that the program had open when it was taken.
 class ReadSet::Snapshot {
  public:
@@ -153,6 +147,10 @@ std::vector<Unwritten> ReadSet::Noted::claims_of_origins(
   return claims;
 }
 
+void ReadSet::Noted::check_origins_meet() const {
+  if (!share_an_instant(origins, joined(others, latest))) raise(kChecking, origin_has_changed());
+}
+
 void ReadSet::Noted::see(std::map<std::string, catalog::Fingerprint>& seen, const std::string& key,
                          catalog::Fingerprint now, const Status& otherwise) {
   begin_read();
@@ -162,6 +160,15 @@ void ReadSet::Noted::see(std::map<std::string, catalog::Fingerprint>& seen, cons
 ReadSet::Noted ReadSet::noted() const {
   const std::lock_guard lock(mutex_);
   return noted_;
+}
+
+void ReadSet::note_outset() {
+  std::unique_lock lock(mutex_);
+  if (noted_.outset->tick > 0) return;
+  lock.unlock();
+  auto now = Outset::now();
+  lock.lock();
+  if (noted_.outset->tick == 0) noted_.outset = std::move(now);
 }
 
 void ReadSet::note_read(const All& sets, const Sources& sources) {
@@ -175,7 +182,10 @@ void ReadSet::note_read(const All& sets, const Sources& sources) {
   for (const auto& set : sets) {
     const std::lock_guard lock(set->mutex_);
     Noted& noted = set->noted_;
-    noted.origins.insert(sources.origins.begin(), sources.origins.end());
+    for (std::shared_ptr<Origin> origin : sources.origins) {
+      while (origin->is_waived && origin->next) origin = origin->next;
+      noted.origins.insert(origin);
+    }
     noted.is_confirmed &= sources.origins.empty();
     for (const Reads& reads : sources.earlier) {
       if (!noted.earlier.insert(reads).second) continue;
@@ -261,6 +271,7 @@ void ReadSet::confirm() {
   check(kChecking, all.conflict);
   check(kChecking, validate_origins(all.claims_of_origins()));
   check(kChecking, validate_all(all.others));
+  all.check_origins_meet();
   const catalog::Premises premises = with_arrays(all.premises, joined(all.others, all.latest));
   check(kChecking, validate_all(premises.arrays.size() > 1 ? premises : all.premises));
   const std::lock_guard lock(mutex_);
@@ -308,7 +319,7 @@ Origins ReadSet::origins() const {
         claims.push_back(
             std::make_shared<store::Unchanged>(store::Unchanged{claim->since, {*own}, claim->own}));
     }
-    origins.emplace(new Origin{array, std::move(claims)});
+    origins.emplace(new Origin{array, std::move(claims), all.outset});
   }
   return origins;
 }
@@ -340,6 +351,7 @@ std::pair<Unwritten, catalog::Premises> ReadSet::conditions() {
   }
   std::vector<Unwritten> claims = all.claims_of_origins(all.targets);
   check(kChecking, validate_origins(claims));
+  all.check_origins_meet();
   claims = joined(std::move(claims), all.others);
   if (!is_of_snapshot || reads_target) claims = joined(std::move(claims), all.latest);
   const auto merged = std::make_shared<store::Unchanged>();

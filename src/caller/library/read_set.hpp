@@ -4,14 +4,12 @@
 // end, all those snapshots were equal. docs/internals/python-transactions.md has the design.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <set>
 #include <span>
 
 #include "caller/library/lineage.hpp"
-#include "caller/library/records.hpp"
-#include "store/catalog/premises.hpp"
+#include "caller/library/origins.hpp"
 
 namespace tarn::loops {
 struct HeldLocks;
@@ -22,24 +20,9 @@ namespace tarn::library {
 // The claims of reads that were all of one instant.
 using Reads = std::shared_ptr<const std::vector<Unwritten>>;
 
-struct Origin;
-using Origins = std::set<std::shared_ptr<Origin>>;
-
 // What some values depend on.
 struct Sources {
-  struct Handle {
-    Handle(const Record& record, detail::Slot slot)
-        : id(record.id),
-          slot(slot),
-          description(catalog::fingerprint_of(record)),
-          name(record.name) {}
-    auto operator<=>(const Handle&) const = default;
-
-    ArrayId id;
-    detail::Slot slot;
-    catalog::Fingerprint description;
-    std::string name;
-  };
+  using Handle = SourceArray;
 
   std::set<Handle> arrays;  // That are read to compute them.
   std::set<Reads> earlier;  // That were made to build their formula.
@@ -47,17 +30,6 @@ struct Sources {
   Lineage lineage;          // The same, for named steps.
 
   void add(const Sources& more);
-};
-
-// An array as it was when values that the program now holds were computed from it. A transaction
-// that uses those values needs it unchanged only if it also reads the array, or replaces it.
-struct Origin {
-  Sources::Handle array;
-  std::vector<Unwritten> claims;  // On that array alone.
-  std::atomic<Index> state = 0;   // The same for those between which the array was not written.
-  std::atomic<bool> is_waived = false;
-
-  bool is_unchanged() const;
 };
 
 // Any thread may call it.
@@ -68,6 +40,8 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
 
   explicit ReadSet(bool shares_snapshot) : shares_snapshot_(shares_snapshot) {}
 
+  // Comes before its first read, if it is to give origins.
+  void note_outset();
   // Comes before each read of one snapshot.
   static void note_read(const All& sets, const Sources& sources);
   // The same, for boxes of one array. If the first set has one snapshot for all such reads, this
@@ -112,6 +86,7 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
     std::set<Sources::Handle> arrays;
     std::set<Reads> earlier;
     Origins origins;
+    std::shared_ptr<const Outset> outset = std::make_shared<Outset>();
     // The latest read's instant can stand for them all, so only a save needs its own claims.
     std::vector<Unwritten> latest;
     std::vector<Unwritten> others;
@@ -125,6 +100,7 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
     // Of the origins whose arrays it has read, has in two states, or replaces.
     std::vector<Unwritten> claims_of_origins(
         const std::map<ArrayId, std::string>& replaced = {}) const;
+    void check_origins_meet() const;
     void see(std::map<std::string, catalog::Fingerprint>& seen, const std::string& key,
              catalog::Fingerprint now, const Status& otherwise);
   };

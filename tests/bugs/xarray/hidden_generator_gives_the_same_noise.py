@@ -1,7 +1,5 @@
 """Tasks draw their own numbers from a generator within an installed package's object, or one that several tasks have passed on."""
 
-# Open bug: expected to fail.
-
 from _user_script import script
 from rig import SCRATCH, Cluster, undecided, verdict
 

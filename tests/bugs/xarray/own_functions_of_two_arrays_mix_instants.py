@@ -1,7 +1,5 @@
 """Outside a step, `f(u) - f(v)` is of one instant or raises Conflict, though Python computes `f`."""
 
-# Open bug: expected to fail.
-
 from _user_script import script
 from rig import Cluster, verdict
 
