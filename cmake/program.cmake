@@ -19,6 +19,10 @@ target_compile_options(tarn_program_options INTERFACE --param=ipa-sra-max-replac
 foreach(name malloc calloc realloc aligned_alloc posix_memalign)
   target_compile_options(tarn_program_options INTERFACE -fno-builtin-${name})
 endforeach()
+# These give results through pointers, so detail/unfolded_math.hpp can't keep them from being worked out.
+foreach(name sincos sincosf sincosl lgamma_r lgammaf_r lgammal_r)
+  target_compile_options(tarn_program_options INTERFACE -fno-builtin-${name})
+endforeach()
 target_link_options(tarn_program_options INTERFACE LINKER:--wrap=main LINKER:--wrap=exit)
 target_link_libraries(tarn_program_options INTERFACE tarn_globals_link)
 if(TARN_SANITIZE)

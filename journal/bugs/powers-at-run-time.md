@@ -5,7 +5,11 @@
 **Cause.** So that all versions of a body agree with each other and with `main`, the exponent is tested at run time. g++ multiplies only
 if it knows the exponent, so plain builds differ among themselves for a constant one, but not for one that is read at run time.
 
-**Left as it is,** and in the reference. C++ doesn't fix `pow`'s last bit. The case now requires the documented bits in `main` and in every layout.
+**Fix.** Before any optimisation, each plugin multiplies or divides where the call itself has that exponent. All other calls reach the library. Earlier attempts, in the table, had only the header.
+
+**Tests.** `engine/square_by_pow_has_another_last_bit`, with both compilers. `bodies/library_mathematics` required the product, and now requires the library's bits.
+
+**Cost.** An exponent of 2 that comes through a variable or a helper now takes a call, and its last bit can differ from 0.4.0's. It is that of a plain program without optimisation.
 
 | attempt | what came of it |
 |---|---|

@@ -53,6 +53,15 @@ auto pow(const Complex<Real>& base, Exponent&& exponent) {
   return pow(base, static_cast<Number<Exponent>>(std::forward<Exponent>(exponent)));
 }
 
+// The compiler's plugin sets `is_constant` if the exponent is 2 or -1 as the call is written.
+template <IsElement Base, class Exponent>
+requires std::is_arithmetic_v<Exponent> && InDouble<Base, Exponent>
+[[gnu::always_inline]] inline double pow(Base&& base, Exponent exponent, bool is_constant = false) {
+  const auto x = static_cast<double>(std::forward<Base>(base));
+  if (is_constant) return exponent > Exponent{} ? x * x : 1 / x;
+  return std::pow(x, static_cast<double>(exponent));
+}
+
 }  // namespace tarn::detail::mixed_math
 
 // A qualified call looks only in the namespace that it names, so each is declared there too.

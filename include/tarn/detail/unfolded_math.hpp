@@ -30,9 +30,12 @@
 #define TARN_OF_ONE(T, name) TARN_UNFOLDED_REAL(T, name, (T x), call(x))
 #define TARN_OF_TWO(T, name) TARN_UNFOLDED_REAL(T, name, (T x, T y), call(x, y))
 #define TARN_OF_ORDER(T, name) TARN_UNFOLDED_REAL(T, name, (int n, T x), call(n, x))
-// g++ puts these two for pow() wherever it knows the exponent.
+#ifdef TARN_HAS_PLUGIN  // It deals with the exponents 2 and -1, where they are written in the call.
+#define TARN_POWER TARN_OF_TWO
+#else
 #define TARN_POWER(T, name) \
   TARN_UNFOLDED_REAL(T, name, (T x, T y), y == 2 ? x * x : y == -1 ? 1 / x : call(x, y))
+#endif
 #define TARN_OF_COMPLEX(T, name) \
   TARN_UNFOLDED_BUILTIN(__complex__ T, name, (__complex__ T z), call(z))
 #define TARN_REAL_OF_COMPLEX(T, name) TARN_UNFOLDED_BUILTIN(T, name, (__complex__ T z), call(z))

@@ -5,7 +5,7 @@ if(NOT TARN_LLVM_INCLUDE)
   return()
 endif()
 
-add_library(tarn_clang_plugin MODULE plugin.cpp)
+add_library(tarn_clang_plugin MODULE folding.cpp plugin.cpp)
 target_include_directories(tarn_clang_plugin SYSTEM PRIVATE ${TARN_LLVM_INCLUDE})
 target_compile_options(tarn_clang_plugin PRIVATE -fno-sanitize=all)
 target_link_options(tarn_clang_plugin PRIVATE -fno-sanitize=all)

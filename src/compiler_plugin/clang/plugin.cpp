@@ -3,7 +3,6 @@
 // Before any optimisation, it guards the result of every operation. After all of it, it keeps
 // guards only where the bits could be seen. See journal/one-nan.md.
 #include <llvm/ADT/SetVector.h>
-#include <llvm/Analysis/TargetLibraryInfo.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
@@ -11,6 +10,8 @@
 #include <llvm/Passes/PassBuilder.h>
 #include <llvm/Passes/PassPlugin.h>
 #include <llvm/Transforms/Scalar/DCE.h>
+
+#include "folding.hpp"
 
 namespace tarn::plugin {
 namespace {
@@ -43,9 +44,7 @@ bool computes(llvm::Intrinsic::ID intrinsic) {
 bool is_mathematical(const llvm::Function* function) {
   if (function == nullptr) return false;
   if (function->isIntrinsic()) return computes(function->getIntrinsicID());
-  static const llvm::TargetLibraryInfoImpl kLibrary;
-  llvm::LibFunc which{};
-  return kLibrary.getLibFunc(*function, which);
+  return is_in_c_library(*function);
 }
 
 bool is_arithmetic(const llvm::User* user) {
@@ -137,10 +136,48 @@ Values standard_values(llvm::Function& function) {
 }
 
 void guard_all(llvm::Function& function) {
+  keep_calls_of_mathematics(function);
   Values results;
   for (llvm::Instruction& value : llvm::instructions(function))
     if (is_arithmetic(&value)) results.insert(&value);
   guard_where_seen(results);
+}
+
+// Whether it may be a NaN that came from elsewhere, and has at most had its sign changed.
+bool may_signal(llvm::Value* number) {
+  Values sources;
+  sources.insert(number);
+  for (std::size_t next = 0; next < sources.size(); ++next) {
+    auto* const source = llvm::dyn_cast<llvm::User>(sources[next]);
+    if (source == nullptr) return true;
+    const auto* known = llvm::dyn_cast<llvm::IntrinsicInst>(source);
+    if (llvm::isa<llvm::UnaryOperator, llvm::PHINode, llvm::SelectInst, llvm::ShuffleVectorInst,
+                  llvm::ExtractElementInst, llvm::InsertElementInst>(source) ||
+        (known != nullptr && (known->getIntrinsicID() == llvm::Intrinsic::fabs ||
+                              known->getIntrinsicID() == llvm::Intrinsic::copysign))) {
+      for (llvm::Value* operand : source->operands())
+        if (is_real(operand)) sources.insert(operand);
+    } else if (!is_arithmetic(source) &&
+               !llvm::isa<llvm::Constant, llvm::FPExtInst, llvm::FPTruncInst, llvm::SIToFPInst>(
+                   source)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A comparison of numbers would raise FE_INVALID for such a NaN.
+void test_bits_instead(llvm::FCmpInst& test) {
+  llvm::IRBuilder<> code(&test);
+  llvm::Type* const type = test.getOperand(0)->getType();
+  const unsigned width = type->getScalarSizeInBits();
+  llvm::Type* const words = type->getWithNewType(code.getIntNTy(width));
+  llvm::Value* const is_nan =
+      code.CreateICmpSGT(code.CreateAnd(code.CreateBitCast(test.getOperand(0), words),
+                                        llvm::APInt::getSignedMaxValue(width)),
+                         code.CreateBitCast(llvm::ConstantFP::getInfinity(type), words));
+  test.replaceAllUsesWith(test.getPredicate() == llvm::CmpInst::FCMP_UNO ? is_nan
+                                                                         : code.CreateNot(is_nan));
 }
 
 void thin_guards(llvm::Function& function) {
@@ -148,6 +185,15 @@ void thin_guards(llvm::Function& function) {
   guard_where_seen(values);
   for (llvm::Value* value : values)
     if (llvm::Value* const number = guarded_by(value)) value->replaceAllUsesWith(number);
+  for (llvm::Instruction& value : llvm::instructions(function)) {
+    auto* const test = llvm::dyn_cast<llvm::FCmpInst>(&value);
+    if (test != nullptr &&
+        (test->getPredicate() == llvm::CmpInst::FCMP_UNO ||
+         test->getPredicate() == llvm::CmpInst::FCMP_ORD) &&
+        match(test->getOperand(1), llvm::PatternMatch::m_AnyZeroFP()) &&
+        may_signal(test->getOperand(0)))
+      test_bits_instead(*test);
+  }
 }
 
 struct Pass : llvm::PassInfoMixin<Pass> {

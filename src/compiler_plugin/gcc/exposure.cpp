@@ -101,7 +101,7 @@ class Search {
     tree value = use.value();
     if (TREE_CODE(value) != SSA_NAME || !is_real(value)) return;
     if (!origins_.may_be_given(use)) {
-      if (origins_.may_be_computed(use)) found_.uses.push_back(use);
+      if (origins_.may_be_computed(use)) found_.uses.emplace_back(use, origins_.may_signal(use));
       return;
     }
     if (is_seen_[SSA_NAME_VERSION(value)]) return;

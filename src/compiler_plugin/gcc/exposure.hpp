@@ -6,7 +6,8 @@
 namespace tarn::plugin {
 
 struct Exposure {
-  std::vector<Use> uses;        // None of these holds a NaN that is the program's own data.
+  // None holds a NaN that is the program's own data. With each, whether it may be a signalling one.
+  std::vector<std::pair<Use, bool>> uses;
   std::vector<gimple*> masked;  // Arithmetic whose other lanes may hold one.
 };
 

@@ -13,4 +13,8 @@ void heed_rounding_modes();
 // It would work out a complex product or quotient exactly, where the processor rounds each term.
 void call_complex_operators(function* code);
 
+// It would multiply or divide wherever it knows pow's exponent to be 2 or -1. This does so only
+// where the call itself says that.
+void expand_constant_powers(function* code);
+
 }  // namespace tarn::plugin

@@ -99,6 +99,18 @@ bool computes(internal_fn function) {
   }
 }
 
+bool changes_only_sign(gimple* statement) {
+  if (is_gimple_assign(statement)) {
+    const tree_code operation = gimple_assign_rhs_code(statement);
+    return operation == NEGATE_EXPR || operation == ABS_EXPR || operation == CONJ_EXPR;
+  }
+  constexpr std::array kFunctions{
+      CFN_COPYSIGN,      CFN_BUILT_IN_COPYSIGN, CFN_BUILT_IN_COPYSIGNF, CFN_BUILT_IN_COPYSIGNL,
+      CFN_BUILT_IN_FABS, CFN_BUILT_IN_FABSF,    CFN_BUILT_IN_FABSL};
+  return is_gimple_call(statement) &&
+         std::ranges::count(kFunctions, gimple_call_combined_fn(statement)) > 0;
+}
+
 }  // namespace
 
 bool is_tarns(gimple* statement) {
@@ -255,6 +267,10 @@ unsigned Origins::of_result(gimple* statement) const {
   const std::vector<Use> copied = copied_by(statement);
   unsigned origins = is_arithmetic(statement) ? kComputed : copied.empty() ? kGiven : 0;
   for (const Use& use : copied) origins |= of(use);
+  if (changes_only_sign(statement)) {
+    for (const Use& use : operands_of(statement))
+      if (is_real(use.value()) && (of(use) & (kGiven | kSignalling)) != 0) origins |= kSignalling;
+  }
   return origins;
 }
 

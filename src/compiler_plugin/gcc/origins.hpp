@@ -37,9 +37,11 @@ class Origins {
   bool may_be_computed(const Use& use) const { return (of(use) & kComputed) != 0; }
   // Such a NaN is the program's own data, and must keep its bits.
   bool may_be_given(const Use& use) const { return (of(use) & kGiven) != 0; }
+  // One that has only had its sign changed may be a signalling one.
+  bool may_signal(const Use& use) const { return (of(use) & kSignalling) != 0; }
 
  private:
-  static constexpr unsigned kComputed = 1, kGiven = 2;
+  static constexpr unsigned kComputed = 1, kGiven = 2, kSignalling = 4;
 
   unsigned of(const Use& use) const;
   unsigned of_result(gimple* statement) const;

@@ -25,23 +25,42 @@ tree emit_choice(gimple_seq& code, tree condition, tree yes, tree no) {
   return emit(code, type, VECTOR_TYPE_P(type) ? VEC_COND_EXPR : COND_EXPR, condition, yes, no);
 }
 
-tree emit_standard(gimple_seq& code, tree value) {
+// A comparison of numbers would raise FE_INVALID for a signalling NaN.
+tree emit_test_of_bits(gimple_seq& code, tree value) {
+  tree type = TREE_TYPE(value);
+  tree part = VECTOR_TYPE_P(type) ? TREE_TYPE(type) : type;
+  tree word = build_nonstandard_integer_type(tree_to_uhwi(TYPE_SIZE(part)), /*unsignedp=*/1);
+  tree words = VECTOR_TYPE_P(type) ? build_vector_type(word, TYPE_VECTOR_SUBPARTS(type)) : word;
+  const auto spread = [&](tree one) { return build_uniform_cst(words, one); };
+  REAL_VALUE_TYPE infinity;
+  real_inf(&infinity);
+  const int sign = REAL_MODE_FORMAT(TYPE_MODE(part))->signbit_ro;
+  tree bits = emit(code, words, build1(VIEW_CONVERT_EXPR, words, value));
+  tree magnitude = emit(code, words, BIT_AND_EXPR, bits, spread(build_low_bits_mask(word, sign)));
+  return emit(code, truth_type_for(type), GT_EXPR, magnitude,
+              spread(fold_build1(VIEW_CONVERT_EXPR, word, build_real(part, infinity))));
+}
+
+tree emit_standard(gimple_seq& code, tree value, bool may_signal = false) {
   tree type = TREE_TYPE(value);
   if (TREE_CODE(type) == COMPLEX_TYPE) {
     tree part = TREE_TYPE(type);
-    tree real = emit_standard(code, emit(code, part, build1(REALPART_EXPR, part, value)));
-    tree imaginary = emit_standard(code, emit(code, part, build1(IMAGPART_EXPR, part, value)));
-    return emit(code, type, COMPLEX_EXPR, real, imaginary);
+    const auto emit_part = [&](tree_code which) {
+      return emit_standard(code, emit(code, part, build1(which, part, value)), may_signal);
+    };
+    tree real = emit_part(REALPART_EXPR);
+    return emit(code, type, COMPLEX_EXPR, real, emit_part(IMAGPART_EXPR));
   }
-  tree is_nan = emit(code, truth_type_for(type), UNORDERED_EXPR, value, value);
+  tree is_nan = may_signal ? emit_test_of_bits(code, value)
+                           : emit(code, truth_type_for(type), UNORDERED_EXPR, value, value);
   return emit_choice(code, is_nan, standard_nan(type), value);
 }
 
-void standardise(const Use& use) {
+void standardise(const Use& use, bool may_signal) {
   // No code can be put on the way of a longjmp or a computed goto.
   if (use.way != nullptr && (use.way->flags & EDGE_ABNORMAL) != 0) return;
   gimple_seq code = nullptr;
-  tree standard = emit_standard(code, use.value());
+  tree standard = emit_standard(code, use.value(), may_signal);
   if (use.way != nullptr) {
     SET_PHI_ARG_DEF(use.statement, static_cast<int>(use.way->dest_idx), standard);
     gsi_insert_seq_on_edge(use.way, code);
@@ -77,8 +96,9 @@ class HideNans : public gimple_opt_pass {
 
   unsigned execute(function* code) override {
     call_complex_operators(code);
+    expand_constant_powers(code);
     hide_constant_nans(code);
-    return 0;
+    return TODO_cleanup_cfg;  // A call that is gone may have had a handler.
   }
 };
 
@@ -99,7 +119,7 @@ class OneNan : public gimple_opt_pass {
   unsigned execute(function* code) override {
     calculate_dominance_info(CDI_DOMINATORS);
     const Exposure exposure = exposure_of(code);
-    for (const Use& use : exposure.uses) standardise(use);
+    for (const auto& [use, may_signal] : exposure.uses) standardise(use, may_signal);
     for (gimple* arithmetic : exposure.masked) standardise_masked(arithmetic);
     gsi_commit_edge_inserts();
     free_dominance_info(CDI_DOMINATORS);

@@ -1,4 +1,4 @@
-"""In `main` and in every layout, `pow(x, 2)` is `x * x`, `pow(x, -1)` is `1 / x`, and the rest are the C library's."""
+"""In `main` and in every layout, functions of what is no constant in the call are the C library's."""
 
 from _everywhere import holds_everywhere
 
@@ -14,10 +14,7 @@ static double damping(double rate) { return std::tanh(rate); }
 void test() {
   for (const char* text : {"2", "-1", "3"}) {
     const double y = std::atof(text);
-    everywhere(text, 100000, [=](Index k) { return std::pow(base(k), y); }, [=](Index k) {
-      const double x = base(k);
-      return y == 2 ? x * x : y == -1 ? 1 / x : from_library("pow", x, y);
-    });
+    everywhere(text, 100000, [=](Index k) { return std::pow(base(k), y); }, [=](Index k) { return from_library("pow", base(k), y); });
   }
   everywhere("a helper's constant", 3000, [](Index) { return damping(0.7); }, [](Index) { return from_library("tanh", 0.7); });
 }

@@ -122,7 +122,10 @@ constexpr std::array kOperations{
     operation("floor_divide", [](double a, double b) { return floor_quotient(a, b); }),
     operation("remainder", [](double a, double b) { return floor_remainder(a, b); }),
     operation("fmod", [](double a, double b) { return std::fmod(a, b); }),
-    operation("power", [](double a, double b) { return b == 2 ? a * a : std::pow(a, b); }),
+    operation("power",
+              [](double a, double b) { return b == 2    ? a * a
+                                              : b == -1 ? 1 / a
+                                                        : std::pow(a, b); }),
     operation("hypot", [](double a, double b) { return std::hypot(a, b); }),
     operation("arctan2", [](double a, double b) { return std::atan2(a, b); }),
     operation("copysign", [](double a, double b) { return std::copysign(a, b); }),
