@@ -187,7 +187,7 @@ void clients_at_peak(const Window& window) {
 void rehearse_night(const Window& window) {
   constexpr int kNodes = 4;
   const int threads = kNodes * window.scale;
-  const NightlySize size{window.scale * window.size.lat, 2 * window.size.lon, 6};
+  const NightlySize size{2 * window.scale * window.size.lat, 2 * window.size.lon, 6};
   const std::int64_t field_bytes = std::int64_t{size.lat} * size.lon * 32 * sizeof(double);
   const LocalCluster cluster =
       cluster_with(fmt::format("{}M", (field_bytes / 4 / kNodes) >> 20), kNodes, window.scale);

@@ -26,8 +26,8 @@ Beside ten busy processes on three cores, the dense share fell from 98% to as li
 
 | test | what it saw | it now |
 |---|---|---|
-| `Shortcuts`, and so `DenseRows.SkipNoDestructor` could | destructors that a given-up try had not run | trusts every node (`MonitoredCalls::trust`). It first repeated a run that had a setback, which could have hidden a fault |
-| `StandIns` | a whole replay, as two nodes were silent | trusts every node but its victim, and runs once |
+| `Shortcuts`, and so `DenseRows.SkipNoDestructor` could | destructors that a given-up try had not run | counts them [in a step](tests-switched-off-detection.md) that starts from zero after a setback |
+| `StandIns` | a whole replay, as two nodes were silent | gives the step [enough work to wait for](tests-switched-off-detection.md) a late node |
 | `Callers.ThatEnd…`, and so `Faults.LeaveNoBody…` could | a node with no worker | runs loops until each has one |
 | `DenseVersions…ThatWrap` | a replay that made enough launches for a plan | changes a global before each launch |
 | `EarlyUploads.AreNotMade…` | 61 more blobs, probably of a save that was tried twice | waits for those to go |

@@ -1,5 +1,5 @@
 # As in tests/library, stencil_test starts the clusters and runs these programs on them.
-add_library(stencil_scenario_main OBJECT ../library/scenarios/scenario.cpp ../library/scenarios/trust.cpp)
+add_library(stencil_scenario_main OBJECT ../library/scenarios/scenario.cpp)
 target_include_directories(stencil_scenario_main PUBLIC ../library/scenarios)
 target_link_libraries(stencil_scenario_main PUBLIC tarn::tarn tarn_test_support GTest::gmock)
 

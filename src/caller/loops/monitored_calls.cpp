@@ -9,7 +9,6 @@ namespace tarn::loops {
 namespace {
 
 constexpr Duration kLeastPatience = std::chrono::seconds(3);
-constexpr Duration kPatienceWithTrusted = std::chrono::minutes(10);
 constexpr int kLimitsInPatience = 16;
 // Among more, the pings measured before a loop say too little of the queues that it will make.
 constexpr std::ptrdiff_t kFewNodes = 100;
@@ -64,8 +63,7 @@ std::optional<NodeId> MonitoredCalls::call_each(std::vector<net::Request> reques
     follow_members();
     detector_.watch(
         name, terms.nodes,
-        [this, wait](NodeId node, Duration silence) {
-          if (trusted_.contains(node)) return;
+        [wait](NodeId node, Duration silence) {
           wait->silences[node] = silence;
           wait->review();
         },
@@ -133,13 +131,7 @@ std::vector<NodeId> MonitoredCalls::silent_among(const std::vector<NodeId>& node
   });
 }
 
-void MonitoredCalls::trust(std::set<NodeId> nodes) {
-  trusts_any_ = !nodes.empty();
-  connection_.loop().post([this, nodes = std::move(nodes)] { trusted_ = nodes; });
-}
-
 Duration MonitoredCalls::patience() const {
-  if (trusts_any_) return kPatienceWithTrusted;
   const auto nodes = std::max(kFewNodes, std::ssize(connection_.map()->members));
   return std::max(kLeastPatience, kLimitsInPatience * limit_.load()) * nodes / kFewNodes;
 }

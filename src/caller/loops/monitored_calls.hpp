@@ -4,7 +4,6 @@
 #include <atomic>
 #include <functional>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "caller/loops/connection.hpp"
@@ -45,11 +44,6 @@ class MonitoredCalls {
   // is long.
   Duration patience() const;
 
-  // Calls wait for these nodes however long they are silent. No program trusts any, as a lost one
-  // would stop it. Tests do, if a false alarm would spoil what they count: see
-  // journal/bugs/tests-on-a-busy-machine.md.
-  void trust(std::set<NodeId> nodes);
-
  private:
   struct Wait;
 
@@ -61,8 +55,6 @@ class MonitoredCalls {
   std::uint64_t map_version_ = 0;  // Of the failure detector's machines.
   std::atomic<Duration> limit_{};  // The failure detector's, when the last wait ended.
   std::atomic<std::uint64_t> waits_ = 0;
-  std::set<NodeId> trusted_;  // Used on the loop.
-  std::atomic<bool> trusts_any_ = false;
 };
 
 }  // namespace tarn::loops

@@ -5,8 +5,8 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "caller/library/runtime.hpp"
 #include "scenario.hpp"
-#include "trust.hpp"
 
 namespace tarn::scenario {
 namespace {
@@ -193,27 +193,51 @@ TEST(Faults, APausedNodeCostsOnlyTime) {
                       });
 }
 
+// Makes a slow write to the group that the fewest workers share, and gives those.
+std::set<Index> write_slowly(const Line& slow) {
+  loops::Program& program = library::program("a test");
+  const auto array = program.in_last_tier(library::array_in(program, slow.slot()));
+  const auto group_of = [&](Index i) {
+    return array->layout.group_of(array->layout.place_of({0, 0, 0, i}).block);
+  };
+  const auto runners = collect(slow.domain(), [](Index) { return Index{getpid()}; });
+  std::map<GroupId, std::set<Index>> homes;
+  for (Index i = 0; i < std::ssize(runners); ++i) homes[group_of(i)].insert(runners[i]);
+  Index best = 0;
+  for (Index i = 0; i < std::ssize(runners); ++i)
+    if (homes[group_of(i)].size() < homes[group_of(best)].size()) best = i;
+  on(slow(best), [=] { slow(best) = sleep(3); });
+  return homes[group_of(best)];
+}
+
 // Each iteration gives the time at which it ran. None would be from before the fault if the loop
-// started again. It would have to if a second node seemed silent, so only the victim may.
+// started again. It has to if a second node stays silent for as long as the step has worked, so the
+// step begins with some seconds of work, whose write the victim doesn't hold.
 void expect_stand_in(int signal) {
-  trust_nodes();
+  const Line slow = fresh<Index>("slow", spread(4096, 1));
+  const Line runners = fresh<Index>("runners", spread(kSize));
   const Line a = fresh<Index>("a", spread(kSize));
   const Line times = fresh<Index>("times", spread(kSize));
   const Line sums = fresh<Index>("sums", spread(kSize));
   add_quickly(a);
   ASSERT_TRUE(eventually([] { return !is_in_a_loop(); }));  // The status lags.
   std::promise<Index> first_worker;
+  Index start = 0;  // Of the victim's first block.
   Index total = 0;
   std::vector<Index> ran;
   std::future<void> work = std::async(std::launch::async, [&] {
     step([&] {
-      const Index first =
-          reduce(a.domain(), max, [](Index i) { return Index{i == 0 ? getpid() : 0}; });
+      const std::set<Index> needed = write_slowly(slow);
+      const auto workers = collect(a.domain(), [](Index) { return Index{getpid()}; });
+      while (needed.contains(workers.at(start))) ++start;
+      const Index first = workers[start];
       first_worker.set_value(first);
       forall(a.domain(), [=](Index i) {
+        runners(i) = getpid();
         times(i) = std::chrono::steady_clock::now().time_since_epoch().count();
         usleep(20'000);
-        while (i == 8 && getpid() == first) usleep(20'000);  // However late the fault comes.
+        while (i == start + 8 && getpid() == first)
+          usleep(20'000);  // However late the fault comes.
         const Index far = (i + 16) % kSize;
         sums(i) = i + on(a(far), [=] { return Index{a(far)}; }) + a(kSize - 1 - i);
       });
@@ -228,10 +252,9 @@ void expect_stand_in(int signal) {
   usleep(100'000);
   const Index struck = std::chrono::steady_clock::now().time_since_epoch().count();
   send(pid_of(victim), signal);
-  trust_nodes(victim);
   work.get();
   EXPECT_EQ(total, 3 * kSize);
-  EXPECT_GT(ran[0], struck);
+  EXPECT_NE(+runners(start), stuck);
   EXPECT_LT(std::ranges::min(ran), struck);
   EXPECT_EQ(reduce(a.domain(), sum, [=](Index i) { return sums(i) - i; }), 3 * kSize);
   if (signal == SIGSTOP) {

@@ -14,19 +14,27 @@ Domain<2> grid(Index block_rows = 8, Index block_columns = 100) {
 
 // Runs `out(y, x) = value(in, y, x)` where `moves(y, x)`, and a sum of the same.
 template <class T, class Moves, class Value>
-void expect_right(Moves moves, Value value) {
+void expect_right(Moves moves, Value value, bool has_guards = false) {
   for (const Domain<2>& layout : {grid(), grid(5, 77), grid(kRows, kColumns)}) {
     const Twin<T, 2> in("in", layout);
     Twin<T, 2> out("out", grid(), 2);
-    forall(grid(), [=, a = in.array, b = out.array](Index y, Index x) {
-      if (moves(y, x)) b(y, x) = static_cast<T>(value(a, y, x));
-    });
     const auto mark = [](T result, Index y, Index x) {
       return detail::to_bits(result) * static_cast<std::uint64_t>(y * kColumns + x);
     };
-    const std::uint64_t total = reduce(grid(), sum, [=, a = in.array](Index y, Index x) {
-      return moves(y, x) ? mark(static_cast<T>(value(a, y, x)), y, x) : 0;
-    });
+    std::uint64_t total = 0;
+    const auto loops = [&] {
+      forall(grid(), [=, a = in.array, b = out.array](Index y, Index x) {
+        if (moves(y, x)) b(y, x) = static_cast<T>(value(a, y, x));
+      });
+      total = reduce(grid(), sum, [=, a = in.array](Index y, Index x) {
+        return moves(y, x) ? mark(static_cast<T>(value(a, y, x)), y, x) : 0;
+      });
+    };
+    if (has_guards) {
+      EXPECT_EQ(most_unfinished_after(loops), 0);
+    } else {
+      loops();
+    }
     const auto read = [&](Index y, Index x) { return in.values[y * kColumns + x]; };
     std::uint64_t expected = 0;
     for (Index k = 0; k < kRows * kColumns; ++k) {
@@ -152,14 +160,11 @@ TEST(DenseRows, SeeTheirOwnWritesOnly) {
 }
 
 TEST(DenseRows, SkipNoDestructor) {
-  const auto loops = [] {
-    expect_right<double>([](Index, Index x) { return x > 0; },
-                         [](const auto& a, Index y, Index x) {
-                           const Guard guard;
-                           return a(y, x - 1) + a(kRows - 1 - y, x);
-                         });
+  const auto value = [](const auto& a, Index y, Index x) {
+    const Guard guard;
+    return a(y, x - 1) + a(kRows - 1 - y, x);
   };
-  EXPECT_EQ(most_unfinished_after(loops), 0);
+  expect_right<double>([](Index, Index x) { return x > 0; }, value, /*has_guards=*/true);
 }
 
 [[gnu::noinline, noreturn]] void complain(const Array<double, 2>& a, Index x) {

@@ -2,16 +2,10 @@
 #pragma once
 
 #include "scenario.hpp"
-#include "trust.hpp"
 
 namespace tarn::scenario {
 
-// It grows with each watched loop, so that what earlier ones have left in a worker doesn't count.
-inline int none_unfinished = 0;
-
-[[gnu::always_inline]] inline void note_begun() {
-  unwatched() = std::max(+unwatched(), none_unfinished) + 1;
-}
+[[gnu::always_inline]] inline void note_begun() { unwatched() = unwatched() + 1; }
 [[gnu::always_inline]] inline void note_ended() { unwatched() = unwatched() - 1; }
 
 struct Guard {
@@ -20,14 +14,17 @@ struct Guard {
   ~Guard() { note_ended(); }
 };
 
-// The most that `loops` leave unfinished on any thread. A try that is given up runs no destructors,
-// so no node may seem silent.
+// The most that `loops` leave unfinished on any node's one thread. A try that is given up runs no
+// destructors. But every node holds writes of the first loop, so the step then starts from that.
 inline Index most_unfinished_after(const std::function<void()>& loops) {
-  trust_nodes();
-  none_unfinished += 1 << 18;
-  EXPECT_EQ(error_from(loops), "no error");
-  return reduce(spread(4096), max,
-                [](Index) -> Index { return std::max(unwatched() - none_unfinished, 0); });
+  const auto everywhere = fresh<int>("everywhere", spread(4096));
+  Index most = -1;
+  step([&] {
+    forall(everywhere.domain(), [=](Index i) { unwatched() = 0, everywhere(i) = 1; });
+    EXPECT_EQ(error_from(loops), "no error");
+    most = reduce(everywhere.domain(), max, [](Index) -> Index { return unwatched(); });
+  });
+  return most;
 }
 
 }  // namespace tarn::scenario

@@ -143,6 +143,9 @@ void stir_until(const char* stop) {
     step([&] {
       until_planned([&](int salt) { stir(a, a, 1, salt); });
       for (int k = 0; k < kEnough; ++k) stir(a, a, 1, k);
+      step(deferred, [&] {
+        for (int k = 0; k < kEnough; ++k) stir(a, a, 1, k);
+      });
     });
   }
   expect(a.agrees());

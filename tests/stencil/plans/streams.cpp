@@ -1,4 +1,5 @@
-// In a step, a loop that has run by its plan is streamed. Nothing may show that.
+// In a step, a loop that has run by its plan is streamed: by itself, or in a deferred step together
+// with its neighbours. Nothing may show that.
 #include <thread>
 
 #include "twins.hpp"
@@ -35,12 +36,12 @@ void keep_the_state_of_each_call() {
   expect(a.agrees() && b.agrees());
 }
 
-void come_before_all_else() {
+void come_before_all_else(const StepOptions& options) {
   Words a("a", grid());
   Twin<std::uint64_t, 1> rows("rows", Domain{kRows});
   const auto value = [array = a.array](Index y, Index x) { return array(y, x); };
   until_streamed([&](int salt) {
-    step([&] {
+    step(options, [&] {
       stir_often(a, 1, salt);
       expect(a.array(0, 5) == a.values[5]);
       stir_often(a, 1, salt);
@@ -67,10 +68,10 @@ void come_before_all_else() {
   expect(a.agrees());
 }
 
-void come_before_a_wider_increment() {
+void come_before_a_wider_increment(const StepOptions& options) {
   Twin<float, 2> a("floats", grid());
   until_streamed([&](int) {
-    step([&] {
+    step(options, [&] {
       for (int k = 0; k < 5; ++k) {
         forall(grid(), [a = a.array](Index y, Index x) { a(y, x) = 1 - a(y, x); });
         for (float& value : a.values) value = 1 - value;
@@ -81,16 +82,24 @@ void come_before_a_wider_increment() {
   expect(a.agrees());
 }
 
-void leave_errors_at_their_calls() {
+void leave_errors_at_their_calls(const StepOptions& options) {
   Words a("a", grid());
   until_streamed([&](int salt) {
-    step([&] {
+    step(options, [&] {
       stir_often(a, 1, salt);
-      expect(fails_with("at index (0, 0)", "out of bounds", [&] { stir(a, a, -1, salt); }));
+      expect(fails_with("at index (0, 0)", "out of bounds", [&] {
+        if (!options.is_deferred) return stir(a, a, -1, salt);
+        Words failed = a;
+        step(deferred, [&] {
+          stir_often(failed, 1, salt);
+          forall(grid(), [a = a.array](Index y, Index x) { a(y, x) = a(y, x - 1); });
+          stir_often(failed, 1, salt);
+        });
+      }));
       stir_often(a, 1, salt);
       Words dropped = a;
       expect(fails_with("", "inner", [&] {
-        step([&] {
+        step(options, [&] {
           stir_often(dropped, 1, salt);
           throw Error("inner");
         });
@@ -101,19 +110,19 @@ void leave_errors_at_their_calls() {
   expect(a.agrees());
 }
 
-void overlap_saves() {
+void overlap_saves(const StepOptions& options) {
   Words a("a", grid());
   until_streamed([&](int salt) {
-    for (int k = 0; k < 4; ++k) step_async([&] { stir_often(a, 1, salt); });
+    for (int k = 0; k < 4; ++k) step_async(options, [&] { stir_often(a, 1, salt); });
     expect(a.agrees());
   });
 }
 
-void conflict_only_over_what_they_read() {
+void conflict_only_over_what_they_read(const StepOptions& options) {
   Words a("a", grid()), b("b", grid(), 2);
   const auto conflicts_over = [&](const Words& changed) {
     try {
-      step([&] {
+      step(options, [&] {
         for (int k = 0; k < 4; ++k) stir(b, a, 1, k), stir(b, b, 1, k);
         std::thread([&] { changed.array(50, 50) += 1; }).join();
       });
@@ -133,6 +142,16 @@ void conflict_only_over_what_they_read() {
         out(y, x) = ~0UL / a((y + 1) % kRows, x);
       });
   };
+  until_streamed([&](int) { step(deferred, divide_often); });
+  expect(fails_with("at index (32, 48)", "crashed", [&] {
+    step(deferred, [&] {
+      divide_often();
+      a.array(70, 20) = a.array(33, 48) = 0;
+      divide_often();
+      expect(fails_with("at index (32, 48)", "crashed", [&] { out.array.get(); }));
+    });
+  }));
+  expect(a.agrees());
   until_streamed([&](int) { step(divide_often); });
   step([&] {
     divide_often();
@@ -171,11 +190,13 @@ void send_a_table_that_is_needed_late() {
 
 void stream_everything() {
   keep_the_state_of_each_call();
-  come_before_all_else();
-  come_before_a_wider_increment();
-  leave_errors_at_their_calls();
-  overlap_saves();
-  conflict_only_over_what_they_read();
+  for (const StepOptions& options : {StepOptions{}, StepOptions(deferred)}) {
+    come_before_all_else(options);
+    come_before_a_wider_increment(options);
+    leave_errors_at_their_calls(options);
+    overlap_saves(options);
+    conflict_only_over_what_they_read(options);
+  }
 #if defined(__x86_64__) && !RUNTIME_IS_SANITIZED
   fail_at_the_call_by_a_crash();
 #endif
