@@ -6,7 +6,9 @@
 - **Fix:** while a body runs in the program, another thread's write outside a step waits for the loop's end. So does its read of an array that the step or the iteration has written. If the body
   turns out to be asleep until that thread goes on, the access throws.
 - **Not chosen:** to make such an access part of the loop. Nothing tells a pool from an independent thread that the body waits for, whose acknowledged write would be lost with a failed loop.
-- **What stays:** a body that polls for its pool looks like one that waits for input beside an unrelated writer. After 30 s, that write is still let through, unless the body has captured the array.
+- **A body that polls** looks the same whether it waits for its pool or for a file. At first the write was let through after 30 s, unless the body had captured the array, and so outlived a failed
+  loop (`engine/polled_pools_write_escapes_a_failed_loop`). Only a break can end that: the write now throws. Beside one long call of the system it waits for up to 10 minutes
+  (`engine/write_beside_a_body_that_awaits_input`), and a pause of the whole program doesn't count. `bodies/serial_loop_waits_unseen` now makes its write in a step.
 - **Tests:** `engine/pools_writes_escape_a_serial_loop` and `engine/serial_loops_are_whole_or_nothing`. `bodies/serial_loop_awaits_a_writer` expected such a write to pass. It now expects the
   refusal, and its old outcomes for a write in a step.
 - **Cost:** a thread that a body waits for must put its own writes in a step.

@@ -18,23 +18,18 @@ namespace tarn::library {
 namespace {
 
 constexpr std::chrono::seconds kLongSleep{2};
+constexpr auto kLongestGap = 5 * kLongSleep;  // Between two looks.
 // A thread that is awake may have nothing to do with the sleeper, and a poll looks like work.
 constexpr std::chrono::seconds kLongestIdle{30};
 constexpr std::chrono::minutes kLongestBusy{10};
 constexpr int kIdlePerPoll = 100;  // In time.
 
-// The futex on which it sleeps with no time limit, or null.
-const void* awaited_futex(const std::filesystem::path& task) {
+bool sleeps_without_limit(const std::filesystem::path& task) {
   std::ifstream file(task / "syscall");
   long call = 0;
-  void* address = nullptr;
-  std::string operation, value, time_limit;
+  std::string address, operation, value, time_limit;
   file >> call >> address >> operation >> value >> time_limit;
-  return call == SYS_futex && time_limit == "0x0" ? address : nullptr;
-}
-
-bool sleeps_without_limit(const std::filesystem::path& task) {
-  return awaited_futex(task) != nullptr;
+  return call == SYS_futex && time_limit == "0x0";
 }
 
 // Tarn's own threads block even the signals that do nothing.
@@ -58,12 +53,14 @@ bool is_another_thread_awake(loops::Program& program) {
 }
 
 // False if the holder seems to wait for the calling thread. `await_end` waits for a while, and once
-// it has returned true, the holder may be gone.
-bool outwait(const LockHolder& holder, loops::Program& program,
-             absl::FunctionRef<bool()> await_end) {
+// it has returned true, the holder may be gone. If it `may_await_input`, one long call of the
+// system counts as work.
+bool outwait(const LockHolder& holder, loops::Program& program, absl::FunctionRef<bool()> await_end,
+             bool may_await_input = false) {
   for (LockHolder::Look seen = holder.look(); !await_end();) {
     const bool may_be_woken = is_another_thread_awake(program);
     seen = holder.look_again(seen);
+    if (may_await_input && seen.awaits_system) seen.worked_at = seen.at;
     if (seen.is_stuck() || (seen.sleeps && !may_be_woken)) return false;
   }
   return true;
@@ -139,25 +136,19 @@ LockHolder::Look LockHolder::look() const {
 }
 
 LockHolder::Look LockHolder::look_again(const Look& before) const {
-  const bool is_asleep = sleeps_without_limit(fmt::format("/proc/self/task/{}", thread_));
+  const std::filesystem::path task = fmt::format("/proc/self/task/{}", thread_);
+  const bool is_asleep = sleeps_without_limit(task);
+  long call = SYS_futex;
+  std::ifstream(task / "syscall") >> call;
   Look seen = look();
   if (seen.progress != before.progress || chain_.is_in_use()) return seen;
+  if (seen.at - before.at > kLongestGap) return seen;  // The whole program has been paused.
   seen.sleeps = is_asleep && seen.cpu_ns == before.cpu_ns;
+  seen.awaits_system = call != SYS_futex && seen.cpu_ns == before.cpu_ns;
   seen.moved_at = before.moved_at;
   const Duration used(static_cast<Duration::rep>(seen.cpu_ns - before.cpu_ns));
   if (used * kIdlePerPoll < seen.at - before.at) seen.worked_at = before.worked_at;
   return seen;
-}
-
-bool LockHolder::awaits_work() const {
-  const void* const futex = awaited_futex(fmt::format("/proc/self/task/{}", thread_));
-  if (futex == nullptr) return false;
-  // It need not be a mutex, and may be gone by now, so it is not read directly.
-  pthread_mutex_t mutex{};
-  std::ifstream("/proc/self/mem")
-      .seekg(reinterpret_cast<std::streamoff>(futex))
-      .read(reinterpret_cast<char*>(&mutex), sizeof mutex);
-  return mutex.__data.__owner != ::gettid();
 }
 
 StaticsTurn::~StaticsTurn() {
@@ -220,22 +211,15 @@ Status StaticsTurn::admit_access(loops::Program& program, const loops::KnownArra
     return {};
   if (!turn->stuck_beside_.contains(::gettid())) {
     const auto has_changed = [&, before = turns.changes] { return turns.changes != before; };
-    if (outwait(*turn->body_, program,
-                [&] { return turns.changed.wait_for(lock, kLongSleep, has_changed); }))
-      return {};
-    turn->stuck_beside_[::gettid()] = turn->body_->awaits_work();
+    const bool is_captured = std::ranges::count(turn->arrays_.captured, array.spec.slot) > 0;
+    const auto await_end = [&] { return turns.changed.wait_for(lock, kLongSleep, has_changed); };
+    if (outwait(*turn->body_, program, await_end, !is_captured)) return {};
+    turn->stuck_beside_.insert(::gettid());
   }
-  // A body that polls may be waiting for anything, so only its own arrays are taken for its
-  // concern.
-  if (!turn->stuck_beside_[::gettid()] &&
-      std::ranges::count(turn->arrays_.captured, array.spec.slot) == 0)
-    return {};
   return fault(Code::kInvalid,
                "the body of a serial loop seems to be waiting for this thread, whose access would "
-               "be no part "
-               "of that loop. Only the body's own thread can use arrays for it. If the access has "
-               "nothing to "
-               "do with the loop, make it in a tarn::step");
+               "be no part of that loop. Only the body's own thread can use arrays for it. If the "
+               "access has nothing to do with the loop, make it in a tarn::step");
 }
 
 ExclusiveMark::ExclusiveMark(const loops::Chain& chain, std::set<ArrayId> arrays)

@@ -27,15 +27,13 @@ class LockHolder {
     Time worked_at = at;                                // or it used more time than a poll would.
     // It waits for another thread, with no time limit, and has not run since the look before.
     bool sleeps = false;
+    bool awaits_system = false;  // It has not run either, but waits for no thread's signal.
 
     // Whether it has got nowhere for so long that it probably polls, or sleeps for good.
     bool is_stuck() const;
   };
   Look look() const;
   Look look_again(const Look& before) const;
-  // Whether it sleeps until another thread has done something, other than to unlock a mutex that
-  // the calling thread holds.
-  bool awaits_work() const;
 
  private:
   const loops::Chain& chain_;
@@ -76,8 +74,7 @@ class StaticsTurn {
   bool was_taken_ = false;
   std::optional<LockHolder> body_;
   BodysArrays arrays_;
-  // The threads that it has been stuck beside, and whether it then awaited work.
-  mutable std::map<pid_t, bool> stuck_beside_;
+  mutable std::set<pid_t> stuck_beside_;  // Threads.
 };
 
 // It lives while the closure of an exclusive step runs.

@@ -1,4 +1,4 @@
-"""A serial body may wait for another thread's serial loop, or poll for a thread that writes an array.
+"""A serial body may wait for another thread's serial loop, or poll for a thread that writes an array in a step.
 And an exclusive step may poll for a serial loop. A poll looks like work, so it is given 30 seconds.
 
 A loop that goes ahead of a step which was only slow, and then meets its write, says so and writes nothing.
@@ -25,7 +25,7 @@ int main(int, char** words) {
   const auto a = tarn::create<long>(kind, tarn::Domain(4));
   other = std::async(std::launch::async, [=] {
     asked.get_future().wait();
-    if (kind == "polling-body") a(0) = 1;
+    if (kind == "polling-body") tarn::step([=] { a(0) = 1; });
     else if (kind == "slow-step") tarn::forall(tarn::Domain(1), [=](tarn::Index) {
       a(1) = a(0) + ++other_visits, has_read.set_value();
     });

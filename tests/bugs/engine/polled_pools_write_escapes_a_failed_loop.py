@@ -1,7 +1,5 @@
 """A pool's write, for a body that polls for it, doesn't outlive the failed loop, even if the array is a global."""
 
-# Open bug: expected to fail.
-
 from _bodies import account, program
 from rig import Cluster, verdict
 
