@@ -1,4 +1,4 @@
-"""A step's name is a write. So in any layout, a step that only reads conflicts if it has a name, and can then run again."""
+"""In any layout, a named step that only reads doesn't conflict, and is saved once. It fails if `settle` has said that it was not saved."""
 
 from rig import Cluster, program, verdict
 
@@ -23,11 +23,19 @@ int main() {
     };
     report({}, true);
     for (const bool is_disturbed : {true, false, false}) report(tarn::named(name), is_disturbed);
+    try {
+      tarn::step(tarn::named("settled " + name), [&] {
+        std::thread([&, seen = +a(0)] { a(0) = seen + 1, std::cout << tarn::settle("settled " + name); }).join();
+      });
+    } catch (const tarn::Error&) {
+      std::cout << " failed " << tarn::settle("settled " + name) << " ";
+    }
   }
 }
 """
 )
 said = Cluster(3).run(job).stdout
 verdict(
-    said == "1 Conflict 1 0 " * 3, f"with no name, with one, and twice more undisturbed: {said}"
+    said == "1 1 0 0 0 failed 0 " * 3,
+    f"with no name, with one, twice more undisturbed, and settled: {said}",
 )
