@@ -83,6 +83,24 @@ std::uint64_t matrix_product_version() {
 #endif
 }
 
+// Of its code and tables. Its headers and notes differ even between builds that compute alike.
+std::uint64_t hash_contents(const globals::Object& library, std::uint64_t hash) {
+  globals::Address after_notes = 0;
+  for (const Elf64_Phdr& segment : library.segments()) {
+    if (segment.p_type == PT_NOTE)
+      after_notes = std::max(after_notes, segment.p_vaddr + segment.p_filesz);
+  }
+  for (const Elf64_Phdr& segment : library.segments()) {
+    const globals::Address begin = std::max(segment.p_vaddr, after_notes);
+    const globals::Address end = segment.p_vaddr + segment.p_filesz;
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_W) == 0 && begin < end)
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      hash = XXH3_64bits_withSeed(reinterpret_cast<const void*>(library.base() + begin),
+                                  end - begin, hash);
+  }
+  return hash;
+}
+
 std::uint64_t take_fingerprint() {
   std::set<std::string> used;
   for (const globals::Object& object : globals::program_objects()) {
@@ -99,6 +117,9 @@ std::uint64_t take_fingerprint() {
   std::fesetenv(FE_DFL_ENV);
   const std::string_view version = gnu_get_libc_version();
   std::uint64_t hash = XXH3_64bits(version.data(), version.size());
+  for (const globals::Object& object : globals::loaded_objects()) {
+    if (object.file_name().starts_with("libm.so")) hash = hash_contents(object, hash);
+  }
   for (const char* name : kWitnesses) hash = probe(name, kProbesOfWitness, hash);
   for (const std::string& name : used)
     hash = name.starts_with(kMatrixProduct) ? hash + 1 + matrix_product_version()

@@ -1,6 +1,7 @@
 #include "worker/worker.hpp"
 
 #include <absl/strings/escaping.h>
+#include <sys/mman.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -13,6 +14,7 @@
 #include "node/worker_protocol.hpp"
 #include "process_state/ambient/foreign_calls.hpp"
 #include "process_state/ambient/nans.hpp"
+#include "process_state/globals/objects.hpp"
 #include "process_state/install.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
@@ -24,7 +26,19 @@
 namespace tarn::worker {
 namespace {
 
+// The node has just checked the program's copy. A page that was read from disk again would not be.
+// One that is larger than the system lets a process lock still runs.
+void keep_program_in_memory() {
+  const globals::Object program = globals::loaded_objects().front();
+  for (const Elf64_Phdr& segment : program.segments()) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_W) == 0)
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      mlock(reinterpret_cast<const void*>(program.base() + segment.p_vaddr), segment.p_filesz);
+  }
+}
+
 [[noreturn]] void serve(const node::WorkerSetup& setup) {
+  keep_program_in_memory();
   fit_buffer_pool(setup.memory_bytes);
   os::fit_heap(setup.memory_bytes, setup.threads);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.

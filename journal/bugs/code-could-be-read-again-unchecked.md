@@ -1,0 +1,8 @@
+# A running worker could read its code from disk again, unchecked
+
+- **Found by:** reading the code. It was not reproduced, as Linux lets nobody write to a running program.
+- **Cause:** the node checks the copy only as a worker starts, and pages are read when needed.
+- **Fix:** a worker locks its program's code and constants in memory.
+- **What stays:** code beyond the limit on locked memory, by default 8 MiB. Nor can Tarn vouch for its installation, since the check would be part of what is damaged.
+- **Tests:** `engine/workers_code_is_read_again_unchecked` requires the lock.
+- **Cost:** one resident copy of each running program on a node.
