@@ -214,7 +214,7 @@ Each set of four fault runs went together, beside other work, at loads of about 
 
 **A needless error.** Overlapped steps that would each fit were refused for want of disk, in 5 of 15 repeats of that test.
 A trace showed the new workspace refused twice within 40 ms of the full one being closed. With b01a6f8, 30 of 30 repeats pass.
-That fix waits 2 s for workers to free the old workspace and gets no word from them, so a slower one could still bring the error back.
+That fix waited 2 s for workers to free the old workspace. Since 236a1eeb the program waits for their word.
 
 **Slow calls between machines.** The small nightly was right on the five machines, but took 20 to 55 s beside the callers,
 where it took 4.6 to 8.2 s in the third check, on other virtual machines. The patch phase was 15.6 s of the last run's 20 s, and is slow on the idle cluster too:

@@ -108,6 +108,7 @@ auto collect(const LoopOver<Rank>& loop, const Body& body, const Arguments&... a
   check_captures<Body>();
   using State = Collection<Rank, Bound<Rank, Body, Arguments...>>;
   const AnyDomain domain = loop.domain.erased();
+  const LentArguments<Arguments...> lent(arguments...);
   return State::in_order(run_loop("collect", loop.source, State::kKernel, domain,
                                   packed(domain.extents, body, arguments...)));
 }

@@ -254,7 +254,7 @@ class Element : detail::mixed_math::Operand {
         return;
       }
       if (static_cast<T>(number) != number && !std::isnan(static_cast<T>(number))) {
-        if constexpr (std::is_same_v<Number, double>) {
+        if constexpr (std::is_same_v<Number, double> || std::is_same_v<Number, long double>) {
           if (detail::add_wide_in_step(slot_, index_, number)) return;
         }
         return update([number](T value) { return static_cast<T>(value + number); });

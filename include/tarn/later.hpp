@@ -53,6 +53,7 @@ requires(!kIsAlong<Operator>) auto reduce_later(const LoopOver<Rank>& loop, cons
   auto place = std::make_shared<std::optional<Answer>>();
   // Its count of owners must not change after the call, or else the program's state might have.
   Later<Answer> later(place);
+  const LentArguments<Arguments...> lent(arguments...);
   run_loop_later(loop.source, State::kKernel, loop.domain.erased(),
                  packed(reducer, body, arguments...),
                  [place = std::move(place)](const std::vector<std::byte>& bytes) {

@@ -25,6 +25,7 @@ inline constexpr Kernel kLoopKernel{.load = load<State>,
 template <int Rank, class Body, class... Arguments>
 void forall(const LoopOver<Rank>& loop, const Body& body, const Arguments&... arguments) {
   check_captures<Body>();
+  const LentArguments<Arguments...> lent(arguments...);
   run_loop("forall", loop.source, kLoopKernel<Rank, Bound<Rank, Body, Arguments...>>,
            loop.domain.erased(), packed(body, arguments...));
 }
@@ -58,9 +59,17 @@ template <class Body, class... Arguments, class Call>
   }
 }
 
+template <class Body, std::size_t... kPlaces, class... Arguments>
+auto call_with_lent(const Body& body, std::index_sequence<kPlaces...> /*places*/,
+                    const Arguments&... copies) {
+  return call_here(body, lent_or<kPlaces>(copies)...);
+}
+
 template <class Body, class... Arguments>
 void call_packed(const std::byte* in) {
-  answer_call<Body, Arguments...>(in, call_here<Body, Arguments...>);
+  answer_call<Body, Arguments...>(in, [](const Body& body, const Arguments&... copies) {
+    return call_with_lent(body, std::index_sequence_for<Arguments...>{}, copies...);
+  });
 }
 
 template <class Body, class... Arguments>
@@ -150,6 +159,7 @@ template <class Result, class Body, class... Arguments>
 template <class Result, class Body, class... Arguments>
 [[gnu::noinline]] Result call_from_caller(const Kernel& kernel, const Anchor& element,
                                           const Body& body, const Arguments&... arguments) {
+  const LentArguments<Arguments...> lent(arguments...);
   const std::vector<std::byte> result = run_call(kernel, element, packed(body, arguments...));
   if constexpr (!std::is_void_v<Result>) return as_returned(unpack_result<Result>(result.data()));
 }

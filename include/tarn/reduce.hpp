@@ -90,6 +90,7 @@ requires(!kIsAlong<Operator>) auto reduce(const LoopOver<Rank>& loop, const Oper
   using AnyReducer = std::remove_const_t<decltype(reducer)>;
   using State = Reduction<Rank, AnyReducer, Bound<Rank, Body, Arguments...>>;
   check_result<typename State::Value>();
+  const LentArguments<Arguments...> lent(arguments...);
   return State::answer_in(run_loop("reduce", loop.source, State::kKernel, loop.domain.erased(),
                                    packed(reducer, body, arguments...)));
 }

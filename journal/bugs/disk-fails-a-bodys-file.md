@@ -18,7 +18,6 @@ The first fix read `errno` after any failure. A tester (model) of it found that 
 
 Another tester found that `fflush(NULL)` was not watched, which is fixed, and that any error of a writable stream passed for the disk's (`bodies/stream_error_passes_for_a_disks`).
 The flag is now read before a turn too. Unless `errno` names a disk's fault, it is the body's own in a wide stream that is not writing or has just met `EILSEQ`, and in a
-write-only one that has just met `EBADF`. It still passes for the disk's if such a stream goes on writing with the flag set, and `errno` has changed. So does a full stream in memory, if the body
-then throws with a file open.
+write-only one that has just met `EBADF`. A doubt that remains is [settled in the program](streams-error-taken-for-a-disks.md).
 
 **Not seen,** by reading: a stream whose errors the body ignores, and whose file it reads by another handle with no flush, or a failed write that one of those two errors follows before the next check. A mapped file's fault is a crash, and fails the loop.

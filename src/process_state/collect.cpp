@@ -24,9 +24,10 @@ Status needs_serial(const void* written) {
                globals::describe(written));
 }
 
-Result<std::optional<Collected>> collect() {
+Result<std::optional<Collected>> collect(bool is_single_call) {
   std::optional<ambient::Left> left = ambient::take_left();
   if (!left) return std::optional<Collected>();
+  left->places.is_of_call = is_single_call;
   Result<Buffer> written = globals::written(left->places);
   if (!written.ok()) return written.status();
   return std::optional(Collected{std::move(*left), std::move(*written)});

@@ -17,6 +17,6 @@ struct Collected {
 };
 // Once a serial launch has ended. Empty if this worker ran none of it. It fails if that is not all
 // that the bodies have left.
-Result<std::optional<Collected>> collect();
+Result<std::optional<Collected>> collect(bool is_single_call);
 
 }  // namespace tarn::process_state

@@ -14,6 +14,7 @@ void PlanReport::add(const PlanReport& other) {
 
 void Outcome::append(Outcome later) {
   if (later.math_error.number != 0) math_error = {};
+  if (later.made_time.iteration >= 0) made_time = {};
   add(std::move(later));
 }
 
@@ -25,6 +26,7 @@ void Outcome::add(Outcome other) {
   output.add(other.output);
   files.merge(other.files);
   math_error = std::max(math_error, other.math_error);
+  made_time.add(other.made_time);
   raised_flags |= other.raised_flags;
   if (other.thread) thread = std::move(other.thread);
   if (status.ok() && !other.status.ok()) {

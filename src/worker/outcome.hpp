@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "process_state/ambient/made_time.hpp"
 #include "process_state/ambient/used_files.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/job.hpp"
@@ -66,6 +67,7 @@ struct Outcome {
   Buffer statics;  // What bodies wrote to static variables, for the caller.
   std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
   MathError math_error;                        // The latest.
+  ambient::MadeTime made_time;
   int raised_flags = 0;  // By a parallel launch, if the program may read them without a call.
   std::vector<Segment> segments;
   diagnostics::Output output;
@@ -75,7 +77,8 @@ struct Outcome {
   PlanReport plans;
   TARN_FIELDS(status, suspect, needed, needs_new_workers, has_spilled, failure, is_cut_short,
               overrun, partials, read, overwritten, groups_written, arrays_written, sites, traffic,
-              statics, thread, math_error, raised_flags, segments, output, files, census, plans)
+              statics, thread, math_error, made_time, raised_flags, segments, output, files, census,
+              plans)
 
   void add(Outcome other);
   // For a launch that comes after those so far, as a stencil's next pass does.

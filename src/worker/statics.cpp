@@ -92,6 +92,20 @@ void* look_up(void* library, const char* name) {
   return found;
 }
 
+void note_made_time(ambient::MadeTime made) {
+  static constinit std::atomic<std::uint64_t> calls = 0;
+  if (!Fibers::is_on_fiber()) return;
+  ThreadScheduler& thread = ThreadScheduler::current();
+  using enum FiberState::Kind;
+  const FiberState::Kind kind = thread.fibers().state().kind;
+  const bool is_of_many = kind == kTile || kind == kFold || kind == kLanes;
+  made.iteration = is_of_many || thread.launch().pieces() == nullptr ? ambient::MadeTime::kAnywhere
+                                                                     : thread.fibers().iteration();
+  // Any other part of an iteration may run elsewhere, or again.
+  if (kind == kRows || kind == kIteration) made.order = ++calls;
+  thread.outcome().made_time.add(made);
+}
+
 }  // namespace
 
 // The linker's --wrap option sends the executable's calls here.
@@ -115,6 +129,7 @@ void statics::hook_own_modules() {
   globals::redirect("__cxa_guard_release", __wrap___cxa_guard_release);
   globals::redirect("__cxa_atexit", call_at_exit);
   globals::redirect("dlsym", look_up);
+  ambient::note_made_time = note_made_time;
 }
 
 bool statics::are_set_up(const StartLaunch& message) {
@@ -165,7 +180,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
     return;
   }
   if (!message.serial) return;
-  auto result = process_state::collect();
+  auto result = process_state::collect(std::holds_alternative<SingleCall>(message.kind));
   outcome.status = result.status();
   if (!result.ok()) return;
   if (std::optional<process_state::Collected>& collected = *result) {

@@ -323,6 +323,7 @@ void reduce_along(const LoopOver<Rank>& loop, std::span<const int> axes, Slot in
   const auto reducer = reducer_for(given);
   using State = AxisReduction<Rank, T, std::remove_const_t<decltype(reducer)>,
                               Bound<Rank, Body, Arguments...>>;
+  const LentArguments<Arguments...> lent(arguments...);
   run_along(loop.source, kAxisKernels<State>, loop.domain.erased(), axes, into, results,
             packed(reducer, body, arguments...));
 }

@@ -151,6 +151,7 @@ void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment);
 void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment);
 // Outside a body, for a float. False if it has done nothing, as the sum needs the element's value.
 bool add_wide_in_step(Slot slot, const Point4& index, double increment);
+bool add_wide_in_step(Slot slot, const Point4& index, long double increment);
 
 // In a body: an element that the iteration has not written, of a block that is not in its table.
 // `place` is from the block's shifted address.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "tarn/detail/context.hpp"
+#include "tarn/detail/lent_arguments.hpp"
 #include "tarn/detail/pack.hpp"
 #include "tarn/element.hpp"
 
@@ -190,7 +191,7 @@ struct Bound {
   template <std::size_t... Axis, std::size_t... Argument>
   [[TARN_FLATTENED]] auto call(const Point<Rank>& index, std::index_sequence<Axis...> /*axes*/,
                                std::index_sequence<Argument...> /*arguments*/) const {
-    return value_of(body, index[Axis]..., std::get<Argument>(arguments)...);
+    return value_of(body, index[Axis]..., lent_or<Argument>(std::get<Argument>(arguments))...);
   }
 };
 

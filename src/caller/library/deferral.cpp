@@ -321,6 +321,7 @@ bool Deferral::run_together(loops::Operation convoy) {
     program_.past_uses.note_run(*entry.kernel);
     note_loop(entry.loop->what, taken, outcome, outcomes.size());
     if (outcome.math_error.number != 0) error_number_ = outcome.math_error.number;
+    outcome.made_time.repeat();
     if (!entry.state->statics.empty()) ambient::note_parallel_loop(outcome.raised_flags);
     if (entry.take) {
       const AsAtCall as_at_call(entry);

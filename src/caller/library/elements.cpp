@@ -13,6 +13,7 @@
 namespace tarn::detail {
 
 constinit thread_local Context context;
+constinit thread_local const void* const* lent_arguments = nullptr;
 
 namespace {
 
@@ -157,7 +158,7 @@ void refuse_body(const char* cause) {
   worker::ThreadScheduler::current().fibers().refuse(cause);
 }
 
-bool add_wide_in_step(Slot slot, const Point4& index, double increment) {
+static bool put_off_in_step(Slot slot, const Point4& index, const loops::TermInTurn& term) {
   constexpr const char* kWhat = "an increment";
   if (library::Deferral* deferral = deferral_of_caller()) deferral->run_all();
   const worker::InRuntime in_runtime;
@@ -166,7 +167,18 @@ bool add_wide_in_step(Slot slot, const Point4& index, double increment) {
   if (library::Deferral::asked_for() == nullptr) library::await_deferred();
   loops::OpenStep* step = library::open_step();
   return step != nullptr && array->layout.contains(index) &&
-         step->put_off(array, array->layout.place_of(index), to_bits(increment));
+         step->put_off(array, array->layout.place_of(index), term);
+}
+
+bool add_wide_in_step(Slot slot, const Point4& index, double increment) {
+  return put_off_in_step(slot, index, {to_bits(increment)});
+}
+
+bool add_wide_in_step(Slot slot, const Point4& index, long double increment) {
+  const auto most = static_cast<double>(increment);
+  const auto rest = static_cast<double>(increment - most);
+  return std::isfinite(most) && rest == increment - most &&
+         put_off_in_step(slot, index, {.bits = to_bits(most), .is_long = true, .rest = rest});
 }
 
 Bits fetch_add(Slot slot, const Point4& index, Bits increment) {

@@ -42,6 +42,14 @@ Status LoopTry::run(Task task) {
   const Time began = program_.connection->loop().now();
   const Status drafted = draft(task.operation);
   Result<Outcome> result = drafted.ok() ? step_.run(draft_->operation(), next_try) : drafted;
+  if (result.code() == Code::kCannotSpill && result.status().reason == Reason::kMustBeSerial &&
+      form_->can_be_serial() && deferred_ == nullptr) {
+    program_.serial_kernels.add(form_->job.kernel,
+                                "a stream of its body's had an error on each node that was tried, "
+                                "and a worker can't tell whether its disk is to blame");
+    program_.serial_kernels.rule_out(form_->job.kernel, loops::SerialWay::kOnOneWorker);
+    return run_here(task, *form_);
+  }
   if (result.code() == Code::kRunsInCaller) return run_here(task, *form_);
   if (!result.ok()) return result.status();
   draft_->restore_output(*result);
@@ -264,6 +272,7 @@ void LoopTry::hand_over() {
   diagnostics::print(std::exchange(total_.output, {}), what_);
   if (statics_ && prepare().ok()) make_statics();
   if (const int number = std::exchange(total_.math_error, {}).number) error_number_ = number;
+  std::exchange(total_.made_time, {}).repeat();
   if (const auto left = std::exchange(total_.thread, std::nullopt)) {
     left->install();
     error_number_ = left->error_number;

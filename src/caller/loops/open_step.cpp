@@ -101,7 +101,7 @@ Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits inc
     const Bits widened = array->spec.type == ElementType::float32
                              ? detail::to_bits(double{detail::from_bits<float>(increment)})
                              : increment;
-    if (put_off(array, place, widened)) return {};
+    if (put_off(array, place, {widened})) return {};
     const Result<Bits> value = read(*array, place);
     if (!value.ok()) return value.status();
     return assign(array, place, add_as_is(array->spec.type, *value, increment));
@@ -113,7 +113,7 @@ Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits inc
   // the element to do so would make the step depend on it, and is put off where it can be.
   if (workspace::is_float(array->spec.type) &&
       ((earlier != nullptr && !earlier->terms.empty()) || later_terms_.contains(element))) {
-    if (put_off(array, place, term)) return {};
+    if (put_off(array, place, {term})) return {};
     const Result<Bits> value = read(*array, place);
     if (!value.ok()) return value.status();
     writes_.assign(array->spec.slot, place, *value);
@@ -122,12 +122,12 @@ Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits inc
   return {};
 }
 
-bool OpenStep::put_off(const Arrays::Pointer& array, layout::Place place, Bits term) {
+bool OpenStep::put_off(const Arrays::Pointer& array, layout::Place place, TermInTurn term) {
   if (later_terms_made_ == kMostLaterTerms) return false;
   ++later_terms_made_;
   written_.try_emplace(array->spec.slot, array);
-  later_terms_[{array->spec.slot, place.block, place.offset}].push_back(
-      {term, exact::without_traps(exact::current_modes())});
+  term.modes = exact::without_traps(exact::current_modes());
+  later_terms_[{array->spec.slot, place.block, place.offset}].push_back(term);
   return true;
 }
 

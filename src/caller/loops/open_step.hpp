@@ -23,7 +23,7 @@ class OpenStep {
   Status assign(const Arrays::Pointer& array, layout::Place place, detail::Bits value);
   Status add(const Arrays::Pointer& array, layout::Place place, detail::Bits increment);
   // Keeps a term to be added to a float later, without a read. False if it can't.
-  bool put_off(const Arrays::Pointer& array, layout::Place place, detail::Bits term);
+  bool put_off(const Arrays::Pointer& array, layout::Place place, TermInTurn term);
 
   // The region lies within the array, and `values` has its size.
   Status get(const KnownArray& array, const layout::Region& region, std::span<std::byte> values);

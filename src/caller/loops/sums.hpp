@@ -13,12 +13,14 @@ namespace tarn::loops {
 struct TermInTurn {
   detail::Bits bits = 0;
   exact::Modes modes = exact::Modes::kDefault;
+  bool is_long = false;  // It is a long double, which is `rest` more than that.
+  double rest = 0;
 };
 
 // As in C++, a float's sum with a double is a double at first.
 inline detail::Bits add_in_turn(ElementType type, detail::Bits value, const TermInTurn& term) {
   const bool is_narrow = type == ElementType::float32;
-  if (term.modes == exact::Modes::kDefault) {
+  if (term.modes == exact::Modes::kDefault && !term.is_long) {
     value = workspace::add_terms(ElementType::float64, workspace::term_of(type, value),
                                  {&term.bits, 1});
     return is_narrow ? workspace::add_terms(type, detail::to_bits(-0.0F), {&value, 1}) : value;
@@ -26,10 +28,14 @@ inline detail::Bits add_in_turn(ElementType type, detail::Bits value, const Term
   const exact::OwnArithmetic own_arithmetic;
   exact::set_modes(term.modes);
   const volatile detail::Bits old = value;  // So that the arithmetic stays between those calls.
-  const double sum = (is_narrow ? detail::from_bits<float>(old) : detail::from_bits<double>(old)) +
-                     detail::from_bits<double>(term.bits);
+  const double before = is_narrow ? detail::from_bits<float>(old) : detail::from_bits<double>(old);
+  const auto add = [&](auto increment) {
+    return is_narrow ? detail::to_bits(static_cast<float>(before + increment))
+                     : detail::to_bits(static_cast<double>(before + increment));
+  };
+  const auto most = detail::from_bits<double>(term.bits);
   const volatile detail::Bits result =
-      is_narrow ? detail::to_bits(static_cast<float>(sum)) : detail::to_bits(sum);
+      term.is_long ? add(static_cast<long double>(most) + term.rest) : add(most);
   return result;
 }
 

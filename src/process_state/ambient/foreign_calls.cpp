@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 
+#include "process_state/ambient/modes.hpp"
 #include "process_state/globals/linking.hpp"
 
 #define TARN_WATCHED_CALLS 2048
@@ -71,20 +72,47 @@ constexpr const char* kAlikeEverywhere =
     "_ZNSo3putEc "
     "_ZNSo5flushEv _ZSt4endl* _ZStls* _ZNKSt5ctypeIcE13_M_widen_initEv sleep usleep nanosleep";
 
+// A program may point to these too.
+constexpr const char* kHarmlessPointers =
+    // What every program has, and the members and manipulators that C++ passes around.
+    "__libc_start_main __once_proxy __cxa_* __gxx_* __gcc_* _ZNS* _ZNKS* _ZT* _ZSt* _ZN9__gnu_cxx* "
+    "tolower toupper isalnum isalpha isdigit islower ispunct isspace isupper abs labs atoi atol "
+    "atof";
+
 bool are_all_watched = false;
 
-[[maybe_unused]] bool is_alike_everywhere(std::string_view name, globals::Address function) {
-  static const std::vector<std::string> kPatterns = absl::StrSplit(kAlikeEverywhere, ' ');
-  static const std::vector<globals::Object> kObjects = globals::loaded_objects();
-  const auto matches = [&](std::string_view pattern) {
+template <const char* const& kPatterns>
+bool is_among(std::string_view name) {
+  static const std::vector<std::string> kListed = absl::StrSplit(kPatterns, ' ');
+  return std::ranges::any_of(kListed, [&](std::string_view pattern) {
     return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1))
                                   : name == pattern;
+  });
+}
+
+bool is_in_library(std::string_view start_of_name, globals::Address function) {
+  static const std::vector<globals::Object> kObjects = globals::loaded_objects();
+  return std::ranges::any_of(kObjects, [&](const globals::Object& object) {
+    return object.file_name().starts_with(start_of_name) && object.range().holds(function);
+  });
+}
+
+bool is_alike_everywhere(std::string_view name, globals::Address function) {
+  return is_among<kAlikeEverywhere>(name) ||
+         (!name.starts_with("fe") && is_in_library("libm.", function));
+}
+
+// Whether the program has a way to the world that passes no watcher.
+[[maybe_unused]] bool can_call_unseen() {
+  // What Tarn interposes is seen however it is called.
+  const auto is_unseen = [](const auto& pointer) {
+    const auto& [name, function] = pointer;
+    return name.starts_with("_ZNSt6chrono") ||
+           !(is_alike_everywhere(name, function) || is_among<kHarmlessPointers>(name) ||
+             is_in_library("libtarn.", function));
   };
-  const auto is_mathematics = [&](const globals::Object& object) {
-    return object.file_name().starts_with("libm.") && object.range().holds(function);
-  };
-  return std::ranges::any_of(kPatterns, matches) ||
-         (!name.starts_with("fe") && std::ranges::any_of(kObjects, is_mathematics));
+  return globals::has_unwrapped_calls() || program_reads_clock_inline() ||
+         std::ranges::any_of(globals::functions_pointed_to(), is_unseen);
 }
 
 }  // namespace
@@ -98,7 +126,7 @@ void watch_foreign_calls() {
     tarn_watched_functions[count - 1] = function;
     return globals::address_of(tarn_call_watchers) + (count - 1) * TARN_WATCHER_BYTES;
   });
-  are_all_watched = count <= tarn_watched_functions.size() && !globals::has_unwrapped_calls();
+  are_all_watched = count <= tarn_watched_functions.size() && !can_call_unseen();
 #endif
 }
 

@@ -16,32 +16,45 @@ namespace {
 
 using Code = std::span<const std::uint8_t>;
 
-enum class Use : std::uint8_t { kSetsModes, kReadsFlags };
+enum class Use : std::uint8_t { kSetsModes, kReadsFlags, kReadsClock };
 
 #ifdef __x86_64__
 // Offsets can hold any bytes, and change from one build to the next, so the function is read from
-// its start. True also where that can't be done, as in code without tables for unwinding.
-bool may_be_opcode_after_0f(Code code, std::size_t at) {
+// its start. Empty where that can't be done, as in code without tables for unwinding.
+std::optional<bool> is_opcode_after_0f(Code code, std::size_t at) {
   // It takes an address to return to, and so looks up the byte before.
   const void* function = _Unwind_FindEnclosingFunction(const_cast<std::uint8_t*>(&code[at + 1]));
-  if (function == nullptr) return true;
+  if (function == nullptr) return std::nullopt;
   for (std::size_t next = static_cast<const std::uint8_t*>(function) - code.data(); next < at;) {
     const auto instruction = x86::first_instruction(code.subspan(next));
-    if (!instruction) return true;
+    if (!instruction) return std::nullopt;
     if (next + instruction->opcode_at == at) return instruction->map == 1;
     next += instruction->size;
   }
   return false;
 }
 
+// After 0F, RDTSC is 31 and RDTSCP is 01 F9. RDRAND, RDSEED and RDPID are C7 /6 and /7 on a
+// register.
+[[gnu::no_sanitize("address", "thread")]] bool reads_clock(Code code) {
+  for (std::size_t at = 1; at + 1 < code.size(); ++at) {
+    if (code[at - 1] != 0x0f) continue;
+    const bool fits = code[at] == 0x31 || (code[at] == 0x01 && code[at + 1] == 0xf9) ||
+                      (code[at] == 0xc7 && code[at + 1] >= 0xf0);
+    if (fits && is_opcode_after_0f(code, at).value_or(false)) return true;
+  }
+  return false;
+}
+
 // LDMXCSR is AE /2 with a memory operand, after 0F or a VEX prefix, and STMXCSR is AE /3.
 [[gnu::no_sanitize("address", "thread")]] bool has(Code code, Use use) {
+  if (use == Use::kReadsClock) return reads_clock(code);
   const int form = use == Use::kSetsModes ? 0x10 : 0x18;
   for (std::size_t at = 1; at + 1 < code.size(); ++at) {
     if (code[at] != 0xae) continue;
     const bool is_prefixed = code[at - 1] == 0x0f || (code[at - 1] & 0x7f) == 0x78;
     if (is_prefixed && (code[at + 1] & 0x38) == form && code[at + 1] < 0xc0 &&
-        may_be_opcode_after_0f(code, at))
+        is_opcode_after_0f(code, at).value_or(true))
       return true;
   }
   return false;
@@ -58,6 +71,7 @@ bool has(Code code, Use use) {
 // Fortran's IEEE modules have libgfortran do it.
 bool has(const globals::Object& object, Use use) {
   const auto does_it = [=](std::string_view name) {
+    if (use == Use::kReadsClock) return false;
     if (use == Use::kReadsFlags) return name.starts_with("__ieee_exceptions_MOD_ieee_get_");
     return name.starts_with("_gfortran_ieee_procedure_entry") ||
            name.starts_with("__ieee_arithmetic_MOD_ieee_set_") ||
@@ -105,5 +119,11 @@ bool program_reads_flags_inline() {
   static const bool kReads = own_code_has(Use::kReadsFlags);
   return kReads;
 }
+
+#ifdef __x86_64__
+bool program_reads_clock_inline() { return own_code_has(Use::kReadsClock); }
+#else
+bool program_reads_clock_inline() { return true; }
+#endif
 
 }  // namespace tarn::ambient

@@ -18,5 +18,7 @@ int enabled_traps();
 bool program_sets_modes_inline();
 // Likewise, whether its own code may read the exception flags.
 bool program_reads_flags_inline();
+// Or the processor's clock or random numbers.
+bool program_reads_clock_inline();
 
 }  // namespace tarn::ambient

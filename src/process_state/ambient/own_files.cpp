@@ -9,12 +9,14 @@ bool is_disk_fault(int error) {
   return error == ENOSPC || error == EDQUOT || error == EFBIG || error == EIO || error == EROFS;
 }
 
-Status failed_disk(int error) {
-  return fault(
-      Code::kCannotSpill,
-      "a node's disk failed its body's file: {}. It has written nothing. Keep that data in "
-      "memory, or give the nodes more disk",
-      std::generic_category().message(error));
+Status failed_disk(int error, bool is_doubtful) {
+  Status status =
+      fault(Code::kCannotSpill,
+            "a node's disk failed its body's file: {}. It has written nothing. Keep that data in "
+            "memory, or give the nodes more disk",
+            std::generic_category().message(error == kDoubtfulFault ? EIO : error));
+  if (is_doubtful || error == kDoubtfulFault) status.reason = Reason::kMustBeSerial;
+  return status;
 }
 
 void OwnFileUses::note_unique(const char* path) {

@@ -16,8 +16,11 @@ inline constexpr std::string_view kZoneFilePrefix = "tarn-zone-";
 
 // Whether a call that fails with this errno might have worked on another node.
 bool is_disk_fault(int error);
-// For a launch whose body has met one. Whatever that went on to compute counts for nothing.
-Status failed_disk(int error);
+// In place of an errno, for an error that may as well be the body's own.
+inline constexpr int kDoubtfulFault = -1;
+// For a launch whose body has met one. Whatever that went on to compute counts for nothing. A
+// doubtful one has Reason::kMustBeSerial, for when no other node does better.
+Status failed_disk(int error, bool is_doubtful = false);
 
 // What the bodies of one thread and launch, and their threads, have done there.
 class OwnFileUses {

@@ -1,5 +1,6 @@
 #include "process_state/ambient/redirects.hpp"
 
+#include <dlfcn.h>
 #include <pthread.h>
 #include <threads.h>
 
@@ -58,12 +59,20 @@ locale_t use_locale(locale_t locale) {
   return uselocale(locale);
 }
 
+void* open_library(const char* name, int flags) {
+  void* const library = dlopen(name, flags);
+  if (library == nullptr && Descriptors::current() != nullptr)
+    ask_for_caller("the body gives dlopen a library that a worker can't open. Link it instead");
+  return library;
+}
+
 }  // namespace
 
 void redirect_own_modules() {
   globals::redirect("__errno_location", errno_location);
   globals::redirect("pthread_getspecific", thread_specific);
   globals::redirect("tss_get", thread_specific_in_c);
+  globals::redirect("dlopen", open_library);
   globals::redirect("uselocale", use_locale);
   for (const char* name : {"_gfortran_rand", "_gfortran_irand"})
     globals::redirect(name, fortran_random);

@@ -77,7 +77,8 @@ const void* first_write();
 // Of the thread that has run the bodies.
 struct Context {
   std::vector<Range> thread_locals;
-  Address stack = 0;  // Any address in the bodies' stack.
+  Address stack = 0;        // Any address in the bodies' stack.
+  bool is_of_call = false;  // Its arguments lay on that stack, and in blocks that are free by now.
 };
 
 // With Access::kWrite: what has changed since apply(), for PendingWrites. Empty if nothing has.

@@ -232,6 +232,23 @@ void wrap_calls(absl::FunctionRef<Address(std::string_view, Address)> wrap) {
 
 bool has_unwrapped_calls() { return std::ranges::any_of(own_objects(), calls_past_jump_table); }
 
+std::map<std::string_view, Address> functions_pointed_to() {
+  std::map<std::string_view, Address> functions;
+  for (const Object& object : own_objects()) {
+    const std::span symbols = object.symbols();
+    for (const Elf64_Rela& entry : object.relocations()) {
+      const Elf64_Sym& symbol = symbols.data()[ELF64_R_SYM(entry.r_info)];
+      if (symbol.st_shndx != SHN_UNDEF || ELF64_ST_TYPE(symbol.st_info) != STT_FUNC) continue;
+      const std::string_view name = object.name_of(symbol);
+      if (!functions.contains(name)) functions[name] = address_of(dlsym(RTLD_DEFAULT, name.data()));
+    }
+  }
+  std::erase_if(functions, [](const auto& function) {
+    return find_range(start().own_modules, function.second) != nullptr;
+  });
+  return functions;
+}
+
 void redirect_pointers(const std::map<Address, Address>& functions) {
   const auto change = [&](Address place) {
     if (const auto found = functions.find(read_unaligned(place)); found != functions.end())

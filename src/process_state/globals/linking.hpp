@@ -36,6 +36,8 @@ void redirect(const Object& object, std::string_view name, Address function);
 void wrap_calls(absl::FunctionRef<Address(std::string_view, Address)> wrap);
 // Whether that misses some, as it does in code that was compiled with -fno-plt.
 bool has_unwrapped_calls();
+// The other modules' functions whose addresses they take, by name. It misses calls through those.
+std::map<std::string_view, Address> functions_pointed_to();
 
 // In a worker, after mark_start(): where the data of the program or a system library was loaded
 // with a pointer to a function that is a key here, it has its value from now on.

@@ -68,12 +68,16 @@ class Follower {
                    "the body left a pointer to a thread_local variable, as a thread_local map, "
                    "set or list does, and that can't be brought back. Make it static or local");
     }
-    if (arena_.holds(word) || !points_into_worker(word)) return {};
+    if (!(arena_.holds(word) ? may_have_been_argument(word) : points_into_worker(word))) return {};
     return fault(Code::kBodyFailed,
                  "the body made {} point to something that only its worker has, such as a file, an "
                  "argument or a system library's memory. Keep a copy or an index instead, or make "
                  "it a local variable",
                  is_thread_local(place) ? "a thread_local variable" : describe_variable(place));
+  }
+
+  bool may_have_been_argument(Word word) const {
+    return context_.is_of_call && arena_.zone_of(word) == Zone::kBodies && !arena_.find(word);
   }
 
   // Padding that was copied from the stack holds stale addresses of the stack and of code. Few of
@@ -83,6 +87,7 @@ class Follower {
     if (mapped_.empty()) mapped_ = mappings();
     const Range* mapping = find_range(mapped_, word);
     if (mapping == nullptr) return false;
+    if (context_.is_of_call && mapping->holds(context_.stack)) return true;
     const auto has_its_code = [=](const Object& object) {
       return find_range(object.code_pages(), word) != nullptr;
     };

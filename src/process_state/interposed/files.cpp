@@ -210,6 +210,14 @@ int listed(const void* code, const char* folder, int result) {
   return checked_path(code, folder, result);
 }
 
+int walked(const void* code, int result) {
+  if (descriptors_of(code) != nullptr)
+    ask_for_caller(
+        "the body calls ftw or nftw, which pass over folders that a worker may not read. List the "
+        "files in main");
+  return result;
+}
+
 int matched(const void* code, const char* pattern, int result) {
   if (Ambient* ambient = ambient_of(code)) ambient->note_file_use(pattern);
   check_path(code, pattern, result != 0);
@@ -335,10 +343,10 @@ TARN_MAKES_UNIQUE(mkostemps)
 TARN_MAKES_UNIQUE(mkostemps64)
 TARN_LISTS(scandir)
 TARN_LISTS(scandir64)
-TARN_LISTS(ftw)
-TARN_LISTS(ftw64)
-TARN_LISTS(nftw)
-TARN_LISTS(nftw64)
+TARN_WORDS(ftw, walked(caller, result))
+TARN_WORDS(ftw64, walked(caller, result))
+TARN_WORDS(nftw, walked(caller, result))
+TARN_WORDS(nftw64, walked(caller, result))
 TARN_WORDS(scandirat, listed(caller, path_of(a, b), result))
 TARN_WORDS(scandirat64, listed(caller, path_of(a, b), result))
 TARN_WORDS(__openat_2, opened(caller, path_of(a, b), result))

@@ -5,6 +5,7 @@
 #include <cwchar>
 
 #include "process_state/ambient/deputy.hpp"
+#include "process_state/ambient/made_time.hpp"
 #include "process_state/globals/start.hpp"
 #include "process_state/interposed/interposed.hpp"
 
@@ -33,13 +34,17 @@ void read_zone_for(const void* code) {
 // time which comes twice.
 std::time_t make_time(const void* code, std::tm* parts, std::time_t (*real)(std::tm*)) {
   read_zone_for(code);
-  const bool is_open = parts->tm_isdst < 0;
+  const std::tm given = *parts;
   const std::time_t result = real(parts);
   const Ambient* ambient = ambient_of(code);
-  if (daylight != 0 && (is_open || (ambient != nullptr && ambient->is_serial())))
+  if (daylight == 0) return result;
+  if (given.tm_isdst < 0 || (ambient != nullptr && ambient->is_serial())) {
     ask_for_program(code,
                     "the body calls mktime with a negative tm_isdst, and when summer time ends the "
                     "result depends on the call before. Set tm_isdst, or use timegm");
+  } else if (ambient != nullptr && note_made_time != nullptr) {
+    note_made_time(MadeTime::of(given, result));
+  }
   return result;
 }
 
@@ -157,5 +162,25 @@ TARN_LISTS(getservent)
 TARN_LISTS(getutent)
 TARN_LISTS(getutxent)
 TARN_LISTS(getusershell)
+
+// The C library opens the files itself, and passes over those that a worker is denied.
+using Word = std::intptr_t;
+#define TARN_SEARCHES(name)                                                                    \
+  TARN_INTERPOSE(Word, name, (Word a, Word b, Word c, Word d, Word e),                         \
+                 ask_for_program(caller, "the body calls " #name ", which reads files that a " \
+                                         "worker may lack. Call it in main");                  \
+                 return real(a, b, c, d, e))
+
+TARN_SEARCHES(wordexp)
+TARN_SEARCHES(fts_open)
+TARN_SEARCHES(fts64_open)
+TARN_SEARCHES(getpwuid)
+TARN_SEARCHES(getpwuid_r)
+TARN_SEARCHES(getpwnam)
+TARN_SEARCHES(getpwnam_r)
+TARN_SEARCHES(getgrgid)
+TARN_SEARCHES(getgrgid_r)
+TARN_SEARCHES(getgrnam)
+TARN_SEARCHES(getgrnam_r)
 
 }  // namespace tarn::ambient

@@ -47,7 +47,7 @@ void check_stream(const void* code, std::FILE* file, bool will_flush) {
   if (!is_bodys_file(code, fileno(file))) return;
   if (will_flush && __fpending(file) > 0) std::fflush(file);
   if (std::ferror(file) != 0 && !is_bodys_own_error(file, errno))
-    descriptors_of(code)->note_disk_fault(is_disk_fault(errno) ? errno : EIO);
+    descriptors_of(code)->note_disk_fault(is_disk_fault(errno) ? errno : kDoubtfulFault);
 }
 
 int checked_turn(const void* code, std::FILE* file, int result) {

@@ -383,11 +383,11 @@ void BodyFibers::fail(std::string cause, bool crashed, Reason reason) {
 }
 
 void BodyFibers::fail_with(Failure failure) {
-  // It may have been told of one by a stream that it has not closed.
+  // It may have been told of one by a stream that it has not closed. One in memory can be full too.
   if (const int error = errno; ambient::is_disk_fault(error) &&
                                error != launch_.message().job.ambient.thread.error_number &&
                                ambient::Descriptors::of_this_thread().has_any_open())
-    launch_.give_up(ambient::failed_disk(error));
+    launch_.give_up(ambient::failed_disk(error, /*is_doubtful=*/error == ENOSPC));
   // The first trial is what the program would do, and a crash would end that.
   if (thread_.rehearsal().is_on_trial() &&
       !(failure.crashed && thread_.rehearsal().is_on_first_trial()))

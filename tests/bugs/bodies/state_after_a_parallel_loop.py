@@ -51,4 +51,4 @@ for cluster in (Cluster(3), Cluster(4, "--threads", 3, "--memory", "256M")):
     said += done.stdout.splitlines() + [
         line for line in done.stderr.splitlines() if "mktime" in line
     ]
-verdict(said == 8 * ["1 1 3600 0"], f"flags as in main, and the repeated hour: {set(said)}")
+verdict(said == 8 * ["1 1 0 0"], f"flags as in main, and the repeated hour: {set(said)}")
