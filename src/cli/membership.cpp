@@ -43,7 +43,19 @@ Result<std::unique_ptr<Membership>> Membership::open(const os::Path& cluster_fil
 
 Result<NodeId> Membership::add(std::vector<catalog::Member> members,
                                std::optional<NodeId> replaced) {
-  // The map doesn't show the IDs of nodes that have left, and those are never reused.
+  // The map doesn't show the IDs of nodes that have left, and those are never reused. Or another
+  // command has just taken the ID, and perhaps the address.
+  while (true) {
+    Status status = number_anew(members);
+    if (!status.ok()) return status;
+    status = change(members, replaced);
+    if (status.ok()) return members.front().id;
+    if (status.code == Code::kExists) status = refresh();
+    if (!status.ok()) return status;
+  }
+}
+
+Status Membership::number_anew(std::vector<catalog::Member>& members) const {
   NodeId id = std::max(members.front().id, map().members.back().id);
   config::Cluster grown = file_;
   std::vector<config::Node> others = config::with_listed_addresses(file_, node::nodes_of(map()));
@@ -60,13 +72,7 @@ Result<NodeId> Membership::add(std::vector<catalog::Member> members,
   if (Status valid = config::check_cluster(store_->connection().cluster_file(), grown); !valid.ok())
     return fault(valid.code, "the node was not added, as it could not be listed in {}",
                  valid.message);
-  Status status = change(members, replaced);
-  while (status.code == Code::kExists) {
-    for (catalog::Member& member : members) member.id = NodeId{number(member.id) + 1};
-    status = change(members, replaced);
-  }
-  if (!status.ok()) return status;
-  return members.front().id;
+  return {};
 }
 
 Status Membership::drain(const std::set<NodeId>& nodes) {

@@ -32,6 +32,8 @@ class Membership {
   Status await_departures();
 
  private:
+  // Gives them the next IDs, and checks that they could join the present members.
+  Status number_anew(std::vector<catalog::Member>& members) const;
   Status change(const std::vector<catalog::Member>& added, std::optional<NodeId> drained);
   // Reads the map anew, and rewrites the file if it lists other nodes.
   Status refresh();

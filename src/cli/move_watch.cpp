@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/survey.hpp"
+#include "store/catalog/scarcity.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -30,12 +31,24 @@ Status MoveWatch::check(Connection& connection, const catalog::ClusterMap& map) 
   std::ranges::transform(map.members, members.begin(), &catalog::Member::id);
   std::vector<NodeId> full;
   std::vector<NodeId> silent;
+  catalog::Usages usages;
   std::uint64_t copied = 0;
   for (const auto& [node, status] : connection.ask_each(members, node::GetStatus{})) {
     if (!status.ok()) silent.push_back(node);
+    if (status.ok()) usages[node] = status->store.blobs.usage;
     if (!status.ok() || !targets.contains(node)) continue;
     copied += status->store.blobs.blobs_copied_in;
     if (status->store.is_full && status->store.blobs.total_missing() > 0) full.push_back(node);
+  }
+  // The catalog then begins no such move, unless purging deleted arrays makes the room.
+  const std::uint64_t lacking = catalog::room_lacking(map, usages, map.leaving);
+  if (lacking > 0 && full.empty()) {
+    for (const auto& [node, usage] : usages)
+      if (!map.leaving.contains(node)) full.push_back(node);
+  }
+  if (lacking > 0 && lacking < least_lacking_) {
+    least_lacking_ = lacking;
+    still_since_ = now;
   }
   next_look_ = clock.now() + kBetweenLooksAtMoves;
   if (std::exchange(copied_, copied) != copied) still_since_ = now;

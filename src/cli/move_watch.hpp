@@ -19,6 +19,7 @@ class MoveWatch {
   Time next_look_{};
   std::uint64_t version_ = 0;  // Of the map.
   std::uint64_t copied_ = 0;
+  std::uint64_t least_lacking_ = UINT64_MAX;                        // See catalog::room_lacking.
   std::pair<std::vector<NodeId>, std::vector<NodeId>> hindrances_;  // Full nodes, and silent ones.
   Time still_since_{};
   std::vector<NodeId> reported_;

@@ -109,6 +109,28 @@ TEST(Planner, RepairsOntoFullNodesIfThereAreNoOthers) {
   EXPECT_FALSE(replica_counts(roster.map()).contains(NodeId{0}));
 }
 
+TEST(Planner, FillsNoDiskForARepairThatCannotEnd) {
+  const ClusterMap map = roster_of(std::vector(4, 1)).map();
+  const auto with_room = [&](std::uint64_t room) {
+    Usages usages;
+    for (std::uint32_t group = 0; group < map.groups.size(); ++group) {
+      for (const NodeId node : map.groups[group]) {
+        usages.try_emplace(node, storage::Usage{.room = room, .margin = 60});
+        usages[node].bytes[GroupId{group}] = 100;
+      }
+    }
+    usages.erase(NodeId{0});
+    return usages;
+  };
+  EXPECT_EQ(room_lacking(map, with_room(200), {NodeId{0}}), 0);
+  EXPECT_EQ(room_lacking(map, with_room(150), {NodeId{0}}), 150);
+  for (const auto& [room, copies] : {std::pair(150, 0), {170, 3}}) {
+    Moves moves = plan_moves(map, away(0), false, with_room(room));
+    moves.erase(kCatalogGroup);
+    EXPECT_EQ(moves.size(), copies);
+  }
+}
+
 TEST(Planner, StartsARepairWhileBalancingIsUnderWay) {
   Roster roster = roster_of(std::vector(16, 1));
   ASSERT_TRUE(roster.change({member_on(16, 16)}).ok());

@@ -2,7 +2,7 @@
 
 #include "cli/checks.hpp"
 #include "cli/connection.hpp"
-#include "cli/store_connection.hpp"
+#include "cli/membership.hpp"
 #include "store/client/client.hpp"
 
 namespace tarn::testing {
@@ -165,6 +165,17 @@ TEST(MembershipTest, AMemberThatNoFileCanListIsDrained) {
   ASSERT_TRUE(store->ask(&store::Client::change_members, std::optional(misfit), std::nullopt).ok());
   ASSERT_THAT(cluster.tarn({"drain", "3"}), succeeds());
   EXPECT_EQ(cluster.tarn({"add"}).out, "Added node 4.\n");
+}
+
+TEST(MembershipTest, OfTwoAddsOfOneAddressAtOnceOneIsRefused) {
+  const LocalCluster cluster;
+  const auto one = std::move(*cli::Membership::open(cluster.config()));
+  const auto other = std::move(*cli::Membership::open(cluster.config()));
+  catalog::Member member = one->map().members.front();
+  member.host = "127.0.0.2";
+  ASSERT_TRUE(one->add({member}, std::nullopt).ok());
+  EXPECT_THAT(other->add({member}, std::nullopt).status().message,
+              testing::HasSubstr("node 3 has the address"));
 }
 
 TEST(MembershipTest, NeverReusesAnId) {

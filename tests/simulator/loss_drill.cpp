@@ -227,8 +227,10 @@ void LossDrill::lose_disks() {
   }
   for (const NodeId node : cluster_.nodes()) cluster_.start(node);
 
+  // Groups may have split and moved meanwhile.
+  const catalog::ClusterMap& latest = cluster_.map();
   for (Counter& counter : counters_) {
-    if (std::ranges::all_of(catalog::replicas_of(map, counter.block.group_in(map)), is_lost))
+    if (std::ranges::all_of(catalog::replicas_of(latest, counter.block.group_in(latest)), is_lost))
       counter.survives = 0;
   }
 }

@@ -1,4 +1,5 @@
 // Repair, and adding, draining and replacing nodes, while a client writes.
+#include "store/blocks/router.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/racks.hpp"
 #include "store/catalog/topology.hpp"
@@ -250,6 +251,25 @@ TEST_F(Membership, EveryFounderIsReplacedAndCannotComeBackEmpty) {
   world.run_for(5s);
   const Result<blocks::Bits> value = get(connect("ann", NodeId{0}), array, GroupId{0});
   EXPECT_TRUE(value.ok() ? *value == 100 : value.code() == Code::kNoMajority);
+}
+
+TEST_F(Membership, NoHandleWorksOnceARemovalIsSettledAsApplied) {
+  begin({0, 1, 2});
+  user->tap.lose_replies = {catalog::Change::kMethod};
+  std::optional<CallId> call;
+  user->tap.loses = [&](const net::Request& request) {
+    if (request.method == catalog::Change::kMethod)
+      call = wire::decode<catalog::Change>(flatten(request.payload))->call;
+    return false;
+  };
+  user->client.remove("blobs", [](const auto&) {});
+  world.run_for(50ms);
+  user->process.crash();
+  blocks::Router router(
+      admin->process, [this](GroupId) { return first.catalog; }, kDeadline);
+  ASSERT_THAT(world.await<bool>([&](auto done) { router.call(catalog::Settle{*call}, done); }),
+              Gives(true));
+  EXPECT_EQ(add(*admin, array, GroupId{0}, 1).code(), Code::kNotFound);
 }
 
 // An open bug: see journal/bugs/removal-stopped-listings.md.

@@ -247,7 +247,7 @@ TEST_F(Splitting, AParentThatBeginsAgainTakesNoWriteOfACallerWithAnOldMap) {
   });
   const auto parent = static_cast<GroupId>(found - map().groups.begin());
   ASSERT_TRUE(catalog::is_retired(map(), parent));
-  const std::vector<NodeId> voters = *found;
+  const std::vector<NodeId> voters(found->begin(), found->end());  // The map may be replaced.
   for (const NodeId node : voters) crash(node);
   for (const NodeId node : voters) disk(node).wipe();
   for (const NodeId node : voters) start_node(node);

@@ -7,6 +7,7 @@
 #include "net/transport.hpp"
 #include "store/replication/host.hpp"
 #include "store/storage/blob.hpp"
+#include "store/storage/usage.hpp"
 
 namespace tarn::blobs {
 
@@ -61,8 +62,9 @@ struct NodeStatus {
   // Service::missing(), for each group of which the node holds or wants a blob.
   std::map<GroupId, std::uint64_t> missing;
   std::uint64_t blobs_unchecked = 0;  // They are yet to be read, before the node is `up`.
+  storage::Usage usage;
   TARN_FIELDS(bytes_written, bytes_held, blobs_held, copies_pending, blobs_copied_in, corrupt_found,
-              missing, blobs_unchecked)
+              missing, blobs_unchecked, usage)
 
   std::uint64_t total_missing() const {
     std::uint64_t total = 0;

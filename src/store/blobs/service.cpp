@@ -272,6 +272,8 @@ std::uint64_t Service::owed(GroupId group) const {
 
 std::uint64_t Service::capacity() const { return parts_->capacity; }
 
+storage::Usage Service::usage() const { return parts_->store.usage(); }
+
 std::uint64_t Service::refused_for_space() const {
   return parts_->store.counters().refused_for_space;
 }
@@ -307,7 +309,8 @@ NodeStatus Service::status() {
                     .copies_pending = parts_->uploads.copies_pending(),
                     .blobs_copied_in = parts_->repair.blobs_copied_in(),
                     .corrupt_found = counters.corrupt_found,
-                    .blobs_unchecked = parts_->scrub.count_hurried()};
+                    .blobs_unchecked = parts_->scrub.count_hurried(),
+                    .usage = usage()};
   for (const GroupId group : parts_->references.groups()) status.missing[group] = missing(group);
   return status;
 }

@@ -82,6 +82,7 @@ class Service {
   std::uint64_t owed(GroupId group) const;
   // The bytes that there was room for when it started, with those that it held.
   std::uint64_t capacity() const;
+  storage::Usage usage() const;
   // How many blobs have found no room here since the node started.
   std::uint64_t refused_for_space() const;
   // Whether one has in the last few minutes, as far as earlier calls of this can tell.

@@ -99,6 +99,8 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   for (std::set<NodeId>* nodes : {&health_.silent, &health_.slow, &health_.away, &health_.full})
     nodes->erase(node);
   if (reply.ok()) health_.capacities[node] = reply->capacity;
+  usages_.erase(node);
+  if (reply.ok()) usages_[node] = reply->usage;
   if (reply.ok()) clocks_s_.insert(reply->now_s);
   if (reply.ok() && reply->needs_room) is_room_needed_ = true;
   if (reply.ok() && reply->is_full) health_.full.insert(node);

@@ -30,6 +30,7 @@ class Monitor {
   // others.
   bool has_news() const { return has_news_; }
   const Health& health() const { return health_; }
+  const Usages& usages() const { return usages_; }
   // The groups whose leaders, in the last probe, found that the map was wrong about them.
   const Moves& astray() const { return astray_; }
   const std::map<GroupId, GroupRange>& misjudged() const { return misjudged_; }
@@ -62,6 +63,7 @@ class Monitor {
   bool has_news_ = false;
   std::optional<std::pair<Absences, Time>> inherited_;  // The freshest, and when it came.
   Health health_;
+  Usages usages_;
   bool is_room_needed_ = false;
   std::multiset<std::uint32_t> clocks_s_;
   Moves astray_;

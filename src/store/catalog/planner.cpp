@@ -30,9 +30,10 @@ Replicas replaced(Replicas replicas, NodeId from, NodeId to) {
 
 class Planner {
  public:
-  Planner(const ClusterMap& map, const Health& health)
+  Planner(const ClusterMap& map, const Health& health, const Usages& scarce)
       : map_(map),
         health_(health),
+        scarce_(scarce),
         topology_(map.members),
         weights_(map, health.capacities),
         groups_(all_groups(map)) {
@@ -86,6 +87,7 @@ class Planner {
   struct Load {
     int replicas = 0;
     int leaders = 0;
+    std::int64_t bytes_coming = 0;
     Copies all;
     Copies repairs;  // Balancing, however slow, must not hold one up.
   };
@@ -108,6 +110,7 @@ class Planner {
     }
     loads_[replicas.front()].leaders += sign;
     const Replicas& present = replicas_of(map_, group);
+    for (const NodeId node : replicas) loads_[node].bytes_coming += sign * bytes_for(group, node);
     if (replicas == present || !can_progress(group, replicas)) return;
     const int repair = repairs(group) ? sign : 0;
     for (const NodeId node : replicas) {
@@ -185,6 +188,18 @@ class Planner {
     });
   }
 
+  std::int64_t bytes_for(GroupId group, NodeId node) const {
+    if (scarce_.empty() || contains(replicas_of(map_, group), node)) return 0;
+    return static_cast<std::int64_t>(bytes_to_copy(map_, scarce_, group, node));
+  }
+
+  bool fits(GroupId group, NodeId node) {
+    const auto usage = scarce_.find(node);
+    const std::int64_t bytes = bytes_for(group, node);
+    return bytes == 0 || usage == scarce_.end() || !usage->second.room ||
+           loads_[node].bytes_coming + bytes + usage->second.margin <= *usage->second.room;
+  }
+
   // Keeps the replica where it is if it can stay, and otherwise finds an heir with room.
   void turn_from_full(GroupId group) {
     Replicas replicas = wanted(group);
@@ -258,7 +273,8 @@ class Planner {
     for (const NodeId node : usable_) {
       const double full = fullness(node, 1);
       if (least && *least < std::tuple(false, std::size_t{0}, full)) continue;
-      if (!topology_.may_join(node, others) || !may_take(group, node)) continue;
+      if (!topology_.may_join(node, others) || !may_take(group, node) || !fits(group, node))
+        continue;
       const std::tuple cost{lacks_room(group, node), topology_.rack_mates(node, others), full};
       if (least && cost > *least) continue;
       if (cost == least && peers_among(node, others) <= peers_among(*best, others)) continue;
@@ -526,6 +542,7 @@ class Planner {
 
   const ClusterMap& map_;
   const Health& health_;
+  const Usages& scarce_;
   Topology topology_;
   Weights weights_;
   std::vector<GroupId> groups_;
@@ -537,8 +554,9 @@ class Planner {
 
 }  // namespace
 
-Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance) {
-  return Planner(map, health).plan(may_balance);
+Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance,
+                 const Usages& scarce) {
+  return Planner(map, health, scarce).plan(may_balance);
 }
 
 // A loop waits for the node that leads most. More groups even that out, and each costs its

@@ -5,6 +5,7 @@
 
 #include "store/catalog/protocol.hpp"
 #include "store/catalog/roster.hpp"
+#include "store/catalog/scarcity.hpp"
 
 namespace tarn::catalog {
 
@@ -34,7 +35,11 @@ struct Health {
 // replica only if no other can take it, and a move to one is redirected or given up if it can be.
 // Retired groups weigh nothing, and each follows one of its heirs. No group moves while it is
 // splitting.
-Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance = true);
+//
+// `scarce` is given if the replicas that must leave can't all fit. Then none goes where it would
+// leave the disk nearly full.
+Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance = true,
+                 const Usages& scarce = {});
 
 // Into how many each group should split, so that every member can lead about as many. It is 1 if
 // there are enough.

@@ -15,6 +15,7 @@
 #include "store/catalog/grant.hpp"
 #include "store/catalog/premises.hpp"
 #include "store/replication/host.hpp"
+#include "store/storage/usage.hpp"
 
 namespace tarn::catalog {
 
@@ -519,8 +520,9 @@ struct ProbeReply {
   std::uint32_t now_s = 0;           // By its wall clock.
   std::uint64_t logged_version = 0;  // Of the newest map that it has ever had.
   std::optional<Absences> absences;  // The last that it heard of, if the probe had none.
+  storage::Usage usage;
   TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity, needs_room, now_s,
-              logged_version, absences)
+              logged_version, absences, usage)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.

@@ -54,6 +54,26 @@ void Purger::ask_nodes() {
     ask_nodes();
   };
   if (!replica_.leading()) return answer(replica_.not_leader());
+  find_leftovers(question, [this, answer](const std::vector<blocks::Leftovers>& disks) {
+    disks.empty() ? answer(false) : make_room(disks, answer);
+  });
+}
+
+void Purger::make_room_for_moves(std::uint64_t lacking) {
+  if (is_freeing() || replica_.state().directory().deleted().empty()) return;
+  find_leftovers({.is_for_moves = true}, [this, lacking](const auto& disks) {
+    std::uint64_t bytes = 0;
+    for (const blocks::Leftovers& disk : disks)
+      for (const auto& [array, held] : disk.of_arrays) bytes += held;
+    // A silent node is taken to have as much of them as the others.
+    if (!disks.empty() && bytes / disks.size() * replica_.state().map().members.size() >= lacking)
+      make_room(disks, [](const Result<bool>&) {});
+  });
+}
+
+void Purger::find_leftovers(
+    IsShortOfRoom question,
+    const std::function<void(const std::vector<blocks::Leftovers>&)>& then) {
   const Directory& directory = replica_.state().directory();
   question.arrays = directory.dropping();
   for (const ArrayInfo* array : directory.deleted()) question.arrays.insert(array->id);
@@ -62,9 +82,7 @@ void Purger::ask_nodes() {
   for (const Member& member : replica_.state().map().members)
     requests.emplace_back(request).to = {.node = member.id};
   const auto disks = std::make_shared<std::vector<blocks::Leftovers>>();
-  const auto one_done = gather(requests.size(), [this, answer, disks](const Status&) {
-    disks->empty() ? answer(false) : make_room(*disks, answer);
-  });
+  const auto one_done = gather(requests.size(), [then, disks](const Status&) { then(*disks); });
   transport_.call_each(std::move(requests), kQuestionOptions,
                        [disks, one_done](std::size_t, Result<Buffer> bytes) {
                          auto reply = net::parse<IsShortOfRoom::Reply>(std::move(bytes));

@@ -16,8 +16,9 @@ struct IsShortOfRoom {
   using Reply = std::optional<blocks::Leftovers>;
 
   RoomFor need = RoomFor::kUpkeep;
-  std::set<ArrayId> arrays;  // Those that are deleted, or being dropped.
-  TARN_FIELDS(need, arrays)
+  std::set<ArrayId> arrays;   // Those that are deleted, or being dropped.
+  bool is_for_moves = false;  // Then every node counts as short.
+  TARN_FIELDS(need, arrays, is_for_moves)
 };
 
 // Works only on the catalog's leader.
@@ -36,9 +37,13 @@ class Purger {
   void tidy(std::uint32_t nodes_s, bool is_room_needed);
   // Does what a MakeRoom message asks.
   void make_room_for(RoomFor need, Done<bool> done);
+  // Purges some deleted arrays, if all together could make up for the room that moves lack.
+  void make_room_for_moves(std::uint64_t lacking);
 
  private:
   void ask_nodes();
+  void find_leftovers(IsShortOfRoom question,
+                      const std::function<void(const std::vector<blocks::Leftovers>&)>& then);
   void make_room(const std::vector<blocks::Leftovers>& disks, Done<bool> done);
   std::set<ArrayId> choose(const std::vector<blocks::Leftovers>& disks) const;
   void purge(std::set<ArrayId> arrays, Done<bool> done);

@@ -252,8 +252,8 @@ struct Service::Parts {
       replica.propose(entry::Settle{request.call}, [this, done](const Result<Outcome>& outcome) {
         if (!outcome.ok()) return done(outcome.status());
         if (outcome->status.code == Code::kExpired) return done(outcome->status);
-        if (!outcome->status.ok() || outcome->array != ArrayId{}) return done(outcome->status.ok());
-        // It may have replaced arrays, and its outcome doesn't say which.
+        if (!outcome->status.ok()) return done(false);
+        // It may have removed arrays or taken their names, and its outcome doesn't say which.
         once_vacated<bool>(names_under(""), done)(true);
       });
     });
@@ -406,13 +406,14 @@ struct Service::Parts {
                       proven_version,
                       absences && !probe.absences
                           ? std::optional(absences->first.after(now - absences->second))
-                          : std::nullopt});
+                          : std::nullopt,
+                      options.disk_usage()});
     });
-    serve_to_nodes<IsShortOfRoom>(
-        [this](const IsShortOfRoom& question, const Done<IsShortOfRoom::Reply>& done) {
-          done(is_short_for(question.need) ? options.leftovers(question.arrays)
-                                           : IsShortOfRoom::Reply());
-        });
+    serve_to_nodes<IsShortOfRoom>([this](const IsShortOfRoom& question,
+                                         const Done<IsShortOfRoom::Reply>& done) {
+      done(question.is_for_moves || is_short_for(question.need) ? options.leftovers(question.arrays)
+                                                                : IsShortOfRoom::Reply());
+    });
     serve_to_nodes<blocks::AskDoubts>(std::bind_front(&Janitor::answer, &janitor));
     serve_to_nodes<Reshape>([this](const Reshape& request, const Done<bool>& done) {
       reshaper.reshape(request, done);

@@ -14,6 +14,7 @@ namespace tarn::replication {
 class Host;
 class StateMachine;
 }  // namespace tarn::replication
+#include "store/storage/usage.hpp"
 
 namespace tarn::catalog {
 
@@ -43,6 +44,7 @@ struct ServiceOptions {
   };
   // What the node tells the catalog's leader of its disk.
   std::function<std::uint64_t()> disk_bytes = [] { return 0; };
+  std::function<storage::Usage()> disk_usage = [] { return storage::Usage{}; };
   std::function<bool()> disk_hangs = [] { return false; };
   std::function<bool()> disk_is_full = [] { return false; };
   std::function<bool()> disk_needs_room = [] { return false; };

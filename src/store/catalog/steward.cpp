@@ -99,8 +99,16 @@ void Steward::plan() {
   const ClusterMap& map = replica_.state().map();
   const std::pair situation{map.version, monitor_.health()};
   const bool may_balance = !plan_split();
-  Moves moves = situation == settled_ ? Moves{} : plan_moves(map, monitor_.health(), may_balance);
-  if (moves.empty() && may_balance) settled_ = situation;
+  std::set<NodeId> unwanted = monitor_.health().away;
+  unwanted.insert(map.leaving.begin(), map.leaving.end());
+  Moves moves;
+  if (const std::uint64_t lacking = room_lacking(map, monitor_.usages(), unwanted); lacking > 0) {
+    purger_.make_room_for_moves(lacking);
+    moves = plan_moves(map, monitor_.health(), false, monitor_.usages());
+  } else if (situation != settled_) {
+    moves = plan_moves(map, monitor_.health(), may_balance);
+    if (moves.empty() && may_balance) settled_ = situation;
+  }
   for (const auto& [group, replicas] : monitor_.astray()) {
     if (has_group(map, group) && !map.moves.contains(group) && !is_splitting(map, group))
       moves.try_emplace(group, replicas);

@@ -62,6 +62,7 @@ struct Server::Parts {
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.estates = [this] { return blocks.estates(); };
     options.disk_bytes = [this] { return blobs.capacity(); };
+    options.disk_usage = [this] { return blobs.usage(); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
     options.disk_needs_room = [this] { return started && blobs.is_nearly_full(); };

@@ -124,8 +124,13 @@ std::optional<BlobKey> BlobStore::next(const std::optional<BlobKey>& key) const 
 void BlobStore::insert(const IndexRecord& record) {
   TARN_CHECK(entries_.emplace(record.key, Entry{record.place, next_serial_++}).second);
   counters_.bytes_held += record.place.extent().size;
+  bytes_by_group_[record.key.group] += record.place.extent().size;
   ++counters_.blobs_held;
   observer_(record.key);
+}
+
+void BlobStore::discount(GroupId group, std::uint64_t bytes) {
+  if ((bytes_by_group_[group] -= bytes) == 0) bytes_by_group_.erase(group);
 }
 
 void BlobStore::erase(const BlobKey& key) {
@@ -135,6 +140,7 @@ void BlobStore::erase(const BlobKey& key) {
   entries_.erase(entry);
   space_.give(extent);
   counters_.bytes_held -= extent.size;
+  discount(key.group, extent.size);
   --counters_.blobs_held;
   deletions_.push_back({key, {}});
   plan_upkeep();
@@ -151,6 +157,8 @@ void BlobStore::refile(const BlobKey& key, GroupId group) {
   const Entry entry = found->second;
   entries_.erase(found);
   entries_.emplace(heir, entry);
+  discount(key.group, entry.place.extent().size);
+  bytes_by_group_[group] += entry.place.extent().size;
   deletions_.push_back({heir, entry.place});
   plan_upkeep();
   observer_(key);
@@ -392,6 +400,18 @@ bool BlobStore::is_nearly_full() const {
   return (max_bytes_ && counters_.bytes_held + wanted > *max_bytes_) ||
          (room_on_disk_ && *room_on_disk_ <= wanted &&
           space_.spare_bytes() <= wanted - *room_on_disk_);
+}
+
+Usage BlobStore::usage() const {
+  Usage usage{bytes_by_group_};
+  if (room_on_disk_)
+    usage.room = *room_on_disk_ + std::min(space_.spare_bytes(), UINT64_MAX - *room_on_disk_);
+  if (max_bytes_) {
+    usage.room = std::min(usage.room.value_or(UINT64_MAX),
+                          *max_bytes_ - std::min(*max_bytes_, counters_.bytes_held));
+  }
+  usage.margin = counters_.bytes_held / 8 + usage.room.value_or(0) / 8;
+  return usage;
 }
 
 // No timer runs in a store that has nothing to tidy.

@@ -13,6 +13,7 @@
 #include "base/scheduler.hpp"
 #include "store/storage/blob_file.hpp"
 #include "store/storage/blob_index.hpp"
+#include "store/storage/usage.hpp"
 
 namespace tarn::storage {
 
@@ -69,6 +70,7 @@ class BlobStore {
   void measure_room(std::function<void(Room)> done);
   // Whether blobs take over seven eighths of what they could, as of the last such measurement.
   bool is_nearly_full() const;
+  Usage usage() const;  // As of that measurement too.
   // Whether it has lately refused a blob for space, and has not shrunk by an eighth since.
   bool has_just_refused() const {
     return scheduler_.now() < refused_until_ &&
@@ -129,6 +131,7 @@ class BlobStore {
   void enqueue_write(const BlobKey& key);
   void finish_put(const BlobKey& key, const Status& status);
   void insert(const IndexRecord& record);
+  void discount(GroupId group, std::uint64_t bytes);
 
   void stop_gathering();
   bool is_due(const Gathered& gathered, std::uint64_t enough_bytes) const;
@@ -153,6 +156,7 @@ class BlobStore {
   BlobIndex index_;
   FreeSpace space_;
   BlobCounters counters_;
+  std::map<GroupId, std::uint64_t> bytes_by_group_;
   std::optional<std::uint64_t> room_on_disk_;
   Time refused_until_{};
   std::uint64_t held_when_refusing_ = 0;

@@ -1,0 +1,12 @@
+# A drain or a rebuild that could not fit filled every disk
+
+- **Found by:** an independent test of the operator's commands.
+- **Showed:** `operate/failed_drain_stops_all_writes` and `operate/rebuild_without_room_stops_writes`. On four nodes that were 82% full, one node's
+  departure purged the deleted arrays, and then every write was refused.
+- **Cause:** the planner knew no sizes. It learned that a disk was too small only when that was full, and the half-made replicas kept the room.
+- **Fix:** each node reports its room, and the bytes of each group. If the replicas that must leave can't all fit, one moves only where it leaves an eighth
+  of the disk free. Deleted arrays are purged for them only if that could make enough room. If they can all fit, they may use the whole disks, as before.
+- **Cost:** some groups then stay on two replicas, where one more of them might have had three on a full disk.
+- **What stays:** the sum is a bound, so groups of very unequal sizes can still fill one disk. So can writes during a move. Nodes that share a file system
+  each count all its room.
+- **Tests:** those cases, and `catalog.Planner.FillsNoDiskForARepairThatCannotEnd`.
