@@ -372,13 +372,7 @@ void define_names(const Scope& module) {
   });
   module.def("remove", [](const std::string& name, bool now) {
     allow_change();
-    return call(kWrites, [=] {
-      if (library::Ancestor::are_any_fixed()) {
-        if (const auto record = library::find_record(name))
-          library::Ancestor::keep_receipts_of(record->id);
-      }
-      return labels::remove_with_field(name, now);
-    });
+    return call(kWrites, [=] { return labels::remove_with_field(name, now); });
   });
   module.def("selected", [](const std::string& prefix) {
     const catalog::Selection selection(prefix);

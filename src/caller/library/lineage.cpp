@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "caller/library/origins.hpp"
 #include "caller/library/runtime.hpp"
 
 namespace tarn::library {
@@ -21,85 +22,48 @@ Result<store::ReceiptKeys> receipts_at(const loops::Arrays::Pointer& array,
   });
 }
 
+// The same set while the array is not written. Null if they can't be read.
+std::shared_ptr<const store::ReceiptKeys> receipts_to_keep(const loops::Arrays::Pointer& array,
+                                                           const GroupIndices& at) {
+  constexpr std::size_t kMostArrays = 64;
+  struct Latest {
+    std::mutex mutex;
+    std::map<ArrayId, std::pair<GroupIndices, std::shared_ptr<const store::ReceiptKeys>>> of;
+  };
+  static Latest& latest = *new Latest;  // Calls may outlast main.
+  std::unique_lock lock(latest.mutex);
+  if (const auto own = latest.of.find(array->spec.id);
+      own != latest.of.end() && own->second.first == at)
+    return own->second.second;
+  lock.unlock();
+  Result<store::ReceiptKeys> keys = receipts_at(array, at);
+  if (!keys.ok()) return nullptr;
+  auto kept = std::make_shared<const store::ReceiptKeys>(std::move(*keys));
+  lock.lock();
+  if (latest.of.size() >= kMostArrays) latest.of.clear();
+  latest.of[array->spec.id] = {at, kept};
+  return kept;
+}
+
 }  // namespace
 
-// An array between two writes.
-struct Ancestor::State {
-  loops::Arrays::Pointer array;
-  GroupIndices at;
-  std::optional<store::ReceiptKeys> kept;  // Under States::mutex.
-};
-
-// Those that have Ancestors. It is never destroyed, as they may outlast main.
-struct Ancestor::States {
-  static States& all() {
-    static States& states = *new States;
-    return states;
-  }
-
-  std::mutex mutex;
-  std::uint64_t count = 0;
-  std::map<ArrayId, std::map<std::uint64_t, std::shared_ptr<State>>> by_array;  // And by number_.
-};
-
 Ancestor::Ancestor(std::shared_ptr<const loops::KnownArray> array, const Unwritten& claim)
-    : array_(std::move(array)) {
+    : array_(std::move(array)), claim_(claim) {
   if (!claim) return;
-  States& states = States::all();
-  const std::lock_guard lock(states.mutex);
-  number_ = ++states.count;
-  auto& own = states.by_array[array_->spec.id];
-  const bool is_as_before = !own.empty() && own.rbegin()->second->at == claim->since;
-  state_ =
-      is_as_before ? own.rbegin()->second : std::make_shared<State>(State{array_, claim->since});
-  own[number_] = state_;
-}
-
-Ancestor::~Ancestor() {
-  if (!state_ || is_forked_child()) return;
-  States& states = States::all();
-  const std::lock_guard lock(states.mutex);
-  const auto own = states.by_array.find(array_->spec.id);
-  own->second.erase(number_);
-  if (own->second.empty()) states.by_array.erase(own);
-}
-
-bool Ancestor::are_any_fixed() {
-  const std::lock_guard lock(States::all().mutex);
-  return !States::all().by_array.empty();
-}
-
-void Ancestor::keep_receipts_of(ArrayId array) {
-  States& states = States::all();
-  std::unique_lock lock(states.mutex);
-  if (!states.by_array.contains(array)) return;
-  std::set<std::shared_ptr<State>> held;
-  for (const auto& [number, state] : states.by_array.at(array))
-    if (!state->kept) held.insert(state);
-  for (const std::shared_ptr<State>& state : held) {
-    lock.unlock();
-    Result<store::ReceiptKeys> keys = receipts_at(state->array, state->at);
-    if (!keys.ok()) return;  // An array that can't be read can still be removed.
-    lock.lock();
-    state->kept = std::move(*keys);
-  }
+  number_ = next_tick();
+  kept_ = receipts_to_keep(array_, claim->since);
 }
 
 Result<store::ReceiptKeys> Ancestor::receipts() const {
-  if (state_) {
-    const std::lock_guard lock(States::all().mutex);
-    if (const auto& kept = state_->kept) return *kept;
-  }
-  Result<store::ReceiptKeys> keys = receipts_at(array_, state_ ? state_->at : GroupIndices{});
+  Result<store::ReceiptKeys> keys = receipts_at(array_, claim_ ? claim_->since : GroupIndices{});
   // If a save reads the array itself, its edit will conflict.
-  if (keys.code() == Code::kNotFound || (state_ && keys.code() == Code::kDenied))
-    return store::ReceiptKeys{};
+  if (keys.code() == Code::kNotFound || (claim_ && keys.code() == Code::kDenied))
+    return kept_ ? *kept_ : store::ReceiptKeys{};
   return keys;
 }
 
 bool goes_with_values(const blocks::ReceiptKey& key) {
-  using enum blocks::ReceiptKey::Kind;
-  return key.exact.kind != kExtension && key.exact.kind != kJob;
+  return key.exact.kind != blocks::ReceiptKey::Kind::kJob;
 }
 
 void Lineage::add(const Lineage& more) {

@@ -16,26 +16,18 @@ class Ancestor {
   // Without a claim, it is the array as it is whenever it is asked.
   explicit Ancestor(std::shared_ptr<const loops::KnownArray> array,
                     const Unwritten& claim = nullptr);
-  Ancestor(const Ancestor&) = delete;
-  ~Ancestor();
-
-  // Call this before an array is removed or replaced, as the program may still hold its values.
-  static void keep_receipts_of(ArrayId array);
-  static bool are_any_fixed();
 
   const std::shared_ptr<const loops::KnownArray>& array() const { return array_; }
-  bool is_fixed() const { return state_ != nullptr; }
+  bool is_fixed() const { return claim_ != nullptr; }
   bool is_later_than(const Ancestor& other) const { return number_ > other.number_; }
-  // There are none if another program has removed the array.
   Result<store::ReceiptKeys> receipts() const;
 
  private:
-  struct State;
-  struct States;
-
   const std::shared_ptr<const loops::KnownArray> array_;
   std::uint64_t number_ = UINT64_MAX;
-  std::shared_ptr<State> state_;  // Null without a claim.
+  const Unwritten claim_;
+  std::shared_ptr<const store::ReceiptKeys>
+      kept_;  // In case the array goes, or is no longer shared.
 };
 
 // Whether an array that is made from another's values gets this receipt of it.

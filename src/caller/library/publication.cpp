@@ -39,7 +39,6 @@ class Publisher {
       pass_receipts_to(pending, name);
       if (wanted_.step == nullptr && is_in_job()) leave_trace(record_of(pending), name);
     }
-    for (const Record& old : wanted_.replaced) Ancestor::keep_receipts_of(old.id);
     check(kWhat, wanted_.step != nullptr ? send_with_mark() : send({}));
     for (const auto& [old, length] : edit_.replacing.lengths) program_.arrays.forget(old);
     if (!wanted_.replaced.empty()) program_.note_garbage();

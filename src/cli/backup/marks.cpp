@@ -31,8 +31,9 @@ std::vector<ArrayId> later_bare_marks(const backup::Manifest& manifest, bool is_
   std::vector<ArrayId> later;
   bool is_same_history = is_of_this_cluster;
   for (const auto& [name, mark] : bare_marks_in(present, records)) {
-    is_same_history |= saved.contains(name);
-    if (!saved.contains(name) && owners.contains(mark.owner)) later.push_back(mark.id);
+    const bool is_saved = saved.contains(name) && saved.at(name).owner == mark.owner;
+    is_same_history |= is_saved;
+    if (!is_saved && owners.contains(mark.owner)) later.push_back(mark.id);
   }
   return is_same_history ? later : std::vector<ArrayId>{};
 }
@@ -43,8 +44,9 @@ Status note_missing_marks(StoreConnection& store, const backup::Contents& conten
                           const Restored& restored, const Arrays& present) {
   std::map<std::string, store::ReceiptKeys> by_owner;
   for (const auto& [name, mark] : bare_marks_in(contents.arrays, contents.steps)) {
+    const auto now = std::ranges::lower_bound(present, name, {}, &catalog::ArrayInfo::name);
     if (restored.contains(mark.id) ||
-        std::ranges::binary_search(present, name, {}, &catalog::ArrayInfo::name))
+        (now != present.end() && now->name == name && now->owner == mark.owner))
       continue;
     const std::string step = std::string(blocks::kPythonsPrefix) + name.substr(name.find('/') + 1);
     if (const auto key = blocks::Receipts::key_of(blocks::private_name(step, mark.owner)))

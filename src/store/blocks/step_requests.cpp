@@ -45,8 +45,11 @@ void answer(Replica& replica, ReadReceipts request, Done<ReadReceipts::Reply> do
   const auto look = [&replica, request]() -> Result<ReadReceipts::Reply> {
     const GroupState& state = replica.state();
     if (Status exists = state.check_exists(request.array); !exists.ok()) return exists;
-    return state.receipts().keys_of(request.array,
-                                    state.index_for_receipts(request.array, request.at));
+    ReadReceipts::Reply keys = state.receipts().keys_of(
+        request.array, state.index_for_receipts(request.array, request.at));
+    std::erase_if(keys,
+                  [](const auto& key) { return key.exact.kind == ReceiptKey::Kind::kExtension; });
+    return keys;
   };
   reply_with(replica, std::move(done), look, std::move(whole));
 }

@@ -26,8 +26,8 @@ struct FindReceipts {
   TARN_FIELDS(group, name, arrays)
 };
 
-// Gives the receipts that an array had at an index, once no prepared transaction writes it.
-// kNotFound.
+// Gives the receipts that an array had at an index, once no prepared transaction writes it. It
+// leaves out those of extensions. kNotFound.
 struct ReadReceipts {
   static constexpr net::Method kMethod = 381;
   static constexpr net::Lane kLane = net::Lane::kBulk;

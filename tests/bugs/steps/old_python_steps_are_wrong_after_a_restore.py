@@ -24,11 +24,19 @@ tarn(new, "restore", "later", "total")
 seen += [job(new, 5)]
 tarn(new, "restore", "later", "steps/")
 seen += [job(new, 5)]
+tarn(shared := Cluster(), "user", "key", "bob", "--to", "bob")
+shared.python(
+    "import tarn\nfor k in range(5): tarn.step(lambda: None, name=f'night{k}')",
+    env={"TARN_CLUSTER": "bob/cluster.toml"},
+)
+tarn(shared, "restore", "later", "total")
+seen += [job(shared, 5)]
 EXPECTED = [
     "skipped skipped skipped skipped 4 14",
     "skipped skipped refused",
     "skipped skipped ran ran ran 5 15",
     "refused",
     "skipped skipped skipped skipped ran 5 15",
+    "refused",
 ]
 verdict(seen == EXPECTED, f"{seen}")

@@ -21,17 +21,12 @@ print(rain.data.map_blocks(slow, dtype=float).sum().compute(), flush=True)
 """
 LIMIT = 40
 
-cluster = Cluster(3, "--threads", 1, "--memory", "1G")
-cluster.python(
-    "import tarn\ntarn.create('rain', (30, 100), dims=('time', 'x'), block=(1, 100))[...] = 1"
-)
-
 
 def descendants(pid: int) -> list[int]:
     return [p for child in children(pid) for p in (child, *descendants(child))]
 
 
-def send(number: int, name: str = "") -> int:
+def send(cluster: Cluster, number: int, name: str = "") -> int:
     count = 0
     for pid in descendants(cluster.pid(2)):
         with contextlib.suppress(OSError):
@@ -42,22 +37,26 @@ def send(number: int, name: str = "") -> int:
 
 
 def seconds_with_paused(name: str) -> float:
+    cluster = Cluster(3, "--threads", 1, "--memory", "1G")  # In which no node has been set aside.
+    cluster.python(
+        "import tarn\ntarn.create('rain', (30, 100), dims=('time', 'x'), block=(1, 100))[...] = 1"
+    )
     child = cluster.start("/usr/bin/python3", "-c", SOURCE)
     if child.stdout.readline() != "ready\n":
         undecided(child.stderr.read()[-300:])
     time.sleep(1)
     begin = time.monotonic()
-    if not send(signal.SIGSTOP, name):
-        child.communicate()  # Node 2 may still be set aside, and so nothing has been paused.
-        return seconds_with_paused(name)
+    if not send(cluster, signal.SIGSTOP, name):
+        undecided("node 2 runs no such process")
     select.select([child.stdout], [], [], LIMIT)
     took = time.monotonic() - begin
-    send(signal.SIGCONT)
+    send(cluster, signal.SIGCONT)
     said, errors = child.communicate()
     if said != "3000.0\n":
         verdict(False, f"the computation gave {said} {errors[-200:]}") if name else undecided(
             errors[-300:]
         )
+    cluster.down()
     return took
 
 
