@@ -48,14 +48,23 @@ void read_missing(const Stored& variable, Readings::Fill chosen, Encoding& encod
         name == std::string_view("_FillValue"))
       continue;
     const Values given = values_of(variable, name).value_or(Values{});
-    for (Number number : encoding.as_stored(given, variable.type)) {
+    for (const Number mark : encoding.as_stored(given, variable.type)) {
+      Number number = mark;
       // One that no stored integer equals may be given as it reads once unpacked.
       if (encoding.is_packed() && !holds_exactly(encoding.stored_type, number)) {
         const Number steps = (number - encoding.offset.value_or(0)) / encoding.scale.value_or(1);
         if (std::abs(steps - std::round(steps)) < 0.01L) number = std::round(steps);
       }
-      if (!std::isnan(number) && holds_exactly(encoding.stored_type, number))
+      if (!std::isnan(number) && holds_exactly(encoding.stored_type, number)) {
         missing.push_back(number);
+      } else if (!is_float(given.type) && size_of(given.type) == size_of(variable.type) &&
+                 !is_float(variable.type)) {
+        // It has the other sign, so cells may have been marked with its bits.
+        const Number twin =
+            Values{encoding.stored_type, Values::of(given.type, {mark}).bytes}.numbers().front();
+        if (chosen == Readings::Fill::missing) missing.push_back(twin);
+        if (chosen == Readings::Fill::unknown) doubted = twin;
+      }
     }
   }
   if (doubted && std::ranges::count(missing, *doubted) == 0 &&

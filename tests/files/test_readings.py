@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Any
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
@@ -180,3 +181,12 @@ def test_codes_beyond_float_limits_within_reach_are_not_data(tmp_path: Path, cod
     wanted = np.where(np.isin(stored, codes), NAN, stored / 10)
     check(file, "--limits stored", wanted)
     check(file, "", wanted if 32000 in codes else ASKS)
+
+
+def test_a_mark_of_the_other_sign(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "f", "w") as root:
+        root["v"] = np.array([1, 65534], "u2")
+        root["v"].attrs["_FillValue"] = np.int16(-2)
+    check(tmp_path / "f", "", "--fill missing or --fill data")
+    check(tmp_path / "f", "--fill missing", [1, NAN])
+    check(tmp_path / "f", "--fill data", [1, 65534])
