@@ -7,8 +7,9 @@ that out, and so resume with no operator?
 agree, B has not caught up since, because it would have needed A's report.
 
 One history passes unseen. The cluster is stopped, and A stays down while `tarn recover` resumes B and C. Then B is rolled back to that very stop,
-and C is emptied. The three disks then hold the same bytes as after a plain stop and a new disk, so every design treats the two alike. The same holds if A
-ran meanwhile, but could write nothing. To keep A silent until it can would let one full disk stop the cluster's start.
+and C is emptied. The three disks then hold the same bytes as after a plain stop and a new disk, so every design treats the two alike. It is a
+[stated assumption](../docs/guarantees.md#what-they-assume), and `recovery/seal_of_a_node_that_stayed_down_vouches_for_a_rollback` shows it.
+A node that runs [always voids its seal, or stays silent](bugs/unerased-seal-vouched.md).
 
 **After a crash, no design can.** Compare two histories in which A never stops:
 
@@ -24,4 +25,7 @@ to one rollback. The first is the original form of `recovery/missed_split_and_on
 |---|---|
 | a flag for a clean stop, with equal logs | B is stopped, copied and started, and then A is stopped while idle. Both have the flag and the same log |
 | a token that `tarn down` gives to all nodes | Nodes on several machines are stopped one by one |
+| a note that `tarn recover` leaves beside `cluster.toml` | Nodes on other machines never see it, and on one machine a snapshot takes it back too |
+| telling A later that the others went on | A is down from before that moment until both who knew have forgotten |
+| the log's change time, as a sign of files that were overwritten | A snapshot of the disk takes that back too |
 | taking a refused connection for proof that B had died | A firewall or a proxy refuses connections too |

@@ -13,8 +13,4 @@ its write, as a proved rollback puts every array in doubt.
 
 **Cost.** None.
 
-**What stays.** The case still fails in about a third of its runs. Retired groups now move with their heirs, so one can outlast the rollback on the
-added nodes. The catalog then repeats the split, and some children resume under leaders that it has forgotten, which no program calls.
-
-**Tried and withdrawn.** Having such a leader hand over to a member ended the waits. But in 4 of 35 runs a later write was then partly undone. By
-reading, the repeated split bears children under the IDs of the old ones, and nothing tells the two apart. That must be mended first.
+The case went on failing for [another reason](rollback-beside-added-nodes-stops-a-group.md).

@@ -23,5 +23,4 @@ the common node to be emptied between the two starts. While it runs, it sees bot
 **Tests.** That case, and `Recovery.OneHistoryResumesWhenTheFoundersAreRolledBackBesideTheirHeirs`, which draws 200 orders and delays of starting. Without the fix
 its second seed has two leaders that take writes.
 
-**What stays.** The rollback of most disks is still unseen, and each group resumes on one history or the other. The proof's case stays too, as do added nodes that never
-stopped. `tarn restore --adopt` ends all of these.
+Added nodes that never stopped, and a common node that was emptied, took [a second fix](rollback-beside-added-nodes-stops-a-group.md).

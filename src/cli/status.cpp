@@ -220,6 +220,15 @@ void print_outsiders(const Survey& survey) {
       cli::name_of(std::vector(survey.outsiders.begin(), survey.outsiders.end())));
 }
 
+void print_forgotten(const Survey& survey) {
+  if (survey.forgotten.empty()) return;
+  fmt::print(
+      "The cluster has gone back to before {} joined, and may lack writes that are left only "
+      "there. "
+      "See \"After a rollback\" in docs/operate/restoring.md.\n",
+      cli::name_of(survey.forgotten));
+}
+
 void print_groups(const Survey& survey) {
   const std::string outage = describe_outage(survey);
   const auto degraded = std::ranges::count_if(survey.groups, [&](const GroupSurvey& group) {
@@ -295,6 +304,7 @@ Status show(const StatusOptions& options) {
     print_groups(*state);
     print_racks(state->map);
     print_outsiders(*state);
+    print_forgotten(*state);
     for (const std::string& line : describe_troubles(state->nodes, state->map))
       fmt::print("{}\n", line);
     if (doubted) print_doubted(*doubted);

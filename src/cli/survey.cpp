@@ -56,7 +56,8 @@ void leave_out_forgotten(Connection& connection, const Statuses& nodes,
 Result<catalog::ClusterMap> newest_map(Connection& connection, const Statuses& nodes) {
   NodesByVersion newest_first;
   for (const auto& [id, status] : nodes) {
-    if (status.ok()) newest_first.emplace(status->store.map_version, id);
+    if (status.ok())
+      newest_first.emplace(status->store.is_forgotten ? 0 : status->store.map_version, id);
   }
   if (newest_first.empty()) return explain_silence(connection, nodes);
   leave_out_forgotten(connection, nodes, newest_first);
@@ -100,6 +101,7 @@ void follow_members(Connection& connection, Survey& survey) {
     if (status.ok() && status->store.map_version > survey.map.version &&
         !status->store.replicas.empty() && catalog::find_member(survey.map, id) == nullptr)
       survey.rivals.push_back(id);
+    if (status.ok() && status->store.is_forgotten) survey.forgotten.push_back(id);
   }
   keep_later_nodes(connection, survey);
   connection.set_nodes(node::nodes_of(survey.map));

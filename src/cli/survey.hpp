@@ -44,7 +44,8 @@ struct Survey {
   std::map<NodeId, Result<node::NodeStatus>> nodes;
   std::vector<GroupSurvey> groups;  // The catalog first.
   std::map<ProgramId, ProgramSurvey> programs;
-  std::set<NodeId> outsiders;  // The file lists them and they answer, but they are not members.
+  std::vector<NodeId> forgotten;  // See catalog::Belonging.
+  std::set<NodeId> outsiders;     // The file lists them and they answer, but they are not members.
   // Forgotten nodes that still serve replicas by a map of a higher version, which programs prefer.
   std::vector<NodeId> rivals;
   catalog::ClusterMap known_map;  // As a node gave it. `map` also has what the file says.

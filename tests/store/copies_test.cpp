@@ -128,6 +128,23 @@ TEST_F(Copies, ThatWereAdoptedServeAndTheirOwnCopiesDoNot) {
   expect_all_to_wait();
 }
 
+TEST_F(Copies, ThatWereAdoptedResumeBesideALongerOneThatWasNot) {
+  const Caller caller = connect("");
+  world.run_for(1s);
+  for (const NodeId node : {NodeId{1}, NodeId{2}}) crash(node);
+  caller.client.element(GroupId{0}, op(blocks::ElementOp::Kind::kWrite, array, GroupId{0}, 1),
+                        [](const auto&) {});
+  world.run_for(100ms);
+  caller.process.crash();
+  const replication::ReplicaStatus leader = servers.at(NodeId{0})->host().status().front();
+  ASSERT_GT(leader.last_index, leader.commit_index);
+  put_back(back_up(), three);
+  adopt(three);
+  put_back(back_up(), {NodeId{0}});
+  restart(three);
+  add_everywhere(0, 1);
+}
+
 TEST_F(Copies, OfTwoAgesWaitIfMostAreTheOlderUntilALossIsAccepted) {
   add_everywhere(1, 1);
   restart(three);

@@ -92,6 +92,17 @@ TEST_F(Seals, AreGoneBeforeTheirNodesHelpAnotherToResume) {
   expect_no_loss_unasked(snapshot);
 }
 
+TEST_F(Seals, ThatCannotBeRemovedLetNoPeerResumeUnasked) {
+  stop({kA, kB, kC});
+  start({kA});
+  disk(kA).stop_after(0, [] {});
+  start({kB, kC});
+  EXPECT_EQ(get(*user, array, kGroup).code(), Code::kNoMajority);
+  for (const NodeId node : {kB, kC})
+    net::call(user->process, {node}, server::ForceRecovery{}, {}, [](const auto&) {});
+  EXPECT_THAT(get(*user, array, kGroup), Gives(1));
+}
+
 TEST_F(Seals, SayNothingOfASecondRestart) {
   stop({kA, kB, kC});
   const sim::Disk::Image snapshot = disk(kB).image();

@@ -166,7 +166,13 @@ struct ChangeMembers {
     std::set<NodeId> nodes;
     TARN_FIELDS(nodes)
   } more_drained;
-  TARN_FIELDS(add, drain, more, more_drained)
+  // Set by the catalog's leader, for ClusterMap::arrivals.
+  struct Arrival {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::uint64_t token = 0;
+    TARN_FIELDS(token)
+  } arrival;
+  TARN_FIELDS(add, drain, more, more_drained, arrival)
 
   std::set<NodeId> drained() const {
     std::set<NodeId> all = more_drained.nodes;

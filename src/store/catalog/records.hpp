@@ -91,8 +91,14 @@ struct ClusterMap {
     std::uint64_t version = 0;  // The first that came after it.
     TARN_FIELDS(version)
   } last_loss;
+  // A random token for each node that was ever added. One that a catalog lacks, it has forgotten.
+  struct Arrivals {
+    static constexpr std::uint32_t kSinceFormat = 6;
+    std::map<NodeId, std::uint64_t> tokens;
+    TARN_FIELDS(tokens)
+  } arrivals;
   TARN_FIELDS(version, members, catalog, groups, groups_per_share, moves, leaving, users,
-              unshared_at, admissions, splits, last_loss)
+              unshared_at, admissions, splits, last_loss, arrivals)
 
   // The groups that hold blocks.
   GroupRange last_tier() const {

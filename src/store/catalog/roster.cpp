@@ -102,6 +102,7 @@ Status Roster::change(const ChangeMembers& change) {
   for (const Member& member : change.added()) {
     map_.members.push_back(member);
     highest_id_ = member.id;
+    if (change.arrival.token != 0) map_.arrivals.tokens[member.id] = change.arrival.token;
   }
   map_.leaving.merge(change.drained());
   publish();

@@ -4,6 +4,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
+#include "store/catalog/belonging.hpp"
 #include "store/catalog/broadcast.hpp"
 #include "store/catalog/freezer.hpp"
 #include "store/catalog/hidden_names.hpp"
@@ -123,6 +124,8 @@ struct Service::Parts {
         options(std::move(given)),
         cache(std::move(first), options.on_map),
         router(transport, cache.holders(), kRouterDeadline),
+        belonging(self, transport.scheduler(), host, cache, router,
+                  [this](std::uint64_t sign) { report_rollback(sign); }),
         rights(transport, cache, host),
         lengths(transport, cache),
         replica(
@@ -232,6 +235,8 @@ struct Service::Parts {
       if (auto* start = std::get_if<StartCopy>(&change.edit)) start->old_names.are_known = true;
       if (auto* undelete = std::get_if<Undelete>(&change.edit))
         undelete->old_names.are_known = true;
+      if (auto* members = std::get_if<ChangeMembers>(&change.edit))
+        members->arrival.token = transport.scheduler().random() | 1U;
       const auto entry = std::make_shared<const entry::Apply>(
           entry::Apply{std::move(change),
                        caller.user,
@@ -346,11 +351,11 @@ struct Service::Parts {
     });
   }
 
-  void remember_map() {
-    if (remembered && remembered->version >= cache.map().version) return;
-    remembered = cache.map();
-    const Buffer bytes = encode_entry(entry::Found{cache.map()});
-    host.set_label(replication::Label::kMap, std::string(bytes.text()));
+  void report_rollback(std::uint64_t sign) {
+    if (!rollbacks.insert(sign).second) return;
+    spdlog::error(
+        "some nodes' disks have gone back, and lack saved writes. Every array is put in doubt");
+    report(blocks::Loss::of_rollback(sign));
   }
 
   bool is_short_for(RoomFor need) const {
@@ -387,8 +392,9 @@ struct Service::Parts {
       if (const auto map = wire::decode<ClusterMap>(probe.map)) cache.learn(*map);
       if (cache.map().version >= probe.version) {
         rights.note_map_is_fresh();
-        remember_map();
+        belonging.remember_map();
       }
+      if (Status standing = belonging.standing(); !standing.ok()) return done(std::move(standing));
       rights.note_own(probe.next_ids);
       lengths.note_leader(probe.era, probe.next_ids);
       reshaper.drop_departed();
@@ -434,6 +440,7 @@ struct Service::Parts {
   ServiceOptions options;
   MapCache cache;
   blocks::Router router;
+  Belonging belonging;
   Rights rights;
   Lengths lengths;
   Replica replica;
@@ -446,7 +453,6 @@ struct Service::Parts {
   std::uint64_t proven_version = 0;
   std::set<std::uint64_t> rollbacks;                  // That it has reported.
   std::optional<std::pair<Absences, Time>> absences;  // With when it heard of them.
-  std::optional<ClusterMap> remembered;               // In the log.
   std::shared_ptr<Steward> steward;                   // Only while this node leads the catalog.
 };
 
@@ -464,17 +470,14 @@ std::unique_ptr<replication::StateMachine> Service::make_state_machine() {
 const ClusterMap& Service::map() const { return parts_->cache.map(); }
 
 void Service::read_last_map() {
-  Result<Entry> entry = decode_entry(Buffer::adopt(parts_->host.label(replication::Label::kMap)));
-  if (auto* found = entry.ok() ? std::get_if<entry::Found>(&*entry) : nullptr)
-    parts_->remembered = std::move(found->first);
-  if (parts_->remembered) parts_->proven_version = parts_->remembered->version;
-  // Earlier releases logged none, but a replica of the catalog has one all the same.
-  const ClusterMap& applied = parts_->replica.state().map();
-  if (!parts_->remembered && applied.version > 0) parts_->remembered = applied;
+  parts_->belonging.read_last_map(parts_->replica.state().map());
+  const auto& map = parts_->belonging.remembered();
+  if (map && !parts_->host.label(replication::Label::kMap).empty())
+    parts_->proven_version = map->version;
 }
 
 void Service::recall_map() {
-  if (parts_->remembered) parts_->cache.learn(*parts_->remembered);
+  if (const auto& map = parts_->belonging.remembered()) parts_->cache.learn(*map);
 }
 
 void Service::recall_map(const ClusterMap& map) { parts_->cache.learn(map); }
@@ -484,11 +487,10 @@ void Service::has_left(GroupId group, NodeId node, Done<bool> done) {
 }
 
 void Service::report_rollback(std::uint64_t sign) {
-  if (!parts_->rollbacks.insert(sign).second) return;
-  spdlog::error(
-      "some nodes' disks have gone back, and lack saved writes. Every array is put in doubt");
-  parts_->report(blocks::Loss::of_rollback(sign));
+  if (!parts_->belonging.may_be_forgotten()) parts_->report_rollback(sign);
 }
+
+Belonging& Service::belonging() { return parts_->belonging; }
 
 void Service::tidy() { parts_->janitor.note_idleness(); }
 

@@ -18,6 +18,7 @@ class StateMachine;
 
 namespace tarn::catalog {
 
+class Belonging;
 class Lengths;
 class Rights;
 
@@ -84,6 +85,7 @@ class Service {
   void recall_map();
   // The same for one that another node remembers, if it is newer.
   void recall_map(const ClusterMap& map);
+  Belonging& belonging();
   Rights& rights();
   Lengths& lengths();
   // See server::Server::tidy.

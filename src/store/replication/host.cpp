@@ -15,6 +15,8 @@ namespace tarn::replication {
 namespace {
 
 constexpr Duration kLongestTurn = std::chrono::milliseconds(20);
+// The seal in the log counts only beside this empty file, which even a full disk can remove.
+constexpr const char* kSealFile = "seal";
 
 // Whether the sender takes the receiver for a member: newly added, or its disk was emptied. Only a
 // leader's word is current, so no other brings back a replica that was dropped.
@@ -46,6 +48,7 @@ class NodeHost final : public Host {
         scheduler_(transport.scheduler()),
         factory_(std::move(factory)),
         options_(options),
+        disk_(disk),
         origin_(disk.origin()),
         log_(scheduler_, disk, options.segment_bytes, [this](GroupId id) { checkpoint(id); }) {}
 
@@ -71,7 +74,11 @@ class NodeHost final : public Host {
     }
     is_sealed_ = true;
     if (seal.groups.empty() || !log_.health().ok()) return scheduler_.post(std::move(done));
-    save_label(Label::kSeal, std::string(wire::encode_flat(seal).text()), std::move(done));
+    save_label(
+        Label::kSeal, std::string(wire::encode_flat(seal).text()), [this, done = std::move(done)] {
+          scheduler_.offload(
+              [&disk = disk_] { std::ignore = disk.open(kSealFile, {.create = true}); }, done);
+        });
   }
 
   void set_founding(FoundingId founding) override {
@@ -227,6 +234,10 @@ class NodeHost final : public Host {
     return affected;
   }
 
+  void recover_again(GroupId group) override {
+    if (caught_up(group)) touch(group)->raft().recover_again(self_);
+  }
+
   void overrule(GroupId group) override {
     if (find(group) != nullptr && !find(group)->raft().is_proof()) empty(group);
   }
@@ -247,6 +258,9 @@ class NodeHost final : public Host {
   Status load(const storage::Log::Histories& histories, Provenance provenance) {
     for (const auto& [group, history] : histories)
       if (is_label(group)) labels_[group] = label_in(history);
+    const auto seal_files = disk_.list(kSealFile);
+    if (!seal_files.ok()) return seal_files.status();
+    has_old_seal_ = !seal_files->empty();
     const Seal seal = wire::decode<Seal>(Buffer::adopt(label(Label::kSeal))).value_or(Seal{});
     for (const auto& [group, history] : histories) {
       if (is_label(group)) continue;
@@ -266,7 +280,7 @@ class NodeHost final : public Host {
       stored->is_adopted =
           stored->condition == Condition::kIntact && is_copy(*stored, Provenance::kUnknown);
       for (const NodeId voter : stored->entries.members().voters) {
-        if (seal.groups.contains(group) && seal.runs.contains(voter) &&
+        if (has_old_seal_ && seal.groups.contains(group) && seal.runs.contains(voter) &&
             !histories.at(group_of(Label::kSeal)).damaged)
           stored->seal[voter] = seal.runs.at(voter);
       }
@@ -297,6 +311,7 @@ class NodeHost final : public Host {
             return;
           runs_.hear(caller.address.node, bundle.run);
           break_seal();
+          if (bundle.turns_away) options_.on_turned_away();
           for (auto& [group, message] : bundle.messages) {
             receive(caller.address.node, group, std::move(message));
           }
@@ -313,12 +328,16 @@ class NodeHost final : public Host {
 
   // A seal says that the node has helped no peer to resume since, so answers wait until it is gone.
   void break_seal() {
-    if (label(Label::kSeal).empty()) return;
-    is_breaking_seal_ = true;
-    save_label(Label::kSeal, {}, [this] {
-      is_breaking_seal_ = false;
-      advance_soon();
-    });
+    if (!has_old_seal_ || std::exchange(is_breaking_seal_, true)) return;
+    set_label(Label::kSeal, {});
+    const auto removed = std::make_shared<Status>();
+    scheduler_.offload([&disk = disk_, removed] { *removed = disk.remove(kSealFile); },
+                       lifetime_.guard([this, removed] {
+                         is_breaking_seal_ = false;
+                         has_old_seal_ = !removed->ok();
+                         if (has_old_seal_) bundles_.clear();
+                         advance_soon();
+                       }));
   }
 
   void add(GroupId group, Stored stored, std::unique_ptr<StateMachine> machine) {
@@ -366,7 +385,12 @@ class NodeHost final : public Host {
 
   void receive(NodeId from, GroupId group, Message message) {
     if (from == self_) return;
-    if (find(group) == nullptr && calls_for_replica(message, dropped_.contains(group))) {
+    if (!may_hear(from, group, message)) {
+      bundles_[{from, net::Lane::kControl}].turns_away = true;
+      advance_soon();
+      // An emptied node says that it is, so that the operator can be asked.
+      if (find(group) != nullptr || !label(Label::kMap).empty()) return;
+    } else if (find(group) == nullptr && calls_for_replica(message, dropped_.contains(group))) {
       add(group, {}, factory_(group));
     }
     if (Replica* replica = touch(group)) {
@@ -378,6 +402,21 @@ class NodeHost final : public Host {
       enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = dropped}}});
       advance_soon();
     }
+  }
+
+  // A stranger may be of a history that the cluster has lost, which no answer must help to resume.
+  bool may_hear(NodeId from, GroupId group, const Message& message) const {
+    if (std::holds_alternative<Report>(message.body)) return true;
+    const auto knows = [&](GroupId by) {
+      return find(by) != nullptr && find(by)->raft().knows(from);
+    };
+    if (knows(group) || std::ranges::any_of(message.forebears, knows) ||
+        (label(Label::kMap).empty() && knows(kCatalogGroup)))
+      return true;
+    // These can tell it whether it is.
+    const bool can_judge = caught_up(group) || dropped_.contains(group);
+    return (can_judge && std::holds_alternative<Query>(message.body)) ||
+           options_.may_meet(group, from);
   }
 
   // A node that has merely missed a split has lost nothing of the children.
@@ -414,8 +453,9 @@ class NodeHost final : public Host {
       for (const auto& [group, replica] : replicas_) {
         Raft& raft = touch(group)->raft();
         std::vector<NodeId> slow;
-        std::ranges::copy_if(raft.entries().members().voters, std::back_inserter(slow),
-                             [this](NodeId node) { return transport_.avoids(node); });
+        std::ranges::copy_if(
+            raft.entries().members().voters, std::back_inserter(slow),
+            [this](NodeId node) { return transport_.avoids(node) || options_.is_outsider(node); });
         raft.set_slow(std::move(slow));
         raft.tick();
         if (const Sign sign = raft.lost_history(); sign != 0) report_rollback(sign);
@@ -462,7 +502,7 @@ class NodeHost final : public Host {
       }
     }
     hurry_later();
-    if (!is_breaking_seal_ || !log_.health().ok()) send_bundles();
+    if (!is_breaking_seal_) send_bundles();
     for (const Task& answer : answers) answer();
   }
 
@@ -558,12 +598,14 @@ class NodeHost final : public Host {
   Scheduler& scheduler_;
   StateMachineFactory factory_;
   HostOptions options_;
+  storage::Disk& disk_;
   storage::Origin origin_;
   storage::Log log_;
 
   bool started_ = false;
   Run run_ = scheduler_.random();
   LatestRuns runs_;
+  bool has_old_seal_ = false;
   bool is_breaking_seal_ = false;
   bool is_sealed_ = false;
   FoundingId founding_{};

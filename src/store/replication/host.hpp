@@ -184,6 +184,12 @@ struct HostOptions {
   // Called at each tick for each sign that disks have gone back with no loss accepted: a replica is
   // astray, or is of adopted backups of different ages. The number tells one sign from another.
   std::function<void(std::uint64_t)> on_rollback = [](std::uint64_t) {};
+  // Whether to hear a node that the replica here, if there is one, doesn't know as a member.
+  std::function<bool(GroupId, NodeId)> may_meet = [](GroupId, NodeId) { return true; };
+  // Called whenever a peer has refused that to this node.
+  std::function<void()> on_turned_away = [] {};
+  // Such a node leads a group only until another voter can.
+  std::function<bool(NodeId)> is_outsider = [](NodeId) { return false; };
 };
 
 // All members are called on the scheduler's loop, and no callback runs before its call returns.
@@ -287,6 +293,10 @@ class Host {
   // may know nothing of it, and would resume from a worse log.
   virtual void expect_voters(const std::map<GroupId, std::vector<NodeId>>& groups) = 0;
 
+  // Has the replica compare its log with its voters' before it takes any more part, as after a
+  // restart.
+  virtual void recover_again(GroupId group) = 0;
+
   // For a group that is to resume from another history: replaces the replica by an empty, damaged
   // one.
   virtual void overrule(GroupId group) = 0;
@@ -298,7 +308,7 @@ class Host {
   virtual bool drop(GroupId group, const std::vector<NodeId>& successors) = 0;
 };
 
-// Serves methods 100 to 199, and names its files "log.*". `transport` and `disk`
+// Serves methods 100 to 199, and names its files "log.*" and "seal". `transport` and `disk`
 // outlive the host.
 std::unique_ptr<Host> make_host(NodeId self, net::Transport& transport, storage::Disk& disk,
                                 StateMachineFactory factory, HostOptions options = {});

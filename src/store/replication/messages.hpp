@@ -208,8 +208,9 @@ struct Bundle {
   static constexpr net::Method kMethod = 100;
   FoundingId founding{};
   std::vector<std::pair<GroupId, Message>> messages;
-  Run run = 0;  // The sender's.
-  TARN_FIELDS(founding, messages, run)
+  Run run = 0;              // The sender's.
+  bool turns_away = false;  // It has ignored a message. See HostOptions::may_meet.
+  TARN_FIELDS(founding, messages, run, turns_away)
 };
 
 }  // namespace tarn::replication

@@ -53,6 +53,8 @@ std::optional<Snapshot> Raft::receive(NodeId from, Message message) {
     on_report(from, message.term, std::move(*report));
   } else if (recovery_ && !recovery_->verdict) {
     hold_back(from, std::move(message));
+  } else if (must_vet(from, message)) {
+    question_stranger(from);
   } else if (const auto* request = std::get_if<VoteRequest>(&body)) {
     request->stamp ? on_vote(from, message.term, *request)
                    : on_pre_vote(from, message.term, *request);

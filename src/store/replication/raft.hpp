@@ -53,6 +53,8 @@ class Raft {
   }
   // See Host::force_recovery. False if it changes nothing.
   bool force_recovery(bool accept_loss);
+  // See Host::recover_again. It asks `peer` too.
+  void recover_again(NodeId peer);
   // See Host::drop.
   bool may_yield_to(const std::vector<NodeId>& successors);
 
@@ -84,6 +86,8 @@ class Raft {
   LogIndex commit() const { return local_.commit; }
   const Entries& entries() const { return local_.entries; }
   bool caught_up() const { return !recovery_; }
+  // Whether its log, or the best that it has heard of since it started, has that node as a member.
+  bool knows(NodeId node) const;
   // Whether it is known to hold all that it has promised.
   bool may_seal() const { return !recovery_ || recovery_->survey.do_seals_vouch_for(local_.self); }
   // Whether some voter has shown that its log is of another history,
@@ -220,7 +224,6 @@ class Raft {
   void on(NodeId from, const Unheard& unheard);
   void on(NodeId from, const Query& query);
   void on_report(NodeId from, Term term, Report report);
-  void recover_again(NodeId peer);
   void hold_back(NodeId from, Message message);
   void review_survey();
   void check_floor();
@@ -239,6 +242,9 @@ class Raft {
   bool have_most_restarted() const;
   void question_restarted();
   void hear_restarted(NodeId from, const Report& report);
+  bool must_vet(NodeId from, const Message& message) const;
+  void question_stranger(NodeId node);
+  void hear_stranger(NodeId from, const Report& report);
 
   const HostOptions& options_;
   Incarnation incarnation_;
@@ -274,6 +280,9 @@ class Raft {
   Runs seal_;  // Until a peer starts that may have been part of the resumed group.
   std::optional<Recovery> recovery_;
   std::map<NodeId, Restart> restarted_;
+  // The strangers that would lead it, each with the incarnation whose log agrees with its own, or
+  // 0.
+  std::map<NodeId, Incarnation> vetted_;
   Term term_at_start_ = 0;  // The highest that any reporter had when the replica first knew enough.
   LogIndex floor_at_start_ = 0;  // No later entry was committed before this incarnation began.
   // Set from an accepted loss until this replica leads, or has a commit of its leader's term.

@@ -122,4 +122,40 @@ void Raft::hear_restarted(NodeId from, const Report& report) {
     recover_again(from);
 }
 
+bool Raft::knows(NodeId node) const {
+  const auto has_it = [node](const Membership& members) {
+    return contains(members.voters, node) || contains(members.learners, node);
+  };
+  return has_it(local_.entries.members()) || (recovery_ && has_it(recovery_->survey.members()));
+}
+
+// It has either joined while this replica lagged, or is of a history that a rollback has lost.
+bool Raft::must_vet(NodeId from, const Message& message) const {
+  const Message::Body& body = message.body;
+  const bool would_lead =
+      std::holds_alternative<Append>(body) || std::holds_alternative<Chunk>(body) ||
+      std::holds_alternative<VoteRequest>(body) || std::holds_alternative<Resignation>(body);
+  return would_lead && local_.commit > 0 && !knows(from) &&
+         !(vetted_.contains(from) && vetted_.at(from) == message.sender);
+}
+
+// Two histories differ only once each has a commit of its own.
+void Raft::question_stranger(NodeId node) {
+  if (may_be_resuming()) return;
+  vetted_.try_emplace(node);
+  send(node, Query{incarnation_, false, excerpt_of(local_.entries, local_.commit)});
+}
+
+// One of another history is made to recover, which it can't without this replica. So it stops
+// leading.
+void Raft::hear_stranger(NodeId from, const Report& report) {
+  if (!vetted_.contains(from)) return;
+  if (is_contradicted_by(report) && epoch_of(report.log.last.term) <= epoch_of_commit()) {
+    vetted_.erase(from);
+    send(from, Unheard{report.reporter, true});
+  } else {
+    vetted_[from] = report.reporter;
+  }
+}
+
 }  // namespace tarn::replication

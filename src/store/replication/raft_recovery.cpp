@@ -169,6 +169,7 @@ void Raft::on(NodeId from, const Query& query) {
 
 void Raft::on_report(NodeId from, Term term, Report report) {
   if (report.asker != incarnation_) return;
+  hear_stranger(from, report);
   if (!recovery_) return hear_restarted(from, report);
   if (recovery_->reached_floor) return;
   // Its query is on the way, and a change of stamp then could spoil the first election.
@@ -187,6 +188,11 @@ void Raft::on_report(NodeId from, Term term, Report report) {
 }
 
 void Raft::hold_back(NodeId from, Message message) {
+  // A later member that never stopped sends no query, and must be treated as one that does.
+  if (must_vet(from, message)) {
+    if (may_be_resuming()) return;
+    recovery_->strangers.try_emplace(from);
+  }
   if (!recovery_->survey.nodes_to_ask().contains(from)) ask_for_report(from);
   recovery_->survey.include(from);
   if (!std::holds_alternative<Chunk>(message.body)) recovery_->held = {from, std::move(message)};

@@ -142,6 +142,13 @@ std::optional<Survey::Verdict> Survey::verdict() const {
   if (after_loss && !(accepts_loss_ && is_expected && all_have_reported())) return std::nullopt;
   const Report& best = best_report();
   Verdict verdict{.floor = floor.value_or(best.last), .after_loss = after_loss};
+  // A copy that was not adopted has nobody's word, so it could never lead the others to its end.
+  if (is_of_backups_ && !floor && !after_loss) {
+    verdict.floor = {};
+    for (const auto& [node, answer] : answers_)
+      if (at_least(node, Condition::kIntact))
+        verdict.floor = std::max(verdict.floor, answer.report.last);
+  }
   // After a loss is accepted, the new log must soon pass every tombstone, which is kept for good.
   for (const auto& [node, answer] : answers_) {
     verdict.term = std::max({verdict.term, answer.term, answer.report.dropped.term});

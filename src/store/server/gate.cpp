@@ -7,6 +7,7 @@
 #include "store/blocks/readers.hpp"
 #include "store/blocks/steps.hpp"
 #include "store/blocks/waiters.hpp"
+#include "store/catalog/belonging.hpp"
 #include "store/catalog/rights.hpp"
 
 namespace tarn::server {
@@ -187,6 +188,8 @@ void Gate::serve(net::Method method, net::Handler handler) {
           const net::Caller& caller, Buffer bytes, net::Responder respond) {
         if (caller.role == net::Caller::Role::kNode && caller.user.empty())
           return handler(caller, std::move(bytes), std::move(respond));
+        if (const Status standing = catalog_().belonging().standing(); !standing.ok())
+          return respond(standing);
         Result<Demand> demand = rule(bytes);
         if (caller.user.empty()) {
           return catalog_().rights().check(

@@ -30,8 +30,9 @@ struct NodeStatus {
   bool is_full = false;  // It has lately refused a block for lack of room.
   std::vector<blocks::Reader> readers;
   std::set<GroupId> undivided;  // See blocks::Estate.
+  bool is_forgotten = false;    // See catalog::Belonging.
   TARN_FIELDS(node, map_version, log_health, replicas, blobs, hot_blocks, incomplete, refusal,
-              is_full, readers, undivided)
+              is_full, readers, undivided, is_forgotten)
 };
 
 // kBusy while the node is still reading its disk.

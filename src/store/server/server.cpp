@@ -5,6 +5,7 @@
 #include "store/blobs/service.hpp"
 #include "store/blocks/room.hpp"
 #include "store/blocks/service.hpp"
+#include "store/catalog/belonging.hpp"
 #include "store/catalog/gather.hpp"
 #include "store/catalog/lengths.hpp"
 #include "store/catalog/placement.hpp"
@@ -54,6 +55,14 @@ struct Server::Parts {
 
   replication::HostOptions with_witness(replication::HostOptions options) {
     options.on_rollback = [this](std::uint64_t sign) { catalog.report_rollback(sign); };
+    options.may_meet = [this](GroupId group, NodeId stranger) {
+      return catalog.belonging().may_meet(group, stranger);
+    };
+    options.on_turned_away = [this] { catalog.belonging().check(); };
+    options.is_outsider = [this](NodeId node) {
+      return node == self ? !catalog.belonging().standing().ok()
+                          : !catalog.belonging().is_member(node);
+    };
     return options;
   }
 
@@ -225,6 +234,9 @@ NodeStatus Server::status() {
   for (const auto& [group, estate] : estates())
     if (estate.is_undivided) status.undivided.insert(group);
   if (status.log_health.ok()) status.log_health = parts_->disk_health();
+  const Status standing = parts_->catalog.belonging().standing();
+  status.is_forgotten = !standing.ok();
+  if (status.is_forgotten) status.log_health = standing;
   // Another founding's replicas and map must not be taken for the cluster's.
   if (const Status& refusal = parts_->founding.refusal(); !refusal.ok()) {
     status.map_version = 0;

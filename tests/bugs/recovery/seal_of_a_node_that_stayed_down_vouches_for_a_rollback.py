@@ -1,4 +1,7 @@
-"""One disk is rolled back and another emptied, while the third node has been down. A read gives the saved value or an error."""
+"""One disk is rolled back and another emptied, while the third node has been down. A read gives the saved value or an error.
+
+No design can tell this from a disk that is replaced in a stopped cluster. See journal/seals.md.
+"""
 
 # Open bug: expected to fail.
 

@@ -1,7 +1,5 @@
 """One disk is rolled back and another emptied, while the third has been unwritable. A read gives the saved value or an error."""
 
-# Open bug: expected to fail.
-
 import time
 
 from _nodes import client, prepare, roll_back, settle, start, status, until

@@ -1,12 +1,9 @@
 """After the founders' disks are rolled back in place and not adopted, nodes that were added since undo no later write.
 
 Cause: a group that had moved to the added nodes had two majorities, and one replica's reports let both resume.
-That is fixed. But a retired group may now outlast the rollback on the added nodes, and its children are then led by nodes that no program calls.
 """
 
-# Open bug: expected to fail.
-
-from _nodes import client, is_healthy, kill, prepare, roll_back, start, status, until
+from _nodes import accept_arrays, client, is_healthy, kill, prepare, roll_back, start, status, until
 from rig import TARN, Cluster, must, verdict
 
 cluster = Cluster(3)
@@ -27,25 +24,21 @@ roll_back(cluster, "backup", 0, 1, 2)
 start(cluster, *range(5))
 if not until(lambda: status(cluster)["serving"], 30):
     verdict(False, f"some groups don't serve: {cluster.tarn('status').stdout}")
-doubts_left = 5  # Each node can prove the rollback once.
-
-
-def once_accepted(code: str) -> str:
-    """The proof of a rollback puts the array in doubt. No other failure is excused."""
-    global doubts_left
-    while "is in doubt" in (said := client(cluster, code, limit=30)) and doubts_left:
-        doubts_left -= 1
-        cluster.tarn("accept", "--all")
-    return said
-
-
-if said := once_accepted("tarn.open('a')[...] = 3"):
-    verdict(False, f"the write {said}")
+# The added nodes prove that saved writes are lost. That must be shown, and only once.
+if not until(
+    lambda: "before nodes 3-4 joined" in cluster.tarn("status").stdout
+    and status(cluster)["arrays_in_doubt"],
+    30,
+):
+    verdict(False, f"the rollback is not shown: {cluster.tarn('status').stdout}")
+accept_arrays(cluster)
+if said := client(cluster, "a = tarn.open('a'); assert (a[...] == 1).all(); a[...] = 3", limit=30):
+    verdict(False, f"the first use {said}")
 for node in range(3):
     kill(cluster, node)
     start(cluster, node)
     until(lambda: status(cluster)["nodes"][node]["state"] == "up", 10)
-    found = once_accepted("print(np.unique(tarn.open('a')[...]))")
+    found = client(cluster, "print(np.unique(tarn.open('a')[...]))", limit=30)
     if found != "[3]":
         print(cluster.tarn("status").stdout)
         verdict(False, f"3 was saved throughout, and after node {node}'s restart: {found}")
