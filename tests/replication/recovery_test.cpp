@@ -350,7 +350,13 @@ TEST(Recovery, ACorruptLogIsRepairedFromPeers) {
     for (int i = 0; i < 3; ++i) ASSERT_TRUE(cluster.disk(0).corrupt());
     for (const std::uint32_t node : {0, 1, 2}) cluster.start(node);
     cluster.world().run_for(seconds(1));
-    for (const std::uint32_t node : {1, 2}) cluster.host(node).force_recovery();
+    // Damage that the log doesn't show, as in a last frame, needs no operator.
+    const auto damaged = cluster.status(0, kGroup);
+    for (const std::uint32_t node : {1, 2}) {
+      const bool waits = cluster.status(node, kGroup)->awaits_operator;
+      EXPECT_EQ(waits, !damaged || !damaged->is_whole) << "seed " << seed;
+      if (waits) cluster.host(node).force_recovery();
+    }
     ASSERT_TRUE(cluster.settle()) << "seed " << seed;
     EXPECT_EQ(cluster.read_at(0), Code::kOk);
   }

@@ -38,6 +38,18 @@ class Copies : public StoreTest {
     world.run_for(3s);
   }
 
+  // After a crash, nothing shows that the other two stores were not rolled back. Seals do.
+  void restart_all_beside(NodeId odd_one, bool after_crash) {
+    for (const NodeId node : three) {
+      if (node != odd_one && !after_crash) stop({node});
+    }
+    restart(three);
+    if (!after_crash) return;
+    expect_all_to_wait();
+    vouch();
+    world.run_for(3s);
+  }
+
   void add_everywhere(blocks::Bits amount, blocks::Bits expected) {
     const Caller caller = connect("");
     for (std::uint32_t group = 0; group < first.groups.size(); ++group)
@@ -64,15 +76,14 @@ class Copies : public StoreTest {
   Backup monday;
 };
 
-TEST_F(Copies, OneAtATimeCatchUpAndBecomeOriginals) {
+class CopiesBesideRestarts : public Copies, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(StopOrCrash, CopiesBesideRestarts, testing::Bool());
+
+TEST_P(CopiesBesideRestarts, OneAtATimeCatchUpAndBecomeOriginals) {
   for (const NodeId node : three) {
     add_everywhere(1, 1 + number(node));
     put_back(monday, {node});
-    restart(node == NodeId{1} ? three : std::vector{node});
-    if (node == NodeId{1}) {
-      vouch();
-      world.run_for(3s);
-    }
+    node == NodeId{1} ? restart_all_beside(node, GetParam()) : restart({node});
     EXPECT_THAT(server::provenance_of(disk(node)), Gives(server::Provenance::kOriginal));
   }
   restart(three);
@@ -169,7 +180,7 @@ TEST_F(Copies, OfTwoAgesWaitIfMostAreTheOlderUntilALossIsAccepted) {
   add_everywhere(0, 2);
 }
 
-TEST_F(Copies, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
+TEST_P(CopiesBesideRestarts, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
   const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
   for (const int machine : {3, 4}) {
     ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), std::nullopt),
@@ -191,9 +202,7 @@ TEST_F(Copies, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
     ASSERT_THAT(disk(node).remove(disk(node).list("founding.")->at(0)), IsOk());
     EXPECT_EQ(try_to_start(node).code, Code::kInvalid);
     disk(node).wipe();
-    restart(three);
-    vouch();
-    world.run_for(3s);
+    restart_all_beside(node, GetParam());
     EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());
   }
 

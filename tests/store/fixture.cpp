@@ -98,6 +98,15 @@ void StoreTest::crash(NodeId node) {
   disks_[number(node)]->lose_power();
 }
 
+void StoreTest::stop(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    bool is_sealed = false;
+    servers.at(node)->seal([&] { is_sealed = true; });
+    ASSERT_TRUE(world.run_until([&] { return is_sealed; }, 1s));
+    crash(node);
+  }
+}
+
 Caller StoreTest::start_caller(const std::string& user, std::optional<NodeId> near) {
   sim::Process& process = world.start_client(user);
   Tap& tap = process.make<Tap>(process);
@@ -150,6 +159,8 @@ void StoreTest::vouch(Duration patience) {
     return is_asked;
   };
   ASSERT_TRUE(world.run_until(is_awaited, patience));
+  world.run_for(kRepairAfter / 2);
+  ASSERT_TRUE(is_awaited()) << "no operator was needed";
   for (const auto& [node, server] : servers) {
     if (std::ranges::any_of(server->host().status(), &replication::ReplicaStatus::awaits_operator))
       net::call(world.start_client(""), {node}, server::ForceRecovery{}, {}, [](const auto&) {});

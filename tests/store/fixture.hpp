@@ -63,6 +63,8 @@ class StoreTest : public testing::Test {
   // The node is down again if that fails.
   Status try_to_start(NodeId node);
   void crash(NodeId node);
+  // In order, so that each leaves a seal.
+  void stop(const std::vector<NodeId>& nodes);
   // Does to the stores of stopped nodes what `tarn restore --adopt` does.
   void adopt(const std::vector<NodeId>& nodes);
   sim::Disk& disk(NodeId node) { return *disks_[number(node)]; }
@@ -89,7 +91,7 @@ class StoreTest : public testing::Test {
   // Commits a blob that is `value` throughout.
   Status fill(const Caller& caller, ArrayId array, GroupId group, blocks::Bits value);
   // Requires that, within `patience`, groups come to wait beside a lost log, and none for anything
-  // else. The operator then runs `tarn recover`, once.
+  // else, and that they go on waiting. The operator then runs `tarn recover`, once.
   void vouch(Duration patience = 1s);
   // Ends the doubt about every array, after an accepted loss.
   void accept_arrays();

@@ -269,8 +269,10 @@ TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs
   EXPECT_THAT(get(caller, array, kGroup), Gives(7));
 }
 
+enum class BadDisk : std::uint8_t { kOld, kEmptyBesideStops, kEmptyBesideCrashes };
+
 // Node 2 has the first cluster.toml, and its peers of then have been replaced.
-class Heirs : public Founding, public testing::WithParamInterface<bool> {
+class Heirs : public Founding, public testing::WithParamInterface<BadDisk> {
  protected:
   void SetUp() override {
     found({0, 1, 2});
@@ -286,7 +288,7 @@ class Heirs : public Founding, public testing::WithParamInterface<bool> {
     }
     ASSERT_THAT(add(connect(""), array, kGroup, 200), IsOk());
     crash(second);
-    bad_disk = GetParam() ? backup.at(second) : sim::Disk::Image{};
+    bad_disk = GetParam() == BadDisk::kOld ? backup.at(second) : sim::Disk::Image{};
   }
 
   void start_on_bad_disk() {
@@ -301,8 +303,15 @@ class Heirs : public Founding, public testing::WithParamInterface<bool> {
     world.run_for(3s);
   }
 
+  static bool needs_operator() { return GetParam() == BadDisk::kEmptyBesideCrashes; }
+
+  void take_down(const std::vector<NodeId>& nodes) {
+    if (GetParam() == BadDisk::kEmptyBesideStops) return stop(nodes);
+    for (const NodeId node : nodes) crash(node);
+  }
+
   void restart_heirs() {
-    for (const NodeId node : heirs) crash(node);
+    take_down(heirs);
     for (const NodeId node : heirs) start_node(node);
   }
 
@@ -323,7 +332,7 @@ TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfTheFileListsThem) {
   listed = {second, heirs[0], heirs[1]};
   restart_heirs();
   start_on_bad_disk();
-  if (!GetParam()) vouch();
+  if (needs_operator()) vouch();
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
 }
 
@@ -332,23 +341,23 @@ TEST_P(Heirs, ThatRestartedAreHeardAtOnceIfItDoesNot) {
   start_on_bad_disk();
   // They serve once they have given up on the founders that are gone. To connect fails till then.
   world.run_for(net::CallOptions{}.patience + 50ms);
-  if (!GetParam()) vouch();
+  if (needs_operator()) vouch();
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(200));
 }
 
 TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
   for (const NodeId node : heirs) crash(node);
   restore();
-  if (GetParam()) bad_disk = disk(second).image();
+  if (GetParam() == BadDisk::kOld) bad_disk = disk(second).image();
   ASSERT_THAT(add(connect(""), array, kGroup, 3), Gives(0));
-  for (const NodeId node : three) crash(node);
+  take_down(three);
   listed = {second, heirs[0], heirs[1]};
   for (const NodeId node : heirs) EXPECT_EQ(try_to_start(node).code, Code::kInvalid);
   start_on_bad_disk();
   world.run_for(2 * kRepairAfter);
   listed.clear();
   for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
-  GetParam() ? world.run_for(10s) : vouch(10s);
+  needs_operator() ? vouch(10s) : world.run_for(10s);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
@@ -356,9 +365,9 @@ TEST_P(Heirs, ThatMissedARestoreUndoNoLaterWrite) {
 TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
   for (const NodeId node : heirs) world.network().isolate(sim::site_of(node));
   restore();
-  if (GetParam()) bad_disk = disk(second).image();
+  if (GetParam() == BadDisk::kOld) bad_disk = disk(second).image();
   ASSERT_THAT(add(connect(""), array, kGroup, 3), Gives(0));
-  for (const NodeId node : three) crash(node);
+  take_down(three);
   world.network().heal();
   start_on_bad_disk();
   const LogIndex applied = servers.at(second)->host().applied_index(kGroup);
@@ -366,11 +375,13 @@ TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
   EXPECT_EQ(servers.at(second)->host().applied_index(kGroup), applied);
   for (const NodeId node : heirs) crash(node);
   for (const std::uint32_t node : {0, 1}) start_node(NodeId{node});
-  GetParam() ? world.run_for(10s) : vouch(10s);
+  needs_operator() ? vouch(10s) : world.run_for(10s);
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
-INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs,
+                         testing::Values(BadDisk::kEmptyBesideCrashes, BadDisk::kOld,
+                                         BadDisk::kEmptyBesideStops));
 
 TEST_F(Founding, AnEmptiedNodeRejoinsAfterAPowerCutThoughEveryFounderHasLeft) {
   found({0, 1, 2});

@@ -17,15 +17,6 @@ class Seals : public StoreTest {
     EXPECT_THAT(add(*user, array, kGroup, 1), Gives(0));
   }
 
-  void stop(const std::vector<NodeId>& nodes) {
-    for (const NodeId node : nodes) {
-      bool is_sealed = false;
-      servers.at(node)->seal([&] { is_sealed = true; });
-      ASSERT_TRUE(world.run_until([&] { return is_sealed; }, 1s));
-      crash(node);
-    }
-  }
-
   void start(const std::vector<NodeId>& nodes) {
     for (const NodeId node : nodes) start_node(node);
     world.run_for(3s);
