@@ -67,6 +67,7 @@ enum class Reason : std::uint8_t {
   kStaticsChanged = 14,     // By another thread, while the loop ran.
   kWorkersReplaced = 15,    // By the program, after a body of any of its threads had spoilt them.
   kDiskIsFull = 20,         // With kCannotSpill: room that is made on it would help.
+  kCannotStart = 24,        // With any code: a node could not start a worker. Another may.
 };
 
 struct [[nodiscard]] Status {

@@ -71,6 +71,7 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
                {"blobs_found_corrupt", blobs.corrupt_found},
                {"unreachable", Json::array()},
                {"workers", Json::array()}});
+  if (!status->worker_trouble.empty()) json["worker_trouble"] = status->worker_trouble;
   if (const auto rate = status->measurements.link_bytes_per_s) json["link_bytes_per_s"] = *rate;
   if (const auto rate = status->measurements.disk_bytes_per_s) json["disk_bytes_per_s"] = *rate;
   for (std::size_t kind = 0; kind < net::kTrafficKindNames.size(); ++kind)

@@ -58,6 +58,11 @@ std::vector<std::string> describe_troubles(const std::map<NodeId, Result<node::N
           fmt::format("Node {} can't reach {}.{}", number(id), name_of(lost),
                       status->cut_off ? " It is cut off, and programs run without it." : ""));
     }
+    if (!status->worker_trouble.empty()) {
+      lines.push_back(
+          fmt::format("Node {} could not start its latest worker, and was passed over: {}",
+                      number(id), status->worker_trouble));
+    }
     for (const node::WorkerStatus& worker : status->workers) {
       if (!worker.stalled) continue;
       lines.push_back(fmt::format(

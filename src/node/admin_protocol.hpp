@@ -41,8 +41,9 @@ struct NodeStatus {
   placement::Measurements measurements;
   placement::Health health;  // Its view of the whole cluster.
   net::Traffic sent;
+  std::string worker_trouble;  // Why it failed to start a worker, unless it has started one since.
   TARN_FIELDS(pid, uptime_s, threads, confines_workers, workers, store, processor_seconds,
-              unreachable, cut_off, measurements, health, sent)
+              unreachable, cut_off, measurements, health, sent, worker_trouble)
 };
 
 // Fails with kBusy while the node is reading its disk.

@@ -375,7 +375,8 @@ class Node {
                       .cut_off = transport_->is_cut_off(),
                       .measurements = health_->measurements(),
                       .health = health_->health(),
-                      .sent = transport_->sent()};
+                      .sent = transport_->sent(),
+                      .worker_trouble = supervisor_->trouble(caller)};
   }
 
   NodeOptions options_;

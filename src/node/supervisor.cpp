@@ -27,6 +27,7 @@ constexpr std::size_t kLeastLapseSeconds = 3;
 constexpr std::size_t kNodesPerLapseSecond = 100;
 constexpr int kIdleLapseTicks = 240;
 constexpr int kMostPausedTicks = 60;  // No program waits so long for one.
+constexpr int kMostStartingTicks = 8;
 constexpr int kIdleLookTicks = 8;
 constexpr double kSecondsOfRestingWorker = 0.005;  // Of processor time, between two looks.
 constexpr double kSlowPace = 0.5;
@@ -59,6 +60,12 @@ std::string printable(std::string text, std::size_t limit) {
 Status as_own_failure(Status ended) {
   ended.reason = Reason::kOwnFailure;
   return ended;
+}
+
+// The program then passes this node over.
+Status as_refusal(Status fault) {
+  fault.reason = Reason::kCannotStart;
+  return fault;
 }
 
 void reply(const Done<>& done, const Status& status) {
@@ -116,6 +123,12 @@ std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
   return all;
 }
 
+// The reason may quote what the worker printed.
+std::string Supervisor::trouble(const net::Caller& caller) const {
+  if (!trouble_) return {};
+  return may_control(caller, trouble_->owner) ? trouble_->why : "the operator can see why";
+}
+
 std::vector<pid_t> Supervisor::processes() const {
   std::vector<pid_t> all;
   for (const auto& [program, worker] : workers_)
@@ -144,7 +157,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
     if (running.owner.user != caller.user) return done(anothers(message.program));
     message.demand.load = std::max(message.demand.load, Load::kLight);
     note_demand(running, message.demand);
-    return running.pid != 0 ? done(Nothing{}) : running.waiting.push_back(std::move(done));
+    return running.is_starting() ? running.waiting.push_back(std::move(done)) : done(Nothing{});
   }
   message.demand.program_class = std::min(message.demand.program_class, class_of_(caller.user));
   message.demand.load = std::clamp(message.demand.load, Load::kLight, Load::kHeavy);
@@ -156,7 +169,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
     end(idle, no_worker(*idle, "was stopped while it was idle, to make room for another"));
     if (find_place().ok()) break;
   }
-  if (Status place = find_place(); !place.ok()) return done(std::move(place));
+  if (Status place = find_place(); !place.ok()) return done(as_refusal(std::move(place)));
 
   const auto worker =
       std::make_shared<Worker>(Worker{.program = message.program,
@@ -175,7 +188,7 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   executables_.get(caller.user, *message.digest, std::move(message.executable),
                    [this, worker, has_come](Result<ExecutableCache::Executable> file) {
                      if (!is_current(worker)) return;
-                     if (file.code() == Code::kNotFound && !has_come)
+                     if (file.code() == (has_come ? Code::kInvalid : Code::kNotFound))
                        return end(worker, file.status());
                      file.ok() ? launch(worker, *file) : fail_to_start(worker, file.status());
                    });
@@ -306,15 +319,21 @@ void Supervisor::launch(const WorkerHandle& worker, ExecutableCache::Executable 
       });
 }
 
-// Unless its own request was wrong, the program is to pass this node over.
 void Supervisor::fail_to_start(const WorkerHandle& worker, Status fault) {
   if (fault.code == Code::kNoSpace) {
     shortage_.note();
-    fault.reason = Reason::kDiskIsFull;
-  } else if (fault.code != Code::kInvalid) {
+  } else {
     fault.code = Code::kIo;
   }
-  end(worker, fault);
+  const std::string why = printable(fault.message, kMaxActivityBytes);
+  if (!trouble_) spdlog::warn("cannot start a worker: {}", why);
+  trouble_ = {worker->owner, why};
+  end(worker, as_refusal(std::move(fault)));
+}
+
+void Supervisor::finish_starting(Worker& worker) {
+  if (worker.is_starting()) worker.silent_ticks = 0;
+  for (const Done<>& done : std::exchange(worker.waiting, {})) done(Nothing{});
 }
 
 void Supervisor::clean_up(const os::Path& scratch) {
@@ -356,7 +375,7 @@ void Supervisor::spawn(const WorkerHandle& worker, ExecutableCache::Executable e
   transport_.attach_worker(worker->program, worker->owner.user, std::move(started->sockets));
   if (const double pace = std::exchange(worker->pace, 1); pace < 1)
     tell(worker, worker->memory.allowance, pace);
-  for (const Done<>& done : std::exchange(worker->waiting, {})) done(Nothing{});
+  await_answer(worker);
 }
 
 void Supervisor::process_ended(const WorkerHandle& worker, const Ending& ending,
@@ -371,8 +390,11 @@ void Supervisor::process_ended(const WorkerHandle& worker, const Ending& ending,
   if (signal == SIGABRT) what_happened += os::describe_address_limit();
   if (!ending.last_words.empty()) what_happened += ", after printing: " + ending.last_words;
   Status reason = no_worker(*worker, what_happened);
-  if (is_starved || std::ranges::count(kOutsidersSignals, signal) == 0)
+  if (is_starved || std::ranges::count(kOutsidersSignals, signal) == 0) {
+    // It has been given no work, so no body is to blame.
+    if (worker->is_starting()) return fail_to_start(worker, std::move(reason));
     reason = as_own_failure(std::move(reason));
+  }
   spdlog::warn("{}", printable(reason.message, kMaxActivityBytes));
   end(worker, reason);
 }
@@ -407,6 +429,8 @@ void Supervisor::tick(std::vector<WorkerHandle> unseen, Duration left) {
 
 void Supervisor::watch_busy(const WorkerHandle& worker) {
   ping(worker);
+  // Its program watches it from here on, and so decides how long it is worth waiting for.
+  if (worker->is_stalled() || worker->silent_ticks >= kMostStartingTicks) finish_starting(*worker);
   review_priority(*worker, kTick);
   if (options_.memory_bytes != 0) worker->memory.look(os::family_memory(worker->pid));
   const std::size_t lapse = std::max(kLeastLapseSeconds, cluster_size_ / kNodesPerLapseSecond);
@@ -492,14 +516,19 @@ void Supervisor::ask_for_work(std::function<void(bool)> done) {
 // Load can delay an answer for any time, but leaves the worker waiting for a core.
 void Supervisor::ping(const WorkerHandle& worker) {
   worker->held_ticks = os::has_paused_descendant(worker->pid) ? worker->held_ticks + 1 : 0;
-  if (std::exchange(worker->is_pinged, true)) {
-    worker->idle_ticks = os::is_runnable(worker->pid) ? 0 : worker->idle_ticks + 1;
-    return;
-  }
+  if (!worker->is_pinged) return await_answer(worker);
+  worker->idle_ticks = os::is_runnable(worker->pid) ? 0 : worker->idle_ticks + 1;
+}
+
+void Supervisor::await_answer(const WorkerHandle& worker) {
+  worker->is_pinged = true;
   transport_.call({{self_, worker->program}, net::kPing}, {.patience = Duration::max()},
-                  [worker](const Result<Buffer>&) {
+                  [this, worker](const Result<Buffer>& answer) {
                     worker->is_pinged = false;
                     worker->idle_ticks = 0;
+                    if (!answer.ok() || !is_current(worker)) return;
+                    if (!std::exchange(worker->has_answered, true)) trouble_.reset();
+                    finish_starting(*worker);
                   });
 }
 

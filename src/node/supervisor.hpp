@@ -36,6 +36,8 @@ class Supervisor {
              ClassOf class_of);
 
   std::vector<WorkerStatus> status(const net::Caller& caller) const;
+  // As in NodeStatus.
+  std::string trouble(const net::Caller& caller) const;
 
   std::vector<pid_t> processes() const;
   bool has_heavy_load(ProgramClass program_class) const;
@@ -83,14 +85,20 @@ class Supervisor {
     std::shared_ptr<PinnedFiles> pinned;  // Null if it is spared, or offloaded work has them.
     int ticks_since_pinned = 0;
     bool is_pinged = false;
+    bool has_answered = false;
     int idle_ticks = 0;  // In a row, at which it owed an answer and was not even trying to run.
     int held_ticks = 0;  // In a row, at which one of its interpreters was paused.
 
+    bool is_starting() const { return !waiting.empty(); }
     bool is_idle() const { return demand.load == Load::kIdle; }
     bool is_held() const { return held_ticks >= 2; }
     bool is_stalled() const { return idle_ticks >= 2 || is_held(); }
   };
   using WorkerHandle = std::shared_ptr<Worker>;
+  struct Trouble {
+    net::Caller owner;
+    std::string why;
+  };
 
   void start(const net::Caller& caller, StartWorker message, Done<> done);
   Status check_place_for(const std::string& user, ProgramClass program_class) const;
@@ -109,6 +117,7 @@ class Supervisor {
   void spawn(const WorkerHandle& worker, ExecutableCache::Executable executable,
              const os::Path& scratch);
   void fail_to_start(const WorkerHandle& worker, Status fault);
+  static void finish_starting(Worker& worker);
   void clean_up(const os::Path& scratch);
   void process_ended(const WorkerHandle& worker, const Ending& ending, bool memory_ran_out);
   void tick(std::vector<WorkerHandle> unseen, Duration left);
@@ -116,6 +125,7 @@ class Supervisor {
   void watch_idle(const WorkerHandle& worker);
   static bool has_run(Worker& worker);
   void ping(const WorkerHandle& worker);
+  void await_answer(const WorkerHandle& worker);
   void enforce_limits(const WorkerHandle& worker);
   void free_deleted_files(const WorkerHandle& worker);
   void schedule_tick(Duration delay);
@@ -147,6 +157,7 @@ class Supervisor {
   Cancellations cancellations_;
   std::shared_ptr<storage::Stopwatch> watch_ = std::make_shared<storage::Stopwatch>();
   std::map<ProgramId, WorkerHandle> workers_;
+  std::optional<Trouble> trouble_;
   std::deque<std::pair<ProgramId, Status>> endings_;    // The most recent, newest first.
   std::uint64_t own_memory_ = 0;                        // The node's recent peak.
   std::chrono::steady_clock::time_point spares_until_;  // See free_deleted_files().

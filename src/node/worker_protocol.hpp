@@ -60,6 +60,7 @@ struct Standing {
 
 // Starts the program's worker, unless it is running. The reply comes once it can be called. This
 // and KeepWorker fail with kDenied once the program has been cancelled: it should then give up.
+// Whatever keeps this node from starting it, the fault has the reason kCannotStart.
 //
 // A worker runs in a folder of its own, which is also $TMPDIR and the only place where it can
 // write. It can't open sockets or start processes (confinement.cpp lists its system calls).

@@ -51,6 +51,7 @@ void keep_program_in_memory() {
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.
   net::EventLoop loop(setup.threads + 3, setup.threads);
+  loop.start_threads(1);  // If there are none to be had, no body gets the blame.
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});

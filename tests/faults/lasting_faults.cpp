@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "node/folder.hpp"
 #include "support/scratch.hpp"
 
 namespace tarn::faults {
@@ -109,7 +110,37 @@ Inflicted slow_link_and_lost_neighbour(Rig& rig, int turn) {
           }};
 }
 
-constexpr std::array<LastingFault, 7> kFaults{{
+// The node goes on answering, but has to start its workers again, and can't.
+Inflicted without_workers(Rig& rig, int node, std::function<void()> lift) {
+  signal_workers(rig.workers(node), SIGKILL);
+  return {std::move(lift),
+          [node](const Json& status) { return node_in(status, node).contains("worker_trouble"); }};
+}
+
+Inflicted make_folder_read_only(Rig& rig, int turn) {
+  using std::filesystem::perms, std::filesystem::perm_options;
+  const int node = victim_in(rig, turn);
+  const std::filesystem::path folder = rig.node_folder(node) / node::kWorkersFolder;
+  permissions(folder, perms::owner_write, perm_options::remove);
+  return without_workers(rig, node,
+                         [=] { permissions(folder, perms::owner_write, perm_options::add); });
+}
+
+Inflicted use_up(Rig& rig, int turn, const char* resource) {
+  const int node = victim_in(rig, turn);
+  const std::string usual = rig.set_limit(node, resource, "0");
+  return without_workers(rig, node, [=, &rig] { rig.set_limit(node, resource, usual); });
+}
+
+Inflicted lose_installation(Rig& rig, int turn) {
+  const int node = victim_in(rig, turn);
+  const std::filesystem::path place = rig.installation(node);
+  const std::filesystem::path away = std::filesystem::path(place) += "-lost";
+  rename(place, away);
+  return without_workers(rig, node, [=] { rename(away, place); });
+}
+
+constexpr std::array<LastingFault, 11> kFaults{{
     {"CutFromPeers", 5, 1, cut_from_peers},
     {"CutLink", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, true); }},
     {"CutLinkOneWay", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, false); }},
@@ -117,6 +148,10 @@ constexpr std::array<LastingFault, 7> kFaults{{
     {"LostMachine", 40, 5, lose_machine},
     {"SlowLink", 5, 5, slow_link},
     {"SlowAndLost", 5, 5, slow_link_and_lost_neighbour},
+    {"ReadOnlyFolder", 3, 1, make_folder_read_only, true},
+    {"NoDescriptors", 3, 1, [](Rig& rig, int turn) { return use_up(rig, turn, "nofile"); }},
+    {"NoProcesses", 3, 1, [](Rig& rig, int turn) { return use_up(rig, turn, "nproc"); }, true},
+    {"LostInstallation", 3, 1, lose_installation, true},
 }};
 
 }  // namespace

@@ -22,6 +22,7 @@ struct LastingFault {
   int machines;
   // Each `turn` has another victim. The first has the catalog's leader.
   Inflicted (*inflict)(Rig& rig, int turn);
+  bool installed = false;  // As in RigOptions.
 };
 
 std::span<const LastingFault> lasting_faults();

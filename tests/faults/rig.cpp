@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 using testing::Process;
 
 constexpr auto kLongestWait = 120s;
+constexpr uid_t kNobody = 65534;
 constexpr const char* kHost = "127.0.0.1";
 
 // Found beside this program, so that a copy of the build folder can go on while the original
@@ -32,6 +33,11 @@ std::string built(const char* program) { return os::install_prefix() / "bin" / p
 std::filesystem::path made(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
   return folder;
+}
+
+void give_to_nobody(const std::filesystem::path& path) {
+  if (::chown(path.c_str(), kNobody, kNobody) != 0)
+    require(os::system_fault(errno, "give away " + path.string()));
 }
 
 bool is_healthy(const nlohmann::json& status) {
@@ -106,6 +112,29 @@ std::filesystem::path Rig::node_folder(int node) const {
   return options_.folder / fmt::format("node-{}", node);
 }
 
+std::filesystem::path Rig::installation(int node) const {
+  return options_.installed ? node_folder(node) += "-install" : os::install_prefix();
+}
+
+// The nodes' account may be unable to reach the build folder.
+void Rig::install(int node) const {
+  if (exists(installation(node))) return;
+  for (const char* file : {"bin/tarn-node", "bin/tarn-confine", "lib/libtarn.so"}) {
+    const std::filesystem::path own = installation(node) / file;
+    made(own.parent_path());
+    node == 0 ? copy(os::install_prefix() / file, own)
+              : create_hard_link(installation(0) / file, own);
+  }
+  if (::geteuid() != 0) return;
+  for (const std::filesystem::path& path :
+       {options_.folder.parent_path(), options_.folder, options_.folder / "setup"})
+    permissions(path, std::filesystem::perms::others_exec, std::filesystem::perm_options::add);
+  give_to_nobody(options_.folder);
+  give_to_nobody(options_.folder / "setup");
+  for (const auto& file : std::filesystem::directory_iterator(options_.folder / "setup"))
+    give_to_nobody(file);
+}
+
 // A node listens where its own file says, and everybody looks for it where the map says.
 // It has a session of its own, as under `tarn up`. Linux shares the cores among sessions, and its
 // workers would otherwise give way to every other test's processes, and not only to their node.
@@ -115,13 +144,23 @@ void Rig::start_node(int node) {
       proxy_.back_port(node);
   const std::filesystem::path file = options_.folder / fmt::format("setup/node-{}.toml", node);
   require(config::write_cluster(file, own));
-  testing::Command start{{"setsid", built("tarn-node"), "--one-user", "--cluster", file, "--id",
-                          std::to_string(node), "--dir", node_folder(node), "--log",
+  testing::Command start{{"setsid", installation(node) / "bin/tarn-node", "--one-user", "--cluster",
+                          file, "--id", std::to_string(node), "--dir", node_folder(node), "--log",
                           node_folder(node) += ".log"}};
+  if (options_.installed) install(node);
   if (options_.metrics)
     start.arguments.push_back(fmt::format("--metrics={}:{}", metrics_host(), metrics_port(node)));
   if (options_.exports) start.arguments.push_back("--user-writes=" + shared_folder().string());
-  nodes_[node] = std::make_unique<Process>(start);
+  nodes_[node] = std::make_unique<Process>(in_nodes_account(start));
+}
+
+testing::Command Rig::in_nodes_account(testing::Command command) const {
+  if (!options_.installed || ::geteuid() != 0) return command;
+  command.arguments.insert(
+      command.arguments.begin(),
+      {"setpriv", fmt::format("--reuid={}", kNobody), fmt::format("--regid={}", kNobody),
+       "--clear-groups", "--pdeathsig=keep"});
+  return command;
 }
 
 std::string Rig::metrics(int node) { return testing::scrape(metrics_port(node), metrics_host()); }
@@ -179,6 +218,19 @@ void Rig::await_departure(int node) {
 }
 
 void Rig::signal_node(int node, int signal) const { nodes_.at(node)->signal(signal); }
+
+std::string Rig::set_limit(int node, std::string_view resource, std::string_view limit) const {
+  const auto prlimit = [&](std::vector<std::string> words) {
+    words.insert(words.begin(), {"prlimit", "--pid", std::to_string(nodes_.at(node)->pid())});
+    Process process(in_nodes_account({std::move(words)}));
+    require_success("prlimit", process);
+    return process.out();
+  };
+  const std::string before =
+      prlimit({fmt::format("--{}", resource), "--output=SOFT", "--noheadings", "--raw"});
+  prlimit({fmt::format("--{}={}:", resource, limit)});
+  return before.substr(0, before.find('\n'));
+}
 
 // A node takes a limit on the size of files for a full disk. The workers that it starts from then
 // on inherit the limit, and one that is listed may have ended.

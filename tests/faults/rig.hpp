@@ -23,6 +23,8 @@ struct RigOptions {
   bool metrics = false;  // Whether nodes serve them.
   bool exports = false;  // Whether nodes may write in the shared folder.
   bool classes = false;  // Whether callers take each class in turn.
+  // Whether each node has its own installation, and is not root, whom no limit or mode would bind.
+  bool installed = false;
 };
 
 // For one thread, which must outlive it. Members throw std::runtime_error if a process that should
@@ -49,12 +51,15 @@ class Rig {
     return weakly_canonical(options_.folder / "shared");
   }
   std::filesystem::path node_folder(int node) const;
+  std::filesystem::path installation(int node) const;
 
   void start_node(int node);
   void kill_node(int node);
   void kill_all_nodes();
   void stop_node(int node);  // As an operator would.
   void signal_node(int node, int signal) const;
+  // Sets a soft limit, as `prlimit` spells it, and gives the one that the node had.
+  std::string set_limit(int node, std::string_view resource, std::string_view limit) const;
   // While it is full, every write to a file fails.
   void set_disk_full(int node, bool full) const;
   std::vector<pid_t> workers(int node) const;  // Its children.
@@ -102,6 +107,8 @@ class Rig {
     std::unique_ptr<testing::Process> process;
   };
 
+  void install(int node) const;
+  testing::Command in_nodes_account(testing::Command command) const;
   void await_caller(int caller);
   void check_processes() const;
 

@@ -98,6 +98,22 @@ TEST_F(SupervisorTest, RefusesAnExecutableThatDoesNotMatchItsDigest) {
   EXPECT_EQ(program_.start_cached().code, Code::kNotFound);
 }
 
+TEST_F(SupervisorTest, ShowsThatAWorkerEndedBeforeItAnsweredUntilAnotherHasStarted) {
+  EXPECT_TRUE(eventually([&] {
+    const Status refusal = program_.start(Buffer::adopt(testing::read_text("/usr/bin/false")));
+    return refusal.reason == Reason::kCannotStart;
+  }));
+  EXPECT_THAT(program_.call(GetStatus{})->worker_trouble, HasSubstr("exited with code 1"));
+  EXPECT_EQ(Program(cluster_, "alice").call(GetStatus{})->worker_trouble,
+            "the operator can see why");
+  EXPECT_THAT(
+      testing::run({{testing::built("tarn"), "status"}, {{"TARN_CLUSTER", cluster_.config()}}}).out,
+      HasSubstr("Node 0 could not start its latest worker"));
+  ASSERT_EQ(program_.start().message, "");
+  EXPECT_GT(program_.worker_pid(), 0);
+  EXPECT_EQ(program_.call(GetStatus{})->worker_trouble, "");
+}
+
 TEST_F(SupervisorTest, StopsAWorkerAndRemovesItsFolder) {
   ASSERT_EQ(program_.start().message, "");
   const pid_t worker = program_.worker_pid();
@@ -153,8 +169,9 @@ TEST_F(SupervisorTest, SaysHowAWorkerDiedAndStartsAnother) {
 TEST_F(SupervisorTest, NamesALibraryThatIsMissing) {
   std::string executable(Program::probe_worker().text());
   executable.replace(executable.find("libstdc++.so"), 9, "libabsent");
-  ASSERT_EQ(program_.start(Buffer::adopt(executable)).message, "");
-  EXPECT_THAT(program_.probe("pid"), AllOf(HasSubstr("code 127"), HasSubstr("libabsent.so")));
+  const Status started = program_.start(Buffer::adopt(executable));
+  EXPECT_THAT(started.ok() ? program_.probe("pid") : started.message,
+              AllOf(HasSubstr("code 127"), HasSubstr("libabsent.so")));
 }
 
 TEST_F(SupervisorTest, ShowsAndCancelsAProgram) {

@@ -32,6 +32,11 @@ class Decisions : public ::testing::Test {
     return action;
   }
 
+  Action after_failed_start(std::uint32_t node) {
+    nodes.set_unable(NodeId{node}, true);
+    return after(Cause::kCannotStart, {}, node);
+  }
+
   // How many tries, each lasting so long and meeting the next of `count` nodes, are made.
   std::uint32_t tries_made(Duration each, std::uint32_t count) {
     start(6);
@@ -75,6 +80,29 @@ TEST_F(Decisions, AFullDiskThatIsUsedForWantOfOtherNodesEndsNoLoop) {
   EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
   nodes.note_answer(NodeId{1});  // Too late for the try that is under way.
   EXPECT_EQ(after(Cause::kCannotSpill, 1s).next, Next::kTry);
+}
+
+TEST_F(Decisions, ANodeThatCannotStartAWorkerIsPassedOverUntilItHas) {
+  EXPECT_EQ(after_failed_start(0).next, Next::kTry);
+  nodes.note_answer(NodeId{0});
+  EXPECT_TRUE(nodes.is_suspect(NodeId{0}, now + 24h));
+  nodes.set_unable(NodeId{0}, false);
+  EXPECT_FALSE(nodes.is_suspect(NodeId{0}, now));
+}
+
+TEST_F(Decisions, ALoopFailsOnlyOnceEveryNodeHasFailedToStartAWorkerForIt) {
+  start(3);
+  nodes.set_unable(NodeId{2}, true);
+  for (const std::uint32_t node : {0, 1}) EXPECT_EQ(after_failed_start(node).next, Next::kTry);
+  EXPECT_THAT(nodes.unable(), ElementsAre(NodeId{0}, NodeId{1}));
+  EXPECT_EQ(after_failed_start(2).next, Next::kFail);
+  EXPECT_THAT(nodes.unable(), IsEmpty());
+}
+
+TEST_F(Decisions, TheWaitForANodeThatCanStartAWorkerEnds) {
+  const Time began = now;
+  while (now < began + 1h && after_failed_start(0).next == Next::kTry) now += 1s;
+  EXPECT_EQ(now - began, kUsualWait);
 }
 
 TEST_F(Decisions, AFullDiskThatCannotBeAvoidedEndsALoop) {

@@ -20,6 +20,9 @@ constexpr auto kKeepEvery = 500ms;
 constexpr std::size_t kAskedForProgress = 16;
 // Starting a worker loads its machine before any ping has shown it.
 constexpr Duration kGraceToStart = 1s;
+// Each trial of a node that could not start a worker may send it the executable.
+constexpr Duration kFirstTrialAfter = 500ms;
+constexpr Duration kLongestBetweenTrials = 8s;
 constexpr Duration kTimeToCheckDisk = 500ms;
 
 ProgramId new_program_id(const std::string& user) {
@@ -35,8 +38,8 @@ std::vector<NodeId> nodes_in(const std::map<NodeId, std::uint64_t>& running) {
   return nodes;
 }
 
-bool is_disk_fault(const Status& status) {
-  return status.code == Code::kNoSpace || status.code == Code::kIo;
+bool lacks_executable(const node::StartWorker& message, Code reply) {
+  return reply == Code::kNotFound && message.digest && message.executable.empty();
 }
 
 }  // namespace
@@ -82,32 +85,35 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId progr
   message.demand = meter_.demand();
   for (std::vector<NodeId> asked = nodes; !asked.empty(); message.executable = executable_) {
     std::vector<NodeId> lacking;
-    const std::optional<NodeId> silent = calls_.call_each(
-        requests_for(asked, {}, message),
-        {asked, [](NodeId, Duration) { return kGraceToStart; }, calls_.patience()},
-        [&](std::size_t position, const Result<Buffer>& reply) {
-          const NodeId node = asked[position];
-          if (reply.ok()) {
-            const std::lock_guard lock(mutex_);
-            running_[node] = ++starts_;
-          } else if (reply.code() == Code::kNotFound && message.digest &&
-                     message.executable.empty()) {
-            lacking.push_back(node);
-          } else {
-            note_fault(is_disk_fault(reply.status()) ? Status{Code::kUnreachable} : reply.status(),
-                       node);
-            outcome.add({.status = reply.status(), .suspect = node});
-          }
-          return true;
-        });
+    const std::optional<NodeId> silent =
+        calls_.call_each(requests_for(asked, {}, message),
+                         {asked, [](NodeId, Duration) { return kGraceToStart; }, calls_.patience()},
+                         [&](std::size_t position, const Result<Buffer>& reply) {
+                           const NodeId node = asked[position];
+                           if (reply.ok()) {
+                             const std::lock_guard lock(mutex_);
+                             running_[node] = ++starts_;
+                             recovery_.nodes()->set_unable(node, false);
+                           } else if (lacks_executable(message, reply.code())) {
+                             lacking.push_back(node);
+                           } else {
+                             note_fault(reply.status(), node);
+                             if (reply.status().reason == Reason::kCannotStart)
+                               note_failed_start(node);
+                             outcome.add({.status = reply.status(), .suspect = node});
+                           }
+                           return true;
+                         });
     if (silent) outcome.add(note_silence(*silent));
     asked = silent ? std::vector<NodeId>() : std::move(lacking);
   }
-  // A node that can't start the worker is passed over, unless none can.
-  const std::lock_guard lock(mutex_);
-  if (is_disk_fault(outcome.status) && (nodes.size() == 1 || !running_.empty()))
-    outcome.status.code = Code::kUnreachable;
   return outcome;
+}
+
+void Workers::note_failed_start(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  recovery_.nodes()->set_unable(node, true);
+  trials_[node] = {connection_.loop().now() + kFirstTrialAfter, kFirstTrialAfter};
 }
 
 Status Workers::read_executable() {
@@ -239,6 +245,7 @@ void Workers::keep_alive() {
   for (const NodeId node : useless)
     if (!running_.contains(node)) set_useless(node, false);
   if (running_.empty()) return;
+  probe_unable();
   const std::vector<NodeId> nodes = nodes_in(running_);
   const node::Demand demand = meter_.demand();
   if (demand.load == node::Load::kIdle) {
@@ -283,6 +290,34 @@ void Workers::probe_suspects() {
                 if (reply.code() != Code::kUnreachable) recovery_.nodes()->note_answer(node);
               });
   }
+}
+
+// No loop waits for these trials. A worker that no launch then claims is ended by its node.
+void Workers::probe_unable() {
+  const std::vector<NodeId> nodes = recovery_.nodes()->unable();
+  for (const NodeId node : nodes) {
+    if (connection_.loop().now() < trials_[node].due) continue;
+    trials_[node].due = Time::max();
+    node::StartWorker message = message_;
+    message.program = program_;
+    message.demand = meter_.demand();
+    try_to_start(node, message);
+  }
+}
+
+void Workers::try_to_start(NodeId node, node::StartWorker message) {
+  net::call(connection_.transport(), {node}, message, {.patience = calls_.patience()},
+            [this, node, message](const Result<Nothing>& reply) mutable {
+              const std::lock_guard lock(mutex_);
+              if (lacks_executable(message, reply.code())) {
+                message.executable = executable_;
+                return try_to_start(node, std::move(message));
+              }
+              Trial& next = trials_[node];
+              next.pause = std::min(2 * next.pause, kLongestBetweenTrials);
+              next.due = connection_.loop().now() + next.pause;
+              if (reply.ok()) recovery_.nodes()->set_unable(node, false);
+            });
 }
 
 // Otherwise disks that fill in turn would leave a step ever fewer nodes. What a worker said of its

@@ -58,13 +58,22 @@ class Workers {
   void ask_progress(std::function<void(std::optional<double>)> done);
 
  private:
+  // Of a node that could not start a worker.
+  struct Trial {
+    Time due{};
+    Duration pause{};
+  };
+
   worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
+  void note_failed_start(NodeId node);
   Status read_executable();
   void note_if_cancelled(const Status& status);
   void keep_alive();
   void hear(NodeId node, const node::KeepWorker::Reply& reply);
   void set_useless(NodeId node, bool useless);
   void probe_suspects();
+  void probe_unable();
+  void try_to_start(NodeId node, node::StartWorker message);
   void probe_full_disks();
 
   Connection& connection_;
@@ -74,7 +83,8 @@ class Workers {
   DemandMeter meter_{connection_.loop(), connection_.program_class()};
   std::atomic<bool> has_spilled_ = false;
 
-  std::mutex starting_;  // Held while workers start, and guards `message_`.
+  std::mutex starting_;  // Held while workers start.
+  // Once a worker has been asked for, these change only under both mutexes.
   node::StartWorker message_;
   Buffer executable_;
 
@@ -82,6 +92,7 @@ class Workers {
   ProgramId program_{};
   std::map<NodeId, std::uint64_t> running_;  // With the number of its start.
   std::set<NodeId> idle_;                    // Were left so, and may have ended.
+  std::map<NodeId, Trial> trials_;
   std::uint64_t starts_ = 0;
   node::Activity activity_;
   Status cancellation_;  // It is for good.

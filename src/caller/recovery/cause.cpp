@@ -4,6 +4,7 @@ namespace tarn::recovery {
 
 Cause cause_of(const Status& fault) {
   const Reason reason = fault.reason;
+  if (reason == Reason::kCannotStart) return Cause::kCannotStart;
   switch (fault.code) {
     case Code::kUnreachable:
       return Cause::kNodeSilent;

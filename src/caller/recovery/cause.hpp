@@ -10,6 +10,7 @@ enum class Cause : std::uint8_t {
 
   // Faults of the cluster.
   kNodeSilent,
+  kCannotStart,      // A worker.
   kWorkerKilled,     // Or its node has restarted, or lost the program's connection.
   kWorkerFailed,     // By its own doing.
   kWorkerVanished,   // Before its node knew why.

@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kMostFailedWorkers = 6;
+// If so many nodes can't start its worker, the fault is the program's.
+constexpr std::size_t kMostUnable = 16;
 constexpr int kMostBriefLosses = 3;
 constexpr int kMostOutdatedRuns = 3;
 constexpr int kMostWidenings = 4;
@@ -60,6 +62,8 @@ Action Machine::handle(const Setback& setback) {
       break;
     case Cause::kNodeSilent:
       return after_silence();
+    case Cause::kCannotStart:
+      return after_failed_start();
     case Cause::kWorkerKilled:
     case Cause::kWorkerFailed:
     case Cause::kWorkerVanished:
@@ -158,6 +162,10 @@ Action Machine::handle(const ClusterChecked& answer) {
 // A try that went on for a while starts the count afresh, unless it met the same node as the last
 // and might have done nothing but wait for it.
 void Machine::note_progress(const Setback& setback) {
+  if (setback.cause != Cause::kCannotStart && setback.cause != Cause::kNodeSilent) {
+    tries_.unable.clear();
+    tries_.without_nodes_since.reset();
+  }
   const Duration needed = setback.suspect != last_.suspect ? kShortestProgress : kLongestStruggle;
   if (setback.ended - setback.began >= needed &&
       ++tries_.unexplained.fresh_starts <= kMostFreshStarts)
@@ -185,6 +193,25 @@ Action Machine::after_silence() {
   // Asking takes a moment, and a first fault has nothing to be forgiven.
   if (!suspect || tries_.faults == 0) return after_fault(false);
   return {.next = Next::kPing, .nodes = {*suspect}};
+}
+
+// The table already passes the node over. It is used again only if every other is suspect too.
+Action Machine::after_failed_start() {
+  const bool is_new = last_.suspect && tries_.unable.insert(*last_.suspect).second;
+  std::erase_if(tries_.unable, [this](NodeId node) { return !nodes_.states_[node].is_unable; });
+  if (is_new || !tries_.without_nodes_since) tries_.without_nodes_since = now_;
+  if (is_news_ && (tries_.unable.size() >= std::min(nodes_.members_.size(), kMostUnable) ||
+                   (!is_new && is_overdue_(now_ - *tries_.without_nodes_since, wait_)))) {
+    tries_.unable.clear();
+    nodes_.keep_unable_only({});
+    return last_.status.code == Code::kNoSpace ? after_no_space() : fail();
+  }
+  // What was held against the others before this operation may have ended.
+  if (nodes_.are_all_suspect(now_)) {
+    nodes_.stop_passing_over();
+    nodes_.keep_unable_only(tries_.unable);
+  }
+  return {Next::kTry, is_new ? Duration{} : kWaitForMoreNodes};
 }
 
 Action Machine::after_lost_worker() {
@@ -297,8 +324,10 @@ Action Machine::handle(const SpaceSought& answer) {
 
 // Deleted arrays go only once no other node can do the work.
 Action Machine::fail() {
-  if (last_.status.reason == Reason::kDiskIsFull && ++tries_.purges <= kMostPurges)
-    return {Next::kPurge};
+  const bool lacks_room = last_.cause == Cause::kCannotStart
+                              ? last_.status.code == Code::kNoSpace
+                              : last_.status.reason == Reason::kDiskIsFull;
+  if (lacks_room && ++tries_.purges <= kMostPurges) return {Next::kPurge};
   return {.verdict = last_.status};
 }
 

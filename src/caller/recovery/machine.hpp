@@ -149,6 +149,8 @@ class Machine {
     Unexplained unexplained;
     std::optional<Time> unchecked_since;  // The first fault since the cluster was last checked.
     std::optional<Time> first_conflict;
+    std::set<NodeId> unable;                  // To start a worker.
+    std::optional<Time> without_nodes_since;  // But for those.
     std::set<NodeId> lost_worker;
     std::set<NodeId> fell_silent;
     std::set<NodeId> passed_over;
@@ -168,6 +170,7 @@ class Machine {
   void note_progress(const Setback& setback);
   void note_fault();
   Action after_silence();
+  Action after_failed_start();
   Action after_lost_worker();
   Action after_fault(bool is_explained);
   Action after_outage();

@@ -44,13 +44,20 @@ bool NodeTable::is_suspect(NodeId node, Time now) const {
   const auto found = states_.find(node);
   if (found == states_.end()) return false;
   const State& state = found->second;
-  return state.probe_from || state.is_useless || now < state.passed_over_until;
+  return state.probe_from || state.is_unable || state.is_useless || now < state.passed_over_until;
 }
 
 std::vector<NodeId> NodeTable::useless() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, state] : states_)
     if (state.is_useless) nodes.push_back(node);
+  return nodes;
+}
+
+std::vector<NodeId> NodeTable::unable() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, state] : states_)
+    if (state.is_unable && members_.contains(node)) nodes.push_back(node);
   return nodes;
 }
 
@@ -88,6 +95,10 @@ void NodeTable::pass_over(const std::set<NodeId>& nodes, Time now) {
 
 void NodeTable::stop_passing_over() {
   for (auto& [node, state] : states_) state.passed_over_until = Time::min();
+}
+
+void NodeTable::keep_unable_only(const std::set<NodeId>& nodes) {
+  for (auto& [node, state] : states_) state.is_unable = state.is_unable && nodes.contains(node);
 }
 
 std::size_t NodeTable::most_passed_over() const { return few_of(members_.size()); }

@@ -21,6 +21,8 @@ class NodeTable {
   void note_silence(NodeId node, Time now);
   void note_failed_call(NodeId node, Time now);
   void note_answer(NodeId node) { states_[node].probe_from.reset(); }
+  // And from a failure to start the program's worker until it has started one.
+  void set_unable(NodeId node, bool unable) { states_[node].is_unable = unable; }
   // What it says of the program's worker. The first returns whether that is news.
   bool set_useless(NodeId node, bool useless);
   void note_pause(NodeId node) { states_[node].was_paused = true; }
@@ -31,6 +33,7 @@ class NodeTable {
 
   bool is_suspect(NodeId node, Time now) const;
   std::vector<NodeId> useless() const;
+  std::vector<NodeId> unable() const;
   // The unanswering nodes that it is time to ask whether they are back.
   std::vector<NodeId> to_probe(Time now) const;
   // Those that are passed over and have said that their disks are full.
@@ -44,6 +47,7 @@ class NodeTable {
     std::optional<Time> probe_from;  // Set while it doesn't answer.
     Time passed_over_until = Time::min();
     Disk disk = Disk::kUnknown;
+    bool is_unable = false;
     bool is_useless = false;
     bool was_paused = false;  // Since that last explained a silence.
   };
@@ -53,6 +57,7 @@ class NodeTable {
   bool take_freed_disk(NodeId node);
   void pass_over(const std::set<NodeId>& nodes, Time now);
   void stop_passing_over();
+  void keep_unable_only(const std::set<NodeId>& nodes);
   std::size_t most_passed_over() const;
   bool have_few_disks(const std::set<NodeId>& nodes) const;
 

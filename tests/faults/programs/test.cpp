@@ -66,6 +66,7 @@ int time_lasting_fault(RigOptions options, const LastingFault& fault, int rounds
   options.folder /= fault.name;
   options.nodes = fault.nodes;
   options.machines = fault.machines;
+  options.installed = fault.installed;
   Rig rig(options);
   start_mixed_load(rig);
   std::this_thread::sleep_for(2s);

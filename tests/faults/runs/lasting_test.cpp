@@ -62,7 +62,8 @@ TEST_P(Lasting, StopsNoCallerAndIsShownInTheStatus) {
   Rig rig({.folder = scratch.path() / "rig",
            .nodes = fault.nodes,
            .machines = fault.machines,
-           .metrics = true});
+           .metrics = true,
+           .installed = fault.installed});
   start_mixed_load(rig);
   ASSERT_TRUE(callers_get_on(rig));
   const Inflicted inflicted = fault.inflict(rig, 0);
