@@ -173,6 +173,8 @@ void print_json(const Survey& survey, const std::optional<catalog::ListDoubted::
       node["slow"] = {{"resource", name_of(slow->second.resource)},
                       {"speed", slow->second.speed},
                       {"set_aside", slow->second.is_set_aside()}};
+      if (slow->second.lacks_descriptors)
+        node["worker_trouble"] = "it has run out of file descriptors";
     }
   }
   for (const GroupSurvey& group : survey.groups) {

@@ -39,7 +39,12 @@ std::vector<std::string> describe_troubles(const std::map<NodeId, Result<node::N
   std::vector<std::string> lines;
   for (const auto& [id, slowness] : health_in(nodes).slow) {
     const catalog::Member* member = catalog::find_member(map, id);
-    if (member != nullptr && is_well(id)) lines.push_back(describe(*member, slowness));
+    if (slowness.lacks_descriptors) {
+      lines.push_back(
+          fmt::format("Node {} has run out of file descriptors, and is set aside.", number(id)));
+    } else if (member != nullptr && is_well(id)) {
+      lines.push_back(describe(*member, slowness));
+    }
   }
   for (const auto& [id, status] : nodes) {
     if (!status.ok()) continue;

@@ -100,7 +100,7 @@ std::vector<NodeId> Health::set_aside() const {
 Judge::Judge(Health health, std::uint64_t term, UsualRates usual)
     : health_(std::move(health)), term_(term), usual_(usual) {
   for (const auto& [node, slowness] : health_.slow) {
-    if (slowness.is_stopping) continue;
+    if (slowness.is_stopping || slowness.lacks_descriptors) continue;
     cases_[{node, slowness.resource}] = {.speed = slowness.speed,
                                          .is_needed = !slowness.speed_without_disk};
   }
@@ -244,8 +244,11 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   note_needed_disks();
   std::map<NodeId, Slowness> slow = verdicts();
   for (const auto& [node, report] : reports_) {
-    if (report.measurements.is_stopping && now - report.heard <= kFreshFor)
-      slow[node] = {Resource::kProcessors, kLeastSpeed, true};
+    if (now - report.heard > kFreshFor) continue;
+    if (report.measurements.lacks_descriptors)
+      slow[node] = {
+          .resource = Resource::kProcessors, .speed = kLeastSpeed, .lacks_descriptors = true};
+    if (report.measurements.is_stopping) slow[node] = {Resource::kProcessors, kLeastSpeed, true};
   }
   // Verdicts outlast their causes, and could add up to most of the cluster.
   while (2 * slow.size() >= std::max<std::size_t>(members.size(), 1))

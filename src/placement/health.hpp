@@ -48,8 +48,10 @@ struct Measurements {
   bool is_stopping = false;
   bool workers_use_disk = false;
   std::uint32_t threads = 1;
+  bool lacks_descriptors = false;
   TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs,
-              link_in_doubt, disk_in_doubt, is_stopping, workers_use_disk, threads)
+              link_in_doubt, disk_in_doubt, is_stopping, workers_use_disk, threads,
+              lacks_descriptors)
 };
 
 struct Slowness {
@@ -58,7 +60,8 @@ struct Slowness {
   bool is_stopping = false;  // It is not slow, but has asked to be set aside.
   // Set if it is the disk, and loops can do without that. Then this is their speed on the node.
   std::optional<double> speed_without_disk;
-  TARN_FIELDS(resource, speed, is_stopping, speed_without_disk)
+  bool lacks_descriptors = false;  // It is not slow, but no new program can connect to it.
+  TARN_FIELDS(resource, speed, is_stopping, speed_without_disk, lacks_descriptors)
 
   // Such a node would hold up its groups' commits and others' reads by more than its work is worth.
   bool is_set_aside() const { return speed < 1.0 / 3; }

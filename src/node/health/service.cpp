@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/os/process.hpp"
 #include "net/grid.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/placement.hpp"
@@ -25,6 +26,7 @@ constexpr net::CallOptions kCallsToBusyJudge{.patience = 2s};
 constexpr int kPausesPerReport = 8;  // Times as long as it took.
 constexpr Duration kLongestReportPause = 2s;
 constexpr Duration kLongestWait = 5s;
+constexpr Duration kLackLasts = 3s;
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kPeers = 4;
 constexpr double kFewProcessors = 0.65;
@@ -90,7 +92,12 @@ placement::Measurements Service::measurements() const {
           disk_.is_in_doubt(),
           is_stopping_,
           disk_.is_used_by_workers(),
-          is_on_one_machine_ ? 1 : processors_.threads()};
+          is_on_one_machine_ ? 1 : processors_.threads(),
+          lacks_descriptors()};
+}
+
+bool Service::lacks_descriptors() const {
+  return transport_.scheduler().now() < lacks_descriptors_until_;
 }
 
 void Service::tick() {
@@ -108,7 +115,10 @@ void Service::tick() {
                       0;
   const bool is_alert = !rests && ticks_ % stretch == 0;
   if (!is_quiet && (is_alert || is_due)) measure();
-  if (is_due || is_stopping_ || (is_alert && (is_falling_behind() || has_few_processors())))
+  if ((is_due || lacks_descriptors()) && !os::check_spare_descriptors().ok())
+    lacks_descriptors_until_ = loop.now() + kLackLasts;
+  if (is_due || is_stopping_ || lacks_descriptors() ||
+      (is_alert && (is_falling_behind() || has_few_processors())))
     report();
   judge();
   for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
@@ -196,14 +206,15 @@ void Service::judge() {
   judge_->review(members_, transport_.scheduler().now());
   for (const auto& [node, slowness] : judge_->health().slow) {
     const auto known = health_.slow.find(node);
-    if (slowness.is_stopping ||
+    if (slowness.is_stopping || slowness.lacks_descriptors ||
         (known != health_.slow.end() && known->second.speed == slowness.speed))
       continue;
     spdlog::warn("node {} is slow: its {} at {:.1f}% of the usual speed", number(node),
                  name_of(slowness.resource), 100 * slowness.speed);
   }
   for (const auto& [node, slowness] : health_.slow)
-    if (!judge_->health().slow.contains(node) && !slowness.is_stopping)
+    if (!judge_->health().slow.contains(node) && !slowness.is_stopping &&
+        !slowness.lacks_descriptors)
       spdlog::info("node {} is no longer slow", number(node));
   if (judge_->health().version == health_.version) return;
   learn(judge_->health());

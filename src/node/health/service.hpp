@@ -33,6 +33,7 @@ class Service {
   }
 
  private:
+  bool lacks_descriptors() const;
   void tick();
   bool may_rest() const;
   void measure();
@@ -74,6 +75,7 @@ class Service {
   bool knows_judge_ = false;  // Its last report was answered.
   bool reporting_ = false;
   bool is_stopping_ = false;
+  Time lacks_descriptors_until_ = Time::min();
   bool has_met_judge_ = false;
   net::Lifetime lifetime_;
 };
