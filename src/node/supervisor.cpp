@@ -99,6 +99,10 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
   net::serve<StopWorker>(transport, [this](const Caller& caller, StopWorker message, auto done) {
     reply(done, stop(caller, message.program));
   });
+  net::serve<CheckCancelled>(
+      transport, [this](const Caller& caller, const CheckCancelled& message, auto done) {
+        reply(done, check_cancelled(caller, message.ids));
+      });
   net::serve<DiskRefused>(transport, [this](const Caller& caller, DiskRefused, Done<> done) {
     if (caller.role != Caller::Role::kWorker)
       return done(fault(Code::kDenied, "only a worker can have its node check the disk"));
@@ -241,6 +245,16 @@ Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
   const auto worker = find(caller, program);
   if (worker.ok()) end(*worker, no_worker(**worker, "was stopped by its program"));
   return worker.code() == Code::kDenied ? worker.status() : Status{};
+}
+
+Status Supervisor::check_cancelled(const net::Caller& caller,
+                                   const std::vector<ProgramId>& ids) const {
+  if (ids.size() > StartWorker::kMostEarlierIds + 1)
+    return fault(Code::kInvalid, "a program has named too many IDs");
+  for (const ProgramId id : ids)
+    if (const auto worker = find(caller, id); worker.code() == Code::kDenied)
+      return worker.status();
+  return {};
 }
 
 void Supervisor::cancel(const net::Caller& caller, ProgramId program, Done<> done) {

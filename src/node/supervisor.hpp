@@ -105,6 +105,7 @@ class Supervisor {
   void note_demand(Worker& worker, const Demand& demand);
   Result<KeepWorker::Reply> keep(const net::Caller& caller, const KeepWorker& message);
   Status stop(const net::Caller& caller, ProgramId program);
+  Status check_cancelled(const net::Caller& caller, const std::vector<ProgramId>& ids) const;
   void cancel(const net::Caller& caller, ProgramId program, Done<> done);
 
   // The program's worker, if the caller may control it. Otherwise, why there is none for them.

@@ -81,6 +81,15 @@ struct StartWorker {
   using Reply = Nothing;
 };
 
+// Fails as StartWorker would if the program has been cancelled under any of these IDs.
+struct CheckCancelled {
+  static constexpr net::Method kMethod = 504;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  std::vector<ProgramId> ids;
+  TARN_FIELDS(ids)
+  using Reply = Nothing;
+};
+
 // What a program is doing, for `tarn status` and `tarn top`.
 struct Activity {
   std::string text;  // The running loop and its decisions.

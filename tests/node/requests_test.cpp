@@ -39,7 +39,8 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
       blocks::Settle{}, blocks::Renew{.calls = {call}}, blobs::Upload{}, blobs::ReadBack{},
       catalog::Change{}, catalog::Settle{});
   // Whose program it is.
-  add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns});
+  add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns},
+      CheckCancelled{{anns}});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
       server::OrderFounding{}, health::Report{}, backup::Run{}, backup::Watch{});

@@ -80,6 +80,7 @@ worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& inca
 worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId program) {
   worker::Outcome outcome;
   if (nodes.empty() || !(outcome.status = read_executable()).ok()) return outcome;
+  if (!(outcome.status = ask_if_cancelled()).ok()) return outcome;
   node::StartWorker message = message_;
   message.program = program;
   message.demand = meter_.demand();
@@ -164,7 +165,33 @@ void Workers::note_fault(const Status& status, NodeId node) {
     recovery_.nodes()->note_failed_call(node, connection_.loop().now());
 }
 
-// A node that was down at the time doesn't know of it.
+// A node that was away at the time doesn't know, but one in any majority of the catalog's does.
+Status Workers::ask_if_cancelled() {
+  std::unique_lock lock(mutex_);
+  if (starts_ == 0) return {};  // Nobody has seen it yet.
+  node::CheckCancelled question{message_.earlier_ids};
+  question.ids.push_back(program_);
+  lock.unlock();
+  const std::vector<NodeId> nodes = connection_.map()->catalog;
+  std::ignore = connection_.ask([&](store::Client&, Done<> done) {
+    struct Awaited {
+      std::size_t replies;
+      std::size_t answers;
+    };
+    connection_.transport().call_each(
+        requests_for(nodes, {}, question), {},
+        [this, left = std::make_shared<Awaited>(Awaited{nodes.size(), nodes.size() / 2 + 1}),
+         done = std::move(done)](std::size_t, const Result<Buffer>& reply) {
+          const std::lock_guard relock(mutex_);
+          note_if_cancelled(reply.status());
+          if (left->answers > 0 && ((reply.ok() && --left->answers == 0) || --left->replies == 0))
+            done(Nothing{});
+        });
+  });
+  lock.lock();
+  return cancellation_;
+}
+
 void Workers::note_if_cancelled(const Status& status) {
   if (status.reason == Reason::kCancelled)
     cancellation_ = {Code::kDenied, status.message, status.reason};

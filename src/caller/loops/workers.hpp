@@ -67,6 +67,7 @@ class Workers {
   worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
   void note_failed_start(NodeId node);
   Status read_executable();
+  Status ask_if_cancelled();
   void note_if_cancelled(const Status& status);
   void keep_alive();
   void hear(NodeId node, const node::KeepWorker::Reply& reply);

@@ -1,7 +1,5 @@
 """A cancelled program gets no worker at a node that was down when it was cancelled."""
 
-# Open bug: expected to fail.
-
 import time
 
 from _nodes import kill, settle
