@@ -175,7 +175,7 @@ TEST(MembershipTest, OfTwoAddsOfOneAddressAtOnceOneIsRefused) {
   member.host = "127.0.0.2";
   ASSERT_TRUE(one->add({member}, std::nullopt).ok());
   EXPECT_THAT(other->add({member}, std::nullopt).status().message,
-              testing::HasSubstr("node 3 has the address"));
+              ::testing::HasSubstr("node 3 has the address"));
 }
 
 TEST(MembershipTest, NeverReusesAnId) {
