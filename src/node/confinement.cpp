@@ -323,8 +323,10 @@ Status restrict_files(const FileRules& rules) {
   for (const os::Path& path : rules.readable) allow_reading(ruleset, path, rules.hidden);
   for (const os::Path& path : rules.writable) allow_path(ruleset, path, kWrite);
   for (const os::Path& path : rules.fillable) allow_filling(ruleset, path, rules.hidden);
-  if (struct stat facts{}; ::fstat(rules.loader.get(), &facts) == 0 && S_ISREG(facts.st_mode))
-    add_rule(ruleset, rules.loader, kRead & kForFiles);
+  for (const os::Descriptor* file : {&rules.loader, &rules.program}) {
+    if (struct stat facts{}; ::fstat(file->get(), &facts) == 0 && S_ISREG(facts.st_mode))
+      add_rule(ruleset, *file, kRead & kForFiles);
+  }
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
   if (::syscall(SYS_landlock_restrict_self, ruleset.get(), 0) != 0) {
     return os::system_fault(errno, "apply Landlock rules");

@@ -16,7 +16,8 @@ struct FileRules {
   std::vector<os::Path> writable;
   // Files that are there already may be written. A path that has a link gives no right.
   std::vector<os::Path> fillable;
-  os::Descriptor loader;  // If it is a plain file, it is readable too.
+  os::Descriptor loader;   // If it is a plain file, it is readable too.
+  os::Descriptor program;  // Likewise.
 };
 
 // The paths as FileRules wants them.

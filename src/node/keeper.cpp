@@ -161,8 +161,16 @@ Status fork_keeper(int socket, int other_kept, const std::function<void()>& keep
 
 }  // namespace
 
-Status start_keeper(bool confines) {
-  return fork_keeper(kKeeperSocket, -1, [&] { keep_interpreters(confines, {}); });
+Status start_keeper(bool confines, const std::function<Status(const char*)>& wall_in) {
+  return fork_keeper(kKeeperSocket, -1, [&] {
+    std::string command(kMostCommandBytes + 4, '\0');
+    if (::recv(kKeeperSocket, command.data(), kMostCommandBytes, MSG_PEEK) <= 0) return;
+    const char* word = command.data();
+    while (*word != 0) word += std::strlen(word) + 1;
+    if (const Status walled = wall_in(word + 1); !walled.ok())
+      return fmt::print(stderr, "{}\n", walled.message);
+    keep_interpreters(confines, {});
+  });
 }
 
 Status start_file_keeper(bool confines, const os::Path& prefix, int lender,

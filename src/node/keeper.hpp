@@ -34,11 +34,12 @@ inline constexpr int kOwnRequests = 3;
 inline constexpr int kOwnMemory = 4;
 inline constexpr std::size_t kSharedBytes = std::size_t{16} << 30;  // Only what is used counts.
 
-// Forks the keeper of the calling process, which has one thread, and has yet to restrict its system
-// calls. If it `confines`, an interpreter's descriptor 5 holds a filter that forbids it to fork.
-Status start_keeper(bool confines);
+// Forks the keeper of the calling process, which has one thread, and has yet to restrict
+// itself. If it `confines`, an interpreter's descriptor 5 holds a filter that forbids it to fork.
+// Before it starts the first, it calls `wall_in` with that one's program.
+Status start_keeper(bool confines, const std::function<Status(const char*)>& wall_in);
 
-// The same, before the process restricts its files. The keeper calls `wall_in` when it is first
+// The same, for the second keeper. It calls `wall_in` when it is first
 // needed, and of the descriptors that it inherits keeps only `lender` until then.
 Status start_file_keeper(bool confines, const std::filesystem::path& prefix, int lender,
                          const std::function<Status()>& wall_in);

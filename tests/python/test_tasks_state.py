@@ -114,6 +114,12 @@ def test_numpy_starts_as_the_programs_did(monkeypatch: pytest.MonkeyPatch) -> No
     assert run(sys.executable, "-c", source).split() == ["True", "True"]
 
 
+def test_an_interpreter_shows_as_python() -> None:
+    """Only a Python outside the system's folders is lent to the nodes."""
+    shown = dask.delayed(os.readlink)("/proc/self/exe").compute(scheduler=tarn.scheduler)
+    assert shown == os.path.realpath(sys.executable)
+
+
 def test_a_node_that_lacks_the_programs_instructions_refuses() -> None:
     source = """if True:
         import dask, tarn

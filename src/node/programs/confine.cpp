@@ -2,6 +2,7 @@
 //
 // A node has threads and much memory, so it can't do this itself between fork and exec.
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -33,8 +34,9 @@ void yield_to_node(int nicer_by) {
   }
 }
 
-Status confine_files(FileRules rules, const std::vector<os::Path>& lent, bool is_trusted,
-                     const os::Path& executable, int lender) {
+// Has the node open the lent files, and leaves the rules for the rest.
+Status borrow_files(FileRules& rules, const std::vector<os::Path>& lent, bool is_trusted,
+                    const os::Path& executable, int lender) {
   if (!lent.empty()) {
     rules.loader = LentFiles({lent, rules.hidden, is_trusted}).open_loader_of(executable);
     const Result<bool> lends = refer_opens(os::Descriptor(lender));
@@ -45,7 +47,7 @@ Status confine_files(FileRules rules, const std::vector<os::Path>& lent, bool is
   }
   for (auto* paths : {&rules.readable, &rules.hidden, &rules.writable})
     *paths = without_links(std::move(*paths));
-  return restrict_files(rules);
+  return {};
 }
 
 int run(int argc, char** argv) {
@@ -78,21 +80,27 @@ int run(int argc, char** argv) {
 
   if (!os::die_with(parent)) return 1;
   yield_to_node(nicer_by);
-  const auto wall_in = [&](const os::Path& program, int lender) {
-    return unconfined ? Status{}
-                      : confine_files(std::move(rules), lent, is_trusted, program, lender);
+  const auto borrow = [&](const os::Path& program, int lender) {
+    return unconfined ? Status{} : borrow_files(rules, lent, is_trusted, program, lender);
+  };
+  const auto wall_in = [&] { return unconfined ? Status{} : restrict_files(rules); };
+  const auto wall_in_keeper = [&](const char* program) {
+    rules.program = LentFiles({lent, rules.hidden, is_trusted}).open(AT_FDCWD, program, 0);
+    return wall_in();
   };
   const auto wall_in_file_keeper = [&] {
     const os::Path program = rules.readable.emplace_back(prefix / "bin/tarn-files");
     rules.fillable = fillable;
-    return wall_in(program, kFileLenderSocket);
+    const Status borrowed = borrow(program, kFileLenderSocket);
+    return borrowed.ok() ? wall_in() : borrowed;
   };
   Status status;
   if (!prefix.empty())
     status = start_file_keeper(!unconfined, prefix, kFileLenderSocket, wall_in_file_keeper);
   if (!prefix.empty() && !lent.empty()) ::close(kFileLenderSocket);
-  if (status.ok()) status = wall_in(executable, kLenderSocket);
-  if (status.ok() && !prefix.empty()) status = start_keeper(!unconfined);
+  if (status.ok()) status = borrow(executable, kLenderSocket);
+  if (status.ok() && !prefix.empty()) status = start_keeper(!unconfined, wall_in_keeper);
+  if (status.ok()) status = wall_in();
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
   if (status.ok() && !unconfined) status = restrict_system_calls();
   if (status.ok()) status = os::become({executable});
