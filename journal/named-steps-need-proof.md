@@ -15,7 +15,7 @@ These options lost, all on paper.
 
 ## What counts as new data
 
-Values lose their steps in a file that Tarn did not export, in an assignment to another array's elements, and in plain NumPy outside a step. So does
+Values lose their steps in a file that Tarn does not both export and import, in an assignment to another array's elements, and in plain NumPy outside a step. So does
 a direct read of less than half an array.
 
 ## Checking the seeded test

@@ -3,6 +3,8 @@
 - **Found by** an independent test of named steps.
 - **Showed:** a job that was resumed on an exported, removed and imported array saved all its steps again.
 - **Cause:** receipts stayed in the cluster.
-- **Fix:** an export writes those of its snapshot into the attribute `_TarnSteps`. An import, or a save from Python, turns that back into receipts.
+- **Fix:** an export writes those of its snapshot into an attribute. An import turns that back into receipts.
 - **Test:** `steps/imported_export_takes_steps_twice`.
 - **Cost:** 32 bytes in the file for each step. A job that starts its next run from a restart file makes the same calls as one that resumes. So if it reuses its steps' names, C++ now throws, and it needs new ones.
+- **Tried:** one name for that attribute, which a save from Python also heeded. An independent test found that `xr.combine_by_coords` then refused two exports, and that `xr.zeros_like` of one held its steps.
+- **Left:** values that xarray reads from an export, and Python saves, hold no step (`steps/export_read_by_xarray_takes_steps_twice`).

@@ -180,7 +180,7 @@ bool write_arrays(const files::Listing& list, const fs::path& file, const Export
   contents.compression = compression;
   const std::vector<std::string> steps = notes_of_steps(*instant);
   for (std::size_t k = 0; k < steps.size(); ++k)
-    if (!steps[k].empty()) contents.variables[k].attributes[labels::kStepsKey] = steps[k];
+    labels::add_steps_note(contents.variables[k].attributes, steps[k]);
   Index total = 0;
   for (const dynamic::Array& array : arrays) {
     const Index count = dynamic::count_of(array.extents());

@@ -78,11 +78,9 @@ Imported add_to(labels::NewArrays& arrays, const files::Series& series, const st
   labels::Field field = series.field();
   if (growing) files::prepare_to_grow(field);
   const labels::Variable main = labels::stacked(field.variable);
-  labels::Field noted = field;
-  if (std::string steps = series.steps(); !steps.empty())
-    noted.variable.attributes[labels::kStepsKey] = std::move(steps);
+  arrays.set_lineage(name, {.from_files = labels::receipts_in_note(series.steps())});
   const labels::Opened made =
-      arrays.add(name, std::move(noted), [&](const std::string& hidden, const Attributes& stored) {
+      arrays.add(name, field, [&](const std::string& hidden, const Attributes& stored) {
         copy_in(series, field,
                 growing ? dynamic::Array::create(hidden, main.type, main.extents, stored,
                                                  Distribution::block,

@@ -67,7 +67,7 @@ Source::Source(const Path& path, Stored stored, const Readings& readings)
       stored_(std::move(stored)),
       decoder_(stored_, readings),
       layout_(labels::text_of(stored_.attributes, kLayoutKey)),
-      steps_(labels::text_of(stored_.attributes, labels::kStepsKey)) {}
+      steps_(labels::steps_noted_in(stored_.attributes)) {}
 
 void Source::read_from(wire::Reader& reader) {
   auto all = fields();

@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import functools
-import gc
 import inspect
 import io
 import os
@@ -100,19 +99,15 @@ def _own_modules() -> list[types.ModuleType]:
 
 
 @functools.lru_cache(1)
-def _search(modules: tuple[types.ModuleType, ...], _: frozenset[object]) -> list[generators.Path]:
+def _search(modules: tuple[types.ModuleType, ...]) -> list[generators.Path]:
     return list(generators.paths_to_generators(modules))
 
 
 def libraries_generators() -> list[generators.Path]:
-    """In the installed modules but Python's own. The search is slow, so it is repeated only once
-    there are other modules or generators.
-    """
+    """In the installed modules but Python's own. A node has only those that their imports make."""
     standard = sys.stdlib_module_names
     modules = [one for one in _stateful_modules(True) if one.__name__.split(".")[0] not in standard]
-    objects = gc.get_objects()
-    kinds = {kind for kind in set(map(type, objects)) if issubclass(kind, generators.KINDS)}
-    return _search(tuple(modules), frozenset(one for one in objects if type(one) in kinds))
+    return _search(tuple(modules))
 
 
 @contextlib.contextmanager

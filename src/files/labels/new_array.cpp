@@ -33,10 +33,9 @@ Opened NewArrays::add(const std::string& name, Field field, const Make& make) {
     fail(
         "an array of that name already exists. Choose another name. To replace it with that array "
         "afterwards, use Python's tarn.save(x, name, mode=\"w\")");
-  if (field.variable.attributes.contains(kStepsKey)) {
-    lineages_[name].from_files = receipts_in_note(text_of(field.variable.attributes, kStepsKey));
-    field.variable.attributes.erase(kStepsKey);
-  }
+  // Attributes don't follow values in xarray, so such a note may be of any.
+  std::erase_if(field.variable.attributes,
+                [](const auto& one) { return one.first.starts_with(kStepsPrefix); });
   Attributes attributes = plain_attributes(field);
   const Draft& draft = drafts_.emplace_back(name, field);
   attributes[kFieldKey] = draft.packed.reference();

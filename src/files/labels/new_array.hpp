@@ -20,7 +20,7 @@ class NewArrays {
 
   // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
   // `name`. It never throws OutcomeUnknown, since nobody can see what it has done. A
-  // note of steps among the attributes becomes its receipts.
+  // note of steps among the attributes is dropped.
   using Make = std::function<void(const std::string&, const Attributes&)>;
   Opened add(const std::string& name, Field field, const Make& make);
 

@@ -6,14 +6,21 @@ from rig import Cluster, verdict
 
 cluster, totals = Cluster(), {}
 run_job(cluster, 2)
-for file in "total.nc", "total.zarr", "by-xarray.nc":
+for file in "total.nc", "total.zarr":
     tarn(cluster, "export", "total", file)
     tarn(cluster, "rm", "total")
-    if "xarray" in file:
-        script(cluster, f"tarn.save(xr.open_dataset('{file}').total, 'total'); say()")
-    else:
-        tarn(cluster, "import", file, "--var", "total", "--as", "total")
+    tarn(cluster, "import", file, "--var", "total", "--as", "total")
     totals[file] = run_job(cluster, 2)[1]
+
+# The note must not keep xarray from combining exports, or pass to new values.
+tarn(cluster, "rm", "total")
+script(cluster, "tarn.save(xr.zeros_like(xr.open_dataset('total.nc').total), 'total'); say()")
+totals["zeros"] = run_job(cluster, 3)[1] - 1
+tarn(cluster, "export", "total", "later.nc")
+script(
+    cluster,
+    "xr.concat([xr.open_dataset(one) for one in ('total.nc', 'later.nc')], 'run', combine_attrs='no_conflicts'); say()",
+)
 
 # A Python job goes on from the import, as from any copy.
 JOB = """
