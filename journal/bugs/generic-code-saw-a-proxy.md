@@ -25,3 +25,4 @@ element at all. It would have passed the case and left the bug, so it was droppe
 
 No library can do more. `a(i) = x` and an exact `a(i) += x` need `a(i)` to be of a class. `sizeof` of a complete class always compiles, and
 instantiates nothing that could object. To give the class the size of its number would leave a specialisation for `float` just as wrong.
+Nor could it have that size: an element of one byte could then tell only 256 places apart.
