@@ -6,3 +6,4 @@
 - **Fix:** the marks of such a dataset are rounded to float16.
 - **Tests:** `formats/half_floats_keep_their_fill`.
 - **Cost:** none.
+- **Tried:** rounding every mark. One of 1e-30 then blanked all zeros (`formats/tiny_fill_blanks_half_float_zeros`).

@@ -5,4 +5,6 @@
 - **Cause:** netcdf-c ignores attached scales unless the first axis has one, and guesses by length. It also takes dimensions of linked files for one if their numbers are equal.
 - **Fix:** Tarn reads each axis's attached scale itself. It keeps a guess only if the length fits one axis and one scale. Any other axis has no name.
 - **Tests:** `formats/hdf5_scales_land_on_other_axes` and `files.test_hdf5_scales`.
-- **Cost:** unattached scales, and coordinates without dimensions, no longer label a square grid.
+- **Cost:** unattached scales, and coordinates of one dimension that have none, no longer label a square grid.
+- **Tried:** that alone dropped 2-D latitudes without scales, unmentioned (`formats/two_dimensional_latitudes_vanish`). Such a coordinate now takes its
+  variable's axes if its shape fits in only one place, and is otherwise left out with a warning.

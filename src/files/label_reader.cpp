@@ -289,8 +289,9 @@ class LabelReader {
                                const Masking& masking) {
     const bool is_bounds = key == "bounds" || key == "climatology";
     for (const std::string& candidate : paths_for(path, reference)) {
-      const std::optional<Stored> stored = reader_.find(candidate);
+      std::optional<Stored> stored = reader_.find(candidate);
       if (!stored) continue;
+      name_bare_axes(*stored, user, is_bounds);
       const bool is_mapping = key == "grid_mapping" && stored->extents.empty();
       std::string name =
           keep(*stored, key, is_bounds ? masking : Masking{!is_mapping, !is_mapping});
@@ -302,6 +303,46 @@ class LabelReader {
     if (key != "cell_measures") return "";
     declare_external(reference);
     return reference;
+  }
+
+  // An axis of an HDF5 dataset that has no dimension scale, and whose length doesn't tell one.
+  static bool is_bare(const Stored& label, std::size_t axis) {
+    return !label.dimension_ids.empty() && label.dimension_ids[axis] == 0 &&
+           !is_made_up(label.dimensions[axis]);
+  }
+
+  // Such axes are those of the label's user, if its shape fits among them in only one place.
+  void name_bare_axes(Stored& label, const Variable& user, bool is_bounds) {
+    if (label.dimension_ids.empty()) return;
+    const std::size_t rank = label.extents.size() - (is_bounds ? 1 : 0);
+    std::vector<std::size_t> places;
+    for (std::size_t first = 0; first + rank <= user.extents.size(); ++first) {
+      bool fits = true;
+      for (std::size_t k = 0; k < rank; ++k)
+        fits &= label.extents[k] == user.extents[first + k] &&
+                (label.dimension_ids[k] == 0 || label.dimensions[k] == user.dimensions[first + k]);
+      if (fits) places.push_back(first);
+    }
+    for (std::size_t k = 0; places.size() == 1 && k < rank; ++k) {
+      if (!is_bare(label, k)) continue;
+      label.dimensions[k] = user.dimensions[places.front() + k];
+      label.dimension_ids[k] = dimensions_.at(label.dimensions[k]).id;
+    }
+    if (places.size() == 1) placed_.insert(label.name);
+  }
+
+  // Whether the label's axis could as well be another of the field's that has its length.
+  bool is_unplaced(const Stored& label, std::size_t axis) const {
+    const std::string& dimension = label.dimensions[axis];
+    if (placed_.contains(label.name) || Path(label.name).filename() == dimension) return false;
+    const auto alike = std::ranges::count(main_.extents, label.extents[axis]);
+    if (is_bare(label, axis)) return alike > 0;
+    if (!dimensions_.contains(dimension)) return false;
+    if (is_made_up(dimension))
+      return dimension_of(label, axis).id == 0 &&
+             alike > std::ranges::count(label.extents, label.extents[axis]);
+    return dimension == labels::default_dimension(axis) && alike > 1 &&
+           label.extents.size() < main_.extents.size();
   }
 
   // Cell areas are often in a file of their own (CF 2.6.3).
@@ -323,19 +364,14 @@ class LabelReader {
       return fmt::format("it is over {} MiB. Import it as an array of its own", most >> 20);
     for (std::size_t axis = 0; axis < label.dimensions.size(); ++axis) {
       const std::string& dimension = label.dimensions[axis];
+      if (is_unplaced(label, axis))
+        return "its dimensions have no names to tell which axes it lies along";
       const auto known = dimensions_.find(dimension);
       if (known == dimensions_.end()) continue;
       if (known->second.extent != label.extents[axis])
         return fmt::format("its dimension {} has another length", dimension);
       if (has_namesake_of(label, dimension))
         return fmt::format("its dimension {} is another group's", dimension);
-      const auto alike = std::ranges::count(main_.extents, label.extents[axis]);
-      if (name != dimension &&
-          (is_made_up(dimension) ? alike > std::ranges::count(label.extents, label.extents[axis]) &&
-                                       dimension_of(label, axis).id == 0
-                                 : dimension == labels::default_dimension(axis) && alike > 1 &&
-                                       label.extents.size() < main_.extents.size()))
-        return "its dimensions have no names to tell which axes it lies along";
     }
     return {};
   }
@@ -438,6 +474,7 @@ class LabelReader {
   std::map<std::string, Dimension> dimensions_;
   std::map<std::string, std::string> kept_;  // The name that each path met so far was given.
   std::vector<Stored> large_places_;         // They say where the values are, but can't be kept.
+  std::set<std::string> placed_;             // The labels whose shapes tell their axes.
   Described result_;
 };
 

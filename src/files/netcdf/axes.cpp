@@ -15,7 +15,7 @@ Axis dimension_in(int group, int id) {
   const int code = nc_inq_dim(group, id, name.data(), &extent);
   if (code == NC_EBADDIM) return {};
   check(code);
-  return {name.data(), static_cast<Index>(extent), id};
+  return {name.data(), static_cast<Index>(extent), id + 1};
 }
 
 std::vector<int> dimensions_of(int group) {
@@ -56,7 +56,7 @@ Scale attached_scale(hid_t dataset, unsigned axis) {
 bool is_sure_guess(const Axis& guess, const Shape& extents, int group) {
   const auto is_rival = [&](int id) {
     const Axis other = dimension_in(group, id);
-    return id != guess.id && other.extent == guess.extent && !is_made_up(other.name);
+    return other.id != guess.id && other.extent == guess.extent && !is_made_up(other.name);
   };
   return std::ranges::count(extents, guess.extent) == 1 &&
          std::ranges::none_of(dimensions_of(group), is_rival);

@@ -13,7 +13,7 @@ struct Address {
 struct Axis {
   std::string name;  // Empty if netcdf-c has no dimension for it.
   Index extent = -1;
-  int id = 0;
+  int id = 0;  // It stays 0 for an axis without a dimension scale.
 };
 
 // As netcdf-c has them.

@@ -95,12 +95,14 @@ void round_marks_to_half(Variable& variable) {
   constexpr int kDigits = 11;
   constexpr int kLeastExponent = -24;
   constexpr Number kMost = 65504;
-  for (const char* name : {"_FillValue", "missing_value"}) {
+  for (const char* name :
+       {"_FillValue", "missing_value", "valid_min", "valid_max", "valid_range"}) {
     const std::optional<Values> given = values_of(variable, name);
     if (!given) continue;
     std::vector<Number> marks = given->numbers();
     for (Number& mark : marks) {
-      if (!std::isnormal(mark)) continue;
+      // A mark that would become 0 is not taken to mean every zero.
+      if (!std::isnormal(mark) || std::ilogb(mark) < kLeastExponent) continue;
       const int exponent = std::max(std::ilogb(mark) + 1 - kDigits, kLeastExponent);
       mark = std::ldexp(std::rint(std::ldexp(mark, -exponent)), exponent);
       if (std::abs(mark) > kMost) mark *= std::numeric_limits<Number>::infinity();
