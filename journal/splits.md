@@ -72,3 +72,11 @@ These are from `./run bench growth PART`, with all nodes on four cores that othe
 
 While a machine is down, the others share its work. By the count of `./run bench homes`, the busiest then has 1.09 times its usual part of the nightly run's field
 on 12 machines, and 1.05 times on 48 or 400.
+
+## Suspicions that were unfounded
+
+| suspicion | what showed that |
+|---|---|
+| moving two replicas puts a majority in one rack | `catalog.Reshaper.NoStepOfAnyMoveBetweenThreeRacksHasAMajorityInOne` tries every move among four racks |
+| a copy of 16,384 arrays outlasts its drafts' 60 s | With one block each, it took 0.4 s on three nodes |
+| blobs stay after every array was removed | They are the drafts of copies whose programs were killed. After 60 kills of `tarn cp`, the last went within 100 s |

@@ -296,5 +296,24 @@ TEST_F(Splitting, VouchingForVotersThatHaveYetToBearTheChildrenLosesNothing) {
   EXPECT_THAT(raise(*user, 0, 1), Gives(5));
 }
 
+// An accepted loss of some other group would let such replicas found a rival with no blocks.
+TEST_F(Splitting, AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters) {
+  grow();
+  NodeId node{12};
+  for (std::uint32_t parent = 0; parent < 6; ++parent)
+    node = std::min(node, std::ranges::min(map().groups[parent]));
+  ASSERT_LT(number(node), 3);
+  crash(node);
+  disk(node).wipe();
+  start_node(node);
+  const auto is_begun_again = [&](const replication::ReplicaStatus& replica) {
+    return replica.group != kCatalogGroup && number(replica.group) >= 6 &&
+           replica.last_index == 0 && !replica.members.voters.empty();
+  };
+  EXPECT_FALSE(world.run_until(
+      [&] { return std::ranges::any_of(servers.at(node)->host().status(), is_begun_again); }, 10s));
+  EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tarn::store

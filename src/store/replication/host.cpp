@@ -563,7 +563,13 @@ class NodeHost final : public Host {
   void bear_children_of(Replica& parent, std::vector<Task>& answers) {
     for (const Birth& birth : parent.take_births()) {
       if (!contains(birth.members.voters, self_) || dropped_.contains(birth.group)) continue;
-      touch_or_add(birth.group).be_born(birth, parent.raft().condition_of_birth_at(birth.index));
+      const Condition condition = parent.raft().condition_of_birth_at(birth.index);
+      // A child that stands alone may have moved. Its first voters must not begin it a second time.
+      if (!birth.state.empty()) {
+        touch_or_add(birth.group).be_born(birth, condition);
+      } else if (condition >= Condition::kIntact) {
+        touch_or_add(birth.group).raft().expect_birth();
+      }
       carry_out(birth.group, answers);
     }
   }
