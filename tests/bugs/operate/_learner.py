@@ -25,7 +25,10 @@ def check(is_paused: bool) -> None:
     lab.stop_node(0)
     lab.python("import tarn\nfor k in range(48): tarn.open('e').fetch_add((k, 0), 1)")
     lab.must(TARN, "add", "--host", lab.host(3), "--port", lab.port, "--replace", 0)
-    lab.start_node(3, "--disk", "1M")  # It stays a learner, as it does while it copies much data.
+    # Its blobs' file can't grow, so it stays a learner, as it does while it copies much data.
+    lab.before = ("prlimit", f"--fsize={1 << 20}")
+    lab.start_node(3)
+    lab.before = ()
     if not until(lambda: lab.status()["nodes"][3].get("replicas", 0) >= 3, 60):
         undecided("no replica moved")
     time.sleep(2)
