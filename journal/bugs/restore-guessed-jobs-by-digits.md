@@ -9,3 +9,4 @@
 - **Lost on paper:** to throw for every later step whose results are gone. No job that saves an array a day could then resume.
 - **Test changed:** `jobs_survive_drawn_changes` runs its daily job in a program of its own. Two jobs in one program count as one, and restoring only one of them can now throw.
 - **Left:** if another program uses a result up, and the result's prefix is restored, the step runs again. So does one whose result the job wrote to a file.
+- **Also found,** by an independent test of this fix: two jobs that began with one step passed for one, so restoring the first's prefix repeated the second's steps. Those now throw (`steps/restoring_one_member_repeats_anothers_steps`). After a restore by names they still run again, if the second job has no array left.

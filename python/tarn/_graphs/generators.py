@@ -108,11 +108,15 @@ def _seed(generator: Any, bundle: int, seed: int) -> None:
         generator.__init__(type(generator._bit_generator)(seed))
 
 
+def _is_plain(key: Any) -> bool:
+    return all(map(_is_plain, key)) if type(key) is tuple else type(key) in (str, int, float)
+
+
 def _parts_of(value: Any) -> Mapping[Any, Any]:
     """It runs none of a library's own code."""
     kind = type(value)
     if issubclass(kind, dict):
-        return {key: one for key, one in list(dict.items(value)) if type(key) in (str, int)}
+        return {key: one for key, one in list(dict.items(value)) if _is_plain(key)}
     if issubclass(kind, list | tuple):
         return dict(
             enumerate(list.copy(value) if issubclass(kind, list) else tuple.__iter__(value))

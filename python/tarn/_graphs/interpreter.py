@@ -451,8 +451,13 @@ class Paths:
         for frame, _ in traceback.walk_stack(sys._getframe()):
             if str(frame.f_globals.get("__name__")).startswith(LOOKING_FOR_CODE):
                 return
+            if frame.f_code.co_name == "<module>":
+                break
         if not isinstance(arguments[0], int):
-            self.tried.add(os.path.abspath(os.fsdecode(arguments[0] or ".")))
+            path = os.fsdecode(arguments[0] or ".")
+            # `os.open` gives no mode, and doesn't say which folder its path starts from.
+            if os.path.isabs(path) or not is_read or arguments[1] is not None:
+                self.tried.add(os.path.abspath(path))
 
     def check(self) -> None:
         for path in sorted(self.tried - graph.unreadable):
@@ -505,7 +510,6 @@ class Fork:
         self.pipe, self.modules = writing, list(sys.modules)
         self._forbid_forks()
         sys.addaudithook(disk.hear)
-        sys.addaudithook(paths.hear)
         if event := sys.modules.get("numba.core.event"):
             self.recorder = event.RecordingListener()
             event.register("numba:compile", self.recorder)
@@ -650,5 +654,5 @@ def serve() -> NoReturn:
 
 if __name__ == "__main__":
     worker, graph, fork, chance, disk = Worker(), Graph(), Fork(), Chance(), Disk()
-    paths = Paths()
+    sys.addaudithook((paths := Paths()).hear)
     serve()

@@ -19,6 +19,11 @@ bool all_hold(const std::vector<Unwritten>& claims) {
   });
 }
 
+// A scratch array's removal says nothing against what was computed from it.
+bool was_removed(const Origin& origin) {
+  return !name_now(origin.array.id) && !find_record(origin.array.name);
+}
+
 bool held_at_instant_of(const Origin& pivot, Origin& other) {
   if (other.outset == pivot.outset || other.state == pivot.state) return true;
   if (other.held_from > pivot.outset->tick) {
@@ -43,16 +48,24 @@ std::shared_ptr<const Outset> Outset::now() {
     const auto end = [waiter] {
       if (*waiter) std::exchange(*waiter, nullptr)(Nothing{});
     };
+    // Those that were waited for in vain, and have not answered since. Only this thread uses it.
+    static auto& silent = *new std::set<GroupId>;
+    const auto awaited = std::make_shared<std::set<GroupId>>();
     const catalog::GroupRange tier = store.map().last_tier();
-    for (std::uint32_t group = tier.first; group < tier.end(); ++group) {
-      store.cluster().call(blocks::WasApplied{GroupId{group}},
-                           [=](const Result<blocks::NameRecord>& reply) {
-                             if (!*waiter) return;
-                             outset->applied[GroupId{group}] = reply.ok() ? reply->as_of - 1 : 0;
-                             if (outset->applied.size() == tier.count) end();
-                           });
+    for (std::uint32_t k = tier.first; k < tier.end(); ++k) {
+      const GroupId group{k};
+      if (!silent.contains(group)) awaited->insert(group);
+      store.cluster().call(blocks::WasApplied{group}, [=](const Result<blocks::NameRecord>& reply) {
+        if (reply.ok()) silent.erase(group);
+        if (reply.ok() && *waiter) outset->applied[group] = reply->as_of - 1;
+        awaited->erase(group);
+        if (awaited->empty()) end();
+      });
     }
-    store.cluster().scheduler().after(kPatience, end);
+    store.cluster().scheduler().after(kPatience, [awaited, end] {
+      silent.merge(*awaited);
+      end();
+    });
   };
   checked(kCheckingOrigins, program(kCheckingOrigins).connection->ask(ask_groups));
   return outset;
@@ -87,8 +100,9 @@ void Origin::renew(const Origin& now) {
 
 bool share_an_instant(const Origins& origins, const std::vector<Unwritten>& present) {
   const auto holds_for_all = [&](const auto& holds) {
-    return std::ranges::all_of(origins,
-                               [&](const auto& one) { return one->is_waived || holds(*one); });
+    return std::ranges::all_of(origins, [&](const auto& one) {
+      return one->is_waived || holds(*one) || was_removed(*one);
+    });
   };
   const auto are_unchanged = [&] { return holds_for_all(std::mem_fn(&Origin::is_unchanged)); };
   const auto is_common = [&](const std::shared_ptr<Origin>& pivot) {
@@ -102,6 +116,10 @@ bool share_an_instant(const Origins& origins, const std::vector<Unwritten>& pres
 // A rival's write between that check and the commit stays in sight, unless the step replaces its
 // whole block. The step then conflicts, or else has overwritten all of it.
 void OwnWrite::make(const std::function<void()>& write) {
+  // A step would wait for the groups of all open arrays.
+  const auto map = program(kCheckingOrigins).connection->map();
+  was_first_ = Outset::now()->applied.size() >= map->last_tier().count;
+  if (!was_first_) return write();
   bool has_begun = false;
   try {
     step([&] {

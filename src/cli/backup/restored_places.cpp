@@ -168,7 +168,8 @@ LaterSteps::Fate LaterSteps::fate_of(const std::string& name, const blocks::Writ
   if (!has_cleared(name, wrote))
     return may_be_held || has_any_of(with_results_, jobs) || !may_be_related ? Fate::kKept
                                                                              : Fate::kUnknown;
-  const bool goes_on = !was_under_prefix(wrote) && has_any_of(with_later_results_, jobs);
+  const bool goes_on =
+      !was_under_prefix(wrote) && (places_.has_prefixes() || has_any_of(with_later_results_, jobs));
   return may_be_held || goes_on ? Fate::kUnknown : Fate::kUndone;
 }
 

@@ -24,6 +24,7 @@ class RestoredPlaces {
   bool had_receipt(ArrayId array, blocks::ReceiptKey key) const;
   bool backup_holds(const std::string& step) const;
   bool has_array_named(const std::string& name) const { return names_.contains(name); }
+  bool has_prefixes() const { return !prefixes_.empty(); }
   bool is_under_prefix(const std::string& name) const;
   // Those that a restored array belongs to.
   const Jobs& jobs() const { return jobs_; }

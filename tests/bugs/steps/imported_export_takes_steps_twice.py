@@ -10,7 +10,8 @@ for file in "total.nc", "total.zarr":
     tarn(cluster, "export", "total", file)
     tarn(cluster, "rm", "total")
     tarn(cluster, "import", file, "--var", "total", "--as", "total")
-    totals[file] = run_job(cluster, 2)[1]
+    _, total, error = run_job(cluster, 2)
+    totals[file] = total if "saved before" in error else f"{total} {error}"
 
 # The note must not keep xarray from combining exports, or pass to new values.
 tarn(cluster, "rm", "total")
