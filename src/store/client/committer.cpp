@@ -243,19 +243,23 @@ void Committer::conclude(const AttemptPtr& attempt, const Status& outcome, bool 
   }
   // Calls that are still being retried keep the attempt, and must not keep the lease.
   Hold hold = std::move(attempt->transaction.hold);
-  const bool is_in_doubt = outcome.ok() && !requests.empty() &&
-                           cluster_.scheduler().now() - attempt->began > kQuickCommit;
+  // After a loss, the home group may abort what the others have applied, or the reverse.
+  const bool is_in_doubt =
+      recorded && !requests.empty() && cluster_.scheduler().now() - attempt->began > kQuickCommit;
   if (!requests.empty()) {
     const blocks::Forget forget{attempt->home(), attempt->id()};
     const Done<> done = is_in_doubt ? std::exchange(attempt->done, nullptr) : nullptr;
     cluster_.call_all(
-        requests, [this, forget, done, hold = std::move(hold), committed = outcome.ok(),
+        requests, [this, forget, done, hold = std::move(hold), outcome,
                    call = is_in_doubt ? attempt->text() : "",
                    finished = background_.start()](const Result<std::vector<Nothing>>& resolved) {
-          if (resolved.ok() && committed) forget_soon(forget);
+          if (resolved.ok() && outcome.ok()) forget_soon(forget);
           finished();
           if (!done) return;
-          if (resolved.code() != Code::kConflict) return done(Nothing{});
+          if (resolved.ok()) return done(catalog::result_of(outcome));
+          if (resolved.code() != Code::kConflict)
+            return outcome.ok() ? done(Nothing{})
+                                : done(outcome_unknown(call, resolved.status().message));
           Status parted =
               fault(Code::kOutcomeUnknown, "it was saved only in part, as {}. Check its arrays",
                     resolved.status().message);
