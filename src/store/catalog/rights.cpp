@@ -19,9 +19,10 @@ Status revoked() {
 }
 
 // A group knows nothing of such an array, and would give zeros. The caller waits as for a majority,
-// since the nodes may yet get their own folders back.
-Status foreign() {
-  return fault(Code::kNoMajority, Reason::kUnknownArray,
+// since the nodes may yet get their own folders back. That hope ends once a loss is known.
+Status foreign(const ClusterMap& map) {
+  return fault(map.last_loss.version > 0 ? Code::kNotFound : Code::kNoMajority,
+               Reason::kUnknownArray,
                "the catalog does not know the array. Since that was opened, the cluster has been "
                "founded again on empty or other folders, or the catalog has gone back");
 }
@@ -123,7 +124,7 @@ bool Rights::is_current(const std::string& user, const Needs& needs) const {
 }
 
 Status Rights::judge(const std::string& user, const Needs& needs) const {
-  if (user.empty()) return are_own(needs) ? Status{} : foreign();
+  if (user.empty()) return are_own(needs) ? Status{} : foreign(cache_.map());
   // A program's workers outlive its connections by a moment.
   const auto found = cache_.map().users.find(user);
   if (found != cache_.map().users.end() && found->second.revoked) return revoked();
