@@ -7,6 +7,7 @@
 #include "store/client/claims.hpp"
 #include "store/client/committer.hpp"
 #include "store/client/steps.hpp"
+#include "store/replication/host.hpp"
 
 namespace tarn::store {
 namespace {
@@ -50,6 +51,15 @@ void confirm(Cluster& cluster, const CallId& call, const Dispersal& dispersal, b
   cluster.refresh_map([=, &cluster](const Result<Nothing>& refreshed) {
     if (!refreshed.ok()) return done(refreshed.status());
     if (cluster.map().last_loss.version <= dispersal.map_version) return done(applied);
+    // The groups finish a removal that the catalog has lost.
+    if (dispersal.groups.contains(number(kCatalogGroup))) {
+      if (applied || replication::epoch_of(cluster.map().version) ==
+                         replication::epoch_of(dispersal.map_version))
+        return done(applied);
+      return done(fault(Code::kInvalid,
+                        "its record may have gone when a loss was accepted, so neither answer is "
+                        "sure. See whether the array is there"));
+    }
     const Status parted{Code::kInvalid,
                         "it was applied, and its writes may have gone back in part when a loss was "
                         "accepted. So neither answer is sure. Check its arrays"};
@@ -162,6 +172,8 @@ void Calls::send_edit(const CallId& call, catalog::Edit edit, const Done<catalog
   if (std::holds_alternative<catalog::Publish>(edit) ||
       std::holds_alternative<catalog::EndCopy>(edit))
     dispersal = Dispersal{cluster_.map().version};
+  if (removes)
+    dispersal.emplace(Dispersal{cluster_.map().version}).groups.add(number(kCatalogGroup));
   send_once(
       catalog::Change{.call = call, .edit = std::move(edit)},
       [=, this](const Result<catalog::Outcome>& outcome) {

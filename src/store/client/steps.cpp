@@ -1,6 +1,7 @@
 #include "store/client/steps.hpp"
 
 #include "base/layout/layout.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/committer.hpp"
@@ -163,9 +164,15 @@ void use_of_name(Cluster& cluster, const std::string& name, Done<blocks::NameRec
 void settle_name(Cluster& cluster, const std::string& name, Done<bool> done) {
   if (const Status status = check_call_name(name); !status.ok())
     return cluster.give(std::move(done), status);
-  const auto confirm_saved = [done](const Result<blocks::NameRecord>& record) {
+  const auto confirm_saved = [=, &cluster](const Result<blocks::NameRecord>& record) {
     if (!record.ok()) return done(record.status());
-    record->has_lost_writes ? done(parted()) : done(true);
+    if (record->has_lost_writes) return done(parted());
+    if (!catalog::is_token_under(blocks::kExtensionsPrefix, name)) return done(true);
+    // No group shows whether the catalog has lost the new length.
+    cluster.refresh_map([=, &cluster, version = record->map_version](const Result<Nothing>& fresh) {
+      if (!fresh.ok()) return done(fresh.status());
+      cluster.map().last_loss.version > version ? done(parted()) : done(true);
+    });
   };
   cluster.call(blocks::Settle{.group = home_of(cluster.map(), name), .name = name},
                [=, &cluster](const Result<bool>& applied) {
