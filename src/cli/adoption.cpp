@@ -36,6 +36,8 @@ std::optional<StoreFacts> inspect_store(const os::Path& folder) {
   if (std::ranges::none_of(names, [](const auto& name) { return name.starts_with("log."); }))
     return std::nullopt;
   StoreFacts facts{server::provenance_by(names, storage::origin_of(store))};
+  if (facts.provenance == Provenance::kUnknown && storage::holds_only_copies(store, "log."))
+    facts.provenance = Provenance::kCopy;
   for (const std::string& name : names) {
     if (const auto marked = server::allegiance_in(name); marked && marked->is_bound())
       facts.founding = marked->founding;

@@ -25,7 +25,12 @@ Provenance provenance_by(const std::vector<std::string>& names, storage::Origin 
 Result<Provenance> provenance_of(storage::Disk& disk) {
   const auto names = disk.list(kOriginPrefix);
   if (!names.ok()) return names.status();
-  return provenance_by(*names, disk.origin());
+  if (!names->empty() || !disk.holds_only_copies("log."))
+    return provenance_by(*names, disk.origin());
+  // Release 0.3.0 noted no origin. The first write would end the only sign of a copy.
+  const auto note = disk.open(note_of(storage::Origin::kElsewhere), {.create = true});
+  if (!note.ok()) return note.status();
+  return Provenance::kCopy;
 }
 
 Status make_original(storage::Disk& disk) {

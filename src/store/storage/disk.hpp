@@ -81,6 +81,9 @@ class Disk {
 
   // Tells the folder from its copies, and stays when it is renamed. It doesn't block.
   virtual Origin origin() const { return Origin::kUnknown; }
+  // Whether there are files that start with `prefix`, and all are copies that nothing has written
+  // since.
+  virtual bool holds_only_copies(const std::string& /*prefix*/) const { return false; }
 
   // The names of the files that start with `prefix`, sorted.
   virtual Result<std::vector<std::string>> list(const std::string& prefix) = 0;

@@ -233,6 +233,9 @@ class PosixDisk final : public RealDisk {
 
   std::string path() const override { return path_; }
   Origin origin() const override { return origin_; }
+  bool holds_only_copies(const std::string& prefix) const override {
+    return storage::holds_only_copies(path_, prefix);
+  }
 
   Result<std::vector<std::string>> list(const std::string& prefix) override {
     std::vector<std::string> names;
@@ -341,6 +344,23 @@ Origin origin_of(const std::string& folder) {
   const std::array<std::uint64_t, 3> parts{
       facts.stx_ino, static_cast<std::uint64_t>(facts.stx_btime.tv_sec), facts.stx_btime.tv_nsec};
   return Origin{checksum_of(std::as_bytes(std::span(parts))) | 2U};
+}
+
+// A copy that keeps its times was last written before it was born.
+bool holds_only_copies(const std::string& folder, const std::string& prefix) {
+  const auto time_of = [](statx_timestamp time) { return std::pair(time.tv_sec, time.tv_nsec); };
+  bool has_any = false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error); entry != end(entry);
+       entry.increment(error)) {
+    if (!entry->path().filename().string().starts_with(prefix)) continue;
+    struct statx facts {};
+    if (::statx(AT_FDCWD, entry->path().c_str(), 0, STATX_MTIME | STATX_BTIME, &facts) != 0 ||
+        (facts.stx_mask & STATX_BTIME) == 0 || time_of(facts.stx_mtime) >= time_of(facts.stx_btime))
+      return false;
+    has_any = true;
+  }
+  return has_any;
 }
 
 Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder) {

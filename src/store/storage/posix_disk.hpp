@@ -21,5 +21,7 @@ Result<std::unique_ptr<RealDisk>> open_posix_disk(const std::string& folder);
 // What origin() gives for a Disk in the folder, or Origin::kElsewhere if none has been opened
 // there.
 Origin origin_of(const std::string& folder);
+// As Disk::holds_only_copies.
+bool holds_only_copies(const std::string& folder, const std::string& prefix);
 
 }  // namespace tarn::storage
