@@ -48,8 +48,7 @@ is refused now always tries once more, a second later. A loop that really is too
 
 ## What is left
 
-Leases are not on disk. If every replica restarts while the caller is silent, the snapshot goes 3 s later, and the step gets the error
-that says so.
+Only [silent callers' leases are on disk](bugs/restart-took-a-paused-snapshot.md).
 
 ## Checks
 

@@ -554,6 +554,7 @@ class Rollbacks : public Restores {
     ASSERT_THAT(
         run(connect(""), &Client::change_user, ChangeUser{ChangeUser::Kind::kRevokeKey, "ann"}),
         IsOk());
+    world.run_for(3s);  // So that no other record carries the next commit to the disk.
     ASSERT_THAT(add(connect(""), array, kGroup, 2), IsOk());
     world.run_for(after);
     take_away();
@@ -678,6 +679,24 @@ TEST_F(Restores, ASnapshotOutlastsARestartButNoRestoreHoweverLongTheLogGrows) {
     EXPECT_EQ(run(caller, &Client::validate, claim).code(), Code::kConflict);
     EXPECT_EQ(read_at(caller, *snapshot, array, kGroup).code(), Code::kSnapshotLost);
   }
+}
+
+TEST_F(Restores, APausedCallersSnapshotOutlastsRestartsOfEveryNode) {
+  const Caller caller = connect("");
+  const ArrayId array = create(caller, "a");
+  ASSERT_THAT(fill(caller, array, kGroup, 5), IsOk());
+  const auto snapshot = run(caller, &Client::snapshot, Scope{{array, {kGroup}}},
+                            blocks::HandleLengths{}, std::optional<CallId>());
+  world.run_for(2s);
+  caller.process.pause();
+  ASSERT_THAT(fill(connect(""), array, kGroup, 6), IsOk());
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    world.run_for(1s);
+    restart_on({});
+    world.run_for(20s);
+  }
+  caller.process.resume();
+  EXPECT_THAT(read_at(caller, *snapshot, array, kGroup), Gives(5));
 }
 
 TEST_F(Restores, SettleRulesOutATryThatBeganInTheLostHistory) {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Ticks kRememberFor = 8;
 constexpr Ticks kSilentWhenIdle = 2;
+constexpr Ticks kMissedRenewal = 3;
 // Renewals of anything new are ignored beyond this many of each kind.
 constexpr std::size_t kMaxLeases = std::size_t{1} << 18;
 
@@ -94,6 +95,16 @@ std::vector<Leases::Lent> Leases::list(const std::set<GroupId>& groups) const {
         holder.snapshots, std::back_inserter(lent.snapshots),
         [&](const Snapshot& one) { return groups.contains(std::get<GroupId>(one)); });
     if (!lent.snapshots.empty()) all.push_back(std::move(lent));
+  }
+  return all;
+}
+
+std::vector<Leases::Lent> Leases::list_silent() const {
+  std::vector<Lent> all;
+  for (const auto& [id, holder] : holders_) {
+    if (!holder.snapshots.empty() &&
+        now_ - holder.renewed + holder.silence_before >= kMissedRenewal)
+      all.push_back({holder.reader, holder.sequence, kMissedRenewal, holder.snapshots});
   }
   return all;
 }

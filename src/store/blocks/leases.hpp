@@ -1,5 +1,5 @@
 // When a node last heard of each lock, transaction and snapshot. Leases are not replicated, but a
-// new replica's node copies the snapshots' from its peers.
+// new replica's node copies the snapshots' from its peers, and a node logs those of silent holders.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -50,6 +50,8 @@ class Leases {
   Status renew(const Reader& holder, std::uint64_t sequence, std::vector<Snapshot> snapshots);
   // The snapshots that name any of these groups, by holder.
   std::vector<Lent> list(const std::set<GroupId>& groups) const;
+  // The same for all groups, of the holders that have missed a renewal.
+  std::vector<Lent> list_silent() const;
   // Adds what another node has listed, unless the holder has spoken here since.
   void adopt(const Lent& lent);
   // Those that keep any of these, in the order in which they are to lose their snapshots.

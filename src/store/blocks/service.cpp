@@ -91,6 +91,7 @@ struct Service::Parts {
   std::map<GroupId, Member> members{};
   HotBlocks hot{node.scheduler.now()};
   std::uint64_t refused_for_space = 0;  // At the last tick.
+  bool has_read_leases = false;
 
   template <class... Messages>
   void serve(net::Transport& transport) {
@@ -296,11 +297,28 @@ struct Service::Parts {
     }
   }
 
+  // Call it once the host has read its log.
+  void read_leases() {
+    if (std::exchange(has_read_leases, true)) return;
+    const auto logged = wire::decode<ListLeases::Reply>(
+        Buffer::adopt(node.host.label(replication::Label::kLeases)));
+    for (const Leases::Lent& lent : logged.value_or(ListLeases::Reply{})) node.leases.adopt(lent);
+  }
+
+  // A holder that is paused can't tell a restarted node of its snapshots.
+  void log_leases() {
+    if (members.empty() || !node.host.log_health().ok() || node.blobs.was_full_lately()) return;
+    const ListLeases::Reply silent = node.leases.list_silent();
+    node.host.set_label(replication::Label::kLeases,
+                        silent.empty() ? "" : std::string(wire::encode_flat(silent).text()));
+  }
+
   void tick() {
     node.leases.tick();
     // A program that was killed must not keep others from saving.
     const std::uint64_t refused = node.blobs.refused_for_space();
     if (std::exchange(refused_for_space, refused) != refused) node.leases.drop_silent_holders();
+    log_leases();
     node.cache.tick();
     if (!members.empty()) node.room.tick();  // The blob service has started by then.
     hot.tick(node.scheduler.now());
@@ -343,6 +361,7 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
 Service::~Service() = default;
 
 std::unique_ptr<replication::StateMachine> Service::make_state_machine(GroupId group) {
+  parts_->read_leases();
   if (const auto old = parts_->members.extract(group)) {
     old.mapped().replica->on_leadership(false);
     parts_->node.blobs.set_references(group, {});

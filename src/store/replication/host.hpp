@@ -23,7 +23,12 @@ enum class FoundingId : std::uint64_t {};
 inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
 
 // What the log keeps for its owner.
-enum class Label : std::uint32_t { kMark = 0xfffffffe, kMap = 0xfffffffd, kSeal = 0xfffffffc };
+enum class Label : std::uint32_t {
+  kMark = 0xfffffffe,
+  kMap = 0xfffffffd,
+  kSeal = 0xfffffffc,
+  kLeases = 0xfffffffb
+};
 
 class Entries;
 

@@ -72,7 +72,7 @@ storage::LogRecord encode_record(GroupId group, const Record& record);
 constexpr GroupId group_of(Label label) { return GroupId{number(label)}; }
 constexpr bool is_label(GroupId group) {
   return group == group_of(Label::kMark) || group == group_of(Label::kMap) ||
-         group == group_of(Label::kSeal);
+         group == group_of(Label::kSeal) || group == group_of(Label::kLeases);
 }
 storage::LogRecord encode_label(GroupId group, const std::string& label);
 // Empty if it is lost.
