@@ -62,8 +62,11 @@ void Audit::keep_vouching() {
   if (!has_emptied_a_disk_ && !plan.replaces_disks && std::ranges::none_of(plan.faults, loses_data))
     return;
   for (const NodeId node : cluster_.nodes()) {
-    const auto waits = [](const auto& replica) {
-      return replica.awaits_operator && replica.is_whole;
+    const auto waits = [this](const auto& replica) {
+      return replica.awaits_operator && replica.is_whole &&
+             std::ranges::any_of(replica.waiting_for, [this](NodeId voter) {
+               return cluster_.disk(voter).has_lost_data();
+             });
     };
     if (cluster_.server(node) == nullptr ||
         std::ranges::none_of(cluster_.server(node)->host().status(), waits) ||

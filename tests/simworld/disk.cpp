@@ -98,6 +98,7 @@ Disk::Image Disk::image() const {
 }
 
 void Disk::restore(const Image& image) {
+  has_lost_data_ = true;
   restart();
   files_.clear();
   for (const auto& [name, contents] : image)
@@ -105,6 +106,7 @@ void Disk::restore(const Image& image) {
 }
 
 bool Disk::corrupt(const std::string& prefix) {
+  has_lost_data_ = true;
   std::vector<FileContents*> candidates;
   for (const auto& [name, contents] : files_) {
     if (name.starts_with(prefix) && contents->bytes_stored() > 0)

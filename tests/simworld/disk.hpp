@@ -56,6 +56,8 @@ class Disk final : public storage::Disk {
   // What longest_wait() gives. Process::slow_down is what makes the calls wait.
   void report_wait(Duration wait) { wait_ = wait; }
 
+  // Whether it was ever wiped, restored or damaged.
+  bool has_lost_data() const { return has_lost_data_; }
   bool failed() const { return failed_; }
   // Holes are not counted.
   std::uint64_t bytes_stored(const std::string& prefix = "") const;
@@ -84,6 +86,7 @@ class Disk final : public storage::Disk {
   Duration wait_{};
   bool sync_will_fail_ = false;
   bool failed_ = false;
+  bool has_lost_data_ = false;
   std::uint64_t changes_left_ = 0;
   Task stopped_;
 };
