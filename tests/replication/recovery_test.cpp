@@ -242,6 +242,34 @@ TEST(Recovery, OneHistoryResumesWhenTheFoundersAreRolledBackBesideTheirHeirs) {
   }
 }
 
+TEST(Recovery, HeirsThatNeverStoppedGiveWayToFoundersThatHaveResumed) {
+  using Kind = MembershipChange::Kind;
+  Cluster cluster({.nodes = 5});
+  ASSERT_TRUE(cluster.settle());
+  const std::array backups{cluster.disk(0).image(), cluster.disk(1).image(),
+                           cluster.disk(2).image()};
+  for (const std::uint32_t heir : {3, 4}) {
+    ASSERT_EQ(cluster.change_at(0, Kind::kAddLearner, heir), Code::kOk);
+    cluster.world().run_for(seconds(1));
+    ASSERT_EQ(cluster.change_at(0, Kind::kPromote, heir), Code::kOk);
+    ASSERT_EQ(cluster.change_at(0, Kind::kRemove, heir - 2), Code::kOk);
+  }
+  cluster.world().run_for(seconds(1));
+  for (const std::uint32_t node : {0, 1, 2}) {
+    cluster.kill(node);
+    cluster.disk(node).restore(backups.at(node));
+    for (const std::uint32_t heir : {3, 4}) cluster.cut(heir, node);
+  }
+  for (const std::uint32_t node : {0, 1, 2}) cluster.start(node);
+  cluster.world().run_for(seconds(5));
+  ASSERT_EQ(cluster.write_at(0), Code::kOk);
+
+  cluster.network().heal();
+  cluster.world().run_for(seconds(10));
+  EXPECT_EQ(cluster.read_at(0), Code::kOk);
+  for (const std::uint32_t heir : {3, 4}) EXPECT_EQ(cluster.write_at(heir), Code::kNotLeader);
+}
+
 TEST(Recovery, TwoEmptyDisksAreNotTakenForANewGroup) {
   Cluster cluster;
   ASSERT_TRUE(cluster.settle());
