@@ -11,3 +11,12 @@
 - **Still open:** the same seed was run again on 76d83dd3, on cores that were 3% idle. No loop failed, and no answer was wrong. But eight large steps outlasted spells of 13 s
   with a full disk, and took 24 to 82 s, which broke D2 and D69. Smaller calls went on. The likely cause is replays under one fault after another, but a stall that this fix
   brought has not been ruled out. It has no test.
+
+## Long steps beside one full disk
+
+The kit's leg `fulls` has three nodes of 96 MiB and 13 programs. With seed 770111, steps waited 17 to 30 s, and in two more runs 13 to 38 s, on cores that were 1 to 8% idle. Every answer was right.
+
+- **Seen:** a trace of the retries showed few in those steps, and none took over 4 s. Both programs that had them printed that they were waiting for memory.
+  Every worker is taken to want 32 MiB more than twice what it has, so on such nodes only two heavy programs run at once.
+- **Tried:** to take no turns at memory on nodes under 128 MiB. Seed 880202 then broke no promise, but with 880201 a step took 80 s, on a far busier machine. So it was not kept.
+- **Not known:** how long the same steps take there with no fault, or on free cores.

@@ -41,7 +41,7 @@ void await(const std::shared_future<void>& done) {
     // Not by a guard: at exit, taking the GIL ends a daemon thread by unwinding it, which
     // a destructor would turn into an abort.
     PyThreadState* state = PyEval_SaveThread();
-    const bool is_done = done.wait_for(50ms) == std::future_status::ready;
+    const bool is_done = done.wait_for(10ms) == std::future_status::ready;
     PyEval_RestoreThread(state);
     if (is_done) return;
     if (PyErr_CheckSignals() != 0) throw Raised();

@@ -120,6 +120,27 @@ TEST_F(Waiting, ALockLastsWhileAnyReplicaHearsItsCaller) {
   EXPECT_TRUE(*write);
 }
 
+TEST_F(Waiting, ADeadCallerHoldsOthersUpForFourSecondsAndOneMoreBesideASilentReplica) {
+  const auto expect_release_within = [&](Duration limit, const auto& request) {
+    const auto write = send(request);
+    world.run_for(2s);
+    EXPECT_FALSE(*write);
+    leases = {};
+    world.run_for(limit);
+    EXPECT_TRUE(*write && (*write)->ok());
+  };
+  leases.calls = {call(1)};
+  ask(Prepare{kHome, part(call(1), patching(0, 42))});
+  expect_release_within(4s, put(call(1, 8), 0, 7));
+  leases.calls = {call(2)};
+  ask(Lock{kHome, call(2), 0, {kArray}});
+  expect_release_within(4s, put(call(2, 8), 0, 7));
+  leases.calls = {call(3)};
+  ask(Lock{kHome, call(3), 0, {kArray}});
+  world.node(NodeId{2})->pause();
+  expect_release_within(5s, put(call(3, 8), 0, 7));
+}
+
 TEST_F(Waiting, ADeadCallersPrepareIsAborted) {
   ask(Prepare{kOther, part(call(1), patching(0, 42))});
   EXPECT_EQ(ask(get(kOther, 0)), 0U);

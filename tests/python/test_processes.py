@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -46,6 +47,26 @@ def test_ctrl_c_ends_a_call_that_cannot_finish(cluster: Path) -> None:
     assert array.sum() == 1e6
 
 
+def test_ctrl_c_takes_under_50_ms(cluster: Path) -> None:
+    array = tarn.create(new_name(), (1000, 1000))
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    sent: list[float] = []
+    taken: list[float] = []
+
+    def interrupt() -> None:
+        sent.append(time.monotonic())
+        os.kill(os.getpid(), signal.SIGINT)
+
+    # A busy machine can delay any of them, so three in a row will do.
+    with paused(cluster):
+        while len(taken) < 3 or max(taken[-3:]) >= 0.05:
+            assert len(taken) < 60, taken
+            with pytest.raises(KeyboardInterrupt):
+                threading.Timer(0.1 + len(taken) % 3 / 30, interrupt).start()
+                array.sum()
+            taken.append(time.monotonic() - sent[-1])
+
+
 def test_no_call_is_made_until_an_interrupted_write_is_settled(cluster: Path) -> None:
     array = tarn.create(new_name(), 1)
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -58,16 +79,23 @@ def test_no_call_is_made_until_an_interrupted_write_is_settled(cluster: Path) ->
     assert array[0] in (0, 1)
 
 
-def test_sigterm_ends_a_stalled_export(cluster: Path, tmp_path: Path) -> None:
+def test_sigterm_ends_a_stalled_export_within_3_s(cluster: Path, tmp_path: Path) -> None:
     array = tarn.create(new_name(), (10**4, 1000, 1000), "f4")  # Far too large to finish.
     command = [str(TARN), "export", array.name, str(tmp_path / "out.nc"), "--compress=1"]
-    with subprocess.Popen(command) as export:
-        while not any(tmp_path.iterdir()):
-            assert export.poll() is None
-        with paused(cluster):
-            export.terminate()
-            assert export.wait(25) != 0  # It would give up by itself after 30 s.
-    assert not any(tmp_path.iterdir())
+
+    def seconds_to_end() -> float:
+        with subprocess.Popen(command) as export:
+            while not any(tmp_path.iterdir()):
+                assert export.poll() is None
+            with paused(cluster):
+                export.terminate()
+                began = time.monotonic()
+                assert export.wait(25) != 0  # It would give up by itself after 30 s.
+                taken = time.monotonic() - began
+        assert not any(tmp_path.iterdir())
+        return taken
+
+    assert any(seconds_to_end() < 3 for _ in range(5))  # A busy machine can delay some.
 
 
 def test_an_export_whose_terminal_closes_leaves_no_file(tmp_path: Path) -> None:

@@ -21,7 +21,7 @@
 namespace tarn::files {
 namespace {
 
-constexpr auto kTimeToStop = std::chrono::seconds(3);
+constexpr auto kTimeToStop = std::chrono::milliseconds(2500);  // The manual promises an end in 3 s.
 
 std::atomic<int> interrupted = 0;  // By this signal.
 std::atomic<bool> loops_must_stop = false;
