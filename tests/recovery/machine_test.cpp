@@ -105,6 +105,17 @@ TEST_F(Decisions, TheWaitForANodeThatCanStartAWorkerEnds) {
   EXPECT_EQ(now - began, kUsualWait);
 }
 
+TEST_F(Decisions, AProgramSaysWhyItKeepsStartingAgain) {
+  const Setback killed{Cause::kWorkerKilled, {Code::kNoWorker, "a worker was killed"}};
+  std::vector<int> said;
+  for (int second = 0; second < 50; ++second, now += 1s) {
+    Action action = machine->on(killed, now);
+    if (action.next == Next::kCheckCluster) action = machine->on(ClusterChecked{}, now);
+    if (action.is_long_wait) said.push_back(second);
+  }
+  EXPECT_THAT(said, ElementsAre(20, 40));
+}
+
 TEST_F(Decisions, AFullDiskThatCannotBeAvoidedEndsALoop) {
   int tries = 1;
   while (tries < 100 && after(Cause::kCannotSpill, 1s).next == Next::kTry) ++tries;

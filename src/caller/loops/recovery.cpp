@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "caller/loops/interruption.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -11,6 +13,14 @@ bool is_of_node_or_worker(recovery::Cause cause) {
   using enum recovery::Cause;
   return cause == kNodeSilent || cause == kWorkerKilled || cause == kWorkerVanished ||
          cause == kBusy;
+}
+
+bool is_interrupted() { return interruption != nullptr && *interruption; }
+
+void rest(Duration time) {
+  constexpr Duration kMoment = std::chrono::milliseconds(50);
+  for (; time > Duration{} && !is_interrupted(); time -= kMoment)
+    std::this_thread::sleep_for(std::min(time, kMoment));
 }
 
 }  // namespace
@@ -30,9 +40,14 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
     if (is_of_node_or_worker(setback->cause)) ++threads_setbacks;
     setback->has_caller_waited = connection_.wait().has_run_out_since(setback->began);
   }
+  const bool may_fail = std::holds_alternative<recovery::Setback>(event);
   while (true) {
     recovery::Action action = tell(machine, event);
-    std::this_thread::sleep_for(action.pause);
+    if (action.is_long_wait) connection_.wait().explain_retry(machine.last_fault());
+    rest(action.pause);
+    if (may_fail && action.next != recovery::Next::kFail && is_interrupted())
+      return {.needs_new_snapshot = action.needs_new_snapshot,
+              .verdict = fault(Code::kDenied, "it was interrupted")};
     if (action.next == recovery::Next::kPing) {
       event =
           recovery::Pinged{calls_.silent_among(action.nodes), os::check_spare_descriptors().ok()};
@@ -60,7 +75,7 @@ bool Recovery::make_room() {
   const Result<bool> is_coming = connection_.ask<bool>(
       [](store::Client& store, auto done) { store.make_room(std::move(done)); });
   if (!is_coming.ok() || !*is_coming) return false;
-  std::this_thread::sleep_for(2 * recovery::kGarbageLasts);  // Until blob files have shrunk too.
+  rest(2 * recovery::kGarbageLasts);  // Until blob files have shrunk too.
   return true;
 }
 

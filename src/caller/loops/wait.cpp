@@ -22,6 +22,10 @@ void Wait::explain(const Status& obstacle) {
                    obstacle.message.substr(0, obstacle.message.find(". "))));
 }
 
+void Wait::explain_retry(const Status& fault) {
+  tell("still trying: " + fault.message.substr(0, fault.message.find(". ")));
+}
+
 void Wait::tell(const std::string& news) {
   const Time now = clock_.now();
   Time until = quiet_until_;

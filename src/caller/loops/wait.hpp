@@ -24,7 +24,8 @@ class Wait {
 
   // Prints the obstacle, unless one has been printed lately.
   void explain(const Status& obstacle);
-  // Likewise for other news.
+  // Likewise for what keeps making work start again, and for other news.
+  void explain_retry(const Status& fault);
   void tell(const std::string& news);
 
   void note_run_out() { ran_out_at_ = clock_.now(); }

@@ -32,6 +32,7 @@ constexpr int kMostFreshStarts = 1000;
 
 // Faults that go on for this long may have a lasting cause, which is then looked for.
 constexpr Duration kLongestUnchecked = 10s;
+constexpr Duration kLongestQuietWait = 20s;
 constexpr Duration kBetweenChecks = 200ms;
 constexpr Duration kWaitForMoreNodes = 300ms;
 constexpr int kMostWaitsForOtherDisks = 30;
@@ -50,7 +51,12 @@ constexpr Duration kTimeToMakeRoom = 1s;
 
 Action Machine::on(const Event& event, Time now) {
   now_ = now;
-  return std::visit([this](const auto& happened) { return handle(happened); }, event);
+  Action action = std::visit([this](const auto& happened) { return handle(happened); }, event);
+  if (action.next != Next::kTry || last_.status.message.empty()) return action;
+  if (!quiet_since_) quiet_since_ = now;
+  action.is_long_wait = now - *quiet_since_ >= kLongestQuietWait;
+  if (action.is_long_wait) quiet_since_ = now;
+  return action;
 }
 
 Action Machine::handle(const Setback& setback) {

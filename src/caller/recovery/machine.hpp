@@ -104,6 +104,7 @@ struct Action {
   std::vector<NodeId> nodes;  // To ping.
   Status verdict;             // For kFail.
   std::uint32_t readers = 0;  // For kFreeSpace: how many, on each node.
+  bool is_long_wait = false;  // Faults have held the operation up, and it is time to say so.
 };
 
 // What outlasts an operation, in a chain of steps.
@@ -130,6 +131,7 @@ class Machine {
   // Workers have been lost to a body, which may be another thread's. A try that has them to itself
   // can't be stopped by that again, and is alone to blame if they fail.
   bool needs_workers_alone() const { return tries_.needs_workers_alone; }
+  const Status& last_fault() const { return last_.status; }
 
  private:
   // Faults for which no cause was found. It may be the body that stalls whatever runs it.
@@ -190,6 +192,7 @@ class Machine {
   Setback last_;
   bool is_news_ = false;  // Or else its thread has had to wait for another since.
   Tries tries_;
+  std::optional<Time> quiet_since_;  // The first fault since the program last said why it waits.
   int outdated_runs_ = 0;
   std::optional<Time> cut_short_at_;
   bool is_blocked_ = false;      // The last check of the cluster found an obstacle.
