@@ -88,6 +88,7 @@ class Reachability {
   void ping(NodeId node);
   void note_answer(NodeId node);
   void search(NodeId node);
+  std::optional<NodeId> take_untried_neighbour(NodeId node);
   std::optional<NodeId> likely_detour(NodeId node);
   void take_detour(NodeId node, NodeId through, std::uint64_t answers);
   void check_detour(NodeId node, NodeId through);

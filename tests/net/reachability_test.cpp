@@ -48,13 +48,13 @@ TEST(Reachability, ANodeIsCutOffThoughItReachesOneThatIsNoMember) {
   EXPECT_FALSE(reachability.is_cut_off());
 }
 
-// Node 0's side has the lower half of 24 nodes. Only `bridge` reaches the upper half too.
+// Node 0's side has the lower half of the nodes. Only `bridge` reaches the upper half too.
 class TwoSides final : public Reachability::Owner {
  public:
   static constexpr std::uint32_t kNodes = 24;
 
-  explicit TwoSides(NodeId bridge) : bridge_(bridge) {
-    for (std::uint32_t node = 0; node < kNodes; ++node)
+  explicit TwoSides(NodeId bridge, std::uint32_t nodes = kNodes) : bridge_(bridge) {
+    for (std::uint32_t node = 0; node < nodes; ++node)
       members_.push_back({.id = NodeId{node}, .machine = std::to_string(node)});
   }
 
@@ -65,7 +65,7 @@ class TwoSides final : public Reachability::Owner {
  private:
   void ping_through(NodeId first, NodeId to, Method /*method*/, Duration patience,
                     Done<Buffer> done) override {
-    const bool arrives = first == bridge_ || number(std::max(first, to)) < kNodes / 2;
+    const bool arrives = first == bridge_ || number(std::max(first, to)) < members_.size() / 2;
     loop.after(arrives ? milliseconds(1) : patience, [=, this] {
       if (arrives && first == to) reachability.heard(to, true);
       arrives ? done(Buffer()) : done(Status{Code::kUnreachable});
@@ -89,6 +89,18 @@ TEST(Reachability, FindsTheOneWayRoundThoughItIsAStranger) {
       sides.world.run_for(milliseconds(100));
     }
     EXPECT_EQ(sides.reachability.detour_to(NodeId{20}), NodeId{bridge});
+  }
+}
+
+TEST(Reachability, FindsTheOneWayRoundInAGrid) {
+  for (const std::uint32_t bridge : {3, 5, 9, 10, 40}) {
+    TwoSides sides(NodeId{bridge}, 100);
+    for (int round = 0; round < 300; ++round) {
+      for (const std::uint32_t node : {1, 2, 77}) sides.reachability.sent(NodeId{node}, true);
+      for (const std::uint32_t node : {1, 2}) sides.reachability.heard(NodeId{node}, true);
+      sides.world.run_for(milliseconds(100));
+    }
+    EXPECT_EQ(sides.reachability.detour_to(NodeId{77}), NodeId{bridge});
   }
 }
 
