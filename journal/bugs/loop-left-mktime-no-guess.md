@@ -6,6 +6,6 @@
 - **Fix:** workers report the last call of the highest iteration, and the program repeats it. If their order is unknown and they disagree, as in a stencil, the loop is serial.
 - **Tried:** numbering all of an iteration's calls. One that is abandoned runs again on another worker, and the test failed in some runs.
 - **Not chosen:** to make every such loop serial, which a deferred step refuses.
-- **What stays:** a deferred step takes any of the calls whose order is unknown. Calls by a body's other threads are not repeated.
+- **What stays:** calls by a body's other threads are not repeated.
 - **Tests:** `engine/loop_leaves_mktime_its_guess`. `bodies/state_after_a_parallel_loop` required the old guess, and now requires the plain loop's.
-- **Cost:** a `timegm` for each call.
+- **Cost:** a `timegm` for each call. A deferred step refuses a loop whose calls are in doubt. It first took any of them, and an independent test saw that vary.

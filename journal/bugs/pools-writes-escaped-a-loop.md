@@ -9,6 +9,7 @@
 - **A body that polls** looks the same whether it waits for its pool or for a file. At first the write was let through after 30 s, unless the body had captured the array, and so outlived a failed
   loop (`engine/polled_pools_write_escapes_a_failed_loop`). Only a break can end that: the write now throws. Beside one long call of the system it waits for up to 10 minutes
   (`engine/write_beside_a_body_that_awaits_input`), and a pause of the whole program doesn't count. `bodies/serial_loop_waits_unseen` now makes its write in a step.
+  A write still passes if the body only waits for a mutex that the writer holds (`engine/write_under_a_shared_mutex_is_refused`, from an independent test of this fix).
 - **Tests:** `engine/pools_writes_escape_a_serial_loop` and `engine/serial_loops_are_whole_or_nothing`. `bodies/serial_loop_awaits_a_writer` expected such a write to pass. It now expects the
   refusal, and its old outcomes for a write in a step.
 - **Cost:** a thread that a body waits for must put its own writes in a step.

@@ -13,7 +13,6 @@
 namespace tarn::detail {
 
 constinit thread_local Context context;
-constinit thread_local const void* const* lent_arguments = nullptr;
 
 namespace {
 

@@ -1,6 +1,7 @@
 #include "caller/library/local_loop.hpp"
 
 #include "caller/library/crash_guard.hpp"
+#include "caller/library/loan.hpp"
 #include "caller/library/own_locks.hpp"
 #include "process_state/ambient/ambient.hpp"
 #include "process_state/ambient/exception_flags.hpp"
@@ -61,8 +62,13 @@ Result<worker::Outcome> LocalLoop::run(const loops::Program& program, loops::Ope
                                        const loops::Operation& operation, int& error_number) {
   if (Status status = step.flush(); !status.ok()) return status;
   LocalLoop loop(program, step, **worker::kernel_at(operation.job.kernel));
+  const Loan loan(program.serial_kernels.keeps_pointer(operation.job.kernel));
   // Whoever has asked for every loop to run here wants to see a crash as it is.
   loop.run_body(operation, !program.serial_kernels.has_all(), error_number);
+  if (!loop.outcome_.failure && !loan.is_unchanged())
+    loop.fail(
+        "the body changed one of its arguments, through a cast or by another name. Pass a copy of "
+        "it, or write to one");
   worker::Outcome& outcome = loop.outcome_;
   if (!outcome.status.ok()) return outcome.status;
   if (outcome.failure) return std::move(outcome);

@@ -3,6 +3,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "store/client/claims.hpp"
+#include "store/client/cluster.hpp"
 #include "tarn/step.hpp"
 
 namespace tarn::library {

@@ -24,12 +24,18 @@ constexpr std::chrono::seconds kLongestIdle{30};
 constexpr std::chrono::minutes kLongestBusy{10};
 constexpr int kIdlePerPoll = 100;  // In time.
 
-bool sleeps_without_limit(const std::filesystem::path& task) {
+// The futex on which it sleeps with no time limit, or null.
+const void* awaited_futex(const std::filesystem::path& task) {
   std::ifstream file(task / "syscall");
   long call = 0;
-  std::string address, operation, value, time_limit;
+  void* address = nullptr;
+  std::string operation, value, time_limit;
   file >> call >> address >> operation >> value >> time_limit;
-  return call == SYS_futex && time_limit == "0x0";
+  return call == SYS_futex && time_limit == "0x0" ? address : nullptr;
+}
+
+bool sleeps_without_limit(const std::filesystem::path& task) {
+  return awaited_futex(task) != nullptr;
 }
 
 // Tarn's own threads block even the signals that do nothing.
@@ -151,6 +157,17 @@ LockHolder::Look LockHolder::look_again(const Look& before) const {
   return seen;
 }
 
+bool LockHolder::awaits_callers_mutex() const {
+  const void* const futex = awaited_futex(fmt::format("/proc/self/task/{}", thread_));
+  if (futex == nullptr) return false;
+  // It need not be a mutex, and may be gone by now, so it is not read directly.
+  pthread_mutex_t mutex{};
+  std::ifstream("/proc/self/mem")
+      .seekg(reinterpret_cast<std::streamoff>(futex))
+      .read(reinterpret_cast<char*>(&mutex), sizeof mutex);
+  return mutex.__data.__owner == ::gettid();
+}
+
 StaticsTurn::~StaticsTurn() {
   if (!is_held()) return;
   StaticsTurns& turns = statics_turns();
@@ -209,13 +226,15 @@ Status StaticsTurn::admit_access(loops::Program& program, const loops::KnownArra
   if (!writes && !turn->arrays_.unsaved.contains(array.spec.id) &&
       (slots_written_by_iteration >> array.spec.slot % 64 & 1) == 0)
     return {};
+  const bool is_captured = std::ranges::count(turn->arrays_.captured, array.spec.slot) > 0;
   if (!turn->stuck_beside_.contains(::gettid())) {
     const auto has_changed = [&, before = turns.changes] { return turns.changes != before; };
-    const bool is_captured = std::ranges::count(turn->arrays_.captured, array.spec.slot) > 0;
     const auto await_end = [&] { return turns.changed.wait_for(lock, kLongSleep, has_changed); };
     if (outwait(*turn->body_, program, await_end, !is_captured)) return {};
-    turn->stuck_beside_.insert(::gettid());
+    turn->stuck_beside_[::gettid()] = turn->body_->awaits_callers_mutex();
   }
+  // A body that only wants a mutex has not asked for this access.
+  if (turn->stuck_beside_[::gettid()] && !is_captured) return {};
   return fault(Code::kInvalid,
                "the body of a serial loop seems to be waiting for this thread, whose access would "
                "be no part of that loop. Only the body's own thread can use arrays for it. If the "

@@ -34,6 +34,7 @@ class LockHolder {
   };
   Look look() const;
   Look look_again(const Look& before) const;
+  bool awaits_callers_mutex() const;  // One that the calling thread holds.
 
  private:
   const loops::Chain& chain_;
@@ -74,7 +75,8 @@ class StaticsTurn {
   bool was_taken_ = false;
   std::optional<LockHolder> body_;
   BodysArrays arrays_;
-  mutable std::set<pid_t> stuck_beside_;  // Threads.
+  // The threads that it has been stuck beside, and whether it then awaited that one's mutex.
+  mutable std::map<pid_t, bool> stuck_beside_;
 };
 
 // It lives while the closure of an exclusive step runs.

@@ -8,6 +8,7 @@
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/serial_verdict.hpp"
 #include "caller/loops/transfers.hpp"
+#include "process_state/globals/writes.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -134,6 +135,7 @@ Outcome run_serially(WorkerGroup& workers, const Operation& operation, std::uint
   if (verdict == SerialVerdict::kStands && !outcome.failure)
     kernels.settle(operation.job.kernel, true);
   if (verdict != SerialVerdict::kNeedsNextWay) return outcome;
+  if (outcome.status.subject == globals::kLeftPointer) kernels.note_pointer(operation.job.kernel);
   if (!is_divided && operation.is_replay) {
     if (outcome.status.code != Code::kNeedsSerial) return outcome;
     return {.failure = worker::Failure{0, outcome.status.message}};
@@ -193,7 +195,7 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
   // Bodies have been stopped in mid-course, and other threads may have used that library.
   if (outcome.status.code == Code::kNeedsLibraries) workers.program().workers.stop();
   if (outcome.made_time.is_in_doubt && outcome.status.ok() && !outcome.failure &&
-      !operation.is_deferred && !operation.is_replay)
+      !operation.is_replay)
     outcome = {
         .status = {Code::kNeedsSerial,
                    "the body calls mktime in a stencil, an operator, tarn::on or tarn::lanes, "

@@ -38,6 +38,9 @@ class SerialKernels {
   bool note_need(const worker::CodeAddress& kernel, Index iteration);
   std::optional<Index> need_of(const worker::CodeAddress& kernel) const;
   void add_all();
+  // Its body has left a pointer that a worker could not bring back, perhaps to an argument.
+  void note_pointer(const worker::CodeAddress& kernel);
+  bool keeps_pointer(const worker::CodeAddress& kernel) const;
   // The first that suits it, and has not been ruled out.
   SerialWay way_for(const Operation& operation) const;
   // With those before it.
@@ -52,6 +55,7 @@ class SerialKernels {
   std::map<worker::CodeAddress, std::string> reasons_;
   std::map<worker::CodeAddress, std::optional<Index>> in_doubt_;
   std::map<worker::CodeAddress, SerialWay> first_ways_;
+  std::set<worker::CodeAddress> with_pointers_;
   std::set<std::pair<std::string, bool>> announced_;
 };
 

@@ -34,7 +34,10 @@ void test(const std::string&) {
     tarn::forall(line, [=](Index k) { a(k) = k == 599 ? last : 1 - last; });
     tarn::stencil(a, tarn::Stencil<1>(1, {tarn::Edge::wrap}), [](auto u) { return season(u(0)); });
   });
-  std::printf("done");
+  try {
+    tarn::forall(line, [=](Index k) { a(k) = k % 2; });
+    tarn::step(tarn::deferred, [=] { tarn::stencil(a, tarn::Stencil<1>(1, {tarn::Edge::wrap}), [](auto u) { return season(u(0)); }); });
+  } catch (const tarn::Error& error) { std::printf(std::strstr(error.what(), "mktime") ? "done" : "another error"); }
 }
 """
 )

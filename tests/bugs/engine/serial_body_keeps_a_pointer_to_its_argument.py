@@ -11,7 +11,7 @@ const Station* best;
 const std::string* region;
 void test(const std::string&) {
   const auto a = fresh<long>("a", Domain{100}), sums = fresh<long>("sums", Domain{1});
-  const Stations stations(100);
+  static const Stations stations(100);
   const std::string name = "north";
   const auto body = [](Index k, const std::string& where, const Stations& all) {
     if (k == 42) best = &all[k], region = &where;

@@ -1,0 +1,10 @@
+# A parallel loop always raises `FE_INEXACT`
+
+- **Found by:** a review of the promises that 0.4.0 weakened.
+- **Showed:** after a loop of integers.
+- **Cause:** the program raises the flag, since it can't know that no body did.
+- **Fix:** none.
+- **Tried:** the flags that workers report to a program that reads them inline. For three loops of integers, a debugger showed `FE_INEXACT` in every report, as the runtime computes on the same threads.
+- **Not chosen:** to clear it around each part of the runtime. Vector versions also compute lanes that they drop, so the flag would depend on the layout. A serial run is exact, but every
+  program that clears all flags would then have serial loops.
+- **Test:** `engine/exact_loop_raises_inexact`, which is expected to fail.
