@@ -7,4 +7,6 @@
 - **Tests:** the case, and `RequestsTest.ACancellationOutlastsAChangeOfId`.
 - **Cost:** a new file in each node's folder, and up to 128 more bytes in the request for a worker.
 - **Tried:** on paper, to tell the program at once. A paused program would miss that.
-- **Open:** a node that was down at the time doesn't know, so work that needs only that node goes on (`hangs/cancelled_program_goes_on_at_a_node_that_was_down`). An independent test of the fix found that. A program could ask a majority of the catalog's nodes before it starts workers again. That has not been tried.
+- **Again:** an independent test of the fix found that work went on if it needed only a node that had been down at the time (`hangs/cancelled_program_goes_on_at_a_node_that_was_down`).
+  So a program now asks a majority of the catalog's nodes before it starts more workers, which costs a round trip. To have a node ask as it starts would miss one that was only paused or cut off.
+- **Left:** if most of the catalog's nodes are away, at the cancellation or at the question, the program goes on until it meets a node that knows.

@@ -5,4 +5,8 @@
 - **Cause:** the program went by the system's error code, and took a missing file for an executable that was not cached. And one node's fault kept the others from being sent the executable.
 - **Fix:** the node gives every failure to start as its own, in one place. The executable is sent whatever another node has answered.
 - **Tests:** the cases.
-- **Cost:** none. The node is still tried again every 2 s, and `tarn status` doesn't show the trouble.
+- **Again:** by reading, a loop still tried the node every 2 s, a node with no place for another worker failed the loop, and a worker that died as it started was blamed on the body.
+- **Second fix:** a start ends only when the worker answers, or after 2 s, and every failure before that has the reason `kCannotStart`. The program passes the node over until a trial in the background has started a worker there. `tarn status` gives the node's latest failure.
+- **Its tests:** `Decisions.ANodeThatCannotStartAWorker...` and the two after it, `SupervisorTest.ShowsThatAWorkerEnded...`, and four more of `faults.Fault/Lasting`.
+- **Cost:** a mended node may be left unused for 8 s, and each trial may send it the executable.
+- **Not chosen:** a verdict for the whole cluster, as a node may lack only one program's library.
