@@ -14,7 +14,7 @@ namespace tarn::store {
 // could part them.
 struct Dispersal {
   std::uint64_t map_version = 0;  // From before it began.
-  RangeSet groups;                // Those that a commit writes. A removal lists the catalog.
+  RangeSet groups;                // Those that a commit writes. Or the catalog.
 };
 std::string text_of(const CallId& id, const std::optional<Dispersal>& dispersal);
 

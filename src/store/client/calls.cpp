@@ -52,7 +52,8 @@ void confirm(Cluster& cluster, const CallId& call, const Dispersal& dispersal, b
     if (!refreshed.ok()) return done(refreshed.status());
     if (cluster.map().last_loss.version <= dispersal.map_version) return done(applied);
     // The groups finish a removal that the catalog has lost.
-    if (dispersal.groups.contains(number(kCatalogGroup))) {
+    const bool is_in_catalog = dispersal.groups.contains(number(kCatalogGroup));
+    if (is_in_catalog && call.group == kCatalogGroup) {
       if (applied || replication::epoch_of(cluster.map().version) ==
                          replication::epoch_of(dispersal.map_version))
         return done(applied);
@@ -63,6 +64,7 @@ void confirm(Cluster& cluster, const CallId& call, const Dispersal& dispersal, b
     const Status parted{Code::kInvalid,
                         "it was applied, and its writes may have gone back in part when a loss was "
                         "accepted. So neither answer is sure. Check its arrays"};
+    if (is_in_catalog) return done(parted);
     std::vector<blocks::Resolve> requests;
     for (std::uint32_t group = 0; group < cluster.map().groups.size(); ++group)
       if (dispersal.groups.contains(group)) requests.push_back({GroupId{group}, call, applied});

@@ -106,6 +106,7 @@ struct Committer::Attempt {
   // What is to be settled if its outcome is unknown.
   std::string text() const {
     if (!transaction.name.empty() && !naming.is_reused) return transaction.name;
+    if (dispersal.groups.contains(number(kCatalogGroup))) return text_of(id(), dispersal);
     return others().empty() || dispersal.groups.empty() ? text_of(id()) : text_of(id(), dispersal);
   }
 };
@@ -152,6 +153,7 @@ void Committer::commit(Commit commit, Done<> done) {
                                         commit.naming,
                                         cluster_.scheduler().now(),
                                         {cluster_.map().version, groups_written(commit)}});
+  if (commit.extends != ArrayId{}) attempt->dispersal.groups.add(number(kCatalogGroup));
   if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
 
   std::vector<blocks::Prepare> requests;

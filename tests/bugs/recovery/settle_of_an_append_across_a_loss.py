@@ -1,7 +1,5 @@
 """After the catalog's loss is accepted, `settle` of an append or a removal gives the true answer, or throws."""
 
-# Open bug: expected to fail.
-
 import time
 
 from _cut import CUT
