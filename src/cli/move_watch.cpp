@@ -42,10 +42,6 @@ Status MoveWatch::check(Connection& connection, const catalog::ClusterMap& map) 
   }
   // The catalog then begins no such move, unless purging deleted arrays makes the room.
   const std::uint64_t lacking = catalog::room_lacking(map, usages, map.leaving);
-  if (lacking > 0 && full.empty()) {
-    for (const auto& [node, usage] : usages)
-      if (!map.leaving.contains(node)) full.push_back(node);
-  }
   if (lacking > 0 && lacking < least_lacking_) {
     least_lacking_ = lacking;
     still_since_ = now;
@@ -55,12 +51,12 @@ Status MoveWatch::check(Connection& connection, const catalog::ClusterMap& map) 
   if (std::exchange(hindrances_, {full, silent}) != std::pair(full, silent)) still_since_ = now;
   if (now - still_since_ < kLongestStandstill) return {};
 
-  if (!full.empty()) {
+  if (!full.empty() || lacking > 0) {
     return fault(Code::kNoSpace,
                  "there is no room on {} for the replicas that are left to move. They stay where "
                  "they are, so keep their node running. The move goes on by itself once you remove "
                  "arrays, or add disk or a node",
-                 name_of(full));
+                 full.empty() ? "the nodes that could take them" : name_of(full));
   }
   if (silent.empty()) return {};
   if (std::exchange(reported_, silent) != silent)

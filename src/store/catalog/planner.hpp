@@ -37,7 +37,7 @@ struct Health {
 // splitting.
 //
 // `scarce` is given if the replicas that must leave can't all fit. Then none goes where it would
-// leave the disk nearly full.
+// leave a voter's disk nearly full.
 Moves plan_moves(const ClusterMap& map, const Health& health, bool may_balance = true,
                  const Usages& scarce = {});
 

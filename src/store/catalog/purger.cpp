@@ -12,6 +12,18 @@ namespace {
 constexpr Duration kTimeToFree = std::chrono::seconds(2);
 constexpr net::CallOptions kQuestionOptions{.timeout = std::chrono::seconds(5)};
 
+// They are taken from the groups in proportion to their sizes.
+storage::Usage without_bytes(storage::Usage usage, std::uint64_t freed) {
+  double held = 0;
+  for (const auto& [group, bytes] : usage.bytes) held += static_cast<double>(bytes);
+  for (auto& [group, bytes] : usage.bytes) {
+    const double kept = std::max(0.0, 1 - static_cast<double>(freed) / held);
+    bytes = static_cast<std::uint64_t>(static_cast<double>(bytes) * kept);
+  }
+  if (usage.room) *usage.room += freed;
+  return usage;
+}
+
 }  // namespace
 
 // Here and in tidy(), one wrong clock can only make an array last longer.
@@ -54,26 +66,33 @@ void Purger::ask_nodes() {
     ask_nodes();
   };
   if (!replica_.leading()) return answer(replica_.not_leader());
-  find_leftovers(question, [this, answer](const std::vector<blocks::Leftovers>& disks) {
+  find_leftovers(question, [this, answer](const Disks& disks) {
     disks.empty() ? answer(false) : make_room(disks, answer);
   });
 }
 
-void Purger::make_room_for_moves(std::uint64_t lacking) {
-  if (is_freeing() || replica_.state().directory().deleted().empty()) return;
-  find_leftovers({.is_for_moves = true}, [this, lacking](const auto& disks) {
-    std::uint64_t bytes = 0;
-    for (const blocks::Leftovers& disk : disks)
+void Purger::make_room_for_moves(Usages usages, std::set<NodeId> unwanted) {
+  // One that has yet to start may have all the room that is needed.
+  const auto is_unheard = [&](const Member& member) {
+    return !usages.contains(member.id) && !unwanted.contains(member.id);
+  };
+  if (is_freeing() || replica_.state().directory().deleted().empty() ||
+      std::ranges::any_of(replica_.state().map().members, is_unheard))
+    return;
+  find_leftovers({.is_for_moves = true}, [this, usages = std::move(usages),
+                                          unwanted = std::move(unwanted)](const Disks& disks) {
+    Usages purged = usages;
+    for (const auto& [node, disk] : disks) {
+      std::uint64_t bytes = 0;
       for (const auto& [array, held] : disk.of_arrays) bytes += held;
-    // A silent node is taken to have as much of them as the others.
-    if (!disks.empty() && bytes / disks.size() * replica_.state().map().members.size() >= lacking)
+      if (purged.contains(node)) purged[node] = without_bytes(purged[node], bytes);
+    }
+    if (room_lacking(replica_.state().map(), purged, unwanted) == 0)
       make_room(disks, [](const Result<bool>&) {});
   });
 }
 
-void Purger::find_leftovers(
-    IsShortOfRoom question,
-    const std::function<void(const std::vector<blocks::Leftovers>&)>& then) {
+void Purger::find_leftovers(IsShortOfRoom question, const std::function<void(const Disks&)>& then) {
   const Directory& directory = replica_.state().directory();
   question.arrays = directory.dropping();
   for (const ArrayInfo* array : directory.deleted()) question.arrays.insert(array->id);
@@ -81,12 +100,14 @@ void Purger::find_leftovers(
   std::vector<net::Request> requests;
   for (const Member& member : replica_.state().map().members)
     requests.emplace_back(request).to = {.node = member.id};
-  const auto disks = std::make_shared<std::vector<blocks::Leftovers>>();
+  const auto disks = std::make_shared<Disks>();
   const auto one_done = gather(requests.size(), [then, disks](const Status&) { then(*disks); });
   transport_.call_each(std::move(requests), kQuestionOptions,
-                       [disks, one_done](std::size_t, Result<Buffer> bytes) {
+                       [disks, one_done, members = replica_.state().map().members](
+                           std::size_t position, Result<Buffer> bytes) {
                          auto reply = net::parse<IsShortOfRoom::Reply>(std::move(bytes));
-                         if (reply.ok() && *reply) disks->push_back(std::move(**reply));
+                         if (reply.ok() && *reply)
+                           (*disks)[members[position].id] = std::move(**reply);
                          one_done({});
                        });
 }
@@ -94,11 +115,11 @@ void Purger::find_leftovers(
 // Half of what the deleted arrays take on these disks. A user who keeps more in old versions than
 // any other has deleted is to lose those instead: see blocks::FreeSpace. The operator's don't
 // count, as a backup's give way to nobody.
-std::set<ArrayId> Purger::choose(const std::vector<blocks::Leftovers>& disks) const {
+std::set<ArrayId> Purger::choose(const Disks& disks) const {
   const Directory& directory = replica_.state().directory();
   std::map<ArrayId, std::uint64_t> of_arrays;
   std::map<std::string, std::uint64_t> of_users;
-  for (const blocks::Leftovers& disk : disks) {
+  for (const auto& [node, disk] : disks) {
     for (const auto& [array, bytes] : disk.of_arrays)
       of_arrays[directory.heir_of(array).value_or(array)] += bytes;
     for (const auto& [array, bytes] : disk.unkept) of_arrays[array] += bytes;
@@ -121,7 +142,7 @@ std::set<ArrayId> Purger::choose(const std::vector<blocks::Leftovers>& disks) co
   return {chosen.begin(), chosen.end()};
 }
 
-void Purger::make_room(const std::vector<blocks::Leftovers>& disks, Done<bool> done) {
+void Purger::make_room(const Disks& disks, Done<bool> done) {
   if (!replica_.leading()) return done(replica_.not_leader());
   if (is_freeing()) return done(true);
   std::set<ArrayId> arrays = choose(disks);

@@ -6,6 +6,7 @@
 
 #include "store/blocks/leftovers.hpp"
 #include "store/catalog/janitor.hpp"
+#include "store/catalog/scarcity.hpp"
 
 namespace tarn::catalog {
 
@@ -37,15 +38,15 @@ class Purger {
   void tidy(std::uint32_t nodes_s, bool is_room_needed);
   // Does what a MakeRoom message asks.
   void make_room_for(RoomFor need, Done<bool> done);
-  // Purges some deleted arrays, if all together could make up for the room that moves lack.
-  void make_room_for_moves(std::uint64_t lacking);
+  // Purges some deleted arrays, if the replicas of the `unwanted` nodes would fit without them all.
+  void make_room_for_moves(Usages usages, std::set<NodeId> unwanted);
 
  private:
   void ask_nodes();
-  void find_leftovers(IsShortOfRoom question,
-                      const std::function<void(const std::vector<blocks::Leftovers>&)>& then);
-  void make_room(const std::vector<blocks::Leftovers>& disks, Done<bool> done);
-  std::set<ArrayId> choose(const std::vector<blocks::Leftovers>& disks) const;
+  using Disks = std::map<NodeId, blocks::Leftovers>;
+  void find_leftovers(IsShortOfRoom question, const std::function<void(const Disks&)>& then);
+  void make_room(const Disks& disks, Done<bool> done);
+  std::set<ArrayId> choose(const Disks& disks) const;
   void purge(std::set<ArrayId> arrays, Done<bool> done);
   // Whether some node may be about to free the blobs of purged arrays.
   bool is_freeing();

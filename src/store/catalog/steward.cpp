@@ -102,8 +102,8 @@ void Steward::plan() {
   std::set<NodeId> unwanted = monitor_.health().away;
   unwanted.insert(map.leaving.begin(), map.leaving.end());
   Moves moves;
-  if (const std::uint64_t lacking = room_lacking(map, monitor_.usages(), unwanted); lacking > 0) {
-    purger_.make_room_for_moves(lacking);
+  if (room_lacking(map, monitor_.usages(), unwanted) > 0) {
+    purger_.make_room_for_moves(monitor_.usages(), unwanted);
     moves = plan_moves(map, monitor_.health(), false, monitor_.usages());
   } else if (situation != settled_) {
     moves = plan_moves(map, monitor_.health(), may_balance);
