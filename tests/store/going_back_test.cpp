@@ -588,8 +588,14 @@ TEST_F(Rollbacks, AreProvedByANodeThatWasPaused) {
 }
 
 TEST_F(Rollbacks, AreProvedByANodeThatLostPowerJustAfterTheWrite) {
-  go_on_without([&] { crash(NodeId{0}); }, 10ms);
+  LogIndex commit = 0;
+  const auto crash_it = [&] {
+    commit = servers.at(NodeId{0})->host().applied_index(kGroup);
+    crash(NodeId{0});
+  };
+  go_on_without(crash_it, 10ms);
   start_node(NodeId{0});
+  EXPECT_EQ(servers.at(NodeId{0})->host().applied_index(kGroup), commit);
   expect_proof();
 }
 
