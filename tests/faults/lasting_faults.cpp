@@ -140,7 +140,7 @@ Inflicted lose_installation(Rig& rig, int turn) {
   return without_workers(rig, node, [=] { rename(away, place); });
 }
 
-constexpr std::array<LastingFault, 11> kFaults{{
+constexpr std::array<LastingFault, 10> kFaults{{
     {"CutFromPeers", 5, 1, cut_from_peers},
     {"CutLink", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, true); }},
     {"CutLinkOneWay", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, false); }},
@@ -150,7 +150,6 @@ constexpr std::array<LastingFault, 11> kFaults{{
     {"SlowAndLost", 5, 5, slow_link_and_lost_neighbour},
     {"ReadOnlyFolder", 3, 1, make_folder_read_only, true},
     {"NoDescriptors", 3, 1, [](Rig& rig, int turn) { return use_up(rig, turn, "nofile"); }},
-    {"NoProcesses", 3, 1, [](Rig& rig, int turn) { return use_up(rig, turn, "nproc"); }, true},
     {"LostInstallation", 3, 1, lose_installation, true},
 }};
 

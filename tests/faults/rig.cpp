@@ -222,7 +222,7 @@ void Rig::signal_node(int node, int signal) const { nodes_.at(node)->signal(sign
 std::string Rig::set_limit(int node, std::string_view resource, std::string_view limit) const {
   const auto prlimit = [&](std::vector<std::string> words) {
     words.insert(words.begin(), {"prlimit", "--pid", std::to_string(nodes_.at(node)->pid())});
-    Process process(in_nodes_account({std::move(words)}));
+    Process process(testing::Command{std::move(words)});
     require_success("prlimit", process);
     return process.out();
   };

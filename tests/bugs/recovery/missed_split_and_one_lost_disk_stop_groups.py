@@ -44,8 +44,9 @@ def resumes(misses_split: bool) -> tuple[bool, str]:
     lose_disk(cluster, 2)
     start(cluster, 1, 2)
     vouch(cluster)  # For groups that had yet to leave node 1. No loss is accepted.
-    until(lambda: status(cluster)["serving"], 30)
-    stopped = [group["id"] for group in status(cluster)["groups"] if group["leader"] is None]
+    seen = {}  # A second look could catch a group between two leaders.
+    until(lambda: seen.update(status(cluster)) or seen["serving"], 30)
+    stopped = [group["id"] for group in seen["groups"] if group["leader"] is None]
     print(cluster.tarn("status").stdout, cluster.tarn("recover", "--yes").stderr)
     said = client(cluster, "print(check('rain', 8))", env={"TARN_WAIT": "5" if stopped else "30"})
     cluster.down()

@@ -1,0 +1,26 @@
+"""One lost node still stops writes, and purges the deleted arrays, if its rebuild only just fits. With 3 MiB MORE data all is well."""
+
+# Open bug: expected to fail.
+
+import time
+
+from _nodes import client, kill, prepare, set_repair_after
+from rig import Cluster, undecided, verdict
+
+cluster = Cluster(4, "--threads", 1, "--memory", "256M", "--disk", "100M")
+set_repair_after(cluster, 10)
+prepare(cluster, "save('a', 50); save('b', 48, 2); save('thesis', 1, 3); tarn.remove('thesis')")
+
+
+def harm(name: str, after: float) -> list[str]:
+    time.sleep(after)
+    write = client(cluster, f"save('{name}', 2); print('saved')")
+    kept = "thesis" in cluster.tarn("ls", "--deleted").stdout
+    return ["the deleted array is gone"] * (not kept) + [write[:110]] * (write != "saved")
+
+
+kill(cluster, 0)
+if control := harm("before", 1):
+    undecided(f"before the rebuild: {control}")
+found = harm("after", 24)
+verdict(not found, f"with one node down: {found}")
