@@ -4,7 +4,7 @@
 - **Showed:** `main` read the hour that comes twice an hour away from what it read after a plain loop.
 - **Cause:** the C library starts from the offset that its last call found, and a body's stayed in the worker.
 - **Fix:** workers report the last call of the highest iteration, and the program repeats it. If their order is unknown and they disagree, as in a stencil, the loop is serial.
-- **Tried:** numbering all of an iteration's calls. One that is abandoned runs again on another worker, and the test failed in some runs.
+- **Tried:** having shipped calls report too. Their thread may have made its last report already, and the test failed in 13 of 25 runs. A shipped call's `mktime` now makes its loop serial.
 - **Not chosen:** to make every such loop serial, which a deferred step refuses.
 - **What stays:** calls by a body's other threads are not repeated.
 - **Tests:** `engine/loop_leaves_mktime_its_guess`. `bodies/state_after_a_parallel_loop` required the old guess, and now requires the plain loop's.

@@ -98,11 +98,20 @@ void note_made_time(ambient::MadeTime made) {
   ThreadScheduler& thread = ThreadScheduler::current();
   using enum FiberState::Kind;
   const FiberState::Kind kind = thread.fibers().state().kind;
+  // A thread that serves another worker's call may have made its last report already.
+  if (kind == kCall && thread.launch().pieces() != nullptr) {
+    {
+      const InRuntime in_runtime;
+      thread.launch().ask_for_serial(ambient::kTimeIsInDoubt);
+    }
+    thread.fibers().quit();  // The call's sender then hears why, and tells the caller.
+  }
   const bool is_of_many = kind == kTile || kind == kFold || kind == kLanes;
   made.iteration = is_of_many || thread.launch().pieces() == nullptr ? ambient::MadeTime::kAnywhere
                                                                      : thread.fibers().iteration();
   // Any other part of an iteration may run elsewhere, or again.
-  if (kind == kRows || kind == kIteration) made.order = ++calls;
+  if (kind == kRows || kind == kIteration)
+    made.order = std::uint64_t{number(thread.launch().host().self.node)} << 48 | ++calls;
   thread.outcome().made_time.add(made);
 }
 

@@ -196,10 +196,7 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
   if (outcome.status.code == Code::kNeedsLibraries) workers.program().workers.stop();
   if (outcome.made_time.is_in_doubt && outcome.status.ok() && !outcome.failure &&
       !operation.is_replay)
-    outcome = {
-        .status = {Code::kNeedsSerial,
-                   "the body calls mktime in a stencil, an operator, tarn::on or tarn::lanes, "
-                   "and the last call decides the next one's repeated hour. Use timegm"}};
+    outcome = {.status = {Code::kNeedsSerial, ambient::kTimeIsInDoubt}};
   if (outcome.status.code != Code::kNeedsSerial) return outcome;
   // Their state has been changed by iterations that will run again.
   workers.program().workers.stop();

@@ -13,7 +13,8 @@ void MadeTime::add(const MadeTime& other) {
   const bool differs = iteration >= 0 && offset != other.offset;
   const bool vary = do_offsets_vary || other.do_offsets_vary || differs;
   if (other.iteration == iteration) {
-    const bool are_ordered = order != 0 && other.order != 0;
+    // The top bits name the node, as an iteration may begin on one and run again on another.
+    const bool are_ordered = order != 0 && other.order != 0 && (order ^ other.order) >> 48 == 0;
     const bool doubt = is_in_doubt || other.is_in_doubt || (differs && !are_ordered);
     if (other.order > order) *this = other;
     if (!are_ordered) order = 0;
