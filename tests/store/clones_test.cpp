@@ -331,6 +331,26 @@ TEST_F(Clones, OneUsersOldVersionsPushOutNobodyElsesDeletedArrays) {
   EXPECT_THAT(run(bob, &Client::make_room), Gives(true));
 }
 
+TEST_F(Clones, AWriteStopsWaitingForRoomThatKeepsComingInVain) {
+  for (const auto& [node, server] : servers) {
+    net::serve<catalog::MakeRoom>(*world.node(node),
+                                  [](const auto&, auto, auto done) { done(true); });
+    net::serve<blocks::Element>(*world.node(node),
+                                [](const auto&, auto, auto done) { done(Status{Code::kNoSpace}); });
+    net::serve<blobs::Upload>(*world.node(node),
+                              [](const auto&, auto, auto done) { done(Status{Code::kNoSpace}); });
+  }
+  const auto write = [&](auto done) {
+    ann.client.element(kOne, op(blocks::ElementOp::Kind::kFetchAdd, array, kOne, 1), done);
+  };
+  const auto upload = [&](auto done) {
+    ann.client.upload(kOne, {ann.client.begin(kOne).id, 0},
+                      storage::Blob::of(Buffer::copy_of("block")), storage::Sequel::kNone, done);
+  };
+  EXPECT_EQ(world.await<blocks::Bits>(write, 3min).code(), Code::kNoSpace);
+  EXPECT_EQ(world.await<Nothing>(upload, 3min).code(), Code::kNoSpace);
+}
+
 TEST_F(Clones, TheOldestDeletedArraysMakeRoomFirst) {
   crowd_a_disk_briefly();
   ASSERT_EQ(copy(ann, "a", "b"), Code::kOk);

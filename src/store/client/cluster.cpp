@@ -23,6 +23,7 @@ constexpr Duration kSeedCheckInterval = 1s;
 constexpr Duration kPauseForRoomToWait = std::chrono::milliseconds(250);
 constexpr Duration kPauseForSpace = 250ms;
 constexpr int kMostPausesForSpace = 4;
+constexpr Duration kTimeToPurgeAll = 2min;
 
 // How many seeds are asked at once, each time that all those before have failed.
 constexpr std::array<std::size_t, 3> kWaves{2, 32, std::numeric_limits<std::size_t>::max()};
@@ -206,6 +207,14 @@ void Cluster::make_room(catalog::RoomFor need, std::function<void(bool)> then) {
   });
 }
 
+// Room is always coming while other programs keep removing arrays, and they may keep taking it.
+void Cluster::await_room(Time since, const Status& refusal, std::function<void(bool)> then) {
+  const Duration waited = scheduler().now() - since;
+  if (waited >= std::max(options_.deadline, kTimeToPurgeAll)) return then(false);
+  if (options_.on_wait && waited >= blocks::kLongWait) options_.on_wait(refusal);
+  make_room(catalog::RoomFor::kWrite, std::move(then));
+}
+
 void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done) {
   if (reply.code() == Code::kSplit) {
     return await_map(
@@ -230,9 +239,11 @@ void Cluster::on_reply(Call call, Result<Buffer> reply, const Done<Buffer>& done
     return done(std::move(reply));
   } else if (++call.pauses_for_space > kMostPausesForSpace) {
     call.pauses_for_space = 0;
-    return make_room(catalog::RoomFor::kWrite, [this, call, reply, done](bool is_coming) {
-      is_coming ? attempt(call, done) : done(reply);
-    });
+    if (!call.without_room_since) call.without_room_since = scheduler().now();
+    return await_room(*call.without_room_since, reply.status(),
+                      [this, call, reply, done](bool is_coming) {
+                        is_coming ? attempt(call, done) : done(reply);
+                      });
   }
   scheduler().after(pause, [this, call = std::move(call), done] { attempt(call, done); });
 }

@@ -39,6 +39,8 @@ class Cluster {
 
   // See Client::make_room. Those who ask at the same time share one message.
   void make_room(catalog::RoomFor need, std::function<void(bool)> then);
+  // For a write that has been refused since then. Gives whether to try it again.
+  void await_room(Time since, const Status& refusal, std::function<void(bool)> then);
 
   template <class Message>
   void call(const Message& message, Duration busy_for, Done<typename Message::Reply> done) {
@@ -91,6 +93,7 @@ class Cluster {
     Time busy_until{};
     int refusals = 0;
     int pauses_for_space = 0;
+    std::optional<Time> without_room_since{};
   };
 
   void attempt(const Call& call, Done<Buffer> done);

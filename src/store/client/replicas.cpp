@@ -40,6 +40,7 @@ struct Replicas::Call {
   std::deque<NodeId> untried{};  // In this pass.
   int passes = 0;
   Duration spent{};  // Time spent waiting for a node that is there doesn't count.
+  std::optional<Time> without_room_since{};
   Status last_fault{};
   std::map<NodeId, Status> unable{};  // Replicas that will never be able to serve it.
 
@@ -158,9 +159,10 @@ void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<B
         });
   }
   if (code == Code::kNoSpace) {
-    return cluster_.make_room(catalog::RoomFor::kWrite, [this, call, reply](bool is_coming) {
-      is_coming ? start_pass(call) : call->done(reply);
-    });
+    if (!call->without_room_since) call->without_room_since = cluster_.scheduler().now();
+    return cluster_.await_room(
+        *call->without_room_since, reply.status(),
+        [this, call, reply](bool is_coming) { is_coming ? start_pass(call) : call->done(reply); });
   }
   if (call->rules_out_replica(code)) {
     call->unable[node] = reply.status();
