@@ -17,6 +17,7 @@ Release 0.4.0 (1938d077) and 2c48f36d ran in turn, three times each, on an other
 | `backup 3 1000` | seconds of a normal nightly run beside backups, the median of three | 6.28, 5.49, 5.85 | 6.90, 7.05, 7.51 |
 
 The nightly run is 6% slower by the medians. At 5173e31a it was 2% slower: 3.24, 3.14, 3.19 and 2.99 s, in turn with 3.15, 3.09, 3.10 and 2.98.
+At 01d6f0f3 it was 5% slower: 3.13, 3.06 and 3.25 s, in turn with 3.15, 2.98 and 2.87.
 
 No fix was timed alone. The likely causes of the three large costs are that [serial loops run on a worker](serial-loops-on-a-worker.md), that
 [only deferred steps put loops off](bugs/streamed-loops-error-missed-its-handler.md), and that a backup reads the files that it reuses.

@@ -7,3 +7,5 @@
 - **Tests:** `backups/array_is_replaced_faster_than_it_is_saved` and `Serving.OnlyABackupReadsADroppedArrayAndOnlyUntilItEnds`.
 - **Cost:** an array that is removed during a backup frees its space only afterwards, unless a full disk takes the backup's snapshot.
 - **Tried:** holding edits back during later passes. Each waits for 3 s at most, which is too short for a large array, and a longer wait would stall the job.
+  At first the backup went on giving way to reserved programs while it held such an array, and took over 400 s in
+  `backups/backup_fails_beside_a_reserved_job`. A group that meets one now stops giving way.

@@ -149,16 +149,18 @@ class GroupSaver {
                                 .at = order_.at,
                                 .array = array.id,
                                 .wanted = {wanted.begin(), wanted.end()},
-                                .for_backup = true},
+                                .for_backup = holds_removed_},
                                std::move(done));
       });
+      if (read.code() == Code::kNotFound && !std::exchange(holds_removed_, true)) continue;
       if (!read.ok()) return read.status();
       for (std::size_t k = 0; k < read->size(); ++k) {
         if (Status added = add({array.id, wanted[k].block}, (*read)[k]); !added.ok()) return added;
       }
       rest = rest.subspan(read->size());
       saved_ += read->size();
-      if (Status awaited = job_.note_progress(saved_, changed_, order_.is_urgent); !awaited.ok())
+      if (Status awaited = job_.note_progress(saved_, changed_, order_.is_urgent || holds_removed_);
+          !awaited.ok())
         return awaited;
     }
     return {};
@@ -243,6 +245,8 @@ class GroupSaver {
   std::map<ArrayId, std::vector<blocks::BlockWanted>> changes_;
   std::size_t changed_ = 0;
   std::size_t saved_ = 0;  // Of those.
+  // It keeps a removed array from freeing its space, so it no longer gives way.
+  bool holds_removed_ = false;
   Places places_;
   std::map<std::pair<BlockNumber, std::uint64_t>, const BlockIndex::Place*> by_checksum_;
   BlockIndex index_;
