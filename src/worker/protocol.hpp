@@ -96,15 +96,14 @@ struct StartLaunch {
   std::vector<std::uint64_t> closes;  // Earlier workspaces, as by CloseWorkspace.
   // Loops that share a turn are a *convoy*. Each has its own messages, and none sees the others'
   // writes.
-  std::uint8_t member = 0;
   std::uint8_t members = 1;
   // Has each worker keep the loop's plan under this number, for streams.
   std::optional<std::uint32_t> pattern;
   TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
-              job, stand_ins, serial, closes, member, members, pattern)
+              job, stand_ins, serial, closes, members, pattern)
   using Reply = Outcome;
 
-  LaunchRef ref() const { return {workspace, turn.launch, member}; }
+  LaunchRef ref() const { return {workspace, turn.launch, turn.member}; }
 };
 
 // Answers a census of all the launch's workers. They reply as they do to StartLaunch.

@@ -148,7 +148,7 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (closed_.contains(ref.workspace)) return done(over());
   if (const auto stream = stream_with(ref)) return stream->reply_to(std::move(done));
   Open& open = open_[ref.workspace];
-  if (open.has_passed(ref) || message.member >= message.members) return done(over());
+  if (open.has_passed(ref) || message.turn.member >= message.members) return done(over());
   if (const std::shared_ptr<Launch> launch = open.find(ref)) {
     for (const StandIn& stand_in : message.stand_ins) launch->accept(stand_in);
     return launch->reply_to(std::move(done));

@@ -54,7 +54,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
       messages[k].job = members[k].job;
       messages[k].job.globals = operation.job.globals;
       messages[k].job.watched_after = operation.job.watched_after;
-      messages[k].member = static_cast<std::uint8_t>(k);
+      messages[k].turn.member = static_cast<std::uint8_t>(k);
       messages[k].members = static_cast<std::uint8_t>(members.size());
     }
     return join_convoy(operation, run_rounds(workers, std::move(messages)));

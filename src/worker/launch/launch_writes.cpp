@@ -79,7 +79,7 @@ void LaunchWrites::report(Outcome& outcome) {
     const workspace::OpenArray& open = launch_.array(key.first);
     outcome.groups_written.insert(open.layout.group_of(key.second));
     outcome.arrays_written.insert(open.spec.id);
-    if (launch_.workspace().is_covered(key, launch_.message().turn.launch))
+    if (launch_.workspace().is_covered(key, launch_.message().turn))
       outcome.overwritten[open.spec.id].add(key.second);
   }
 }

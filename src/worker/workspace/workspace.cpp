@@ -144,11 +144,11 @@ bool Workspace::takes_writes_at_once(const BlockKey& key, std::uint32_t launch) 
   return lock && apply_before(key, held, launch, true).ok();
 }
 
-bool Workspace::is_covered(const BlockKey& key, std::uint32_t launch) {
+bool Workspace::is_covered(const BlockKey& key, Turn turn) {
   Block& held = block(key);
   const std::lock_guard lock(held.pending_mutex);
-  return !held.pending.empty() && held.pending.back().first.launch == launch &&
-         held.pending.back().second.surely_covers_block();
+  const WriteSet* writes = held.writes_of(turn);
+  return writes != nullptr && writes->surely_covers_block();
 }
 
 void Workspace::free_blocks(Slot slot, const std::function<bool(BlockNumber)>& is_dead) {
@@ -267,18 +267,25 @@ Status Workspace::apply_packed_before(std::uint32_t launch) {
   return {};
 }
 
+// Members of a convoy may write one block at once, which voids the convoy. They share no memory.
+WriteSet* Workspace::Block::writes_of(Turn turn) {
+  for (auto next = pending.rbegin(); next != pending.rend() && next->first.launch == turn.launch;
+       ++next)
+    if (next->first.member == turn.member) return &next->second;
+  return nullptr;
+}
+
 WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn,
                                const std::optional<ExpectedSave>& save) {
-  if (block.pending.empty() || block.pending.back().first.launch != turn.launch) {
-    record_bytes_ +=
-        kRecordPartBytes + (std::exchange(block.is_written, true) ? 0 : kBlockRecordBytes);
-    const std::lock_guard lock(mutex_);
-    const bool is_saved = !array(key.first)->spec.is_transient();
-    const auto upload = is_saved ? plan_upload(key, block, turn.step, save) : nullptr;
-    block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_, upload));
-    if (is_saved && written_[turn.step].insert(key).second)
-      patches_.add_block(turn.step, group_of(key));
-  }
+  if (WriteSet* begun = block.writes_of(turn)) return *begun;
+  record_bytes_ +=
+      kRecordPartBytes + (std::exchange(block.is_written, true) ? 0 : kBlockRecordBytes);
+  const std::lock_guard lock(mutex_);
+  const bool is_saved = !array(key.first)->spec.is_transient();
+  const auto upload = is_saved ? plan_upload(key, block, turn.step, save) : nullptr;
+  block.pending.emplace_back(turn, WriteSet(*array(key.first), key.second, pager_, upload));
+  if (is_saved && written_[turn.step].insert(key).second)
+    patches_.add_block(turn.step, group_of(key));
   return block.pending.back().second;
 }
 

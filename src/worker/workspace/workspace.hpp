@@ -26,7 +26,8 @@ namespace tarn::workspace {
 struct Turn {
   std::uint32_t launch = 0;
   std::uint32_t step = 0;
-  TARN_FIELDS(launch, step)
+  std::uint8_t member = 0;  // Of its convoy.
+  TARN_FIELDS(launch, step, member)
 };
 
 // How a launch's blocks will be saved, if that is known.
@@ -69,7 +70,7 @@ class Workspace : public Snapshot {
   // Whether add_writes() would neither wait nor take long just now, so that the loop may call it.
   bool takes_writes_at_once(const BlockKey& key, std::uint32_t launch);
   // Whether a launch is known to have replaced the whole block.
-  bool is_covered(const BlockKey& key, std::uint32_t launch);
+  bool is_covered(const BlockKey& key, Turn turn);
 
   // Of a transient array. No launch may use those blocks again.
   void free_blocks(Slot slot, const std::function<bool(BlockNumber)>& is_dead);
@@ -109,6 +110,8 @@ class Workspace : public Snapshot {
     WritingHabit* last_writer = nullptr;
     std::uint32_t last_step = 0;
 
+    // Null if that launch has written nothing. It needs pending_mutex.
+    WriteSet* writes_of(Turn turn);
     bool has_writes_before(std::uint32_t launch) {
       const std::lock_guard lock(pending_mutex);
       return !pending.empty() && pending.front().first.launch < launch;
