@@ -7,4 +7,4 @@
 - **Tests:** `xarray/hidden_generator_gives_the_same_noise`, and two in `test_tasks_chance.py`.
 - **Cost:** the search took 0.4 s in 368 modules, and is repeated when there are new ones.
 - **Tried:** looking for new generators with `gc.get_objects()`. An independent test found that its references broke the tuples that other threads were building.
-- **Left:** a seeded generator that a package makes at its first use, as behind `functools.cache`. Each bundle makes it anew, which looks like a task that seeds its own (`xarray/cached_generator_gives_the_same_noise`).
+- **Later:** [generators that a package makes at its first use](lasting-generators-repeated-their-numbers.md).

@@ -95,6 +95,57 @@ def draw(): return [one() for one in draws]
         del sys.modules[name]
 
 
+LAZY = """import functools, random
+from numpy.random import RandomState, default_rng
+make = {}
+@functools.cache
+def cached(): return make(1)
+@functools.lru_cache
+def bounded(key): return make(1)
+at_import, lazy, latest = make(1), None, None
+def draw(kind, key):
+    global lazy, latest
+    if kind == "lazy": lazy = lazy or make(1)
+    if kind == "reseeded": latest = make(1)
+    return dict(cached=cached, bounded=lambda: bounded(key=key), at_import=lambda: at_import,
+                lazy=lambda: lazy, reseeded=lambda: latest)[kind]().random()
+"""
+
+
+@pytest.fixture(params=["default_rng", "RandomState", "random.Random"])
+def draw(request: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
+    """From a package that only the tasks import."""
+    (site := tmp_path / "site-packages").mkdir()
+    (site / f"{(name := 'noise' + uuid.uuid4().hex)}.py").write_text(LAZY.format(request.param))
+    monkeypatch.syspath_prepend(site)
+    return lambda kind, key=0: lambda: importlib.import_module(name).draw(kind, key)
+
+
+def test_a_generator_that_a_package_makes_gives_no_number_twice(draw: Any) -> None:
+    for kind in "cached", "bounded", "lazy", "at_import":
+        numbers = [*results(draw(kind), draw(kind), draw(kind)), *results(draw(kind))]
+        assert len(set(numbers)) == 4, kind
+
+
+def test_a_packages_generator_that_no_tasks_share_keeps_its_numbers(draw: Any) -> None:
+    apart = [draw("bounded", key) for key in range(3)]
+    (first,) = results(draw("cached"))
+    assert results(*apart, draw("reseeded"), draw("reseeded")) == [first] * 5
+
+
+def test_chunks_get_their_own_noise_from_a_generator_that_their_function_makes() -> None:
+    kept: list[Any] = []
+
+    def noisy(chunk: Any) -> Any:
+        kept[:] = kept or [np.random.default_rng(1)]
+        return chunk + kept[0].random(chunk.shape)
+
+    stored = tarn.save(xr.DataArray(np.zeros(8)), new_name()).chunk(2)
+    values = stored.copy(data=stored.data.map_blocks(noisy, meta=np.zeros(0)))
+    first, second = (tarn.save(values, new_name()).values for _ in range(2))
+    assert len(set(first)) == 8 and (first == second).all()
+
+
 def test_dasks_random_arrays_keep_their_numbers() -> None:
     def drawn(scheduler: Any) -> Any:
         source = getattr(dask.array.random, "default_rng", dask.array.random.RandomState)(1)

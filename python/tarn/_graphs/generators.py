@@ -10,6 +10,7 @@ This file travels with the tasks, so it imports nothing of Tarn's.
 import collections
 import contextlib
 import functools
+import gc
 import importlib
 import pickle
 import random
@@ -57,7 +58,7 @@ def global_generators() -> list[object]:
     return [getattr(draw, "__self__") for draw in (random.random, np.random.normal)]
 
 
-def _is_own(value: object) -> bool:
+def is_own(value: object) -> bool:
     return (
         issubclass(type(value), KINDS)
         and not isinstance(value, random.SystemRandom)
@@ -69,7 +70,7 @@ def _core_of(generator: Any) -> Any:
     return generator.bit_generator if isinstance(generator, np.random.Generator) else generator
 
 
-def _state_of(generator: Any) -> bytes:
+def state_of(generator: Any) -> bytes:
     if isinstance(generator, np.random.SeedSequence):
         return pickle.dumps(generator.state)
     return pickle.dumps(_core_of(generator).__getstate__())
@@ -85,7 +86,7 @@ def _set_state(generator: Any, state: bytes) -> None:
 def _moved(generator: Any, start: bytes, end: bytes) -> bool:
     """Gives it the state `end`, unless something has drawn from it since `start`."""
     with _lock:
-        if is_unused := _state_of(generator) == start:
+        if is_unused := state_of(generator) == start:
             _set_state(generator, end)
         return is_unused
 
@@ -103,18 +104,42 @@ def _seed(generator: Any, bundle: int, seed: int) -> None:
     if isinstance(generator, random.Random):
         generator.seed(seed)
     elif isinstance(generator, np.random.BitGenerator | np.random.SeedSequence):
-        _set_state(generator, _state_of(type(generator)(seed)))
+        _set_state(generator, state_of(type(generator)(seed)))
     else:
         generator.__init__(type(generator._bit_generator)(seed))
 
 
+def give_stream(generator: Any, number: int) -> None:
+    _seed(generator, number, _seed_from(generator))
+
+
 def _is_plain(key: Any) -> bool:
-    return all(map(_is_plain, key)) if type(key) is tuple else type(key) in (str, int, float)
+    if type(key) is tuple:
+        return all(map(_is_plain, key))
+    return type(key) in (str, int, float, bool, type(None))
+
+
+def _results_in(cached: Any) -> dict[Any, Any]:
+    """By their arguments. Only the garbage collector is shown them."""
+    held = gc.get_referents(cached)
+    if cached.cache_info().maxsize is None:
+        pairs = [pair for one in held if type(one) is dict for pair in list(one.items())]
+    else:
+        pairs = [pair for pair in zip(held, held[1:]) if not issubclass(type(pair[1]), type)]
+    results = {}
+    for key, result in pairs:
+        if type(key) is tuple:  # A bare object comes before any keywords.
+            key = tuple(one for one in key if type(one) is not object)
+        if _is_plain(key):
+            results[key] = result
+    return results
 
 
 def _parts_of(value: Any) -> Mapping[Any, Any]:
     """It runs none of a library's own code."""
     kind = type(value)
+    if kind is functools._lru_cache_wrapper:
+        return dict(vars(value)) | _results_in(value)
     if issubclass(kind, dict):
         return {key: one for key, one in list(dict.items(value)) if _is_plain(key)}
     if issubclass(kind, list | tuple):
@@ -138,20 +163,24 @@ def _parts_of(value: Any) -> Mapping[Any, Any]:
 
 
 def paths_to_generators(modules: Iterable[types.ModuleType]) -> Iterator[Path]:
-    """The shortest to each."""
-    queue = collections.deque[tuple[Any, Path]]((one, (one.__name__,)) for one in modules)
+    return (path for path, _ in generators_in((one, (one.__name__,)) for one in modules))
+
+
+def generators_in(roots: Iterable[tuple[Any, Path]]) -> Iterator[tuple[Path, Any]]:
+    """With the shortest path to each."""
+    queue = collections.deque(roots)
     seen: dict[int, object] = {}
     while queue:
         value, path = queue.popleft()
-        if _is_own(value):
-            yield path
+        if is_own(value):
+            yield path, value
         for key, part in () if issubclass(type(value), KINDS) else _parts_of(value).items():
             if type(part) not in PLAIN and id(part) not in seen:
                 seen[id(part)] = part
                 queue.append((part, (*path, key)))
 
 
-def _generator_at(path: Path) -> Any:
+def generator_at(path: Path) -> Any:
     value = importlib.import_module(path[0])
     for key in path[1:]:
         value = _parts_of(value)[key]
@@ -165,7 +194,7 @@ class Originals:
         self._homes: dict[int, tuple[Any, Path]] = {}
         for path in homes:
             with contextlib.suppress(KeyError):
-                value = _generator_at(path)
+                value = generator_at(path)
                 self._homes[id(value)] = value, path
         self._undo = undo
         self._seeds: dict[int, int] = {}
@@ -175,11 +204,11 @@ class Originals:
 
     def send(self, value: object) -> Sent | None:
         """None for anything but a generator."""
-        if not _is_own(value):
+        if not is_own(value):
             return None
         if id(value) not in self.sent:
             number, (_, home) = len(self.sent), self._homes.get(id(value), (None, None))
-            state, text = _state_of(value), cloudpickle.dumps(value)
+            state, text = state_of(value), cloudpickle.dumps(value)
             self.sent[id(value)] = value, state, (number, text, self._seeds.get(number), home)
         return self.sent[id(value)][2]
 
@@ -208,16 +237,16 @@ class Originals:
             for number, states in sorted(ends.items()):
                 generator, start, _ = sent[number]
                 if len(states) == 1 and _moved(generator, start, states[0]):
-                    moves.callback(_moved, generator, _state_of(generator), start)
+                    moves.callback(_moved, generator, state_of(generator), start)
                 else:
                     shared.append((number, generator))
             if not shared:
                 self._undo.push(moves.pop_all())
         with _lock:
             for number, generator in shared:
-                start = _state_of(generator)
+                start = state_of(generator)
                 self._seeds[number] = _seed_from(generator)
-                self._undo.callback(_moved, generator, _state_of(generator), start)
+                self._undo.callback(_moved, generator, state_of(generator), start)
         return not shared
 
 
@@ -239,10 +268,10 @@ class Copies:
             generator = pickle.loads(text)
             if home:
                 with contextlib.suppress(Exception):  # No task may need that module.
-                    if type(_core_of(own := _generator_at(home))) is type(_core_of(generator)):
+                    if type(_core_of(own := generator_at(home))) is type(_core_of(generator)):
                         generator = own
             elif seed is None:
-                self._as_sent[number] = _state_of(generator)
+                self._as_sent[number] = state_of(generator)
             self._known[number], self._numbers[id(generator)] = (generator, sent), number
         self._ready(number)
         return self._known[number][0]
@@ -262,10 +291,10 @@ class Copies:
         if seed is not None:
             _seed(generator, self._bundle, seed)
         elif number not in self._as_sent:
-            _set_state(generator, _state_of(pickle.loads(text)))
-        self._starts[number] = self._as_sent.get(number) or _state_of(generator)
+            _set_state(generator, state_of(pickle.loads(text)))
+        self._starts[number] = self._as_sent.get(number) or state_of(generator)
 
-    is_own = staticmethod(_is_own)
+    is_own = staticmethod(is_own)
 
     def begin_results(self) -> None:
         self._in_results = {}
@@ -274,19 +303,26 @@ class Copies:
         """Of one in a result that the bundle keeps."""
         if id(generator) in self._numbers:
             return PROGRAM, self._numbers[id(generator)]
-        new = (task, position), generator, _state_of(generator)
+        new = (task, position), generator, state_of(generator)
         return self._in_results.setdefault(id(generator), new)[0]
 
     def receive(self, bundle: int, task: int, found: list[tuple[Place, Any]]) -> None:
         """Readies those in another bundle's result."""
         for place, generator in found:
             if place in self._shared_results:
-                _seed(generator, bundle | (task + 1) << 32, _seed_from(generator))
-            self._in_results[id(generator)] = place, generator, _state_of(generator)
+                give_stream(generator, bundle | (task + 1) << 32)
+            self._in_results[id(generator)] = place, generator, state_of(generator)
+
+    def ids(self) -> set[int]:
+        return self._numbers.keys() | self._in_results.keys()
+
+    def rewind(self) -> None:
+        for number, start in self._starts.items():
+            _set_state(self._known[number][0], start)
 
     def report(self) -> Report:
-        ends = {number: _state_of(self._known[number][0]) for number in self._starts}
+        ends = {number: state_of(self._known[number][0]) for number in self._starts}
         drawn = {number: end for number, end in ends.items() if end != self._starts[number]}
         starts = [((PROGRAM, number), self._starts[number]) for number in drawn]
         others = self._in_results.values()
-        return drawn, starts + [(at, start) for at, one, start in others if _state_of(one) != start]
+        return drawn, starts + [(at, start) for at, one, start in others if state_of(one) != start]

@@ -32,7 +32,7 @@ import types
 import warnings
 import weakref
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from typing import Any, NoReturn
 
@@ -92,6 +92,11 @@ def may_keep_state(value: object) -> bool:
     else:
         module = getattr(value, "__module__", None) or type(value).__module__
     return str(module).partition(".")[0] not in STATELESS or value is exec
+
+
+def may_keep_generators(module: types.ModuleType) -> bool:
+    is_standard = module.__name__.partition(".")[0] in sys.stdlib_module_names
+    return may_keep_state(module) and not is_standard
 
 
 def reference_to(value: object) -> tuple[Any, ...] | None:
@@ -154,6 +159,7 @@ class Worker:
         self.memory = memoryview(mmap.mmap(MEMORY, 0))
         self.used, self.freed = [(len(self.memory), 0)], list[tuple[int, int]]()
         self.offset = 0  # Of the latest allocation.
+        self.is_rehearsing = False  # Nothing is then written or kept.
 
     def allocate(self, size: int) -> Any:
         import numpy
@@ -184,6 +190,8 @@ class Worker:
         return struct.unpack("q", self.receive(8))[0]
 
     def ask(self, kind: int, subject: int, offset: int, size: int, box: Box = ((), ())) -> int:
+        if self.is_rehearsing and kind in (WRITE, KEEP):
+            return 0
         wide = (0, 0, 0, 0, *box[0])[-4:] + (1, 1, 1, 1, *box[1])[-4:]
         os.write(SOCKET, struct.pack("12q", kind, subject, offset, size, *wide))
         return self.number() if kind > FAILED else 0
@@ -307,7 +315,8 @@ class Graph:
         self.common = common
         self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
         self.settings: Any = None  # As in settings.py,
-        self.generators: Any = None  # generators.py
+        self.generators: Any = None  # generators.py,
+        self.lasting: Any = None  # lasting.py
         self.modules: Any = None  # and own_modules.py.
 
     def begin(self) -> None:
@@ -325,9 +334,8 @@ class Graph:
             os.chdir(folder)
         with warnings.catch_warnings(action="ignore"):  # Of disabling what this processor lacks.
             chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
-        self.settings, self.generators, modules, filters, wanted, self.unreadable = pickle.loads(
-            rest
-        )
+        state, filters, wanted, self.unreadable = pickle.loads(rest)
+        self.settings, self.generators, self.lasting, modules = state
         if (own := kernels()) != wanted:
             raise RuntimeError(
                 f"a node's processor would round differently from yours. Start your program with "
@@ -348,6 +356,8 @@ class Chance:
 
     def __init__(self) -> None:
         self.text, self.count = "", 0
+        self.imported: dict[int, Any] = {}  # As in lasting.py.
+        self.seeds = weakref.WeakKeyDictionary[random.Random, str]()  # Those that were given.
         # NumPy's generators get their seeds here when they are given none.
         setattr(random.SystemRandom, "getrandbits", lambda _, count: self.bits(count))
         seed = random.Random.seed
@@ -356,6 +366,8 @@ class Chance:
             # The names of temporary files must differ between a task's runs.
             is_for_names = sys._getframe(2).f_globals.get("__name__") == "tempfile"
             seed(generator, self.bits(128) if a is None and not is_for_names else a, version)
+            if a is not None and type(generator) is random.Random:
+                self.seeds[generator] = repr(a)
 
         setattr(random.Random, "seed", seed_unless_given)
         setattr(random, "seed", getattr(random.random, "__self__").seed)
@@ -388,6 +400,8 @@ class Chance:
                     stack.callback(random.setstate, random.getstate())
                     stack.callback(numpys.set_state, numpys.get_state())
                     self.seed(module.__name__)
+                if graph.lasting and may_keep_generators(module):
+                    stack.enter_context(graph.lasting.importing(self.imported))
                 self.text, self.count = module.__name__, 0
                 run_module(loader, module)
                 if graph.settings:
@@ -477,7 +491,7 @@ class NeedsFork(ImportError):
 
 
 class NeedsReports(Exception):
-    """A task has drawn from a generator in another's result, and other bundles may have too."""
+    """A task has left a generator, or drawn from one in another's result. Others may have too."""
 
 
 class Fork:
@@ -569,6 +583,18 @@ class Fork:
                 raise OSError("an interpreter could not confine its fork")
 
 
+def lasting_generators() -> Iterator[Any]:
+    if fork.pipe is not None:
+        modules = [one for _, one in sorted(sys.modules.items()) if type(one) is types.ModuleType]
+        yield from graph.lasting.find(
+            filter(may_keep_generators, modules),
+            graph.functions,
+            chance.imported,
+            chance.seeds,
+            graph.generators.ids(),
+        )
+
+
 def run(code: bytes, running: list[Any]) -> None:
     """The code has a byte that asks for a fork, a pickle, and the number of any report to keep."""
     try:
@@ -584,7 +610,8 @@ def run(code: bytes, running: list[Any]) -> None:
         chance.seed(f"{graph.seed} {number} {len(running)}")
         chance.seed_numba()
 
-    begin(code[0] != 0)
+    worker.is_rehearsing = graph.lasting.must_rehearse(number)
+    begin(code[0] != 0 or worker.is_rehearsing)
     graph.generators.begin_results()
     values = dict[int, Any]()
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
@@ -604,10 +631,15 @@ def run(code: bytes, running: list[Any]) -> None:
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
-    report = graph.generators.report()
+    if worker.is_rehearsing:
+        graph.lasting.end_rehearsal(number, list(lasting_generators()))
+        graph.generators.rewind()
+        running.clear()
+        return run(code, running)
+    report, left = graph.generators.report(), graph.lasting.report(lasting_generators())
     if place := int.from_bytes(code[-8:]):
-        worker.keep(place, report)
-    elif any(report):
+        worker.keep(place, (report, left))
+    elif any(report) or left:
         raise NeedsReports
 
 

@@ -21,7 +21,7 @@ import numpy as np
 
 from tarn import _fitting, _native
 from tarn._array import Array
-from tarn._graphs import generators, interpreter, own_modules, settings
+from tarn._graphs import generators, interpreter, lasting, own_modules, settings
 from tarn._graphs.boxes import Read, Write
 from tarn._lazy import LazyArray, times
 
@@ -139,7 +139,7 @@ def _names_of(category: Any) -> set[tuple[str, str]]:
     return {(kind.__module__, kind.__name__) for kind in kinds}
 
 
-def common(seed: int, originals: generators.Originals) -> bytes:
+def common(seed: int, originals: generators.Originals, plan: lasting.Plan) -> bytes:
     """As `interpreter.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = _installed()
     paths = [os.path.abspath(path) for path in sys.path]
@@ -151,10 +151,11 @@ def common(seed: int, originals: generators.Originals) -> bytes:
     state = (
         settings.Settings([*SETTINGS, *interpreter.FOLDERS]),
         originals.begin_run(),
+        lasting.Lasting(plan),
         own_modules.OwnModules(names, sent, originals.send),
     )
-    with _pickled_by_value([settings, generators, own_modules]):
-        rest = cloudpickle.dumps((*state, filters, interpreter.kernels(), unreadable))
+    with _pickled_by_value([settings, generators, lasting, own_modules]):
+        rest = cloudpickle.dumps((state, filters, interpreter.kernels(), unreadable))
     return pickle.dumps((uuid.uuid4().bytes, paths, installed, expected, os.getcwd(), seed, rest))
 
 

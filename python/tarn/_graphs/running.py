@@ -19,6 +19,7 @@ from tarn._errors import Error
 from tarn._graphs import interpreter, packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals
+from tarn._graphs.lasting import History, Rehearsals
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
@@ -29,6 +30,7 @@ LIBRARIES = "tarn", "dask", "xarray", "flox", "numpy"
 
 # The seeds of a try that has conflicted, with the first one last. The next try uses them again.
 _spare_seeds = weakref.WeakKeyDictionary[Computation, list[int]]()
+_history = History()
 
 
 class _Arrays(contextlib.ExitStack):
@@ -126,10 +128,10 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
         try:
             with contextlib.ExitStack() as draws:
                 originals = Originals(packing.libraries_generators(), draws)
-                values = None
+                rehearsals, values = Rehearsals(_history, draws), None
                 while values is None:
                     try:
-                        values = _run_once(tasks, wanted, seed, originals)
+                        values = _run_once(tasks, wanted, seed, originals, rehearsals)
                     except interpreter.NeedsReports:
                         originals.are_results_drawn_from = True
                 undo.push(draws.pop_all())
@@ -144,12 +146,18 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
 
 
 def _run_once(
-    tasks: Sequence[Task], wanted: Sequence[int], seed: int, originals: Originals
+    tasks: Sequence[Task],
+    wanted: Sequence[int],
+    seed: int,
+    originals: Originals,
+    rehearsals: Rehearsals,
 ) -> list[Any] | None:
     """None if its bundles drew the same random numbers."""
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
     job = _native.GraphJob(
-        f"the computation{_users_line()}", packing.command(), packing.common(seed, originals)
+        f"the computation{_users_line()}",
+        packing.command(),
+        packing.common(seed, originals, rehearsals.plan),
     )
     parts, distinct, work = packing.Parts(originals), list(dict.fromkeys(wanted)), []
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
@@ -173,4 +181,6 @@ def _run_once(
         except Error as error:
             raise _as_raised(error) from None
     values = {k: interpreter.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
-    return [values[k] for k in wanted] if originals.accept(values[k] for k in reports) else None
+    drawn, left = ([values[k][part] for k in reports] for part in (0, 1))
+    counts = rehearsals.accept(left) and originals.accept(drawn)
+    return [values[k] for k in wanted] if counts else None

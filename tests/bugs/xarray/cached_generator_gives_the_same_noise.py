@@ -1,7 +1,5 @@
 """Tasks draw their own numbers from a generator that an installed package keeps in a cache."""
 
-# Open bug: expected to fail.
-
 from _user_script import script
 from rig import SCRATCH, Cluster, verdict
 
