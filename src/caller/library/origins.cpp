@@ -2,9 +2,9 @@
 
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "store/catalog/placement.hpp"
 #include "store/client/claims.hpp"
 #include "store/client/cluster.hpp"
-#include "tarn/step.hpp"
 
 namespace tarn::library {
 namespace {
@@ -20,9 +20,13 @@ bool all_hold(const std::vector<Unwritten>& claims) {
   });
 }
 
-// A scratch array's removal says nothing against what was computed from it.
 bool was_removed(const Origin& origin) {
   return !name_now(origin.array.id) && !find_record(origin.array.name);
+}
+
+bool seems_down(store::Cluster& cluster, GroupId group) {
+  const auto is_silent = [&](NodeId node) { return cluster.router().was_silent_lately(node); };
+  return std::ranges::count_if(catalog::replicas_of(cluster.map(), group), is_silent) >= 2;
 }
 
 bool held_at_instant_of(const Origin& pivot, Origin& other) {
@@ -43,6 +47,7 @@ std::uint64_t next_tick() {
 
 std::shared_ptr<const Outset> Outset::now() {
   static constexpr auto kPatience = std::chrono::seconds(2);
+  static constexpr auto kGlance = std::chrono::milliseconds(200);
   const auto outset = std::make_shared<Outset>(Outset{next_tick()});
   const auto ask_groups = [outset](store::Client& store, Done<> done) {
     const auto waiter = std::make_shared<Done<>>(std::move(done));
@@ -63,6 +68,12 @@ std::shared_ptr<const Outset> Outset::now() {
         if (awaited->empty()) end();
       });
     }
+    store.cluster().scheduler().after(kGlance, [&cluster = store.cluster(), awaited, end] {
+      std::erase_if(*awaited, [&](GroupId group) {
+        return seems_down(cluster, group) && silent.insert(group).second;
+      });
+      if (awaited->empty()) end();
+    });
     store.cluster().scheduler().after(kPatience, [awaited, end] {
       silent.merge(*awaited);
       end();
@@ -100,30 +111,33 @@ void Origin::renew(const Origin& now) {
 }
 
 bool share_an_instant(const Origins& origins, const std::vector<Unwritten>& present) {
+  Origins live = origins;
   const auto holds_for_all = [&](const auto& holds) {
-    return std::ranges::all_of(origins, [&](const auto& one) {
-      return one->is_waived || holds(*one) || was_removed(*one);
-    });
+    return std::ranges::all_of(live,
+                               [&](const auto& one) { return one->is_waived || holds(*one); });
   };
   const auto are_unchanged = [&] { return holds_for_all(std::mem_fn(&Origin::is_unchanged)); };
   const auto is_common = [&](const std::shared_ptr<Origin>& pivot) {
     return (present.empty() || pivot->outset->follows(present)) &&
            holds_for_all([&](Origin& other) { return held_at_instant_of(*pivot, other); });
   };
-  if (present.empty()) return std::ranges::any_of(origins, is_common) || are_unchanged();
-  return are_unchanged() || (std::ranges::any_of(origins, is_common) && all_hold(present));
+  if (present.empty()
+          ? std::ranges::any_of(origins, is_common) || are_unchanged()
+          : are_unchanged() || (std::ranges::any_of(origins, is_common) && all_hold(present)))
+    return true;
+  // Results of scratch arrays may meet each other, but nothing that was written after their reads.
+  Origins removed;
+  for (const auto& one : origins)
+    if (!one->is_waived && was_removed(*one)) removed.insert(live.extract(one));
+  return !removed.empty() && std::ranges::all_of(removed, is_common) && all_hold(present);
 }
 
 // A rival's write between that check and the commit stays in sight, unless the step replaces its
 // whole block. The step then conflicts, or else has overwritten all of it.
 void OwnWrite::make(const std::function<void()>& write) {
-  // A step would wait for the groups of all open arrays.
-  const auto map = program(kCheckingOrigins).connection->map();
-  was_first_ = Outset::now()->applied.size() >= map->last_tier().count;
-  if (!was_first_) return write();
   bool has_begun = false;
   try {
-    step([&] {
+    step_on(array_, [&] {
       has_begun = true;
       open_step()->before_commit([this](const store::Commit& commit) {
         was_first_ = std::ranges::all_of(claims_, is_still_true);
@@ -135,7 +149,7 @@ void OwnWrite::make(const std::function<void()>& write) {
     return;
   } catch (const Conflict&) {
   } catch (const Error&) {
-    if (has_begun) throw;  // Otherwise another array may be what it couldn't reach.
+    if (has_begun) throw;  // Otherwise the write may need none of what it couldn't reach.
   }
   was_first_ = false;
   write();

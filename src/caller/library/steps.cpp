@@ -47,7 +47,8 @@ std::set<ArrayId> locked_by(loops::Program& program, const StepOptions& options)
   return locked;
 }
 
-Begun begin_step(loops::Program& program, const StepOptions& options, const loops::Step& step) {
+Begun begin_step(loops::Program& program, const StepOptions& options, const loops::Step& step,
+                 const loops::Reach& reach) {
   std::shared_ptr<loops::Chain> chain =
       has_stepping_thread_ended ? nullptr : this_thread.chain.lock();
   if (chain && step.overlapped && options.locked.empty() && may_overlap()) {
@@ -57,7 +58,7 @@ Begun begin_step(loops::Program& program, const StepOptions& options, const loop
   }
   chain = nullptr;
   finish_saves();
-  chain = std::make_shared<loops::Chain>(program, loops::Reach{}, locked_by(program, options));
+  chain = std::make_shared<loops::Chain>(program, reach, locked_by(program, options));
   return {chain, checked(kStep, chain->begin(step))};
 }
 
@@ -91,12 +92,13 @@ void call(const std::function<void()>& closure, loops::Program& program, loops::
 }
 
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
-                  const std::function<void()>& closure) {
+                  const std::function<void()>& closure, const loops::Reach& reach = {}) {
   std::optional<NamedTry> named;
   if (!options.name.empty() && !is_made_up(options.name)) begin_job(options.name);
   if (!options.name.empty() && named.emplace(program, options.name).is_skipped()) return {};
 
-  Begun begun = begin_step(program, options, {.name = options.name, .overlapped = overlapped});
+  Begun begun =
+      begin_step(program, options, {.name = options.name, .overlapped = overlapped}, reach);
   loops::OpenStep open(*begun.chain, *begun.step);
   const auto give_up = [&] {
     current_step = nullptr;
@@ -208,6 +210,12 @@ loops::OpenStep* open_step() {
 
 void finish_saves_unless_in_step() {
   if (open_step() == nullptr) finish_saves();
+}
+
+void step_on(detail::Slot array, const std::function<void()>& closure) {
+  loops::Program& running = program(kStep);
+  const Begun ran = run_closure(running, {}, false, closure, {.array = array});
+  was_saved(save(running, ran));
 }
 
 void in_step(std::string_view what, const loops::Reach& reach,

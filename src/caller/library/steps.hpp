@@ -16,6 +16,9 @@ loops::OpenStep* open_step();
 // For what a step may do on top of the unsaved ones before it.
 void finish_saves_unless_in_step();
 
+// A step that uses only this array, and so waits for no other's groups. No step may be open.
+void step_on(detail::Slot array, const std::function<void()>& closure);
+
 // Runs `work` in the open step, or else in one that is then saved, and run again after a conflict.
 // After kRunsInCaller it runs once more, in an open step that has locked all the arrays.
 // In any step it may run again after kStaticsChanged, when it must have left nothing written.

@@ -1,6 +1,5 @@
 """Writes and computations on a healthy array don't wait for a group that has none of its blocks, as in 0.4.0."""
 
-# Open bug: expected to fail.
 from _user_script import script
 from rig import Cluster, undecided, verdict
 

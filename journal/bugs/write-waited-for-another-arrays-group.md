@@ -1,0 +1,8 @@
+# A write from Python waited for a group that had none of its blocks
+
+- **Found by** an independent test of the fix for a thread's own writes.
+- **Showed:** while any group was down, a write to an array of which the program held a result waited 2 s, and the result then conflicted.
+- **Cause:** the write was a step, which took a snapshot of all open arrays. So it first asked all groups whether they were there.
+- **Fix:** the step covers only its own array. An operation that notes how far all logs have got stops waiting, after 0.2 s, for a group of which two nodes are silent.
+- **Test:** `xarray/write_waits_for_another_arrays_group`.
+- **Cost:** such a group's arrays may conflict needlessly with that operation's result, as they did after 2 s.
