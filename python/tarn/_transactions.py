@@ -14,7 +14,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
-from multiprocessing.pool import TERMINATE, ThreadPool
+from multiprocessing.pool import TERMINATE, ApplyResult, IMapIterator, Pool, ThreadPool
 from typing import Any, TypeVar
 
 from tarn import _native
@@ -39,7 +39,8 @@ class Step:
         self.failure: BaseException | None = None  # Of a change, which the function may not see.
         self.threads: set[threading.Thread] = set()
         self.futures: set[object] = set()  # And their callbacks.
-        self.pools: list[Any] = []  # Each is a ThreadPool that it has made.
+        self.pools: list[Any] = []  # Those of multiprocessing that it has made.
+        self.jobs: list[tuple[Any, int]] = []  # Those that it has given to each ThreadPool.
         # The threads of pools, which have none of its work left once it is saved.
         self.lent = weakref.WeakSet[threading.Thread]()
 
@@ -47,7 +48,9 @@ class Step:
         end = time.monotonic() + SECONDS_FOR_WORK
         while True:
             self.threads -= {one for one in list(self.threads) if not one.is_alive()}
-            is_busy = any(pool._cache and pool._state != TERMINATE for pool in self.pools)
+            is_busy = any(
+                job in pool._cache and pool._state != TERMINATE for pool, job in self.jobs
+            )
             if not is_busy and not self.futures and not self.threads:
                 for pool in self.pools:
                     self.lent.update([] if pool._cache else [*pool._pool, pool._result_handler])
@@ -139,7 +142,7 @@ def needed_by_step() -> Iterator[None]:
 def _wrap_threads() -> None:
     """The threads that a step starts, and the work that it gives to a pool, are part of it."""
     start, submit = threading.Thread.start, ThreadPoolExecutor.submit
-    add_callback, make_pool = Future.add_done_callback, ThreadPool.__init__
+    add_callback = Future.add_done_callback
 
     @functools.wraps(start)
     def start_in_step(thread: threading.Thread) -> None:
@@ -152,23 +155,12 @@ def _wrap_threads() -> None:
         elif step and not thread.daemon:
             step.threads.add(thread)
 
-    @functools.wraps(make_pool)
-    def make_in_step(pool: ThreadPool, /, *arguments: Any, **options: Any) -> None:
-        make_pool(pool, *arguments, **options)
-        if step := own_step():
-            step.pools.append(pool)
-
     @functools.wraps(submit)
     def submit_in_step(pool: Any, function: Any, /, *arguments: Any, **options: Any) -> Any:
-        def work() -> Any:
-            with _setting(_step, step):
-                return function(*arguments, **options)
-
-        step = _served_step()
-        if step is None:
-            return submit(pool, function, *arguments, **options)
-        step.futures.add(future := submit(pool, work))
-        add_callback(future, step.futures.discard)
+        future = submit(pool, _for_step(function), *arguments, **options)
+        if step := _served_step():
+            step.futures.add(future)
+            add_callback(future, step.futures.discard)
         return future
 
     @functools.wraps(add_callback)
@@ -187,9 +179,56 @@ def _wrap_threads() -> None:
         add_callback(future, call)
 
     setattr(threading.Thread, "start", start_in_step)
-    setattr(ThreadPool, "__init__", make_in_step)
     setattr(Future, "add_done_callback", add_in_step)
     setattr(ThreadPoolExecutor, "submit", submit_in_step)
+
+
+def _for_step(function: Any) -> Any:
+    """It will work for the step that this thread serves, if any."""
+    if function is None or (step := _served_step()) is None:
+        return function
+
+    def work(*arguments: Any, **options: Any) -> Any:
+        with _setting(_step, step):
+            return function(*arguments, **options)
+
+    return work
+
+
+@functools.cache
+def _wrap_pools() -> None:
+    """The same for multiprocessing's."""
+    make_pool = Pool.__init__
+
+    @functools.wraps(make_pool)
+    def make_in_step(pool: Pool, /, *arguments: Any, **options: Any) -> None:
+        make_pool(pool, *arguments, **options)
+        if step := own_step():
+            step.pools.append(pool)
+
+    def giving_work(method: Any) -> Any:
+        @functools.wraps(method)
+        def wrapper(pool: ThreadPool, func: Any, *arguments: Any, **options: Any) -> Any:
+            return method(pool, _for_step(func), *arguments, **options)
+
+        return wrapper
+
+    def noting_job(make: Any) -> Any:
+        @functools.wraps(make)
+        def wrapper(result: Any, pool: Pool, *arguments: Any, **options: Any) -> None:
+            make(result, pool, *arguments, **options)
+            if isinstance(pool, ThreadPool) and (step := own_step()):
+                step.jobs.append((pool, result._job))
+                for name in vars(result).keys() & {"_callback", "_error_callback"}:
+                    setattr(result, name, _for_step(getattr(result, name)))
+
+        return wrapper
+
+    setattr(Pool, "__init__", make_in_step)
+    for name in "apply_async", "_map_async", "imap", "imap_unordered":
+        setattr(ThreadPool, name, giving_work(getattr(ThreadPool, name)))
+    for kind in ApplyResult, IMapIterator:
+        setattr(kind, "__init__", noting_job(getattr(kind, "__init__")))
 
 
 @contextlib.contextmanager
@@ -197,6 +236,7 @@ def new_step(made: _native.Unpublished) -> Iterator[Step]:
     step = Step(made)
     try:
         _wrap_threads()
+        _wrap_pools()
         _open_steps.add(step)
         with _setting(_step, step), _setting(_computation, None), _explained(step.reads):
             yield step
@@ -206,6 +246,7 @@ def new_step(made: _native.Unpublished) -> Iterator[Step]:
         _open_steps.discard(step)
         step.has_ended.set()
         step.pools.clear()
+        step.jobs.clear()
         step.made.discard()
 
 

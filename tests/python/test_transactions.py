@@ -1,12 +1,14 @@
 """Whatever a step, a save or a computation has read is of one instant, by whichever path it came."""
 
 import asyncio
+import contextlib
 import pickle
 import subprocess
 import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing import get_context
 from multiprocessing.pool import ThreadPool
 from typing import Any
 
@@ -183,10 +185,49 @@ def test_a_step_waits_for_its_thread_pool_which_is_then_free(monkeypatch: Any) -
         assert pool.apply(tarn.remove, [name])
 
 
-def test_a_step_that_has_refused_a_change_saves_nothing() -> None:
-    with ThreadPool(1) as pool, pytest.raises(tarn.Error, match="refused a change"):
+POOLS_WORK: dict[str, Callable[[ThreadPool, Callable[[Any], object]], object]] = {
+    "apply": lambda pool, save: pool.apply(func=save, args=[0]),
+    "map": lambda pool, save: pool.map(save, [0]),
+    "starmap": lambda pool, save: pool.starmap_async(save, [[0]]),
+    "imap": lambda pool, save: pool.imap(save, [0], 2),
+    "imap_unordered": lambda pool, save: list(pool.imap_unordered(save, [0])),
+    "callback": lambda pool, save: pool.map_async(abs, [0], callback=save),
+    "error_callback": lambda pool, save: pool.apply_async(int, ["x"], error_callback=save),
+}
+
+
+@pytest.mark.parametrize("kind", POOLS_WORK)
+def test_a_thread_pool_serves_one_step_after_another(kind: str) -> None:
+    pools = list[ThreadPool]()
+
+    def night(fails: bool) -> None:
+        pools[:] = pools or [ThreadPool(1)]
+        POOLS_WORK[kind](pools[0], lambda _: tarn.save(PLAIN, name))
+        while fails and getattr(pools[0], "_cache"):
+            continue
+        assert not fails
+
+    for fails in False, True, False:
         name = new_name()
-        tarn.step(lambda: pool.apply_async(tarn.save, (PLAIN, name)).wait(), name=name)
+        with contextlib.suppress(AssertionError):
+            tarn.step(lambda: night(fails))
+        assert tarn.names(name) == ([] if fails else [name])
+    pools[0].terminate()
+
+
+def test_a_process_pool_is_free_once_its_step_is_saved() -> None:
+    name, pools = new_name(), list[Any]()
+    tarn.step(lambda: pools.append(get_context("spawn").Pool(1)))
+    with pools[0] as pool:
+        pool.apply_async(abs, [1], callback=lambda _: tarn.save(PLAIN, name)).wait(30)
+    assert tarn.names(name)
+
+
+def test_a_step_that_has_refused_a_change_saves_nothing() -> None:
+    name, go = new_name(), threading.Event()
+    with ThreadPool(1) as pool, pytest.raises(tarn.Error, match="refused a change"):
+        given_before = pool.apply_async(lambda: (go.wait(), tarn.save(PLAIN, name)))
+        tarn.step(lambda: (go.set(), given_before.wait()), name=name)
     assert tarn.step(lambda: tarn.save(PLAIN, name), name=name)
 
 
