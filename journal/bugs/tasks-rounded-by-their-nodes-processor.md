@@ -6,4 +6,4 @@
 - **Fix:** interpreters start with the program's choice for OpenBLAS. One whose NumPy or OpenBLAS then differs from the program's refuses the graph.
 - **Tests:** `test_a_node_that_lacks_the_programs_instructions_refuses`, which switches them off in the interpreters.
 - **Cost:** a program on a newer machine than its nodes must be started without the newer instructions.
-- **Left:** MKL, BLIS and numba still choose for themselves.
+- **Later:** [MKL, BLIS and numba](other-libraries-chose-code-by-the-processor.md).

@@ -21,7 +21,7 @@ import tarn
 import xarray as xr
 from conftest import run
 from conftest import new_name
-from tarn._graphs import packing, scheduling
+from tarn._graphs import interpreter, packing, scheduling
 
 MODEL = """
 import abc, dataclasses, enum, functools, logging, threading, typing
@@ -133,6 +133,18 @@ def test_a_node_that_lacks_the_programs_instructions_refuses() -> None:
             print(all(name in str(error) for name in interpreter.kernels()[0]))
     """
     assert run(sys.executable, "-c", source).split() == ["True"]
+
+
+def test_numba_and_mkl_are_not_left_to_choose_by_the_processor() -> None:
+    source = """if True:
+        import dask, os, tarn
+        ask = dask.delayed(lambda: [os.environ[one] for one in ("NUMBA_CPU_NAME", "MKL_CBWR")])
+        print(*ask().compute(scheduler=tarn.scheduler))
+    """
+    older = "NPY_DISABLE_CPU_FEATURES=" + " ".join(interpreter.kernels()[0])
+    assert run("env", older, sys.executable, "-c", source) == "generic COMPATIBLE\n"
+    given = "NUMBA_CPU_NAME=znver2", "MKL_CBWR=AVX2"
+    assert run("env", *given, sys.executable, "-c", source) == "znver2 AVX2\n"
 
 
 def test_a_task_can_pickle_its_filters_of_warnings() -> None:

@@ -51,8 +51,11 @@ DISK_FAULTS = errno.ENOSPC, errno.EDQUOT
 LEAST_FREE_BYTES = 64 << 20  # More than a task can write between two looks.
 SECONDS_BETWEEN_LOOKS = 0.005
 OPENBLAS_PROCESSOR = [f"{a}openblas_get_corename{b}" for a in ("", "scipy_") for b in ("", "64_")]
-# These look for files only to import a module, or to show its source.
-LOOKING_FOR_CODE = "importlib", "_frozen_importlib", "zipimport", "linecache", "pkgutil", "numba."
+# These look for files only to find a module, or to show its source.
+LOOKING_FOR_CODE = tuple(
+    """importlib _frozen_importlib zipimport linecache pkgutil numba. entrypoints
+    pkg_resources""".split()
+)
 C_LIBRARY = ctypes.CDLL(None)
 
 Box = tuple[Sequence[int], Sequence[int]]
@@ -73,14 +76,16 @@ def numpys_core() -> Any:
     return sys.modules[f"numpy.{'core' if is_old else '_core'}._multiarray_umath"]
 
 
-def kernels() -> tuple[set[str], str]:
-    """The sets of instructions that NumPy uses, and the processor that its OpenBLAS is set for."""
-    core, processor = numpys_core(), ""
+def kernels() -> tuple[set[str], dict[str, str]]:
+    """The sets of instructions that NumPy uses, and the processor that its BLAS is set for."""
+    core, processor = numpys_core(), {}
     library = ctypes.CDLL(core.__file__)
     for name in OPENBLAS_PROCESSOR:
         if ask := getattr(library, name, None):
             ask.restype = ctypes.c_char_p
-            processor = ask().decode()
+            processor["OPENBLAS_CORETYPE"] = ask().decode()
+    if ask := getattr(library, "bli_arch_query_id", None):
+        processor["BLIS_ARCH_TYPE"] = str(ask())
     return {name for name in core.__cpu_dispatch__ if core.__cpu_features__[name]}, processor
 
 
@@ -220,10 +225,10 @@ class Worker:
         memory = pack((value, found), self.allocate, refer)
         self.ask(KEEP, task, self.offset, memory.size)
 
-    def finish(self, failure: bytes) -> None:
+    def finish(self, failure: bytes, is_last: bool) -> None:
         offset = len(self.memory) - len(failure)
         self.memory[offset:] = failure
-        self.ask(FAILED if failure else DONE, 0, offset, len(failure))
+        self.ask(FAILED if failure else DONE, is_last, offset, len(failure))
 
 
 def read(array: int, dtype: Any, shape: Sequence[int], boxes: Sequence[Box]) -> Any:
@@ -313,6 +318,7 @@ class Graph:
 
     def __init__(self, common: bytes = b"") -> None:
         self.common = common
+        self.unreadable: set[str] = set()  # Even for the program.
         self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
         self.settings: Any = None  # As in settings.py,
         self.generators: Any = None  # generators.py,
@@ -330,8 +336,10 @@ class Graph:
                 f"and that the nodes may read (`tarn node --allow-read`)"
             )
         os.chdir("/")  # In its own folder, a write to a relative path would silently be lost.
+        paths.lost_folder = folder
         with contextlib.suppress(OSError):
             os.chdir(folder)
+            paths.lost_folder = None
         with warnings.catch_warnings(action="ignore"):  # Of disabling what this processor lacks.
             chance.seed("")  # It imports NumPy's generator, whose state imports then keep.
         state, filters, wanted, self.unreadable = pickle.loads(rest)
@@ -340,7 +348,8 @@ class Graph:
             raise RuntimeError(
                 f"a node's processor would round differently from yours. Start your program with "
                 f"NPY_DISABLE_CPU_FEATURES='{' '.join(sorted(wanted[0] - own[0]))}', and with "
-                f"OPENBLAS_CORETYPE set to a processor that every node can stand for, such as Haswell"
+                f"{min(wanted[1], default='OPENBLAS_CORETYPE')} set to a processor that every node "
+                f"can stand for, such as Haswell"
             )
         self.settings.apply()
         modules.begin(generator)
@@ -457,6 +466,9 @@ class Paths:
 
     def __init__(self) -> None:
         self.tried: set[str] = set()
+        self.lost_folder: str | None = None  # The program's, if it can't be entered.
+        self.lost: set[str] = set()  # Those that start from there.
+        self.has_missed = False  # A module may then have been imported without its files.
 
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_read = event == "open" and not arguments[2] & os.O_ACCMODE
@@ -471,15 +483,19 @@ class Paths:
             path = os.fsdecode(arguments[0] or ".")
             # `os.open` gives no mode, and doesn't say which folder its path starts from.
             if os.path.isabs(path) or not is_read or arguments[1] is not None:
-                self.tried.add(os.path.abspath(path))
+                if self.lost_folder and not os.path.isabs(path) and os.getcwd() == "/":
+                    self.lost.add(os.path.join(self.lost_folder, path))
+                else:
+                    self.tried.add(os.path.abspath(path))
 
-    def check(self) -> None:
+    def first_closed(self) -> str | None:
         for path in sorted(self.tried - graph.unreadable):
             try:
                 os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
             except OSError as error:
                 if error.errno == errno.EACCES and not path.startswith(("/proc/", "/sys/")):
-                    raise UsedClosedPath(path) from None
+                    return path
+        return min(self.lost - graph.unreadable, default=None)
 
 
 class ForkHasEnded(BaseException):
@@ -541,7 +557,8 @@ class Fork:
         files = [(name, getattr(one, "__dict__", {}).get("__file__")) for name, one in new]
         installed = [name for name, file in files if str(file).startswith(graph.installed)]
         with open(self.pipe, "wb") as pipe:
-            pickle.dump((failure, installed, compiled, disk.was_opened, disk.has_failed), pipe)
+            flags = disk.was_opened, disk.has_failed, paths.has_missed
+            pickle.dump((failure, installed, compiled, flags), pipe)
         os._exit(0)
 
     def _await(self, child: int, reading: int) -> NoReturn:
@@ -555,7 +572,8 @@ class Fork:
         if code or not said:
             how = signal.strsignal(-code) if code < 0 else f"exit code {code}"
             raise RuntimeError(f"a task ended its Python on a node: {how}")
-        failure, self.modules, self.compiled, disk.was_opened, disk.has_failed = pickle.loads(said)
+        failure, self.modules, self.compiled, flags = pickle.loads(said)
+        disk.was_opened, disk.has_failed, paths.has_missed = flags
         if disk.may_have_spoiled():
             os._exit(os.EX_IOERR)  # Its worker then leaves the step to other nodes.
         raise ForkHasEnded(failure)
@@ -671,17 +689,19 @@ def serve() -> NoReturn:
                 graph = Graph(common)
                 graph.begin()
             run(code, running)
-            paths.check()
+            if path := paths.first_closed():
+                raise UsedClosedPath(path)
             if graph.modules.missing:  # The task has gone on without it.
                 raise ImportError(graph.modules.missing)
         except ForkHasEnded as ending:
             (failure,) = ending.args
         except BaseException as error:
             failure = described(error, running)
+            paths.has_missed = paths.first_closed() is not None
             disk.has_failed = isinstance(error, OSError) and error.errno in DISK_FAULTS
         if fork.pipe is not None:
             fork.leave(failure)
-        worker.finish(failure)
+        worker.finish(failure, paths.has_missed)
 
 
 if __name__ == "__main__":

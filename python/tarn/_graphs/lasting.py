@@ -81,8 +81,10 @@ def _unfrozen() -> dict[int, Any]:
     kinds: list[type] = [random.Random, np.random.Generator, np.random.RandomState]
     for kind in kinds:
         kinds += kind.__subclasses__()
-    values, same = itertools.tee(itertools.chain.from_iterable(map(gc.get_objects, [None])))
-    found = list(itertools.compress(values, map(set(kinds).__contains__, map(type, same))))
+    values: list[Any] = []
+    filling = map(values.extend, map(gc.get_objects, [None]))
+    choosing = itertools.compress(values, map(set(kinds).__contains__, map(type, values)))
+    found = list(itertools.chain(filling, choosing, map(list.clear, [values])))
     return {id(one): one for one in found if is_own(one)}
 
 

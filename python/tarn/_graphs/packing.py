@@ -41,7 +41,9 @@ SETTINGS = {
     "MALLOC_TRIM_THRESHOLD_": 256 << 20,
 }
 # How the variables begin that NumPy and its BLAS read once, before a graph's settings can apply.
-READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_"
+READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_", "BLIS_", "NUMBA_CPU_"
+# Every node can run one of these if NumPy uses such instructions, by their old or new name.
+NUMBAS_TARGETS = {"skylake-avx512": {"AVX512_SKX", "X86_V4"}, "haswell": {"AVX2", "X86_V3"}}
 
 # The packages of the program's own that a task has imported by name.
 imported_by_tasks: set[str] = set()
@@ -55,14 +57,20 @@ _registry_lock = threading.Lock()
 Locate = Callable[[Read | Write], tuple[int, list[interpreter.Box]]]
 
 
+def _defaults_for_all_nodes() -> dict[str, str]:
+    """For the libraries that would otherwise suit their code to each node's processor."""
+    used = interpreter.kernels()[0]
+    target = next((name for name, signs in NUMBAS_TARGETS.items() if signs & used), "generic")
+    return {"MKL_CBWR": "COMPATIBLE", "NUMBA_CPU_NAME": target, "NUMBA_CPU_FEATURES": ""}
+
+
 def _environment_for_numpy() -> dict[str, str]:
     """Its variants for different processors round differently, so a node may use none that is
     newer than the program's.
     """
     given = {key: one for key, one in os.environ.items() if key.startswith(READ_AT_IMPORT)}
     given.pop("NPY_ENABLE_CPU_FEATURES", None)  # NumPy takes only one of the two lists.
-    if processor := interpreter.kernels()[1]:
-        given["OPENBLAS_CORETYPE"] = processor
+    given = _defaults_for_all_nodes() | given | interpreter.kernels()[1]
     core = interpreter.numpys_core()
     unused = [name for name in core.__cpu_dispatch__ if not core.__cpu_features__[name]]
     return given | {"NPY_DISABLE_CPU_FEATURES": " ".join(unused)}
@@ -149,7 +157,7 @@ def common(seed: int, originals: generators.Originals, plan: lasting.Plan) -> by
     sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
     unreadable = {path for path in list(closed_to_tasks) if not os.access(path, os.R_OK)}
     state = (
-        settings.Settings([*SETTINGS, *interpreter.FOLDERS]),
+        settings.Settings([*SETTINGS, *interpreter.FOLDERS, *_defaults_for_all_nodes()]),
         originals.begin_run(),
         lasting.Lasting(plan),
         own_modules.OwnModules(names, sent, originals.send),
