@@ -225,9 +225,14 @@ def test_a_process_pool_is_free_once_its_step_is_saved() -> None:
 
 def test_a_step_that_has_refused_a_change_saves_nothing() -> None:
     name, go = new_name(), threading.Event()
+
+    def night() -> None:
+        go.set()
+        given_before.wait()
+
     with ThreadPool(1) as pool, pytest.raises(tarn.Error, match="refused a change"):
         given_before = pool.apply_async(lambda: (go.wait(), tarn.save(PLAIN, name)))
-        tarn.step(lambda: (go.set(), given_before.wait()), name=name)
+        tarn.step(night, name=name)
     assert tarn.step(lambda: tarn.save(PLAIN, name), name=name)
 
 
