@@ -7,4 +7,7 @@
 - **Tests:** `formats/hdf5_scales_land_on_other_axes` and `files.test_hdf5_scales`.
 - **Cost:** unattached scales, and coordinates of one dimension that have none, no longer label a square grid.
 - **Tried:** that alone dropped 2-D latitudes without scales, unmentioned (`formats/two_dimensional_latitudes_vanish`). Such a coordinate now takes its
-  variable's axes if its shape fits in only one place, and is otherwise left out with a warning.
+  variable's axes that have its lengths, and is left out with a warning if that leaves a choice.
+- **A second independent test** found three guesses left. A coordinate kept the made-up names that netcdf-c had given it, or took a scale that fitted its own
+  shape alone. And beside an attached first axis, netcdf-c gave the others any names, even one twice. Now one rule places every axis that has no scale attached
+  (`formats/hdf5_coordinates_lie_along_the_wrong_axis`, `formats/hdf5_axes_share_one_name`). In 200 drawn files, no coordinate was then misplaced.

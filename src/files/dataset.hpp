@@ -39,6 +39,7 @@ struct Stored : Variable {
   std::string holds;  // Empty for numbers. Otherwise what it holds, and `type` means nothing.
   // They tell apart dimensions of one name in different groups. Empty if the format has only names.
   std::vector<int> dimension_ids;
+  std::vector<std::size_t> loose_axes;  // Of an HDF5 dataset: those with no scale attached.
   std::optional<DefaultFill> default_fill;
   std::optional<Shape> written;    // Its own extents, if it ends before its dimensions do.
   bool has_typed_limits = true;    // JSON doesn't tell a number's type.
@@ -47,7 +48,7 @@ struct Stored : Variable {
   bool is_exported = false;        // By Tarn, which leaves nothing out.
   bool has_missing_gaps = false;   // It was found to have gaps, and the user calls them missing.
   bool may_omit_zeros = false;     // Some writers of the format leave a gap where all cells are 0.
-  TARN_FIELDS(name, type, dimensions, extents, attributes, chunk, holds, dimension_ids,
+  TARN_FIELDS(name, type, dimensions, extents, attributes, chunk, holds, dimension_ids, loose_axes,
               default_fill, written, has_typed_limits, has_implied_fill, has_missing_times,
               is_exported, has_missing_gaps, may_omit_zeros)
 };

@@ -291,7 +291,7 @@ class LabelReader {
     for (const std::string& candidate : paths_for(path, reference)) {
       std::optional<Stored> stored = reader_.find(candidate);
       if (!stored) continue;
-      name_bare_axes(*stored, user, is_bounds);
+      if (!place(*stored, is_bounds ? user : main_, is_bounds)) unplaced_.insert(stored->name);
       const bool is_mapping = key == "grid_mapping" && stored->extents.empty();
       std::string name =
           keep(*stored, key, is_bounds ? masking : Masking{!is_mapping, !is_mapping});
@@ -305,43 +305,56 @@ class LabelReader {
     return reference;
   }
 
-  // An axis of an HDF5 dataset that has no dimension scale, and whose length doesn't tell one.
-  static bool is_bare(const Stored& label, std::size_t axis) {
-    return !label.dimension_ids.empty() && label.dimension_ids[axis] == 0 &&
-           !is_made_up(label.dimensions[axis]);
+  // Gives the label's loose axes those of its user's dimensions that have their lengths. False if
+  // that leaves a choice. The last axis of bounds counts vertices, and so is never the user's.
+  bool place(Stored& label, const Variable& user, bool is_bounds) const {
+    std::map<Index, std::vector<std::size_t>> loose;
+    std::vector<std::string> attached = label.dimensions;
+    for (const std::size_t axis : label.loose_axes) {
+      attached[axis].clear();
+      if (is_bounds && axis + 1 == label.extents.size()) {
+        keep_apart(label, axis, user);
+      } else {
+        loose[label.extents[axis]].push_back(axis);
+      }
+    }
+    for (const auto& [extent, axes] : loose) {
+      std::vector<std::string> fitting;
+      for (std::size_t k = 0; k < user.extents.size(); ++k) {
+        if (user.extents[k] == extent && std::ranges::count(attached, user.dimensions[k]) == 0)
+          fitting.push_back(user.dimensions[k]);
+      }
+      if (!fitting.empty() && fitting.size() != axes.size()) return false;
+      for (std::size_t k = 0; k < fitting.size(); ++k) {
+        label.dimensions[axes[k]] = fitting[k];
+        label.dimension_ids[axes[k]] = dimensions_.at(fitting[k]).id;
+      }
+      for (std::size_t k = fitting.size(); k < axes.size(); ++k) keep_apart(label, axes[k], user);
+    }
+    return true;
   }
 
-  // Such axes are those of the label's user, if its shape fits among them in only one place.
-  void name_bare_axes(Stored& label, const Variable& user, bool is_bounds) {
-    if (label.dimension_ids.empty()) return;
-    const std::size_t rank = label.extents.size() - (is_bounds ? 1 : 0);
-    std::vector<std::size_t> places;
-    for (std::size_t first = 0; first + rank <= user.extents.size(); ++first) {
-      bool fits = true;
-      for (std::size_t k = 0; k < rank; ++k)
-        fits &= label.extents[k] == user.extents[first + k] &&
-                (label.dimension_ids[k] == 0 || label.dimensions[k] == user.dimensions[first + k]);
-      if (fits) places.push_back(first);
-    }
-    for (std::size_t k = 0; places.size() == 1 && k < rank; ++k) {
-      if (!is_bare(label, k)) continue;
-      label.dimensions[k] = user.dimensions[places.front() + k];
-      label.dimension_ids[k] = dimensions_.at(label.dimensions[k]).id;
-    }
-    if (places.size() == 1) placed_.insert(label.name);
+  // Renames a loose axis that is the label's own, if it would pass for another.
+  void keep_apart(Stored& label, std::size_t axis, const Variable& user) const {
+    std::string& name = label.dimensions[axis];
+    const auto known = dimensions_.find(name);
+    if (known == dimensions_.end() ||
+        (known->second.extent == label.extents[axis] && !has_namesake_of(label, name) &&
+         std::ranges::count(user.dimensions, name) + std::ranges::count(main_.dimensions, name) ==
+             0))
+      return;
+    name =
+        fmt::format("{}_{}", Path(label.name).filename().string(), labels::default_dimension(axis));
+    label.dimension_ids[axis] = 0;
   }
 
   // Whether the label's axis could as well be another of the field's that has its length.
   bool is_unplaced(const Stored& label, std::size_t axis) const {
+    if (!label.loose_axes.empty()) return unplaced_.contains(label.name);
     const std::string& dimension = label.dimensions[axis];
-    if (placed_.contains(label.name) || Path(label.name).filename() == dimension) return false;
-    const auto alike = std::ranges::count(main_.extents, label.extents[axis]);
-    if (is_bare(label, axis)) return alike > 0;
-    if (!dimensions_.contains(dimension)) return false;
-    if (is_made_up(dimension))
-      return dimension_of(label, axis).id == 0 &&
-             alike > std::ranges::count(label.extents, label.extents[axis]);
-    return dimension == labels::default_dimension(axis) && alike > 1 &&
+    return dimension == labels::default_dimension(axis) && dimensions_.contains(dimension) &&
+           Path(label.name).filename() != dimension &&
+           std::ranges::count(main_.extents, label.extents[axis]) > 1 &&
            label.extents.size() < main_.extents.size();
   }
 
@@ -474,7 +487,7 @@ class LabelReader {
   std::map<std::string, Dimension> dimensions_;
   std::map<std::string, std::string> kept_;  // The name that each path met so far was given.
   std::vector<Stored> large_places_;         // They say where the values are, but can't be kept.
-  std::set<std::string> placed_;             // The labels whose shapes tell their axes.
+  std::set<std::string> unplaced_;           // The labels whose shapes don't tell their axes.
   Described result_;
 };
 

@@ -47,3 +47,30 @@ def test_linked_files_keep_their_own_dimensions(tmp_path: Path) -> None:
         v = through(tmp_path / "f", variable=f"{name}/v")[0].v
         assert list(v[axis]) == grids[name][axis]
         np.testing.assert_array_equal(v, np.add.outer(grids[name]["y"], grids[name]["x"]))
+
+
+@pytest.mark.parametrize("shape", [(3, 3, 4), (3, 4, 3), (4, 3, 3), (2, 3, 4)], ids=str)
+@pytest.mark.parametrize("attached", [(), (0,), (1, 2)], ids=str)
+def test_a_coordinate_without_scales_is_on_its_axes_or_named_in_a_warning(
+    tmp_path: Path, shape: tuple[int, ...], attached: tuple[int, ...]
+) -> None:
+    places = {"a": (0,), "b": (2,), "c": (1, 2), "d": (0, 2), "e": (0, 1, 2)}
+    with h5py.File(tmp_path / "f", "w") as root:
+        root["v"] = np.ones(shape)
+        root["v"].attrs["coordinates"] = " ".join(places)
+        for name, axes in places.items():
+            root[name] = np.ones([shape[axis] for axis in axes])
+        root["e_cells"], root["e"].attrs["bounds"] = np.ones((*shape, 4)), "e_cells"
+        for axis in attached:
+            root[f"s{axis}"] = np.arange(shape[axis])
+            root[f"s{axis}"].make_scale()
+            root["v"].dims[axis].attach_scale(root[f"s{axis}"])
+    got, warnings = through(tmp_path / "f", variable="v")
+    dims = got.v.dims
+    assert len(set(dims)) == 3
+    for name, axes in places.items():
+        if all(shape[other] != shape[axis] for axis in axes for other in {0, 1, 2} - set(axes)):
+            assert got[name].dims == tuple(dims[axis] for axis in axes)
+        else:
+            assert name not in got and f'"{name}" was not kept' in str(warnings)
+    assert got.e_cells.dims[:3] == dims and got.e_cells.dims[3] not in dims

@@ -108,9 +108,13 @@ std::vector<Axis> Scales::axes_of(const Path& variable, Address address) const {
         named &&
         (scale ? id_of(scale->id) == id_of(named->id)
                : has_ids || (axis.extent == own[k] && is_sure_guess(axis, own, address.group)));
+    axis.is_loose = !scale && !(is_as_named && has_ids);
     if (is_as_named) scale = std::move(named);
     if (!scale) {
-      axis = {is_made_up(axis.name) ? axis.name : labels::default_dimension(k), own[k]};
+      // Beside an attached scale, netcdf-c gives the other axes any dimension at all.
+      const bool fits = is_made_up(axis.name) && axis.extent == own[k] &&
+                        std::ranges::count(std::span(axes).first(k), axis.name, &Axis::name) == 0;
+      axis = {fits ? axis.name : labels::default_dimension(k), own[k], 0, true};
       continue;
     }
     axis.id = id_of(scale->id);

@@ -13,7 +13,8 @@ struct Address {
 struct Axis {
   std::string name;  // Empty if netcdf-c has no dimension for it.
   Index extent = -1;
-  int id = 0;  // It stays 0 for an axis without a dimension scale.
+  int id = 0;             // It stays 0 for an axis without a dimension scale.
+  bool is_loose = false;  // Nothing but its length says which dimension it is.
 };
 
 // As netcdf-c has them.

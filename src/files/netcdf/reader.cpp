@@ -217,6 +217,7 @@ class NetcdfReader : public Reader {
                      .attributes = read_attributes(group, id)}};
     for (netcdf::Axis& axis :
          scales_ ? scales_->axes_of(name, found->second) : netcdf::axes_at(found->second)) {
+      if (axis.is_loose) variable.loose_axes.push_back(variable.extents.size());
       variable.dimensions.push_back(std::move(axis.name));
       variable.extents.push_back(axis.extent);
       variable.dimension_ids.push_back(axis.id);
