@@ -7,5 +7,5 @@
   with the voters that it had at its birth. It had since moved. `--accept-loss`, given for other groups, then let those first voters resume from nothing.
 - **Fix:** a birth without a state gives a replica no voters, and on a repaired node makes none.
 - **Cost:** none.
-- **What stays:** `--accept-loss` still reaches every replica that is recovering on a node, and not only those of the groups that had no leader.
-- **Tests:** `store.Splitting.AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters`.
+- **Since then:** [a replayed split could do the same](replayed-split-began-a-rival.md).
+- **Tests:** `store.SplittingWithoutLogs.AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters`.

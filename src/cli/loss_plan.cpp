@@ -145,7 +145,9 @@ Result<Overruled> plan_overruling(const Survey& survey) {
     }
     for (const auto& [node, log] : logs) {
       if (!may_hold_rival(node)) continue;
-      if (log.is_astray || replication::most_voters(log.members, may_hold_rival)) {
+      // The operator has given up a history that is written off, so it never prevails unasked.
+      if (log.is_astray || proof->second.is_written_off ||
+          replication::most_voters(log.members, may_hold_rival)) {
         return fault(Code::kBusy,
                      "nothing changed, as {} and {} hold different histories of {}. Start every "
                      "node, on an empty folder if you give up its history",
@@ -153,7 +155,9 @@ Result<Overruled> plan_overruling(const Survey& survey) {
       }
       overruled[node].push_back(group.id);
     }
-    if (!survey.nodes.at(proof->first)->store.undivided.contains(group.id)) continue;
+    if (proof->second.is_written_off ||
+        !survey.nodes.at(proof->first)->store.undivided.contains(group.id))
+      continue;
     if (Status later = overrule_offspring(survey, group.id, overruled); !later.ok()) return later;
   }
   return overruled;
@@ -163,6 +167,12 @@ Result<server::ForceRecovery> plan_loss(const Survey& survey) {
   if (Status safe = check_no_better_log(survey); !safe.ok()) return safe;
   server::ForceRecovery request{.accept_loss = true};
   add_lost_groups(survey, request);
+  request.voters = request.stranded_groups;
+  for (const GroupSurvey& group : survey.groups) {
+    // An orphan's forebear may yet bear it by itself, on its own voters.
+    if (group.best_log || request.lost_groups.contains(group.id))
+      request.voters.try_emplace(group.id, group.members.voters);
+  }
   if (!survey.groups.front().leader) request.newest_map = survey.known_map;
   return request;
 }

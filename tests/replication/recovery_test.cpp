@@ -336,6 +336,42 @@ TEST(Recovery, ALeaderThatSleptThroughAnAcceptedLossDoesNotHideIt) {
   EXPECT_GT(epoch_of(cluster.status(0).value_or(ReplicaStatus{}).term), 0);
 }
 
+TEST(Recovery, ADiskThatComesBackAfterAnAcceptedLossKeepsItsWrites) {
+  for (const bool has_more : {false, true}) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.settle());
+    ASSERT_EQ(cluster.write_at(0), Code::kOk);
+    cluster.world().run_for(seconds(1));
+    cluster.kill(2);
+    const Ledger before = cluster.ledger();
+    if (has_more) {
+      ASSERT_EQ(cluster.write_at(0), Code::kOk);
+    }
+    const LogIndex written = cluster.ledger().acknowledged;
+    for (const std::uint32_t node : {0, 1}) cluster.kill(node);
+    const sim::Disk::Image unmounted = cluster.disk(1).image();
+    for (const std::uint32_t node : {0, 1}) cluster.disk(node).wipe();
+    cluster.ledger() = before;
+    for (const std::uint32_t node : {0, 1, 2}) cluster.start(node);
+    cluster.world().run_for(seconds(1));
+    for (const std::uint32_t node : {0, 1, 2}) cluster.host(node).force_recovery(true);
+    ASSERT_TRUE(cluster.settle());
+
+    cluster.kill(1);
+    cluster.disk(1).restore(unmounted);
+    for (int starts = 0; starts < 2; ++starts) {
+      cluster.start(1);
+      cluster.world().run_for(seconds(3));
+      const ReplicaStatus returned = cluster.status(1).value_or(ReplicaStatus{});
+      EXPECT_EQ(returned.is_written_off, has_more);
+      EXPECT_EQ(cluster.host(1).caught_up(kGroup), !has_more);
+      EXPECT_EQ(epoch_of(cluster.host(1).entries(kGroup)->position(written).term), 0);
+      EXPECT_TRUE(cluster.write_within(seconds(2)));
+      cluster.kill(1);
+    }
+  }
+}
+
 TEST(Recovery, OneOfFiveRecoversWhileAnotherIsDown) {
   Cluster cluster({.nodes = 5, .voters = 5});
   ASSERT_TRUE(cluster.settle());

@@ -40,6 +40,30 @@ class Founding : public StoreTest {
     world.run_for(4s);
   }
 
+  void accept_loss_of_all(const std::vector<NodeId>& voters) {
+    server::ForceRecovery request{true};
+    for (const GroupId lost : catalog::all_groups(first)) {
+      if (std::ranges::is_permutation(catalog::replicas_of(first, lost), voters))
+        request.lost_groups[lost] = voters;
+    }
+    accept_loss(request);
+  }
+
+  void expect_kept(NodeId node, GroupId group) {
+    const auto replicas = servers.at(node)->host().status();
+    const auto found = std::ranges::find(replicas, group, &replication::ReplicaStatus::group);
+    ASSERT_NE(found, replicas.end());
+    EXPECT_TRUE(found->is_astray);
+  }
+
+  // The operator keeps what was written since the loss.
+  void give_up(NodeId node, GroupId group) {
+    expect_kept(node, group);
+    restart_on(empty({node}));
+    world.run_for(3s);
+    EXPECT_TRUE(servers.at(node)->host().caught_up(group));
+  }
+
   const std::vector<NodeId> three{NodeId{0}, NodeId{1}, NodeId{2}};
 };
 
@@ -145,6 +169,7 @@ TEST_F(Founding, AGroupOnEmptyFoldersWaitsUntilItsLossIsAccepted) {
   const Caller caller = connect("");
   const ArrayId array = create(caller, "a");
   ASSERT_THAT(add(caller, array, group, 7), IsOk());
+  world.run_for(1s);  // So that each disk has the write.
 
   const Images real = restart_on(empty(voters));
   EXPECT_EQ(get(caller, array, group).code(), Code::kNoMajority);
@@ -158,10 +183,12 @@ TEST_F(Founding, AGroupOnEmptyFoldersWaitsUntilItsLossIsAccepted) {
     restart_on({{node, real.at(node)}});
     world.run_for(3s);
     EXPECT_THAT(get(caller, array, group), Gives(1));
+    give_up(node, group);
   }
+  EXPECT_THAT(get(caller, array, group), Gives(1));
 }
 
-TEST_F(Founding, ADiskThatWasGivenUpForLostAdoptsTheNewHistory) {
+TEST_F(Founding, ADiskThatWasGivenUpForLostIsKeptApartFromTheNewHistory) {
   found({0, 1, 2});
   const Caller caller = connect("");
   const ArrayId array = create(caller, "a");
@@ -179,14 +206,45 @@ TEST_F(Founding, ADiskThatWasGivenUpForLostAdoptsTheNewHistory) {
   for (const auto& [node, folder] : lost) {
     restart_on({{node, folder}});
     world.run_for(3s);
-    EXPECT_TRUE(servers.at(node)->host().caught_up(kGroup));
+    EXPECT_THAT(get(caller, array, kGroup), Gives(2));
+    give_up(node, kGroup);
     EXPECT_EQ(servers.at(node)->host().leader_of(kGroup), NodeId{0});
     EXPECT_THAT(get(caller, array, kGroup), Gives(2));
   }
-  // The next leader can then commit nothing until one of the two has its snapshot.
+  // Neither history then prevails by itself.
   restart_on(lost);
   world.run_for(3s);
+  EXPECT_EQ(get(caller, array, kGroup).code(), Code::kNoMajority);
+  expect_kept(NodeId{2}, kGroup);
+  restart_on(empty({NodeId{0}, NodeId{1}}));
+  accept_loss();
+  accept_arrays();
   EXPECT_THAT(get(caller, array, kGroup), Gives(2));
+}
+
+TEST_F(Founding, LostDisksThatReturnOneByOneUndoLaterWritesOnlyWithADoubt) {
+  found({0, 1, 2, 3, 4, 5});
+  const GroupId group{6};
+  const std::vector<NodeId> voters = catalog::replicas_of(first, group);
+  const Caller caller = connect("");
+  catalog::ArrayInfo wanted{.name = "a"};
+  wanted.layout.shares = first.groups.size();
+  wanted.layout.first_share = number(group);
+  const ArrayId array = run(caller, &Client::create, wanted)->id;
+  ASSERT_THAT(add(caller, array, group, 7), IsOk());
+  world.run_for(1s);
+  const Images real = restart_on(empty(voters));
+  accept_loss_of_all(voters);
+  accept_arrays();
+  ASSERT_THAT(add(caller, array, group, 1), Gives(0));
+
+  restart_on({*real.begin()});
+  expect_kept(real.begin()->first, group);
+  restart_on({std::next(real.begin()), real.end()});
+  world.run_for(8s);
+  EXPECT_EQ(get(caller, array, group).code(), Code::kDenied);
+  accept_arrays();
+  EXPECT_THAT(get(caller, array, group), Gives(7));
 }
 
 TEST_F(Founding, TwoLostDisksReturnTogetherToAGroupThatHasSavedNothingSince) {
@@ -212,12 +270,16 @@ TEST_F(Founding, TwoLostDisksReturnTogetherToAGroupThatHasSavedNothingSince) {
   world.run_for(200ms);
   folders[NodeId{2}] = disk(NodeId{2}).image();
   restart_on(folders);
-  EXPECT_EQ(get(connect(""), array, kGroup).code(), Code::kDenied);
+  EXPECT_EQ(get(connect(""), array, kGroup).code(), Code::kNoMajority);
+  expect_kept(NodeId{2}, kGroup);
+  restart_on(empty({NodeId{2}}));
+  vouch();
+  world.run_for(3s);
   accept_arrays();
-  EXPECT_THAT(get(connect(""), array, kGroup), Gives(1));
+  EXPECT_THAT(get(connect(""), array, kGroup), Gives(2001));
 }
 
-TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
+TEST_F(Founding, ADiskOfALaterEpochIsKeptApartOnceItsGroupHasBegunAgain) {
   found({0, 1, 2, 3, 4, 5});
   const GroupId group{6};
   const std::vector<NodeId> voters = catalog::replicas_of(first, group);
@@ -230,12 +292,7 @@ TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
     }
     ASSERT_THAT(add(caller, array, group, 100), IsOk());
     Images folders = restart_on(empty(voters));
-    server::ForceRecovery request{true};
-    for (const GroupId lost : catalog::all_groups(first)) {
-      if (std::ranges::is_permutation(catalog::replicas_of(first, lost), voters))
-        request.lost_groups[lost] = voters;
-    }
-    accept_loss(request);
+    accept_loss_of_all(voters);
     ASSERT_THAT(add(caller, array, group, 1), Gives(0));
     world.run_for(1s);
     // The other two run on, or restart too.
@@ -244,9 +301,10 @@ TEST_F(Founding, ADiskOfALaterEpochIsOverwrittenOnceItsGroupHasBegunAgain) {
       if (round % 2 == 0) folders.erase(node);
     }
     restart_on(folders);
-    if (round % 2 == 1) vouch();
+    if (round % 2 == 1) accept_loss({});  // The operator only vouches.
     world.run_for(3s);
     EXPECT_THAT(get(caller, array, group), Gives(1));
+    give_up(voters[2], group);
   }
 }
 

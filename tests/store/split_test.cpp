@@ -12,7 +12,8 @@ class Splitting : public StoreTest {
  protected:
   static constexpr BlockNumber kBlocks = 24;
 
-  Splitting() {
+  explicit Splitting(const replication::HostOptions& options = {}) {
+    log_options = options;
     split_after = 1s;
     found({0, 1, 2});
     user.emplace(connect(""));
@@ -296,8 +297,14 @@ TEST_F(Splitting, VouchingForVotersThatHaveYetToBearTheChildrenLosesNothing) {
   EXPECT_THAT(raise(*user, 0, 1), Gives(5));
 }
 
+// No entry is kept, so an emptied node gets its replicas from snapshots.
+class SplittingWithoutLogs : public Splitting {
+ protected:
+  SplittingWithoutLogs() : Splitting({.snapshot_after_bytes = 1}) {}
+};
+
 // An accepted loss of some other group would let such replicas found a rival with no blocks.
-TEST_F(Splitting, AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters) {
+TEST_F(SplittingWithoutLogs, AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters) {
   grow();
   NodeId node{12};
   for (std::uint32_t parent = 0; parent < 6; ++parent)

@@ -33,8 +33,19 @@ decltype(Excerpt::losses) losses_in(const Lineage& lineage, LogIndex commit) {
   return losses;
 }
 
-// A log of a later epoch may differ from one of an earlier only from the loss that ended that on.
-// Each side checks as much as it has committed.
+// An entry that is not known to be committed may have been acknowledged all the same.
+bool may_have_writes_after(const Entries& entries, LogIndex index, std::uint64_t before_epoch) {
+  if (index < entries.base().index) return true;
+  while (++index <= entries.last().index) {
+    const Entry& entry = entries.at(index);
+    if (epoch_of(entry.term) < before_epoch && std::holds_alternative<Buffer>(entry.content))
+      return true;
+  }
+  return false;
+}
+
+// A log of a later epoch continues one of an earlier only if the loss that ended that took no write
+// of it. Each side checks as much as it has committed.
 bool is_of_another_era(const Entries& entries, LogIndex commit, const Excerpt& theirs) {
   const Lineage& own = entries.lineage();
   const std::uint64_t own_epoch = epoch_of(entries.position(commit).term);
@@ -42,8 +53,10 @@ bool is_of_another_era(const Entries& entries, LogIndex commit, const Excerpt& t
   const auto differs = [&](LogIndex index, std::uint64_t token) {
     return index <= commit && own.token_at(index) != token;
   };
-  if (const auto loss = theirs.losses.upper_bound(own_epoch); loss != theirs.losses.end())
-    return differs(loss->second.first, loss->second.second);
+  if (const auto loss = theirs.losses.upper_bound(own_epoch); loss != theirs.losses.end()) {
+    const auto [index, token] = loss->second;
+    return differs(index, token) || may_have_writes_after(entries, index, loss->first);
+  }
   const auto losses = losses_in(own, commit);
   // A group that has lost every log knows nothing of the epochs that it had.
   if (own_epoch > their_epoch && their_epoch > 0 && !losses.contains(their_epoch)) return true;

@@ -17,7 +17,7 @@ enum class Likeness : std::uint8_t {
 
 Excerpt excerpt_of(const Entries& entries, LogIndex commit);
 
-// Logs of different epochs may rightly differ after the loss, and then give kNone.
+// Logs of different epochs give kNone, unless the earlier has writes that the later has lost.
 Likeness compare(const Entries& entries, LogIndex commit, const Excerpt& theirs);
 
 }  // namespace tarn::replication

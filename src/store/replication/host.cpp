@@ -239,7 +239,12 @@ class NodeHost final : public Host {
   }
 
   void overrule(GroupId group) override {
-    if (find(group) != nullptr && !find(group)->raft().is_proof()) empty(group);
+    if (find(group) == nullptr || find(group)->raft().is_proof()) return;
+    spdlog::warn("the log of {} is of a history that is given up, and will be replaced",
+                 name_of(group));
+    for (Task& answer : replicas_.extract(group).mapped()->abandon())
+      scheduler_.post(lifetime_.guard(std::move(answer)));
+    add(group, {}, factory_(group));
   }
 
   bool drop(GroupId group, const std::vector<NodeId>& successors) override {
@@ -396,7 +401,6 @@ class NodeHost final : public Host {
     if (Replica* replica = touch(group)) {
       if (is_yet_to_be_born(message.forebears)) replica->raft().expect_birth();
       replica->receive(from, std::move(message));
-      if (replica->raft().is_written_off()) empty(group);
     } else if (const auto* query = std::get_if<Query>(&message.body)) {
       const Position dropped = tombstone(group).last_for(query->log);
       enqueue(group, {from, {0, Report{.asker = query->asker, .dropped = dropped}}});
@@ -426,15 +430,6 @@ class NodeHost final : public Host {
       return replica != nullptr && replica->raft().is_stored_whole() &&
              !replica->descent().has_split;
     });
-  }
-
-  void empty(GroupId group) {
-    TARN_CHECK(!find(group)->raft().is_proof());
-    spdlog::warn("the log of {} is from before an accepted loss, and will be replaced",
-                 name_of(group));
-    for (Task& answer : replicas_.extract(group).mapped()->abandon())
-      scheduler_.post(lifetime_.guard(std::move(answer)));
-    add(group, {}, factory_(group));
   }
 
   Tombstone tombstone(GroupId group) const {

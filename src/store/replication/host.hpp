@@ -146,14 +146,15 @@ struct ReplicaStatus {
   bool is_whole = false;              // A restart would find it intact.
   bool is_astray =
       false;  // It has committed entries that its group has lost, and is kept as it is.
+  bool is_written_off = false;  // And the group has accepted that loss.
   // It has heard from all voters, and some of them but not most are damaged or copied.
   bool awaits_operator = false;
   LogIndex saved_commit = 0;  // Its disk says that the entries up to here are committed.
   // While it knows no leader: the token of each committed era, by the index at which that began.
   std::map<LogIndex, std::uint64_t> eras;
   TARN_FIELDS(group, role, leader, term, last_index, commit_index, applied_index, members,
-              waiting_for, last_term, is_copy, older_backups, is_whole, is_astray, awaits_operator,
-              saved_commit, eras)
+              waiting_for, last_term, is_copy, older_backups, is_whole, is_astray, is_written_off,
+              awaits_operator, saved_commit, eras)
 };
 
 // The high bits of a term. They rise when a group resumes after a loss, so that its new entries are
@@ -293,9 +294,10 @@ class Host {
   // For a group whose best log, the one here, has voters that will never vote again: gives it these
   // in their place. Once all have a replica, force_recovery(true) resumes the group from that log.
   virtual void replace_voters(GroupId group, std::vector<NodeId> voters) = 0;
-  // Names the groups whose voters are being replaced so, in place of any that were named before.
-  // Their replicas here accept a loss only once they have heard of that from the first voter. They
-  // may know nothing of it, and would resume from a worse log.
+  // Gives the voters that groups have or are to resume with, in place of any that were given
+  // before. Their replicas here accept a loss only once the best log that they have heard of has
+  // those. They may know only voters that the group has left, and would begin a rival from a worse
+  // log.
   virtual void expect_voters(const std::map<GroupId, std::vector<NodeId>>& groups) = 0;
 
   // Has the replica compare its log with its voters' before it takes any more part, as after a

@@ -18,6 +18,8 @@ using Stamp = std::uint64_t;        // A replica's changes whenever it learns th
 using Run = std::uint64_t;          // Random. Names one node from its start to its end.
 using Runs = std::map<NodeId, Run>;
 using Sign = std::uint64_t;  // Random. Names one discovery of a rollback, and 0 none.
+// In place of a sign, which is odd: the loss has been accepted, and so has cast its doubt already.
+inline constexpr Sign kWrittenOff = 2;
 
 // Of two logs, the one that ends at the greater position is the more up to date.
 struct Position {

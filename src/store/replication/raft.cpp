@@ -143,6 +143,10 @@ void Raft::on(NodeId from, Append& append) {
 std::optional<Snapshot> Raft::on(NodeId from, Chunk& chunk) {
   hear_leader(from);
   if (restarted_.contains(from) && have_most_restarted()) return std::nullopt;
+  if (would_lose_writes_to(chunk.part)) {
+    recover_again(from);
+    return std::nullopt;
+  }
   const Position position = chunk.part.position;
   const bool passed = position.index <= local_.commit;
   // It may have been born with this very state since it asked. The new epoch needs its help to
@@ -402,6 +406,7 @@ ReplicaStatus Raft::status() const {
                        .last_term = local_.entries.last().term,
                        .is_whole = is_stored_whole_,
                        .is_astray = is_proof(),
+                       .is_written_off = proof_ == kWrittenOff,
                        .saved_commit = saved_commit_};
   // A learner never stands for election, and so would name a dead leader for ever.
   if (!loyal() && !contains(status.members.voters, local_.self)) status.leader.reset();

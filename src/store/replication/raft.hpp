@@ -92,14 +92,13 @@ class Raft {
   bool may_seal() const { return !recovery_ || recovery_->survey.do_seals_vouch_for(local_.self); }
   // Whether some voter has shown that its log is of another history,
   bool is_disputed() const;
-  // whether most have,
+  // and whether most have.
   bool is_astray() const;
-  // and whether they have also accepted a loss since. It must then begin again.
-  bool is_written_off() const;
-  // Whether it has been found astray, and not written off. It then stays as it is, through restarts
-  // and accepted losses, until its group resumes from this very history.
+  // Whether it has been found astray. It then stays as it is, through restarts and accepted losses,
+  // until its group resumes from this very history.
   bool is_proof() const { return proof_ != 0; }
-  // The sign of a log that is astray: its own, or one that holds up its recovery.
+  // The sign of a rollback: its own log is astray, or one that holds up its recovery is, or its
+  // group has gone back to before an accepted loss.
   Sign lost_history() const;
   // Whether it has been waiting for a while on Survey::older_backups.
   bool is_of_two_ages() const {
@@ -236,6 +235,8 @@ class Raft {
 
   // raft_history.cpp
   bool is_contradicted_by(const Report& report) const;
+  bool would_lose_writes_to(const Snapshot& snapshot) const;
+  void note_if_astray();
   bool weigh_against_log(NodeId from, const Report& report);
   bool is_overruled_by(const Membership& members) const;
   void set_proof(Sign proof);
@@ -275,6 +276,7 @@ class Raft {
   std::deque<Write> writes_;
 
   Sign proof_;
+  Sign undone_loss_ = 0;  // Set once a log that was written off has resumed with no loss accepted.
   // Replicas that start together find the same rollback, which must cast its doubt only once.
   Sign next_sign_;
   Runs seal_;  // Until a peer starts that may have been part of the resumed group.

@@ -6,11 +6,17 @@
 namespace tarn::replication {
 
 bool Raft::is_contradicted_by(const Report& report) const {
-  const auto loss = report.log.losses.upper_bound(epoch_of_commit());
-  if (is_proof() && loss != report.log.losses.end() && loss->second.first < local_.commit)
-    return true;
   return report.contradicts ||
          compare(local_.entries, local_.commit, report.log) == Likeness::kContradictory;
+}
+
+// The reports that it recovered on may have been made just before its group accepted a loss.
+bool Raft::would_lose_writes_to(const Snapshot& snapshot) const {
+  if (epoch_of(snapshot.position.term) <= epoch_of_commit()) return false;
+  Entries theirs;
+  theirs.reset(snapshot.position, {}, snapshot.lineage);
+  return compare(local_.entries, local_.commit, excerpt_of(theirs, snapshot.position.index)) ==
+         Likeness::kContradictory;
 }
 
 // Gives whether the report must be ignored, as the two logs are not of one history.
@@ -46,22 +52,24 @@ bool Raft::is_astray() const {
 }
 
 Sign Raft::lost_history() const {
-  if (!is_disputed() || is_written_off()) return 0;
+  if (undone_loss_ != 0) return undone_loss_;
+  if (!is_disputed() || proof_ == kWrittenOff) return 0;
   if (is_proof()) return proof_;
   for (const auto& [node, report] : recovery_->rivals)
-    if (report.proof != 0) return report.proof;
+    if (report.proof != 0 && report.proof != kWrittenOff) return report.proof;
   return 0;
 }
 
-bool Raft::is_written_off() const {
+void Raft::note_if_astray() {
+  if (is_proof() || !is_astray()) return;
   const auto is_new = [this](std::uint64_t epoch) {
     return epoch > 0 && epoch != epoch_of_commit() &&
            std::ranges::none_of(local_.entries.lineage().eras,
                                 [epoch](const auto& era) { return era.second.epoch == epoch; });
   };
-  return !is_proof() && is_astray() &&
-         std::ranges::any_of(recovery_->against,
-                             [&](const auto& voter) { return is_new(voter.second); });
+  const bool is_loss_accepted = std::ranges::any_of(
+      recovery_->against, [&](const auto& voter) { return is_new(voter.second); });
+  set_proof(is_loss_accepted ? kWrittenOff : next_sign_ | 1U);
 }
 
 void Raft::set_proof(Sign proof) { update_due_ |= std::exchange(proof_, proof) != proof; }

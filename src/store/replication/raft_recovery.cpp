@@ -62,7 +62,7 @@ Tombstone Raft::tombstone() const {
 }
 
 void Raft::tick_recovery() {
-  if (!is_proof() && is_astray() && !is_written_off()) set_proof(next_sign_ | 1U);
+  note_if_astray();
   recovery_->survey.age_reports();
   recovery_->survey.record(local_.self, local_.term, report(incarnation_));
   const Survey& survey = recovery_->survey;
@@ -220,6 +220,8 @@ void Raft::check_floor() {
   if (recovery.reached_floor || !recovery.verdict) return;
   if (local_.entries.last() < recovery.verdict->floor) return;
   recovery.reached_floor = update_due_ = true;
+  // Its group is back in the history that was given up, and has lost what was written since.
+  if (proof_ == kWrittenOff && !recovery.verdict->after_loss) undone_loss_ = next_sign_ | 1U;
   set_proof(0);
   if (condition_ < Condition::kIntact) unapplied_floor_ = recovery.verdict->floor;
   condition_ = std::max(condition_, Condition::kIntact);

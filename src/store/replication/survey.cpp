@@ -14,7 +14,7 @@ void Survey::record(NodeId from, Term term, Report report) {
 }
 
 void Survey::expect_voters(std::vector<NodeId> voters) {
-  if (!voters.empty()) include(voters.front());
+  for (const NodeId voter : voters) include(voter);
   expected_voters_ = std::move(voters);
 }
 

@@ -30,8 +30,8 @@ class Survey {
   // The operator's word that the best of all reports will do, however many are damaged.
   void accept_loss() { accepts_loss_ = true; }
 
-  // That word then holds only for a best log with these voters, which the first of them has. With
-  // none, it holds for any.
+  // That word then holds only for a best log with these voters, who are asked too. With none, it
+  // holds for any.
   void expect_voters(std::vector<NodeId> voters);
 
   bool accepts_loss() const { return accepts_loss_; }

@@ -89,8 +89,10 @@ struct ForceRecovery {
   std::map<GroupId, Orphan> orphans;
   // If there are any, it only has the node give up its replicas of these: see Host::overrule.
   std::vector<GroupId> overruled;
+  // With `accept_loss`: see Host::expect_voters.
+  std::map<GroupId, std::vector<NodeId>> voters;
   TARN_FIELDS(accept_loss, lost_groups, stranded_groups, only_recall_map, revived_groups,
-              newest_map, orphans, overruled)
+              newest_map, orphans, overruled, voters)
 };
 
 }  // namespace tarn::server

@@ -127,8 +127,10 @@ struct Server::Parts {
           std::ranges::count(request.revived_groups, group) == 0)
         host->replace_voters(group, voters);
     }
-    if (request.accept_loss) begin_orphans(request);
-    host->expect_voters(request.stranded_groups);
+    if (request.accept_loss) {
+      begin_orphans(request);
+      host->expect_voters(request.voters);
+    }
     return host->force_recovery(request.accept_loss);
   }
 

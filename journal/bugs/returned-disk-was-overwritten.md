@@ -1,0 +1,16 @@
+# A disk that came back after its loss was accepted was overwritten
+
+- **Found by:** a reading of the manual's caveats, and then shown on real nodes.
+- **Showed:** `recovery/returned_disk_is_overwritten`. A disk had only been unmounted. Put back, it caught up with the new history, and the only copy
+  of the lost writes was erased without a word.
+- **Cause:** logs of two epochs were compared only up to the loss. What lay beyond was replaced by the leader's snapshot.
+- **Fix:** a log with commands beyond that point contradicts the later one, so its replica is kept as a rollback's proof is. That includes entries which
+  it doesn't know to be committed. A follower makes the same check before it takes a snapshot of a later epoch. Such a replica casts no new
+  doubt, and `--accept-loss` never empties another in its favour. If its group goes back to its history with no loss accepted, that counts as a rollback.
+  A disk that has nothing beyond the loss catches up as before.
+- **Cost:** the operator must empty the node. Until then its groups have two replicas, and wait for `tarn recover` if another restarts. A replica whose
+  log begins after the loss is kept without knowing whether the entries between were writes.
+- **Options that lost:** stopping the whole node would take replicas from sound groups. Setting its files aside automatically needs room for two stores.
+- **Tests:** that case, `cli.Survey.AHistoryThatWasWrittenOff...` and
+  `replication.Recovery.ADiskThatComesBackAfterAnAcceptedLossKeepsItsWrites`. Four tests in `store.Founding` required
+  the disk to be overwritten. They now require it to be kept, and the same values once the operator has chosen.
