@@ -50,7 +50,9 @@ std::uint64_t room_lacking(const ClusterMap& map, const Usages& usages,
     needed += std::min(going, takers) * bytes;
   }
   for (const auto& [node, heir] : heirs) {
-    const std::uint64_t room = usages.at(node).room.value_or(heir.offered);
+    const storage::Usage& usage = usages.at(node);
+    const std::uint64_t room =
+        usage.room ? *usage.room - std::min(*usage.room, usage.margin) : heir.offered;
     needed -= std::min({needed, heir.offered, std::min(room, heir.offered) + heir.copied});
   }
   return needed;

@@ -17,6 +17,7 @@
 #include "store/catalog/selection.hpp"
 #include "store/catalog/steward.hpp"
 #include "store/catalog/tiers.hpp"
+#include "store/catalog/topology.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -358,8 +359,21 @@ struct Service::Parts {
     report(blocks::Loss::of_rollback(sign));
   }
 
+  // Replicas that are coming or going don't count. A move that can't fit is given up.
+  bool is_nearly_full() const {
+    if (!options.disk_needs_room()) return false;
+    const ClusterMap& map = cache.map();
+    const storage::Usage usage = options.disk_usage();
+    std::uint64_t passing = 0;
+    for (const auto& [group, bytes] : usage.bytes)
+      if (has_group(map, group) && !is_retired(map, group) &&
+          !contains(replicas_of(map, group), self))
+        passing += bytes;
+    return passing == 0 || usage.room.value_or(0) + passing < usage.margin;
+  }
+
   bool is_short_for(RoomFor need) const {
-    if (options.disk_needs_room()) return true;
+    if (is_nearly_full()) return true;
     if (need == RoomFor::kUpkeep) return false;
     return options.disk_has_just_refused() || host.log_health().code == Code::kNoSpace ||
            (need == RoomFor::kWorker && options.disk_was_short_lately());
@@ -407,7 +421,7 @@ struct Service::Parts {
                       reshaper.astray(),
                       reshaper.misjudged(),
                       {options.disk_bytes(), options.threads},
-                      options.disk_needs_room(),
+                      is_nearly_full(),
                       transport.scheduler().unix_seconds(),
                       proven_version,
                       absences && !probe.absences

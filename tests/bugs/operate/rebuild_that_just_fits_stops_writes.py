@@ -1,6 +1,4 @@
-"""One lost node still stops writes, and purges the deleted arrays, if its rebuild only just fits. With 3 MiB MORE data all is well."""
-
-# Open bug: expected to fail.
+"""One lost node stops no write, and purges no deleted array, if its rebuild would only just fit."""
 
 import time
 
