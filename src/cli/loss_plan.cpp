@@ -105,17 +105,46 @@ bool are_of_one_history(const replication::ReplicaStatus& one,
 
 using Overruled = std::map<NodeId, std::vector<GroupId>>;
 
+// The nodes with logs of groups that have split since a rollback, or of their offspring. They must
+// be emptied together, as any that is emptied before the others copies the same history again.
+std::vector<NodeId> holders_of_later_splits(const Survey& survey) {
+  std::set<NodeId> keepers;
+  std::vector<GroupId> groups;
+  for (const auto& [node, status] : survey.nodes) {
+    if (!status.ok()) continue;
+    for (const replication::ReplicaStatus& log : status->store.replicas) {
+      if (!log.is_astray) continue;
+      keepers.insert(node);
+      if (status->store.undivided.contains(log.group) && catalog::is_retired(survey.map, log.group))
+        groups.push_back(log.group);
+    }
+  }
+  std::vector<NodeId> nodes;
+  while (!groups.empty()) {
+    const GroupId group = groups.back();
+    groups.pop_back();
+    for (const auto& [node, log] : reports_on(survey, group))
+      if (!keepers.contains(node)) nodes.push_back(node);
+    const catalog::GroupRange children = catalog::children_of(survey.map, group);
+    for (std::uint32_t id = children.first; id < children.end(); ++id)
+      groups.push_back(GroupId{id});
+  }
+  return nodes;
+}
+
 // Groups that have come of the other history must begin again, from their forebear's blocks.
 Status overrule_offspring(const Survey& survey, GroupId parent, Overruled& overruled) {
   const catalog::GroupRange children = catalog::children_of(survey.map, parent);
   for (std::uint32_t id = children.first; id < children.end(); ++id) {
     const GroupId child{id};
     if (survey_group(survey, child).leader) {
-      return fault(Code::kBusy,
+      return fault(Code::kDenied,
                    "nothing changed, as {} has split since the rollback, and {} still serves what "
-                   "was written since. Put the emptied nodes' folders back, or also empty those "
-                   "of its nodes that `tarn status` doesn't name as holding lost writes",
-                   tarn::name_of(parent), tarn::name_of(child));
+                   "was written since. Put the emptied nodes' folders back. Or stop {} together, "
+                   "move their folders aside, start them on empty ones and repeat this command. "
+                   "That also loses any other group that only they hold",
+                   tarn::name_of(parent), tarn::name_of(child),
+                   name_of(holders_of_later_splits(survey)));
     }
     for (const auto& [node, log] : reports_on(survey, child))
       if (log.last_index > 0 && !log.is_astray) overruled[node].push_back(child);

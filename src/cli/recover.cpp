@@ -107,7 +107,7 @@ Result<Survey> overrule_rivals(Connection& connection) {
     auto state = survey_with_last_map(connection);
     if (!state.ok()) return state;
     const auto plan = plan_overruling(*state);
-    if (!plan.ok() && clock.now() < deadline) continue;
+    if (plan.code() == Code::kBusy && clock.now() < deadline) continue;
     if (!plan.ok()) return plan.status();
     if (plan->empty()) return state;
     if (const auto loss = plan_loss(*state); !loss.ok()) return loss.status();

@@ -561,7 +561,8 @@ class NodeHost final : public Host {
       const Condition condition = parent.raft().condition_of_birth_at(birth.index);
       // A child that stands alone may have moved. Its first voters must not begin it a second time.
       if (!birth.state.empty()) {
-        touch_or_add(birth.group).be_born(birth, condition);
+        Replica& child = touch_or_add(birth.group);
+        if (child.raft().is_unborn()) child.be_born(birth, condition);
       } else if (condition >= Condition::kIntact) {
         touch_or_add(birth.group).raft().expect_birth();
       }

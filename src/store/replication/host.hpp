@@ -288,7 +288,8 @@ class Host {
   // all of them have one, force_recovery(true) begins the group again with nothing in it.
   virtual void begin_again(GroupId group, std::vector<NodeId> voters) = 0;
 
-  // Or else one of them begins it with this state, and calls the others' replicas into being.
+  // Or else one of them begins it with this state, and calls the others' replicas into being. It
+  // may have held the group before, and dropped it.
   virtual void begin_again(const Birth& birth) = 0;
 
   // For a group whose best log, the one here, has voters that will never vote again: gives it these

@@ -41,7 +41,7 @@ class Raft {
   bool is_unborn() const { return recovery_ && local_.entries.last().index == 0 && !tombstone_; }
   // A replica that is_unborn() has lost nothing, as its node has merely missed a split.
   void expect_birth();
-  // Starts the log of a replica that is_unborn(), once the state machine has the birth's state.
+  // Starts the log of a replica that has none, once the state machine has the birth's state.
   void assume_birth(const Birth& birth, Condition condition);
   // The condition of a replica that is born of this one's entry at `index`.
   Condition condition_of_birth_at(LogIndex index) const;

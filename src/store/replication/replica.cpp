@@ -40,7 +40,7 @@ std::vector<Birth> Replica::take_births() {
 }
 
 void Replica::be_born(const Birth& birth, Condition condition) {
-  if (!raft_.is_unborn()) return;
+  if (raft_.caught_up() || raft_.entries().last().index > 0) return;
   if (!birth.state.empty()) {
     const Status status = machine_->restore(birth.index, birth.state);
     if (!status.ok()) return spdlog::error("{} can't begin: {}", name_of(group_), status.message);

@@ -25,7 +25,7 @@ class Replica {
   void receive(NodeId from, Message message);
   // Those of the entries that it has passed since the last call, by log or by snapshot.
   std::vector<Birth> take_births();
-  // Does nothing unless raft().is_unborn().
+  // Does nothing if the replica has a log.
   void be_born(const Birth& birth, Condition condition);
   void want_checkpoint() { checkpoint_wanted_ = true; }
 

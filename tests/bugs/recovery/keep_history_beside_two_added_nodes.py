@@ -1,6 +1,6 @@
 """If added nodes still serve what was written since a rollback, `tarn recover` refuses. Its advice then keeps the returned node's history."""
 
-# Open bug: expected to fail.
+import re
 
 from _nodes import (
     client,
@@ -48,9 +48,13 @@ if not until(lambda: any({3, 4} <= nodes for nodes in replicas(cluster).values()
 until(lambda: not status(cluster)["groups_moving"], 5)
 lose_disk(cluster, 1, 2)
 start(cluster, 1, 2)
-print(cluster.tarn("recover", "--yes", "--accept-loss"))
-lose_disk(cluster, 3, 4)
-start(cluster, 3, 4)
+print(refused := cluster.tarn("recover", "--yes", "--accept-loss"))
+advice = re.search(r"nothing changed.* stop nodes (\d)-(\d) together", refused.stderr)
+if not advice:
+    verdict(False, f"it names no nodes to empty together: {refused.stdout} {refused.stderr}")
+named = range(int(advice[1]), int(advice[2]) + 1)
+lose_disk(cluster, *named)
+start(cluster, *named)
 print(cluster.tarn("recover", "--yes", "--accept-loss"))
 
 
