@@ -101,6 +101,19 @@ std::uint64_t hash_contents(const globals::Object& library, std::uint64_t hash) 
   return hash;
 }
 
+// gfortran calls these for a loop over an array. Their versions for different processors need not
+// round alike, and a function's place in the library tells which has been chosen.
+std::uint64_t hash_vector_forms(const globals::Object& library, const std::set<std::string>& used,
+                                std::uint64_t hash) {
+  for (const std::string& name : used) {
+    const globals::Address function = globals::address_of(dlsym(RTLD_DEFAULT, name.c_str()));
+    if (!library.range().holds(function)) continue;
+    const globals::Address place = function - library.base();
+    hash = XXH3_64bits_withSeed(&place, sizeof place, hash);
+  }
+  return hash_contents(library, hash);
+}
+
 std::uint64_t take_fingerprint() {
   std::set<std::string> used;
   for (const globals::Object& object : globals::program_objects()) {
@@ -119,6 +132,9 @@ std::uint64_t take_fingerprint() {
   std::uint64_t hash = XXH3_64bits(version.data(), version.size());
   for (const globals::Object& object : globals::loaded_objects()) {
     if (object.file_name().starts_with("libm.so")) hash = hash_contents(object, hash);
+  }
+  for (const globals::Object& object : globals::program_objects()) {
+    if (object.file_name().starts_with("libmvec.so")) hash = hash_vector_forms(object, used, hash);
   }
   for (const char* name : kWitnesses) hash = probe(name, kProbesOfWitness, hash);
   for (const std::string& name : used)
