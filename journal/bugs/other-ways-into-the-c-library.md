@@ -21,4 +21,4 @@ the call goes ahead, with the abbreviation that `main` would get. Two unlike zon
 `program_invocation_name`, its short form and `error_print_progname` were the worker's, so `error` and `warn` printed another name. They now travel with each launch
 (`bodies/programs_name_is_the_workers`).
 
-**Not done.** A body's `tzset` does not make `main` read the new zone, and a name that a body gives the program does not reach `main`.
+A name that a body gives the program was [mended later](bodys-name-for-the-program-was-lost.md), as was its `tzset` (`engine/bodys_tzset_is_lost`).

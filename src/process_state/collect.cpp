@@ -10,6 +10,8 @@ const char* cause_to_run_in_program(const ambient::Settings& installed) {
   if (!ambient::have_lasting_formats(installed.process.formats) && ambient::have_formats_changed())
     return "its body changes the format of std::cout, std::cerr or std::clog, which the next "
            "iteration would print in. Set it in main, or print with std::printf";
+  if (ambient::has_name_changed())
+    return "its body assigns program_invocation_name or the like. Do that in main";
   return ambient::have_bodies_opened_units() ? ambient::kOpensUnit : ambient::threads_cause();
 }
 

@@ -21,8 +21,8 @@ bool is_installed(const ambient::Settings& settings, const Buffer& variables,
                   globals::Access access) {
   return !ambient::have_bodies_opened_units() && !ambient::has_stranded_threads() &&
          !ambient::has_read_input() && !ambient::have_formats_changed() &&
-         ambient::threads_cause() == nullptr && process_in_use == settings.process &&
-         globals::is_applied(variables, access);
+         !ambient::has_name_changed() && ambient::threads_cause() == nullptr &&
+         process_in_use == settings.process && globals::is_applied(variables, access);
 }
 
 Status install(const ambient::Settings& settings, const Buffer& variables, globals::Access access) {
@@ -31,6 +31,7 @@ Status install(const ambient::Settings& settings, const Buffer& variables, globa
   ambient::close_bodies_units();
   ambient::forget_input_reads();
   ambient::restore_formats();
+  ambient::restore_name();
   ambient::note_threads_cause(nullptr);
   process_in_use = settings.process;
   return globals::apply(variables, access);

@@ -39,6 +39,7 @@ constinit std::array<char, PATH_MAX> read_zone_name{};
 constinit std::atomic<bool> has_read_zone = false;
 constinit std::atomic<bool> callers_zone_is_unread = false;
 constinit std::atomic<const char*> like_zone_name = nullptr;
+constinit std::atomic<std::uint64_t> adopted_name_pointers = 0;  // Their hash, once there are any.
 
 // For text that bodies may keep pointers to. Only while adopting.
 char* lasting(const std::string& text) {
@@ -69,10 +70,19 @@ ProgramName program_name() {
           std::bit_cast<std::uint64_t>(error_print_progname)};
 }
 
+// Not of the text, as a body may have left pointers to its own stack. It may be writing them now.
+[[gnu::no_sanitize("thread")]] std::uint64_t hash_of_name_pointers() {
+  const std::array words{reinterpret_cast<std::uintptr_t>(program_invocation_name),
+                         reinterpret_cast<std::uintptr_t>(program_invocation_short_name),
+                         reinterpret_cast<std::uintptr_t>(error_print_progname)};
+  return XXH3_64bits(words.data(), sizeof words) | 1;
+}
+
 void adopt_name(const ProgramName& name) {
   program_invocation_name = lasting(name.full);
   program_invocation_short_name = lasting(name.brief);
   error_print_progname = std::bit_cast<void (*)()>(name.printer);
+  adopted_name_pointers = hash_of_name_pointers();
 }
 
 std::uint32_t hash_of(std::string_view text) {
@@ -285,6 +295,16 @@ bool have_formats_changed() {
 void restore_formats() {
   const std::lock_guard lock(adopting);
   if (adopted && capture_formats() != adopted->formats) set_formats(adopted->formats);
+}
+
+bool has_name_changed() {
+  const std::uint64_t given = adopted_name_pointers;
+  return given != 0 && given != hash_of_name_pointers();
+}
+
+void restore_name() {
+  const std::lock_guard lock(adopting);
+  if (adopted && has_name_changed()) adopt_name(adopted->program);
 }
 
 // A worker's is empty, so any read meets its end.

@@ -74,6 +74,8 @@ bool is_zone_unread();  // Until a body has read it.
 const char* name_of_like_zone();
 bool have_formats_changed();
 void restore_formats();
+bool has_name_changed();  // Quick.
+void restore_name();
 // Whether anything has read stdin or std::cin since forget_input_reads(). Quick.
 bool has_read_input();
 void forget_input_reads();
