@@ -9,4 +9,7 @@
 - **Tried:** on paper, to tell the program at once. A paused program would miss that.
 - **Again:** an independent test of the fix found that work went on if it needed only a node that had been down at the time (`hangs/cancelled_program_goes_on_at_a_node_that_was_down`).
   So a program now asks a majority of the catalog's nodes before it starts more workers, which costs a round trip. To have a node ask as it starts would miss one that was only paused or cut off.
-- **Left:** if most of the catalog's nodes are away, at the cancellation or at the question, the program goes on until it meets a node that knows.
+- **A third time:** the program went on if most of the catalog's nodes did not answer, and the others had missed the cancellation (`hangs/cancelled_program_goes_on_without_the_catalog`).
+  It now starts no more workers until most have answered, and `tarn cancel` fails unless most have recorded it.
+- **Its cost:** while most of the nodes that the map gives the catalog are away, a program that has rested or lost a worker can't run loops, even on blocks that have their majorities.
+- **Not chosen:** to go on and keep asking, which would let it save until the catalog was back.

@@ -43,11 +43,19 @@ Status cancel(const CancelOptions& options) {
     if (status.ok()) nodes.push_back(node);
   const ProgramSurvey& program = state->programs.at(*id);
   const auto replies = (*connection)->ask_each(nodes, node::CancelProgram{*id});
-  const bool is_refused =
-      std::ranges::any_of(replies, [](const auto& entry) { return entry.second.ok(); });
-  Status refusal = is_refused ? Status{} : replies.begin()->second.status();
-  if (refusal.ok()) fmt::print("Cancelled {} ({})\n", program.label, name_of(*id));
-  return refusal;
+  const auto knows = [&](NodeId node) { return replies.contains(node) && replies.at(node).ok(); };
+  if (std::ranges::none_of(nodes, knows)) return replies.begin()->second.status();
+  // A program asks a majority of these before it starts workers.
+  std::vector<NodeId> unaware = state->map.catalog;
+  if (const std::size_t aware = std::erase_if(unaware, knows); aware <= unaware.size()) {
+    return fault(
+        Code::kNoMajority,
+        "{} ({}) has lost the workers that could be reached, but may go on, as the "
+        "catalog's {} did not record that. Cancel it again if `tarn status` shows it later",
+        program.label, name_of(*id), name_of(unaware));
+  }
+  fmt::print("Cancelled {} ({})\n", program.label, name_of(*id));
+  return {};
 }
 
 }  // namespace

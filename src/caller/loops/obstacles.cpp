@@ -52,7 +52,8 @@ Status check_not_split(const catalog::ClusterMap& map, const std::map<GroupId, L
 
 Status find_obstacle(Program& program, const store::Snapshot& snapshot,
                      std::optional<NodeId> suspect) {
-  const Status served = check_served(program, snapshot);
+  Status served = check_served(program, snapshot);
+  if (served.ok() && program.workers.awaits_catalog()) served = check_served(program, {});
   return served.ok() && suspect ? check_side_of(program, snapshot, *suspect) : served;
 }
 

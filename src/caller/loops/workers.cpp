@@ -173,7 +173,8 @@ Status Workers::ask_if_cancelled() {
   question.ids.push_back(program_);
   lock.unlock();
   const std::vector<NodeId> nodes = connection_.map()->catalog;
-  std::ignore = connection_.ask([&](store::Client&, Done<> done) {
+  const Result<bool> have_most_answered = connection_.ask<bool>([&](store::Client&,
+                                                                    Done<bool> done) {
     struct Awaited {
       std::size_t replies;
       std::size_t answers;
@@ -185,11 +186,15 @@ Status Workers::ask_if_cancelled() {
           const std::lock_guard relock(mutex_);
           note_if_cancelled(reply.status());
           if (left->answers > 0 && ((reply.ok() && --left->answers == 0) || --left->replies == 0))
-            done(Nothing{});
+            done(left->answers == 0);
         });
   });
   lock.lock();
-  return cancellation_;
+  awaits_catalog_ = have_most_answered.ok() && !*have_most_answered;
+  if (!cancellation_.ok() || !awaits_catalog_) return cancellation_;
+  return fault(Code::kBusy,
+               "most of the catalog's nodes must answer before workers start, as the program may "
+               "have been cancelled");
 }
 
 void Workers::note_if_cancelled(const Status& status) {

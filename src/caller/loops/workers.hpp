@@ -30,6 +30,8 @@ class Workers {
 
   // Starts the workers that aren't running, and adds them all to `incarnations`.
   worker::Outcome enrol(const std::set<NodeId>& nodes, Incarnations& incarnations);
+  // Whether the latest start failed because most of the catalog's nodes did not answer.
+  bool awaits_catalog() const { return awaits_catalog_; }
   // Whether none has been started again since, which would have lost its state.
   bool are_still(const Incarnations& incarnations) const;
   // Of the present workers. It changes with each stop().
@@ -83,6 +85,7 @@ class Workers {
   const bool own_executable_;
   DemandMeter meter_{connection_.loop(), connection_.program_class()};
   std::atomic<bool> has_spilled_ = false;
+  std::atomic<bool> awaits_catalog_ = false;
 
   std::mutex starting_;  // Held while workers start.
   // Once a worker has been asked for, these change only under both mutexes.
