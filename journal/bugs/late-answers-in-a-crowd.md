@@ -35,3 +35,5 @@ With no such processes the two did not differ. Paces held heavy programs to abou
 ## After both
 
 Both legs held in one full run each with seed 48974, at a load average of about 150. The longest wait under a link fault was 5.1 s, or 9.6 across a cut in two, and beside a full disk 10.7.
+
+The slow loops that are left have no test. They give the right answer, and their time follows the machine's load, so no limit would fail on every machine and pass after a cure.

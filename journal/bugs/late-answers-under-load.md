@@ -18,3 +18,4 @@ likeness to the waits above proves nothing about that run. Patience now grows on
 beyond the eighth now counts from the try's start.
 
 The replay is still whole. To redo only the lost worker's part, the others would have to keep what they sent it until the save.
+`hangs/step_starts_again_at_each_fault` shows that, and is expected to fail.

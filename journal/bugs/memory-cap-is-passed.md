@@ -38,3 +38,4 @@
   | the cache notes no saved block that has left memory | 57 to 60 |
   | it also trims after the save, and very many blocks are sure of only a twelfth of the allowance | 55 to 58 in 12 runs |
 - **What is left:** a node keeps about 400 bytes for each block that it holds, and can't page them. The case is near the most blocks that fit: they take 26 MiB of the node's half.
+  `stress/index_of_blocks_passes_memory_cap` has twice as many, takes about 105 MiB, and is expected to fail.

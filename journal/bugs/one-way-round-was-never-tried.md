@@ -9,4 +9,5 @@
   as 200 programs would otherwise connect to every node whenever one died.
 - **Tried:** the same in a grid. `network/grid_has_no_way_round_a_cut` then failed twice, on a machine at a load of 150 to 300. Whether the extra pings or the load did that is not known, so a grid
   searches as before for the first 10 s of a silence. After that each search also tries one more neighbour, until all have been tried (`net.Reachability.FindsTheOneWayRoundInAGrid`).
-- **Left:** among 100 nodes that can take 30 s, and a way round that is neither a neighbour nor a peer is not found.
+- **Left:** among 100 nodes that can take 30 s, and a way round that is neither a neighbour nor a peer is not found
+  (`net.Reachability.IsExpectedToMissAWayRoundBeyondItsNeighboursInAGrid`).

@@ -12,6 +12,7 @@
 - **Fix:** when a node is taken back, it, its peers and programs close each bulk or saves' connection between them that the kernel paces under 1 Mbit/s, or that has bytes pending and would wait a second or more to resend.
   Their calls are made again, as after any reset. Sound connections stay. The tests are `net.TakenBack`.
 - **Left:** control connections are not replaced, and nor are those of a node that was never set aside. We saw control connections stay stuck for up to 16 s after a spell.
+  That has no test. It rests on the kernel's estimate of a connection's rate, which only one spell of 29 left so low, and which no test can set from outside the process.
 
 Without Tarn, six connections that sent 1.5 MB at a time went through the same spell, twelve times with each congestion control.
 

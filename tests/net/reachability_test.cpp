@@ -1,5 +1,7 @@
 #include "net/reachability.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "net/test_cluster.hpp"
 #include "simworld/world.hpp"
 
@@ -102,6 +104,18 @@ TEST(Reachability, FindsTheOneWayRoundInAGrid) {
     }
     EXPECT_EQ(sides.reachability.detour_to(NodeId{77}), NodeId{bridge});
   }
+}
+
+// An open bug: only neighbours and peers are tried.
+TEST(Reachability, IsExpectedToMissAWayRoundBeyondItsNeighboursInAGrid) {
+  constexpr NodeId kBridge{35};
+  TwoSides sides(kBridge, 100);
+  for (int round = 0; round < 600; ++round) {
+    for (const std::uint32_t node : {1, 2, 77}) sides.reachability.sent(NodeId{node}, true);
+    for (const std::uint32_t node : {1, 2}) sides.reachability.heard(NodeId{node}, true);
+    sides.world.run_for(milliseconds(100));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sides.reachability.detour_to(NodeId{77}), kBridge), "kBridge");
 }
 
 // Counts the pings that one node of a grid sends through third nodes.

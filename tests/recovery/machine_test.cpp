@@ -2,6 +2,7 @@
 #include "caller/recovery/machine.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace tarn::recovery {
 namespace {
@@ -88,6 +89,14 @@ TEST_F(Decisions, ANodeThatCannotStartAWorkerIsPassedOverUntilItHas) {
   EXPECT_TRUE(nodes.is_suspect(NodeId{0}, now + 24h));
   nodes.set_unable(NodeId{0}, false);
   EXPECT_FALSE(nodes.is_suspect(NodeId{0}, now));
+}
+
+// An open bug: it should be passed over until it shows that it can run a worker.
+TEST_F(Decisions, ANodeWhoseWorkersKeepDyingIsExpectedToBeUsedAgainUnproven) {
+  for (int tries = 0; tries < 2; ++tries)
+    EXPECT_EQ(after(Cause::kWorkerFailed, 1s).next, Next::kTry);
+  EXPECT_TRUE(nodes.is_suspect(NodeId{0}, now + 59s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(nodes.is_suspect(NodeId{0}, now + 1h)), "is_suspect");
 }
 
 TEST_F(Decisions, ALoopFailsOnlyOnceEveryNodeHasFailedToStartAWorkerForIt) {
