@@ -136,8 +136,10 @@ struct RunCalls {
     std::vector<ambient::UsedFile> files;
     LogMark known;
     diagnostics::Output output;       // Its worker may have answered the caller already.
+    ambient::MadeTime made_time;      // Likewise.
     std::optional<Outcome> given_up;  // Set instead of the rest.
-    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, given_up)
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, made_time,
+                given_up)
   };
 };
 

@@ -98,21 +98,13 @@ void note_made_time(ambient::MadeTime made) {
   ThreadScheduler& thread = ThreadScheduler::current();
   using enum FiberState::Kind;
   const FiberState::Kind kind = thread.fibers().state().kind;
-  // A thread that serves another worker's call may have made its last report already.
-  if (kind == kCall && thread.launch().pieces() != nullptr) {
-    {
-      const InRuntime in_runtime;
-      thread.launch().ask_for_serial(ambient::kTimeIsInDoubt);
-    }
-    thread.fibers().quit();  // The call's sender then hears why, and tells the caller.
-  }
   const bool is_of_many = kind == kTile || kind == kFold || kind == kLanes;
   made.iteration = is_of_many || thread.launch().pieces() == nullptr ? ambient::MadeTime::kAnywhere
                                                                      : thread.fibers().iteration();
   // Any other part of an iteration may run elsewhere, or again.
-  if (kind == kRows || kind == kIteration)
+  if ((kind == kRows || kind == kIteration) && thread.fibers().state().depth == 0)
     made.order = std::uint64_t{number(thread.launch().host().self.node)} << 48 | ++calls;
-  thread.outcome().made_time.add(made);
+  kind == kCall ? thread.calls().note_made_time(made) : thread.outcome().made_time.add(made);
 }
 
 }  // namespace
@@ -195,9 +187,12 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
   if (std::optional<process_state::Collected>& collected = *result) {
     outcome.thread = collected->left.state;
     outcome.statics = std::move(collected->statics);
-    if (collected->left.has_unseen_state || collected->left.has_used_files ||
-        (!message.job.is_replay && ambient::has_made_foreign_call()))
+    if (collected->left.has_unseen_state || collected->left.has_used_files) {
       outcome.status = {Code::kNeedsSerial};
+    } else if (!message.job.is_replay && ambient::has_made_foreign_call()) {
+      outcome.status = {Code::kNeedsSerial};
+      outcome.status.subject = ambient::kMadeForeignCall;
+    }
     if (segments::divide(message)) segments::conclude(launch, collected->left, outcome);
   }
 }

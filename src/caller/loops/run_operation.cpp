@@ -8,6 +8,7 @@
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/serial_verdict.hpp"
 #include "caller/loops/transfers.hpp"
+#include "process_state/ambient/foreign_calls.hpp"
 #include "process_state/globals/writes.hpp"
 
 namespace tarn::loops {
@@ -140,6 +141,9 @@ Outcome run_serially(WorkerGroup& workers, const Operation& operation, std::uint
     if (outcome.status.code != Code::kNeedsSerial) return outcome;
     return {.failure = worker::Failure{0, outcome.status.message}};
   }
+  // The next call is tried here again, where a failure changes no variable.
+  if (!is_divided && outcome.status.subject == ambient::kMadeForeignCall)
+    return {.status = {Code::kRunsInCaller}};
   if (Index iteration = 0; is_divided || !absl::SimpleAtoi(outcome.status.subject, &iteration) ||
                            !kernels.note_need(operation.job.kernel, iteration))
     kernels.rule_out(operation.job.kernel, way);
@@ -173,11 +177,13 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
     return send_writes(workers, *writes, step);
   if (const auto* sums = std::get_if<Operation::Sums>(&operation.kind))
     return send_sums(workers, *sums, step);
-  if (operation.is_serial || (!operation.is_replay && operation.can_be_serial() &&
-                              workers.program().serial_kernels.has(operation.job.kernel))) {
+  SerialKernels& kernels = workers.program().serial_kernels;
+  const bool is_kernel_serial = operation.is_replay ? kernels.replays_serially(operation.job.kernel)
+                                                    : kernels.has(operation.job.kernel);
+  if (operation.is_serial || (operation.can_be_serial() && is_kernel_serial)) {
     Operation serial = operation;
     serial.job.is_rehearsal = false;
-    const std::optional<Index> need = workers.program().serial_kernels.need_of(serial.job.kernel);
+    const std::optional<Index> need = kernels.need_of(serial.job.kernel);
     if (need && !operation.is_replay) return settle_doubt(workers, std::move(serial), step, *need);
     // Even the first iteration may be waiting for the program.
     if (!operation.is_replay) serial.job.watched_after = -1;
@@ -196,12 +202,15 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
   if (outcome.status.code == Code::kNeedsLibraries) workers.program().workers.stop();
   if (outcome.made_time.is_in_doubt && outcome.status.ok() && !outcome.failure &&
       !operation.is_replay)
-    outcome = {.status = {Code::kNeedsSerial, ambient::kTimeIsInDoubt}};
+    outcome = {
+        .status = {Code::kNeedsSerial,
+                   "the body calls mktime in a stencil, an operator, tarn::on or tarn::lanes, and "
+                   "the last call decides the next one's repeated hour. Use timegm"}};
   if (outcome.status.code != Code::kNeedsSerial) return outcome;
   // Their state has been changed by iterations that will run again.
   workers.program().workers.stop();
   if (operation.is_deferred) return {.status = refuse_deferred(outcome.status.message)};
-  SerialKernels& kernels = workers.program().serial_kernels;
+  if (operation.is_replay) kernels.add_for_replays(operation.job.kernel);
   // A rehearsal runs in order.
   if (operation.can_be_serial() && !operation.job.is_rehearsal) {
     kernels.add_in_doubt(operation.job.kernel, outcome.status.message);

@@ -77,6 +77,16 @@ void SerialKernels::add_all() {
   has_all_ = true;
 }
 
+void SerialKernels::add_for_replays(const worker::CodeAddress& kernel) {
+  const std::lock_guard lock(mutex_);
+  in_replays_.insert(kernel);
+}
+
+bool SerialKernels::replays_serially(const worker::CodeAddress& kernel) const {
+  const std::lock_guard lock(mutex_);
+  return in_replays_.contains(kernel);
+}
+
 void SerialKernels::note_pointer(const worker::CodeAddress& kernel) {
   const std::lock_guard lock(mutex_);
   with_pointers_.insert(kernel);

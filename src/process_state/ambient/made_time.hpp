@@ -29,10 +29,6 @@ struct MadeTime {
   void repeat() const;
 };
 
-inline constexpr const char* kTimeIsInDoubt =
-    "the body calls mktime in a stencil, an operator, tarn::on or tarn::lanes, and the last call "
-    "decides the next one's repeated hour. Use timegm";
-
 // A worker's. It is called from a parallel body.
 inline void (*note_made_time)(MadeTime) = nullptr;
 

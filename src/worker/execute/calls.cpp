@@ -302,6 +302,7 @@ void Calls::send(Batch& batch) {
           return Answers{};
         }
         diagnostics::add_output(reply.output);
+        note_made_time(reply.made_time);
         if (reply.body_ns >= 0) estimates->body_ns.add(reply.body_ns);
         if (reply.reads >= 0) estimates->reads.add(reply.reads);
         estimates->result_bytes.add(static_cast<double>(mean_result_bytes(reply)));
@@ -312,6 +313,11 @@ void Calls::send(Batch& batch) {
                        .offsets = std::move(reply.offsets),
                        .request = sent};
       });
+}
+
+void Calls::note_made_time(const ambient::MadeTime& made) {
+  made_time_.add(made);
+  thread_.outcome().made_time.add(made);
 }
 
 void Calls::report(Outcome& outcome) {

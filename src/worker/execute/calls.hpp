@@ -30,6 +30,11 @@ class Calls {
   void note_staged(const detail::staged::CallSite& where, const workspace::BlockKey& block,
                    std::size_t count, std::size_t own, double ns);
 
+  // Of the calls that it has served or sent. A thread may have made its last report before it
+  // serves one, so this goes back with each reply.
+  void note_made_time(const ambient::MadeTime& made);
+  const ambient::MadeTime& made_time() const { return made_time_; }
+
   // From the scheduler.
   void begin_slice();
   // Whether new iterations should wait, so that their calls are placed on newer facts.
@@ -88,6 +93,7 @@ class Calls {
   std::size_t result_size_ = 0;
   bool is_carried_ = false;  // The record has brought the call's result.
   Batch* full_ = nullptr;
+  ambient::MadeTime made_time_;
 };
 
 }  // namespace tarn::worker

@@ -67,15 +67,20 @@ bool Incoming::end(std::uint32_t position) {
   return ++ended_ == offsets_.size();
 }
 
-void Incoming::reply(const placement::Site& site, const placement::Links& links) {
+void Incoming::reply(const placement::Site& site, const placement::Links& links,
+                     const ambient::MadeTime& made_time) {
   const auto known = [](const placement::Average& average) {
     return average.measured() ? static_cast<float>(average.value()) : -1;
   };
   launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);
   Load load = launch_->load_since(arrived_);
   if (links.is_timed()) load.ns_per_byte = static_cast<float>(links.ns_per_byte());
-  std::exchange(reply_,
-                nullptr)({load, known(site.body_ns), known(site.reads), offsets_, results_.take()});
+  std::exchange(reply_, nullptr)({.load = load,
+                                  .body_ns = known(site.body_ns),
+                                  .reads = known(site.reads),
+                                  .offsets = offsets_,
+                                  .records = results_.take(),
+                                  .made_time = made_time});
 }
 
 void CallQueue::add(Incoming& batch) {
