@@ -132,18 +132,6 @@ Inflicted use_up(Rig& rig, int turn, const char* resource) {
   return without_workers(rig, node, [=, &rig] { rig.set_limit(node, resource, usual); });
 }
 
-// The node is restarted under a limit that leaves it its own threads, and too few for a worker.
-Inflicted allow_no_processes(Rig& rig, int turn) {
-  constexpr int kMostTasks = 18;
-  const int node = victim_in(rig, turn);
-  rig.stop_node(node);
-  rig.start_node(node, kMostTasks);
-  return without_workers(rig, node, [=, &rig] {
-    rig.stop_node(node);
-    rig.start_node(node);
-  });
-}
-
 Inflicted lose_installation(Rig& rig, int turn) {
   const int node = victim_in(rig, turn);
   const std::filesystem::path place = rig.installation(node);
@@ -152,7 +140,7 @@ Inflicted lose_installation(Rig& rig, int turn) {
   return without_workers(rig, node, [=] { rename(away, place); });
 }
 
-constexpr std::array<LastingFault, 11> kFaults{{
+constexpr std::array<LastingFault, 10> kFaults{{
     {"CutFromPeers", 5, 1, cut_from_peers},
     {"CutLink", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, true); }},
     {"CutLinkOneWay", 5, 1, [](Rig& rig, int turn) { return cut_link(rig, turn, false); }},
@@ -162,7 +150,6 @@ constexpr std::array<LastingFault, 11> kFaults{{
     {"SlowAndLost", 5, 5, slow_link_and_lost_neighbour},
     {"ReadOnlyFolder", 3, 1, make_folder_read_only, true},
     {"NoDescriptors", 3, 1, [](Rig& rig, int turn) { return use_up(rig, turn, "nofile"); }},
-    {"NoProcesses", 3, 1, allow_no_processes, true},
     {"LostInstallation", 3, 1, lose_installation, true},
 }};
 

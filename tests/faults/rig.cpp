@@ -138,7 +138,7 @@ void Rig::install(int node) const {
 // A node listens where its own file says, and everybody looks for it where the map says.
 // It has a session of its own, as under `tarn up`. Linux shares the cores among sessions, and its
 // workers would otherwise give way to every other test's processes, and not only to their node.
-void Rig::start_node(int node, std::optional<int> most_tasks) {
+void Rig::start_node(int node) {
   config::Cluster own = cluster_;
   std::ranges::find(own.nodes, static_cast<NodeId>(node), &config::Node::id)->port =
       proxy_.back_port(node);
@@ -148,10 +148,6 @@ void Rig::start_node(int node, std::optional<int> most_tasks) {
                           file, "--id", std::to_string(node), "--dir", node_folder(node), "--log",
                           node_folder(node) += ".log"}};
   if (options_.installed) install(node);
-  // In a namespace of its own, the account's other processes don't count.
-  if (most_tasks)
-    start.arguments.insert(start.arguments.begin(), {"unshare", "--map-current-user", "prlimit",
-                                                     fmt::format("--nproc={}", *most_tasks)});
   if (options_.metrics)
     start.arguments.push_back(fmt::format("--metrics={}:{}", metrics_host(), metrics_port(node)));
   if (options_.exports) start.arguments.push_back("--user-writes=" + shared_folder().string());

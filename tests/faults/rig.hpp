@@ -53,9 +53,7 @@ class Rig {
   std::filesystem::path node_folder(int node) const;
   std::filesystem::path installation(int node) const;
 
-  // `most_tasks` limits the processes and threads of the node and its workers. It needs
-  // `installed`.
-  void start_node(int node, std::optional<int> most_tasks = std::nullopt);
+  void start_node(int node);
   void kill_node(int node);
   void kill_all_nodes();
   void stop_node(int node);  // As an operator would.
