@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "caller/library/transient_arrays.hpp"
+#include "native/binding/conversions.hpp"
 #include "tarn/error.hpp"
 
 namespace tarn::python {
@@ -85,7 +86,7 @@ void refuse_after_fork() {
         "multiprocessing's \"spawn\" method");
 }
 
-void run_on_a_thread(Effect effect, std::function<void()> work) {
+std::unique_ptr<Call> start_on_a_thread(Effect effect, std::function<void()> work) {
   auto call = std::make_unique<Call>();
   call->effect = effect;
   call->work = std::move(work);
@@ -101,6 +102,11 @@ void run_on_a_thread(Effect effect, std::function<void()> work) {
   });
   call->done = task.get_future();
   std::thread(std::move(task)).detach();
+  return call;
+}
+
+void run_on_a_thread(Effect effect, std::function<void()> work) {
+  std::unique_ptr<Call> call = start_on_a_thread(effect, std::move(work));
   try {
     await(call->done);
   } catch (const Raised&) {
@@ -137,6 +143,22 @@ void run(Effect effect, std::function<void()> work) {
     unsettled().erase(id);
   }
   run_on_a_thread(effect, std::move(work));
+}
+
+void run_unawaited(std::function<void()> work) {
+  refuse_after_fork();
+  abandoned().push_back(start_on_a_thread(Effect::kWrites, std::move(work)));
+}
+
+bool is_handling_ctrl_c() {
+  const Object handled = items_of(call_python(Object::imported("sys").attribute("exc_info"))).at(0);
+  return PyErr_GivenExceptionMatches(handled.get(), PyExc_KeyboardInterrupt) != 0;
+}
+
+void linger_for_abandoned() {
+  const auto end = std::chrono::steady_clock::now() + 2s;
+  for (const std::unique_ptr<Call>& call : abandoned())
+    if (call->effect == Effect::kWrites) call->done.wait_until(end);
 }
 
 void stop_if_abandoned() {

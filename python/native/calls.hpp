@@ -31,6 +31,12 @@ enum class Effect : std::uint8_t { kReads, kWrites };
 // is unknown, so writes stay in order.
 void run(Effect effect, std::function<void()> work);
 
+// For clearing up after Ctrl-C. It starts the work as a write that is abandoned at once.
+void run_unawaited(std::function<void()> work);
+bool is_handling_ctrl_c();
+// At exit. It gives abandoned writes a moment to end.
+void linger_for_abandoned();
+
 // For work to call between its parts. Throws if it has been abandoned.
 void stop_if_abandoned();
 

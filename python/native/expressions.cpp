@@ -131,6 +131,7 @@ class Unpublished {
     reserved_.insert(name);
     return call(Effect::kWrites, [=, held = held(), element = type_named(type)] {
       const std::lock_guard lock(held->mutex);
+      if (held->has_ended) refuse();
       const library::Opened made = library::preparing([&] {
         return library::create(held->reserved[name].text(), element,
                                dynamic::domain_of(extents, Distribution::block, block), {});
@@ -177,6 +178,17 @@ class Unpublished {
       if (reads && ending->step) return ending->arrays.publish_as(*ending->step, *reads);
       if (reads) ending->arrays.publish(*reads);
       return reads != nullptr;
+    });
+  }
+
+  void discard() {
+    if (!held_ || !is_handling_ctrl_c()) return static_cast<void>(end(nullptr));
+    run_unawaited([held = std::move(held_)] {
+      const std::lock_guard lock(held->mutex);
+      held->has_ended = true;
+      held->unseen.clear();
+      held->reserved.clear();
+      held->arrays = {};
     });
   }
 
@@ -366,7 +378,7 @@ void define_expressions(const Scope& module) {
       .def("add", &Unpublished::add)
       .def("publish",
            [](Unpublished& self, const SharedReadSet& reads) { return self.end(reads.set); })
-      .def("discard", [](Unpublished& self) { self.end(nullptr); });
+      .def("discard", [](Unpublished& self) { self.discard(); });
 }
 
 }  // namespace tarn::python

@@ -340,6 +340,7 @@ void define_names(const Scope& module) {
     });
   });
   module.def("open", open_noting);
+  module.def("linger_for_abandoned", linger_for_abandoned);
   module.def("reopen", [](const std::string& name, Index least_length) {
     return call(kReads, [=] { return labels::reopen(name, least_length); });
   });

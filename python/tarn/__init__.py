@@ -4,6 +4,7 @@
 # library, which under conda are newer than the system's, and which its other packages need.
 import pyexpat  # noqa: F401
 import ssl  # noqa: F401
+import atexit
 from typing import TYPE_CHECKING, Any
 
 import numpy  # noqa: F401
@@ -33,6 +34,8 @@ else:
 
         return getattr(_datasets, name)
 
+
+atexit.register(_native.linger_for_abandoned)
 
 __version__ = _native.version
 __all__ = [
