@@ -139,6 +139,11 @@ def test_a_mask_is_of_the_state_that_it_is_applied_to(chunks: Any) -> None:
         with pytest.raises(tarn.Conflict):
             use(masked)
     assert tarn.open_dataarray(other, chunks).where(mask).max() == 4
+    later = tarn.open_dataarray(stored(), chunks)  # It shares no instant with the mask.
+    for use in uses:
+        with pytest.raises(tarn.Conflict):
+            use(later.where(mask))
+    assert later.where(mask.load()).max() == 4
 
 
 @pytest.mark.parametrize("source", [computed_here, as_file])

@@ -86,7 +86,15 @@ bool RestoredPlaces::is_under_prefix(const std::string& name) const {
 bool RestoredPlaces::backup_holds(const std::string& step) const {
   if (!contents_.steps.contains(step)) return false;
   const std::optional<ArrayId> mark = blocks::mark_in(contents_.steps.at(step).wrote);
-  return !mark || (saved_.contains(*mark) && !had_receipt(*mark, Receipts::kUndone));
+  return !mark ||
+         (saved_.contains(*mark) && !had_receipt(*mark, Receipts::kUndone) && !was_in_doubt(step));
+}
+
+bool RestoredPlaces::was_in_doubt(const std::string& step) const {
+  if (!contents_.steps.contains(step)) return false;
+  const std::optional<ArrayId> mark = blocks::mark_in(contents_.steps.at(step).wrote);
+  return mark && had_receipt(*mark, Receipts::kPerhapsUndone) &&
+         !had_receipt(*mark, Receipts::kUndone);
 }
 
 bool RestoredPlaces::had_receipt(ArrayId array, blocks::ReceiptKey key) const {
@@ -161,7 +169,8 @@ LaterSteps::Fate LaterSteps::fate_of(const std::string& name, const blocks::Writ
     return is_taken(item.second) ||
            (names_.contains(item.first) && std::ranges::any_of(names_.at(item.first), is_taken));
   };
-  if (!places_.backup_holds(name) && std::ranges::any_of(wrote, is_displaced)) return Fate::kUndone;
+  const Fate undone = places_.was_in_doubt(name) ? Fate::kUnknown : Fate::kUndone;
+  if (!places_.backup_holds(name) && std::ranges::any_of(wrote, is_displaced)) return undone;
   if (!is_later_and_away(name, wrote)) return Fate::kKept;
   const Jobs jobs = jobs_of_step(receipts_, wrote);
   const bool may_be_held = has_any_of(with_traces_, jobs);
@@ -170,7 +179,7 @@ LaterSteps::Fate LaterSteps::fate_of(const std::string& name, const blocks::Writ
                                                                              : Fate::kUnknown;
   const bool goes_on =
       !was_under_prefix(wrote) && (places_.has_prefixes() || has_any_of(with_later_results_, jobs));
-  return may_be_held || goes_on ? Fate::kUnknown : Fate::kUndone;
+  return may_be_held || goes_on ? Fate::kUnknown : undone;
 }
 
 }  // namespace tarn::cli

@@ -23,6 +23,8 @@ class RestoredPlaces {
   // Whether the array had it at the backup's instant.
   bool had_receipt(ArrayId array, blocks::ReceiptKey key) const;
   bool backup_holds(const std::string& step) const;
+  // At the backup's instant, an earlier restore may have undone it.
+  bool was_in_doubt(const std::string& step) const;
   bool has_array_named(const std::string& name) const { return names_.contains(name); }
   bool has_prefixes() const { return !prefixes_.empty(); }
   bool is_under_prefix(const std::string& name) const;

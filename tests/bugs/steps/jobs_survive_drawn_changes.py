@@ -7,6 +7,7 @@ and after a loss. It must then resume from a backup, or start afresh. SEED=N dra
 import ast
 import os
 import random
+import re
 from typing import NamedTuple
 
 from _drawn_jobs import CPP_JOB, SERVER
@@ -14,18 +15,18 @@ from _nodes import accept_arrays, kill, lose_disk, settle, start, status, until
 from rig import TARN, Cluster, must, undecided, verdict
 
 SEED = int(os.environ.get("SEED", 4))
+IS_ONE_PROGRAM = __name__ == "one program"
 draw = random.Random(SEED)
 numbers = iter(range(1 << 30))
 
 
 def use(new: Cluster) -> None:
-    """The daily job is a program of its own."""
     global cluster, servers
     cluster, servers = new, [new.start("/usr/bin/python3", "-c", SERVER) for _ in range(2)]
 
 
 def ask(function: str, *arguments: object) -> str:
-    server = servers[function == "daily"]
+    server = servers[function == "daily" and not IS_ONE_PROGRAM]
     print(f"{function}(*{arguments!r})", file=server.stdin, flush=True)
     return server.stdout.readline().strip() or undecided(server.stderr.read()[-300:])
 
@@ -82,9 +83,18 @@ class Job:
             return must(CPP_JOB, self.folder, days, env=cluster.env).strip()
         return ask(self.kind, self.folder, days)
 
+    def follow_advice(self, said: str) -> bool:
+        """The program may have put a result into its other job's array, so a restore leaves doubt."""
+        if asked := re.search(r'taken back.* remove "(steps/daily/(prepare-)?(\d+))"', said):
+            is_saved = int(asked[3]) < self.state.saved + bool(asked[2])
+            tarn("accept", "--resume-steps", asked[1]) if is_saved else call("remove", asked[1])
+        return bool(asked)
+
     def run(self) -> None:
         self.days = max(self.state.saved, self.state.held) + draw.randint(1, 2)
         said = self.count_to(self.days)
+        while IS_ONE_PROGRAM and self.follow_advice(said):
+            said = self.count_to(self.days)
         if said == str(self.days):
             self.state = State(self.days, self.days, has_loss=self.state.has_loss)
             settled = ask("settle", f"{self.folder}{draw.randrange(self.days)}")
