@@ -102,13 +102,13 @@ make = {}
 def cached(): return make(1)
 @functools.lru_cache
 def bounded(key): return make(1)
-at_import, lazy, latest = make(1), None, None
+at_import, unseeded, lazy, latest = make(1), make(), None, None
 def draw(kind, key):
     global lazy, latest
     if kind == "lazy": lazy = lazy or make(1)
     if kind == "reseeded": latest = make(1)
     return dict(cached=cached, bounded=lambda: bounded(key=key), at_import=lambda: at_import,
-                lazy=lambda: lazy, reseeded=lambda: latest)[kind]().random()
+                unseeded=lambda: unseeded, lazy=lambda: lazy, reseeded=lambda: latest)[kind]().random()
 """
 
 
@@ -125,6 +125,14 @@ def test_a_generator_that_a_package_makes_gives_no_number_twice(draw: Any) -> No
     for kind in "cached", "bounded", "lazy", "at_import":
         numbers = [*results(draw(kind), draw(kind), draw(kind)), *results(draw(kind))]
         assert len(set(numbers)) == 4, kind
+
+
+def test_an_imports_unseeded_generator_follows_the_computations_seed(draw: Any) -> None:
+    def drawn(seed: int) -> list[float]:
+        random.seed(seed)
+        return results(draw("unseeded"), draw("unseeded"))
+
+    assert len({*(first := drawn(1)), *drawn(2)}) == 4 and drawn(1) == first
 
 
 def test_a_packages_generator_that_no_tasks_share_keeps_its_numbers(draw: Any) -> None:

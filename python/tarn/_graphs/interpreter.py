@@ -365,6 +365,7 @@ class Chance:
 
     def __init__(self) -> None:
         self.text, self.count = "", 0
+        self.is_importing, self.at_imports = False, set[int]()  # What `bits` has given them.
         self.imported: dict[int, Any] = {}  # As in lasting.py.
         self.seeds = weakref.WeakKeyDictionary[random.Random, str]()  # Those that were given.
         # NumPy's generators get their seeds here when they are given none.
@@ -386,7 +387,10 @@ class Chance:
     def bits(self, count: int) -> int:
         self.count += 1
         digest = hashlib.shake_128(f"{self.text} {self.count}".encode()).digest(count // 8 + 1)
-        return int.from_bytes(digest) % (1 << count)
+        drawn = int.from_bytes(digest) % (1 << count)
+        if self.is_importing:
+            self.at_imports.add(drawn)
+        return drawn
 
     def seed(self, text: str) -> None:
         import numpy.random
@@ -411,7 +415,7 @@ class Chance:
                     self.seed(module.__name__)
                 if graph.lasting and may_keep_generators(module):
                     stack.enter_context(graph.lasting.importing(self.imported))
-                self.text, self.count = module.__name__, 0
+                self.text, self.count, self.is_importing = module.__name__, 0, True
                 run_module(loader, module)
                 if graph.settings:
                     graph.settings.apply_to(module.__name__)
@@ -607,8 +611,7 @@ def lasting_generators() -> Iterator[Any]:
         yield from graph.lasting.find(
             filter(may_keep_generators, modules),
             graph.functions,
-            chance.imported,
-            chance.seeds,
+            chance,
             graph.generators.ids(),
         )
 

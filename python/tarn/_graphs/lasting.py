@@ -24,6 +24,7 @@ from tarn._graphs.generators import Path, generator_at, generators_in, give_stre
 Key = tuple[Path, str]  # Its place, and its seed if that can be told.
 Plan = dict[int, dict[Key, int]]  # For each bundle that rehearses, the numbers of its streams.
 Imported = dict[int, tuple[Any, bytes]]  # Those that imports have made, with their states, by id.
+UNSEEDED = "unseeded"  # Stands for the seed that an import gets, which is always the same.
 IN_FUNCTION = ""  # A path's start, for what came with the graph and ends with it.
 
 
@@ -42,8 +43,8 @@ class History:
 class Rehearsals:
     """In the program, for all the runs of one graph. `undo` takes back their uses."""
 
-    def __init__(self, history: History, undo: contextlib.ExitStack) -> None:
-        self._history, self._undo = history, undo
+    def __init__(self, history: History, seed: int, undo: contextlib.ExitStack) -> None:
+        self._history, self._seed, self._undo = history, seed, undo
         self._turns: dict[Key, int] = {}
         self.plan: Plan = {}
 
@@ -60,7 +61,7 @@ class Rehearsals:
         makers, counts = collections.Counter(itertools.chain(*reports)), True
         for bundle, keys in enumerate(reports):
             for key in keys:
-                turn = self._turn_of(key)
+                turn = 2 + self._seed if key[1] == UNSEEDED else self._turn_of(key)
                 is_shared = makers[key] > 1 or turn > 1 or _has_own(key[0])
                 if is_shared and key not in self.plan.get(bundle, ()):
                     self.plan.setdefault(bundle, {})[key] = turn << 32 | bundle
@@ -126,19 +127,16 @@ class Lasting:
     def find(
         modules: Iterable[Any],
         functions: Mapping[int, Any],
-        imported: Imported,
-        seeds: Mapping[Any, str],
+        chance: Any,
         others: set[int],
     ) -> Iterator[tuple[Key, Any]]:
         """In a fork whose tasks have ended. It leaves out `others`, which are ids."""
+        imported: Imported = chance.imported
 
         def in_question() -> set[int]:
-            made = {number: one for number, one in _unfrozen().items() if number not in imported}
-            for number, (one, start) in imported.items():
-                if state_of(one) != start:
-                    made[number] = one
-            unseeded = {k for k, v in made.items() if type(v) is random.Random and v not in seeds}
-            return made.keys() - unseeded - others
+            made = {k for k, one in _unfrozen().items() if _seed_of(one, chance) != UNSEEDED}
+            drawn = {k for k, (one, start) in imported.items() if state_of(one) != start}
+            return (made - imported.keys() | drawn) - others
 
         if not in_question():
             return
@@ -153,10 +151,12 @@ class Lasting:
             path, one = item
             if id(one) in wanted:
                 wanted.remove(id(one))
-                yield (path, _seed_of(one, seeds)), one
+                yield (path, _seed_of(one, chance)), one
 
 
-def _seed_of(generator: Any, seeds: Mapping[Any, str]) -> str:
+def _seed_of(generator: Any, chance: Any) -> str:
     if isinstance(generator, random.Random):
-        return seeds.get(generator, "")
-    return repr(getattr(generator._bit_generator._seed_seq, "state", None))
+        return chance.seeds.get(generator, UNSEEDED) if type(generator) is random.Random else ""
+    state = getattr(generator._bit_generator._seed_seq, "state", {})
+    is_given = type(state.get("entropy")) is not int or state["entropy"] not in chance.at_imports
+    return repr(state) if is_given else UNSEEDED

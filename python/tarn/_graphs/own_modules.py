@@ -23,6 +23,10 @@ from tarn._graphs.generators import global_generators
 State = dict[str, tuple[str, Any]]
 
 
+class ClassWouldExistTwice(RuntimeError):
+    """The message begins with its module's name."""
+
+
 def _copied_classes() -> Any:
     """Those that have come by value, with a task."""
     return cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID
@@ -122,7 +126,9 @@ class _Contents:
                 state[name] = "value", None
             elif function and not is_imported and (is_global or id(value) not in self._earlier):
                 own = self.state_of(function, within)
-                state[name] = "function", (marshal.dumps(function.__code__), own)
+                # One that no `def` has put there may be the program's choice, and not the file's.
+                chosen = is_global and function.__qualname__ != name and self._pickled(value)
+                state[name] = "function", (marshal.dumps(function.__code__), own, chosen)
             elif isinstance(value, type) and value.__module__ == self._module.__name__:
                 state[name] = "class", self.state_of(value, within)
             else:
@@ -136,6 +142,9 @@ class _Contents:
             delattr(*places[name])
         for name, (kind, wanted) in state.items():
             value = _value_at(*(place := places.get(name, (holder, name))))
+            own = self._function_in(value) if kind == "function" else None
+            if kind == "function" and wanted[2] and not _has_code(own, wanted[0]):
+                kind, wanted = "value", wanted[2]
             if kind == "value":
                 is_fixed = not wanted or type(value) is holder  # As a member of an `enum` is.
                 if not is_fixed and (name not in places or not self._is_as(value, wanted)):
@@ -144,7 +153,7 @@ class _Contents:
                     self._replaced.update({name: value} if holder is self._module else {})
             elif kind == "class" and isinstance(value, type):
                 self.restore(value, wanted)
-            elif kind == "function" and _has_code(own := self._function_in(value), wanted[0]):
+            elif kind == "function" and _has_code(own, wanted[0]):
                 self.restore(own, wanted[1])
             else:
                 raise RuntimeError(
@@ -204,8 +213,8 @@ class OwnModules:
     def exec_module(self, module: types.ModuleType) -> None:
         path, _, source, _ = self._sent[module.__name__]
         if any(one.__module__ == module.__name__ for one in _copied_classes().values()):
-            raise RuntimeError(
-                f"a task imports {module.__name__}, and was also given one of its classes, which "
+            raise ClassWouldExistTwice(
+                f"{module.__name__} is imported by a task, which was also given one of its classes, which "
                 f"would then exist twice. Import it outside the task's function"
             )
         self._depth += 1

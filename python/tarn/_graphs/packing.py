@@ -12,7 +12,7 @@ import threading
 import types
 import uuid
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import Any
 
 import cloudpickle
@@ -137,9 +137,12 @@ def _pickled_by_value(modules: list[types.ModuleType]) -> Iterator[None]:
                     cloudpickle.unregister_pickle_by_value(module)
 
 
-def own_modules_by_value() -> contextlib.AbstractContextManager[None]:
-    """The nodes import what is installed. Other modules travel with the tasks."""
-    return _pickled_by_value([times, _fitting, *_own_modules()])
+def own_modules_by_value(by_name: Container[str] = ()) -> contextlib.AbstractContextManager[None]:
+    """The nodes import what is installed. Other modules travel with the tasks, but for those of
+    the packages `by_name`, which the tasks import.
+    """
+    copied = [one for one in _own_modules() if one.__name__.partition(".")[0] not in by_name]
+    return _pickled_by_value([times, _fitting, *copied])
 
 
 def _names_of(category: Any) -> set[tuple[str, str]]:

@@ -20,6 +20,7 @@ from tarn._graphs import interpreter, packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals
 from tarn._graphs.lasting import History, Rehearsals
+from tarn._graphs.own_modules import ClassWouldExistTwice
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
@@ -97,9 +98,10 @@ def _as_raised(error: Error) -> BaseException:
         return _ModuleWasNotSent(missing)
     if summary == f"{interpreter.NeedsReports.__name__}: ":
         return interpreter.NeedsReports()
-    kind, _, path = summary.partition(": ")
-    if kind == interpreter.UsedClosedPath.__name__:
-        return interpreter.UsedClosedPath(path)
+    kind, _, message = summary.partition(": ")
+    for known in interpreter.UsedClosedPath, ClassWouldExistTwice:
+        if kind == known.__name__:
+            return known(message)
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
         if isinstance(own := interpreter.unpack(memoryview(bytearray(whole))), Exception):
@@ -124,20 +126,25 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     undo = computation.undo if computation else contextlib.ExitStack()
     spare = _spare_seeds.setdefault(computation, []) if computation else []
     undo.callback(spare.append, seed := spare.pop() if spare else random.getrandbits(64))
+    by_name: set[str] = set()
     while True:
         try:
             with contextlib.ExitStack() as draws:
                 originals = Originals(packing.libraries_generators(), draws)
-                rehearsals, values = Rehearsals(_history, draws), None
+                rehearsals, values = Rehearsals(_history, seed, draws), None
                 while values is None:
                     try:
-                        values = _run_once(tasks, wanted, seed, originals, rehearsals)
+                        values = _run_once(tasks, wanted, seed, originals, rehearsals, by_name)
                     except interpreter.NeedsReports:
                         originals.are_results_drawn_from = True
                 undo.push(draws.pop_all())
                 return values
         except _ModuleWasNotSent as missing:
             packing.imported_by_tasks.add(missing.args[0].partition(".")[0])
+        except ClassWouldExistTwice as twice:
+            if (package := re.split("[. ]", str(twice))[0]) in by_name:
+                raise
+            by_name.add(package)
         except interpreter.UsedClosedPath as used:
             if os.access(path := used.args[0], os.R_OK):
                 advice = "a task may not read this. Ask the operator for `tarn node --allow-read`"
@@ -151,6 +158,7 @@ def _run_once(
     seed: int,
     originals: Originals,
     rehearsals: Rehearsals,
+    by_name: set[str],
 ) -> list[Any] | None:
     """None if its bundles drew the same random numbers."""
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
@@ -161,7 +169,7 @@ def _run_once(
     )
     parts, distinct, work = packing.Parts(originals), list(dict.fromkeys(wanted)), []
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
-        with packing.own_modules_by_value():
+        with packing.own_modules_by_value(by_name):
             for number, bundle in enumerate(bundles):
                 kept, pickler = set(bundle.kept), packing.BundlePickler(parts, arrays.locate)
                 own = [
