@@ -17,7 +17,7 @@ Going by the leader's own disk lost: one full disk must stop nothing, and two fu
 **Cost.** Each node asks for its free space twice a second. Scattered writes fail on disks with under 256 MiB free, where they used to go on for a while.
 
 **Limits.** If another program fills one disk of three, that node still logs the others' writes out of its reserve; it can run out if its saved
-states pass 1 MiB. After another program fills two disks, up to half a second's writes are still admitted.
+states pass 1 MiB. It then can't log a removal, and stays failing until somebody frees its disk (`hangs/full_disk_uses_up_its_reserve`, which is expected to fail). After another program fills two disks, up to half a second's writes are still admitted.
 
 **A test that was replaced.** `store.Transactions.ASnapshotDoesNotStarve` required one snapshot beside busy writers to take a lock. One that meets a pause of
 the writers rightly needs none, and the measurements shifted the simulated timing so that it did. The test now requires ten snapshots to succeed, and locks to be used.

@@ -9,7 +9,6 @@
 - **Second fix:** a start ends only when the worker answers, or after 2 s, and every failure before that has the reason `kCannotStart`. The program passes the node over until a trial in the background has started a worker there. `tarn status` gives the node's latest failure.
 - **Its tests:** `Decisions.ANodeThatCannotStartAWorker...` and the two after it, `SupervisorTest.ShowsThatAWorkerEnded...`, and four more of `faults.Fault/Lasting`.
 - **Cost:** a mended node may be left unused for 8 s, and each trial may send it the executable.
-- **No processes:** that fault restarts a node under a low limit, as an operator's settings might.
 - **Open:** a node whose workers die only once they have work is passed over for 60 s, and then costs the next loop two tries. Only work can show that it is mended, and the body may be to blame.
   `Decisions.ANodeWhoseWorkersKeepDyingIsExpectedToBeUsedAgainUnproven` shows it in simulated time.
 - **Not chosen:** a verdict for the whole cluster, as a node may lack only one program's library.

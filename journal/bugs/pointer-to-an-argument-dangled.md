@@ -6,6 +6,8 @@
 - **Fix:** in the program, a body is given its caller's own arguments if they are local variables, or if a worker has seen it keep a pointer. The loop fails if one of those has then changed. An `on` that leaves a pointer to a freed block or to its stack runs there.
 - **Tried:** lending every argument. An independent test showed that a global which was both passed and written then had other values than on a worker (`engine/argument_is_an_alias_only_in_the_program`).
 - **What stays:** a pointer to an argument that is no local variable still dangles if no worker can finish the loop (`engine/pointer_to_a_global_argument_dangles`).
+- **Why no choice is right:** a body that keeps the pointer needs its argument at the global's address. One that writes the global needs it elsewhere, with the old value. The address is given before the body runs,
+  and a body that reads a pipe to decide which it does can't be tried first, or run again.
 - **Not chosen:** a refusal, which would catch a body that uses the pointer only within an iteration. Keeping the copy would leave `best - stations.data()` wrong.
 - **Tests:** `engine/serial_body_keeps_a_pointer_to_its_argument`, with six forms of loop.
 - **Cost:** the general version of a body with arguments tests a thread-local pointer in each iteration.

@@ -7,4 +7,4 @@
 - **Test:** `Clones.AUsersWordAlonePurgesNothing`, `Clones.AWantOfRoomThatIsLongOverPurgesNothing`, and `test_a_loop_that_is_far_too_large_is_refused_early` in `sharing.test_disks`.
 - **On paper:** measuring when the request comes. The spill's file may have gone by then, so nodes remember. The probes' `is_full` lasts ten minutes, and knows nothing of spills.
 - **Left:** no node can see that a spill has met a per-account quota of the file system. So the operator's word is still taken, as they may remove any array anyway. Another user's spill gets no room there
-  until the node's own writes meet the quota.
+  until the node's own writes meet the quota. That has no test, as the tests' own file systems have no quotas.
