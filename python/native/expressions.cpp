@@ -7,6 +7,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "files/labels/new_array.hpp"
+#include "files/labels/steps_note.hpp"
 #include "native/bulk.hpp"
 #include "native/handle.hpp"
 
@@ -275,6 +276,12 @@ Formula with_lineages(const Formula& self, const std::vector<Lineage>& lineages)
   return {self.expression, sources};
 }
 
+// Of the export whose variable has these attributes.
+Lineage lineage_in(const GivenAttributes& attributes) {
+  return {.from_files =
+              labels::receipts_in_note(labels::steps_noted_in(attributes_from(attributes)))};
+}
+
 Lineage lineage_now(const Formula& self) {
   return call(Effect::kReads, [self] { return lineage_of(*self.sources).as_of_now(); });
 }
@@ -369,6 +376,7 @@ void define_expressions(const Scope& module) {
       });
   module.def("read", read);
   module.def("note_read", [](const Formula& values) { run_reading(*values.sources, [] {}); });
+  module.def("lineage_in", lineage_in);
   module.def("read_chunk", read_chunk);
   module.add_class<Unpublished>("tarn._native.Unpublished")
       .def("__new__", [](const Object& /*type*/) { return Unpublished(); })

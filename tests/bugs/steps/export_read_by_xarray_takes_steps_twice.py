@@ -1,7 +1,5 @@
 """Named steps are not saved again in an array that xarray read from an export, and Python saved."""
 
-# Open bug: expected to fail.
-
 from _job import run_job, tarn
 from _user_script import script
 from rig import Cluster, verdict
@@ -12,4 +10,12 @@ tarn(cluster, "export", "total", "total.nc")
 tarn(cluster, "rm", "total")
 script(cluster, "tarn.save(xr.open_dataset('total.nc').total, 'total'); say()")
 ran, total, _ = run_job(cluster, 2)
-verdict(total == 2, f"{ran} steps ran again, and two days total {total}")
+if total != 2:
+    verdict(False, f"{ran} steps ran again, and two days total {total}")
+for fresh in "v = xr.ones_like(v)", "v = v.copy(data=np.ones(4096, int))", "v[:] = 0":
+    tarn(cluster, "rm", "total")
+    script(cluster, f"v = xr.open_dataset('total.nc').total; {fresh}; tarn.save(v, 'total'); say()")
+    ran, _, error = run_job(cluster, 2)
+    if ran != 2:
+        verdict(False, f"after `{fresh}`, {ran} steps ran: {error}")
+verdict(True, "the export's values held its steps, and others that were made like them did not")

@@ -1,13 +1,14 @@
-"""Named steps are not saved again in values that went through NumPy, an assignment or an append."""
+"""Named steps are not saved again in values that went through NumPy, a file, an assignment or an append."""
 
 # Open bug: expected to fail.
 
 from _job import run_job, tarn
 from _user_script import script
-from rig import Cluster, verdict
+from rig import SCRATCH, Cluster, verdict
 
 WAYS = {
     "numpy": "tarn.save(xr.DataArray(np.array(old[...].tolist())), 'new')",
+    "loaded export": "tarn.save(xr.load_dataarray('total.nc'), 'new')",
     "assignment": "tarn.create('new', 4096, 'int64')[...] = old",
     "append": """tarn.save(xr.DataArray([2], dims='x'), 'new', append_dim='x')
 tarn.save(xr.DataArray(old[1:], dims='x'), 'new', append_dim='x')""",
@@ -15,6 +16,8 @@ tarn.save(xr.DataArray(old[1:], dims='x'), 'new', append_dim='x')""",
 cluster, totals = Cluster(), {}
 for way, text in WAYS.items():
     run_job(cluster, 2)
+    (SCRATCH / "total.nc").unlink(missing_ok=True)
+    tarn(cluster, "export", "total", "total.nc")
     script(
         cluster,
         f"old = tarn.open('total')\n{text}\ntarn.remove('total'); tarn.rename('new', 'total'); say()",
