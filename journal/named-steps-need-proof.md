@@ -15,7 +15,7 @@ These options lost, all on paper.
 
 ## What counts as new data
 
-Values lose their steps in a file that Tarn does not both export and import, in an assignment to another array's elements, and in plain NumPy outside a step. So does
+Values lose their steps in a file, unless it is an export that is imported or saved as it is, in an assignment to another array's elements, and in plain NumPy outside a step. So does
 a direct read of less than half an array.
 
 ## Checking the seeded test
@@ -27,3 +27,13 @@ a direct read of less than half an array.
 - the rules for a scratch array and for an array that was renamed aside;
 - a restore's receipts, its marks, and its notes on later marks;
 - `settle` for Python's names.
+
+It was run again once restores knew jobs by their badges, with a switch in the library for each of 20 rules. With none switched it passed.
+
+| without | the test |
+|---|---|
+| the look for receipts; the check for a parted step; the refusal after a loss; the refusal of a replaced array; the receipts of inputs, of loaded ones, or of another shape | gave a wrong count |
+| the rules for a scratch array, for one renamed aside, for an undone step, or for a copy in a result's place; a reset's lack of receipts; badges; a restore's receipts, records or marks | was refused where the job must resume |
+| traces | passed. `restores_know_jobs_by_what_they_did` fails |
+| the freeing of later C++ steps' names | passed. `daily_job_cannot_resume_after_renaming_aside` fails |
+| the rule for forgotten names; a record's passing to a replacement | passed, as did the four other cases that were tried. Receipts give the same answers there |

@@ -5,4 +5,5 @@
 - **Cause:** searches for plugins counted as reads. An interpreter repeated a refused import, and kept its list of paths. One that could not enter the program's folder took relative paths from `/`.
 - **Fix:** `entrypoints` and `pkg_resources` count as looking for code. An interpreter ends once a bundle has met a closed path, as its modules may lack their files. A path that is relative to a folder which it can't enter counts as closed.
 - **Tests:** `xarray/zarr_task_is_refused_the_scripts_folder`, `one_refused_import_fails_all_later_graphs` and `task_misses_relative_files_in_a_private_folder`.
+- **Also found:** `import dask` was refused the user's settings, which travel anyway (`xarray/dask_config_refuses_every_graph`). Each bundle checked the paths of all earlier ones too (`test_a_bundle_checks_only_its_own_paths`).
 - **Cost:** if the program lacks such a file too, the graph runs again, with new interpreters.

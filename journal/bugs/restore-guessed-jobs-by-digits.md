@@ -7,6 +7,6 @@
 - **Tests:** `steps/restored_job_skips_a_step_of_another_series` and `restores_know_jobs_by_what_they_did`.
 - **Cost:** one more write for each Python step, and for each array that a job's program writes or renames. A restore by name lists all receipts. Neither was timed. A job that has removed all its arrays throws for its later steps once any array of its user's is restored.
 - **Lost on paper:** to throw for every later step whose results are gone. No job that saves an array a day could then resume.
-- **Test changed:** `jobs_survive_drawn_changes` runs its daily job in a program of its own. Two jobs in one program count as one, and restoring only one of them can now throw.
-- **Left:** if another program uses a result up, and the result's prefix is restored, the step runs again. So does one whose result the job wrote to a file.
+- **Test changed:** `jobs_survive_drawn_changes` runs its daily job in a program of its own. Two jobs in one program count as one, and restoring only one of them can now throw. `jobs_in_one_program_survive_drawn_changes` keeps them in one program, allows only that error, and checks the counts after following its advice.
+- **Left:** if another program uses a result up, and the result's prefix is restored, the step runs again. So does one whose result the job wrote to a file. [No rule can tell](restore-repeats-used-up-steps.md).
 - **Also found,** by an independent test of this fix: two jobs that began with one step passed for one, so restoring the first's prefix repeated the second's steps. Those now throw (`steps/restoring_one_member_repeats_anothers_steps`). After a restore by names they still run again, if the second job has no array left.

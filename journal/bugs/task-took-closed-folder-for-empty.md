@@ -7,5 +7,5 @@
 - **Tests:** `xarray/task_silently_misses_closed_files`.
 - **Cost:** a library that looks for optional settings in a closed folder now fails the computation.
 - **Test changed:** in `test_a_user_runs_tasks_too`, a task that swallowed such a refusal gave False, where the program would give True. It must now raise.
-- **Left:** a refusal that C code swallows, and `os.path.exists` within a folder that the node's account can't enter.
+- **Left:** [a refusal that C code swallows](c-code-swallows-a-refusal.md), and `os.path.exists` within a folder that the node's account can't enter.
 - **Also found,** by an independent test of this fix: it missed what a package reads at its import, and took `rmtree`'s relative names for the program's (`xarray/package_silently_misses_closed_files_at_import` and `tasks_own_temporary_folder_is_refused`).

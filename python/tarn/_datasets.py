@@ -223,7 +223,7 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> tuple[Any, ...]
     values = numbers.data if is_dasks(numbers.data) else lazy(numbers.data)
     attributes = _attributes_of(numbers)
     if _is_as_in_file(main.variable):
-        values = values.with_lineages([_native.lineage_in(native_attributes(attributes))])
+        values = values.with_lineage(_native.lineage_in(native_attributes(attributes)))
     if main.encoding.get("grid_mapping") in main.coords:  # decode_coords="all" moves it there.
         attributes.setdefault("grid_mapping", main.encoding["grid_mapping"])
     others = [str(one) for one in main.coords if one not in main.dims]

@@ -147,6 +147,24 @@ def test_numba_and_mkl_are_not_left_to_choose_by_the_processor() -> None:
     assert run("env", *given, sys.executable, "-c", source) == "znver2 AVX2\n"
 
 
+def test_a_task_can_use_a_pool_of_threads() -> None:
+    def task() -> list[int]:
+        from multiprocessing.pool import ThreadPool
+
+        with ThreadPool(2) as pool:
+            return pool.map(abs, [-1, -2])
+
+    assert dask.delayed(task)().compute(scheduler=tarn.scheduler) == [1, 2]
+
+
+def test_a_bundle_checks_only_its_own_paths(tmp_path: Path) -> None:
+    np.save(file := str(tmp_path / "a.npy"), 1)
+    loads = [dask.delayed(np.load)(file) for _ in range(12)]
+    assert sum(dask.compute(*loads, scheduler=tarn.scheduler)) == 12
+    asks = [dask.delayed(lambda: file in sys.modules["__main__"].paths.tried)() for _ in loads]
+    assert not any(dask.compute(*asks, scheduler=tarn.scheduler))
+
+
 def test_a_task_can_pickle_its_filters_of_warnings() -> None:
     def task() -> list[bool]:
         from dask.array import PerformanceWarning as kind

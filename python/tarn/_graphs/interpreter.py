@@ -26,6 +26,7 @@ import select
 import signal
 import struct
 import sys
+import threading
 import time
 import traceback
 import types
@@ -51,10 +52,10 @@ DISK_FAULTS = errno.ENOSPC, errno.EDQUOT
 LEAST_FREE_BYTES = 64 << 20  # More than a task can write between two looks.
 SECONDS_BETWEEN_LOOKS = 0.005
 OPENBLAS_PROCESSOR = [f"{a}openblas_get_corename{b}" for a in ("", "scipy_") for b in ("", "64_")]
-# These look for files only to find a module, or to show its source.
+# These look for files only to find a module or show its source, or for settings that are sent.
 LOOKING_FOR_CODE = tuple(
     """importlib _frozen_importlib zipimport linecache pkgutil numba. entrypoints
-    pkg_resources""".split()
+    pkg_resources dask.config""".split()
 )
 C_LIBRARY = ctypes.CDLL(None)
 
@@ -417,6 +418,9 @@ class Chance:
                     stack.enter_context(graph.lasting.importing(self.imported))
                 self.text, self.count, self.is_importing = module.__name__, 0, True
                 run_module(loader, module)
+                if module.__name__ == "multiprocessing.context":
+                    # A ThreadPool needs one. Its own kind is a file that no task may make.
+                    module.BaseContext.Lock = lambda _: threading.Lock()
                 if graph.settings:
                     graph.settings.apply_to(module.__name__)
 
@@ -687,6 +691,7 @@ def serve() -> NoReturn:
     while True:
         common, code = worker.receive(worker.number()), worker.receive(worker.number())
         running, failure = list[Any](), b""
+        paths.tried, paths.lost = set(), set()
         try:
             if common != graph.common or not graph.modules:
                 graph = Graph(common)

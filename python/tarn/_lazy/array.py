@@ -310,6 +310,9 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     def with_origins(self, origins: list[_native.Origin]) -> "LazyArray":
         return self._view(lambda expression: expression.with_origins(origins))
 
+    def with_lineage(self, lineage: _native.Lineage) -> "LazyArray":
+        return self._view(lambda expression: expression.with_lineages([lineage]))
+
     def _selected(self, key: object) -> "LazyArray":
         selection = Selection(key, self.shape)
         view = self.viewed(*views.indexed(self.shape, selection))
