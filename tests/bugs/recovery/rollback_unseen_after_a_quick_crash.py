@@ -21,9 +21,16 @@ def trial(delay: float, snapshot: str) -> str:
     writer = cluster.start("/usr/bin/python3", "-c", WRITER)
     writer.stdout.readline()
     time.sleep(1)
+    before = applied(cluster)
     print(file=writer.stdin, flush=True)
     writer.stdout.readline()
-    if not until(lambda: all(of[0] == max(of.values()) for of in applied(cluster).values()), 5, 0):
+
+    # The replicas are also level while none has recorded the write.
+    def has_recorded_it() -> bool:
+        now = applied(cluster)
+        return now != before and all(of[0] == max(of.values()) for of in now.values())
+
+    if not until(has_recorded_it, 5, 0):
         undecided("node 0 did not apply the write")
     time.sleep(delay)
     kill(cluster, 0, 1, 2)
