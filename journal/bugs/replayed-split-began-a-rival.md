@@ -8,4 +8,4 @@
 - **Fix:** the command gives the voters of every group's best log. A replica asks those too, and accepts a loss only if its best report names them.
 - **Cost:** if a group's voters change while the command runs, and it then needs a loss accepted, the command must be run again.
 - **Option that lost:** withholding the word from groups that serve would not protect a child that has itself lost two disks.
-- **Tests:** that case.
+- **Tests:** that case, and `store.Splitting.NodesThatReplayItWhileALossIsAccepted...`, which fails every time without the fix.

@@ -1,4 +1,4 @@
-tarn_test(store tarn_store tarn_server tarn_layout tarn_simworld)
+tarn_test(store tarn_store tarn_server tarn_layout tarn_simworld tarn_commands)
 
 foreach(archive nodes moves splits 9c2dd48)
   add_custom_command(TARGET store_test POST_BUILD

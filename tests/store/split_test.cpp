@@ -1,5 +1,7 @@
 // What is under way when groups split. The simulator adds faults to all of this.
 #include "base/layout/layout.hpp"
+#include "cli/loss_plan.hpp"
+#include "store/catalog/placement.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/fixture.hpp"
 
@@ -295,6 +297,43 @@ TEST_F(Splitting, VouchingForVotersThatHaveYetToBearTheChildrenLosesNothing) {
   world.network().latency = 1ms;
   world.run_for(5s);
   EXPECT_THAT(raise(*user, 0, 1), Gives(5));
+}
+
+TEST_F(Splitting, NodesThatReplayItWhileALossIsAcceptedResumeNoChildFromItsFirstState) {
+  grow();
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    ASSERT_THAT(raise(*user, block, 5), Gives(0));
+  world.run_for(2s);
+  cli::Survey survey{.map = map(), .known_map = map()};
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+    crash(node);
+    disk(node).wipe();
+  }
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) start_node(node);
+  world.run_for(2s);
+  for (const auto& [node, server] : servers)
+    survey.nodes.emplace(node, node::NodeStatus{.store = server->status()});
+  for (const GroupId group : catalog::all_groups(survey.map))
+    survey.groups.push_back(cli::survey_group(survey, group));
+  const auto request = cli::plan_loss(survey);
+  ASSERT_THAT(request, IsOk());
+  sim::Process& admin = world.start_client("");
+  for (int time = 0; time < 100; ++time) {
+    for (const auto& [node, server] : servers)
+      net::call(admin, {node}, *request, {}, [](const auto& /*groups*/) {});
+    world.run_for(20ms);
+  }
+  world.run_for(10s);
+  accept_arrays();
+  const Caller caller = connect("");
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    EXPECT_THAT(raise(caller, block, 0), Gives(5));
+  for (const GroupId group : catalog::all_groups(map())) {
+    const auto leads = [&](const auto& up) {
+      return up.second->host().leader_of(group) == up.first;
+    };
+    EXPECT_EQ(std::ranges::count_if(servers, leads), 1) << name_of(group);
+  }
 }
 
 // No entry is kept, so an emptied node gets its replicas from snapshots.
