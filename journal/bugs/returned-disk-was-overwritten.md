@@ -8,6 +8,8 @@
   it doesn't know to be committed. A follower makes the same check before it takes a snapshot of a later epoch. Such a replica casts no new
   doubt, and `--accept-loss` never empties another in its favour. If its group goes back to its history with no loss accepted, that counts as a rollback.
   A disk that has nothing beyond the loss catches up as before.
+- **A second way:** the last replica had the whole log, and not its blobs. The returned disk applied the entry that gave those up, and deleted them
+  (`recovery/returned_disk_loses_blocks_that_were_given_up`). It is now kept if its group still has such a block when it returns.
 - **Cost:** the operator must empty the node. Until then its groups have two replicas, and wait for `tarn recover` if another restarts. A replica whose
   log begins after the loss is kept without knowing whether the entries between were writes.
 - **Options that lost:** stopping the whole node would take replicas from sound groups. Setting its files aside automatically needs room for two stores.

@@ -43,6 +43,10 @@ class ReplicaMachine final : public replication::StateMachine {
     for (const auto& [forebear, last] : family.forebears) descent.forebears.push_back(forebear);
     return descent;
   }
+  bool lacks_data() const override {
+    return std::ranges::any_of(replica_->state().versions().current_blobs(),
+                               [](const auto& block) { return blobs::is_given_up(block.first); });
+  }
 
  private:
   std::shared_ptr<Replica> replica_;

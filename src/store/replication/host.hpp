@@ -105,6 +105,9 @@ class StateMachine {
   // good.
   virtual std::vector<Birth> take_births() { return {}; }
   virtual Descent descent() const { return {}; }
+
+  // Whether it has given up data that its log only names, as no member held that after a loss.
+  virtual bool lacks_data() const { return false; }
 };
 
 // Makes the empty state of a group: for those found on disk, those given to bootstrap(), and those

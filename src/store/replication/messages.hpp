@@ -178,7 +178,9 @@ struct Report {
   bool contradicts = false;  // The asker's log, as the query showed it.
   Sign proof = 0;            // See Raft::is_proof.
   Runs seal;                 // Of its voters, if its node last stopped in order. See seal.hpp.
-  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, proof, seal)
+  bool lacks_data = false;   // That the asker may hold, as its log is from before a loss.
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, proof, seal,
+              lacks_data)
 };
 
 // The sender hears another incarnation of the receiver's replica than this one.

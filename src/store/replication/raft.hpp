@@ -35,6 +35,8 @@ class Raft {
   void hurry();
   void set_can_write(bool can_write) { local_.can_write = can_write; }
   void set_slow(std::vector<NodeId> voters) { local_.slow = std::move(voters); }
+  // See StateMachine::lacks_data.
+  void set_lacks_data(std::function<bool()> lacks_data) { lacks_data_ = std::move(lacks_data); }
   // Gives voters to a replica that has no entries. If `whole`, it has never had any.
   void assume_voters(std::vector<NodeId> voters, bool whole);
   // Whether it has no log, and never had one that it knows of.
@@ -235,6 +237,7 @@ class Raft {
 
   // raft_history.cpp
   bool is_contradicted_by(const Report& report) const;
+  bool lacks_data_of(const Excerpt& log) const;
   bool would_lose_writes_to(const Snapshot& snapshot) const;
   void note_if_astray();
   bool weigh_against_log(NodeId from, const Report& report);
@@ -248,6 +251,7 @@ class Raft {
   void hear_stranger(NodeId from, const Report& report);
 
   const HostOptions& options_;
+  std::function<bool()> lacks_data_ = [] { return false; };
   Incarnation incarnation_;
   std::minstd_rand random_;
   Stamp stamp_;

@@ -5,7 +5,15 @@
 
 namespace tarn::replication {
 
+// A disk from before a loss may hold what was given up, though its log goes no further.
+bool Raft::lacks_data_of(const Excerpt& log) const {
+  return log.commit.index > 0 && epoch_of(log.commit.term) < epoch_of_commit() && lacks_data_();
+}
+
 bool Raft::is_contradicted_by(const Report& report) const {
+  if (report.lacks_data && condition_ > Condition::kDamaged) return true;
+  if (report.condition > Condition::kDamaged && lacks_data_of(report.log)) return true;
+  if (proof_ == kWrittenOff && epoch_of(report.log.commit.term) > epoch_of_commit()) return true;
   return report.contradicts ||
          compare(local_.entries, local_.commit, report.log) == Likeness::kContradictory;
 }

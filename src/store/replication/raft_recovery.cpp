@@ -150,6 +150,7 @@ void Raft::on(NodeId from, const Query& query) {
   Report answer = report(query.asker);
   answer.log = excerpt_of(local_.entries, local_.commit);
   answer.contradicts = contradicts;
+  answer.lacks_data = lacks_data_of(query.log);
   answer.dropped =
       std::max(tombstone_ ? tombstone_->last_for(query.log) : Position{}, latest_of_strangers());
   send(from, std::move(answer));

@@ -10,7 +10,9 @@ Replica::Replica(GroupId group, NodeId self, const HostOptions& options, std::ui
       self_(self),
       applied_(stored.entries.base().index),
       raft_(self, options, seed, std::move(stored)),
-      machine_(std::move(machine)) {}
+      machine_(std::move(machine)) {
+  raft_.set_lacks_data([this] { return machine_->lacks_data(); });
+}
 
 ReplicaStatus Replica::status() const {
   ReplicaStatus status = raft_.status();
