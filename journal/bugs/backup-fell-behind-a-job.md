@@ -9,3 +9,4 @@
 - **Tried:** holding edits back during later passes. Each waits for 3 s at most, which is too short for a large array, and a longer wait would stall the job.
   At first the backup went on giving way to reserved programs while it held such an array, and took over 400 s in
   `backups/backup_fails_beside_a_reserved_job`. A group that meets one now stops giving way.
+- **Left:** an independent test found that a backup goes on giving way if the removed array is one that it need not read. That costs only time and space.

@@ -2,9 +2,9 @@
 
 #include <list>
 
-#include "base/lifetime.hpp"
 #include "base/wait_setting.hpp"
 #include "cli/backup/progress.hpp"
+#include "node/admin_protocol.hpp"
 #include "store/catalog/gather.hpp"
 #include "store/catalog/map_cache.hpp"
 
@@ -224,25 +224,31 @@ Result<std::unique_ptr<Crew>> Crew::open(const os::Path& cluster_file, const os:
   if (!(*store)->connection().user().empty())
     return fault(Code::kDenied, "only the operator's key can back up and restore");
   auto crew = std::make_unique<Crew>(std::move(*store), os::absolute(folder), wait);
-  crew->find_silent_nodes();
+  crew->watch_nodes();
   return crew;
 }
 
-// The first order would otherwise wait for each in turn.
-void Crew::find_silent_nodes() {
-  std::ignore = store_->connection().await<Nothing>([this](const Done<>& done) {
-    const std::vector<catalog::Member> members = store_->map().members;
-    const auto one_done =
-        catalog::gather(members.size(), [done](const Status&) { done(Nothing{}); });
-    for (const catalog::Member& member : members) {
-      net::call(transport(), {member.id}, backup::Watch{},
-                {.patience = kPatienceWithNode, .timeout = kPatienceWithNode},
-                [this, node = member.id, one_done](const auto& reply) {
-                  if (!reply.ok()) suspect_until_[node] = loop().now() + kSuspectFor;
-                  one_done({});
-                });
-    }
-  });
+// Orders would otherwise wait for each in turn.
+void Crew::suspect_unfit_nodes(const Task& then) {
+  const std::vector<catalog::Member> members = store_->map().members;
+  const auto one_done = catalog::gather(members.size(), [then](const Status&) { then(); });
+  for (const catalog::Member& member : members) {
+    const auto judge = [this, node = member.id, one_done](const Result<node::NodeStatus>& status) {
+      if (!status.ok() || status->cut_off || !status->store.log_health.ok() ||
+          status->health.is_set_aside(node))
+        suspect_until_[node] = std::max(suspect_until_[node], loop().now() + kSuspectFor);
+      one_done({});
+    };
+    net::call(transport(), {member.id}, node::GetStatus{},
+              {.patience = kPatienceWithNode, .timeout = kPatienceWithNode},
+              lifetime_.guard(judge));
+  }
+}
+
+void Crew::watch_nodes() {
+  std::ignore = store_->connection().await<Nothing>(
+      [this](const Done<>& done) { suspect_unfit_nodes([done] { done(Nothing{}); }); });
+  repeat(kSuspectFor * 2 / 3, [this] { suspect_unfit_nodes([] {}); });
 }
 
 void Crew::send(NodeId node, std::uint64_t ticket, Buffer order, Done<Buffer> done,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backup/protocol.hpp"
+#include "base/lifetime.hpp"
 #include "cli/store_connection.hpp"
 
 namespace tarn::cli {
@@ -70,7 +71,8 @@ class Crew {
   class Dispatch;
   using Encode = std::function<Buffer(std::size_t)>;
 
-  void find_silent_nodes();
+  void suspect_unfit_nodes(const Task& then);
+  void watch_nodes();
   Result<std::vector<Buffer>> dispatch(const std::vector<std::optional<GroupId>>& groups,
                                        const Encode& encode, const std::string& label);
 
@@ -78,7 +80,8 @@ class Crew {
   std::string folder_;
   Duration wait_;
   std::uint64_t identity_ = 0;
-  std::map<NodeId, Time> suspect_until_;  // After one has failed any order.
+  std::map<NodeId, Time> suspect_until_;  // After one has failed any order, or seemed unfit.
+  Lifetime lifetime_;
 };
 
 }  // namespace tarn::cli
