@@ -216,6 +216,22 @@ TEST(Upload, SparesAReplicaThatIsSetAsideUntilAnotherFails) {
   EXPECT_EQ(cluster[kC].status().blobs_held, 2);
 }
 
+TEST(Upload, SparesAReplicaThatIsSetAsideWhileItsGroupMoves) {
+  for (const bool is_promoted : {false, true}) {
+    Cluster cluster({.stall_after = 1h});
+    for (auto& [id, node] : cluster.nodes) {
+      node.members = {{kA, kB, kC}};
+      (is_promoted ? node.members.voters : node.members.learners).push_back(kD);
+    }
+    cluster.world.avoided = {kC};
+    cluster.nodes[kC].process->slow_down(500ms);
+    const Duration began = cluster.world.now();
+    ASSERT_TRUE(cluster.upload(kA, 1).ok());
+    EXPECT_LT(cluster.world.now() - began, 100ms);
+    for (const NodeId node : {kA, kB, kD}) EXPECT_TRUE(cluster.holds(node, 1));
+  }
+}
+
 TEST(Upload, IsHeldUpOnlyOnceByAPausedReplicaOrAHungDisk) {
   for (const bool paused : {true, false}) {
     Cluster cluster({.lag_bytes = 16 * kSize});

@@ -219,14 +219,14 @@ bool Uploads::is_stalled(const Destination& destination) const {
           replica_.scheduler().now() - destination.progressed >= replica_.options.stall_after);
 }
 
-// A slow node counts as down while two others work, and later repairs what it has missed.
+// A slow node counts as down while a majority of others work, and later repairs what it has missed.
 bool Uploads::can_spare(NodeId node, const replication::Membership& members) const {
-  if (!replica_.transport.avoids(node) || is_changing(members)) return false;
-  return std::ranges::count_if(members.voters, [&](NodeId voter) {
-           const auto found = destinations_.find(voter);
-           return !replica_.transport.avoids(voter) &&
-                  (found == destinations_.end() || !is_stalled(found->second));
-         }) >= 2;
+  if (!replica_.transport.avoids(node)) return false;
+  return replication::most_voters(members, [&](NodeId voter) {
+    const auto found = destinations_.find(voter);
+    return !replica_.transport.avoids(voter) &&
+           (found == destinations_.end() || !is_stalled(found->second));
+  });
 }
 
 // Half of the lag is left for the copies that are on their way already.
@@ -251,7 +251,8 @@ bool Uploads::can_do_with_two(const Spread& spread) const {
 }
 
 bool Uploads::must_wait(const Spread& spread) const {
-  // A member that lacks blobs holds up a change, so then every live one gets its copy first.
+  // A member that lacks blobs holds up a change, so then each gets its copy first, unless it counts
+  // as down.
   const bool changing = std::ranges::any_of(spread.views, is_changing);
   const CallId& call = spread.key.id.call;
   return std::ranges::any_of(spread.targets, [&](const auto& target) {
@@ -260,7 +261,7 @@ bool Uploads::must_wait(const Spread& spread) const {
     const bool lags =
         is_pending || target.second.state == Target::State::kPutOff || destination.has_arrears();
     if (!lags || is_stalled(destination)) return false;
-    if (!changing && replica_.transport.avoids(target.first)) return false;
+    if (replica_.transport.avoids(target.first)) return false;
     const auto oldest = destination.lag_copies.lower_bound(CallId{.session = call.session});
     return changing ||
            (is_pending &&
