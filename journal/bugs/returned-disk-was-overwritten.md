@@ -10,6 +10,10 @@
   A disk that has nothing beyond the loss catches up as before.
 - **A second way:** the last replica had the whole log, and not its blobs. The returned disk applied the entry that gave those up, and deleted them
   (`recovery/returned_disk_loses_blocks_that_were_given_up`). It is now kept if its group still has such a block when it returns.
+- **An independent test of the fix found two bugs.** A child that an emptied node bore by replaying a split passed for a returned disk
+  (`recovery/empty_disk_passes_for_a_returned_one`), and now never does. And after a split, the steps to keep the disk's history resumed the later
+  children, which erased it (`recovery/keeping_a_returned_disk_after_a_split_erases_it`). That node now gives those up, and the command refuses
+  while any other has them.
 - **Cost:** the operator must empty the node. Until then its groups have two replicas, and wait for `tarn recover` if another restarts. A replica whose
   log begins after the loss is kept without knowing whether the entries between were writes.
 - **Options that lost:** stopping the whole node would take replicas from sound groups. Setting its files aside automatically needs room for two stores.

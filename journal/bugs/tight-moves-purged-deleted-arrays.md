@@ -6,6 +6,8 @@
   reported a nearly full disk, on which the catalog purges deleted arrays.
 - **Fix:** the sum for a rebuild or a drain leaves an eighth of each disk free. A node's report leaves out replicas that the map doesn't yet,
   or no longer, place on it.
+- **The first fix stopped a machine's replacement** in a cluster that was 88% full, as an independent test showed
+  (`operate/same_size_replacement_never_ends`). One full disk stops no write, so the sum now lets one heir use all of its disk.
 - **Cost:** a rebuild that would fill disks beyond seven eighths leaves some groups on two replicas, and such a drain stops, until there is more room.
 - **What stays:** a new node that finished moves leave seven eighths full has deleted arrays purged, as any other does.
 - **Tests:** those cases. `catalog.Planner.FillsNoDiskForARepairThatCannotEnd` had required that a rebuild may use whole disks, and now requires the margin.

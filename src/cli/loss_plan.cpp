@@ -133,22 +133,29 @@ std::vector<NodeId> holders_of_later_splits(const Survey& survey) {
 }
 
 // Groups that have come of the other history must begin again, from their forebear's blocks.
-Status overrule_offspring(const Survey& survey, GroupId parent, Overruled& overruled) {
+// If `only_on` is set, no other node gives up a log.
+Status overrule_offspring(const Survey& survey, GroupId parent, std::optional<NodeId> only_on,
+                          Overruled& overruled) {
   const catalog::GroupRange children = catalog::children_of(survey.map, parent);
   for (std::uint32_t id = children.first; id < children.end(); ++id) {
     const GroupId child{id};
-    if (survey_group(survey, child).leader) {
-      return fault(Code::kDenied,
-                   "nothing changed, as {} has split since the rollback, and {} still serves what "
-                   "was written since. Put the emptied nodes' folders back. Or stop {} together, "
-                   "move their folders aside, start them on empty ones and repeat this command. "
-                   "That also loses any other group that only they hold",
-                   tarn::name_of(parent), tarn::name_of(child),
-                   name_of(holders_of_later_splits(survey)));
+    bool must_stay = survey_group(survey, child).leader.has_value();
+    for (const auto& [node, log] : reports_on(survey, child)) {
+      if (log.last_index == 0 || log.is_astray) continue;
+      overruled[node].push_back(child);
+      must_stay = must_stay || only_on.value_or(node) != node;
     }
-    for (const auto& [node, log] : reports_on(survey, child))
-      if (log.last_index > 0 && !log.is_astray) overruled[node].push_back(child);
-    if (Status later = overrule_offspring(survey, child, overruled); !later.ok()) return later;
+    if (must_stay) {
+      return fault(
+          Code::kDenied,
+          "nothing changed, as {} has split since some of its writes were lost, and {} still "
+          "has what was written since. Put the emptied nodes' folders back. Or stop {} together, "
+          "move their folders aside, start them on empty ones and repeat this command. "
+          "That also loses any other group that only they hold",
+          tarn::name_of(parent), tarn::name_of(child), name_of(holders_of_later_splits(survey)));
+    }
+    if (Status later = overrule_offspring(survey, child, only_on, overruled); !later.ok())
+      return later;
   }
   return {};
 }
@@ -184,10 +191,11 @@ Result<Overruled> plan_overruling(const Survey& survey) {
       }
       overruled[node].push_back(group.id);
     }
-    if (proof->second.is_written_off ||
-        !survey.nodes.at(proof->first)->store.undivided.contains(group.id))
-      continue;
-    if (Status later = overrule_offspring(survey, group.id, overruled); !later.ok()) return later;
+    if (!survey.nodes.at(proof->first)->store.undivided.contains(group.id)) continue;
+    // The node may have caught up with the children, and can't be emptied of those alone.
+    const auto only_on = proof->second.is_written_off ? std::optional(proof->first) : std::nullopt;
+    if (Status later = overrule_offspring(survey, group.id, only_on, overruled); !later.ok())
+      return later;
   }
   return overruled;
 }

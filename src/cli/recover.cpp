@@ -115,8 +115,8 @@ Result<Survey> overrule_rivals(Connection& connection) {
       const server::ForceRecovery request{.accept_loss = true, .overruled = groups};
       if (const auto reply = connection.ask_each({node}, request).at(node); !reply.ok())
         return fault(reply.code(), "{}: {}", name_of({node}), reply.status().message);
-      fmt::print("In {} groups, {} gives up what was written since the rollback.\n", groups.size(),
-                 name_of({node}));
+      fmt::print("In {} groups, {} gives up what was written in the later history.\n",
+                 groups.size(), name_of({node}));
     }
   }
 }

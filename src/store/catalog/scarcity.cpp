@@ -49,13 +49,19 @@ std::uint64_t room_lacking(const ClusterMap& map, const Usages& usages,
     }
     needed += std::min(going, takers) * bytes;
   }
+  // One full disk stops no write, so one heir may use its margin, as a machine's successor must.
+  std::uint64_t widest_margin = 0;
   for (const auto& [node, heir] : heirs) {
     const storage::Usage& usage = usages.at(node);
-    const std::uint64_t room =
-        usage.room ? *usage.room - std::min(*usage.room, usage.margin) : heir.offered;
-    needed -= std::min({needed, heir.offered, std::min(room, heir.offered) + heir.copied});
+    const auto taken = [&, &heir = heir](std::uint64_t margin) {
+      const std::uint64_t room =
+          usage.room ? *usage.room - std::min(*usage.room, margin) : heir.offered;
+      return std::min(heir.offered, std::min(room, heir.offered) + heir.copied);
+    };
+    needed -= std::min(needed, taken(usage.margin));
+    widest_margin = std::max(widest_margin, taken(0) - taken(usage.margin));
   }
-  return needed;
+  return needed - std::min(needed, widest_margin);
 }
 
 }  // namespace tarn::catalog

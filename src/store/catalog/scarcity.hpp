@@ -14,8 +14,8 @@ using Usages = std::map<NodeId, storage::Usage>;  // Of the nodes that answer.
 std::uint64_t bytes_to_copy(const ClusterMap& map, const Usages& usages, GroupId group,
                             NodeId node);
 
-// At least this many bytes of the `unwanted` nodes' replicas fit nowhere, unless a disk is left
-// nearly full. A replica that no node may take anyway doesn't count.
+// At least this many bytes of the `unwanted` nodes' replicas fit nowhere, unless several disks are
+// left nearly full. A replica that no node may take anyway doesn't count.
 std::uint64_t room_lacking(const ClusterMap& map, const Usages& usages,
                            const std::set<NodeId>& unwanted);
 

@@ -237,6 +237,7 @@ class Raft {
 
   // raft_history.cpp
   bool is_contradicted_by(const Report& report) const;
+  bool contradicts(const Excerpt& log) const;
   bool lacks_data_of(const Excerpt& log) const;
   bool would_lose_writes_to(const Snapshot& snapshot) const;
   void note_if_astray();

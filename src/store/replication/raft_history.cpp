@@ -5,6 +5,15 @@
 
 namespace tarn::replication {
 
+// A child that an emptied node has borne by replaying a split has no write of its own to lose.
+bool Raft::contradicts(const Excerpt& log) const {
+  const Entries& entries = local_.entries;
+  const bool is_only_replayed = condition_ == Condition::kDamaged &&
+                                entries.last() == entries.base() && entries.base().term == 1;
+  if (is_only_replayed && epoch_of(log.commit.term) > 0) return false;
+  return compare(entries, local_.commit, log) == Likeness::kContradictory;
+}
+
 // A disk from before a loss may hold what was given up, though its log goes no further.
 bool Raft::lacks_data_of(const Excerpt& log) const {
   return log.commit.index > 0 && epoch_of(log.commit.term) < epoch_of_commit() && lacks_data_();
@@ -14,8 +23,7 @@ bool Raft::is_contradicted_by(const Report& report) const {
   if (report.lacks_data && condition_ > Condition::kDamaged) return true;
   if (report.condition > Condition::kDamaged && lacks_data_of(report.log)) return true;
   if (proof_ == kWrittenOff && epoch_of(report.log.commit.term) > epoch_of_commit()) return true;
-  return report.contradicts ||
-         compare(local_.entries, local_.commit, report.log) == Likeness::kContradictory;
+  return report.contradicts || contradicts(report.log);
 }
 
 // The reports that it recovered on may have been made just before its group accepted a loss.
@@ -23,27 +31,25 @@ bool Raft::would_lose_writes_to(const Snapshot& snapshot) const {
   if (epoch_of(snapshot.position.term) <= epoch_of_commit()) return false;
   Entries theirs;
   theirs.reset(snapshot.position, {}, snapshot.lineage);
-  return compare(local_.entries, local_.commit, excerpt_of(theirs, snapshot.position.index)) ==
-         Likeness::kContradictory;
+  return contradicts(excerpt_of(theirs, snapshot.position.index));
 }
 
 // Gives whether the report must be ignored, as the two logs are not of one history.
 bool Raft::weigh_against_log(NodeId from, const Report& report) {
-  const bool contradicts = is_contradicted_by(report);
+  const bool is_rival = is_contradicted_by(report);
   // Of a majority that has caught up, one has whatever was committed.
   const bool lacks_commit = report.condition == Condition::kTrusted &&
                             std::pair(epoch_of(report.log.last.term), report.log.last.index) <
                                 std::pair(epoch_of_commit(), local_.commit);
   recovery_->against.erase(from);
-  if (!recovery_->verdict && report.condition >= Condition::kIntact &&
-      (contradicts || lacks_commit))
+  if (!recovery_->verdict && report.condition >= Condition::kIntact && (is_rival || lacks_commit))
     recovery_->against[from] = epoch_of(report.log.commit.term);
   recovery_->rivals.erase(from);
-  if (contradicts && report.condition >= Condition::kIntact) {
+  if (is_rival && report.condition >= Condition::kIntact) {
     recovery_->rivals[from] = report;
     for (const NodeId voter : report.members.voters) recovery_->survey.include(voter);
   }
-  return contradicts || is_astray();
+  return is_rival || is_astray();
 }
 
 bool Raft::is_disputed() const {

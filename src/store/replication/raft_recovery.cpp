@@ -135,10 +135,9 @@ void Raft::recover_again(NodeId peer) {
 }
 
 void Raft::on(NodeId from, const Query& query) {
-  const bool contradicts =
-      compare(local_.entries, local_.commit, query.log) == Likeness::kContradictory;
+  const bool is_rival = contradicts(query.log);
   // Its reports must not let both its own voters and later members resume, each on their own log.
-  if (!contradicts && is_stranger_ahead(from, query.log)) {
+  if (!is_rival && is_stranger_ahead(from, query.log)) {
     if (may_be_resuming()) return;
     if (recovery_ && !recovery_->verdict) {
       recovery_->strangers[from] = query.log.commit;
@@ -149,7 +148,7 @@ void Raft::on(NodeId from, const Query& query) {
   note_incarnation(from, query.asker);
   Report answer = report(query.asker);
   answer.log = excerpt_of(local_.entries, local_.commit);
-  answer.contradicts = contradicts;
+  answer.contradicts = is_rival;
   answer.lacks_data = lacks_data_of(query.log);
   answer.dropped =
       std::max(tombstone_ ? tombstone_->last_for(query.log) : Position{}, latest_of_strangers());
