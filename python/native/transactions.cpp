@@ -123,6 +123,10 @@ void define_transactions(const Scope& module) {
              self.origin->renew(*now.origin);
              return SharedOrigin{self.origin->next};
            })
+      .def("can_be_checked",
+           [](const SharedOrigin& self) {
+             return call(Effect::kReads, [self] { return self.origin->can_be_checked(); });
+           })
       .def("is_unchanged", [](const SharedOrigin& self) {
         return call(Effect::kReads, [self] { return self.origin->is_unchanged(); });
       });

@@ -80,9 +80,9 @@ def writing_to(array: _native.Handle) -> Iterator[None]:
     held = [one for one in _noted.by_name.get(array.name, ()) if one.native.id == array.id]
     current: list[State] = []
     with contextlib.suppress(Error):  # They will conflict, but the write needs none of this.
-        current = [
-            state for state in {one.state for one in held} if state.first_read.is_unchanged()
-        ]
+        if held and held[0].native.can_be_checked():
+            states = {one.state for one in held}
+            current = [state for state in states if state.first_read.is_unchanged()]
     write = _noted.write = _native.OwnWrite(current[0].first_read) if current else None
     try:
         yield

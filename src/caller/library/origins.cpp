@@ -104,6 +104,16 @@ bool Origin::is_unchanged() {
   return true;
 }
 
+bool Origin::can_be_checked() const {
+  const auto now = Outset::now();
+  const auto map = program(kCheckingOrigins).connection->map();
+  const auto heard = store::inherited({.since = now->applied}, *map).since;
+  return std::ranges::all_of(claims, [&](const Unwritten& claim) {
+    return std::ranges::all_of(store::inherited(*claim, *map).since,
+                               [&](const auto& one) { return heard.contains(one.first); });
+  });
+}
+
 void Origin::renew(const Origin& now) {
   next.reset(
       new Origin{array, now.claims, outset, first_claims, ended, now.ended, now.state.load()});

@@ -53,6 +53,8 @@ struct Origin {
   std::shared_ptr<Origin> next;                  // It may be read only once this one is waived.
 
   bool is_unchanged();
+  // Whether all the array's groups answer. It doesn't wait long.
+  bool can_be_checked() const;
   // Waives it for `next`. Only its own thread has written the array, which is `now` so.
   void renew(const Origin& now);
 };
