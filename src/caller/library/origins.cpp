@@ -47,7 +47,9 @@ std::uint64_t next_tick() {
 
 std::shared_ptr<const Outset> Outset::now() {
   static constexpr auto kPatience = std::chrono::seconds(2);
-  static constexpr auto kGlance = std::chrono::milliseconds(200);
+  static constexpr std::array kGlances{std::chrono::milliseconds(200),
+                                       std::chrono::milliseconds(400),
+                                       std::chrono::milliseconds(800)};
   const auto outset = std::make_shared<Outset>(Outset{next_tick()});
   const auto ask_groups = [outset](store::Client& store, Done<> done) {
     const auto waiter = std::make_shared<Done<>>(std::move(done));
@@ -68,12 +70,13 @@ std::shared_ptr<const Outset> Outset::now() {
         if (awaited->empty()) end();
       });
     }
-    store.cluster().scheduler().after(kGlance, [&cluster = store.cluster(), awaited, end] {
+    const auto glance = [&cluster = store.cluster(), awaited, end] {
       std::erase_if(*awaited, [&](GroupId group) {
         return seems_down(cluster, group) && silent.insert(group).second;
       });
       if (awaited->empty()) end();
-    });
+    };
+    for (const auto delay : kGlances) store.cluster().scheduler().after(delay, glance);
     store.cluster().scheduler().after(kPatience, [awaited, end] {
       silent.merge(*awaited);
       end();
