@@ -14,6 +14,10 @@
   (`recovery/empty_disk_passes_for_a_returned_one`), and now never does. And after a split, the steps to keep the disk's history resumed the later
   children, which erased it (`recovery/keeping_a_returned_disk_after_a_split_erases_it`). That node now gives those up, and the command refuses
   while any other has them.
+- **It also found that the disk's catalog caught up,** if only blocks had been lost (`recovery/keeping_a_returned_disk_erases_a_replaced_array`). An
+  array that had been removed since was then deleted from the kept history too. A replica that has missed a loss now waits three ticks for the disk's
+  others to compare their logs, and is kept if any of them is.
+- **What stays:** a catalog that lost nothing, or that has caught up before the lost groups' nodes answer, keeps its removals whichever history is chosen.
 - **Cost:** the operator must empty the node. Until then its groups have two replicas, and wait for `tarn recover` if another restarts. A replica whose
   log begins after the loss is kept without knowing whether the entries between were writes.
 - **Options that lost:** stopping the whole node would take replicas from sound groups. Setting its files aside automatically needs room for two stores.

@@ -53,7 +53,8 @@ void confirm(Cluster& cluster, const CallId& call, const Dispersal& dispersal, b
     if (cluster.map().last_loss.version <= dispersal.map_version) return done(applied);
     // The groups finish a removal that the catalog has lost.
     const bool is_in_catalog = dispersal.groups.contains(number(kCatalogGroup));
-    if (is_in_catalog && call.group == kCatalogGroup) {
+    const bool has_writes = dispersal.groups.runs().size() > 1;
+    if (is_in_catalog && call.group == kCatalogGroup && !(applied && has_writes)) {
       if (applied || replication::epoch_of(cluster.map().version) ==
                          replication::epoch_of(dispersal.map_version))
         return done(applied);
@@ -174,8 +175,10 @@ void Calls::send_edit(const CallId& call, catalog::Edit edit, const Done<catalog
   if (std::holds_alternative<catalog::Publish>(edit) ||
       std::holds_alternative<catalog::EndCopy>(edit))
     dispersal = Dispersal{cluster_.map().version};
-  if (removes)
+  if (removes || !replaced.empty())
     dispersal.emplace(Dispersal{cluster_.map().version}).groups.add(number(kCatalogGroup));
+  for (std::uint32_t group = 0; !replaced.empty() && group < cluster_.map().groups.size(); ++group)
+    dispersal->groups.add(group);
   send_once(
       catalog::Change{.call = call, .edit = std::move(edit)},
       [=, this](const Result<catalog::Outcome>& outcome) {

@@ -445,8 +445,11 @@ class NodeHost final : public Host {
 
   void tick_after(Duration delay) {
     scheduler_.after(delay, lifetime_.guard([this] {
+      const bool is_written_off = std::ranges::any_of(
+          replicas_, [](const auto& item) { return item.second->raft().holds_lost_writes(); });
       for (const auto& [group, replica] : replicas_) {
         Raft& raft = touch(group)->raft();
+        raft.set_disk_written_off(is_written_off);
         std::vector<NodeId> slow;
         std::ranges::copy_if(
             raft.entries().members().voters, std::back_inserter(slow),

@@ -35,6 +35,9 @@ class Raft {
   void hurry();
   void set_can_write(bool can_write) { local_.can_write = can_write; }
   void set_slow(std::vector<NodeId> voters) { local_.slow = std::move(voters); }
+  // Whether any replica on its disk holds_lost_writes(). All that are from before a loss are then
+  // kept, as writes are of no use without the catalog and the other blocks of their time.
+  void set_disk_written_off(bool is_it) { is_disk_written_off_ = is_it; }
   // See StateMachine::lacks_data.
   void set_lacks_data(std::function<bool()> lacks_data) { lacks_data_ = std::move(lacks_data); }
   // Gives voters to a replica that has no entries. If `whole`, it has never had any.
@@ -99,6 +102,8 @@ class Raft {
   // Whether it has been found astray. It then stays as it is, through restarts and accepted losses,
   // until its group resumes from this very history.
   bool is_proof() const { return proof_ != 0; }
+  // Whether it has been found to have what an accepted loss gave up.
+  bool holds_lost_writes() const;
   // The sign of a rollback: its own log is astray, or one that holds up its recovery is, or its
   // group has gone back to before an accepted loss.
   Sign lost_history() const;
@@ -140,6 +145,7 @@ class Raft {
     std::map<NodeId, Position> strangers;
     bool is_of_copy = false;
     std::int64_t ticks_of_two_ages = 0;
+    std::optional<std::int64_t> ticks_since_loss_was_heard_of;
   };
 
   // A voter has restarted since this replica caught up, and has yet to show that it has `commit`.
@@ -237,6 +243,8 @@ class Raft {
 
   // raft_history.cpp
   bool is_contradicted_by(const Report& report) const;
+  bool has_missed_loss_in(const Excerpt& log) const;
+  bool awaits_rest_of_disk(const Report& report);
   bool contradicts(const Excerpt& log) const;
   bool lacks_data_of(const Excerpt& log) const;
   bool would_lose_writes_to(const Snapshot& snapshot) const;
@@ -281,6 +289,7 @@ class Raft {
   std::deque<Write> writes_;
 
   Sign proof_;
+  bool is_disk_written_off_ = false;
   Sign undone_loss_ = 0;  // Set once a log that was written off has resumed with no loss accepted.
   // Replicas that start together find the same rollback, which must cast its doubt only once.
   Sign next_sign_;

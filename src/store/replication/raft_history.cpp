@@ -5,12 +5,33 @@
 
 namespace tarn::replication {
 
+bool Raft::has_missed_loss_in(const Excerpt& log) const {
+  return recovery_ && !recovery_->verdict && condition_ > Condition::kDamaged &&
+         local_.commit > 0 && epoch_of(log.commit.term) > epoch_of_commit();
+}
+
+// The disk's other replicas are comparing their logs too, and the host tells of that at its ticks.
+bool Raft::awaits_rest_of_disk(const Report& report) {
+  constexpr int kTicksToCompare = 3;
+  if (!has_missed_loss_in(report.log)) return false;
+  auto& ticks = recovery_->ticks_since_loss_was_heard_of;
+  ticks = ticks.value_or(0);
+  return *ticks < kTicksToCompare;
+}
+
+bool Raft::holds_lost_writes() const {
+  const auto is_later = [this](const auto& voter) { return voter.second > epoch_of_commit(); };
+  return proof_ == kWrittenOff ||
+         (is_disputed() && std::ranges::any_of(recovery_->against, is_later));
+}
+
 // A child that an emptied node has borne by replaying a split has no write of its own to lose.
 bool Raft::contradicts(const Excerpt& log) const {
   const Entries& entries = local_.entries;
   const bool is_only_replayed = condition_ == Condition::kDamaged &&
                                 entries.last() == entries.base() && entries.base().term == 1;
   if (is_only_replayed && epoch_of(log.commit.term) > 0) return false;
+  if (is_disk_written_off_ && has_missed_loss_in(log)) return true;
   return compare(entries, local_.commit, log) == Likeness::kContradictory;
 }
 

@@ -63,6 +63,7 @@ Tombstone Raft::tombstone() const {
 
 void Raft::tick_recovery() {
   note_if_astray();
+  if (auto& ticks = recovery_->ticks_since_loss_was_heard_of) ++*ticks;
   recovery_->survey.age_reports();
   recovery_->survey.record(local_.self, local_.term, report(incarnation_));
   const Survey& survey = recovery_->survey;
@@ -178,7 +179,7 @@ void Raft::on_report(NodeId from, Term term, Report report) {
   const bool is_ignored = weigh_against_log(from, report) && (is_proof() || !survey.accepts_loss());
   if (const auto known = recovery_->strangers.find(from); known != recovery_->strangers.end())
     known->second = is_ignored ? Position{} : report.log.commit;
-  if (is_ignored) return;
+  if (is_ignored || awaits_rest_of_disk(report)) return;
   const std::set<NodeId> asked = survey.nodes_to_ask();
   survey.record(from, term, std::move(report));
   for (const NodeId node : survey.nodes_to_ask()) {
