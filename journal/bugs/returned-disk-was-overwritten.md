@@ -17,6 +17,7 @@
 - **It also found that the disk's catalog caught up,** if only blocks had been lost (`recovery/keeping_a_returned_disk_erases_a_replaced_array`). An
   array that had been removed since was then deleted from the kept history too. A replica that has missed a loss now waits three ticks for the disk's
   others to compare their logs, and is kept if any of them is.
+- **And `tarn status` named a node of each history** if two disks came back in turn (`recovery/two_returned_disks_name_both_histories`). It now names the third.
 - **What stays:** a catalog that lost nothing, or that has caught up before the lost groups' nodes answer, keeps its removals whichever history is chosen.
 - **Cost:** the operator must empty the node. Until then its groups have two replicas, and wait for `tarn recover` if another restarts. A replica whose
   log begins after the loss is kept without knowing whether the entries between were writes.

@@ -311,23 +311,22 @@ std::string explain_copies(const std::vector<NodeId>& nodes) {
 
 std::string describe_rollback(const Survey& survey) {
   std::vector<NodeId> nodes;
-  bool is_rollback = false;
+  std::vector<NodeId> written_off;
   for (const auto& [node, status] : survey.nodes) {
     if (!status.ok()) continue;
     for (const replication::ReplicaStatus& replica : status->store.replicas) {
-      if (!replica.is_astray) continue;
-      nodes.push_back(node);
-      is_rollback |= !replica.is_written_off;
+      if (replica.is_astray) (replica.is_written_off ? written_off : nodes).push_back(node);
     }
   }
-  if (nodes.empty()) return {};
-  if (!is_rollback) {
+  if (nodes.empty() && written_off.empty()) return {};
+  // With both kinds, a second disk may have come back and made a majority with the first.
+  if (nodes.empty()) {
     return fmt::format(
         "disks are back after their loss was accepted, and some saved writes are left only on {}. "
         "They are kept, and their groups lack that replica. To go on without those writes, move "
         "that folder aside and start its node on an empty one. See \"If a lost disk comes back\" "
         "in docs/operate/failures.md",
-        name_of(nodes));
+        name_of(written_off));
   }
   return fmt::format(
       "disks were rolled back, and some saved writes are left only on {}. So every array was put "

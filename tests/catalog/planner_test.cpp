@@ -172,6 +172,23 @@ void split_if_due(Roster& roster) {
   for (const GroupId group : std::set(roster.map().splits.under_way)) roster.finish_split(group);
 }
 
+// A loss has resumed it there, and the map can't reach it until that move has ended.
+TEST(Planner, LetsTheMapFollowARetiredGroupToOtherNodes) {
+  Roster roster = roster_of(std::vector(3, 1));
+  for (int node = 3; node < 12; ++node) ASSERT_TRUE(roster.change({member_on(node, node)}).ok());
+  split_if_due(roster);
+  settle(roster);
+  std::vector<NodeId> elsewhere;
+  for (const Member& member : roster.map().members) {
+    if (elsewhere.size() < 3 && std::ranges::count(roster.map().groups[0], member.id) == 0)
+      elsewhere.push_back(member.id);
+  }
+  for (const auto& heir : std::span(roster.map().groups).subspan(6, 4))
+    ASSERT_FALSE(std::ranges::is_permutation(heir, elsewhere));
+  roster.start(roster.map().version, {{GroupId{0}, elsewhere}});
+  EXPECT_FALSE(plan_moves(roster.map(), {}).contains(GroupId{0}));
+}
+
 std::span<const std::vector<NodeId>> last_tier_of(const ClusterMap& map) {
   return std::span(map.groups).subspan(map.last_tier().first);
 }

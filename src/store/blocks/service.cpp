@@ -430,9 +430,10 @@ std::map<GroupId, Estate> Service::estates() const {
 }
 
 void Service::begin_from(GroupId forebear, GroupId heir, std::vector<NodeId> voters) {
-  bequeath(*parts_->members.at(forebear).replica, heir, std::move(voters),
-           [&host = parts_->node.host](const Result<replication::Birth>& birth) {
-             if (birth.ok()) host.begin_again(*birth);
+  const auto replica = parts_->members.at(forebear).replica;
+  bequeath(*replica, heir, std::move(voters),
+           [&host = parts_->node.host, replica](const Result<replication::Birth>& birth) {
+             if (birth.ok()) host.begin_again(*birth, estate_of(*replica).is_undivided);
            });
 }
 

@@ -255,6 +255,10 @@ class Planner {
     const auto shared = [&](const Replicas& nodes) {
       return std::ranges::count_if(nodes, [&](NodeId node) { return contains(own, node); });
     };
+    // After a loss the map may be following the group, which nobody could reach if it turned back.
+    if (shared(replicas_of(map_, group)) == 0 &&
+        std::ranges::all_of(own, [&](NodeId node) { return usable(node); }))
+      return;
     const Replicas* best = nullptr;
     const GroupRange heirs = heirs_of(map_, group);
     for (std::uint32_t heir = heirs.first; heir < heirs.end(); ++heir) {

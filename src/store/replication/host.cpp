@@ -115,8 +115,11 @@ class NodeHost final : public Host {
     touch_or_add(group).raft().assume_voters(std::move(voters), false);
   }
 
-  void begin_again(const Birth& birth) override {
-    touch_or_add(birth.group).be_born(birth, Condition::kDamaged);
+  void begin_again(const Birth& birth, bool is_undivided) override {
+    Replica& heir = touch_or_add(birth.group);
+    if (heir.raft().is_unborn() ||
+        (is_undivided && epoch_of(heir.raft().tombstone().last.term) == 0))
+      heir.be_born(birth, Condition::kDamaged);
   }
 
   void replace_voters(GroupId group, std::vector<NodeId> voters) override {

@@ -291,9 +291,11 @@ class Host {
   // all of them have one, force_recovery(true) begins the group again with nothing in it.
   virtual void begin_again(GroupId group, std::vector<NodeId> voters) = 0;
 
-  // Or else one of them begins it with this state, and calls the others' replicas into being. It
-  // may have held the group before, and dropped it.
-  virtual void begin_again(const Birth& birth) = 0;
+  // Or else one of them begins it with this state, and calls the others' replicas into being. A
+  // node that has dropped the group does so only if `is_undivided`, which says that the forebear
+  // has not borne it, and if it was never begun in this way. What it dropped was then of another
+  // history.
+  virtual void begin_again(const Birth& birth, bool is_undivided) = 0;
 
   // For a group whose best log, the one here, has voters that will never vote again: gives it these
   // in their place. Once all have a replica, force_recovery(true) resumes the group from that log.
