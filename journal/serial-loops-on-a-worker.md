@@ -30,7 +30,7 @@ Release 0.3.0 also ran serial loops on a worker, but had no other place for them
 
 - A loop in the program that fails keeps its changes to variables, and its error says so (`engine/failure_in_the_program_keeps_variables`). It also still fails if it loses its locks and meets a
   conflict. In general no design can mend that, as the body may have read a pipe. A body that only calls `gmtime` or an unlisted function
-  is [first tried on a worker](bugs/gmtime-kept-a-failed-loops-variables.md), but not once it has succeeded within a step: each try there costs a replay.
+  is [first tried on a worker](bugs/gmtime-kept-a-failed-loops-variables.md), but not once it has succeeded: each try costs new workers.
   A trial program put its own static data back after such a failure. Its counter then read 0 beside a file of eight records. After a body that closed the file before it threw, it died of a double free.
 - After `OutcomeUnknown` the changes stay, as before, whatever `settle` then says.
 - A crash in the program runs no destructor, so a mutex that the body held stays locked. A crash on another thread, or in an OpenMP region, still ends the program.

@@ -5,8 +5,8 @@
 - **Cause:** a worker gave up at the first call that fills one of the C library's buffers, so the loop failed in the program, where nothing is undone.
 - **Fix:** a serial loop's worker goes on with its own buffer. A failure there stands. After a success the loop runs in the program, which so gets the buffer's contents.
 - **Not chosen:** to put the program's variables back. A restored pointer to a stream that the body has closed would crash a right program.
-- **Again:** after one success the loop went straight to the program, so its second failure kept variables though its first had not. Outside a step, it is now tried on a worker at every call.
-- **What stays:** it still goes straight there once it has succeeded within a step, where each dropped try would replay all earlier loops. So does a body that uses a file, or `strtok` (`engine/failure_in_the_program_keeps_variables`).
+- **Tried:** a try on a worker at every call outside a step. Later failures then kept no variable, but each try replaces the program's workers. A small loop took 45 ms for under 1,
+  and an independent test found that another thread's step never ended, and that `tarn cancel` missed the program, whose ID kept changing. So it was undone (`engine/repeated_serial_loop_replaces_the_workers`).
+- **What stays:** after one success, that loop goes straight to the program. So does a body that uses a file, or `strtok` (`engine/failure_in_the_program_keeps_variables`).
 - **Test:** `engine/failed_loop_that_splits_times_keeps_no_variable`.
-- **A test that changed:** `bodies/bad_index_in_a_serial_region` needs a failure in the program, so the success before it is now within a step.
-- **Cost:** each success outside a step runs twice, and starts new workers. A long loop's first runs three times. A loop of ten iterations took 45 ms a call, from under 1 ms.
+- **Cost:** such a loop's first success runs twice, or three times if it is long.

@@ -187,12 +187,9 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
   if (std::optional<process_state::Collected>& collected = *result) {
     outcome.thread = collected->left.state;
     outcome.statics = std::move(collected->statics);
-    if (collected->left.has_unseen_state || collected->left.has_used_files) {
+    if (collected->left.has_unseen_state || collected->left.has_used_files ||
+        (!message.job.is_replay && ambient::has_made_foreign_call()))
       outcome.status = {Code::kNeedsSerial};
-    } else if (!message.job.is_replay && ambient::has_made_foreign_call()) {
-      outcome.status = {Code::kNeedsSerial};
-      outcome.status.subject = ambient::kMadeForeignCall;
-    }
     if (segments::divide(message)) segments::conclude(launch, collected->left, outcome);
   }
 }

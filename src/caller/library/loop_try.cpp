@@ -50,9 +50,6 @@ Status LoopTry::run(Task task) {
     program_.serial_kernels.rule_out(form_->job.kernel, loops::SerialWay::kOnOneWorker);
     return run_here(task, *form_);
   }
-  // In a step, each try that is dropped costs a replay.
-  if (result.code() == Code::kRunsInCaller && drafted.ok() && may_run_here_)
-    program_.serial_kernels.rule_out(form_->job.kernel, loops::SerialWay::kOnOneWorker);
   if (result.code() == Code::kRunsInCaller) return run_here(task, *form_);
   if (!result.ok()) return result.status();
   draft_->restore_output(*result);

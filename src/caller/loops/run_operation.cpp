@@ -8,7 +8,6 @@
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/serial_verdict.hpp"
 #include "caller/loops/transfers.hpp"
-#include "process_state/ambient/foreign_calls.hpp"
 #include "process_state/globals/writes.hpp"
 
 namespace tarn::loops {
@@ -141,9 +140,6 @@ Outcome run_serially(WorkerGroup& workers, const Operation& operation, std::uint
     if (outcome.status.code != Code::kNeedsSerial) return outcome;
     return {.failure = worker::Failure{0, outcome.status.message}};
   }
-  // The next call is tried here again, where a failure changes no variable.
-  if (!is_divided && outcome.status.subject == ambient::kMadeForeignCall)
-    return {.status = {Code::kRunsInCaller}};
   if (Index iteration = 0; is_divided || !absl::SimpleAtoi(outcome.status.subject, &iteration) ||
                            !kernels.note_need(operation.job.kernel, iteration))
     kernels.rule_out(operation.job.kernel, way);

@@ -4,9 +4,6 @@
 
 namespace tarn::ambient {
 
-// The subject of kNeedsSerial, if a worker has run the whole loop and nothing else was amiss.
-inline constexpr const char* kMadeForeignCall = "a call";
-
 // In a worker, after all other redirections and before any body runs.
 void watch_foreign_calls();
 

@@ -17,7 +17,7 @@ void test() {
   };
   fails("a bad index on a worker", "out of bounds", [=] { shift(1); });
   compare("iterations that count", visits, 0);
-  tarn::step([=] { shift(0); });  // It goes straight to the program from now on.
+  shift(0);
   visits = 0;
   fails("a bad index in the program", "out of bounds", [=] { shift(1); });
   compare("iterations begun", visits, 1);

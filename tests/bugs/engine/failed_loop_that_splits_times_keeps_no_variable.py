@@ -9,7 +9,7 @@ built = program(
 long days = 0;
 template <class Day>
 void count(Index length, Day day) {
-  for (const Index bad : {Index{7}, length, Index{7}}) {
+  for (const Index bad : {Index{7}, length}) {
     days = 0;
     try {
       tarn::forall(Domain{length}, [=](Index k) {
@@ -29,7 +29,4 @@ void test(const std::string&) {
 """
 )
 done = Cluster(3).run(built, env={"TZ": "UTC"})
-verdict(
-    done.stdout == "failed 0 10 failed 0 failed 0 5000 failed 0 failed 0 20 failed 0 ",
-    account(done),
-)
+verdict(done.stdout == "failed 0 10 failed 0 5000 failed 0 20 ", account(done))
