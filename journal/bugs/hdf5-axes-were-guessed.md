@@ -11,3 +11,6 @@
 - **A second independent test** found three guesses left. A coordinate kept the made-up names that netcdf-c had given it, or took a scale that fitted its own
   shape alone. And beside an attached first axis, netcdf-c gave the others any names, even one twice. Now one rule places every axis that has no scale attached
   (`formats/hdf5_coordinates_lie_along_the_wrong_axis`, `formats/hdf5_axes_share_one_name`). In 200 drawn files, no coordinate was then misplaced.
+- **A third** found that unattached scales were missed beside an attached first axis, as Tarn only checked netcdf-c's guess. It now looks for the scale itself
+  (`formats/hdf5_scales_vanish_beside_an_attached_time`). The made-up names there also differed between like files, which then did not join
+  (`formats/alike_hdf5_files_cannot_be_joined`), so none is kept.

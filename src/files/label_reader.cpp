@@ -306,13 +306,13 @@ class LabelReader {
   }
 
   // Gives the label's loose axes those of its user's dimensions that have their lengths. False if
-  // that leaves a choice. The last axis of bounds counts vertices, and so is never the user's.
+  // that leaves a choice. Bounds count their vertices along an axis that follows all the user's.
   bool place(Stored& label, const Variable& user, bool is_bounds) const {
     std::map<Index, std::vector<std::size_t>> loose;
     std::vector<std::string> attached = label.dimensions;
     for (const std::size_t axis : label.loose_axes) {
       attached[axis].clear();
-      if (is_bounds && axis + 1 == label.extents.size()) {
+      if (is_bounds && std::ranges::equal(std::span(label.extents).first(axis), user.extents)) {
         keep_apart(label, axis, user);
       } else {
         loose[label.extents[axis]].push_back(axis);

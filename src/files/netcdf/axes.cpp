@@ -52,14 +52,15 @@ Scale attached_scale(hid_t dataset, unsigned axis) {
   return last;
 }
 
-// Whether its length fits just one axis and one of the group's scales.
-bool is_sure_guess(const Axis& guess, const Shape& extents, int group) {
-  const auto is_rival = [&](int id) {
-    const Axis other = dimension_in(group, id);
-    return other.id != guess.id && other.extent == guess.extent && !is_made_up(other.name);
-  };
-  return std::ranges::count(extents, guess.extent) == 1 &&
-         std::ranges::none_of(dimensions_of(group), is_rival);
+// The group's one scale of this length, if no other axis has that length either.
+std::optional<Axis> sure_guess(Index extent, const Shape& extents, int group) {
+  std::vector<Axis> fitting;
+  for (const int id : dimensions_of(group)) {
+    Axis other = dimension_in(group, id);
+    if (other.extent == extent && !is_made_up(other.name)) fitting.push_back(std::move(other));
+  }
+  if (fitting.size() != 1 || std::ranges::count(extents, extent) != 1) return std::nullopt;
+  return fitting.front();
 }
 
 bool can_grow(hid_t space) {
@@ -102,17 +103,19 @@ std::vector<Axis> Scales::axes_of(const Path& variable, Address address) const {
   if (axes.size() != own.size()) fail("the shape of \"{}\" is damaged", variable.string());
   for (unsigned k = 0; k < axes.size(); ++k) {
     Axis& axis = axes[k];
-    Scale named = scale_named(file, variable, axis.name);
     Scale scale = attached_scale(dataset.id, k);
+    const std::optional<Axis> guess =
+        scale || has_ids ? std::nullopt : sure_guess(own[k], own, address.group);
+    if (guess) axis = *guess;
+    Scale named = scale_named(file, variable, axis.name);
     const bool is_as_named =
-        named &&
-        (scale ? id_of(scale->id) == id_of(named->id)
-               : has_ids || (axis.extent == own[k] && is_sure_guess(axis, own, address.group)));
+        named && (scale ? id_of(scale->id) == id_of(named->id) : has_ids || guess);
     axis.is_loose = !scale && !(is_as_named && has_ids);
     if (is_as_named) scale = std::move(named);
     if (!scale) {
-      // Beside an attached scale, netcdf-c gives the other axes any dimension at all.
-      const bool fits = is_made_up(axis.name) && axis.extent == own[k] &&
+      // If the first axis has a scale, netcdf-c gives the others any dimension at all.
+      const bool fits = is_made_up(axis.name) && !attached_scale(dataset.id, 0) &&
+                        axis.extent == own[k] &&
                         std::ranges::count(std::span(axes).first(k), axis.name, &Axis::name) == 0;
       axis = {fits ? axis.name : labels::default_dimension(k), own[k], 0, true};
       continue;
