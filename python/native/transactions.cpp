@@ -103,10 +103,11 @@ void run_writing(const Handle& handle, std::function<void()> work) {
   allow_change();
   const auto own = from_python<std::optional<SharedOwnWrite>>(
       call_python(Object::imported("tarn._origins").attribute("own_write")));
-  run(Effect::kWrites, [own, array = handle.record, work = std::move(work)] {
-    library::leave_trace(array, array.name);
-    own ? own->write->make(work) : work();
-  });
+  run(Effect::kWrites,
+      [own, array = handle.record, slot = handle.array.slot(), work = std::move(work)] {
+        library::leave_trace(array, array.name);
+        own ? own->write->make(slot, work) : work();
+      });
 }
 
 void define_transactions(const Scope& module) {

@@ -102,13 +102,12 @@ make = {}
 def cached(): return make(1)
 @functools.lru_cache
 def bounded(key): return make(1)
-at_import, unseeded, lazy, latest = make(1), make(), None, None
+at_import, unseeded, latest = make(1), make(), None
 def draw(kind, key):
-    global lazy, latest
-    if kind == "lazy": lazy = lazy or make(1)
+    global latest
     if kind == "reseeded": latest = make(1)
     return dict(cached=cached, bounded=lambda: bounded(key=key), at_import=lambda: at_import,
-                unseeded=lambda: unseeded, lazy=lambda: lazy, reseeded=lambda: latest)[kind]().random()
+                unseeded=lambda: unseeded, reseeded=lambda: latest)[kind]().random()
 """
 
 
@@ -122,9 +121,9 @@ def draw(request: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
 
 
 def test_a_generator_that_a_package_makes_gives_no_number_twice(draw: Any) -> None:
-    for kind in "cached", "bounded", "lazy", "at_import":
-        numbers = [*results(draw(kind), draw(kind), draw(kind)), *results(draw(kind))]
-        assert len(set(numbers)) == 4, kind
+    for kind in "cached", "bounded", "at_import":
+        numbers = [*results(draw(kind), draw(kind), draw(kind)), *results(draw(kind), draw(kind))]
+        assert len(set(numbers)) == 5, kind
 
 
 def test_an_imports_unseeded_generator_follows_the_computations_seed(draw: Any) -> None:
@@ -139,19 +138,6 @@ def test_a_packages_generator_that_no_tasks_share_keeps_its_numbers(draw: Any) -
     apart = [draw("bounded", key) for key in range(3)]
     (first,) = results(draw("cached"))
     assert results(*apart, draw("reseeded"), draw("reseeded")) == [first] * 5
-
-
-def test_chunks_get_their_own_noise_from_a_generator_that_their_function_makes() -> None:
-    kept: list[Any] = []
-
-    def noisy(chunk: Any) -> Any:
-        kept[:] = kept or [np.random.default_rng(1)]
-        return chunk + kept[0].random(chunk.shape)
-
-    stored = tarn.save(xr.DataArray(np.zeros(8)), new_name()).chunk(2)
-    values = stored.copy(data=stored.data.map_blocks(noisy, meta=np.zeros(0)))
-    first, second = (tarn.save(values, new_name()).values for _ in range(2))
-    assert len(set(first)) == 8 and (first == second).all()
 
 
 def test_dasks_random_arrays_keep_their_numbers() -> None:

@@ -28,6 +28,7 @@ Sent = tuple[int, bytes, int | None, Path | None]  # A number, a pickle, its str
 # the PROGRAM, with a number.
 Place = tuple[int, int]
 PROGRAM = -1
+KEYWORDS = "\0"  # In a cache's key, the keywords and their values follow this.
 # Those that a bundle has drawn from: the program's, with their last states, and all, with their first.
 Report = tuple[dict[int, bytes], list[tuple[Place, bytes]]]
 KINDS = (
@@ -129,7 +130,7 @@ def _results_in(cached: Any) -> dict[Any, Any]:
     results = {}
     for key, result in pairs:
         if type(key) is tuple:  # A bare object comes before any keywords.
-            key = tuple(one for one in key if type(one) is not object)
+            key = tuple(KEYWORDS if type(one) is object else one for one in key)
         if _is_plain(key):
             results[key] = result
     return results
@@ -180,9 +181,13 @@ def generators_in(roots: Iterable[tuple[Any, Path]]) -> Iterator[tuple[Path, Any
                 queue.append((part, (*path, key)))
 
 
-def generator_at(path: Path) -> Any:
+def generator_at(path: Path, may_call: bool = False) -> Any:
     value = importlib.import_module(path[0])
     for key in path[1:]:
+        if may_call and type(value) is functools._lru_cache_wrapper and key not in _parts_of(value):
+            words = key if type(key) is tuple else (key,)
+            at = words.index(KEYWORDS) if KEYWORDS in words else len(words)
+            value(*words[:at], **dict(zip(words[at + 1 :: 2], words[at + 2 :: 2])))
         value = _parts_of(value)[key]
     return value
 
@@ -281,7 +286,7 @@ class Copies:
         for sent in self._installed:  # What their imports draw doesn't count.
             self.copy_of(sent)
         self._bundle = bundle
-        for number in *numbers, *(sent[0] for sent in self._installed):
+        for number in *numbers, *self._known:
             self._ready(number)
 
     def _ready(self, number: int) -> None:
@@ -315,10 +320,6 @@ class Copies:
 
     def ids(self) -> set[int]:
         return self._numbers.keys() | self._in_results.keys()
-
-    def rewind(self) -> None:
-        for number, start in self._starts.items():
-            _set_state(self._known[number][0], start)
 
     def report(self) -> Report:
         ends = {number: state_of(self._known[number][0]) for number in self._starts}

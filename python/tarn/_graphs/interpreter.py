@@ -165,7 +165,6 @@ class Worker:
         self.memory = memoryview(mmap.mmap(MEMORY, 0))
         self.used, self.freed = [(len(self.memory), 0)], list[tuple[int, int]]()
         self.offset = 0  # Of the latest allocation.
-        self.is_rehearsing = False  # Nothing is then written or kept.
 
     def allocate(self, size: int) -> Any:
         import numpy
@@ -196,8 +195,6 @@ class Worker:
         return struct.unpack("q", self.receive(8))[0]
 
     def ask(self, kind: int, subject: int, offset: int, size: int, box: Box = ((), ())) -> int:
-        if self.is_rehearsing and kind in (WRITE, KEEP):
-            return 0
         wide = (0, 0, 0, 0, *box[0])[-4:] + (1, 1, 1, 1, *box[1])[-4:]
         os.write(SOCKET, struct.pack("12q", kind, subject, offset, size, *wide))
         return self.number() if kind > FAILED else 0
@@ -614,7 +611,6 @@ def lasting_generators() -> Iterator[Any]:
         modules = [one for _, one in sorted(sys.modules.items()) if type(one) is types.ModuleType]
         yield from graph.lasting.find(
             filter(may_keep_generators, modules),
-            graph.functions,
             chance,
             graph.generators.ids(),
         )
@@ -635,8 +631,8 @@ def run(code: bytes, running: list[Any]) -> None:
         chance.seed(f"{graph.seed} {number} {len(running)}")
         chance.seed_numba()
 
-    worker.is_rehearsing = graph.lasting.must_rehearse(number)
-    begin(code[0] != 0 or worker.is_rehearsing)
+    begin(code[0] != 0 or graph.lasting.has_streams_for(number))
+    graph.lasting.give_streams(number)
     graph.generators.begin_results()
     values = dict[int, Any]()
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
@@ -656,15 +652,10 @@ def run(code: bytes, running: list[Any]) -> None:
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
-    if worker.is_rehearsing:
-        graph.lasting.end_rehearsal(number, list(lasting_generators()))
-        graph.generators.rewind()
-        running.clear()
-        return run(code, running)
-    report, left = graph.generators.report(), graph.lasting.report(lasting_generators())
+    report, left = graph.generators.report(), graph.lasting.report(number, lasting_generators())
     if place := int.from_bytes(code[-8:]):
         worker.keep(place, (report, left))
-    elif any(report) or left:
+    elif any(report) or any(left):
         raise NeedsReports
 
 

@@ -1,8 +1,9 @@
 """Deals with seeded generators of random numbers that a module makes by itself, and keeps.
 
 Each bundle would make the same one anew. So each reports where it has left any. If two name one
-place and seed, the graph runs again. Those bundles then rehearse: they run once to make the
-generator, give it a stream, and run again. Code that seeds it at each use is none the wiser.
+place and seed, the graph runs again, and those bundles first give it a stream. They can do so if an
+import or a cached function makes it. If a bundle then draws nothing from it, it may have copied it,
+so the graph runs once more and that bundle leaves it alone.
 
 This file travels with the tasks, as does all of Tarn's that it uses.
 """
@@ -12,9 +13,7 @@ import contextlib
 import gc
 import itertools
 import random
-import sys
-import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -22,57 +21,33 @@ import numpy as np
 from tarn._graphs.generators import Path, generator_at, generators_in, give_stream, is_own, state_of
 
 Key = tuple[Path, str]  # Its place, and its seed if that can be told.
-Plan = dict[int, dict[Key, int]]  # For each bundle that rehearses, the numbers of its streams.
+Plan = dict[int, dict[Key, int]]  # For each bundle, the numbers of its streams.
+Report = tuple[list[Key], list[Key]]  # Those that it has left, and its streams that it did not use.
 Imported = dict[int, tuple[Any, bytes]]  # Those that imports have made, with their states, by id.
 UNSEEDED = "unseeded"  # Stands for the seed that an import gets, which is always the same.
-IN_FUNCTION = ""  # A path's start, for what came with the graph and ends with it.
 
 
-class History:
-    """In the program: how many computations have used each."""
+class Streams:
+    """In the program, for all the runs of one graph."""
 
-    def __init__(self) -> None:
-        self._uses, self._lock = collections.Counter[Key](), threading.Lock()
-
-    def add(self, key: Key, count: int) -> int:
-        with self._lock:
-            self._uses[key] += count
-            return self._uses[key]
-
-
-class Rehearsals:
-    """In the program, for all the runs of one graph. `undo` takes back their uses."""
-
-    def __init__(self, history: History, seed: int, undo: contextlib.ExitStack) -> None:
-        self._history, self._seed, self._undo = history, seed, undo
-        self._turns: dict[Key, int] = {}
+    def __init__(self, seed: int) -> None:
+        self._seed = seed
+        self._tried: set[tuple[int, Key]] = set()
         self.plan: Plan = {}
 
-    def _turn_of(self, key: Key) -> int:
-        if key[0][0] == IN_FUNCTION:
-            return 1
-        if key not in self._turns:
-            self._turns[key] = self._history.add(key, 1)
-            self._undo.callback(self._history.add, key, -1)
-        return self._turns[key]
-
-    def accept(self, reports: list[list[Key]]) -> bool:
-        """Whether the run counts, as none was made twice. There is a report for each bundle."""
-        makers, counts = collections.Counter(itertools.chain(*reports)), True
-        for bundle, keys in enumerate(reports):
-            for key in keys:
-                turn = 2 + self._seed if key[1] == UNSEEDED else self._turn_of(key)
-                is_shared = makers[key] > 1 or turn > 1 or _has_own(key[0])
-                if is_shared and key not in self.plan.get(bundle, ()):
-                    self.plan.setdefault(bundle, {})[key] = turn << 32 | bundle
+    def accept(self, reports: list[Report]) -> bool:
+        """Whether the run counts. There is a report for each bundle."""
+        makers, counts = collections.Counter(key for left, _ in reports for key in left), True
+        for bundle, (left, unused) in enumerate(reports):
+            for key in unused:
+                del self.plan[bundle][key]
+                counts = False
+            for key in left:
+                if makers[key] > 1 and (bundle, key) not in self._tried:
+                    self._tried.add((bundle, key))
+                    self.plan.setdefault(bundle, {})[key] = self._seed << 32 | bundle
                     counts = False
         return counts
-
-
-def _has_own(path: Path) -> bool:
-    with contextlib.suppress(KeyError):
-        return path[0] in sys.modules and is_own(generator_at(path))
-    return False
 
 
 def _unfrozen() -> dict[int, Any]:
@@ -95,7 +70,7 @@ class Lasting:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
         self._is_importing = False
-        self._first: list[Key] | None = None  # What a rehearsal has left.
+        self._given: dict[Key, tuple[Any, bytes]] = {}  # In a fork, with their first states.
 
     @contextlib.contextmanager
     def importing(self, imported: Imported) -> Iterator[None]:
@@ -111,25 +86,22 @@ class Lasting:
                 if number not in before:
                     imported[number] = one, state_of(one)
 
-    def must_rehearse(self, bundle: int) -> bool:
-        return bundle in self._plan and self._first is None
+    def has_streams_for(self, bundle: int) -> bool:
+        return bool(self._plan.get(bundle))
 
-    def end_rehearsal(self, bundle: int, left: list[tuple[Key, Any]]) -> None:
-        self._first = [key for key, _ in left]
-        for key, one in left:
-            if key in self._plan[bundle]:
-                give_stream(one, self._plan[bundle][key])
+    def give_streams(self, bundle: int) -> None:
+        for key, number in self._plan.get(bundle, {}).items():
+            with contextlib.suppress(Exception):  # Only a task's own code may be able to make it.
+                if is_own(one := generator_at(key[0], may_call=True)):
+                    give_stream(one, number)
+                    self._given[key] = one, state_of(one)
 
-    def report(self, left: Iterable[tuple[Key, Any]]) -> list[Key]:
-        return [key for key, _ in left] if self._first is None else self._first
+    def report(self, bundle: int, left: Iterable[Key]) -> Report:
+        used = {key for key, (one, start) in self._given.items() if state_of(one) != start}
+        return list(left), [key for key in self._plan.get(bundle, ()) if key not in used]
 
     @staticmethod
-    def find(
-        modules: Iterable[Any],
-        functions: Mapping[int, Any],
-        chance: Any,
-        others: set[int],
-    ) -> Iterator[tuple[Key, Any]]:
+    def find(modules: Iterable[Any], chance: Any, others: set[int]) -> Iterator[Key]:
         """In a fork whose tasks have ended. It leaves out `others`, which are ids."""
         imported: Imported = chance.imported
 
@@ -142,16 +114,12 @@ class Lasting:
             return
         gc.collect()
         wanted = in_question()
-        roots: list[tuple[Any, Path]] = [(one, (one.__name__,)) for one in modules]
-        for number, one in sorted(functions.items()):
-            own = one, getattr(one, "__globals__", None)
-            roots.append((own, (IN_FUNCTION, number)))
-        found = generators_in(roots)
+        found = generators_in((one, (one.__name__,)) for one in modules)
         while wanted and (item := next(found, None)):
             path, one = item
             if id(one) in wanted:
                 wanted.remove(id(one))
-                yield (path, _seed_of(one, chance)), one
+                yield path, _seed_of(one, chance)
 
 
 def _seed_of(generator: Any, chance: Any) -> str:

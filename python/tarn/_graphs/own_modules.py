@@ -126,8 +126,10 @@ class _Contents:
                 state[name] = "value", None
             elif function and not is_imported and (is_global or id(value) not in self._earlier):
                 own = self.state_of(function, within)
-                # One that no `def` has put there may be the program's choice, and not the file's.
-                chosen = is_global and function.__qualname__ != name and self._pickled(value)
+                # Another name for one of its functions may be the program's choice, not the file's.
+                usual = function.__qualname__
+                is_alias = is_global and usual != name and vars(holder).get(usual) is value
+                chosen = is_alias and self._pickled(value)
                 state[name] = "function", (marshal.dumps(function.__code__), own, chosen)
             elif isinstance(value, type) and value.__module__ == self._module.__name__:
                 state[name] = "class", self.state_of(value, within)

@@ -19,7 +19,7 @@ from tarn._errors import Error
 from tarn._graphs import interpreter, packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals
-from tarn._graphs.lasting import History, Rehearsals
+from tarn._graphs.lasting import Streams
 from tarn._graphs.own_modules import ClassWouldExistTwice
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
@@ -31,7 +31,6 @@ LIBRARIES = "tarn", "dask", "xarray", "flox", "numpy"
 
 # The seeds of a try that has conflicted, with the first one last. The next try uses them again.
 _spare_seeds = weakref.WeakKeyDictionary[Computation, list[int]]()
-_history = History()
 
 
 class _Arrays(contextlib.ExitStack):
@@ -131,10 +130,10 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
         try:
             with contextlib.ExitStack() as draws:
                 originals = Originals(packing.libraries_generators(), draws)
-                rehearsals, values = Rehearsals(_history, seed, draws), None
+                streams, values = Streams(seed), None
                 while values is None:
                     try:
-                        values = _run_once(tasks, wanted, seed, originals, rehearsals, by_name)
+                        values = _run_once(tasks, wanted, seed, originals, streams, by_name)
                     except interpreter.NeedsReports:
                         originals.are_results_drawn_from = True
                 undo.push(draws.pop_all())
@@ -157,7 +156,7 @@ def _run_once(
     wanted: Sequence[int],
     seed: int,
     originals: Originals,
-    rehearsals: Rehearsals,
+    streams: Streams,
     by_name: set[str],
 ) -> list[Any] | None:
     """None if its bundles drew the same random numbers."""
@@ -165,7 +164,7 @@ def _run_once(
     job = _native.GraphJob(
         f"the computation{_users_line()}",
         packing.command(),
-        packing.common(seed, originals, rehearsals.plan),
+        packing.common(seed, originals, streams.plan),
     )
     parts, distinct, work = packing.Parts(originals), list(dict.fromkeys(wanted)), []
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
@@ -190,5 +189,5 @@ def _run_once(
             raise _as_raised(error) from None
     values = {k: interpreter.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
     drawn, left = ([values[k][part] for k in reports] for part in (0, 1))
-    counts = rehearsals.accept(left) and originals.accept(drawn)
+    counts = streams.accept(left) and originals.accept(drawn)
     return [values[k] for k in wanted] if counts else None

@@ -147,10 +147,10 @@ bool share_an_instant(const Origins& origins, const std::vector<Unwritten>& pres
 
 // A rival's write between that check and the commit stays in sight, unless the step replaces its
 // whole block. The step then conflicts, or else has overwritten all of it.
-void OwnWrite::make(const std::function<void()>& write) {
+void OwnWrite::make(detail::Slot array, const std::function<void()>& write) {
   bool has_begun = false;
   try {
-    step_on(array_, [&] {
+    step_on(array, [&] {
       has_begun = true;
       open_step()->before_commit([this](const store::Commit& commit) {
         was_first_ = std::ranges::all_of(claims_, is_still_true);

@@ -67,15 +67,14 @@ bool share_an_instant(const Origins& origins, const std::vector<Unwritten>& pres
 // Tells a thread's own write to an array from anybody else's.
 class OwnWrite {
  public:
-  explicit OwnWrite(const Origin& before) : array_(before.array.slot), claims_(before.claims) {}
+  explicit OwnWrite(const Origin& before) : claims_(before.claims) {}
 
   // Makes the write, which takes effect at most once.
-  void make(const std::function<void()>& write);
+  void make(detail::Slot array, const std::function<void()>& write);
   // Whether there has been no other since the origin.
   bool was_alone() const;
 
  private:
-  detail::Slot array_;
   std::vector<Unwritten> claims_;
   bool was_first_ = true;
   std::vector<CallId> commit_;  // None if it changed nothing.

@@ -1,0 +1,31 @@
+"""A task's result is that of one run of its function, also if its module keeps a generator."""
+
+from _user_script import script
+from rig import SCRATCH, Cluster, undecided, verdict
+
+MODEL = """import numpy as np
+rng = np.random.default_rng({})
+day, rain = 0, 0.0
+def run(days):
+    global day, rain
+    for _ in range(days):
+        day, rain = day + 1, rain + {}
+    return day
+"""
+(SCRATCH / "control.py").write_text(MODEL.format("", "1"))
+(SCRATCH / "unseeded.py").write_text(MODEL.format("", "rng.random()"))
+(SCRATCH / "seeded.py").write_text(MODEL.format("42", "rng.random()"))
+seen = script(
+    Cluster(),
+    """
+import dask
+def days(name):
+    return dask.delayed(lambda: __import__(name).run(10))().compute(scheduler=tarn.scheduler)
+say(control=days("control"), unseeded=days("unseeded"), seeded=days("seeded"), seeded_again=days("seeded"))
+""",
+)
+if seen["control"] != 10:
+    undecided(str(seen))
+verdict(
+    set(seen.values()) == {10}, f"a lone task ran a model for 10 days, and it reached day {seen}"
+)
