@@ -182,7 +182,7 @@ def generators_in(roots: Iterable[tuple[Any, Path]]) -> Iterator[tuple[Path, Any
 
 
 def generator_at(path: Path, may_call: bool = False) -> Any:
-    value = importlib.import_module(path[0])
+    value: Any = importlib.import_module(path[0])
     for key in path[1:]:
         if may_call and type(value) is functools._lru_cache_wrapper and key not in _parts_of(value):
             words = key if type(key) is tuple else (key,)
