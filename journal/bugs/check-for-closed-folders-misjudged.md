@@ -7,3 +7,4 @@
 - **Tests:** `xarray/zarr_task_is_refused_the_scripts_folder`, `one_refused_import_fails_all_later_graphs` and `task_misses_relative_files_in_a_private_folder`.
 - **Also found:** `import dask` was refused the user's settings, which travel anyway (`xarray/dask_config_refuses_every_graph`). Each bundle checked the paths of all earlier ones too (`test_a_bundle_checks_only_its_own_paths`).
 - **Cost:** if the program lacks such a file too, the graph runs again, with new interpreters.
+- **Left, with no fix tried:** `os.path.exists` and `Path.glob` from a folder that the node can't enter, as Python reports no `stat` (`xarray/task_finds_no_relative_file_by_stat`).

@@ -197,19 +197,22 @@ def _for_step(function: Any) -> Any:
 
 @functools.cache
 def _wrap_pools() -> None:
-    """The same for multiprocessing's."""
-    make_pool = Pool.__init__
+    """The same for those of multiprocessing's that any step has made."""
+    make_pool, of_steps = Pool.__init__, weakref.WeakSet[Pool]()
 
     @functools.wraps(make_pool)
     def make_in_step(pool: Pool, /, *arguments: Any, **options: Any) -> None:
         make_pool(pool, *arguments, **options)
         if step := own_step():
             step.pools.append(pool)
+            of_steps.add(pool)
 
     def giving_work(method: Any) -> Any:
         @functools.wraps(method)
         def wrapper(pool: ThreadPool, func: Any, *arguments: Any, **options: Any) -> Any:
-            return method(pool, _for_step(func), *arguments, **options)
+            return method(
+                pool, _for_step(func) if pool in of_steps else func, *arguments, **options
+            )
 
         return wrapper
 
@@ -217,7 +220,7 @@ def _wrap_pools() -> None:
         @functools.wraps(make)
         def wrapper(result: Any, pool: Pool, *arguments: Any, **options: Any) -> None:
             make(result, pool, *arguments, **options)
-            if isinstance(pool, ThreadPool) and (step := own_step()):
+            if isinstance(pool, ThreadPool) and pool in of_steps and (step := own_step()):
                 step.jobs.append((pool, result._job))
                 for name in vars(result).keys() & {"_callback", "_error_callback"}:
                     setattr(result, name, _for_step(getattr(result, name)))

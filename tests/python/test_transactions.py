@@ -224,15 +224,9 @@ def test_a_process_pool_is_free_once_its_step_is_saved() -> None:
 
 
 def test_a_step_that_has_refused_a_change_saves_nothing() -> None:
-    name, go = new_name(), threading.Event()
-
-    def night() -> None:
-        go.set()
-        given_before.wait()
-
     with ThreadPool(1) as pool, pytest.raises(tarn.Error, match="refused a change"):
-        given_before = pool.apply_async(lambda: (go.wait(), tarn.save(PLAIN, name)))
-        tarn.step(night, name=name)
+        name = new_name()
+        tarn.step(lambda: pool.apply_async(tarn.save, (PLAIN, name)).wait(), name=name)
     assert tarn.step(lambda: tarn.save(PLAIN, name), name=name)
 
 
