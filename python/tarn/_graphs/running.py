@@ -176,7 +176,8 @@ def _run_once(
                     for k in bundle.tasks
                 ]
                 work.append((pickler.code_of(number, own), pickler.parts, pickler.boxes))
-        has_reports = originals.sent or originals.are_results_drawn_from
+        is_lone_fork = len(work) == 1 and work[0][0][0]  # It need never run again for a report.
+        has_reports = originals.sent or originals.are_results_drawn_from or is_lone_fork
         reports = [len(tasks) + k for k in range(len(bundles)) if has_reports]
         for k, (bundle, (code, used, boxes)) in enumerate(zip(bundles, work)):
             report = reports[k : k + 1]
