@@ -13,3 +13,5 @@
   It now starts no more workers until most have answered, and `tarn cancel` fails unless most have recorded it.
 - **Its cost:** while most of the nodes that the map gives the catalog are away, a program that has rested or lost a worker can't run loops, even on blocks that have their majorities.
 - **Not chosen:** to go on and keep asking, which would let it save until the catalog was back.
+- **Open:** each failed serial loop replaces the workers, and so the ID. An independent test found that a program which skips many such failures outruns its 16 earlier IDs while `tarn cancel` waits for a paused node.
+  The command then reports success, and the program goes on. `hangs/cancel_misses_a_program_whose_serial_loops_fail` shows the changing ID, and is expected to fail. An ID that lasts for the whole program has not been tried.

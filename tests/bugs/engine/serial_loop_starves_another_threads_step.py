@@ -6,10 +6,11 @@ from rig import Cluster, verdict
 built = program(
     r"""
 #include <atomic>
+#include <cmath>
 #include <ctime>
 #include <thread>
 void test(const std::string&) {
-  const auto a = fresh<long>("a", Domain{1});
+  const auto a = fresh<long>("a", Domain{6000}.distributed(tarn::Distribution::block, {500}));
   const auto year = fresh<int>("year", Domain{10});
   const auto date = [=] {
     tarn::forall(year.domain(), [=](Index k) {
@@ -21,7 +22,12 @@ void test(const std::string&) {
   std::atomic<bool> is_done = false;
   std::thread other([&] { for (; !is_done; usleep(500'000)) date(); });
   tarn::step([=] {
-    for (int hour = 0; hour < 20; ++hour) tarn::forall(a.domain(), [=](Index k) { usleep(100'000), a(k) = a(k) + 1; });
+    for (int hour = 0; hour < 30; ++hour)
+      tarn::forall(a.domain(), [=](Index k) {
+        double x = k;
+        for (int n = 0; n < 1000; ++n) x = std::sin(x) + 1;
+        a(k) = a(k) + (x > 0);
+      });
   });
   is_done = true;
   other.join();
@@ -29,5 +35,5 @@ void test(const std::string&) {
 }
 """
 )
-done = Cluster(3).run(built, limit=60)
-verdict(done.stdout == "20", account(done))
+done = Cluster(3).run(built, limit=120)
+verdict(done.stdout == "30", account(done))
