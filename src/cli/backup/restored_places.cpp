@@ -108,6 +108,9 @@ std::map<std::string, catalog::ArrayInfo> RestoredPlaces::marks_of_restored_step
     const std::optional<ArrayId> mark = blocks::mark_in(step.wrote);
     if (!mark || !saved_.contains(*mark) || step.wrote.size() == 1 || left_out.contains(name))
       continue;
+    const auto is_chosen = [&](const auto& item) { return restored_.contains(item.first); };
+    if (had_receipt(*mark, Receipts::kUndone) && std::ranges::none_of(step.wrote, is_chosen))
+      continue;
     const bool is_resumed = has_any_of(resumed_, jobs_of_step(contents_.receipts, step.wrote));
     const auto is_restored = [&](const auto& item) {
       const auto& [array, then] = item;
