@@ -8,4 +8,4 @@
 - **Fix:** a birth without a state gives a replica no voters, and on a repaired node makes none.
 - **Cost:** none.
 - **Since then:** [a replayed split could do the same](replayed-split-began-a-rival.md).
-- **Tests:** `store.SplittingWithoutLogs.AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters`.
+- **Tests:** `store.Entries/SplittingAndKeeping.AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters`.

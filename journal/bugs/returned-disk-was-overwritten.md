@@ -24,4 +24,4 @@
 - **Options that lost:** stopping the whole node would take replicas from sound groups. Setting its files aside automatically needs room for two stores.
 - **Tests:** that case, `cli.Survey.AHistoryThatWasWrittenOff...` and
   `replication.Recovery.ADiskThatComesBackAfterAnAcceptedLossKeepsItsWrites`. Four tests in `store.Founding` required
-  the disk to be overwritten. They now require it to be kept, and the same values once the operator has chosen.
+  the disk to be overwritten. They now require it to be kept, and exact values once the operator has chosen. One of them now ends on the old history.

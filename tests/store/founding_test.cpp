@@ -301,7 +301,10 @@ TEST_F(Founding, ADiskOfALaterEpochIsKeptApartOnceItsGroupHasBegunAgain) {
       if (round % 2 == 0) folders.erase(node);
     }
     restart_on(folders);
-    if (round % 2 == 1) accept_loss({});  // The operator only vouches.
+    if (round % 2 == 1) {
+      EXPECT_EQ(get(caller, array, group).code(), Code::kNoMajority);
+      accept_loss({});  // The operator only vouches.
+    }
     world.run_for(3s);
     EXPECT_THAT(get(caller, array, group), Gives(1));
     give_up(voters[2], group);

@@ -336,14 +336,17 @@ TEST_F(Splitting, NodesThatReplayItWhileALossIsAcceptedResumeNoChildFromItsFirst
   }
 }
 
-// No entry is kept, so an emptied node gets its replicas from snapshots.
-class SplittingWithoutLogs : public Splitting {
+// If no entry is kept, an emptied node gets its replicas from snapshots.
+class SplittingAndKeeping : public Splitting, public testing::WithParamInterface<bool> {
  protected:
-  SplittingWithoutLogs() : Splitting({.snapshot_after_bytes = 1}) {}
+  SplittingAndKeeping()
+      : Splitting(GetParam() ? replication::HostOptions{}
+                             : replication::HostOptions{.snapshot_after_bytes = 1}) {}
 };
+INSTANTIATE_TEST_SUITE_P(Entries, SplittingAndKeeping, testing::Bool());
 
 // An accepted loss of some other group would let such replicas found a rival with no blocks.
-TEST_F(SplittingWithoutLogs, AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters) {
+TEST_P(SplittingAndKeeping, AnEmptiedNodeBeginsNoChildAgainWithItsFirstVoters) {
   grow();
   NodeId node{12};
   for (std::uint32_t parent = 0; parent < 6; ++parent)

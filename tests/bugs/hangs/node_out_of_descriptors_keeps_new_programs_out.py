@@ -9,7 +9,7 @@ cluster = Cluster(3)
 if cluster.python("import tarn\ntarn.create('a', (96, 64), block=(1, 64))[...] = 1").returncode:
     undecided("the array could not be made")
 resource.prlimit(cluster.pid(0), resource.RLIMIT_NOFILE, (8, 8))
-noticed_by = time.monotonic() + 5  # On one machine, a node looks at its descriptors every 2.5 s.
+noticed_by = time.monotonic() + 4  # On one machine, a node looks at its descriptors every 2.5 s.
 done = cluster.python("import tarn\na = tarn.open('a')\na[...] = 2\nprint(int(a.sum()))")
 time.sleep(max(0, noticed_by - time.monotonic()))
 status = cluster.tarn("status").stdout
