@@ -14,3 +14,4 @@
 - **A third** found that unattached scales were missed beside an attached first axis, as Tarn only checked netcdf-c's guess. It now looks for the scale itself
   (`formats/hdf5_scales_vanish_beside_an_attached_time`). The made-up names there also differed between like files, which then did not join
   (`formats/alike_hdf5_files_cannot_be_joined`), so none is kept.
+- **A regression of that rule,** from the same test: names as wide as an axis is long were laid along it. They are left out with a warning again.

@@ -324,7 +324,9 @@ class LabelReader {
         if (user.extents[k] == extent && std::ranges::count(attached, user.dimensions[k]) == 0)
           fitting.push_back(user.dimensions[k]);
       }
-      if (!fitting.empty() && fitting.size() != axes.size()) return false;
+      const bool may_count_letters =
+          !label.holds.empty() && axes.back() > 0 && axes.back() + 1 == label.extents.size();
+      if (!fitting.empty() && (fitting.size() != axes.size() || may_count_letters)) return false;
       for (std::size_t k = 0; k < fitting.size(); ++k) {
         label.dimensions[axes[k]] = fitting[k];
         label.dimension_ids[axes[k]] = dimensions_.at(fitting[k]).id;

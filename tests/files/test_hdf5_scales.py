@@ -74,3 +74,12 @@ def test_a_coordinate_without_scales_is_on_its_axes_or_named_in_a_warning(
         else:
             assert name not in got and f'"{name}" was not kept' in str(warnings)
     assert got.e_cells.dims[:3] == dims and got.e_cells.dims[3] not in dims
+
+
+def test_names_as_wide_as_an_axis_is_long_are_not_laid_along_it(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "f", "w") as root:
+        root["v"] = np.ones((4, 2))
+        root["v"].attrs["coordinates"] = "names"
+        root["names"] = np.array([list("Oslo"), list("Bern")], "S1")
+    got, warnings = through(tmp_path / "f")
+    assert "names" not in got and '"names" was not kept' in warnings
