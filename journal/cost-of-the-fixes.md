@@ -22,4 +22,20 @@ At 01d6f0f3 it was 5% slower: 3.13, 3.06 and 3.25 s, in turn with 3.15, 2.98 and
 No fix was timed alone. The likely causes of the three large costs are that [serial loops run on a worker](serial-loops-on-a-worker.md), that
 [only deferred steps put loops off](bugs/streamed-loops-error-missed-its-handler.md), and that a backup reads the files that it reuses.
 
-Each run also had `python` and `import` last. Those of 2c48f36d reached the runs' limit of 200 s before them, so they have no figures.
+## With all the fixes
+
+1938d077 and 8dce3fc1 ran in turn in the same way. The host kept the processors waiting in both first runs, and in the third of 8dce3fc1.
+
+| `./run bench` | figure | 1938d077 | 8dce3fc1 |
+|---|---|---|---|
+| `nightly medium tarn 3 16 1` | seconds, the median of three rounds | 3.15, 3.01, 3.07 | 3.37, 3.30, 3.41 |
+| `python` | MiB/s of Python's writes of 16 MiB | 471, 495, 502 | 375, 409, 451 |
+| `python` | the same for reads | 1,589, 1,478, 1,619 | 904, 1,045, 1,095 |
+| `python` | MiB/s of Python's writes of 256 MiB | 1,054, 1,067, 1,102 | 857, 880, 1,095 |
+| `python` | the same for reads | 1,765, 1,910, 1,861 | 1,568, 1,506, 1,649 |
+| `python` | MiB/s of Python's writes of 1 GiB | 1,081, 1,121, 968 | cut off at 90 s, 1,223, 1,121 |
+| `python` | the same for reads | 1,706, 1,715, 1,574 | cut off, 1,951, 1,768 |
+| `import --repeats 1` | seconds in the command | 4.59, 3.99, 4.37 | 5.53, 5.68, 7.31 |
+| `import --repeats 1` | seconds on the nodes | 1.00, 0.83, 0.95 | 1.32, 1.38, 2.55 |
+
+By the medians, the nightly run is 10% slower, Python's small reads have two thirds of their rate, and imports take 30 to 45% longer.

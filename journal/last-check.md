@@ -15,6 +15,7 @@ A seed takes 0.37 to 0.49 s of a processor, with its drills. So 200,000 seeds ta
 | c2d57012 | 3000000 | 3,900 | **3002145 fails** |
 | 285630cf | 4000000 | 1,400 | **4001033 fails** |
 | 8a7545c0 | 5000000 and 6000000 | 2,500 | all pass, and so do those two |
+| 8a7545c0 | 7000000 to 7050000, in steps of 10000 | 7,200 | all pass |
 
 Both failures said "keys must end if, and only if, the catalog goes back". A loss was accepted in mid-split, a child was begun from its parent, and it then
 moved away from that node. The repeated request began it there a second time, which passed for a rollback: every array was put in doubt, and all keys ended.
