@@ -8,6 +8,8 @@
   or no longer, place on it.
 - **The first fix stopped a machine's replacement** in a cluster that was 88% full, as an independent test showed
   (`operate/same_size_replacement_never_ends`). One full disk stops no write, so the sum now lets one heir use all of its disk.
+- **Its case then failed about once in 16 runs.** A rebuild that could not end went right up to the mark, so the next write had the deleted arrays purged. The case
+  mostly looked before the purge. It now waits 5 s for that, and such a rebuild stops a sixteenth of the disk short of the mark.
 - **Cost:** a rebuild that would fill disks beyond seven eighths leaves some groups on two replicas, and such a drain stops, until there is more room.
 - **What stays:** a new node that finished moves leave seven eighths full has deleted arrays purged, as any other does.
 - **Tests:** those cases. `catalog.Planner.FillsNoDiskForARepairThatCannotEnd` had required that a rebuild may use whole disks, and now requires the margin.

@@ -125,7 +125,7 @@ TEST(Planner, FillsNoDiskForARepairThatCannotEnd) {
   EXPECT_EQ(room_lacking(map, with_room(260), {NodeId{0}}), 0);
   EXPECT_EQ(room_lacking(map, with_room(200), {NodeId{0}}), 120);
   EXPECT_EQ(room_lacking(map, with_room(50), {NodeId{0}}), 550);
-  for (const auto& [room, copies] : {std::pair(150, 0), {170, 3}}) {
+  for (const auto& [room, copies] : {std::pair(150, 0), {170, 0}, {200, 3}}) {
     Moves moves = plan_moves(map, away(0), false, with_room(room));
     moves.erase(kCatalogGroup);
     EXPECT_EQ(moves.size(), copies);

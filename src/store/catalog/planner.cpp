@@ -193,12 +193,14 @@ class Planner {
     return static_cast<std::int64_t>(bytes_to_copy(map_, scarce_, group, node));
   }
 
+  // It stops short of the margin, or the next write would have deleted arrays discarded.
   // A node that votes in no group stops no write by filling up, and gives the log one more copy.
   bool fits(GroupId group, NodeId node) {
     const auto usage = scarce_.find(node);
     const std::int64_t bytes = bytes_for(group, node);
     return bytes == 0 || usage == scarce_.end() || !usage->second.room ||
-           loads_[node].bytes_coming + bytes + usage->second.margin <= *usage->second.room ||
+           loads_[node].bytes_coming + bytes + usage->second.margin * 3 / 2 <=
+               *usage->second.room ||
            std::ranges::none_of(groups_, [&](GroupId other) {
              return holds_blocks(other) && contains(replicas_of(map_, other), node);
            });

@@ -10,9 +10,10 @@ set_repair_after(cluster, 10)
 prepare(cluster, "save('a', 50); save('b', 48, 2); save('thesis', 1, 3); tarn.remove('thesis')")
 
 
-def harm(name: str, after: float) -> list[str]:
+def harm(name: str, after: float, then: float = 0) -> list[str]:
     time.sleep(after)
     write = client(cluster, f"save('{name}', 2); print('saved')")
+    time.sleep(then)
     kept = "thesis" in cluster.tarn("ls", "--deleted").stdout
     return ["the deleted array is gone"] * (not kept) + [write[:110]] * (write != "saved")
 
@@ -20,5 +21,5 @@ def harm(name: str, after: float) -> list[str]:
 kill(cluster, 0)
 if control := harm("before", 1):
     undecided(f"before the rebuild: {control}")
-found = harm("after", 24)
+found = harm("after", 24, then=5)
 verdict(not found, f"with one node down: {found}")
