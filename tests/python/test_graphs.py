@@ -178,10 +178,10 @@ def test_a_task_may_not_use_a_handle(stored: Any) -> None:
 
 
 def test_a_python_that_differs_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
-    from tarn._graphs import interpreter
+    from tarn._graphs.interpreter import packages as module
 
-    packages = interpreter.packages
-    monkeypatch.setattr(interpreter, "packages", lambda paths: packages(paths) | {"xclim-0.1"})
+    packages = module.packages
+    monkeypatch.setattr(module, "packages", lambda paths: packages(paths) | {"xclim-0.1"})
     with pytest.raises(ImportError, match=r"lacks \['xclim-0.1'\].*--allow-read"):
         on_a_node(lambda: 0)
 

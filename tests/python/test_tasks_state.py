@@ -21,7 +21,8 @@ import tarn
 import xarray as xr
 from conftest import run
 from conftest import new_name
-from tarn._graphs import interpreter, packing, scheduling
+from tarn._graphs import packing, scheduling
+from tarn._graphs.interpreter import packages
 
 MODEL = """
 import abc, dataclasses, enum, functools, logging, threading, typing
@@ -123,14 +124,15 @@ def test_an_interpreter_shows_as_python() -> None:
 def test_a_node_that_lacks_the_programs_instructions_refuses() -> None:
     source = """if True:
         import dask, tarn
-        from tarn._graphs import interpreter, packing
-        older = {"NPY_DISABLE_CPU_FEATURES": " ".join(interpreter.numpys_core().__cpu_dispatch__)}
+        from tarn._graphs import packing
+        from tarn._graphs.interpreter import packages
+        older = {"NPY_DISABLE_CPU_FEATURES": " ".join(packages.numpys_core().__cpu_dispatch__)}
         packing._environment_for_numpy = lambda: older
         try:
             dask.delayed(abs)(1).compute(scheduler=tarn.scheduler)
-            print(not interpreter.kernels()[0])
+            print(not packages.kernels()[0])
         except RuntimeError as error:
-            print(all(name in str(error) for name in interpreter.kernels()[0]))
+            print(all(name in str(error) for name in packages.kernels()[0]))
     """
     assert run(sys.executable, "-c", source).split() == ["True"]
 
@@ -141,7 +143,7 @@ def test_numba_and_mkl_are_not_left_to_choose_by_the_processor() -> None:
         ask = dask.delayed(lambda: [os.environ[one] for one in ("NUMBA_CPU_NAME", "MKL_CBWR")])
         print(*ask().compute(scheduler=tarn.scheduler))
     """
-    older = "NPY_DISABLE_CPU_FEATURES=" + " ".join(interpreter.kernels()[0])
+    older = "NPY_DISABLE_CPU_FEATURES=" + " ".join(packages.kernels()[0])
     assert run("env", older, sys.executable, "-c", source) == "generic COMPATIBLE\n"
     given = "NUMBA_CPU_NAME=znver2", "MKL_CBWR=AVX2"
     assert run("env", *given, sys.executable, "-c", source) == "znver2 AVX2\n"
@@ -161,7 +163,11 @@ def test_a_bundle_checks_only_its_own_paths(tmp_path: Path) -> None:
     np.save(file := str(tmp_path / "a.npy"), 1)
     loads = [dask.delayed(np.load)(file) for _ in range(12)]
     assert sum(dask.compute(*loads, scheduler=tarn.scheduler)) == 12
-    asks = [dask.delayed(lambda: file in sys.modules["__main__"].paths.tried)() for _ in loads]
+
+    def was_tried() -> bool:
+        return file in sys.modules["_tarn_interpreter.serving"].confinement._paths.tried
+
+    asks = [dask.delayed(was_tried)() for _ in loads]
     assert not any(dask.compute(*asks, scheduler=tarn.scheduler))
 
 

@@ -10,8 +10,8 @@ import dask.core
 import numpy as np
 
 from tarn._array import Array
-from tarn._graphs import interpreter
 from tarn._graphs.boxes import Placement, Shape, Write, cells_of
+from tarn._graphs.interpreter import channel
 from tarn._graphs.packing import StoresInProgram
 from tarn._graphs.running import run
 from tarn._graphs.scheduling import reads_cluster, scheduler
@@ -38,7 +38,7 @@ class _Target:
         assert self._placement is not None
         first, extents = zip(*((part.start, part.stop - part.start) for part in key))
         dtype = self._dtype
-        values = np.ascontiguousarray(interpreter.storable(chunk, dtype, extents), dtype).ravel()
+        values = np.ascontiguousarray(channel.storable(chunk, dtype, extents), dtype).ravel()
         for start, count in self._placement.boxes(first, extents):
             self._array._handle.write_box(start, count, values[: math.prod(count)])
             values = values[math.prod(count) :]

@@ -13,6 +13,7 @@ import types
 import uuid
 import warnings
 from collections.abc import Callable, Container, Iterator
+from importlib import import_module
 from typing import Any
 
 import cloudpickle
@@ -23,6 +24,7 @@ from tarn import _fitting, _native
 from tarn._array import Array
 from tarn._graphs import generators, interpreter, lasting, own_modules, settings
 from tarn._graphs.boxes import Read, Write
+from tarn._graphs.interpreter import channel, confinement, packages, pickling, serving
 from tarn._lazy import LazyArray, times
 
 LEAST_PART_BYTES = 4096
@@ -54,12 +56,12 @@ _by_value = collections.Counter[types.ModuleType]()
 _registry_lock = threading.Lock()
 
 # Gives the number of an array in the job, and the boxes of it that hold these values.
-Locate = Callable[[Read | Write], tuple[int, list[interpreter.Box]]]
+Locate = Callable[[Read | Write], tuple[int, list[channel.Box]]]
 
 
 def _defaults_for_all_nodes() -> dict[str, str]:
     """For the libraries that would otherwise suit their code to each node's processor."""
-    used = interpreter.kernels()[0]
+    used = packages.kernels()[0]
     target = next((name for name, signs in NUMBAS_TARGETS.items() if signs & used), "generic")
     return {"MKL_CBWR": "COMPATIBLE", "NUMBA_CPU_NAME": target, "NUMBA_CPU_FEATURES": ""}
 
@@ -70,10 +72,21 @@ def _environment_for_numpy() -> dict[str, str]:
     """
     given = {key: one for key, one in os.environ.items() if key.startswith(READ_AT_IMPORT)}
     given.pop("NPY_ENABLE_CPU_FEATURES", None)  # NumPy takes only one of the two lists.
-    given = _defaults_for_all_nodes() | given | interpreter.kernels()[1]
-    core = interpreter.numpys_core()
+    given = _defaults_for_all_nodes() | given | packages.kernels()[1]
+    core = packages.numpys_core()
     unused = [name for name in core.__cpu_dispatch__ if not core.__cpu_features__[name]]
     return given | {"NPY_DISABLE_CPU_FEATURES": " ".join(unused)}
+
+
+def _program() -> str:
+    names = "", *(f".{name}" for name in interpreter.FILES)
+    files = [(one, inspect.getsource(import_module(interpreter.NAME + one))) for one in names]
+    return f"""import sys
+for name, source in {files}:
+    module = sys.modules[name] = type(sys)(name := "{interpreter.NAME_ON_NODES}" + name)
+    module.__package__ = "{interpreter.NAME_ON_NODES}"
+    exec(source, vars(module))
+module.serve()"""
 
 
 @functools.cache
@@ -81,7 +94,7 @@ def command() -> bytes:
     """As src/node/keeper.hpp describes it."""
     settings = [f"{name}={value}" for name, value in (_environment_for_numpy() | SETTINGS).items()]
     program = os.path.realpath(sys.executable)
-    settings.append(f"TARN_INTERPRETER={inspect.getsource(interpreter)}")
+    settings.append(f"TARN_INTERPRETER={_program()}")
     arguments = sys.executable, "-sBPc", "import os; exec(os.environ.pop('TARN_INTERPRETER'))"
     return b"".join(os.fsencode(word) + b"\0" for word in (*settings, "", program, *arguments))
 
@@ -97,7 +110,7 @@ def _stateful_modules(are_installed: bool) -> list[types.ModuleType]:
     for name, module in list(sys.modules.items()):
         file = str(vars(module).get("__file__")) if type(module) is types.ModuleType else ""
         fits = file.endswith(".py") and file.startswith(installed) == are_installed
-        if fits and name == module.__name__ != "__main__" and interpreter.may_keep_state(module):
+        if fits and name == module.__name__ != "__main__" and pickling.may_keep_state(module):
             modules.append(module)
     return modules
 
@@ -151,22 +164,22 @@ def _names_of(category: Any) -> set[tuple[str, str]]:
 
 
 def common(seed: int, originals: generators.Originals, plan: lasting.Plan) -> bytes:
-    """As `interpreter.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
+    """As `serving.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = _installed()
     paths = [os.path.abspath(path) for path in sys.path]
     filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
-    expected = interpreter.packages(installed)
+    expected = packages.packages(installed)
     names = [module.__name__ for module in _own_modules()]
     sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
     unreadable = {path for path in list(closed_to_tasks) if not os.access(path, os.R_OK)}
     state = (
-        settings.Settings([*SETTINGS, *interpreter.FOLDERS, *_defaults_for_all_nodes()]),
+        settings.Settings([*SETTINGS, *confinement.FOLDERS, *_defaults_for_all_nodes()]),
         originals.begin_run(),
         lasting.Lasting(plan),
         own_modules.OwnModules(names, sent, originals.send),
     )
     with _pickled_by_value([settings, generators, lasting, own_modules]):
-        rest = cloudpickle.dumps((state, filters, interpreter.kernels(), unreadable))
+        rest = cloudpickle.dumps((state, filters, packages.kernels(), unreadable))
     return pickle.dumps((uuid.uuid4().bytes, paths, installed, expected, os.getcwd(), seed, rest))
 
 
@@ -181,8 +194,8 @@ class _References:
         _refuse_handle(value)
         if sent := self._originals.send(value):
             self.generators.add(sent[0])
-            return interpreter.generator, (sent,)
-        return interpreter.reference_to(value)
+            return serving.generator, (sent,)
+        return pickling.reference_to(value)
 
 
 class Parts:
@@ -198,7 +211,7 @@ class Parts:
         if id(value) not in self._known:
             self._known[id(value)] = len(self.packed), value
             references = _References(self.originals)
-            self.packed.append(bytes(interpreter.pack(value, bytearray, references)))
+            self.packed.append(bytes(pickling.pack(value, bytearray, references)))
             self.generators.append(references.generators)
         return self._known[id(value)][0]
 
@@ -234,20 +247,20 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
             array, boxes = self._locate(value)
             self.boxes += [(array, *box) for box in boxes]
             verb, values = (
-                (interpreter.read, value.source)
+                (channel.read, value.source)
                 if isinstance(value, Read)
-                else (interpreter.write, value.target)
+                else (channel.write, value.target)
             )
             return functools.partial, (verb, array, values.dtype, value.extents, boxes)
         if any(value is function for function in STORING):
             raise StoresInProgram
         reference = self._references(value)
-        is_stateful = interpreter.may_keep_state(value)
+        is_stateful = pickling.may_keep_state(value)
         is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES
         if is_large or (is_stateful and callable(value) and not isinstance(value, type)):
             self.parts.append(number := self._all_parts.number_of(value))
             self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0
             self._references.generators |= self._all_parts.generators[number]
-            return interpreter.part, (number,)
+            return serving.part, (number,)
         self._is_stateful |= is_stateful
         return reference or super().reducer_override(value)

@@ -16,9 +16,10 @@ from typing import Any
 
 from tarn import _native
 from tarn._errors import Error
-from tarn._graphs import interpreter, packing
+from tarn._graphs import packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals
+from tarn._graphs.interpreter import channel, confinement, pickling, serving
 from tarn._graphs.lasting import Streams
 from tarn._graphs.own_modules import ClassWouldExistTwice
 from tarn._graphs.tasks import Task, structure
@@ -43,7 +44,7 @@ class _Arrays(contextlib.ExitStack):
         self._known: dict[int, tuple[int, Placement, Shape, Shape]] = {}
         self._reads = reads
 
-    def locate(self, task: Read | Write) -> tuple[int, list[interpreter.Box]]:
+    def locate(self, task: Read | Write) -> tuple[int, list[channel.Box]]:
         values = task.source if isinstance(task, Read) else task.target
         if not values.size:
             values.read()  # It may stand for earlier reads.
@@ -95,15 +96,15 @@ def _as_raised(error: Error) -> BaseException:
     whole, summary, key, frames, missing = pickle.loads(base64.b64decode(found[1]))
     if missing:
         return _ModuleWasNotSent(missing)
-    if summary == f"{interpreter.NeedsReports.__name__}: ":
-        return interpreter.NeedsReports()
+    if summary == f"{serving.NeedsReports.__name__}: ":
+        return serving.NeedsReports()
     kind, _, message = summary.partition(": ")
-    for known in interpreter.UsedClosedPath, ClassWouldExistTwice:
+    for known in confinement.UsedClosedPath, ClassWouldExistTwice:
         if kind == known.__name__:
             return known(message)
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
-        if isinstance(own := interpreter.unpack(memoryview(bytearray(whole))), Exception):
+        if isinstance(own := pickling.unpack(memoryview(bytearray(whole))), Exception):
             raised = own
     if key:
         shown = [one for one in frames if "/dask/" not in one[0]]
@@ -115,7 +116,7 @@ def _as_raised(error: Error) -> BaseException:
 def _runner_of(task: Task) -> Any:
     if task.runner is not None:
         return task.runner
-    return functools.partial(interpreter.call_with_inputs, task.function)
+    return functools.partial(serving.call_with_inputs, task.function)
 
 
 def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
@@ -134,7 +135,7 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
                 while values is None:
                     try:
                         values = _run_once(tasks, wanted, seed, originals, streams, by_name)
-                    except interpreter.NeedsReports:
+                    except serving.NeedsReports:
                         originals.are_results_drawn_from = True
                 undo.push(draws.pop_all())
                 return values
@@ -144,7 +145,7 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
             if (package := re.split("[. ]", str(twice))[0]) in by_name:
                 raise
             by_name.add(package)
-        except interpreter.UsedClosedPath as used:
+        except confinement.UsedClosedPath as used:
             if os.access(path := used.args[0], os.R_OK):
                 advice = "a task may not read this. Ask the operator for `tarn node --allow-read`"
                 raise PermissionError(errno.EACCES, advice, path) from None
@@ -188,7 +189,7 @@ def _run_once(
             packed = job.run(arrays.all, parts.packed, distinct, list(arrays.written))
         except Error as error:
             raise _as_raised(error) from None
-    values = {k: interpreter.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
+    values = {k: pickling.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
     drawn, left = ([values[k][part] for k in reports] for part in (0, 1))
     counts = streams.accept(left) and originals.accept(drawn)
     return [values[k] for k in wanted] if counts else None

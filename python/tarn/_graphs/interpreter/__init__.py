@@ -1,0 +1,8 @@
+"""The program of each interpreter beside a worker. It runs one bundle of tasks after another.
+
+Its text travels with the launch, and is loaded there under another name. So its files import
+nothing of Tarn's but each other, by relative names.
+"""
+
+NAME, NAME_ON_NODES = "tarn._graphs.interpreter", "_tarn_interpreter"
+FILES = "packages", "pickling", "channel", "confinement", "serving"  # Each after those it imports.
