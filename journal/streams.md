@@ -1,9 +1,11 @@
 # Streams
 
+**Superseded.** Streams have been deleted: see [the engine's groundwork](engine-groundwork.md).
+
 ## Problem
 
 With [plans](plans.md), `shallow_water forall` spent 1.0 core-second in its bodies, and took 1.24 s on four cores. Each of its 900 loops was four messages in a row: the launch,
-a request for halos, its reply, and the outcome. Each woke a thread, and the cores idled for 60% of the time. [The manual](../docs/internals/loops.md#streams) has the design.
+a request for halos, its reply, and the outcome. Each woke a thread, and the cores idled for 60% of the time.
 
 ## Choices
 

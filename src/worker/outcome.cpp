@@ -2,16 +2,6 @@
 
 namespace tarn::worker {
 
-void PlanReport::add(const PlanReport& other) {
-  words.resize(std::max(words.size(), other.words.size()));
-  for (std::size_t k = 0; k < other.words.size(); ++k) words[k] |= other.words[k];
-  for (const auto& [node, count] : other.requests) requests[node] += count;
-  member_ns.resize(std::max(member_ns.size(), other.member_ns.size()));
-  for (std::size_t k = 0; k < other.member_ns.size(); ++k)
-    member_ns[k] = std::max(member_ns[k], other.member_ns[k]);
-  for (const auto& [pattern, traffic] : other.moved) moved[pattern].add(traffic);
-}
-
 void Outcome::append(Outcome later) {
   if (later.math_error.number != 0) math_error = {};
   if (later.made_time.iteration >= 0) made_time = {};
@@ -49,7 +39,6 @@ void Outcome::add(Outcome other) {
   arrays_written.merge(other.arrays_written);
   for (const auto& [source, report] : other.sites) sites[source].add(report);
   traffic.add(other.traffic);
-  plans.add(other.plans);
   census.add(std::move(other.census));
 }
 

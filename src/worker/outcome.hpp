@@ -31,21 +31,6 @@ struct Segment {
   TARN_FIELDS(first, entry, exit)
 };
 
-// What the caller needs to know of planned loops in order to stream them, and to report on that.
-struct PlanReport {
-  using WordMask = std::vector<std::uint64_t>;
-
-  WordMask words;  // Of the body's state, on which its accesses depend.
-  // For a launch that leaves a pattern: how many requests each worker will get in a stream.
-  std::map<NodeId, std::uint32_t> requests;
-  // For a stream: each member's time on its slowest worker, and what each pattern has moved.
-  std::vector<float> member_ns;
-  std::map<std::uint32_t, Traffic> moved;
-  TARN_FIELDS(words, requests, member_ns, moved)
-
-  void add(const PlanReport& other);
-};
-
 struct Outcome {
   // Not ok if the launch was given up, and is to be run again in another workspace.
   Status status;
@@ -74,11 +59,9 @@ struct Outcome {
   ambient::UsedFiles files;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
-  PlanReport plans;
   TARN_FIELDS(status, suspect, needed, needs_new_workers, has_spilled, failure, is_cut_short,
               overrun, partials, read, overwritten, groups_written, arrays_written, sites, traffic,
-              statics, thread, math_error, made_time, raised_flags, segments, output, files, census,
-              plans)
+              statics, thread, math_error, made_time, raised_flags, segments, output, files, census)
 
   void add(Outcome other);
   // For a launch that comes after those so far, as a stencil's next pass does.

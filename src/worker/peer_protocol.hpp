@@ -72,15 +72,13 @@ struct FetchParts {
   using Reply = Gather::Reply;  // Each part's elements, packed.
 };
 
-// All that a planned loop reads of one neighbour's blocks. In a stream, one with no parts says that
-// the asker has all its copies.
+// All that a planned loop reads of one neighbour's blocks.
 struct FetchHalos {
   static constexpr net::Method kMethod = 623;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   LaunchRef launch;
-  NodeId asker{};
   std::vector<std::pair<Slot, Buffer>> parts;  // For each array, as in FetchParts.
-  TARN_FIELDS(launch, asker, parts)
+  TARN_FIELDS(launch, parts)
   using Reply = std::vector<Buffer>;
 };
 

@@ -49,22 +49,6 @@ struct SingleCall {
   TARN_FIELDS(runner)
 };
 
-// Planned loops that follow each other with no word from the caller. Each takes the next turn, and
-// has the job's globals and settings. See launch/running_stream.hpp.
-struct Stream {
-  struct Member {
-    std::uint32_t pattern = 0;  // As an earlier launch of the workspace has left it.
-    Buffer packed;
-    std::set<ArrayId> written;  // By this one.
-    TARN_FIELDS(pattern, packed, written)
-  };
-  std::vector<Member> members;
-  // For patterns that no stream has had yet: the sum of PlanReport::requests.
-  std::map<std::uint32_t, std::map<NodeId, std::uint32_t>> requests;
-  std::optional<SavePlan> save;  // Of the last member.
-  TARN_FIELDS(members, requests, save)
-};
-
 // A worker that is home to a silent one's groups from now on, and runs its pieces. See peers.hpp.
 struct StandIn {
   NodeId silent{};
@@ -87,7 +71,7 @@ struct StartLaunch {
   std::set<ArrayId> written;      // By the launch before.
   placement::Policy policy;
   std::int64_t patience_ms = 0;  // For calls between workers.
-  std::variant<Idle, Loop, SingleCall, Stream> kind;
+  std::variant<Idle, Loop, SingleCall> kind;
   Job job;
   std::vector<StandIn> stand_ins;  // All of the workspace's.
   // One thread of the one runner starts each iteration, in row-major order, once the last has
@@ -97,10 +81,8 @@ struct StartLaunch {
   // Loops that share a turn are a *convoy*. Each has its own messages, and none sees the others'
   // writes.
   std::uint8_t members = 1;
-  // Has each worker keep the loop's plan under this number, for streams.
-  std::optional<std::uint32_t> pattern;
   TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
-              job, stand_ins, serial, closes, members, pattern)
+              job, stand_ins, serial, closes, members)
   using Reply = Outcome;
 
   LaunchRef ref() const { return {workspace, turn.launch, turn.member}; }

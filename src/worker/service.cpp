@@ -97,15 +97,7 @@ Service::Service(Host& host) : host_(host) {
   };
   serve_in_launch<Gather>(serve_blocks);
   serve_in_launch<FetchParts>(serve_blocks);
-  serve_in_launch<FetchHalos>([this](const auto& launch, const FetchHalos& request, auto done) {
-    serve(launch, request,
-          [stream = stream_with(request.launch), ref = request.launch, asker = request.asker,
-           has_parts = !request.parts.empty(),
-           done = std::move(done)](Result<FetchHalos::Reply> reply) {
-            done(std::move(reply));
-            if (stream) stream->note_served(ref, asker, has_parts);
-          });
-  });
+  serve_in_launch<FetchHalos>(serve_blocks);
   serve_in_launch<FetchBlock>(serve_blocks);
   serve_in_launch<FetchHalo>(serve_blocks);
   serve_in_launch<RunCalls>([this](const auto& launch, RunCalls calls, auto done) {
@@ -146,7 +138,6 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   const LaunchRef ref = message.ref();
   for (const std::uint64_t id : std::exchange(message.closes, {})) close(id, [](const auto&) {});
   if (closed_.contains(ref.workspace)) return done(over());
-  if (const auto stream = stream_with(ref)) return stream->reply_to(std::move(done));
   Open& open = open_[ref.workspace];
   if (open.has_passed(ref) || message.turn.member >= message.members) return done(over());
   if (const std::shared_ptr<Launch> launch = open.find(ref)) {
@@ -170,46 +161,12 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
   if (!open.workspace && !message.spec) return done(over());
   if (!open.workspace) open.workspace = make_workspace(std::move(*message.spec));
   for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
-  if (std::holds_alternative<Stream>(message.kind))
-    return begin_stream(open, std::move(message), std::move(done));
   begin(open, std::move(message), *kernel, std::move(done));
   release_early(ref);
 }
 
 void Service::begin(Open& open, StartLaunch message, const detail::Kernel* kernel,
                     Done<Outcome> done) {
-  const auto [launch, start_threads] = add_launch(open, std::move(message), kernel);
-  launch->begin();
-  if (launch->message().pattern && launch->pieces() != nullptr)
-    open.patterns[*launch->message().pattern] = std::make_shared<Pattern>(*launch);
-  start_threads();
-  for (const StandIn& stand_in : launch->message().stand_ins) launch->accept(stand_in);
-  launch->reply_to(std::move(done));
-}
-
-// Closing the workspace ends the stream, which so never uses `open` after that.
-void Service::begin_stream(Open& open, StartLaunch message, Done<Outcome> done) {
-  const auto start_member = [this, &open](StartLaunch member, const detail::Kernel& kernel,
-                                          const auto& begin_launch) {
-    auto [launch, start_threads] = add_launch(open, std::move(member), &kernel);
-    begin_launch(launch);
-    // Its halos leave before a thread can take the core.
-    release_early(launch->ref());
-    host_.loop.post(std::move(start_threads));
-  };
-  open.stream = std::make_shared<RunningStream>(host_, std::move(message), start_member);
-  open.stream->reply_to(std::move(done));
-  open.stream->begin(open.patterns);
-}
-
-std::shared_ptr<RunningStream> Service::stream_with(LaunchRef ref) const {
-  const auto open = open_.find(ref.workspace);
-  if (open == open_.end() || !open->second.stream) return nullptr;
-  return open->second.stream->covers(ref) ? open->second.stream : nullptr;
-}
-
-std::pair<std::shared_ptr<Launch>, Task> Service::add_launch(Open& open, StartLaunch message,
-                                                             const detail::Kernel* kernel) {
   if (!open.launches.empty() && open.launches.front()->ref().number != message.turn.launch)
     open.previous = std::exchange(open.launches, {});
   const bool is_first = open.launches.empty();
@@ -227,15 +184,16 @@ std::pair<std::shared_ptr<Launch>, Task> Service::add_launch(Open& open, StartLa
   open.launches.push_back(launch);
   for (const auto& previous : open.previous) launch->blocks().keep_copies_of(*previous);
   if (open.launches.size() >= launch->message().members) open.previous.clear();
-  return {launch, [this, launch, earlier_threads] {
-            for (std::size_t k = 0; k < executors_.size(); ++k) {
-              if (k < launch->threads()) {
-                executors_[k]->start(launch, k == 0);
-              } else if (k < earlier_threads) {
-                executors_[k]->wake();
-              }
-            }
-          }};
+  launch->begin();
+  for (std::size_t k = 0; k < executors_.size(); ++k) {
+    if (k < launch->threads()) {
+      executors_[k]->start(launch, k == 0);
+    } else if (k < earlier_threads) {
+      executors_[k]->wake();
+    }
+  }
+  for (const StandIn& stand_in : launch->message().stand_ins) launch->accept(stand_in);
+  launch->reply_to(std::move(done));
 }
 
 std::shared_ptr<Launch> Service::Open::find(LaunchRef ref) const {
@@ -246,8 +204,6 @@ std::shared_ptr<Launch> Service::Open::find(LaunchRef ref) const {
 // The launch may not have come yet, if the silent node was to relay it.
 AskAbout::Reply Service::tell_about(const AskAbout& request) const {
   const Time lately = host_.loop.now() - Duration(request.lately_ns);
-  if (const auto stream = stream_with(request.launch))
-    return {.heard = stream->has_heard_since(request.node, lately)};
   const auto open = open_.find(request.launch.workspace);
   Launch* launch = open == open_.end() ? nullptr : open->second.find(request.launch).get();
   if (launch == nullptr) return {.can_spare = true};
@@ -287,10 +243,8 @@ void Service::find(LaunchRef ref, WithLaunch then) {
   if (closed_.contains(ref.workspace)) return then(over());
   auto& waiting = early_[ref];
   waiting.push_back(std::move(then));
-  // A stream comes to each of its launches, however late, unless its workspace is closed.
-  if (waiting.size() > 1 || stream_with(ref)) return;
+  if (waiting.size() > 1) return;
   host_.loop.after(kLongestWaitForLaunch, [this, ref] {
-    if (stream_with(ref)) return;
     auto late = early_.extract(ref);
     for (std::size_t k = 0; late && k < late.mapped().size(); ++k) late.mapped()[k](over());
   });
@@ -373,7 +327,6 @@ void Service::close(std::uint64_t workspace, Done<> done) {
   closed_.add(workspace);
   const auto open = open_.extract(workspace);
   if (!open) return;
-  if (open.mapped().stream) open.mapped().stream->give_up({.status = over()});
   for (auto next = early_.lower_bound({workspace});
        next != early_.end() && next->first.workspace == workspace;)
     release_early((next++)->first);

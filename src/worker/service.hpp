@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "worker/execute/executor.hpp"
-#include "worker/launch/running_stream.hpp"
+#include "worker/launch/launch.hpp"
 #include "worker/once.hpp"
 #include "worker/read_boxes.hpp"
 
@@ -26,8 +26,6 @@ class Service {
     Convoy launches;
     Convoy previous;
     Once<SaveStep::Reply> saves;
-    Patterns patterns;
-    std::shared_ptr<RunningStream> stream;  // The latest.
 
     bool has_passed(LaunchRef ref) const {
       return !launches.empty() && launches.front()->ref().number > ref.number;
@@ -42,12 +40,6 @@ class Service {
                       Message message, Done<typename Message::Reply> done);
   void start(StartLaunch message, Done<Outcome> done);
   void begin(Open& open, StartLaunch message, const detail::Kernel* kernel, Done<Outcome> done);
-  void begin_stream(Open& open, StartLaunch message, Done<Outcome> done);
-  // Gives the workspace's new launch, and what starts its threads once it has begun.
-  std::pair<std::shared_ptr<Launch>, Task> add_launch(Open& open, StartLaunch message,
-                                                      const detail::Kernel* kernel);
-  // Null unless that launch is one of its workspace's latest stream.
-  std::shared_ptr<RunningStream> stream_with(LaunchRef ref) const;
   AskAbout::Reply tell_about(const AskAbout& request) const;
   bool stop_bodies();
   Result<const detail::Kernel*> prepare(const StartLaunch& message);

@@ -31,7 +31,6 @@ void Traffic::add(const Traffic& other) {
   iterations_lent += other.iterations_lent;
   iterations_staged += other.iterations_staged;
   iterations_planned += other.iterations_planned;
-  loops_streamed += other.loops_streamed;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;

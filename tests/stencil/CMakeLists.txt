@@ -38,7 +38,7 @@ add_scenarios(native numbers O3)
 target_compile_options(stencil-native PRIVATE -march=native)
 set_target_properties(stencil-native stencil-middle stencil-O0 stencil-O3 PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 
-add_executable(stencil-plans plans/main.cpp plans/streams.cpp)
+add_executable(stencil-plans plans/main.cpp plans/in_steps.cpp)
 target_link_libraries(stencil-plans PRIVATE tarn::tarn $<TARGET_NAME_IF_EXISTS:stencil_unchecked>)
 target_compile_options(stencil-plans PRIVATE -g0 -O3)
 target_compile_definitions(stencil-plans PRIVATE RUNTIME_IS_SANITIZED=$<IF:$<TARGET_EXISTS:stencil_unchecked>,true,false>)

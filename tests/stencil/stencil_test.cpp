@@ -105,14 +105,14 @@ TEST(Plans, FollowEveryChangeWithANodeDown) {
   expect_passed(run(command_for_plans(cluster)));
 }
 
-TEST(Streams, ChangeNoAnswer) {
+TEST(PlansInSteps, ChangeNoAnswer) {
   const LocalCluster cluster(5, {"--threads", "1"});
-  expect_passed(run(command_for_plans(cluster, {"streams"})));
+  expect_passed(run(command_for_plans(cluster, {"steps"})));
 }
 
-TEST(Streams, ChangeNoAnswerOnSeveralThreads) {
+TEST(PlansInSteps, ChangeNoAnswerOnSeveralThreads) {
   const LocalCluster cluster(3, {"--threads", "3"});
-  expect_passed(run(command_for_plans(cluster, {"streams"})));
+  expect_passed(run(command_for_plans(cluster, {"steps"})));
 }
 
 class KilledNode : public ::testing::TestWithParam<int> {};

@@ -200,7 +200,7 @@ void run_along(SourceLine source, const AxisKernels& kernels, const AnyDomain& d
   Ways ways{what,    program,
             kernels, plan_axes(domain, reduced, into, results),
             packed,  loops::layout_for(program, domain)};
-  library::Deferral* const deferral = library::Deferral::asked_for();
+  library::Deferral* const deferral = library::Deferral::open();
   if (deferral == nullptr) {
     library::await_deferred();
     return run_best_way(ways, results);

@@ -1,14 +1,11 @@
 #include "caller/library/deferral.hpp"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "caller/library/crew.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/report.hpp"
 #include "caller/library/steps.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "process_state/globals/globals.hpp"
-#include "process_state/globals/heap.hpp"
 #include "process_state/globals/stand_for.hpp"
 
 namespace tarn::library {
@@ -17,7 +14,6 @@ namespace {
 constexpr std::size_t kMostWaitingBytes = std::size_t{64} << 20;
 // Each takes an equal part of the workers' memory.
 constexpr std::size_t kLongestConvoy = 8;
-constexpr std::size_t kMostLoopsInStream = 256;
 
 constinit thread_local const Deferral::Entry* running_entry = nullptr;
 
@@ -71,7 +67,7 @@ void Deferral::pass_on(const globals::PendingWrites& statics) {
 }
 
 void Deferral::note(const worker::Outcome& outcome) {
-  if (running_entry->loop && own->is_asked_for_)
+  if (running_entry->loop)
     own->program_.past_uses.note(running_entry->key, loops::Uses::in(outcome));
 }
 
@@ -87,38 +83,12 @@ void Deferral::add_loop(Entry entry, bool at_once) {
     // What a new body turns out to need must be captured before the program can change it.
     at_once |= globals::has_left_some_out() && !program_.past_uses.has_run(*entry.kernel);
     entry.state->is_present = at_once;
-    if (entry.loop && !program_.serial_kernels.has(*entry.kernel))
-      entry.loop->proof = program_.proofs.find(*entry.loop, entry.state->statics,
-                                               entry.state->settings, program_.arrays);
     share_statics(entry);
     entry.bytes += std::span(entry.state->free_places).size_bytes();
   }
   errno = error_number;
   add(std::move(entry));
   if (at_once) run_all();
-}
-
-// A body may follow a pointer only for some values, and then its block must have been captured.
-bool Deferral::run_if_proved(const loops::Operation& loop) {
-  const Crew::Turn turn;
-  if (loop.conclude || globals::has_left_blocks_out() ||
-      !program_.proofs.has_any(loop.job.kernel) || program_.serial_kernels.has(loop.job.kernel))
-    return false;
-  const absl::Cleanup restore = [&] {
-    entries_.clear();
-    errno = loop.job.ambient.thread.error_number;
-  };
-  errno = loop.job.ambient.thread.error_number;
-  std::optional<globals::heap::Untracked> untracked(std::in_place);
-  Entry entry{.state = EarlierState::capture()};
-  const auto proof =
-      program_.proofs.find(loop, entry.state->statics, entry.state->settings, program_.arrays);
-  if (!proof || globals::has_left_blocks_out()) return false;
-  entry.loop.emplace(loop).proof = proof;
-  if (!entry.state->statics.empty()) ambient::note_parallel_loop(0);
-  entries_.push_back(std::move(entry));
-  untracked.reset();
-  return run_stream(1);
 }
 
 void Deferral::share_statics(Entry& entry) const {
@@ -149,11 +119,6 @@ void Deferral::add(Entry entry) {
   error_number_ = errno;
   try {
     while (!entries_.empty()) {
-      if (const std::size_t count = next_stream(); count > 1) {
-        if (run_stream(count)) continue;
-        for (std::size_t k = 0; k < count; ++k) run_alone();
-        continue;
-      }
       loops::Operation convoy = next_convoy();
       const std::size_t count = std::get<loops::Operation::Convoy>(convoy.kind).loops.size();
       if (count > 1 && run_together(std::move(convoy))) continue;
@@ -199,63 +164,6 @@ void Deferral::run_alone() {
   }
   if (entry.kernel) program_.past_uses.note_run(*entry.kernel);
   entries_.pop_front();
-}
-
-// How many of the first entries can form one.
-std::size_t Deferral::next_stream() const {
-  std::size_t count = 0;
-  for (const Entry& entry : entries_) {
-    if (!entry.loop || !entry.loop->proof ||
-        entry.loop->proof->surroundings != entries_.front().loop->proof->surroundings)
-      break;
-    if (++count == kMostLoopsInStream || entry.loop->conclude) break;
-  }
-  return count;
-}
-
-// False if they are to run one by one, as for a convoy.
-bool Deferral::run_stream(std::size_t count) {
-  std::optional<globals::heap::Untracked> untracked(std::in_place);
-  const Entry& last = entries_[count - 1];
-  loops::Operation stream{.kind = loops::Operation::Stream{},
-                          .job = last.loop->job,
-                          .what = last.loop->what,
-                          .is_deferred = true};
-  stream.job.globals = last.state->statics;
-  stream.job.ambient = last.state->settings;
-  auto& members = std::get<loops::Operation::Stream>(stream.kind).loops;
-  members.reserve(count);
-  std::vector<worker::Outcome> outcomes(count);
-  for (std::size_t k = 0; k < count; ++k)
-    keep_outcome(members.emplace_back(*entries_[k].loop), outcomes[k]);
-  members.back().ends_step = last.ends_step;
-  stream.conclude = [&](worker::Outcome& all) { all.failure = outcomes.back().failure; };
-  untracked.reset();
-
-  // The program's own writes come first, and what they read stands even if the stream fails.
-  check(entries_.front().loop->what, step_.flush());
-  blocks::BlockSets dependencies = step_.dependencies();
-  const Result<worker::Outcome> result = [&] {
-    const ShownLoop shown(program_, last.loop->what);
-    return step_.run(std::move(stream));
-  }();
-  if (result.code() == Code::kNoMajority) raise(entries_.front().loop->what, result.status());
-  if (!result.ok() || result->failure) {
-    step_.restore_dependencies(std::move(dependencies));
-    return false;
-  }
-  if (is_asked_for_ && !last.state->statics.empty()) ambient::note_parallel_loop(0);
-  for (worker::Outcome& outcome : outcomes) {
-    const Entry& entry = entries_.front();
-    note_loop(entry.loop->what, Duration(static_cast<Duration::rep>(outcome.traffic.ran_ns)),
-              outcome);
-    if (entry.take) {
-      const AsAtCall as_at_call(entry);
-      entry.take(std::move(outcome.partials));
-    }
-    entries_.pop_front();
-  }
-  return true;
 }
 
 // Of as many of the first entries as seem not to depend on one another.

@@ -1,8 +1,7 @@
-// The loops and writes that a step has yet to run. A deferred step puts off all that it can, and
-// any other nothing.
+// The loops and writes that a deferred step has yet to run.
 //
 // A loop keeps the program's state as it was at its call. They all run at the next wait, in order,
-// in streams or in convoys, on the thread that waits.
+// alone or in convoys, on the thread that waits.
 #pragma once
 
 #include <cfenv>
@@ -42,13 +41,10 @@ class Deferral {
     Deferral* const outer_;
   };
 
-  Deferral(loops::Program& program, loops::OpenStep& step, bool is_asked_for)
-      : program_(program), step_(step), is_asked_for_(is_asked_for) {}
+  Deferral(loops::Program& program, loops::OpenStep& step) : program_(program), step_(step) {}
 
-  // The calling thread's. Null unless it is in a step, and outside that step's entries.
+  // The calling thread's. Null unless it is in a deferred step, and outside that step's entries.
   static Deferral* open();
-  // The same, but only in a deferred step.
-  static Deferral* asked_for() { return own != nullptr && own->is_asked_for_ ? open() : nullptr; }
   // The entry that this thread is running, unless all loops are serial anyway.
   static const Entry* running();
   // For a loop that is running: what it has written to statics must reach those that are waiting.
@@ -58,9 +54,6 @@ class Deferral {
   // These don't throw. With `at_once` it is run before the program's state can change.
   void add_loop(Entry entry, bool at_once = false);
   void add_write(std::function<void()> write, std::size_t bytes = 0);
-  // For any other step: runs the loop now, as a stream of one. False if it needs an ordinary
-  // launch.
-  bool run_if_proved(const loops::Operation& loop);
   bool is_settled() const { return entries_.empty() && !failure_; }
   void run_all();
   // Runs all now, if one more element's write would.
@@ -73,8 +66,6 @@ class Deferral {
  private:
   void add(Entry entry);
   void share_statics(Entry& entry) const;
-  std::size_t next_stream() const;
-  bool run_stream(std::size_t count);
   loops::Operation next_convoy();
   bool run_together(loops::Operation convoy);
   void run_alone();
@@ -83,7 +74,6 @@ class Deferral {
 
   loops::Program& program_;
   loops::OpenStep& step_;
-  const bool is_asked_for_;
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
   int error_number_ = 0;  // The program's errno, while entries run.

@@ -68,7 +68,7 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
   const library::Crew::Turn turn;
   library::Deferral* const deferral = library::Deferral::open();
   if (deferral != nullptr && !deferral->is_settled()) [[unlikely]] {
-    if (!needs_value && library::Deferral::asked_for() != nullptr) {
+    if (!needs_value) {
       deferral->add_write([=] { in_caller(what, slot, index, op, false); });
       return 0;
     }
@@ -99,7 +99,7 @@ void add_in_body(Slot slot, const Point4& index, Write::Kind kind, Bits incremen
 // leave.
 library::Deferral* deferral_of_caller() {
   return context.in_body || library::LocalLoop::current != nullptr ? nullptr
-                                                                   : library::Deferral::asked_for();
+                                                                   : library::Deferral::open();
 }
 
 }  // namespace
@@ -163,7 +163,6 @@ static bool put_off_in_step(Slot slot, const Point4& index, const loops::TermInT
   const worker::InRuntime in_runtime;
   const loops::Arrays::Pointer array = library::array_in(library::program(kWhat), slot);
   const library::Crew::Turn turn;
-  if (library::Deferral::asked_for() == nullptr) library::await_deferred();
   loops::OpenStep* step = library::open_step();
   return step != nullptr && array->layout.contains(index) &&
          step->put_off(array, array->layout.place_of(index), term);

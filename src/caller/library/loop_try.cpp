@@ -39,7 +39,6 @@ Status LoopTry::run(Task task) {
   const auto next_try = [&](recovery::Next next, Outcome& outcome) {
     return revise(task, next, outcome) ? std::optional(draft_->operation()) : std::nullopt;
   };
-  const Time began = program_.connection->loop().now();
   const Status drafted = draft(task.operation);
   Result<Outcome> result = drafted.ok() ? step_.run(draft_->operation(), next_try) : drafted;
   if (result.code() == Code::kCannotSpill && result.status().reason == Reason::kMustBeSerial &&
@@ -53,9 +52,6 @@ Status LoopTry::run(Task task) {
   if (result.code() == Code::kRunsInCaller) return run_here(task, *form_);
   if (!result.ok()) return result.status();
   draft_->restore_output(*result);
-  if (may_run_here_)
-    program_.proofs.note_run(draft_->operation(), *result,
-                             program_.connection->loop().now() - began, program_.arrays);
   const bool is_other_form = form_->job.kernel != task.operation.job.kernel;
   if (task.has_run_serially != nullptr &&
       (form_->is_serial || program_.serial_kernels.has(form_->job.kernel)))

@@ -59,8 +59,7 @@ void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const
     take(first_of(std::move(partials)));
   };
   library::Deferral* const deferral = library::Deferral::open();
-  if (library::Deferral::asked_for() == nullptr) {
-    if (deferral != nullptr && deferral->run_if_proved(operation)) return;
+  if (deferral == nullptr) {
     return take_first(library::open_step() != nullptr
                           ? run(what, program, {}, {operation})
                           : run_alone(what, program, operation, layout));

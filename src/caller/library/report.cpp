@@ -66,8 +66,6 @@ void print_traffic(const worker::Traffic& traffic) {
   if (traffic.iterations_planned > 0)
     fmt::print(stderr, "tarn:   {} iterations ran with remembered addresses\n",
                traffic.iterations_planned);
-  if (traffic.loops_streamed > 0)
-    fmt::print(stderr, "tarn:   {} runs were in streams\n", traffic.loops_streamed);
   const placement::Decisions& decisions = traffic.decisions;
   if (decisions.waves == 0) return;
   fmt::print(stderr, "tarn:   {} plans, {} sweeps of the disks", decisions.waves, decisions.sweeps);
@@ -91,11 +89,10 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   fmt::print(stderr,
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
-             "to_copy={} copied={} {}{}{}{}{}\n",
+             "to_copy={} copied={} {}{}{}{}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
              calls.shipped_to_copy, copied, planned > 0 ? fmt::format("planned={} ", planned) : "",
-             outcome.traffic.loops_streamed > 0 ? "streamed=1 " : "",
              together > 1 ? fmt::format("together={} ", together) : "",
              setbacks > 0 ? fmt::format("setbacks={} ", setbacks) : "", loop);
 }

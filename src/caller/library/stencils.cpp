@@ -137,7 +137,7 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
   library::check(what, check(program, stencil));
   const loops::Arrays::Pointer swept = library::array_in(program, stencil.arrays.front());
   if (swept->layout.size() == 0 || stencil.sweeps == 0) return;
-  if (library::Deferral* deferral = library::Deferral::asked_for())
+  if (library::Deferral* deferral = library::Deferral::open())
     return deferral->add_loop(
         {.run = [=, &by_tiles,
                  &by_elements] { run_stencil(source, by_tiles, by_elements, stencil, packed); },

@@ -80,8 +80,8 @@ Status save(loops::Program& program, const Begun& ran) {
 
 void call(const std::function<void()>& closure, loops::Program& program, loops::OpenStep& step,
           const StepOptions& options, bool is_outermost) {
-  Deferral deferral(program, step, options.is_deferred);
-  const Deferral::Scope scope(&deferral);
+  Deferral deferral(program, step);
+  const Deferral::Scope scope(options.is_deferred ? &deferral : nullptr);
   try {
     closure();
   } catch (const OutcomeUnknown& inner) {  // Settling that would not answer for the step.

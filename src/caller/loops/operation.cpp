@@ -11,8 +11,6 @@ std::size_t Operation::bytes() const {
       for (const auto& [offset, terms] : elements) total += 80 + sizeof terms[0] * terms.size();
   if (const auto* convoy = std::get_if<Convoy>(&kind))
     for (const Operation& loop : convoy->loops) total += loop.bytes();
-  if (const auto* stream = std::get_if<Stream>(&kind))
-    for (const Operation& loop : stream->loops) total += loop.bytes();
   return total;
 }
 

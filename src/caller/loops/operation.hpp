@@ -14,8 +14,6 @@
 
 namespace tarn::loops {
 
-struct Proof;
-
 struct Operation {
   struct Loop {
     catalog::LayoutSpec layout;
@@ -46,13 +44,7 @@ struct Operation {
     std::vector<Operation> loops;
   };
 
-  // Loops with proofs, which run in order with this operation's globals and settings. Only the last
-  // may be a reduction. Each is concluded with an outcome of its own, which has its time.
-  struct Stream {
-    std::vector<Operation> loops;
-  };
-
-  std::variant<Loop, Call, Writes, Sums, Convoy, Stream> kind;
+  std::variant<Loop, Call, Writes, Sums, Convoy> kind;
   worker::Job job;
   // The caller's last part in it, which may yet fail it. It is not repeated in a replay.
   std::function<void(worker::Outcome&)> conclude;
@@ -60,10 +52,9 @@ struct Operation {
   // Set if its iterations are not the body's, so that it can't be serial. If a worker asks for
   // that, it fails, and this kernel is marked as the one to run instead.
   std::optional<worker::CodeAddress> serial_substitute;
-  std::string what;                    // Such as "forall at main.cpp:12".
-  KeptGlobals kept_globals;            // In place of the job's, while a step keeps it.
-  ambient::UsedFiles files;            // That its first run used, likewise.
-  std::shared_ptr<const Proof> proof;  // In a stream.
+  std::string what;          // Such as "forall at main.cpp:12".
+  KeptGlobals kept_globals;  // In place of the job's, while a step keeps it.
+  ambient::UsedFiles files;  // That its first run used, likewise.
   bool is_replay = false;
   bool is_serial = false;    // This time, though its kernel may not be.
   bool is_deferred = false;  // Then it fails where it would become serial.

@@ -9,7 +9,6 @@
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/footprints.hpp"
 #include "caller/loops/health_watch.hpp"
-#include "caller/loops/proofs.hpp"
 #include "caller/loops/serial_kernels.hpp"
 #include "caller/loops/turns.hpp"
 #include "caller/loops/workers.hpp"
@@ -56,7 +55,6 @@ struct Program {
   SerialKernels serial_kernels;
   Footprints footprints;
   PastUses past_uses;
-  Proofs proofs;
   Closings closings{*connection};
   std::atomic<Time> garbage_gone_at{};
   // How long an iteration may keep its thread unquestioned. It grows with each false alarm.

@@ -62,12 +62,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
 }
 
 Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
-                    bool serial, bool in_segments, std::optional<std::uint32_t> pattern = {}) {
-  if (std::holds_alternative<Operation::Stream>(operation.kind)) {
-    return workers.streams().run(operation, step, [&](const Operation& loop, auto number) {
-      return run_in_turn(workers, loop, step, false, false, number);
-    });
-  }
+                    bool serial, bool in_segments) {
   if (std::holds_alternative<Operation::Convoy>(operation.kind))
     return run_convoy(workers, operation, step);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
@@ -88,7 +83,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   const std::optional<worker::SavePlan> save = workers.plan_save(loop.layout, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;
-    return workers.launch(std::move(loop), runners, operation.job, step, serial, pattern);
+    return workers.launch(std::move(loop), runners, operation.job, step, serial);
   }
   Outcome outcome;
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;

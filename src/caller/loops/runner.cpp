@@ -205,7 +205,7 @@ Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Turn& turn) {
     return std::make_shared<WorkerGroup>(
         program_, basis.arrays, basis.snapshot,
         basis.leaders.empty() ? present_leaders(program_) : std::exchange(basis.leaders, {}),
-        lessons_.least_patience, stream_failures_);
+        lessons_.least_patience);
   });
   for (const std::shared_ptr<Step>& step : std::vector(steps_.all.begin(), steps_.all.end())) {
     if (!step->fate.ok()) break;

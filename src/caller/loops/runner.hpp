@@ -72,7 +72,6 @@ class Runner {
   int trying_ = 0;  // Threads.
   bool is_lasting_ = true;
   recovery::Lessons lessons_;
-  Streams::Failures stream_failures_ = 0;
   int table_refusals_ = 0;  // By the workers of a replay.
   std::shared_ptr<WorkerGroup> workspace_;
   std::vector<std::shared_ptr<WorkerGroup>> full_;  // Given up for lack of room, and not closed.

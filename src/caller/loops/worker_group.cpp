@@ -44,7 +44,7 @@ workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Sna
 
 WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
                          const store::Snapshot& snapshot, const std::vector<NodeId>& leaders,
-                         Duration least_patience, Streams::Failures& stream_failures)
+                         Duration least_patience)
     : program_(program),
       chosen_(program.connection->loop().now()),
       map_(program.connection->map()),
@@ -55,8 +55,7 @@ WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
       least_patience_(least_patience),
-      transactions_(program, arrays, map_->members.size()),
-      streams_(*this, stream_failures) {
+      transactions_(program, arrays, map_->members.size()) {
   program_.workers.meter().open();
 }
 
@@ -139,21 +138,19 @@ Outcome WorkerGroup::enrol(const std::set<NodeId>& nodes) {
 
 Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
                             const std::set<NodeId>& runners, const worker::Job& job,
-                            std::uint32_t step, bool serial, std::optional<std::uint32_t> pattern) {
+                            std::uint32_t step, bool serial) {
   return take_turn(runners, step, [&](worker::StartLaunch message) {
     const globals::heap::Untracked untracked;
     message.kind = std::move(kind);
     message.job = job;
     message.serial = serial;
-    message.pattern = pattern;
     if (serial && program_.serial_kernels.has(job.kernel)) message.job.is_rehearsal = false;
     return run_rounds(*this, std::move(message));
   });
 }
 
 Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t step,
-                               absl::FunctionRef<Outcome(worker::StartLaunch)> run,
-                               std::uint32_t turns) {
+                               absl::FunctionRef<Outcome(worker::StartLaunch)> run) {
   std::set<NodeId> nodes = runners;
   for (const auto& [group, home] : snapshot_.spec().homes) add_homes_of(group, nodes);
   const std::size_t briefed = launches_ == 0 ? 0 : incarnations().starts.size();
@@ -162,7 +159,7 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
   worker::StartLaunch message{
       snapshot_.spec().id,
       incarnations().starts.size() > briefed ? std::optional(snapshot_.spec()) : std::nullopt,
-      {launches_.fetch_add(turns), step},
+      {launches_++, step},
       slots_,
       most_blocks_,
       {nodes.begin(), nodes.end()},
@@ -172,7 +169,6 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
       {},
       {},
       stand_ins_};
-  latest_nodes_ = std::move(nodes);
   const auto closings = program_.closings.take(incarnations().program, message.nodes);
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome = run(std::move(message));

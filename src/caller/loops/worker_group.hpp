@@ -13,7 +13,6 @@
 #include "caller/loops/homes.hpp"
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
-#include "caller/loops/streams.hpp"
 
 namespace tarn::loops {
 
@@ -23,8 +22,7 @@ class WorkerGroup {
  public:
   // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
   WorkerGroup(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
-              const std::vector<NodeId>& leaders, Duration least_patience,
-              Streams::Failures& stream_failures);
+              const std::vector<NodeId>& leaders, Duration least_patience);
   WorkerGroup(const WorkerGroup&) = delete;
   ~WorkerGroup();
 
@@ -49,10 +47,7 @@ class WorkerGroup {
   const workspace::Snapshot& snapshot() const { return snapshot_; }
   placement::Holders& holders() { return holders_; }
   EarlyTransactions& transactions() { return transactions_; }
-  Streams& streams() { return streams_; }
   Incarnations incarnations() const;
-  // All that got the latest launch.
-  const std::set<NodeId>& latest_nodes() const { return latest_nodes_; }
   std::optional<worker::SavePlan> plan_save(const catalog::LayoutSpec& loop, bool ends_step);
   // The home of that slice, or else the group's own.
   NodeId node_for(GroupId group, layout::Slices slice = 0) const;
@@ -70,12 +65,10 @@ class WorkerGroup {
   // Starts the workers that aren't running.
   worker::Outcome enrol(const std::set<NodeId>& nodes);
   worker::Outcome launch(decltype(worker::StartLaunch::kind) kind, const std::set<NodeId>& runners,
-                         const worker::Job& job, std::uint32_t step, bool serial = false,
-                         std::optional<std::uint32_t> pattern = {});
-  // Gives `run` the next launch's message, without its kind or job. A stream takes several turns.
+                         const worker::Job& job, std::uint32_t step, bool serial = false);
+  // Gives `run` the next launch's message, without its kind or job.
   worker::Outcome take_turn(const std::set<NodeId>& runners, std::uint32_t step,
-                            absl::FunctionRef<worker::Outcome(worker::StartLaunch)> run,
-                            std::uint32_t turns = 1);
+                            absl::FunctionRef<worker::Outcome(worker::StartLaunch)> run);
   // Stops at the first fault, its own or one that `take` adds to the outcome. What `terms` lacks
   // is filled in.
   template <class Reply>
@@ -121,8 +114,6 @@ class WorkerGroup {
   std::set<ArrayId> written_;  // By the last launch.
   std::set<NodeId> needed_;    // Homes that have been written to, and stand-ins.
   std::vector<worker::StandIn> stand_ins_;
-  std::set<NodeId> latest_nodes_;
-  Streams streams_;
 
   mutable std::mutex mutex_;
   Incarnations incarnations_;

@@ -220,8 +220,6 @@ Buffer capture(std::span<const Range> roots) { return Capture().run(roots); }
 
 bool has_left_some_out() { return left_libraries_out || left_blocks_out; }
 
-bool has_left_blocks_out() { return left_blocks_out; }
-
 std::optional<Buffer> capture_more_than(const Buffer& refused, std::span<const Range> roots) {
   const std::optional<Changes> changes = wire::decode<Changes>(refused);
   if (!changes || changes->tables == Tables::kNone) return std::nullopt;

@@ -32,7 +32,6 @@ Buffer capture(std::span<const Range> roots = {});
 // Whether this thread's latest capture has left out a library's state, or a block that a variable
 // points to.
 bool has_left_some_out();
-bool has_left_blocks_out();  // Only the latter.
 
 // After a worker has answered `refused` with kOtherTables: makes this capture and all later ones
 // carry more of the tables. Empty if `refused` carried them all.

@@ -58,9 +58,8 @@ void PlannedRunner::give_up() { is_on_ = false; }
 
 PlannedRunner::Turn PlannedRunner::advance() {
   Cursor& cursor = thread_.cursor();
-  if (launch_.is_streamed() && launch_.is_over()) return Turn::kWaits;
   if ((!is_on_ && waiting_.empty()) || cursor.has_rest()) return Turn::kNone;
-  if (launch_.has_failed() || (launch_.is_paging() && !launch_.is_streamed())) is_on_ = false;
+  if (launch_.has_failed() || launch_.is_paging()) is_on_ = false;
   if (!take_piece()) {
     drafts_.clear();
     return waiting_.empty() ? Turn::kNone : Turn::kWaits;
@@ -69,10 +68,7 @@ PlannedRunner::Turn PlannedRunner::advance() {
     thread_.fibers().start({.kind = FiberState::Kind::kPlanned});
     if (!is_on_) planned_->plan().give_up();
   }
-  if (piece_ || !is_on_) {
-    drafts_.clear();
-    if (launch_.is_streamed()) launch_.give_up(left_its_plan());
-  }
+  if (piece_ || !is_on_) drafts_.clear();
   if (piece_) cursor.put_back(*std::exchange(piece_, std::nullopt));
   return Turn::kWorked;
 }
@@ -106,7 +102,7 @@ void PlannedRunner::run() {
   for (Index done = 0; thread_.ambient().may_move();) {
     detail::context.index = piece_->iterations.at(0);
     const Supply::Supplied* supplied = find(*piece_);
-    if (supplied == nullptr && !launch_.is_streamed()) inspect();
+    if (supplied == nullptr) inspect();
     if (supplied == nullptr || !supplied->plan || !run_piece(*supplied)) break;
     done += std::exchange(piece_, std::nullopt)->iterations.count;
     const InRuntime in_runtime;

@@ -75,17 +75,6 @@ void Launch::begin() {
   sweeps_->fetch_halos();
 }
 
-void Launch::begin(const Pattern& pattern, const Task& when_copied) {
-  is_streamed_ = true;
-  blocks_.begin();
-  if (const auto& save = std::get<Loop>(message_.kind).save) writes_.expect(*save);
-  if (pattern.supply) {
-    planned_ = std::make_shared<PlannedLaunch>(*this, pattern, when_copied);
-  } else if (pieces_->next()) {
-    give_up(left_its_plan());
-  }
-}
-
 std::size_t Launch::working_bytes() const {
   return std::min(share() / 4 / threads_, kMostWorkingBytes);
 }

@@ -23,7 +23,6 @@
 namespace tarn::worker {
 
 class PlannedLaunch;
-struct Pattern;
 
 // The parts of a launch that only the loop's thread may use.
 struct LaunchLoop {
@@ -62,8 +61,6 @@ class Launch : public std::enable_shared_from_this<Launch> {
   void note_turn(Duration taken) { turns_ns_.fetch_add(taken.count(), std::memory_order_relaxed); }
   double turns_ns() const { return static_cast<double>(turns_ns_); }
 
-  // Other workers may then be at other launches, so it may do nothing that its plan lacks.
-  bool is_streamed() const { return is_streamed_; }
   bool is_serial() const { return message_.serial; }
   // How many of the worker's threads take part, from the first.
   std::uint32_t threads() const { return kernel_ == nullptr ? 0 : threads_; }
@@ -115,8 +112,6 @@ class Launch : public std::enable_shared_from_this<Launch> {
   // On the loop's thread.
   LaunchLoop& loop_side() { return loop_side_; }
   void begin();
-  // Instead, in a stream. `when_copied` is as in PlannedLaunch.
-  void begin(const Pattern& pattern, const Task& when_copied);
   Peers& peers() { return peers_; }
   void accept(const StandIn& stand_in);
   void note_caller(NodeId node);
@@ -180,7 +175,6 @@ class Launch : public std::enable_shared_from_this<Launch> {
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
   std::shared_ptr<PlannedLaunch> planned_;
-  bool is_streamed_ = false;
   workspace::Pager& pager_ = host_.cache.pager();
   const std::uint32_t threads_ = choose_threads();
   ReadLog read_log_{host_.self.node};

@@ -132,7 +132,7 @@ void serve(const std::shared_ptr<Launch>& launch, const FetchHalos& request,
     Status status;
   };
   const std::size_t count = request.parts.size();
-  if (count == 0) return done(FetchHalos::Reply{});
+  if (count == 0) return done(no_such_element());
   const auto all =
       std::make_shared<Gathered>(Gathered{FetchHalos::Reply(count), count, std::move(done)});
   for (std::size_t k = 0; k < count; ++k) {

@@ -77,13 +77,6 @@ StateWords LoopPlan::words_in(const Launch& launch) const {
   return words;
 }
 
-PlanReport::WordMask LoopPlan::word_mask() const {
-  const std::lock_guard lock(mutex_);
-  PlanReport::WordMask mask(words_.empty() ? 0 : words_.rbegin()->first / 64 + 1);
-  for (const auto& [place, word] : words_) mask[place / 64] |= std::uint64_t{1} << place % 64;
-  return mask;
-}
-
 LoopPlan::Age LoopPlan::note_launch() {
   const std::lock_guard lock(mutex_);
   if (age_ != Age::kYoung) return age_;

@@ -30,7 +30,6 @@ class LoopPlan {
   bool fits(const Setting& setting, const Launch& launch) const;
   // Those that are known to matter, as that launch has them.
   StateWords words_in(const Launch& launch) const;
-  PlanReport::WordMask word_mask() const;
 
   // Before it has any pieces, it counts what its launches cost.
   enum class Age : std::uint8_t { kYoung, kGrown, kGivenUp };

@@ -27,20 +27,6 @@ Buffer aligned_for_elements(Buffer values) {
 
 }  // namespace
 
-Pattern::Pattern(const Launch& launch)
-    : loop(std::get<Loop>(launch.message().kind)),
-      address(launch.message().job.kernel),
-      kernel(launch.kernel()) {
-  const PlannedLaunch* planned = launch.planned();
-  if (planned == nullptr || !planned->supply_) return;
-  plan = planned->plan_;
-  supply = planned->supply_;
-  piece_iterations = planned->piece_iterations_;
-  words = plan->words_in(launch);
-}
-
-Status left_its_plan() { return fault(Code::kBusy, "a loop in a stream has left its plan"); }
-
 PlannedLaunch::PlannedLaunch(Launch& launch, std::shared_ptr<LoopPlan> plan)
     : launch_(launch),
       plan_(std::move(plan)),
@@ -49,44 +35,22 @@ PlannedLaunch::PlannedLaunch(Launch& launch, std::shared_ptr<LoopPlan> plan)
   if (age_ != LoopPlan::Age::kGrown) return;
   supply_ = plan_->supply_for(launch);
   if (!supply_) return;
-  fetch_copies({});
-  for (const auto& [node, neighbour] : supply_->neighbours) {
-    launch.call<FetchHalos>(node, {launch.ref(), launch.host().self.node, neighbour.parts},
-                            [this, from = node](FetchHalos::Reply reply, Duration) {
-                              take_halos(from, std::move(reply));
-                            });
-  }
-  PlanReport report{.words = plan_->word_mask()};
-  if (launch.message().pattern) {
-    for (const auto& [node, neighbour] : supply_->neighbours) ++report.requests[node];
-    for (const NodeId node : supply_->homes_of_copies) ++report.requests[node];
-  }
-  launch.report({.plans = std::move(report)});
-}
-
-PlannedLaunch::PlannedLaunch(Launch& launch, const Pattern& pattern, const Task& when_copied)
-    : launch_(launch),
-      plan_(pattern.plan),
-      age_(LoopPlan::Age::kGrown),
-      piece_iterations_(pattern.piece_iterations),
-      supply_(pattern.supply) {
-  for (const auto& [place, word] : pattern.words)
-    if (state_word(launch, place) != word) launch.give_up(left_its_plan());
-  fetch_copies(when_copied);
-}
-
-void PlannedLaunch::fetch_copies(const Task& when_copied) {
   halos_.resize(supply_->halos.size());
-  copies_.resize(copies_awaited_ = supply_->copies.size());
+  copies_.resize(supply_->copies.size());
   awaited_ = supply_->neighbours.size() + copies_.size();
   for (std::size_t k = 0; k < copies_.size(); ++k) {
-    const auto take = [this, k, when_copied, alive = launch_.shared_from_this()](Buffer contents) {
+    const auto take = [this, k, alive = launch.shared_from_this()](Buffer contents) {
       if (contents.empty()) return;
       copies_[k] = std::move(contents);
       note_arrival();
-      if (--copies_awaited_ == 0 && when_copied) when_copied();
     };
-    launch_.blocks().fetch_copy(supply_->copies[k], std::nullopt, take);
+    launch.blocks().fetch_copy(supply_->copies[k], std::nullopt, take);
+  }
+  for (const auto& [node, neighbour] : supply_->neighbours) {
+    launch.call<FetchHalos>(node, {launch.ref(), neighbour.parts},
+                            [this, from = node](FetchHalos::Reply reply, Duration) {
+                              take_halos(from, std::move(reply));
+                            });
   }
 }
 

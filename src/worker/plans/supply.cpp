@@ -63,7 +63,6 @@ class Supplier {
     if (!block.copy) {
       block.copy = supply_.copies.size();
       supply_.copies.push_back(part.key);
-      supply_.homes_of_copies.insert(*home_of(part.key));
     }
     return {kCopy, *block.copy};
   }

@@ -53,7 +53,6 @@ struct Supply {
   std::map<NodeId, Neighbour> neighbours;
   // Blocks of which most is read. A copy may serve later launches too.
   std::vector<workspace::BlockKey> copies;
-  std::set<NodeId> homes_of_copies;
 
   std::vector<BlockNumber> started;  // In order.
   absl::flat_hash_map<workspace::BlockKey, std::optional<NodeId>> homes;

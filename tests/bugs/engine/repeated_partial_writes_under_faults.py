@@ -76,7 +76,7 @@ void test(const std::string& seed) {
 """,
     "-w",
 )
-streamed = 0
+planned = 0
 for seed in range(int(os.environ.get("SEEDS", 3))):
     draw = random.Random(seed)
     cluster = Cluster(3, "--threads", (8, 2, 4)[seed % 3], "--memory", "64M")
@@ -99,8 +99,8 @@ for seed in range(int(os.environ.get("SEEDS", 3))):
             errors = (SCRATCH / "report").read_text()[-200:] if "" in said else ""
             verdict(False, f"seed {seed}, after {events[:number]}: {said} {errors}")
     child.communicate()
-    streamed += (SCRATCH / "report").read_text().count(" streamed=")
+    planned += (SCRATCH / "report").read_text().count(" planned=")
     cluster.down()
-if streamed == 0:
-    undecided("no loop was streamed")
-verdict(True, f"every step agreed with a plain loop, and {streamed} loops were streamed")
+if planned == 0:
+    undecided("no loop was planned")
+verdict(True, f"every step agreed with a plain loop, and {planned} loops were planned")

@@ -2,7 +2,7 @@
 // its launches. This is a plain program, as GoogleTest's globals lead to memory that keeps
 // changing, which leaves every plan out of date.
 //
-// usage: TARN_REPORT=2 stencil-plans [streams | STOP_FILE]
+// usage: TARN_REPORT=2 stencil-plans [steps | STOP_FILE]
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -173,8 +173,8 @@ int main(int count, char** arguments) {
   try {
     if (count == 1) {
       tarn::scenario::change_everything();
-    } else if (arguments[1] == std::string_view("streams")) {
-      tarn::scenario::stream_everything();
+    } else if (arguments[1] == std::string_view("steps")) {
+      tarn::scenario::repeat_in_steps();
     } else {
       tarn::scenario::stir_until(arguments[1]);
     }

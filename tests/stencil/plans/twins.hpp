@@ -1,4 +1,4 @@
-// What the scenarios of plans and of streams share.
+// What the scenarios of planned loops share, in steps and outside them.
 #pragma once
 
 #include <unistd.h>
@@ -82,6 +82,6 @@ inline void until_reported(const char* word, int times_otherwise,
   }
 }
 
-void stream_everything();
+void repeat_in_steps();
 
 }  // namespace tarn::scenario

@@ -1,5 +1,4 @@
-// In a step, a loop that has run by its plan is streamed: by itself, or in a deferred step together
-// with its neighbours. Nothing may show that.
+// Loops that run by their plans in steps, deferred or not. Nothing may show that they do.
 #include <thread>
 
 #include "twins.hpp"
@@ -10,9 +9,9 @@ std::vector<std::uint64_t> large_table;
 
 namespace {
 
-// Repeats whole steps until they have had streams, and once more, when all their proofs are there.
-void until_streamed(const std::function<void(int)>& steps, int line = __builtin_LINE()) {
-  until_reported(" streamed=", 8, steps, line);
+// Repeats whole steps until they have run by plans, and then once more.
+void until_remembered(const std::function<void(int)>& steps, int line = __builtin_LINE()) {
+  until_reported(" planned=", 8, steps, line);
   steps(0);
 }
 
@@ -23,7 +22,7 @@ void stir_often(Words& a, int shift, int salt) {
 void keep_the_state_of_each_call() {
   Words a("a", grid()), b("b", grid(7, 31), 2);
   for (const StepOptions& options : {StepOptions{}, StepOptions(deferred)}) {
-    until_streamed([&](int salt) {
+    until_remembered([&](int salt) {
       step(options, [&] {
         for (const Index shift : {1, 40}) {
           global_shift = shift;
@@ -40,7 +39,7 @@ void come_before_all_else(const StepOptions& options) {
   Words a("a", grid());
   Twin<std::uint64_t, 1> rows("rows", Domain{kRows});
   const auto value = [array = a.array](Index y, Index x) { return array(y, x); };
-  until_streamed([&](int salt) {
+  until_remembered([&](int salt) {
     step(options, [&] {
       stir_often(a, 1, salt);
       expect(a.array(0, 5) == a.values[5]);
@@ -70,7 +69,7 @@ void come_before_all_else(const StepOptions& options) {
 
 void come_before_a_wider_increment(const StepOptions& options) {
   Twin<float, 2> a("floats", grid());
-  until_streamed([&](int) {
+  until_remembered([&](int) {
     step(options, [&] {
       for (int k = 0; k < 5; ++k) {
         forall(grid(), [a = a.array](Index y, Index x) { a(y, x) = 1 - a(y, x); });
@@ -84,7 +83,7 @@ void come_before_a_wider_increment(const StepOptions& options) {
 
 void leave_errors_at_their_calls(const StepOptions& options) {
   Words a("a", grid());
-  until_streamed([&](int salt) {
+  until_remembered([&](int salt) {
     step(options, [&] {
       stir_often(a, 1, salt);
       expect(fails_with("at index (0, 0)", "out of bounds", [&] {
@@ -112,7 +111,7 @@ void leave_errors_at_their_calls(const StepOptions& options) {
 
 void overlap_saves(const StepOptions& options) {
   Words a("a", grid());
-  until_streamed([&](int salt) {
+  until_remembered([&](int salt) {
     for (int k = 0; k < 4; ++k) step_async(options, [&] { stir_often(a, 1, salt); });
     expect(a.agrees());
   });
@@ -131,7 +130,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
     }
     return false;
   };
-  until_streamed([&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
+  until_remembered([&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
 }
 
 [[maybe_unused]] void fail_at_the_call_by_a_crash() {
@@ -142,7 +141,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
         out(y, x) = ~0UL / a((y + 1) % kRows, x);
       });
   };
-  until_streamed([&](int) { step(deferred, divide_often); });
+  until_remembered([&](int) { step(deferred, divide_often); });
   expect(fails_with("at index (32, 48)", "crashed", [&] {
     step(deferred, [&] {
       divide_often();
@@ -152,7 +151,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
     });
   }));
   expect(a.agrees());
-  until_streamed([&](int) { step(divide_often); });
+  until_remembered([&](int) { step(divide_often); });
   step([&] {
     divide_often();
     a.array(70, 20) = a.array(33, 48) = 0;
@@ -168,7 +167,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
   expect(a.array(70, 20) == 0);
 }
 
-// It is left out of captures until a body needs it, and so the loop can't be streamed.
+// It is left out of captures until a body needs it.
 void send_a_table_that_is_needed_late() {
   Words a("a", grid());
   large_table.assign(1 << 18, 9);
@@ -188,7 +187,7 @@ void send_a_table_that_is_needed_late() {
 
 }  // namespace
 
-void stream_everything() {
+void repeat_in_steps() {
   keep_the_state_of_each_call();
   for (const StepOptions& options : {StepOptions{}, StepOptions(deferred)}) {
     come_before_all_else(options);
