@@ -8,4 +8,4 @@
 - **Cost:** an operation that reads into Python makes one more round to all groups, and one to its arrays'. It waits up to 2 s for a group that doesn't answer.
 - **Lost on paper:** to require the earlier array to be unchanged. `f(busy) - f(still)` could then never finish.
 - **Test changed:** `test_a_mask_is_of_the_state_that_it_is_applied_to` applied an outdated mask to an array that was made later, which is of no instant. It now makes that array first.
-- **Also found,** by an independent test of this fix: a removed scratch array made its results conflict (`xarray/results_from_a_pool_conflict_once_scratch_is_removed`), and a group that was down held up every operation and write. It is now waited for once. Meanwhile a thread's own write counts as a rival's.
+- **Also found,** by an independent test of this fix: a removed scratch array made its results conflict (`xarray/results_of_scratch_arrays_can_be_combined`), and a group that was down held up every operation and write. It is now waited for once. Meanwhile a thread's own write counts as a rival's.

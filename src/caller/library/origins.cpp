@@ -20,10 +20,6 @@ bool all_hold(const std::vector<Unwritten>& claims) {
   });
 }
 
-bool was_removed(const Origin& origin) {
-  return !name_now(origin.array.id) && !find_record(origin.array.name);
-}
-
 bool seems_down(store::Cluster& cluster, GroupId group) {
   const auto is_silent = [&](NodeId node) { return cluster.router().was_silent_lately(node); };
   return std::ranges::count_if(catalog::replicas_of(cluster.map(), group), is_silent) >= 2;
@@ -124,9 +120,8 @@ void Origin::renew(const Origin& now) {
 }
 
 bool share_an_instant(const Origins& origins, const std::vector<Unwritten>& present) {
-  Origins live = origins;
   const auto holds_for_all = [&](const auto& holds) {
-    return std::ranges::all_of(live,
+    return std::ranges::all_of(origins,
                                [&](const auto& one) { return one->is_waived || holds(*one); });
   };
   const auto are_unchanged = [&] { return holds_for_all(std::mem_fn(&Origin::is_unchanged)); };
@@ -134,15 +129,8 @@ bool share_an_instant(const Origins& origins, const std::vector<Unwritten>& pres
     return (present.empty() || pivot->outset->follows(present)) &&
            holds_for_all([&](Origin& other) { return held_at_instant_of(*pivot, other); });
   };
-  if (present.empty()
-          ? std::ranges::any_of(origins, is_common) || are_unchanged()
-          : are_unchanged() || (std::ranges::any_of(origins, is_common) && all_hold(present)))
-    return true;
-  // Results of scratch arrays may meet each other, but nothing that was written after their reads.
-  Origins removed;
-  for (const auto& one : origins)
-    if (!one->is_waived && was_removed(*one)) removed.insert(live.extract(one));
-  return !removed.empty() && std::ranges::all_of(removed, is_common) && all_hold(present);
+  if (present.empty()) return std::ranges::any_of(origins, is_common) || are_unchanged();
+  return are_unchanged() || (std::ranges::any_of(origins, is_common) && all_hold(present));
 }
 
 // A rival's write between that check and the commit stays in sight, unless the step replaces its

@@ -28,9 +28,9 @@ Status validate_all(const std::vector<Unwritten>& claims) {
 
 Status origin_has_changed() {
   return fault(Code::kConflict,
-               "another program or thread has changed an array since your Python computed some of "
-               "these values from it. Nothing was saved. Compute them again, or call .load() on "
-               "them to use them as they are");
+               "another program or thread has changed or removed an array since your Python "
+               "computed some of these values from it. Nothing was saved. Compute them again, or "
+               "call .load() on them to use them as they are");
 }
 
 Status validate_origins(const std::vector<Unwritten>& claims) {

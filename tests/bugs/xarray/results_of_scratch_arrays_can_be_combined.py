@@ -1,4 +1,7 @@
-"""Results can be combined after another thread or program has removed their scratch arrays."""
+"""Results can be combined after their own thread has removed their scratch arrays.
+
+After another thread's or program's removal they conflict, unless they were loaded, as the error advises.
+"""
 
 from _user_script import script
 from rig import TARN, Cluster, verdict
@@ -15,9 +18,12 @@ def days(compute, remove):
     for day in range(3):
         tarn.save(field(day), name := f"scratch{day}"); results.append(compute(name)); remove(name)
     try: return xr.concat(results, "day")[:, 0, 0, 0].values.tolist()
-    except tarn.Conflict: return "Conflict"
-say(control=days(here, tarn.remove), pool=days(lambda name: pool.submit(here, name).result(), tarn.remove),
+    except tarn.Conflict as error:
+        assert ".load()" in str(error)
+        return ["Conflict", xr.concat([one.load() for one in results], "day")[:, 0, 0, 0].values.tolist()]
+say(own=days(here, tarn.remove), pool=days(lambda name: pool.submit(here, name).result(), tarn.remove),
     command=days(here, lambda name: subprocess.run([TARN, "rm", name], check=True)))
 """,
 )
-verdict(all(one == [0, 2, 4] for one in seen.values()), str(seen))
+refused = ["Conflict", [0, 2, 4]]
+verdict(seen == {"own": [0, 2, 4], "pool": refused, "command": refused}, str(seen))
