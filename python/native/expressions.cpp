@@ -366,6 +366,10 @@ void define_expressions(const Scope& module) {
              std::ranges::transform(given, std::back_inserter(maps), axis_map_of);
              return Formula{dynamic::view(self.expression, extents, std::move(maps)), self.sources};
            })
+      .def("scan",
+           [](const Formula& self, int axis, dynamic::Fold fold) {
+             return Formula{dynamic::scan(self.expression, axis, fold), self.sources};
+           })
       .def("reduce", [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold,
                         bool skips_nan, double parameter, dynamic::Between between,
                         const std::string& type, bool is_old, dynamic::Adding adding) {

@@ -1,56 +1,42 @@
 """NumPy's running totals and differences."""
 
 import functools
+import math
 from typing import Any
 
 import numpy as np
 
-from tarn._lazy.array import LazyArray, implements, lazy
+from tarn._lazy.array import LazyArray, implements, lazy, widened
 from tarn._lazy.shapes import axes_of, moveaxis
+from tarn._native import Fold
 
-SEGMENT = 8
-
-
-def running(function: Any, identity: int, array: Any, axis: int, dtype: Any) -> Any:
-    """Each segment goes on from the total of those before it.
-
-    The axis stays in its place, so that the totals are stored beside the array.
-    """
-    outer, length, inner = array.shape[:axis], array.shape[axis], array.shape[axis + 1 :]
-    if length <= SEGMENT:
-        is_earlier = np.tri(length, dtype=bool).reshape(length, length, *[1] * len(inner))
-        terms = np.where(is_earlier, np.expand_dims(array, axis), identity)
-        return function(terms, axis + 1, dtype)
-
-    def padded(values: Any, widths: tuple[int, int], kept: int) -> Any:
-        each = [widths if one == axis else (0, 0) for one in range(array.ndim)]
-        return np.pad(values, each, constant_values=identity)[
-            (slice(None),) * axis + (slice(kept),)
-        ]
-
-    count = -(-length // SEGMENT)
-    segments = padded(array, (0, SEGMENT), count * SEGMENT).reshape(*outer, count, SEGMENT, *inner)
-    totals = running(function, identity, function(segments, axis + 1, dtype), axis, dtype)
-    before = np.expand_dims(padded(totals, (1, 0), count), axis + 1)
-    within = running(function, identity, segments, axis + 1, dtype)
-    result = (before * within if identity else before + within).astype(totals.dtype)
-    return padded(result.reshape(*outer, count * SEGMENT, *inner), (0, 0), length)
+MOST_AXES = 4
 
 
 def accumulate(
-    function: Any, identity: int, skips_nan: bool, array: Any, axis: Any = None, dtype: Any = None
+    fold: Fold, skips_nan: bool, array: Any, axis: Any = None, dtype: Any = None
 ) -> LazyArray:
+    array = lazy(array)
     if axis is None:
-        array, axis = array.ravel(), 0
+        array, axis = array.reshape(-1), 0
+    (axis,) = axes_of(axis, array.ndim)
     if skips_nan:
-        array = np.where(np.isnan(array), identity, array)
-    return lazy(running(function, identity, array, axes_of(axis, array.ndim)[0], dtype))
+        array = np.where(np.isnan(array), int(fold == Fold.prod), array)
+    if dtype is None:
+        dtype = widened(np.empty(0, array.dtype).sum().dtype)
+    terms = array.astype(dtype, copy=False)
+    exact = np.float64 if terms.dtype.kind == "f" else np.int64
+    shape = terms.shape
+    if terms.ndim > MOST_AXES:
+        terms = terms.reshape(math.prod(shape[:axis]), shape[axis], math.prod(shape[axis + 1 :]))
+        axis = 1
+    return LazyArray(terms.expression.scan(axis, fold), exact).reshape(shape).astype(dtype, False)
 
 
-implements(np.cumsum)(functools.partial(accumulate, np.sum, 0, False))
-implements(np.nancumsum)(functools.partial(accumulate, np.sum, 0, True))
-implements(np.cumprod)(functools.partial(accumulate, np.prod, 1, False))
-implements(np.nancumprod)(functools.partial(accumulate, np.prod, 1, True))
+implements(np.cumsum)(functools.partial(accumulate, Fold.sum, False))
+implements(np.nancumsum)(functools.partial(accumulate, Fold.sum, True))
+implements(np.cumprod)(functools.partial(accumulate, Fold.prod, False))
+implements(np.nancumprod)(functools.partial(accumulate, Fold.prod, True))
 
 
 @implements(np.gradient)

@@ -6,6 +6,7 @@
 
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/loop.hpp"
+#include "caller/dynamic/expressions/scan.hpp"
 #include "caller/dynamic/expressions/sharing.hpp"
 #include "caller/dynamic/expressions/storable.hpp"
 
@@ -39,6 +40,8 @@ double repeats_of(const Node& view) {
 // The loops that compute an expression, and the hidden arrays between them.
 class Plan {
  public:
+  explicit Plan(Checkpoint checkpoint) : checkpoint_(std::move(checkpoint)) {}
+
   // An array that will hold the values.
   Array add(const Expression& expression, const std::string& name) {
     return staged(prepared(expression), name);
@@ -54,10 +57,10 @@ class Plan {
     }
   }
 
-  void run(const Checkpoint& checkpoint) const {
+  void run() const {
     const auto run_all = [&] {
       for (const auto& stage : stages_) {
-        checkpoint();
+        checkpoint_();
         stage();
       }
     };
@@ -83,14 +86,16 @@ class Plan {
 
   Array staged(const Expression& ready, const std::string& name) {
     require_exact(*ready);
-    const Expression values = storable(ready);
+    const Expression values = ready->kind == kScan ? ready : storable(ready);
     const std::optional<Array> model = model_for(values, values->extents);
     const Array target = model ? Array::create(name, ready->type, values->extents, {},
                                                model->distribution(), model->block())
                                : Array::create(name, ready->type, values->extents);
     has_loop_ |= ready->values.size() <= 1;
-    stages_.emplace_back([=, cost = weights_.at(ready).cost] {
-      ready->values.size() > 1 ? put(*ready, target) : run_loop(with_sharing(values), cost, target);
+    stages_.emplace_back([=, this, cost = weights_.at(ready).cost] {
+      if (ready->values.size() > 1) return put(*ready, target);
+      if (ready->kind == kScan) return run_scan(*with_sharing(values), target, checkpoint_);
+      run_loop(with_sharing(values), cost, target);
     });
     return target;
   }
@@ -130,11 +135,13 @@ class Plan {
                 : Weight{sum.cost + own.cost, sum.nodes + own.nodes};
     }
     if (node->kind == kReduction) sum.cost *= static_cast<double>(node->terms());
+    if (node->has_parts()) sum.cost = weights_.at(inputs.back()).cost;
     weights_[ready] = {sum.cost + 1, sum.nodes + 1};
     prepared_[ready] = prepared_[node] = ready;
   }
 
   bool is_worth_storing(const Expression& input, const Node& user) const {
+    if (input->kind == kScan) return true;
     const Weight& weight = weights_.at(input);
     if (input->has_rounded_integers && weight.nodes <= kMostNodes) return false;
     // A view may be far larger than its input, so it is better to cut below it.
@@ -142,7 +149,7 @@ class Plan {
     if (input->values.size() > kMostValuesSent || weight.nodes > most_nodes) return true;
     if (weight.cost <= kCheap) return false;
     if (user.kind == kView) return (repeats_of(user) - 1) * weight.cost > kCostOfStoring;
-    return user.kind == kReduction && count_of(user.extents) < kFewResults &&
+    return user.kind == kReduction && !user.has_parts() && count_of(user.extents) < kFewResults &&
            weight.cost * static_cast<double>(user.terms()) > kLongIteration;
   }
 
@@ -155,6 +162,7 @@ class Plan {
     return stored_.at(ready);
   }
 
+  Checkpoint checkpoint_;
   std::map<Expression, Expression> prepared_;
   std::map<std::string, Expression> by_key_;  // So that equal parts are one node.
   std::map<Expression, Expression> stored_;
@@ -192,10 +200,10 @@ std::optional<std::pair<Array, Region>> box_of(const Node& node) {
 }
 
 Results::Results(const std::vector<Expression>& expressions, const Checkpoint& checkpoint) {
-  Plan plan;
+  Plan plan(checkpoint);
   for (const Expression& expression : expressions)
     arrays_.push_back(plan.add(expression, names_.emplace_back().text()));
-  plan.run(checkpoint);
+  plan.run();
 }
 
 void Results::read(std::size_t which, std::span<std::byte> values) const {
@@ -209,9 +217,9 @@ void Results::hand_over(std::size_t which, const std::string& name,
 }
 
 void compute_values(const std::vector<Reading>& readings, const Checkpoint& checkpoint) {
-  Plan plan;
+  Plan plan(checkpoint);
   for (const Reading& reading : readings) plan.add(reading);
-  plan.run(checkpoint);
+  plan.run();
 }
 
 }  // namespace tarn::dynamic

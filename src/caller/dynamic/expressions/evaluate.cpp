@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "caller/dynamic/expressions/operations.hpp"
+#include "tarn/error.hpp"
 
 namespace tarn::dynamic {
 namespace {
@@ -191,6 +192,8 @@ void evaluate(const Node& node, const Lanes& lanes, double* out) {
       return evaluate_join(node, lanes, out);
     case Node::Kind::kReduction:
       return evaluate_reduction(node, lanes, out);
+    case Node::Kind::kScan:
+      throw Error("a scan has loops of its own, and can't be a part of another");
   }
 }
 

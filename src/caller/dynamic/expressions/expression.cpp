@@ -90,10 +90,11 @@ bool is_identity(const std::vector<AxisMap>& maps, const Shape& extents) {
 
 template <class AnyNode>
 auto plain_fields(AnyNode& node) {
-  auto& [fold, skips_nan, parameter, between, is_old, adding] = node.folding;
+  auto& [fold, skips_nan, parameter, between, is_old, adding, is_part] = node.folding;
   return std::tie(node.kind, node.type, node.extents, node.values, node.operation, node.axis,
                   node.ends, node.rows.terms, node.rows.piece, node.dense_rows.terms,
-                  node.dense_rows.piece, fold, skips_nan, parameter, between, is_old, adding);
+                  node.dense_rows.piece, fold, skips_nan, parameter, between, is_old, adding,
+                  is_part);
 }
 
 using PackedMaps = std::vector<std::tuple<Index, Shape, Shape, Index, Index>>;
@@ -208,9 +209,9 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
   require(folding.fold != Fold::kQuantile || (folding.parameter >= 0 && folding.parameter <= 1),
           "a quantile must be from 0 to 1");
   const Summing summing = summing_of(*input, axes, folding);
-  const bool adds =
-      folding.fold == Fold::kSum || folding.fold == Fold::kMean || folding.fold == Fold::kVariance;
-  if (adds && folding.adding == Adding::kAsSum)
+  const bool rounds = folding.fold == Fold::kSum || folding.fold == Fold::kProduct ||
+                      folding.fold == Fold::kMean || folding.fold == Fold::kVariance;
+  if (rounds && folding.adding == Adding::kAsSum)
     std::ranges::copy(summing.axes, order.begin() + kept);
   Shape extents;
   std::vector<int> places(order.size());
@@ -225,6 +226,19 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
                .folding = folding,
                .rows = summing.rows,
                .dense_rows = summing.dense_rows});
+}
+
+Expression scan(const Expression& input, int axis, Fold fold) {
+  require(axis >= 0 && axis < input->rank(), "there is no such axis");
+  require(input->rank() <= kMaxRank, "a scan may have at most 4 axes");
+  require(fold == Fold::kSum || fold == Fold::kProduct, "a scan adds or multiplies");
+  return made(
+      {.kind = kScan,
+       .type = input->type < ElementType::float32 ? ElementType::int64 : ElementType::float64,
+       .extents = input->extents,
+       .inputs = {input},
+       .axis = axis,
+       .folding = {fold}});
 }
 
 Expression sharing(const Expression& part, const Expression& user) {

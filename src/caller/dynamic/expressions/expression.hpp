@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -59,7 +60,11 @@ struct Folding {
   Between between = Between::kLinear;
   bool is_before_numpy_2_3 = false;  // Whose order of adding to follow.
   Adding adding = Adding::kAsSum;
+  // It is a part of a long sum. If finite terms come near to overflow, it gives kOverflowed.
+  bool is_part = false;
 };
+
+inline constexpr double kOverflowed = std::numeric_limits<double>::max();
 
 // Terms that NumPy would find side by side. It adds each piece of a row pairwise, and the pieces
 // one after another. A row's last piece may be shorter.
@@ -80,6 +85,7 @@ struct Node {
     kOperation,
     kJoin,
     kReduction,
+    kScan,
     kSharing
   };
 
@@ -92,9 +98,10 @@ struct Node {
   std::vector<double> values;  // In row-major order, or one for all.
   std::vector<AxisMap> maps;   // One for each axis of the input.
   int operation = 0;
-  int axis = 0;  // Of a join,
-  Shape ends;    // and where each input ends along it.
-  // A reduction's input has its own axes, and then those that it reduces.
+  int axis = 0;  // Of a scan or a join,
+  Shape ends;    // and where each input of a join ends along it.
+  // A reduction's input has its own axes, and then those that it reduces. A long sum has a second
+  // input, which is the sum of its parts. Its terms are read only where that is kOverflowed.
   Folding folding;
   Rows rows;
   Rows dense_rows;  // For a variance's squares.
@@ -105,6 +112,7 @@ struct Node {
   int rank() const { return static_cast<int>(extents.size()); }
   // How many values a reduction combines for each result.
   Index terms() const;
+  bool has_parts() const { return kind == Kind::kReduction && inputs.size() == 2; }
 };
 
 Expression expression_of(const Array& array);
@@ -115,9 +123,12 @@ Expression laid_out(const Expression& input, Shape strides);
 // One of operation_names(), on inputs of equal extents.
 Expression apply(std::string_view operation, ElementType type, std::vector<Expression> inputs);
 Expression join(std::vector<Expression> inputs, int axis);
-// The terms of a result are combined in row-major order of `axes`, but added in NumPy's order.
+// The terms of a result are combined in row-major order of `axes`, but added or multiplied in
+// NumPy's order.
 Expression reduction(const Expression& input, const std::vector<int>& axes, const Folding& folding,
                      ElementType type);
+// Running sums or products, made term after term. They are float64, or int64 for integers.
+Expression scan(const Expression& input, int axis, Fold fold);
 
 // Has the values of `user`, whose operations find those of `part` without computing them again.
 Expression sharing(const Expression& part, const Expression& user);

@@ -260,9 +260,24 @@ double quantile_of(std::span<double> line, const Folding& folding) {
   }
 }
 
-}  // namespace
+// As many parts as one iteration adds can neither overflow below this, nor cancel kOverflowed.
+constexpr double kLargestPart = 0x1p1000;
 
-void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
+[[gnu::noinline]] void mark_overflows(const Node& node, const Lanes& lanes, double* sums) {
+  const auto is_small = [](double sum) { return std::abs(sum) < kLargestPart; };
+  if (std::all_of(sums, sums + lanes.size(), is_small)) return;
+  with_space(lanes.size(), [&](double* marks) {
+    std::fill_n(marks, lanes.size(), kOverflowed);
+    for_each_term(node, lanes, [&](int lane, Index /*term*/, double value) {
+      if (std::isinf(value) || (std::isnan(value) && !node.folding.skips_nan))
+        marks[lane] = marks[lane] == kOverflowed ? value : marks[lane] + value;
+    });
+    for (int lane = 0; lane < lanes.size(); ++lane)
+      if (!is_small(sums[lane])) sums[lane] = marks[lane];
+  });
+}
+
+void fold(const Node& node, const Lanes& lanes, double* out) {
   if (node.folding.adding != Adding::kAsSum) return add_as_einsum(node, lanes, out);
   switch (node.folding.fold) {
     case Fold::kSum:
@@ -280,6 +295,22 @@ void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
     default:
       with_space(lanes.size(), [&](double* places) { extreme(node, lanes, out, places); });
   }
+}
+
+[[gnu::noinline]] void sum_of_parts(const Node& node, const Lanes& lanes, double* out) {
+  evaluate(*node.inputs.back(), lanes, out);
+  for (int lane = 0; lane < lanes.size(); ++lane) {
+    if (out[lane] != kOverflowed) continue;
+    const auto [row, column] = std::div(lane, lanes.count);
+    fold(node, lanes.some_rows(row, 1).some(column, 1), out + lane);
+  }
+}
+
+}  // namespace
+
+void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
+  node.has_parts() ? sum_of_parts(node, lanes, out) : fold(node, lanes, out);
+  if (node.folding.is_part) mark_overflows(node, lanes, out);
   convert(node.type, {out, out + lanes.size()});
 }
 

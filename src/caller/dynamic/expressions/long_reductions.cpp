@@ -51,8 +51,10 @@ class Parts {
         return variance();
       case Fold::kQuantile:
         return quantile();
+      case Fold::kSum:
+        return sum();
       default:
-        return in_two_rounds();
+        return in_two_rounds(node_.folding);
     }
   }
 
@@ -63,7 +65,10 @@ class Parts {
     return arranged(results, terms_->extents, axes_from(0, node_.rank()));
   }
   Expression total(const Expression& terms, Fold fold = Fold::kSum, bool skips_nan = false) const {
-    return reduction(terms, axes_from(node_.rank(), terms->rank()), {fold, skips_nan}, kDouble);
+    const Folding folding{.fold = fold,
+                          .skips_nan = skips_nan,
+                          .is_before_numpy_2_3 = node_.folding.is_before_numpy_2_3};
+    return reduction(terms, axes_from(node_.rank(), terms->rank()), folding, kDouble);
   }
 
   Expression count() const {
@@ -132,12 +137,20 @@ class Parts {
                        : compute(mix, low, high, compute("subtract", place, rank)));
   }
 
+  // Parts may overflow where NumPy's order does not, and the other way round.
+  Expression sum() const {
+    if (node_.folding.is_part || terms_->type != kDouble) return in_two_rounds(node_.folding);
+    Folding part = node_.folding;
+    part.is_part = true;
+    return with_inputs(node_, {terms_, in_two_rounds(part)});
+  }
+
   // The first round reduces one axis, or segments of the only one.
-  Expression in_two_rounds() const {
-    const Folding& first = node_.folding;
-    // A sum or product that came to NaN is not a missing value.
-    const bool skips_nan =
-        first.skips_nan && (first.fold == Fold::kMin || first.fold == Fold::kMax);
+  Expression in_two_rounds(const Folding& first) const {
+    // A sum that came to NaN is not a missing value.
+    const Folding second{.fold = first.fold,
+                         .skips_nan = first.skips_nan && first.fold != Fold::kSum,
+                         .is_part = first.is_part};
     const Shape& extents = terms_->extents;
     const int last = terms_->rank() - 1;
     if (last > node_.rank()) {
@@ -146,14 +159,14 @@ class Parts {
       if (*axis < std::min<Index>(extents.back(), 32)) axis = extents.end() - 1;
       const Expression partial =
           reduction(terms_, {static_cast<int>(axis - extents.begin())}, first, kDouble);
-      return total(stored_(partial), first.fold, skips_nan);
+      return reduction(stored_(partial), axes_from(node_.rank(), last), second, kDouble);
     }
     const Index whole = (extents.back() - 1) / kSegment;
     std::vector<Expression> parts{
         segments(terms_, 0, whole, kSegment),
         segments(terms_, whole * kSegment, 1, extents.back() - whole * kSegment)};
     for (Expression& part : parts) part = reduction(part, {last + 1}, first, kDouble);
-    return reduction(stored_(join(parts, 0)), {0}, {first.fold, skips_nan}, kDouble);
+    return reduction(stored_(join(parts, 0)), {0}, second, kDouble);
   }
 
   const Node& node_;
@@ -165,7 +178,9 @@ class Parts {
 
 bool is_long(const Node& reduction) {
   const Fold fold = reduction.folding.fold;
-  return fold != Fold::kArgMin && fold != Fold::kArgMax &&
+  // A part of a product may overflow or vanish where the whole does not.
+  return fold != Fold::kArgMin && fold != Fold::kArgMax && fold != Fold::kProduct &&
+         !reduction.has_parts() &&
          reduction.terms() > (fold == Fold::kQuantile ? kMostQuantileTerms : kMostTerms);
 }
 

@@ -127,7 +127,8 @@ Index part_of(Index whole, Index most) {
   return (whole + parts - 1) / parts;
 }
 
-// A tile's height and width. It lies across as few blocks as it can.
+}  // namespace
+
 std::pair<Index, Index> tile_for(const Expression& expression) {
   const Shape grain = grain_of(expression);
   const Index width =
@@ -137,8 +138,6 @@ std::pair<Index, Index> tile_for(const Expression& expression) {
   const Index most = std::max<Index>(size / width, 1);
   return {grain[2] == 0 ? most : part_of(grain[2], most), width};
 }
-
-}  // namespace
 
 std::optional<Array> model_for(const Expression& expression, const Shape& extents) {
   for (const Expression& node : nodes_of(expression)) {

@@ -14,4 +14,8 @@ std::optional<Array> model_for(const Expression& expression, const Shape& extent
 // evaluated for each element.
 void run_loop(const Expression& expression, double cost, const Array& target);
 
+// The height and width of a tile of an expression with four axes. It lies across as few blocks as
+// it can.
+std::pair<Index, Index> tile_for(const Expression& expression);
+
 }  // namespace tarn::dynamic

@@ -1,0 +1,95 @@
+"""Running totals and products have NumPy's bits, and a long sum is finite whenever NumPy's is."""
+
+from typing import Any
+
+import numpy as np
+import pytest
+import tarn
+from conftest import new_name
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+SCANS: list[Any] = [np.cumsum, np.nancumsum, np.cumprod, np.nancumprod]
+LONG = 40_000
+MOST = float(np.finfo(float).max)
+
+
+def stored(values: Any, **layout: Any) -> Any:
+    array = tarn.create(new_name(), values.shape, values.dtype, **layout)
+    array[...] = values
+    return tarn.open_dataarray(array.name).data
+
+
+def same(found: Any, expected: Any) -> None:
+    assert isinstance(found, tarn.LazyArray) and found.dtype == expected.dtype
+    np.testing.assert_array_equal(np.asarray(found), expected)
+
+
+def drawn(random: np.random.Generator, shape: tuple[int, ...]) -> Any:
+    """Rain, factors that overflow and vanish, or terms that cancel. A few are missing."""
+    values = [
+        np.where(random.random(shape) < 0.3, random.gamma(0.7, 6, shape), 0),
+        10.0 ** random.uniform(-150, 150, shape),
+        random.choice([MOST / 2, -MOST / 2, 1e16, -1e16, 1.0, 0.0], shape),
+    ][random.integers(3)]
+    return np.where(random.random(shape) < 0.001, np.nan, values)
+
+
+@pytest.mark.parametrize(
+    "shape", [(1,), (70_001,), (3650, 4), (3, 2100), (1100, 70), (70, 33, 130), (5, 9, 3, 67)]
+)
+def test_running_totals_have_numpys_bits(shape: tuple[int, ...]) -> None:
+    random = np.random.default_rng(shape)
+    for axis in [*range(len(shape)), None]:
+        values = drawn(random, shape)
+        block = tuple(int(random.integers(extent // 7, extent)) + 1 for extent in shape)
+        array = stored(values, block=block)
+        for function in SCANS:
+            same(function(array, axis), function(values, axis))
+
+
+def test_running_totals_within_a_formula() -> None:
+    values = np.random.default_rng(1).random((40, 3, 5, 6))
+    for formula in [
+        lambda a: np.cumsum(np.cumsum(a.T, 1) - a.T, 3)[::-2, 1],
+        lambda a: np.cumsum(np.sum(a, 0) / np.sum(a, 0)[:1], 1),
+        lambda a: np.cumsum(a.reshape(4, 10, 3, 5, 6), 1),
+        lambda a: np.cumsum(a > 0.5, 0),
+        lambda a: np.cumsum((a * 100).astype("u1"), 0),
+        lambda a: np.cumsum((a * 100).astype("i4"), 0, "i1"),
+        lambda a: np.cumprod((a * 3 + 1).astype("i4"), 3),
+        lambda a: np.cumsum(a[:0], 0),
+    ]:
+        same(formula(stored(values)), formula(values))
+
+
+def test_a_running_total_of_integers_fails_if_it_lost_digits_on_the_way() -> None:
+    totals = np.cumsum(stored(np.array([2**52, 2**52, 1, -(2**52), -(2**52)])), 0)
+    with pytest.raises(tarn.Error, match="integers"):
+        np.asarray(totals[-1:])
+
+
+def test_long_products_have_numpys_bits() -> None:
+    factors = np.ones((4, LONG))
+    factors[0, [0, -2, -1]] = 0, 1e200, 1e200
+    factors[1, [0, -2, -1]] = 1e-300, 1e200, 1e200
+    factors[2, [0, -2, -1]] = 1e300, 1e-200, 1e-200
+    factors[3] = np.random.default_rng(2).lognormal(0, 0.1, LONG)
+    same(np.prod(stored(factors), 1), np.prod(factors, 1))
+    for values in factors[1:], factors[1:].T.copy():
+        same(np.prod(stored(values)), np.prod(values))
+        same(np.prod(stored(values).T), np.prod(values.T))
+
+
+@pytest.mark.parametrize("function", [np.sum, np.nansum, np.mean, np.nanmean])
+def test_long_sums_overflow_only_as_numpys_do(function: Any) -> None:
+    terms = np.ones((LONG, 6))
+    terms[[0, -2, -1], 0] = -1e308, 1e308, 1e308
+    terms[[0, 1, 2000, 2001, 4000], 1] = MOST / 2, MOST / 2, -MOST, -MOST, MOST
+    terms[[0, 1], 2] = MOST
+    terms[[0, -3, -2, -1], 3] = -1e308, np.nan, 1e308, 1e308
+    terms[[0, -2, -1], 4] = -np.inf, 1e308, 1e308
+    same(function(stored(terms), 0), function(terms, 0))
+
+    rows = np.ones((200, 200))
+    rows[:, 0], rows[:, 8] = 1e308, -1e308
+    same(function(stored(rows)), function(rows))
