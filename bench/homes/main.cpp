@@ -57,22 +57,19 @@ double longest_time(const Design& design, int nodes, const Sizes& sizes, NodeId 
   std::vector<NodeId> leaders(replicas.size());
   std::ranges::transform(replicas, leaders.begin(),
                          [&](const auto& three) { return three[speed_of(three[0]) > 0 ? 0 : 1]; });
-  tarn::placement::SlicedHomes sliced{
-      .homes = tarn::placement::choose_homes(leaders, replicas, leaders, speed_of)};
+  tarn::placement::HomeTable sliced{
+      tarn::placement::choose_homes(leaders, replicas, leaders, speed_of)};
   std::vector<std::size_t> fullest;
   for (std::size_t group = 0; group < sizes.size(); ++group)
     if (std::ranges::max(sizes[group]) > 0) fullest.push_back(group);
-  if (design.slices)
-    sliced = tarn::placement::spread(sliced.homes, replicas, fullest, kSlices, speed_of);
+  if (design.slices) sliced = tarn::placement::spread(sliced.main, replicas, fullest, speed_of);
 
-  std::vector<std::array<NodeId, kSlices>> homes(sizes.size());
-  for (std::size_t group = 0; group < sizes.size(); ++group) homes[group].fill(sliced.homes[group]);
-  for (const auto& [group, node, first, end] : sliced.guests)
-    std::fill(homes[group].begin() + first, homes[group].begin() + end, node);
   std::vector<double> times(nodes);
   for (std::size_t group = 0; group < sizes.size(); ++group) {
-    for (int k = 0; k < kSlices; ++k)
-      times[number(homes[group][k])] += sizes[group][k] / speed_of(homes[group][k]);
+    for (int k = 0; k < kSlices; ++k) {
+      const NodeId home = sliced.home_of(static_cast<tarn::GroupId>(group), 1U << k);
+      times[number(home)] += sizes[group][k] / speed_of(home);
+    }
   }
   return std::ranges::max(times);
 }

@@ -1,1 +1,1 @@
-tarn_part(placement tarn_base)
+tarn_part(placement tarn_layout)

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 #include "placement/health.hpp"
@@ -62,14 +63,14 @@ class Spreader {
   }
 
   // From now on only these move. Earlier ones still count towards the loads.
-  void add(std::span<const std::size_t> groups, int slices, const Dues& dues) {
+  void add(std::span<const std::size_t> groups, const Dues& dues) {
     added_ += groups.size();
     for (Node& node : nodes_) {
-      node.due = slices * dues.of(node.id, added_) * node.speed;
+      node.due = layout::kSlices * dues.of(node.id, added_) * node.speed;
       node.groups.clear();
     }
     for (const std::size_t group : groups) {
-      add_seat(group, places_.at(homes_[group]), slices);
+      add_seat(group, places_.at(homes_[group]), layout::kSlices);
       for (const NodeId node : replicas_[group])
         if (node != homes_[group] && places_.contains(node)) add_seat(group, places_.at(node), 0);
     }
@@ -88,16 +89,17 @@ class Spreader {
   }
 
   // Who has most of a group has its middle, where an array with one block in it lies.
-  void write_to(SlicedHomes& sliced) {
+  void write_to(HomeTable& sliced) {
     for (std::size_t group = 0; group < seats_.size(); ++group) {
       Seats& seats = seats_[group];
       if (seats.empty()) continue;
       std::ranges::sort(seats, {}, [](Seat seat) { return std::pair(-seat.held, seat.node); });
-      sliced.homes[group] = nodes_[seats.front().node].id;
-      int end = sliced.slices;
+      sliced.main[group] = nodes_[seats.front().node].id;
+      int end = layout::kSlices;
       for (std::size_t k = 1; k < seats.size() && seats[k].held > 0; ++k) {
         const int first = k == 1 ? 0 : end -= seats[k].held;
-        sliced.guests.push_back({group, nodes_[seats[k].node].id, first, first + seats[k].held});
+        const auto slices = static_cast<layout::Slices>(((1U << seats[k].held) - 1) << first);
+        sliced.apart.push_back({static_cast<GroupId>(group), {nodes_[seats[k].node].id, slices}});
       }
     }
   }
@@ -179,10 +181,10 @@ class Spreader {
 
 }  // namespace
 
-SlicedHomes spread(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
-                   std::span<const std::size_t> fullest, int slices, const SpeedOf& speed_of,
-                   const SizeOf& size_of) {
-  SlicedHomes sliced{slices, {homes.begin(), homes.end()}};
+HomeTable spread(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
+                 std::span<const std::size_t> fullest, const SpeedOf& speed_of,
+                 const SizeOf& size_of) {
+  HomeTable sliced{{homes.begin(), homes.end()}};
   const auto is_settled = [&](NodeId home, const std::vector<NodeId>& nodes) {
     return home == nodes.front() && speed_of(home) == 1;
   };
@@ -201,7 +203,7 @@ SlicedHomes spread(std::span<const NodeId> homes, std::span<const std::vector<No
   Spreader spreader(homes, replicas, speed_of);
   for (const auto groups : {fullest, std::span<const std::size_t>(others)}) {
     if (groups.empty()) continue;
-    spreader.add(groups, slices, dues);
+    spreader.add(groups, dues);
     for (int steps = 1; steps <= kMostExcessSteps; ++steps)
       if (spreader.level(1 + steps * kExcessStep)) break;
   }
@@ -209,18 +211,16 @@ SlicedHomes spread(std::span<const NodeId> homes, std::span<const std::vector<No
   return sliced;
 }
 
-double time_on(const SlicedHomes& sliced, std::span<const std::vector<NodeId>> replicas,
+double time_on(const HomeTable& homes, std::span<const std::vector<NodeId>> replicas,
                const SpeedOf& speed_of, const SizeOf& size_of) {
   absl::flat_hash_map<NodeId, int> loads;
-  for (const NodeId home : sliced.homes) loads[home] += sliced.slices;
-  for (const auto& [group, node, first, end] : sliced.guests) {
-    loads[node] += end - first;
-    loads[sliced.homes[group]] -= end - first;
-  }
+  for (std::uint32_t group = 0; group < homes.main.size(); ++group)
+    for (const auto& [node, slices] : homes.homes_of(GroupId{group}))
+      loads[node] += std::popcount(slices);
   const Dues dues(replicas, size_of);
   double longest = 0;
   for (const auto& [node, held] : loads) {
-    const double due = sliced.slices * dues.of(node, replicas.size()) * speed_of(node);
+    const double due = layout::kSlices * dues.of(node, replicas.size()) * speed_of(node);
     longest = std::max(longest, due > 0 ? held / due : std::numeric_limits<double>::infinity());
   }
   return longest;

@@ -3,25 +3,10 @@
 // node that has a replica of it.
 #pragma once
 
+#include "placement/home_table.hpp"
 #include "placement/homes.hpp"
 
 namespace tarn::placement {
-
-// A node that is home to some slices of a group, in place of the group's own home.
-struct Guest {
-  std::size_t group = 0;
-  NodeId node{};
-  int first = 0;
-  int end = 0;
-
-  bool operator==(const Guest&) const = default;
-};
-
-struct SlicedHomes {
-  int slices = 1;             // In each group.
-  std::vector<NodeId> homes;  // By group.
-  std::vector<Guest> guests;  // In order of group.
-};
 
 // A node's threads, where the usual node has 1.
 using SizeOf = std::function<double(NodeId)>;
@@ -30,12 +15,12 @@ inline double usual_size(NodeId /*node*/) { return 1; }
 // Evens out `homes`, among the nodes that it names. A node's due is its part of the groups by size,
 // times its speed. Nothing moves unless some node has more than that.
 // Some arrays leave groups empty. So `fullest`, which are in order, are evened out first.
-SlicedHomes spread(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
-                   std::span<const std::size_t> fullest, int slices, const SpeedOf& speed_of,
-                   const SizeOf& size_of = usual_size);
+HomeTable spread(std::span<const NodeId> homes, std::span<const std::vector<NodeId>> replicas,
+                 std::span<const std::size_t> fullest, const SpeedOf& speed_of,
+                 const SizeOf& size_of = usual_size);
 
 // How long the slowest node would take, where a calm and even cluster takes 1.
-double time_on(const SlicedHomes& sliced, std::span<const std::vector<NodeId>> replicas,
+double time_on(const HomeTable& homes, std::span<const std::vector<NodeId>> replicas,
                const SpeedOf& speed_of, const SizeOf& size_of = usual_size);
 
 }  // namespace tarn::placement

@@ -23,13 +23,14 @@ void differ(Items& items, Field field, bool undo) {
 }
 
 // A snapshot's indices differ only in their low bytes, so like bytes are put together.
-void transpose_indices(workspace::Homes& homes, std::vector<std::uint8_t>& planes) {
-  planes.resize(homes.size() * sizeof(LogIndex));
-  for (std::size_t k = 0; k < homes.size(); ++k) {
-    auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(LogIndex)>>(homes[k].second.index);
+void transpose_indices(std::vector<std::pair<GroupId, LogIndex>>& indices,
+                       std::vector<std::uint8_t>& planes) {
+  planes.resize(indices.size() * sizeof(LogIndex));
+  for (std::size_t k = 0; k < indices.size(); ++k) {
+    auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(LogIndex)>>(indices[k].second);
     for (std::size_t plane = 0; plane < bytes.size(); ++plane)
-      std::swap(bytes[plane], planes[plane * homes.size() + k]);
-    homes[k].second.index = std::bit_cast<LogIndex>(bytes);
+      std::swap(bytes[plane], planes[plane * indices.size() + k]);
+    indices[k].second = std::bit_cast<LogIndex>(bytes);
   }
 }
 
@@ -39,16 +40,10 @@ void differ_lists(Contents& contents, bool undo) {
   StartLaunch& launch = contents.first;
   const auto group = [](auto& entry) -> GroupId& { return entry.first; };
   differ(launch.nodes, std::identity(), undo);
-  if (auto* loop = std::get_if<Loop>(&launch.kind)) {
-    differ(loop->runners, group, undo);
-    differ(
-        loop->runners, [](auto& entry) -> NodeId& { return entry.second; }, undo);
-  }
-  if (!launch.spec) return;
-  transpose_indices(launch.spec->homes, contents.second);
-  differ(launch.spec->homes, group, undo);
-  differ(
-      launch.spec->homes, [](auto& entry) -> NodeId& { return entry.second.node; }, undo);
+  if (!launch.briefing) return;
+  transpose_indices(launch.briefing->spec.indices, contents.second);
+  differ(launch.briefing->spec.indices, group, undo);
+  differ(launch.briefing->homes.main, std::identity(), undo);
 }
 
 }  // namespace

@@ -9,17 +9,6 @@ constexpr std::size_t kDeliveryBytes = std::size_t{2} << 20;
 
 }  // namespace
 
-std::vector<detail::Stretch> Loop::blocks_on(NodeId node, const layout::Layout& laid) const {
-  std::vector<detail::Stretch> blocks;
-  for (const auto& [group, runner] : runners) {
-    layout::Slices slices = runner == node ? layout::kAllSlices : 0;
-    for (const workspace::Guest& guest : workspace::guests_in(guests, group))
-      slices = guest.home.node == node ? slices | guest.slices : slices & ~guest.slices;
-    if (slices != 0) std::ranges::copy(laid.blocks_of(group, slices), std::back_inserter(blocks));
-  }
-  return blocks;
-}
-
 std::size_t bytes_in(const workspace::BlockWrites& writes) {
   return 64 + 20 * writes.assignments.offsets.size() + 4 * writes.increments.offsets.size() +
          8 * writes.increments.terms.size() + (writes.box ? writes.box->values.size() : 0);
@@ -41,8 +30,8 @@ std::vector<std::pair<NodeId, Deliver>> address_writes(std::vector<workspace::Bl
     }
     const workspace::OpenArray& array = *snapshot.array(block.slot);
     const GroupId group = array.layout.group_of(block.block);
-    const workspace::Home* home = snapshot.home_of(array.layout, block.block);
-    if (home == nullptr) {
+    const std::optional<NodeId> home = snapshot.home_of(array.layout, block.block);
+    if (!home) {
       outcome.add(strayed_to(group));
       return {};
     }
@@ -50,10 +39,10 @@ std::vector<std::pair<NodeId, Deliver>> address_writes(std::vector<workspace::Bl
     outcome.arrays_written.insert(array.spec.id);
     if (block.box && block.box->count == array.layout.indices_of(block.block).count)
       outcome.overwritten[array.spec.id].add(block.block);
-    Filling& open = filling[home->node];
+    Filling& open = filling[*home];
     if (open.bytes >= kDeliveryBytes) {
       open = {messages.size(), 0};
-      messages.emplace_back(home->node, Deliver{.launch = launch});
+      messages.emplace_back(*home, Deliver{.launch = launch});
     }
     open.bytes += bytes_in(block);
     messages[open.position].second.writes.push_back(std::move(block));

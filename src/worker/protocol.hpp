@@ -11,9 +11,13 @@ struct LaunchRef {
   std::uint64_t workspace = 0;
   std::uint32_t number = 0;
   std::uint8_t member = 0;
-  TARN_FIELDS(workspace, number, member)
+  // Of the homes by which the request was addressed. It is no part of which launch is meant.
+  std::uint32_t epoch = 0;
+  TARN_FIELDS(workspace, number, member, epoch)
 
-  auto operator<=>(const LaunchRef&) const = default;
+  auto key() const { return std::tie(workspace, number, member); }
+  auto operator<=>(const LaunchRef& other) const { return key() <=> other.key(); }
+  bool operator==(const LaunchRef& other) const { return key() == other.key(); }
 };
 
 // Runs nothing. It gives the caller a turn in which to read or write blocks itself.
@@ -28,19 +32,16 @@ struct SavePlan {
   TARN_FIELDS(transaction, ends_step)
 };
 
+// Its iterations start at the homes of their slices, as those are when the launch begins.
 struct Loop {
   catalog::LayoutSpec layout;
-  std::vector<std::pair<GroupId, NodeId>> runners;  // Where each group's iterations start.
+  std::optional<NodeId> lone_runner;  // If set, they all start there instead.
   std::optional<stencil_form::Pass> stencil;
   std::optional<SavePlan> save;
   // In a convoy: an array with this layout, which it probably reads through. If that is on disk,
   // the loop waits for the others' first sweep, and goes along with it.
   Slot scanned = detail::kNoSlot;
-  std::vector<workspace::Guest> guests;  // They run their slices, if pieces follow blocks.
-  TARN_FIELDS(layout, runners, stencil, save, scanned, guests)
-
-  // The blocks that start on a node. `laid` is its layout.
-  std::vector<detail::Stretch> blocks_on(NodeId node, const layout::Layout& laid) const;
+  TARN_FIELDS(layout, lone_runner, stencil, save, scanned)
 };
 
 // `on` outside a body.
@@ -56,6 +57,13 @@ struct StandIn {
   TARN_FIELDS(silent, node)
 };
 
+// What a worker must know of a workspace before it can take part in a launch.
+struct Briefing {
+  workspace::WorkspaceSpec spec;
+  placement::HomeTable homes;
+  TARN_FIELDS(spec, homes)
+};
+
 // Goes to every home of the workspace, and every runner. A worker replies once it has nothing to
 // do and its writes have reached their homes, and goes on serving the others. In a loop it may
 // reply sooner, with a census. It may be sent again, with more stand-ins.
@@ -63,7 +71,8 @@ struct StartLaunch {
   static constexpr net::Method kMethod = 600;
   static constexpr net::Lane kLane = net::Lane::kControl;
   std::uint64_t workspace = 0;
-  std::optional<workspace::WorkspaceSpec> spec;  // Unless all of `nodes` have had it.
+  std::uint32_t epoch = 0;           // Of the homes with which it begins.
+  std::optional<Briefing> briefing;  // Unless all of `nodes` have had it in that epoch.
   workspace::Turn turn;
   Slot slots = 1;                 // More than any handle's slot.
   std::uint64_t most_blocks = 0;  // In any array that a handle may refer to.
@@ -73,7 +82,7 @@ struct StartLaunch {
   std::int64_t patience_ms = 0;  // For calls between workers.
   std::variant<Idle, Loop, SingleCall> kind;
   Job job;
-  std::vector<StandIn> stand_ins;  // All of the workspace's.
+  std::vector<StandIn> stand_ins;  // Named since it began. Each raises the epoch.
   // One thread of the one runner starts each iteration, in row-major order, once the last has
   // ended. None is suspended, abandoned or tried twice. Never set for a stencil.
   bool serial = false;
@@ -81,11 +90,11 @@ struct StartLaunch {
   // Loops that share a turn are a *convoy*. Each has its own messages, and none sees the others'
   // writes.
   std::uint8_t members = 1;
-  TARN_FIELDS(workspace, spec, turn, slots, most_blocks, nodes, written, policy, patience_ms, kind,
-              job, stand_ins, serial, closes, members)
+  TARN_FIELDS(workspace, epoch, briefing, turn, slots, most_blocks, nodes, written, policy,
+              patience_ms, kind, job, stand_ins, serial, closes, members)
   using Reply = Outcome;
 
-  LaunchRef ref() const { return {workspace, turn.launch, turn.member}; }
+  LaunchRef ref() const { return {workspace, turn.launch, turn.member, epoch}; }
 };
 
 // Answers a census of all the launch's workers. They reply as they do to StartLaunch.

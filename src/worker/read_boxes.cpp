@@ -39,7 +39,7 @@ void read_boxes(Host& host, std::shared_ptr<workspace::Workspace> workspace, Rea
   const workspace::OpenArray* array = workspace->array(request.slot);
   const auto is_there = [&](const BlockBox& box) {
     return box.block < array->layout.block_count() && array->has_box(box.first, box.count) &&
-           workspace->home_of(array->layout.group_of(box.block)) != nullptr;
+           workspace->index_of(array->layout.group_of(box.block));
   };
   if (array == nullptr || !std::ranges::all_of(request.boxes, is_there))
     return done(fault(Code::kInvalid, "a worker was asked for elements that no array has"));

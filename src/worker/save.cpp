@@ -237,14 +237,22 @@ class Save : public std::enable_shared_from_this<Save> {
     host_.store.upload(group, blob.id, {blob.checksum, blob.bytes}, sequel, std::move(done));
   }
 
+  // A small number that differs between the nodes that are home to a group's blocks.
+  std::uint8_t place_among_homes(GroupId group) const {
+    const auto homes = homes_.homes_of(group);
+    const auto own = std::ranges::find(homes, host_.self.node, &placement::HomeTable::Home::node);
+    TARN_CHECK(own != homes.end());
+    return own - homes.begin();
+  }
+
   void stage(GroupId group, std::map<ArrayId, blocks::ArrayWrites> arrays) {
     std::vector<blocks::ArrayWrites> writes;
     writes.reserve(arrays.size());
     for (auto& [array, part] : arrays) writes.push_back(std::move(part));
     ++calls_;
     host_.store.stage_as(
-        request_.transaction, group, workspace_->place_among_homes(group, host_.self.node),
-        std::move(writes), [self = shared_from_this(), group](Result<store::Staged> staged) {
+        request_.transaction, group, place_among_homes(group), std::move(writes),
+        [self = shared_from_this(), group](Result<store::Staged> staged) {
           if (staged.ok()) self->reply_.staged[group] = std::move(*staged);
           self->host_.loop.post([self, status = staged.status()] { self->answered(status); });
         });
@@ -261,6 +269,7 @@ class Save : public std::enable_shared_from_this<Save> {
 
   Host& host_;
   const std::shared_ptr<workspace::Workspace> workspace_;
+  const placement::HomeTable& homes_ = workspace_->homes();
   const SaveStep request_;
   Done<SaveStep::Reply> done_;
   const std::vector<BlockKey> keys_;

@@ -54,10 +54,7 @@ std::uint64_t fingerprint(const Buffer& statics, const ambient::ThreadState& thr
 
 bool divide(const StartLaunch& message) {
   const auto* loop = std::get_if<Loop>(&message.kind);
-  return message.serial && loop != nullptr &&
-         std::ranges::any_of(loop->runners, [&](const auto& runner) {
-           return runner.second != loop->runners.front().second;
-         });
+  return message.serial && loop != nullptr && !loop->lone_runner;
 }
 
 void warm_up(Launch& launch, ambient::Ambient& ambient, Index first,
@@ -82,8 +79,8 @@ void warm_up(Launch& launch, ambient::Ambient& ambient, Index first,
 
 void conclude(const Launch& launch, const ambient::Left& left, Outcome& outcome) {
   outcome.segments = {{own_first, own_entry, fingerprint(outcome.statics, left.state)}};
-  const auto is_later = [&](const auto& runner) { return runner.second > launch.host().self.node; };
-  if (std::ranges::none_of(std::get<Loop>(launch.message().kind).runners, is_later)) return;
+  if (launch.starts().main_homes_in(launch.pieces()->layout()).back() <= launch.host().self.node)
+    return;
   outcome.statics = {};
   outcome.thread.reset();
 }

@@ -158,11 +158,20 @@ void Service::start(StartLaunch message, Done<Outcome> done) {
     return done(status);
   const Result<const detail::Kernel*> kernel = prepare(message);
   if (!kernel.ok()) return done(kernel.status());
-  if (!open.workspace && !message.spec) return done(over());
-  if (!open.workspace) open.workspace = make_workspace(std::move(*message.spec));
-  for (const auto& [silent, node] : message.stand_ins) open.workspace->move_homes(silent, node);
+  if (!brief(open, message)) return done(over());
   begin(open, std::move(message), *kernel, std::move(done));
   release_early(ref);
+}
+
+bool Service::brief(Open& open, StartLaunch& message) {
+  if (std::optional<Briefing> briefing = std::exchange(message.briefing, std::nullopt)) {
+    if (!open.workspace) {
+      open.workspace = make_workspace(std::move(*briefing));
+    } else if (briefing->homes.epoch > open.workspace->homes().epoch) {
+      open.workspace->set_homes(std::move(briefing->homes));
+    }
+  }
+  return open.workspace && open.workspace->homes().epoch == message.epoch;
 }
 
 void Service::begin(Open& open, StartLaunch message, const detail::Kernel* kernel,
@@ -237,8 +246,8 @@ Result<const detail::Kernel*> Service::prepare(const StartLaunch& message) {
 void Service::find(LaunchRef ref, WithLaunch then) {
   const auto open = open_.find(ref.workspace);
   if (open != open_.end()) {
-    if (const std::shared_ptr<Launch> launch = open->second.find(ref)) return then(launch);
     if (open->second.has_passed(ref)) return then(over());
+    if (const std::shared_ptr<Launch> launch = open->second.find(ref)) return then(launch);
   }
   if (closed_.contains(ref.workspace)) return then(over());
   auto& waiting = early_[ref];
@@ -293,32 +302,37 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
 
 void Service::read(ReadBoxes request, Done<ReadBoxes::Reply> done) {
   const auto open = open_.find(request.after.workspace);
-  auto workspace = open == open_.end() ? nullptr : open->second.workspace;
+  auto workspace = open == open_.end() || open->second.is_stale(request.after)
+                       ? nullptr
+                       : open->second.workspace;
   if (request.spec)
-    workspace = std::make_shared<workspace::Workspace>(std::move(*request.spec), host_.cache);
+    workspace = std::make_shared<workspace::Workspace>(std::move(*request.spec),
+                                                       placement::HomeTable{}, host_.cache);
   if (!workspace) return done(over());
   read_boxes(host_, std::move(workspace), std::move(request), std::move(done));
 }
 
 void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {
   const auto open = open_.find(request.after.workspace);
-  if (open == open_.end() || !open->second.workspace) return done(over());
+  if (open == open_.end() || !open->second.workspace || open->second.is_stale(request.after))
+    return done(over());
   done = open->second.saves.admit(request.step, std::move(done));
   if (done) save_step(host_, open->second.workspace, request, std::move(done));
 }
 
 // Launches and saves share it, and the last of them may end on any thread.
-std::shared_ptr<workspace::Workspace> Service::make_workspace(workspace::WorkspaceSpec spec) {
-  const std::uint64_t id = spec.id;
+std::shared_ptr<workspace::Workspace> Service::make_workspace(Briefing briefing) {
+  const std::uint64_t id = briefing.spec.id;
   unfreed_.try_emplace(id);
-  return {new workspace::Workspace(std::move(spec), host_.cache),
-          [this, id](const workspace::Workspace* unused) {
-            delete unused;
-            host_.loop.post([this, id] {
-              const auto freed = unfreed_.extract(id);
-              for (const Done<>& done : freed.mapped()) done(Nothing{});
-            });
-          }};
+  return {
+      new workspace::Workspace(std::move(briefing.spec), std::move(briefing.homes), host_.cache),
+      [this, id](const workspace::Workspace* unused) {
+        delete unused;
+        host_.loop.post([this, id] {
+          const auto freed = unfreed_.extract(id);
+          for (const Done<>& done : freed.mapped()) done(Nothing{});
+        });
+      }};
 }
 
 void Service::close(std::uint64_t workspace, Done<> done) {

@@ -27,8 +27,12 @@ class Service {
     Convoy previous;
     Once<SaveStep::Reply> saves;
 
+    // Whether homes have moved between the request's being addressed and the latest launch.
+    bool is_stale(LaunchRef ref) const {
+      return !launches.empty() && launches.front()->ref().epoch > ref.epoch;
+    }
     bool has_passed(LaunchRef ref) const {
-      return !launches.empty() && launches.front()->ref().number > ref.number;
+      return is_stale(ref) || (!launches.empty() && launches.front()->ref().number > ref.number);
     }
     std::shared_ptr<Launch> find(LaunchRef ref) const;
   };
@@ -39,6 +43,8 @@ class Service {
   void when_connected(void (Service::*handle)(Message, Done<typename Message::Reply>),
                       Message message, Done<typename Message::Reply> done);
   void start(StartLaunch message, Done<Outcome> done);
+  // False unless the workspace then has the homes with which the launch begins.
+  bool brief(Open& open, StartLaunch& message);
   void begin(Open& open, StartLaunch message, const detail::Kernel* kernel, Done<Outcome> done);
   AskAbout::Reply tell_about(const AskAbout& request) const;
   bool stop_bodies();
@@ -51,7 +57,7 @@ class Service {
   void run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls, Done<RunCalls::Reply> done);
   void read(ReadBoxes request, Done<ReadBoxes::Reply> done);
   void save(const SaveStep& request, Done<SaveStep::Reply> done);
-  std::shared_ptr<workspace::Workspace> make_workspace(workspace::WorkspaceSpec spec);
+  std::shared_ptr<workspace::Workspace> make_workspace(Briefing briefing);
   void close(std::uint64_t workspace, Done<> done);
   void watch_for_spinning(std::weak_ptr<Launch> given_up);
 

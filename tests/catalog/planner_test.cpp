@@ -216,7 +216,7 @@ double dearest_loss(const ClusterMap& map) {
     const placement::SpeedOf speed = [&](NodeId node) { return node == lost.id ? 0 : 1; };
     const auto homes = placement::choose_homes(leaders, groups, leaders, speed);
     dearest =
-        std::max(dearest, time_on(placement::spread(homes, groups, {}, 16, speed), groups, speed));
+        std::max(dearest, time_on(placement::spread(homes, groups, {}, speed), groups, speed));
   }
   return dearest;
 }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <random>
 #include <set>
 
@@ -30,15 +31,13 @@ class SlicedRing {
     std::swap(replicas_[one], replicas_[other]);
   }
 
-  SlicedHomes whole() const { return {1, choose_homes(leaders, replicas_, members_, speed_of_)}; }
-  SlicedHomes sliced() const {
-    return spread(whole().homes, replicas_, fullest, 16, speed_of_, size_of_);
-  }
-  double time(const SlicedHomes& homes) const {
+  HomeTable whole() const { return {choose_homes(leaders, replicas_, members_, speed_of_)}; }
+  HomeTable sliced() const { return spread(whole().main, replicas_, fullest, speed_of_, size_of_); }
+  double time(const HomeTable& homes) const {
     return time_on(homes, replicas_, speed_of_, size_of_);
   }
   bool can_host(std::size_t group, NodeId node) const {
-    return node == whole().homes[group] ||
+    return node == whole().main[group] ||
            (speed_of_(node) > 0.3 && std::ranges::count(replicas_[group], node) > 0);
   }
 
@@ -59,8 +58,8 @@ TEST(Slices, DoNotMoveInACalmCluster) {
   const std::vector<NodeId> firsts = ring.leaders;
   for (const NodeId leader : {NodeId{2}, NodeId{3}}) {
     ring.leaders[4] = leader;
-    EXPECT_EQ(ring.sliced().homes, firsts);
-    EXPECT_TRUE(ring.sliced().guests.empty());
+    EXPECT_EQ(ring.sliced().main, firsts);
+    EXPECT_TRUE(ring.sliced().apart.empty());
   }
 }
 
@@ -70,7 +69,7 @@ TEST(Slices, SpreadTheWorkOfALostOrSlowNode) {
       SlicedRing ring(nodes);
       ring.speeds[2] = speed;
       EXPECT_LT(ring.time(ring.sliced()), most) << nodes << " nodes, one at " << speed;
-      EXPECT_LE(ring.sliced().guests.size(), 40U);
+      EXPECT_LE(ring.sliced().apart.size(), 40U);
     }
   }
 }
@@ -80,14 +79,11 @@ TEST(Slices, SpreadAnArrayThatIsInEveryOtherGroup) {
     SlicedRing ring(12);
     ring.speeds[2] = 0.5;
     for (std::size_t group = first; group < 24; group += 2) ring.fullest.push_back(group);
-    const SlicedHomes sliced = ring.sliced();
+    const HomeTable sliced = ring.sliced();
     std::vector<int> held(12);
-    for (const std::size_t group : ring.fullest) held[number(sliced.homes[group])] += 16;
-    for (const Guest& guest : sliced.guests) {
-      if (guest.group % 2 != first) continue;
-      held[number(guest.node)] += guest.end - guest.first;
-      held[number(sliced.homes[guest.group])] -= guest.end - guest.first;
-    }
+    for (const std::size_t group : ring.fullest)
+      for (const auto& [node, slices] : sliced.homes_of(static_cast<GroupId>(group)))
+        held[number(node)] += std::popcount(slices);
     EXPECT_EQ(held[2], 8);
     EXPECT_EQ(std::ranges::max(held), 17);
   }
@@ -105,19 +101,19 @@ TEST(Slices, LeaveMoreToANodeWithMoreThreads) {
   SlicedRing ring(12);
   ring.add_group({NodeId{5}, NodeId{6}, NodeId{7}});
   ring.sizes[5] = 1.5;
-  EXPECT_EQ(ring.sliced().homes, ring.leaders);
-  EXPECT_TRUE(ring.sliced().guests.empty());
+  EXPECT_EQ(ring.sliced().main, ring.leaders);
+  EXPECT_TRUE(ring.sliced().apart.empty());
 }
 
 TEST(Slices, EvenOutAnArrayWhoseSharesAreScattered) {
   SlicedRing ring(12);
   ring.swap_groups(1, 4);
   for (std::size_t group = 0; group < 24; group += 2) ring.fullest.push_back(group);
-  const SlicedHomes sliced = ring.sliced();
+  const HomeTable sliced = ring.sliced();
   std::set<NodeId> homes;
-  for (const std::size_t group : ring.fullest) homes.insert(sliced.homes[group]);
+  for (const std::size_t group : ring.fullest) homes.insert(sliced.main[group]);
   EXPECT_EQ(homes.size(), 12U);
-  for (const Guest& guest : sliced.guests) EXPECT_EQ(guest.group % 2, 1U);
+  for (const auto& [group, home] : sliced.apart) EXPECT_EQ(number(group) % 2, 1U);
   EXPECT_LT(ring.time(sliced), 1.04);
 }
 
@@ -127,15 +123,17 @@ TEST(Slices, GoOnlyToUsefulReplicasAndNeverDoHarm) {
     SlicedRing ring(3 + random() % 20);
     for (double& speed : ring.speeds)
       if (random() % 4 == 0) speed = static_cast<double>(random() % 4) / 4;
-    const SlicedHomes sliced = ring.sliced();
+    const HomeTable sliced = ring.sliced();
     EXPECT_LE(ring.time(sliced), ring.time(ring.whole()));
-    for (std::size_t group = 0; group < sliced.homes.size(); ++group)
-      EXPECT_TRUE(ring.can_host(group, sliced.homes[group]));
-    std::pair<std::size_t, int> reached;
-    for (const auto& [group, node, first, end] : sliced.guests) {
-      EXPECT_TRUE(ring.can_host(group, node));
+    for (std::size_t group = 0; group < sliced.main.size(); ++group)
+      EXPECT_TRUE(ring.can_host(group, sliced.main[group]));
+    std::pair<GroupId, int> reached;
+    for (const auto& [group, home] : sliced.apart) {
+      EXPECT_TRUE(ring.can_host(number(group), home.node));
+      const int first = std::countr_zero(home.slices);
+      const int end = std::bit_width(home.slices);
       EXPECT_LE(std::exchange(reached, {group, end}), std::pair(group, first));
-      EXPECT_TRUE(first < end && end <= sliced.slices);
+      EXPECT_EQ(std::popcount(home.slices), end - first);
     }
   }
 }

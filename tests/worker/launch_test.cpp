@@ -34,7 +34,7 @@ class NoNetwork : public net::Transport {
 workspace::WorkspaceSpec one_block() {
   const catalog::LayoutSpec spec = *layout::plan({1, Distribution::block, {1, 1, 1, 16}}, 1, 1);
   return {.arrays = {{.slot = kSlot, .type = ElementType::int64, .layout = spec}},
-          .homes = {{layout::Layout(spec).group_of(0), {}}}};
+          .indices = {{layout::Layout(spec).group_of(0), {}}}};
 }
 
 // Adds 1 to every element.
@@ -61,7 +61,7 @@ struct LoneWorker {
   workspace::BlockCache cache{loop, store, pager, 0};
   Host host{{node}, 1, loop, network, store, cache};
   std::shared_ptr<workspace::Workspace> workspace =
-      std::make_shared<workspace::Workspace>(one_block(), cache);
+      std::make_shared<workspace::Workspace>(one_block(), placement::HomeTable{{node}}, cache);
 };
 
 // Writes to a block that has many of an earlier launch's are taken off the loop's thread. A sender

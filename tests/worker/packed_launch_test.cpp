@@ -12,16 +12,13 @@ namespace {
 // The first of a workspace, on a cluster that has run for long. Some groups are away from home.
 StartLaunch launch_on(std::uint32_t nodes) {
   std::mt19937 random(nodes);
-  StartLaunch launch{.spec = workspace::WorkspaceSpec{}};
-  Loop loop;
+  StartLaunch launch{.briefing = Briefing{}, .kind = Loop{}};
   for (std::uint32_t group = 0; group < 2 * nodes; ++group) {
     const NodeId home{(group / 2 + (random() % 50 == 0 ? 7 : 0)) % nodes};
-    launch.spec->homes.emplace_back(GroupId{group},
-                                    workspace::Home{home, 5'000'000 + random() % 60'000});
-    loop.runners.emplace_back(GroupId{group}, home);
+    launch.briefing->spec.indices.emplace_back(GroupId{group}, 5'000'000 + random() % 60'000);
+    launch.briefing->homes.main.push_back(home);
     if (group < nodes) launch.nodes.push_back(NodeId{group});
   }
-  launch.kind = std::move(loop);
   return launch;
 }
 
@@ -48,7 +45,7 @@ TEST(PackedLaunch, TellsEachOf400NodesInAFewKilobytes) {
   StartLaunch launch = launch_on(400);
   const auto bytes = [&] { return size_of(launch_requests(ProgramId{1}, launch).front().payload); };
   EXPECT_LT(bytes(), 3000);
-  launch.spec.reset();
+  launch.briefing.reset();
   EXPECT_LT(bytes(), 800);
 }
 

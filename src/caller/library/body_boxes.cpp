@@ -21,7 +21,7 @@ class BoxReader {
 
   void read() {
     for (const BlockNumber block : array_.layout.blocks_in(box_)) {
-      if (launch_.blocks().home_of(key(block)) == nullptr) throw LaunchIsOver();
+      if (!launch_.blocks().home_of(key(block))) throw LaunchIsOver();
       if (!array_.spec.is_transient()) thread_.reads().note(key(block), false);
       (launch_.blocks().is_home_of(key(block)) ? own_ : others_).push_back(block);
     }
@@ -52,7 +52,7 @@ class BoxReader {
         fetches_.emplace_back(Fetch{layout::overlap_of(array_.layout, block, box_)});
     const detail::Lattice& part = fetch.overlap.in_block;
     launch_.call<worker::FetchBlock>(
-        launch_.blocks().home_of(key(block))->node,
+        launch_.blocks().home_of(key(block)).value(),
         {launch_.ref(), array_.spec.slot, block, std::pair(part.first, part.count)},
         [reply = fetch.reply](worker::FetchBlock::Reply given, Duration) {
           reply->set_value(std::move(given.contents));

@@ -59,14 +59,14 @@ std::vector<std::size_t> fullest_in(catalog::GroupRange tier, const Arrays::Cens
   return fullest;
 }
 
-placement::SlicedHomes sliced(std::span<const NodeId> nodes, const ChosenHomes& like,
-                              const catalog::ClusterMap& map, const Program& program) {
+placement::HomeTable sliced(std::span<const NodeId> nodes, const ChosenHomes& like,
+                            const catalog::ClusterMap& map, const Program& program) {
   const auto [first, count] = like.tier;
   const auto homes = nodes.subspan(first, count);
-  if (like.fullest.empty()) return {.homes = {homes.begin(), homes.end()}};
+  if (like.fullest.empty()) return {.main = {homes.begin(), homes.end()}};
   const exact::OwnArithmetic own_arithmetic;
   return placement::spread(homes, std::span(map.groups).subspan(first, count), like.fullest,
-                           layout::kSlices, speeds_in(program), sizes_in(program));
+                           speeds_in(program), sizes_in(program));
 }
 
 // A workspace of one group, as a single call has, can be at home anywhere.
@@ -102,32 +102,31 @@ bool is_on_this_machine(const catalog::Member& member) {
 ChosenHomes choose_homes(Program& program, const catalog::ClusterMap& map,
                          const std::vector<NodeId>& leaders, const Arrays::Census& arrays,
                          const store::Snapshot& snapshot) {
-  ChosenHomes chosen{avoiding_queues(homes_for(leaders, map, program), map, program, snapshot)};
+  std::vector<NodeId> homes =
+      avoiding_queues(homes_for(leaders, map, program), map, program, snapshot);
+  ChosenHomes chosen;
   chosen.tier = catalog::tier_of(map, static_cast<GroupId>(leaders.size() - 1));
   chosen.fullest = fullest_in(chosen.tier, arrays, snapshot);
-  chosen.in_tier = sliced(chosen.nodes, chosen, map, program);
-  std::ranges::copy(chosen.in_tier.homes, chosen.nodes.begin() + chosen.tier.first);
+  chosen.in_tier = sliced(homes, chosen, map, program);
+  homes.resize(chosen.tier.first);
+  chosen.table = {std::move(homes)};
+  chosen.table.append(chosen.in_tier);
   return chosen;
 }
 
 bool can_improve_on(const ChosenHomes& present, Program& program, const catalog::ClusterMap& map,
                     const std::vector<NodeId>& leaders) {
-  const auto count = [](const placement::SlicedHomes& homes) {
-    std::set nodes(homes.homes.begin(), homes.homes.end());
-    for (const placement::Guest& guest : homes.guests) nodes.insert(guest.node);
-    return nodes.size();
-  };
-  if (leaders.size() != present.nodes.size() || leaders.size() != map.groups.size()) return false;
+  if (leaders.size() != present.table.main.size() || leaders.size() != map.groups.size())
+    return false;
   const exact::OwnArithmetic own_arithmetic;
-  const placement::SlicedHomes& now = present.in_tier;
-  const placement::SlicedHomes next =
-      sliced(homes_for(leaders, map, program), present, map, program);
-  if (next.homes == now.homes && next.guests == now.guests) return false;
-  const auto time_on = [&](const placement::SlicedHomes& homes) {
+  const placement::HomeTable& now = present.in_tier;
+  const placement::HomeTable next = sliced(homes_for(leaders, map, program), present, map, program);
+  if (next == now) return false;
+  const auto time_on = [&](const placement::HomeTable& homes) {
     return placement::time_on(homes, std::span(map.groups).subspan(present.tier.first),
                               speeds_in(program), sizes_in(program));
   };
-  return count(next) > count(now) || time_on(next) < time_on(now);
+  return next.nodes().size() > now.nodes().size() || time_on(next) < time_on(now);
 }
 
 // A call that fetches runs on the caller's machine, where there is a node on it.

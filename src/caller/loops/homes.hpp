@@ -7,10 +7,10 @@
 namespace tarn::loops {
 
 struct ChosenHomes {
-  std::vector<NodeId> nodes;         // For each group, by number, as `leaders` are.
+  placement::HomeTable table;
   catalog::GroupRange tier;          // That the workspace is on.
   std::vector<std::size_t> fullest;  // Its groups that have the largest array, counted from 0.
-  placement::SlicedHomes in_tier;
+  placement::HomeTable in_tier;      // Likewise counted.
 };
 
 ChosenHomes choose_homes(Program& program, const catalog::ClusterMap& map,

@@ -15,24 +15,22 @@ namespace {
 
 using worker::Outcome;
 
-// Adds its runners to the set. With `on_one_node` it has only one.
-worker::Loop place(WorkerGroup& workers, const Operation::Loop& given, bool on_one_node,
-                   std::set<NodeId>& runners) {
+// Adds the nodes on which its iterations start to the set.
+worker::Loop place(WorkerGroup& workers, const Operation::Loop& given, std::set<NodeId>& runners) {
   worker::Loop loop{.layout = workers.in_tier(given.layout), .stencil = given.stencil};
-  const auto groups = layout::Layout(loop.layout).groups();
-  for (const GroupId group : groups)
-    runners.insert(
-        loop.runners.emplace_back(group, workers.node_for(on_one_node ? groups[0] : group)).second);
-  std::ranges::sort(loop.runners);
+  for (const GroupId group : layout::Layout(loop.layout).groups())
+    workers.homes().add_nodes_of(group, runners);
   return loop;
 }
 
-worker::Loop place_by_slices(WorkerGroup& workers, const Operation::Loop& given,
-                             std::set<NodeId>& runners) {
-  worker::Loop loop = place(workers, given, false, runners);
-  for (const auto& [group, runner] : loop.runners) {
-    for (const workspace::Guest& guest : workspace::guests_in(workers.snapshot().guests(), group))
-      runners.insert(loop.guests.emplace_back(guest).home.node);
+worker::Loop place_serial(WorkerGroup& workers, const Operation::Loop& given, bool in_segments,
+                          std::set<NodeId>& runners) {
+  worker::Loop loop{.layout = workers.in_tier(given.layout)};
+  const layout::Layout layout(loop.layout);
+  if (in_segments) {
+    for (const NodeId node : workers.homes().main_homes_in(layout)) runners.insert(node);
+  } else {
+    runners.insert(loop.lone_runner.emplace(workers.homes().home_of(layout.groups().at(0))));
   }
   return loop;
 }
@@ -43,7 +41,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
   std::vector<worker::Loop> loops;
   for (const Operation& member : members) {
     const auto& given = std::get<Operation::Loop>(member.kind);
-    worker::Loop& loop = loops.emplace_back(place_by_slices(workers, given, runners));
+    worker::Loop& loop = loops.emplace_back(place(workers, given, runners));
     loop.scanned = given.scanned;
     loop.save = workers.plan_save(loop.layout, operation.ends_step);
   }
@@ -66,9 +64,9 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   if (std::holds_alternative<Operation::Convoy>(operation.kind))
     return run_convoy(workers, operation, step);
   if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
-    const NodeId runner =
-        runner_for(workers.program(), workers.map(), workers.node_for(call->group, call->slice),
-                   *call, operation.job.packed.size());
+    const NodeId runner = runner_for(workers.program(), workers.map(),
+                                     workers.homes().home_of(call->group, call->slice), *call,
+                                     operation.job.packed.size());
     workers.program().queues.begin(runner);
     Outcome outcome =
         workers.launch(worker::SingleCall{runner}, {runner}, operation.job, step, serial);
@@ -78,8 +76,8 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   }
   const auto& given = std::get<Operation::Loop>(operation.kind);
   std::set<NodeId> runners;
-  worker::Loop loop = serial ? place(workers, given, !in_segments, runners)
-                             : place_by_slices(workers, given, runners);
+  worker::Loop loop =
+      serial ? place_serial(workers, given, in_segments, runners) : place(workers, given, runners);
   const std::optional<worker::SavePlan> save = workers.plan_save(loop.layout, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;
@@ -108,11 +106,8 @@ Outcome run_job(WorkerGroup& workers, const Operation& operation, std::uint32_t 
 }
 
 bool has_several_runners(WorkerGroup& workers, const Operation& operation) {
-  const auto groups =
-      layout::Layout(workers.in_tier(std::get<Operation::Loop>(operation.kind).layout)).groups();
-  return std::ranges::any_of(groups, [&](GroupId group) {
-    return workers.node_for(group) != workers.node_for(groups[0]);
-  });
+  const layout::Layout layout(workers.in_tier(std::get<Operation::Loop>(operation.kind).layout));
+  return workers.homes().main_homes_in(layout).size() > 1;
 }
 
 Outcome run_serially(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {

@@ -15,9 +15,8 @@ constexpr std::size_t kBlockBytesPerRead = std::size_t{2} << 20;  // One thread 
 // To the latest launch, which has been `sent` that many messages.
 void deliver(WorkerGroup& workers, KeptWrites::Batch writes, std::uint64_t& sent,
              Outcome& outcome) {
-  auto messages =
-      address_writes(std::move(writes), workers.snapshot(),
-                     {workers.snapshot().spec().id, workers.next_launch() - 1}, outcome);
+  auto messages = address_writes(std::move(writes), workers.snapshot(),
+                                 workers.ref_to(workers.next_launch() - 1), outcome);
   workers.note_writes(outcome);
   const ProgramId program = workers.incarnations().program;
   for (std::size_t next = 0; next < messages.size() && outcome.status.ok();) {
@@ -40,16 +39,16 @@ std::vector<std::pair<NodeId, worker::ReadBoxes>> address_reads(
   std::map<std::pair<GroupId, NodeId>, std::size_t> latest;
   for (const worker::BlockBox& box : boxes) {
     const GroupId group = array.layout.group_of(box.block);
-    const NodeId node = workers.node_for(array.layout, box.block);
+    const NodeId node = workers.homes().home_of(array.layout, box.block);
     auto [position, is_new] = latest.try_emplace({group, node}, messages.size());
     if (is_new || messages[position->second].second.boxes.size() * array.shape.bytes() >=
                       kBlockBytesPerRead) {
       position->second = messages.size();
-      worker::ReadBoxes message{.after = {workers.snapshot().spec().id, workers.next_launch()},
+      worker::ReadBoxes message{.after = workers.ref_to(workers.next_launch()),
                                 .slot = array.spec.slot};
-      if (const workspace::Home* home = workers.snapshot().home_of(group);
-          home && workers.next_launch() == 0)
-        message.spec = {.arrays = {array.spec}, .homes = {{group, *home}}};
+      if (const std::optional<LogIndex> index = workers.snapshot().index_of(group);
+          index && workers.next_launch() == 0)
+        message.spec = {.arrays = {array.spec}, .indices = {{group, *index}}};
       messages.emplace_back(node, std::move(message));
     }
     messages[position->second].second.boxes.push_back(box);
@@ -67,7 +66,7 @@ Outcome fetch_boxes(WorkerGroup& workers, Slot slot, const Boxes& boxes, const T
   };
   std::set<NodeId> homes;
   for (const worker::BlockBox& box : boxes)
-    homes.insert(workers.node_for(array->layout, box.block));
+    homes.insert(workers.homes().home_of(array->layout, box.block));
   Outcome outcome = workers.enrol(homes);
   const ProgramId program = workers.incarnations().program;
   for (std::span rest(boxes); !rest.empty() && outcome.status.ok();) {

@@ -20,8 +20,7 @@ constexpr Duration kLongestPutOff = std::chrono::milliseconds(100);
 constexpr Duration kShortestPutOff = std::chrono::milliseconds(20);
 std::atomic<std::uint64_t> workspaces = 0;
 
-workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot,
-                                  const ChosenHomes& homes) {
+workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Snapshot& snapshot) {
   workspace::WorkspaceSpec spec{.id = ++workspaces};
   auto indices = snapshot.index;
   for (const auto& [slot, array] : arrays.live) {
@@ -30,13 +29,7 @@ workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Sna
     if (array->spec.is_transient())
       for (const GroupId group : array->groups) indices.try_emplace(group, 0);
   }
-  for (const auto& [group, index] : indices)
-    spec.homes.emplace_back(group, workspace::Home{homes.nodes.at(number(group)), index});
-  for (const auto& [place, node, first, end] : homes.in_tier.guests) {
-    const auto group = static_cast<GroupId>(homes.tier.first + place);
-    const auto slices = static_cast<layout::Slices>((1U << end) - (1U << first));
-    spec.guests.push_back({group, slices, {node, indices[group]}});
-  }
+  spec.indices.assign(indices.begin(), indices.end());
   return spec;
 }
 
@@ -49,8 +42,7 @@ WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
       chosen_(program.connection->loop().now()),
       map_(program.connection->map()),
       first_homes_(choose_homes(program, *map_, leaders, arrays, snapshot)),
-      nodes_by_group_(first_homes_.nodes),
-      snapshot_(spec_for(arrays, snapshot, first_homes_)),
+      snapshot_(spec_for(arrays, snapshot), first_homes_.table),
       tier_(arrays.tier),
       slots_(arrays.slots),
       most_blocks_(arrays.most_blocks),
@@ -64,13 +56,13 @@ WorkerGroup::~WorkerGroup() {
   if (launches_ == 0) return;
   std::vector<NodeId> nodes;
   for (const auto& [node, start] : incarnations_.starts) nodes.push_back(node);
-  for (const worker::StandIn& stand_in : stand_ins_) nodes.push_back(stand_in.silent);
+  nodes.insert(nodes.end(), replaced_.begin(), replaced_.end());
   std::ranges::sort(nodes);
   Closings::Closing closing{snapshot_.spec().id, incarnations_.program, std::move(nodes)};
   const Duration age = program_.connection->loop().now() - made_;
   if (has_failed_ || age > kLongestPutOff) {
     std::set<GroupId> groups;
-    for (const auto& [group, home] : snapshot_.spec().homes) groups.insert(group);
+    for (const auto& [group, index] : snapshot_.spec().indices) groups.insert(group);
     transactions_.abandon(groups);
     program_.closings.send(closing);
   } else {
@@ -88,7 +80,7 @@ void WorkerGroup::close() {
 }
 
 bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders) const {
-  return !stand_ins_.empty() || can_improve_on(first_homes_, program_, *map_, leaders);
+  return !replaced_.empty() || can_improve_on(first_homes_, program_, *map_, leaders);
 }
 
 Duration WorkerGroup::patience() const {
@@ -103,23 +95,6 @@ Duration WorkerGroup::grace(NodeId node, Time began) const {
   if (health->hardly_works(node)) return recovery::grace_if_crawling(spent);
   const exact::OwnArithmetic own_arithmetic;
   return recovery::grace_if_slow(spent, health->speed_of(node), program_.health.last_spell());
-}
-
-NodeId WorkerGroup::node_for(GroupId group, layout::Slices slice) const {
-  for (const workspace::Guest& guest : workspace::guests_in(snapshot_.guests(), group))
-    if ((guest.slices & slice) != 0) return guest.home.node;
-  const std::lock_guard lock(mutex_);
-  return nodes_by_group_[number(group) % nodes_by_group_.size()];
-}
-
-NodeId WorkerGroup::node_for(const layout::Layout& layout, BlockNumber block) const {
-  return node_for(layout.group_of(block), snapshot_.guests().empty() ? 0 : layout.slice_of(block));
-}
-
-void WorkerGroup::add_homes_of(GroupId group, std::set<NodeId>& nodes) const {
-  nodes.insert(node_for(group));
-  for (const workspace::Guest& guest : workspace::guests_in(snapshot_.guests(), group))
-    nodes.insert(guest.home.node);
 }
 
 std::optional<worker::SavePlan> WorkerGroup::plan_save(const catalog::LayoutSpec& loop,
@@ -152,23 +127,21 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
 Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t step,
                                absl::FunctionRef<Outcome(worker::StartLaunch)> run) {
   std::set<NodeId> nodes = runners;
-  for (const auto& [group, home] : snapshot_.spec().homes) add_homes_of(group, nodes);
-  const std::size_t briefed = launches_ == 0 ? 0 : incarnations().starts.size();
+  for (const auto& [group, index] : snapshot_.spec().indices) homes().add_nodes_of(group, nodes);
   if (Outcome started = enrol(nodes); !started.status.ok()) return started;
 
   worker::StartLaunch message{
-      snapshot_.spec().id,
-      incarnations().starts.size() > briefed ? std::optional(snapshot_.spec()) : std::nullopt,
-      {launches_++, step},
-      slots_,
-      most_blocks_,
-      {nodes.begin(), nodes.end()},
-      written_,
-      program_.policy,
-      std::chrono::duration_cast<std::chrono::milliseconds>(patience()).count(),
-      {},
-      {},
-      stand_ins_};
+      .workspace = snapshot_.spec().id,
+      .epoch = homes().epoch,
+      .turn = {launches_++, step},
+      .slots = slots_,
+      .most_blocks = most_blocks_,
+      .nodes = {nodes.begin(), nodes.end()},
+      .written = written_,
+      .policy = program_.policy,
+      .patience_ms = std::chrono::duration_cast<std::chrono::milliseconds>(patience()).count()};
+  if (!std::ranges::includes(briefed_, nodes)) message.briefing = {snapshot_.spec(), homes()};
+  briefed_.merge(nodes);
   const auto closings = program_.closings.take(incarnations().program, message.nodes);
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome = run(std::move(message));
@@ -176,7 +149,7 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
     program_.workers.note_spill();
   if (outcome.status.ok() && !outcome.failure && !outcome.files.empty())
     outcome.add(compare_files(outcome.files));
-  if (!outcome.status.ok() || outcome.failure || !stand_ins_.empty()) {
+  if (!outcome.status.ok() || outcome.failure || !replaced_.empty()) {
     has_failed_ = true;
     for (const Closings::Closing& closing : closings) program_.closings.send(closing);
   }
@@ -186,8 +159,7 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
 
 Outcome WorkerGroup::compare_files(const ambient::UsedFiles& used) {
   return expect_same_files(used, [&](const worker::StampFiles& request, FilesByNode& found) {
-    std::set all(nodes_by_group_.begin(), nodes_by_group_.end());
-    for (const workspace::Guest& guest : snapshot_.guests()) all.insert(guest.home.node);
+    const std::set<NodeId> all = homes().nodes();
     const std::vector nodes(all.begin(), all.end());
     Incarnations asked = incarnations();  // They need not join the workspace.
     if (Outcome started = program_.workers.enrol(all, asked); !started.status.ok()) return started;
@@ -201,32 +173,35 @@ Outcome WorkerGroup::compare_files(const ambient::UsedFiles& used) {
 // A replica of one of its groups is best, as it has some of the blocks on its own disk.
 void WorkerGroup::find_stand_in(NodeId silent, worker::StartLaunch& message) {
   std::erase(message.nodes, silent);
-  const std::lock_guard lock(mutex_);
   std::vector<NodeId> choices;
-  for (std::size_t group = 0; group < nodes_by_group_.size(); ++group)
-    if (nodes_by_group_[group] == silent)
+  for (std::size_t group = 0; group < homes().main.size(); ++group)
+    if (homes().main[group] == silent)
       std::ranges::copy(map_->groups[group], std::back_inserter(choices));
   const auto replica = std::ranges::find_first_of(choices, message.nodes);
   const NodeId node = replica != choices.end() ? *replica : message.nodes.front();
-  std::ranges::replace(nodes_by_group_, silent, node);
-  snapshot_.move_homes(silent, node);
-  incarnations_.starts.erase(silent);
+  TARN_CHECK(!needs(silent));
+  snapshot_.set_homes(homes().with_moved(silent, node));
+  briefed_.clear();
   needed_.insert(node);
-  stand_ins_.push_back({silent, node});
-  message.stand_ins = stand_ins_;
+  replaced_.push_back(silent);
+  message.stand_ins.push_back({silent, node});
+  const std::lock_guard lock(mutex_);
+  incarnations_.starts.erase(silent);
 }
 
 void WorkerGroup::note_writes(const Outcome& outcome) {
   written_ = outcome.arrays_written;
-  for (const GroupId group : outcome.groups_written) add_homes_of(group, needed_);
+  for (const GroupId group : outcome.groups_written) homes().add_nodes_of(group, needed_);
 }
 
 Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& groups,
                           worker::SaveStep::Reply& gathered) {
-  std::set<NodeId> homes;
-  for (const GroupId group : groups) add_homes_of(group, homes);
+  const placement::HomeTable& table = homes();
+  std::set<NodeId> nodes;
+  for (const GroupId group : groups) table.add_nodes_of(group, nodes);
   request.after.workspace = snapshot_.spec().id;
-  return call_each<worker::SaveStep::Reply>(requests_for(homes, incarnations().program, request),
+  request.after.epoch = table.epoch;
+  return call_each<worker::SaveStep::Reply>(requests_for(nodes, incarnations().program, request),
                                             [&](std::size_t, auto reply, Outcome&) {
                                               for (auto& [group, staged] : reply.staged)
                                                 gathered.staged[group].add(std::move(staged));

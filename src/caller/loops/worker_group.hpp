@@ -32,6 +32,10 @@ class WorkerGroup {
 
   // Above every launch so far.
   std::uint32_t next_launch() const { return launches_; }
+  // For a request that is addressed by the present homes.
+  worker::LaunchRef ref_to(std::uint32_t launch) const {
+    return {.workspace = snapshot_.spec().id, .number = launch, .epoch = homes().epoch};
+  }
 
   // Whether a new worker group would spread the groups better.
   bool is_short_of(const std::vector<NodeId>& leaders) const;
@@ -45,20 +49,17 @@ class WorkerGroup {
   Program& program() const { return program_; }
   const catalog::ClusterMap& map() const { return *map_; }
   const workspace::Snapshot& snapshot() const { return snapshot_; }
+  const placement::HomeTable& homes() const { return snapshot_.homes(); }
   placement::Holders& holders() { return holders_; }
   EarlyTransactions& transactions() { return transactions_; }
   Incarnations incarnations() const;
   std::optional<worker::SavePlan> plan_save(const catalog::LayoutSpec& loop, bool ends_step);
-  // The home of that slice, or else the group's own.
-  NodeId node_for(GroupId group, layout::Slices slice = 0) const;
-  NodeId node_for(const layout::Layout& layout, BlockNumber block) const;
   // A loop's layout, in the tier of groups that the workspace is on.
   catalog::LayoutSpec in_tier(const catalog::LayoutSpec& layout) const {
     return catalog::in_tier(*map_, layout, tier_);
   }
   // Whether it holds something that a stand-in would lack.
   bool needs(NodeId node) const { return needed_.contains(node); }
-  bool has_stand_ins() const { return !stand_ins_.empty(); }
   void find_stand_in(NodeId silent, worker::StartLaunch& message);
   void note_writes(const worker::Outcome& outcome);
 
@@ -90,7 +91,6 @@ class WorkerGroup {
  private:
   using TakeBytes = std::function<Status(std::size_t, Result<Buffer>, worker::Outcome&)>;
 
-  void add_homes_of(GroupId group, std::set<NodeId>& nodes) const;
   worker::Outcome compare_files(const ambient::UsedFiles& used);
   worker::Outcome call_for_bytes(std::vector<net::Request> requests, const TakeBytes& take,
                                  MonitoredCalls::Terms terms);
@@ -99,7 +99,6 @@ class WorkerGroup {
   const Time chosen_;  // When its homes were.
   const std::shared_ptr<const catalog::ClusterMap> map_;
   const ChosenHomes first_homes_;
-  std::vector<NodeId> nodes_by_group_;  // Changed under the mutex, as stand-ins are named.
   workspace::Snapshot snapshot_;
   catalog::GroupRange tier_;
   const Slot slots_;
@@ -111,9 +110,10 @@ class WorkerGroup {
   std::atomic<Duration> stake_{};
   std::atomic<std::uint32_t> launches_ = 0;
   placement::Holders holders_;
-  std::set<ArrayId> written_;  // By the last launch.
-  std::set<NodeId> needed_;    // Homes that have been written to, and stand-ins.
-  std::vector<worker::StandIn> stand_ins_;
+  std::set<ArrayId> written_;     // By the last launch.
+  std::set<NodeId> needed_;       // Homes that have been written to, and stand-ins.
+  std::set<NodeId> briefed_;      // They have the snapshot, and the present homes.
+  std::vector<NodeId> replaced_;  // By stand-ins.
 
   mutable std::mutex mutex_;
   Incarnations incarnations_;

@@ -298,15 +298,15 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   }
   Route& known = is_vast ? array.sparse_routes[block] : array.routes[block];
   if (known.located) return known;
-  const workspace::Home* home = thread_.launch().blocks().home_of({slot, block});
-  if (home == nullptr) thread_.fibers().quit();
+  const std::optional<NodeId> home = thread_.launch().blocks().home_of({slot, block});
+  if (!home) thread_.fibers().quit();
   known.located = true;
   known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
-  known.home = home->node;
-  if (home->node == thread_.launch().host().self.node || thread_.launch().is_serial()) return known;
+  known.home = *home;
+  if (home == thread_.launch().host().self.node || thread_.launch().is_serial()) return known;
   known.kept = thread_.launch().blocks().has_kept({slot, block});
   if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
-  known.batch = &batch_to(home->node, slot);
+  known.batch = &batch_to(*home, slot);
   ++array.blocks_missed;
   return known;
 }

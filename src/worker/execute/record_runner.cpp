@@ -259,9 +259,9 @@ bool RecordRunner::lacks(const View& view, BlockNumber block) {
     thread_.reads().note(key, true);
     return false;
   }
-  const workspace::Home* home = launch_.blocks().home_of(key);
-  if (home == nullptr) return false;
-  if (home->node == launch_.host().self.node) return launch_.is_on_disk(key.first);
+  const std::optional<NodeId> home = launch_.blocks().home_of(key);
+  if (!home) return false;
+  if (home == launch_.host().self.node) return launch_.is_on_disk(key.first);
   if (is_scattered && absent_.size() < absent_.capacity()) absent_.push_back(block);
   return is_scattered || !thread_.reads().has_earned_copy(view, block);
 }
@@ -271,7 +271,7 @@ bool RecordRunner::is_far(const View& view, BlockNumber block) {
   const workspace::BlockKey key{view.array->spec.slot, block};
   const InRuntime in_runtime;
   if (launch_.blocks().hold_at_once(key).empty())
-    return launch_.blocks().home_of(key) != nullptr &&
+    return launch_.blocks().home_of(key) &&
            (!launch_.blocks().is_home_of(key) || launch_.is_on_disk(key.first));
   return logs_ && listing_.purpose == Purpose::kQueued && key.first == listing_.type.slot;
 }

@@ -77,13 +77,13 @@ Status Exchange::pack() {
 
 // If there is none the launch has been given up, and it no longer matters where anything goes.
 NodeId Exchange::home_of(Slot slot, BlockNumber block) const {
-  const workspace::Home* home = launch_.blocks().home_of({slot, block});
-  return home != nullptr ? home->node : launch_.host().self.node;
+  return launch_.blocks().home_of({slot, block}).value_or(launch_.host().self.node);
 }
 
 ValueGroups& Exchange::value_groups() {
   std::call_once(value_groups_made_, [this] {
-    value_groups_.emplace(std::get<Loop>(launch_.message().kind), launch_.pieces()->layout().size(),
+    const layout::Layout& loop = launch_.pieces()->layout();
+    value_groups_.emplace(launch_.starts().main_homes_in(loop), loop.size(),
                           launch_.kernel().value_size);
   });
   return *value_groups_;

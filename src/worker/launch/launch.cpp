@@ -35,10 +35,11 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
     : host_(host), workspace_(std::move(workspace)), message_(std::move(message)), kernel_(kernel) {
   if (message_.job.known_failure && !is_serial())
     lowest_failure_ = message_.job.known_failure->iteration;
-  if (std::holds_alternative<Loop>(message_.kind)) {
+  if (const auto* loop = std::get_if<Loop>(&message_.kind)) {
+    if (loop->lone_runner) lone_ = placement::HomeTable{.main = {*loop->lone_runner}};
     pieces_ = pieces_of(host.self.node);
-    const Slot scanned = std::get<Loop>(message_.kind).scanned;
-    if (workspace_->array(scanned) != nullptr && is_on_disk(scanned)) pieces_->await_sweep();
+    if (workspace_->array(loop->scanned) != nullptr && is_on_disk(loop->scanned))
+      pieces_->await_sweep();
     state_ = host.states.load(*kernel_, message_.job.packed);
   }
 }
@@ -54,12 +55,13 @@ std::uint32_t Launch::choose_threads() const {
 
 std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
   using enum Pieces::Cut;
-  return std::make_unique<Pieces>(std::get<Loop>(message_.kind),
+  return std::make_unique<Pieces>(std::get<Loop>(message_.kind).layout, starts(),
                                   is_serial() || kernel_->ordered ? kChunks : kBlocks, runner,
                                   threads_);
 }
 
 void Launch::begin() {
+  for (const StandIn& stand_in : message_.stand_ins) move_homes(stand_in);
   blocks_.begin();
   writes_.forecast();
   const auto* loop = std::get_if<Loop>(&message_.kind);
@@ -97,12 +99,18 @@ void Launch::on_loop(std::function<void(LaunchLoop&)> task) {
   host_.loop.post([self = shared_from_this(), task = std::move(task)] { task(self->loop_side_); });
 }
 
+void Launch::move_homes(const StandIn& stand_in) {
+  const placement::HomeTable& homes = workspace_->homes();
+  if (homes.nodes().contains(stand_in.silent))
+    workspace_->set_homes(homes.with_moved(stand_in.silent, stand_in.node));
+}
+
 void Launch::accept(const StandIn& stand_in) {
   if (peers_.is_replaced(stand_in.silent)) return;
   if (!peers_.can_spare(stand_in.silent))
     give_up(fault(Code::kUnreachable, "node {} has fallen silent", number(stand_in.silent)),
             stand_in.silent);
-  workspace_->move_homes(stand_in.silent, stand_in.node);
+  move_homes(stand_in);
   loop_side_.courier.replace(stand_in);
   peers_.replace(stand_in);
   // A copy that was to come by way of the silent worker might now wait for itself.

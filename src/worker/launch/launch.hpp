@@ -47,6 +47,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const void* state() const { return state_ ? state_->get() : nullptr; }
   // Null unless it is a loop.
   const globals::SealedHeap* state_heap() const { return state_ ? &state_->heap() : nullptr; }
+  // Where its iterations start. Stand-ins take pieces over, and don't change this.
+  const placement::HomeTable& starts() const { return lone_ ? *lone_ : first_homes_; }
   Pieces* pieces() const { return pieces_.get(); }  // Null unless it is a loop.
   Exchange& exchange() { return exchange_; }
   workspace::Pager& pager() const { return pager_; }
@@ -162,6 +164,7 @@ class Launch : public std::enable_shared_from_this<Launch> {
 
  private:
   std::uint32_t choose_threads() const;
+  void move_homes(const StandIn& stand_in);
   void send(Peers::Call call);
   void end(Outcome outcome);  // Needs the mutex.
   std::unique_ptr<Pieces> pieces_of(NodeId runner) const;
@@ -170,6 +173,8 @@ class Launch : public std::enable_shared_from_this<Launch> {
   const Time arrived_ = host_.loop.now();
   const std::shared_ptr<workspace::Workspace> workspace_;
   const StartLaunch message_;
+  const placement::HomeTable& first_homes_ = workspace_->homes();
+  std::optional<placement::HomeTable> lone_;  // For a loop that one worker runs.
   const detail::Kernel* kernel_;
   std::shared_ptr<const LoadedState> state_;
   std::unique_ptr<Pieces> pieces_;

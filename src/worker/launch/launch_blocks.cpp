@@ -44,17 +44,16 @@ void LaunchBlocks::begin() {
   pager_.watch_shortages(on_shortage_);
 }
 
-const workspace::Home* LaunchBlocks::home_of(const BlockKey& key) {
+std::optional<NodeId> LaunchBlocks::home_of(const BlockKey& key) {
   const layout::Layout& layout = launch_.array(key.first).layout;
-  const workspace::Home* home = launch_.workspace().home_of(layout, key.second);
-  if (home == nullptr) launch_.report(strayed_to(layout.group_of(key.second)));
+  const std::optional<NodeId> home = launch_.workspace().home_of(layout, key.second);
+  if (!home) launch_.report(strayed_to(layout.group_of(key.second)));
   return home;
 }
 
 bool LaunchBlocks::is_home_of(const BlockKey& key) const {
-  const workspace::Home* home =
-      launch_.workspace().home_of(launch_.array(key.first).layout, key.second);
-  return home != nullptr && home->node == launch_.host().self.node;
+  return launch_.workspace().home_of(launch_.array(key.first).layout, key.second) ==
+         launch_.host().self.node;
 }
 
 // What one thread has paid to copy, the others should not go on reading element by element.
@@ -147,13 +146,12 @@ void LaunchBlocks::ask_ahead(const BlockKey& key) {
 }
 
 void LaunchBlocks::obtain(const BlockKey& key, std::optional<NodeId> source, Done<Buffer> done) {
-  const workspace::Home* home = home_of(key);
-  if (home == nullptr || launch_.is_over())
-    return done(fault(Code::kUnreachable, "the loop was given up"));
+  const std::optional<NodeId> home = home_of(key);
+  if (!home || launch_.is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
   if (Buffer contents = hold_at_once(key); !contents.empty()) return done(std::move(contents));
-  if (home->node == launch_.host().self.node) return loader_.read(key, std::move(done));
+  if (home == launch_.host().self.node) return loader_.read(key, std::move(done));
   // Workers that joined a launch after a stand-in rank the holders differently.
-  loader_.copy(key, source && !launch_.peers().has_stand_ins() ? *source : home->node,
+  loader_.copy(key, source && !launch_.peers().has_stand_ins() ? *source : *home,
                source.has_value(), std::move(done));
 }
 

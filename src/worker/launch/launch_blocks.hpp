@@ -29,8 +29,8 @@ class LaunchBlocks {
   // the launch is over, change in place.
   void unpin() { pinned_[PinnedBlocks::seat()].let_all_go(); }
 
-  // Null, once the launch has been given up, if the block's group is not in the snapshot.
-  const workspace::Home* home_of(const workspace::BlockKey& key);
+  // Nothing, once the launch has been given up, if the block's group is not in the snapshot.
+  std::optional<NodeId> home_of(const workspace::BlockKey& key);
   // A block of this home, which stays in memory until the buffer is dropped. It may wait for the
   // disk or the store, so it is not for the loop's thread. A fault gives the launch up.
   Result<Buffer> hold(const workspace::BlockKey& key);

@@ -116,7 +116,7 @@ void Loader::ask_homes_again() {
   for (const auto& [key, source] : std::exchange(to_copy_, {})) keys.insert(key);
   bytes_copying_ = 0;
   for (const Key& key : keys) {
-    const NodeId home = launch_.blocks().home_of(key)->node;
+    const NodeId home = launch_.blocks().home_of(key).value();
     home == launch_.host().self.node ? void(to_read_.insert(key)) : start_copy(key, home);
   }
   start_reads();

@@ -18,14 +18,15 @@ Index whole_rows_in(Index iterations, const Piece& piece) {
 
 }  // namespace
 
-Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
-    : layout_(loop.layout), ordered_(cut != Cut::kBlocks) {
-  std::set<NodeId> runners;
-  if (ordered_) {
-    for (const auto& [group, runner] : loop.runners) runners.insert(runners.end(), runner);
-  }
-  if (!ordered_ || runners.contains(self)) {
-    for (const detail::Stretch& blocks : loop.blocks_on(self, layout_)) {
+Pieces::Pieces(const catalog::LayoutSpec& loop, const placement::HomeTable& starts, Cut cut,
+               NodeId self, std::uint32_t threads)
+    : layout_(loop), ordered_(cut != Cut::kBlocks) {
+  const std::vector<NodeId> runners =
+      ordered_ ? starts.main_homes_in(layout_) : std::vector<NodeId>();
+  const Index position = std::ranges::find(runners, self) - runners.begin();
+  const bool has_chunks = position < std::ssize(runners);
+  if (!ordered_ || has_chunks) {
+    for (const detail::Stretch& blocks : starts.blocks_on(self, layout_)) {
       blocks_.push_back(blocks);
       total_ += blocks.count * layout_.block_elements();
     }
@@ -39,10 +40,9 @@ Pieces::Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads)
   std::ranges::reverse(blocks_);
   piece_iterations_ =
       std::clamp<Index>(total_ / (kFewestPiecesPerThread * threads), 1, kPieceIterations);
-  if (!ordered_ || !runners.contains(self)) return;
+  if (!has_chunks) return;
 
   const Index chunks = layout::divide_up(layout_.size(), kOrderedChunk);
-  const Index position = std::distance(runners.begin(), runners.find(self));
   next_chunk_ = chunks * position / std::ssize(runners);
   end_chunk_ = chunks * (position + 1) / std::ssize(runners);
   total_ = (end_chunk_ - next_chunk_) * kOrderedChunk;

@@ -30,7 +30,8 @@ class Pieces {
   // Pieces follow the loop's blocks, or else are row-major chunks.
   enum class Cut : std::uint8_t { kBlocks, kChunks };
 
-  Pieces(const Loop& loop, Cut cut, NodeId self, std::uint32_t threads);
+  Pieces(const catalog::LayoutSpec& loop, const placement::HomeTable& starts, Cut cut, NodeId self,
+         std::uint32_t threads);
 
   const layout::Layout& layout() const { return layout_; }
   Piece chunk(std::uint64_t number) const;

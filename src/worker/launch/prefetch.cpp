@@ -63,13 +63,12 @@ std::size_t Prefetch::start(const std::shared_ptr<Prefetch>& self, Launch& launc
   for (std::uint32_t at = 0, end = 0; at < addresses.size(); at = end) {
     const BlockNumber block = addresses[at] >> kOffsetBits;
     while (end < addresses.size() && addresses[end] >> kOffsetBits == block) ++end;
-    const workspace::Home* home = block < array.layout.block_count()
-                                      ? launch.workspace().home_of(array.layout, block)
-                                      : nullptr;
-    if (home == nullptr || home->node == launch.host().self.node ||
-        launch.blocks().has_kept({slot, block}))
+    const std::optional<NodeId> home = block < array.layout.block_count()
+                                           ? launch.workspace().home_of(array.layout, block)
+                                           : std::nullopt;
+    if (!home || home == launch.host().self.node || launch.blocks().has_kept({slot, block}))
       continue;
-    auto& lists = requests[home->node];
+    auto& lists = requests[*home];
     if (lists.empty() || lists.back().size() >= kAddressesPerRequest) {
       lists.emplace_back();
       ++self->awaited_;

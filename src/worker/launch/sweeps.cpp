@@ -49,7 +49,8 @@ Sweeps::Sweeps(Launch& launch, const Loop& loop)
   const workspace::OpenArray& swept = *launch.blocks().view(pass_.arrays.front())->array;
   // The plan takes memory for every block, so it isn't made for a pass that will be refused.
   std::uint64_t blocks = 0;
-  const std::vector<detail::Stretch> own = loop.blocks_on(launch.host().self.node, swept.layout);
+  const std::vector<detail::Stretch> own =
+      launch.starts().blocks_on(launch.host().self.node, swept.layout);
   for (const detail::Stretch& stretch : own) blocks += stretch.count;
   if (Status status = launch.workspace().check_room_for(blocks * pass_.swept); !status.ok()) {
     launch.give_up(std::move(status));
@@ -94,11 +95,11 @@ Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
   for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
     const workspace::OpenArray& array = *launch_.blocks().view(key.first)->array;
     read_[array.spec.id].add(key.second);
-    const workspace::Home* home = launch_.blocks().home_of(key);
-    if (home == nullptr || home->node == launch_.host().self.node) return;
+    const std::optional<NodeId> home = launch_.blocks().home_of(key);
+    if (!home || home == launch_.host().self.node) return;
     const detail::Lattice part = layout::overlap_of(array.layout, key.second, needed).in_block;
     std::shared_ptr<Halo>& halo = of_band[key];
-    if (!halo) halo = std::make_shared<Halo>(Halo{home->node, {part.first, part.count}});
+    if (!halo) halo = std::make_shared<Halo>(Halo{*home, {part.first, part.count}});
     layout::Region& box = halo->box;
     for (int a = 0; a < kMaxRank; ++a) {
       const Index end = std::max(box.first[a] + box.extents[a], part.first[a] + part.count[a]);
@@ -166,8 +167,7 @@ const Tile* Sweeps::next_tile() {
 void Sweeps::ask_ahead(std::size_t tile) const {
   if (tile >= tiles_.size()) return;
   for_each_input(tiles_[tile], [&](std::size_t, const BlockKey& key, const layout::Region&) {
-    const workspace::Home* home = launch_.blocks().home_of(key);
-    if (home != nullptr && home->node == launch_.host().self.node) launch_.blocks().ask_ahead(key);
+    launch_.blocks().ask_ahead(key);
   });
 }
 

@@ -1,7 +1,6 @@
 #include "worker/launch/value_groups.hpp"
 
 #include <bit>
-#include <set>
 
 #include "worker/partials.hpp"
 
@@ -25,11 +24,11 @@ bool ValueGroups::can_carry(Index iterations, std::size_t value_size) {
          iterations / kOrderedChunk < std::numeric_limits<std::int32_t>::max();
 }
 
-ValueGroups::ValueGroups(const Loop& loop, Index iterations, std::size_t value_size)
-    : iterations_(iterations), value_size_(value_size), value_words_(words_in(value_size)) {
-  std::set<NodeId> runners;
-  for (const auto& [group, runner] : loop.runners) runners.insert(runner);
-  runners_.assign(runners.begin(), runners.end());
+ValueGroups::ValueGroups(std::vector<NodeId> runners, Index iterations, std::size_t value_size)
+    : iterations_(iterations),
+      value_size_(value_size),
+      value_words_(words_in(value_size)),
+      runners_(std::move(runners)) {
   const Index wanted = std::min(kMostGroupBytes / static_cast<Index>(value_size),
                                 iterations / kFewestGroupsPerRunner / std::ssize(runners_));
   group_bits_ =

@@ -24,7 +24,8 @@ class ValueGroups {
   // Whether records can hold a loop's values, and number its groups.
   static bool can_carry(Index iterations, std::size_t value_size);
 
-  ValueGroups(const Loop& loop, Index iterations, std::size_t value_size);
+  // `runners` are in order.
+  ValueGroups(std::vector<NodeId> runners, Index iterations, std::size_t value_size);
 
   // They are sent for the sake of this array.
   exchange::RecordType record_type(detail::Slot slot) const;
@@ -52,7 +53,7 @@ class ValueGroups {
   const Index iterations_;
   const std::size_t value_size_;
   const std::size_t value_words_;
-  std::vector<NodeId> runners_;  // In order.
+  const std::vector<NodeId> runners_;
   int group_bits_ = 0;
   std::array<Stripe, 16> stripes_;  // So that threads can fill different groups at once.
 };

@@ -12,16 +12,13 @@ std::size_t most_bytes_fetched(const Launch& launch) {
 }
 
 std::optional<NodeId> home_node(const Launch& launch, const workspace::BlockKey& key) {
-  const workspace::Home* home =
-      launch.workspace().home_of(launch.array(key.first).layout, key.second);
-  return home != nullptr ? std::optional<NodeId>(home->node) : std::nullopt;
+  return launch.workspace().home_of(launch.array(key.first).layout, key.second);
 }
 
 std::vector<BlockNumber> blocks_started_here(const Launch& launch) {
   const layout::Layout& layout = launch.pieces()->layout();
   std::vector<BlockNumber> blocks;
-  for (const detail::Stretch& stretch :
-       std::get<Loop>(launch.message().kind).blocks_on(launch.host().self.node, layout))
+  for (const detail::Stretch& stretch : launch.starts().blocks_on(launch.host().self.node, layout))
     for (Index k = 0; k < stretch.count; ++k) blocks.push_back(layout.block_at(stretch.at(k)));
   std::ranges::sort(blocks);
   return blocks;

@@ -1,42 +1,34 @@
 #include "worker/workspace/snapshot.hpp"
 
+#include <algorithm>
+
 namespace tarn::workspace {
 
-std::span<const Guest> guests_in(std::span<const Guest> guests, GroupId group) {
-  return {std::ranges::lower_bound(guests, group, {}, &Guest::group),
-          std::ranges::upper_bound(guests, group, {}, &Guest::group)};
-}
-
-const Home* Snapshot::home_of(const layout::Layout& layout, BlockNumber block) const {
-  const GroupId group = layout.group_of(block);
-  const Home* const home = home_of(group);
-  if (home == nullptr || spec_.guests.empty()) return home;
-  const std::span<const Guest> others = guests_in(guests(), group);
-  const layout::Slices slice = others.empty() ? 0 : layout.slice_of(block);
-  for (const Guest& guest : others)
-    if ((guest.slices & slice) != 0) return &guest.home;
-  return home;
-}
-
-std::uint8_t Snapshot::place_among_homes(GroupId group, NodeId node) const {
-  std::uint8_t place = 0;
-  for (const Guest& guest : guests_in(guests(), group)) {
-    ++place;
-    if (guest.home.node == node) return place;
+Snapshot::Snapshot(WorkspaceSpec spec, HomeTable homes)
+    : spec_(std::move(spec)), latest_(&tables_.emplace_back(std::move(homes))) {
+  for (const ArraySpec& array : spec_.arrays) {
+    arrays_.resize(std::max<std::size_t>(arrays_.size(), array.slot + 1));
+    arrays_[array.slot] = std::make_unique<OpenArray>(array);
   }
-  return 0;
 }
 
-void Snapshot::move_homes(NodeId from, NodeId to) {
-  WorkspaceSpec moved{.homes = latest().homes, .guests = latest().guests};
-  bool has_moved = false;
-  const auto move = [&](Home& home) {
-    has_moved |= home.node == from;
-    if (home.node == from) home.node = to;
-  };
-  for (auto& [group, home] : moved.homes) move(home);
-  for (Guest& guest : moved.guests) move(guest.home);
-  if (has_moved) latest_ = &later_.emplace_back(std::move(moved));
+std::optional<LogIndex> Snapshot::index_of(GroupId group) const {
+  const auto found =
+      std::ranges::lower_bound(spec_.indices, group, {}, &std::pair<GroupId, LogIndex>::first);
+  if (found == spec_.indices.end() || found->first != group) return std::nullopt;
+  return found->second;
+}
+
+std::optional<NodeId> Snapshot::home_of(const layout::Layout& layout, BlockNumber block) const {
+  const GroupId group = layout.group_of(block);
+  if (!index_of(group)) return std::nullopt;
+  const HomeTable& table = homes();
+  return table.apart.empty() ? table.home_of(group) : table.home_of(layout, block);
+}
+
+void Snapshot::set_homes(HomeTable homes) {
+  TARN_CHECK(homes.epoch > this->homes().epoch);
+  latest_ = &tables_.emplace_back(std::move(homes));
 }
 
 }  // namespace tarn::workspace

@@ -1,6 +1,6 @@
 // One worker's part of a snapshot, and of the unsaved writes on top of it.
 //
-// Each group has one *home*, the worker that holds its blocks for this workspace. The caller
+// Each slice has one *home*, the worker that holds its blocks for this workspace. The caller
 // numbers its launches, and starts one only when the one before has finished everywhere. So whoever
 // asks for a block on behalf of launch n proves that the writes of earlier launches are complete,
 // and they are applied then.
@@ -46,8 +46,8 @@ using BlockKey = std::pair<Slot, BlockNumber>;
 // node's memory.
 class Workspace : public Snapshot {
  public:
-  Workspace(WorkspaceSpec spec, BlockCache& cache)
-      : Snapshot(std::move(spec)), cache_(cache), pager_(cache.pager()) {}
+  Workspace(WorkspaceSpec spec, HomeTable homes, BlockCache& cache)
+      : Snapshot(std::move(spec), std::move(homes)), cache_(cache), pager_(cache.pager()) {}
 
   // Bounds the writes of one iteration, which are kept apart until it ends.
   std::size_t most_own_writes() const;
@@ -122,7 +122,7 @@ class Workspace : public Snapshot {
   Block* find(const BlockKey& key);
   Block& block(const BlockKey& key);
   GroupId group_of(const BlockKey& key) const;
-  LogIndex index_of(const BlockKey& key) const;
+  LogIndex instant_of(const BlockKey& key) const;
   // Applies earlier launches' writes, which would otherwise pile up in a block that is never read.
   Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
   // These two need its pending_mutex.
