@@ -30,7 +30,7 @@ std::vector<std::pair<NodeId, Deliver>> address_writes(std::vector<workspace::Bl
     }
     const workspace::OpenArray& array = *snapshot.array(block.slot);
     const GroupId group = array.layout.group_of(block.block);
-    const std::optional<NodeId> home = snapshot.home_of(array.layout, block.block);
+    const std::optional<NodeId> home = snapshot.home_of({block.slot, block.block});
     if (!home) {
       outcome.add(strayed_to(group));
       return {};

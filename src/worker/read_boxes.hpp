@@ -1,8 +1,8 @@
 // Answers the caller's own reads. They run no body, so they need no launch.
 #pragma once
 
-#include "worker/host.hpp"
 #include "worker/protocol.hpp"
+#include "worker/workspace/block_source.hpp"
 
 namespace tarn::worker {
 
@@ -32,7 +32,9 @@ struct ReadBoxes {
   using Reply = std::vector<Buffer>;  // Each box's elements, packed; or empty for zeros.
 };
 
-void read_boxes(Host& host, std::shared_ptr<workspace::Workspace> workspace, ReadBoxes request,
+// `source` may refer to the snapshot.
+void read_boxes(Scheduler& loop, std::shared_ptr<const workspace::Snapshot> snapshot,
+                std::unique_ptr<workspace::BlockSource> source, ReadBoxes request,
                 Done<ReadBoxes::Reply> done);
 
 }  // namespace tarn::worker

@@ -301,15 +301,20 @@ void Service::run_calls(const std::shared_ptr<Launch>& launch, RunCalls calls,
 }
 
 void Service::read(ReadBoxes request, Done<ReadBoxes::Reply> done) {
+  if (request.spec) {
+    auto snapshot =
+        std::make_shared<workspace::Snapshot>(std::move(*request.spec), placement::HomeTable{});
+    auto source = std::make_unique<workspace::StoredBlocks>(*snapshot, host_.cache);
+    return read_boxes(host_.loop, std::move(snapshot), std::move(source), std::move(request),
+                      std::move(done));
+  }
   const auto open = open_.find(request.after.workspace);
-  auto workspace = open == open_.end() || open->second.is_stale(request.after)
-                       ? nullptr
-                       : open->second.workspace;
-  if (request.spec)
-    workspace = std::make_shared<workspace::Workspace>(std::move(*request.spec),
-                                                       placement::HomeTable{}, host_.cache);
-  if (!workspace) return done(over());
-  read_boxes(host_, std::move(workspace), std::move(request), std::move(done));
+  if (open == open_.end() || !open->second.workspace || open->second.is_stale(request.after))
+    return done(over());
+  auto source =
+      std::make_unique<workspace::HomeBlocks>(*open->second.workspace, request.after.number);
+  read_boxes(host_.loop, open->second.workspace, std::move(source), std::move(request),
+             std::move(done));
 }
 
 void Service::save(const SaveStep& request, Done<SaveStep::Reply> done) {

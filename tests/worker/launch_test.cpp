@@ -82,7 +82,8 @@ TEST(Launch, ARepeatedDeliveryIsAnsweredWithTheFirstAndCountsOnce) {
   while (answers < 3) worker.loop.run_one();
   second->loop_side().courier.accept(increment(2), count);
   EXPECT_EQ(answers, 4);
-  EXPECT_EQ(worker.workspace->array(kSlot)->load(worker.workspace->read({kSlot, 0}, 2)->data(), 0),
+  EXPECT_EQ(worker.workspace->array(kSlot)->load(
+                workspace::HomeBlocks(*worker.workspace, 2).read({kSlot, 0})->data(), 0),
             2);
 }
 

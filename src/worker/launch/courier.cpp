@@ -87,12 +87,10 @@ Status Courier::unpack(const Parcel& parcel, Intake& intake) {
 }
 
 Status Courier::admit(std::vector<workspace::BlockWrites> writes, Intake& intake) {
-  workspace::Workspace& workspace = launch_.workspace();
   for (workspace::BlockWrites& block : writes) {
-    const workspace::OpenArray* array = workspace.array(block.slot);
+    const workspace::OpenArray* array = launch_.workspace().array(block.slot);
     if (array == nullptr || !block.fit(*array)) return misfit("writes");
-    if (intake.writes.empty() &&
-        workspace.takes_writes_at_once({block.slot, block.block}, launch_.ref().number)) {
+    if (intake.writes.empty() && launch_.writes().keeps_at_once({block.slot, block.block})) {
       if (Status status = launch_.writes().keep(std::move(block)); !status.ok()) return status;
     } else {
       intake.writes.push_back(std::move(block));

@@ -17,7 +17,10 @@ constexpr Index kMostBlocksAhead = 4;
 }  // namespace
 
 LaunchBlocks::LaunchBlocks(Launch& launch)
-    : launch_(launch), pager_(launch.pager()), no_blocks_(launch.message().most_blocks) {
+    : launch_(launch),
+      pager_(launch.pager()),
+      source_(launch.workspace(), launch.ref().number),
+      no_blocks_(launch.message().most_blocks) {
   const std::size_t seats = launch.threads() == 0 ? 1 : launch.host().threads + 1;
   pinned_.reserve(seats);
   while (pinned_.size() < seats)
@@ -45,15 +48,13 @@ void LaunchBlocks::begin() {
 }
 
 std::optional<NodeId> LaunchBlocks::home_of(const BlockKey& key) {
-  const layout::Layout& layout = launch_.array(key.first).layout;
-  const std::optional<NodeId> home = launch_.workspace().home_of(layout, key.second);
-  if (!home) launch_.report(strayed_to(layout.group_of(key.second)));
+  const std::optional<NodeId> home = launch_.workspace().home_of(key);
+  if (!home) launch_.report(strayed_to(launch_.array(key.first).layout.group_of(key.second)));
   return home;
 }
 
 bool LaunchBlocks::is_home_of(const BlockKey& key) const {
-  return launch_.workspace().home_of(launch_.array(key.first).layout, key.second) ==
-         launch_.host().self.node;
+  return launch_.workspace().home_of(key) == launch_.host().self.node;
 }
 
 // What one thread has paid to copy, the others should not go on reading element by element.
@@ -70,12 +71,11 @@ const std::uintptr_t* const* LaunchBlocks::tables() {
 Result<Buffer> LaunchBlocks::hold(const BlockKey& key) {
   TARN_CHECK(is_home_of(key));
   read_ahead_.take(key);
-  return launch_.or_give_up(launch_.workspace().read(key, launch_.message().turn.launch));
+  return launch_.or_give_up(source_.read(key));
 }
 
 Buffer LaunchBlocks::hold_at_once(const BlockKey& key) {
-  return is_home_of(key) ? launch_.workspace().read_at_once(key, launch_.message().turn.launch)
-                         : copies_.hold_at_once(key);
+  return is_home_of(key) ? source_.read_at_once(key) : copies_.hold_at_once(key);
 }
 
 void LaunchBlocks::take(const BlockKey& key, Buffer contents) {

@@ -70,13 +70,14 @@ class LaunchBlocks {
 
   Launch& launch_;
   workspace::Pager& pager_;
+  workspace::HomeBlocks source_;
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<PinnedBlocks> pinned_;  // By seat.
   std::shared_ptr<Task> on_shortage_;
   Copies copies_;
   ReadAhead read_ahead_;
   std::atomic<std::uint64_t> bytes_scanned_ = 0;
-  Loader loader_{launch_, read_ahead_};
+  Loader loader_{launch_, source_, read_ahead_};
 };
 
 }  // namespace tarn::worker

@@ -12,6 +12,10 @@ std::uint64_t mark_of(Slot slot) { return std::uint64_t{1} << (slot % 64); }
 
 }  // namespace
 
+LaunchWrites::LaunchWrites(Launch& launch)
+    : launch_(launch),
+      slices_(launch.workspace(), launch.host().self.node, launch.message().turn) {}
+
 LaunchWrites::~LaunchWrites() {
   if (forecast_) forecast_->end();
 }
@@ -39,7 +43,8 @@ void LaunchWrites::forecast() {
 
 void LaunchWrites::expect(const SavePlan& plan) {
   Host& host = launch_.host();
-  save_ = {plan.transaction, host.self.node, plan.ends_step, &host.habits[&launch_.kernel()]};
+  slices_.expect(
+      {plan.transaction, host.self.node, plan.ends_step, &host.habits[&launch_.kernel()]});
 }
 
 void LaunchWrites::note_written(const BlockKey& key) {
@@ -50,7 +55,7 @@ void LaunchWrites::note_written(const BlockKey& key) {
 
 Result<std::shared_ptr<workspace::Draft>> LaunchWrites::draft(const BlockKey& key) {
   note_written(key);
-  return launch_.or_give_up(launch_.workspace().draft(key, launch_.message().turn, save_));
+  return launch_.or_give_up(slices_.draft(key));
 }
 
 Result<workspace::DenseWrites> LaunchWrites::dense_writes(const BlockKey& key) {
@@ -60,7 +65,7 @@ Result<workspace::DenseWrites> LaunchWrites::dense_writes(const BlockKey& key) {
 
 Result<workspace::DenseWrites> LaunchWrites::own_terms(const BlockKey& key) {
   note_written(key);
-  const auto found = launch_.workspace().own_terms(key, launch_.message().turn, save_);
+  const auto found = slices_.own_terms(key);
   return launch_.or_give_up<workspace::DenseWrites>(found.ok() ? (*found)->open() : found.status());
 }
 
@@ -70,7 +75,7 @@ Status LaunchWrites::keep(workspace::BlockWrites writes) {
     const std::lock_guard lock(mutex_);
     assigned_.emplace(writes.slot, writes.block);
   }
-  return launch_.workspace().add_writes(std::move(writes), launch_.message().turn, save_);
+  return slices_.add(std::move(writes));
 }
 
 void LaunchWrites::report(Outcome& outcome) {
@@ -79,8 +84,7 @@ void LaunchWrites::report(Outcome& outcome) {
     const workspace::OpenArray& open = launch_.array(key.first);
     outcome.groups_written.insert(open.layout.group_of(key.second));
     outcome.arrays_written.insert(open.spec.id);
-    if (launch_.workspace().is_covered(key, launch_.message().turn))
-      outcome.overwritten[open.spec.id].add(key.second);
+    if (slices_.cover(key)) outcome.overwritten[open.spec.id].add(key.second);
   }
 }
 

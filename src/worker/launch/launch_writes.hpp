@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "worker/outcome.hpp"
+#include "worker/workspace/slice_writes.hpp"
 
 namespace tarn::worker {
 
@@ -16,7 +17,7 @@ struct SavePlan;
 // Any thread may call it. A fault gives the launch up, except in keep().
 class LaunchWrites {
  public:
-  explicit LaunchWrites(Launch& launch) : launch_(launch) {}
+  explicit LaunchWrites(Launch& launch);
   ~LaunchWrites();
 
   // On the loop's thread, as the launch begins: lets the pager foresee how much it will write.
@@ -32,6 +33,8 @@ class LaunchWrites {
   Result<workspace::DenseWrites> own_terms(const workspace::BlockKey& key);
   // Takes other writes to a block of this home. It too may wait.
   Status keep(workspace::BlockWrites writes);
+  // Whether it would not just now, so that the loop's thread may call it.
+  bool keeps_at_once(const workspace::BlockKey& key) { return slices_.takes_at_once(key); }
 
   // Adds the blocks that have been assigned to since the last time.
   void report(Outcome& outcome);
@@ -40,9 +43,9 @@ class LaunchWrites {
   void note_written(const workspace::BlockKey& key);
 
   Launch& launch_;
+  workspace::SliceWrites slices_;
   std::atomic<std::uint64_t> written_slots_ = 0;  // On this worker. Some share a bit.
   std::shared_ptr<workspace::SpillForecast> forecast_;
-  std::optional<workspace::ExpectedSave> save_;
   std::mutex mutex_;
   absl::flat_hash_set<workspace::BlockKey> assigned_;  // Blocks that may have been overwritten.
 };

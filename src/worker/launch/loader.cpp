@@ -48,9 +48,7 @@ void Loader::start_read(const Key& key) {
   ++reads_;
   const auto result = std::make_shared<Result<Buffer>>(Buffer());
   launch_.host().loop.offload(
-      [launch = launch_.shared_from_this(), key, result] {
-        *result = launch->workspace().read(key, launch->ref().number);
-      },
+      [this, launch = launch_.shared_from_this(), key, result] { *result = source_.read(key); },
       [this, launch = launch_.shared_from_this(), key, result] {
         --reads_;
         // A block that was only read ahead may never be needed.

@@ -2,6 +2,7 @@
 // or another worker, a few at a time.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -9,7 +10,7 @@
 #include <optional>
 
 #include "worker/launch/read_ahead.hpp"
-#include "worker/workspace/workspace.hpp"
+#include "worker/workspace/block_source.hpp"
 
 namespace tarn::worker {
 
@@ -20,7 +21,8 @@ class Loader {
  public:
   using Key = workspace::BlockKey;
 
-  Loader(Launch& launch, ReadAhead& asked) : launch_(launch), asked_(asked) {}
+  Loader(Launch& launch, workspace::BlockSource& source, ReadAhead& asked)
+      : launch_(launch), source_(source), asked_(asked) {}
 
   // This home's blocks are read in sweeps of rising number, so all who wait for one share a read,
   // and the more that wait, the fewer reads each needs.
@@ -44,6 +46,7 @@ class Loader {
   void finish(const Key& key, const Result<Buffer>& result);
 
   Launch& launch_;
+  workspace::BlockSource& source_;
   ReadAhead& asked_;
   std::vector<std::weak_ptr<Launch>> siblings_;
   absl::flat_hash_map<Key, std::vector<Done<Buffer>>> waiting_;  // Queued or under way.

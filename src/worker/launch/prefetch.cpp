@@ -64,7 +64,7 @@ std::size_t Prefetch::start(const std::shared_ptr<Prefetch>& self, Launch& launc
     const BlockNumber block = addresses[at] >> kOffsetBits;
     while (end < addresses.size() && addresses[end] >> kOffsetBits == block) ++end;
     const std::optional<NodeId> home = block < array.layout.block_count()
-                                           ? launch.workspace().home_of(array.layout, block)
+                                           ? launch.workspace().home_of({slot, block})
                                            : std::nullopt;
     if (!home || home == launch.host().self.node || launch.blocks().has_kept({slot, block}))
       continue;

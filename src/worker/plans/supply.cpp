@@ -11,10 +11,6 @@ std::size_t most_bytes_fetched(const Launch& launch) {
   return std::min(launch.all_working_bytes() / 2, std::size_t{256} << 20);
 }
 
-std::optional<NodeId> home_node(const Launch& launch, const workspace::BlockKey& key) {
-  return launch.workspace().home_of(launch.array(key.first).layout, key.second);
-}
-
 std::vector<BlockNumber> blocks_started_here(const Launch& launch) {
   const layout::Layout& layout = launch.pieces()->layout();
   std::vector<BlockNumber> blocks;
@@ -78,7 +74,7 @@ class Supplier {
     return part.size() * launch_.array(part.key.first).element_size;
   }
   std::optional<NodeId> home_of(const workspace::BlockKey& key) {
-    return supply_.homes.try_emplace(key, home_node(launch_, key)).first->second;
+    return supply_.homes.try_emplace(key, launch_.workspace().home_of(key)).first->second;
   }
 
   Supply::Origin add_to_halo(const PiecePlan::Source& part) {
@@ -131,8 +127,9 @@ Supply::Supply(const PiecePlans& plans, const Launch& launch)
 
 bool Supply::suits(const Launch& launch) const {
   return bytes_fetched <= most_bytes_fetched(launch) && started == blocks_started_here(launch) &&
-         std::ranges::all_of(
-             homes, [&](const auto& home) { return home.second == home_node(launch, home.first); });
+         std::ranges::all_of(homes, [&](const auto& home) {
+           return home.second == launch.workspace().home_of(home.first);
+         });
 }
 
 }  // namespace tarn::worker

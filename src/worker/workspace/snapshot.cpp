@@ -19,7 +19,9 @@ std::optional<LogIndex> Snapshot::index_of(GroupId group) const {
   return found->second;
 }
 
-std::optional<NodeId> Snapshot::home_of(const layout::Layout& layout, BlockNumber block) const {
+std::optional<NodeId> Snapshot::home_of(const BlockKey& key) const {
+  const auto [slot, block] = key;
+  const layout::Layout& layout = array(slot)->layout;
   const GroupId group = layout.group_of(block);
   if (!index_of(group)) return std::nullopt;
   const HomeTable& table = homes();

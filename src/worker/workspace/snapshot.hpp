@@ -14,6 +14,8 @@ namespace tarn::workspace {
 
 using placement::HomeTable;
 
+using BlockKey = std::pair<Slot, BlockNumber>;
+
 struct WorkspaceSpec {
   std::uint64_t id = 0;
   std::vector<ArraySpec> arrays;
@@ -33,7 +35,7 @@ class Snapshot {
     return slot < arrays_.size() ? arrays_[slot].get() : nullptr;
   }
   std::optional<LogIndex> index_of(GroupId group) const;
-  std::optional<NodeId> home_of(const layout::Layout& layout, BlockNumber block) const;
+  std::optional<NodeId> home_of(const BlockKey& key) const;  // Its array must be.
 
   // The latest table. It never changes, and lasts as long as the snapshot.
   const HomeTable& homes() const { return *latest_.load(std::memory_order_acquire); }

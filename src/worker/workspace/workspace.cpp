@@ -93,7 +93,7 @@ Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
       return {};
     return beneath_at_once(key, *held);
   }
-  return cache_.read_at_once(*array(key.first), key.second, instant_of(key));
+  return stored_.read_at_once(key);
 }
 
 Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn,
@@ -219,10 +219,6 @@ GroupId Workspace::group_of(const BlockKey& key) const {
   return array(key.first)->layout.group_of(key.second);
 }
 
-LogIndex Workspace::instant_of(const BlockKey& key) const {
-  return array(key.first)->spec.is_transient() ? 0 : index_of(group_of(key)).value();
-}
-
 Result<Workspace::Block*> Workspace::ready_for_writes(const BlockKey& key, Turn turn) {
   const std::uint32_t launch = turn.launch;
   Status status = check_limits(turn.step);
@@ -332,12 +328,12 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
 
 Result<Buffer> Workspace::beneath_overlay(const BlockKey& key, const Block& block) {
   if (!block.contents.empty()) return hold_contents(block.contents);
-  return cache_.read(*array(key.first), key.second, instant_of(key));
+  return stored_.read(key);
 }
 
 Buffer Workspace::beneath_at_once(const BlockKey& key, const Block& block) {
   if (!block.contents.empty()) return block.contents.hold_at_once();
-  return cache_.read_at_once(*array(key.first), key.second, instant_of(key));
+  return stored_.read_at_once(key);
 }
 
 // A whole block leaves memory more readily than an overlay does.

@@ -16,8 +16,7 @@
 #include <mutex>
 #include <vector>
 
-#include "worker/workspace/block_cache.hpp"
-#include "worker/workspace/snapshot.hpp"
+#include "worker/workspace/block_source.hpp"
 #include "worker/workspace/write_set.hpp"
 
 namespace tarn::workspace {
@@ -38,8 +37,8 @@ struct ExpectedSave {
   WritingHabit* habit = nullptr;  // Of its body.
 };
 
-using BlockKey = std::pair<Slot, BlockNumber>;
-
+// It is read through HomeBlocks, and written through SliceWrites.
+//
 // Any thread may call it, but those that can fail may wait for the disk or the store, and are not
 // for the loop's. They fail with kCannotSpill if the unsaved writes fit neither memory nor disk,
 // and with kLimit if so many blocks are written that their records take three quarters of the
@@ -54,23 +53,6 @@ class Workspace : public Snapshot {
 
   // Fails as writing so many blocks in the end would.
   Status check_room_for(std::uint64_t blocks) const;
-
-  // The block as this launch sees it.
-  Result<Buffer> read(const BlockKey& key, std::uint32_t launch);
-  // The same, or empty if that would wait or take long.
-  Buffer read_at_once(const BlockKey& key, std::uint32_t launch);
-
-  // Space for a launch's own elements.
-  Result<std::shared_ptr<Draft>> draft(const BlockKey& key, Turn turn,
-                                       const std::optional<ExpectedSave>& save);
-  // The same for their increments.
-  Result<std::shared_ptr<Draft>> own_terms(const BlockKey& key, Turn turn,
-                                           const std::optional<ExpectedSave>& save);
-  Status add_writes(BlockWrites writes, Turn turn, const std::optional<ExpectedSave>& save);
-  // Whether add_writes() would neither wait nor take long just now, so that the loop may call it.
-  bool takes_writes_at_once(const BlockKey& key, std::uint32_t launch);
-  // Whether a launch is known to have replaced the whole block.
-  bool is_covered(const BlockKey& key, Turn turn);
 
   // Of a transient array. No launch may use those blocks again.
   void free_blocks(Slot slot, const std::function<bool(BlockNumber)>& is_dead);
@@ -88,6 +70,9 @@ class Workspace : public Snapshot {
   }
 
  private:
+  friend class HomeBlocks;
+  friend class SliceWrites;
+
   // It can't leave memory, so what few blocks need is kept apart.
   struct Block {
     SmallMutex contents_mutex;              // Held while waiting for the disk or the store.
@@ -119,10 +104,19 @@ class Workspace : public Snapshot {
     bool has_packed_before(std::uint32_t launch);
   };
 
+  Result<Buffer> read(const BlockKey& key, std::uint32_t launch);
+  Buffer read_at_once(const BlockKey& key, std::uint32_t launch);
+  Result<std::shared_ptr<Draft>> draft(const BlockKey& key, Turn turn,
+                                       const std::optional<ExpectedSave>& save);
+  Result<std::shared_ptr<Draft>> own_terms(const BlockKey& key, Turn turn,
+                                           const std::optional<ExpectedSave>& save);
+  Status add_writes(BlockWrites writes, Turn turn, const std::optional<ExpectedSave>& save);
+  bool takes_writes_at_once(const BlockKey& key, std::uint32_t launch);
+  bool is_covered(const BlockKey& key, Turn turn);
+
   Block* find(const BlockKey& key);
   Block& block(const BlockKey& key);
   GroupId group_of(const BlockKey& key) const;
-  LogIndex instant_of(const BlockKey& key) const;
   // Applies earlier launches' writes, which would otherwise pile up in a block that is never read.
   Result<Block*> ready_for_writes(const BlockKey& key, Turn turn);
   // These two need its pending_mutex.
@@ -159,6 +153,7 @@ class Workspace : public Snapshot {
 
   BlockCache& cache_;
   Pager& pager_;
+  StoredBlocks stored_{*this, cache_};
   const Pager::Sharer sharer_{pager_};
   std::atomic<std::size_t> record_bytes_ = 0;   // What can't leave memory.
   std::atomic<std::size_t> overlay_bytes_ = 0;  // Not yet packed.
@@ -179,6 +174,21 @@ class Workspace : public Snapshot {
   absl::flat_hash_set<BlockKey> listed_;    // Blocks that may have lists to pack.
   absl::flat_hash_set<BlockKey> packed_;    // Blocks that may have packed lists.
   absl::flat_hash_set<BlockKey> overlaid_;  // Likewise for overlays.
+};
+
+// A home's blocks as one launch sees them: with the writes of all earlier launches.
+class HomeBlocks final : public BlockSource {
+ public:
+  HomeBlocks(Workspace& workspace, std::uint32_t launch) : workspace_(workspace), launch_(launch) {}
+
+  Result<Buffer> read(const BlockKey& key) override { return workspace_.read(key, launch_); }
+  Buffer read_at_once(const BlockKey& key) override {
+    return workspace_.read_at_once(key, launch_);
+  }
+
+ private:
+  Workspace& workspace_;
+  const std::uint32_t launch_;
 };
 
 }  // namespace tarn::workspace
