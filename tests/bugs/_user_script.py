@@ -1,10 +1,12 @@
 """Runs a user's script on a cluster, and gives the JSON that it prints last."""
 
 import json
+import os
 from typing import Any
 
 from rig import SCRATCH, Cluster, undecided
 
+PYTHON = os.environ.get("PYTHON", "/usr/bin/python3")
 HEAD = """
 import atexit, json, os, random, subprocess, sys, time
 import numpy as np, pandas as pd, xarray as xr
@@ -40,7 +42,7 @@ def start(text):
 
 def script(cluster: Cluster, text: str, **options: Any) -> Any:
     (SCRATCH / "script.py").write_text(HEAD + text)
-    done = cluster.run("/usr/bin/python3", SCRATCH / "script.py", **options)
+    done = cluster.run(PYTHON, SCRATCH / "script.py", **options)
     if done.returncode:
         undecided(f"the script exited {done.returncode}: {done.stderr[-400:]}")
     return json.loads(done.stdout.splitlines()[-1])

@@ -2,7 +2,7 @@
 channels:
   - conda-forge
 dependencies:
-  - python=3.14.8
+  - python=3.13.16  # conda-forge has no numba for 3.14 that takes NumPy 2.5.
   - bottleneck=1.6.0
   - cftime=1.6.5
   - cloudpickle=3.1.2
@@ -11,7 +11,9 @@ dependencies:
   - h5netcdf=1.8.1
   - h5py=3.16.0
   - netcdf4=1.7.4
-  - numpy=2.5.5
+  - numba=0.68.0
+  - numbagg=0.9.4
+  - numpy=2.5.4
   - pandas=3.0.6
   - pip=26.2.1
   - pytest=9.1.1

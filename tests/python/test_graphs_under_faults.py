@@ -36,9 +36,9 @@ def children_of(pid: int) -> list[int]:
 
 
 def family_of(cluster: Path) -> list[list[int]]:
-    """The nodes, their workers, keepers, interpreters and forks."""
+    """The nodes, their workers, keepers, interpreters, warm copies and forks."""
     generations = [[int(file.read_text()) for file in sorted(cluster.glob("node-*.pid"))]]
-    for _ in range(4):
+    for _ in range(5):
         generations.append([child for pid in generations[-1] for child in children_of(pid)])
     return generations
 
@@ -79,7 +79,7 @@ def wayward(stored: xr.DataArray, library: Any, gate: Path, waiting_at: float) -
     return stored.copy(data=series.map_blocks(disturb, True, dtype=float))
 
 
-@pytest.mark.parametrize("victim", ["fork", "interpreter", "keeper", "worker", "node"])
+@pytest.mark.parametrize("victim", ["fork", "copy", "interpreter", "keeper", "worker", "node"])
 def test_the_same_bits_after_a_kill(
     victim: str, cluster: Path, library: Any, tmp_path: Path
 ) -> None:
@@ -94,16 +94,16 @@ def test_the_same_bits_after_a_kill(
         return tarn.save(result, new_name()).values
 
     def is_at_gate() -> bool:
-        forks = family_of(cluster)[4]
+        forks = family_of(cluster)[5]
         time.sleep(0.3)
-        return len(forks) >= 3 and forks == family_of(cluster)[4]
+        return len(forks) >= 3 and forks == family_of(cluster)[5]
 
     with ThreadPoolExecutor() as threads:
         disturbed = threads.submit(saved)
         try:
             await_that(lambda: is_at_gate() or disturbed.done())
             family = family_of(cluster)
-            generation = ["node", "worker", "keeper", "interpreter", "fork"].index(victim)
+            generation = ["node", "worker", "keeper", "interpreter", "copy", "fork"].index(victim)
             os.kill(family[generation][-1], signal.SIGKILL)
         finally:
             gate.touch()
@@ -136,7 +136,7 @@ def test_a_long_graph_keeps_its_legs_unless_its_input_changes(
 
     def waiting_forks() -> list[int]:
         with contextlib.suppress(OSError):
-            forks = family_of(cluster)[4]
+            forks = family_of(cluster)[5]
             return [one for one in forks if Path(f"/proc/{one}/comm").read_text() == "waiting\n"]
         return []
 
@@ -179,14 +179,14 @@ def test_an_interrupt_ends_the_tasks_and_the_next_call_runs(cluster: Path) -> No
     endless = stored.copy(data=stored.data.map_blocks(lambda _: time.sleep(1e6), meta=np.ones(0)))
 
     def interrupt() -> None:
-        await_that(lambda: len(family_of(cluster)[4]) >= 3)
+        await_that(lambda: len(family_of(cluster)[5]) >= 3)
         os.kill(os.getpid(), signal.SIGINT)
 
     signal.signal(signal.SIGINT, signal.default_int_handler)
     with pytest.raises(KeyboardInterrupt):
         threading.Thread(target=interrupt).start()
         tarn.save(endless, "endless")
-    await_that(lambda: not family_of(cluster)[4])
+    await_that(lambda: not family_of(cluster)[5])
     assert stored.sum() == 60 and not tarn.names("endless")
 
 
@@ -197,7 +197,7 @@ dask.delayed(lambda: time.sleep(1e6))().compute(scheduler=tarn.scheduler)
 """
     with subprocess.Popen([sys.executable, "-c", script]) as program:
         try:
-            (fork,) = await_that(lambda: family_of(cluster)[4])
+            (fork,) = await_that(lambda: family_of(cluster)[5])
         finally:
             program.kill()
     await_that(lambda: not Path(f"/proc/{fork}").exists())

@@ -13,7 +13,7 @@ import dask.array
 import numpy as np
 
 from tarn import _native
-from tarn._graphs.interpreter import serving
+from tarn._graphs.interpreter import bundles
 from tarn._graphs.interpreter.channel import Box
 from tarn._lazy import LazyArray, times
 from tarn._lazy.array import stored_type
@@ -190,4 +190,4 @@ def chunked(values: LazyArray, sizes: Mapping[int, Any] | None = None) -> Any:
 def reading_too(array: Any, nothing: LazyArray) -> Any:
     """The same Dask array, each of whose chunks also needs these values, of which there are none."""
     read, axes = chunked(nothing).to_delayed(optimize_graph=False)[0], tuple(range(array.ndim))
-    return dask.array.blockwise(serving.first, axes, array, axes, read, None, meta=array._meta)
+    return dask.array.blockwise(bundles.first, axes, array, axes, read, None, meta=array._meta)

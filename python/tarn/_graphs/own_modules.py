@@ -197,7 +197,7 @@ class OwnModules:
         self._receive = receive
         _copied_classes().clear()
 
-    def find_spec(self, name: str) -> Any:
+    def find_spec(self, name: str, *_: object) -> Any:
         if name not in self.names:
             return None
         if name not in self._sent:

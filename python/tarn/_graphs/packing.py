@@ -24,7 +24,7 @@ from tarn import _fitting, _native
 from tarn._array import Array
 from tarn._graphs import generators, interpreter, lasting, own_modules, settings
 from tarn._graphs.boxes import Read, Write
-from tarn._graphs.interpreter import channel, confinement, packages, pickling, serving
+from tarn._graphs.interpreter import bundles, channel, confinement, packages, pickling
 from tarn._lazy import LazyArray, times
 
 LEAST_PART_BYTES = 4096
@@ -38,6 +38,7 @@ SETTINGS = {
     "OPENBLAS_NUM_THREADS": 1,
     "MKL_NUM_THREADS": 1,
     "NUMBA_NUM_THREADS": 1,
+    "NUMBA_THREADING_LAYER": "workqueue",  # Its others don't survive a fork.
     # Fresh pages cost more than most tasks spend on them.
     "MALLOC_MMAP_THRESHOLD_": 256 << 20,
     "MALLOC_TRIM_THRESHOLD_": 256 << 20,
@@ -163,8 +164,23 @@ def _names_of(category: Any) -> set[tuple[str, str]]:
     return {(kind.__module__, kind.__name__) for kind in kinds}
 
 
+def _own_variables() -> list[str]:
+    return [*SETTINGS, *confinement.FOLDERS, *_defaults_for_all_nodes()]
+
+
+@functools.cache
+def _start() -> tuple[list[str], dict[str, str]]:
+    """The paths and variables with which a root imports its libraries, whichever graph starts it."""
+    loaded = [sys.modules.get(name) for name in pickling.STATELESS - {"tarn"}]
+    homes = {os.path.dirname(path) for one in loaded for path in getattr(one, "__path__", ())}
+    known = {*homes, *_installed()}
+    skipped = {*_own_variables(), *_environment_for_numpy()}
+    variables = {key: one for key, one in os.environ.items() if key not in skipped}
+    return [os.path.abspath(path) for path in sys.path if path in known], variables
+
+
 def common(seed: int, originals: generators.Originals, plan: lasting.Plan) -> bytes:
-    """As `serving.Graph` reads it. Interpreters tell jobs apart by it, so no two are equal."""
+    """As `interpreter.serving.Root` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = _installed()
     paths = [os.path.abspath(path) for path in sys.path]
     filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
@@ -173,14 +189,15 @@ def common(seed: int, originals: generators.Originals, plan: lasting.Plan) -> by
     sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
     unreadable = {path for path in list(closed_to_tasks) if not os.access(path, os.R_OK)}
     state = (
-        settings.Settings([*SETTINGS, *confinement.FOLDERS, *_defaults_for_all_nodes()]),
+        settings.Settings(_own_variables()),
         originals.begin_run(),
         lasting.Lasting(plan),
         own_modules.OwnModules(names, sent, originals.send),
     )
     with _pickled_by_value([settings, generators, lasting, own_modules]):
         rest = cloudpickle.dumps((state, filters, packages.kernels(), unreadable))
-    return pickle.dumps((uuid.uuid4().bytes, paths, installed, expected, os.getcwd(), seed, rest))
+    description = pickle.dumps((paths, installed, expected, os.getcwd(), seed, rest))
+    return pickle.dumps((uuid.uuid4().bytes, *_start(), description))
 
 
 class _References:
@@ -194,7 +211,7 @@ class _References:
         _refuse_handle(value)
         if sent := self._originals.send(value):
             self.generators.add(sent[0])
-            return serving.generator, (sent,)
+            return bundles.generator, (sent,)
         return pickling.reference_to(value)
 
 
@@ -234,13 +251,15 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         self._file, self._all_parts, self._locate = file, parts, locate
         self._is_stateful = False
         self._references = _References(parts.originals)
+        self._functions: list[int] = []
         self.parts: list[int] = []
         self.boxes: "list[_native.GraphBox]" = []
 
     def code_of(self, number: int, tasks: object) -> bytes:
         numbers = self._references.generators  # It fills while the tasks are pickled.
         self.dump((number, tasks, numbers))
-        return bytes([self._is_stateful or bool(numbers)]) + self._file.getvalue()
+        head = bytes([self._is_stateful or bool(numbers)]) + pickle.dumps(self._functions)
+        return head + self._file.getvalue()
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) in (Read, Write):
@@ -259,8 +278,9 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES
         if is_large or (is_stateful and callable(value) and not isinstance(value, type)):
             self.parts.append(number := self._all_parts.number_of(value))
+            self._functions += [] if is_large else [number]
             self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0
             self._references.generators |= self._all_parts.generators[number]
-            return serving.part, (number,)
+            return bundles.part, (number,)
         self._is_stateful |= is_stateful
         return reference or super().reducer_override(value)

@@ -19,7 +19,8 @@ from tarn._errors import Error
 from tarn._graphs import packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals
-from tarn._graphs.interpreter import channel, confinement, pickling, serving
+from tarn._graphs.interpreter import channel, confinement, pickling
+from tarn._graphs.interpreter.bundles import NeedsReports, call_with_inputs
 from tarn._graphs.lasting import Streams
 from tarn._graphs.own_modules import ClassWouldExistTwice
 from tarn._graphs.tasks import Task, structure
@@ -96,8 +97,8 @@ def _as_raised(error: Error) -> BaseException:
     whole, summary, key, frames, missing = pickle.loads(base64.b64decode(found[1]))
     if missing:
         return _ModuleWasNotSent(missing)
-    if summary == f"{serving.NeedsReports.__name__}: ":
-        return serving.NeedsReports()
+    if summary == f"{NeedsReports.__name__}: ":
+        return NeedsReports()
     kind, _, message = summary.partition(": ")
     for known in confinement.UsedClosedPath, ClassWouldExistTwice:
         if kind == known.__name__:
@@ -116,7 +117,7 @@ def _as_raised(error: Error) -> BaseException:
 def _runner_of(task: Task) -> Any:
     if task.runner is not None:
         return task.runner
-    return functools.partial(serving.call_with_inputs, task.function)
+    return functools.partial(call_with_inputs, task.function)
 
 
 def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
@@ -135,7 +136,7 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
                 while values is None:
                     try:
                         values = _run_once(tasks, wanted, seed, originals, streams, by_name)
-                    except serving.NeedsReports:
+                    except NeedsReports:
                         originals.are_results_drawn_from = True
                 undo.push(draws.pop_all())
                 return values

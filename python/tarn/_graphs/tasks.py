@@ -11,7 +11,7 @@ import dask.array
 import dask.core
 
 from tarn._graphs.boxes import Read, joined
-from tarn._graphs.interpreter import serving
+from tarn._graphs.interpreter import bundles
 
 try:
     from dask import _task_spec as spec
@@ -62,7 +62,7 @@ class Graph:
                 task.function, task.arguments = node.func, node.args
         else:
             needs = list(dask.core.get_dependencies(self.nodes, task=node))
-            task = Task(key, functools.partial(serving.call, node), needs)
+            task = Task(key, functools.partial(bundles.call, node), needs)
             task.is_alias = len(needs) == 1 and type(node) is type(needs[0]) and node in needs
             if dask.core.istask(node):
                 task.function, task.arguments = node[0], node[1:]

@@ -5,4 +5,5 @@ nothing of Tarn's but each other, by relative names.
 """
 
 NAME, NAME_ON_NODES = "tarn._graphs.interpreter", "_tarn_interpreter"
-FILES = "packages", "pickling", "channel", "confinement", "serving"  # Each after those it imports.
+# Each comes after those that it imports.
+FILES = "packages pickling channel confinement chance bundles warming serving".split()

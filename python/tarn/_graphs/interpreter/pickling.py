@@ -14,7 +14,7 @@ from . import NAME, NAME_ON_NODES
 # Their functions keep nothing from one call to the next that could change a result.
 STATELESS = frozenset(
     """builtins operator _operator functools itertools collections copyreg math types datetime enum
-    re bottleneck cftime cloudpickle cytoolz dask dateutil flox numbagg numpy numpy_groupies pandas
+    re bottleneck cftime cloudpickle cytoolz dask dateutil flox numpy numpy_groupies pandas
     scipy tarn tlz toolz xarray""".split()
 )
 

@@ -1,0 +1,18 @@
+# The processes of Dask tasks
+
+[Four bugs](bugs/tasks-forked-from-a-used-interpreter.md) came from one guess: that to import a package, or to compile, leaves a process fit to fork and to reuse.
+
+| option | result |
+|---|---|
+| fork each bundle from a root that has run nothing | right, but bundles that import or compile took 10 to 30 times as long |
+| the root keeps the plain bundles, as before | not built. flox and xarray call numbagg, and `numpy.seterr` is a plain task, so the root would still change |
+| one copy for each graph, which runs plain bundles and forks the others | not built. A plain bundle would see the packages that its neighbours had imported |
+| a warm copy for each set of functions | not built. Each closure given to `delayed` is another function, so such graphs would always be cold |
+| **a plain copy and a warm copy for each graph, the second checked after each warming** | chosen. A graph costs each interpreter about 40 ms more, and imports and compiles anew |
+
+- The root imports a library of its list only once a graph has needed it, since `import dask.array` takes over a second.
+  It uses the paths and variables of the program's first graph, so it doesn't matter which graph starts an interpreter.
+- numba's `workqueue` leaves a thread, which would make each bundle of a parallel function compile for seconds. It starts that again after a fork, so it is not counted.
+- numbagg builds its loops without numba's event for compiling. Once it was no longer plain, each chunk would have compiled them, so the warm copy repeats that call too.
+- An import is not repeated if the task had changed its variables, paths or folder first. Other effects of an import, such as a patch to another package, still reach those bundles of the same graph that fork later.
+- conda-forge had no numba for Python 3.14 that took NumPy 2.5, so the newest packages' tests use Python 3.13.

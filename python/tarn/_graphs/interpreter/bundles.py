@@ -1,0 +1,180 @@
+"""Runs a bundle in this process.
+
+Its code has a byte that is 0 if it is plain, the pickled numbers of its functions, its pickled
+tasks, and the number of any report to keep. A plain bundle names only STATELESS libraries.
+"""
+
+import builtins
+import collections
+import copyreg
+import io
+import pickle
+import sys
+import types
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from .chance import chance
+from .channel import worker
+from .packages import kernels, packages
+from .pickling import Unpickler, may_keep_generators, reference_to, unpack
+
+MOST_CACHED_BYTES = 64 << 20
+
+
+class NotPlain(Exception):
+    """A bundle that seemed so has an input with other code in it."""
+
+
+class NeedsReports(Exception):
+    """A task has left a generator, or drawn from one in another's result. Others may have too."""
+
+
+def call(task: Any, values: dict[Any, Any]) -> Any:
+    """Runs a task of the form that Dask had until 2024."""
+    import dask.core
+
+    return dask.core._execute_task(task, values)
+
+
+def call_with_inputs(function: Callable[..., Any], values: dict[Any, Any]) -> Any:
+    return function(*values.values())
+
+
+def first(chunk: Any, _: Any) -> Any:
+    return chunk
+
+
+def part(number: int) -> Any:
+    """Something that many bundles use. Each gets its own copy of an array."""
+    if number in graph.functions:
+        return graph.functions[number]
+    memory = graph.arrays.get(number) or worker.take(-1 - number).tobytes()
+    value = unpack(memoryview(bytearray(memory)))
+    if callable(value):
+        graph.functions[number] = value
+    elif sum(map(len, graph.arrays.values())) + len(memory) < MOST_CACHED_BYTES:
+        graph.arrays[number] = memory
+    return value
+
+
+def generator(sent: Any) -> Any:
+    return graph.generators.copy_of(sent)
+
+
+class Category(type):
+    """Stands for classes of warnings by their names, so that their modules need not be imported."""
+
+    def __subclasscheck__(cls, kind: type) -> bool:
+        return any((one.__module__, one.__name__) in vars(cls)["names"] for one in kind.__mro__)
+
+
+def category_named(names: set[tuple[str, str]]) -> Any:
+    if len(names) == 1 and min(names)[0] == "builtins" and hasattr(builtins, min(names)[1]):
+        return getattr(builtins, min(names)[1])
+    return Category("Named", (Warning,), {"names": names})
+
+
+copyreg.pickle(Category, lambda kind: (category_named, (vars(kind)["names"],)))
+
+
+class Graph:
+    """What a graph's bundles have in common. A process serves one graph at most."""
+
+    def __init__(self) -> None:
+        self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
+        self.settings: Any = None  # As in settings.py,
+        self.generators: Any = None  # generators.py,
+        self.lasting: Any = None  # lasting.py
+        self.modules: Any = None  # and own_modules.py.
+
+    def begin(self, description: bytes, enter: Callable[..., None]) -> None:
+        """`enter` is for the program's folder."""
+        sys.path[:], self.installed, expected, folder, self.seed, rest = pickle.loads(description)
+        if (found := packages(self.installed)) != expected:
+            raise ImportError(
+                f"a node's Python differs from yours. It lacks {sorted(expected - found)}, and has "
+                f"{sorted(found - expected)}. Use an environment that is on a shared file system, "
+                f"and that the nodes may read (`tarn node --allow-read`)"
+            )
+        state, filters, wanted, unreadable = pickle.loads(rest)
+        enter(folder, unreadable)
+        self.settings, self.generators, self.lasting, modules = state
+        if (own := kernels()) != wanted:
+            raise RuntimeError(
+                f"a node's processor would round differently from yours. Start your program with "
+                f"NPY_DISABLE_CPU_FEATURES='{' '.join(sorted(wanted[0] - own[0]))}', and with "
+                f"{min(wanted[1], default='OPENBLAS_CORETYPE')} set to a processor that every node "
+                f"can stand for, such as Haswell"
+            )
+        self.settings.apply()
+        modules.begin(generator)
+        sys.meta_path.insert(0, modules)
+        warnings.resetwarnings()
+        vars(warnings)["filters"] += [
+            (*one[:2], category_named(one[2]), *one[3:]) for one in filters
+        ]
+        self.modules = modules
+
+
+graph = Graph()
+
+
+def keep(task: int, value: object) -> None:
+    """Keeps it with a list of the generators of random numbers in it."""
+    found: list[Any] = []  # It fills while the value is pickled.
+
+    def refer(one: object) -> Any:
+        if graph.generators.is_own(one):
+            found.append((graph.generators.place_of(one, task, len(found)), one))
+        return reference_to(one)
+
+    worker.keep(task, (value, found), refer)
+
+
+def lasting_generators() -> Iterator[Any]:
+    modules = [one for _, one in sorted(sys.modules.items()) if type(one) is types.ModuleType]
+    return graph.lasting.find(filter(may_keep_generators, modules), chance, graph.generators.ids())
+
+
+def functions_of(code: bytes) -> list[int]:
+    return pickle.loads(memoryview(code)[1:])
+
+
+def run(code: bytes, running: list[Any], is_alone: bool) -> None:
+    """`running` gets each task's key. A bundle `is_alone` in a process that ends with it."""
+    file = io.BytesIO(memoryview(code)[1:])
+    pickle.load(file)
+    number, tasks, generators = Unpickler(file).load()
+    if is_alone:
+        graph.generators.begin(number, generators)
+    chance.seed(f"{graph.seed} {number}")
+    chance.seed_numba()
+    graph.lasting.give_streams(number)
+    graph.generators.begin_results()
+    values = dict[int, Any]()
+    uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
+    for task, is_kept, key, inputs, function in tasks:
+        running.append(key)
+        for one in inputs.values():
+            if one not in values:
+                if (memory := worker.take(one))[0] and not is_alone:
+                    raise NotPlain
+                values[one], found = unpack(memory)
+                del memory
+                graph.generators.receive(number, one, found)
+        values[task] = function({key: values[one] for key, one in inputs.items()})
+        if is_kept:
+            keep(task, values[task])
+        uses.subtract(inputs.values())
+        for one in task, *inputs.values():
+            if uses[one] == 0:
+                values.pop(one, None)
+    report, left = graph.generators.report(), graph.lasting.report(
+        number, lasting_generators() if is_alone else []
+    )
+    if place := int.from_bytes(code[-8:]):
+        keep(place, (report, left))
+    elif any(report) or any(left):
+        raise NeedsReports

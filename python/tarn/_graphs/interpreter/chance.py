@@ -1,0 +1,74 @@
+"""Seeds the generators of random numbers that a task doesn't seed itself."""
+
+import contextlib
+import hashlib
+import random
+import sys
+import types
+import weakref
+import zlib
+from collections.abc import Iterator
+from typing import Any
+
+from .pickling import may_keep_state
+
+
+class Chance:
+    """All that a task can draw. It depends on the task alone, and not on what was imported when."""
+
+    def __init__(self) -> None:
+        self.text, self.count = "", 0
+        self.is_importing, self.at_imports = False, set[int]()  # What `bits` has given them.
+        self.imported: dict[int, Any] = {}  # As in lasting.py.
+        self.seeds = weakref.WeakKeyDictionary[random.Random, str]()  # Those that were given.
+
+    def take_over(self) -> None:
+        # NumPy's generators get their seeds here when they are given none.
+        setattr(random.SystemRandom, "getrandbits", lambda _, count: self.bits(count))
+        seed = random.Random.seed
+
+        def seed_unless_given(generator: random.Random, a: Any = None, version: int = 2) -> None:
+            # The names of temporary files must differ between a task's runs.
+            is_for_names = sys._getframe(2).f_globals.get("__name__") == "tempfile"
+            seed(generator, self.bits(128) if a is None and not is_for_names else a, version)
+            if a is not None and type(generator) is random.Random:
+                self.seeds[generator] = repr(a)
+
+        setattr(random.Random, "seed", seed_unless_given)
+        setattr(random, "seed", getattr(random.random, "__self__").seed)
+
+    def bits(self, count: int) -> int:
+        self.count += 1
+        digest = hashlib.shake_128(f"{self.text} {self.count}".encode()).digest(count // 8 + 1)
+        drawn = int.from_bytes(digest) % (1 << count)
+        if self.is_importing:
+            self.at_imports.add(drawn)
+        return drawn
+
+    def seed(self, text: str) -> None:
+        import numpy.random
+
+        self.text, self.count = text, 0
+        random.seed(self.bits(128))
+        numpy.random.seed([self.bits(32) for _ in range(4)])
+
+    def seed_numba(self) -> None:
+        if helper := sys.modules.get("numba._helperlib"):
+            for k, state in enumerate((helper.rnd_get_np_state_ptr, helper.rnd_get_py_state_ptr)):
+                helper.rnd_seed(state(), zlib.crc32(f"{self.text} {k}".encode()))
+
+    @contextlib.contextmanager
+    def importing(self, module: types.ModuleType) -> Iterator[None]:
+        """Each import has its own seed."""
+        with contextlib.ExitStack() as stack:
+            stack.callback(vars(self).update, dict(vars(self)))
+            numpys = sys.modules.get("numpy.random")
+            if numpys and hasattr(numpys, "seed") and may_keep_state(module):
+                stack.callback(random.setstate, random.getstate())
+                stack.callback(numpys.set_state, numpys.get_state())
+                self.seed(module.__name__)
+            self.text, self.count, self.is_importing = module.__name__, 0, True
+            yield
+
+
+chance = Chance()

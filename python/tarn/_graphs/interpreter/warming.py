@@ -1,0 +1,154 @@
+"""Does once for a graph what each of its forks would do anew: imports, and numba's compiling."""
+
+import contextlib
+import gc
+import importlib
+import os
+import pickle
+import sys
+import threading
+import traceback
+import types
+from collections.abc import Callable
+from importlib.machinery import ExtensionFileLoader, SourceFileLoader
+from typing import Any
+
+from .bundles import functions_of, graph, part
+from .chance import chance
+from .pickling import may_keep_generators
+
+Compiled = tuple[int, str, bytes]  # A function's address and type, and the call that compiles it.
+Lessons = tuple[list[str], list[Compiled]]
+
+
+class Imports:
+    """Surrounds every import, and notes those that another process can repeat."""
+
+    def __init__(self) -> None:
+        self.noted: list[str] = []
+        self._depth = 0
+        self._usual: object = None
+
+    def take_over(self) -> None:
+        for loader in SourceFileLoader, ExtensionFileLoader:
+            setattr(loader, "exec_module", self._surrounded(loader.exec_module))
+
+    def begin_notes(self) -> None:
+        self.noted, self._usual = [], self._surroundings()
+
+    @staticmethod
+    def _surroundings() -> object:
+        """A task may change these for the sake of an import."""
+        return dict(os.environ), list(sys.path), os.stat(".").st_ino
+
+    def _surrounded(self, run_module: Callable[..., None]) -> Callable[..., None]:
+        def wrapper(loader: Any, module: types.ModuleType) -> None:
+            name = module.__name__
+            is_repeatable = not self._depth and sys.modules.get(name) is module
+            if is_repeatable and self._usual != self._surroundings():
+                is_repeatable, self._usual = False, None
+            with contextlib.ExitStack() as stack:
+                stack.enter_context(chance.importing(module))
+                if graph.lasting and may_keep_generators(module):
+                    stack.enter_context(graph.lasting.importing(chance.imported))
+                self._depth += 1
+                try:
+                    run_module(loader, module)
+                finally:
+                    self._depth -= 1
+                if name == "multiprocessing.context":
+                    # A ThreadPool needs one. Its own kind is a file that no task may make.
+                    module.BaseContext.Lock = lambda _: threading.Lock()
+                if graph.settings:
+                    graph.settings.apply_to(name)
+            if is_repeatable:
+                self.noted.append(name)
+                self._usual = self._surroundings()
+
+        return wrapper
+
+
+imports = Imports()
+
+
+class Notes:
+    """Of what a fork imports and compiles. It listens to numba."""
+
+    def __init__(self) -> None:
+        imports.begin_notes()
+        self._compiled: dict[Compiled, None] = {}
+        if event := sys.modules.get("numba.core.event"):
+            event.Listener.register(Notes)
+            event.register("numba:compile", self)
+            event.register("numba:compiler_lock", self)
+
+    def notify(self, event: Any) -> None:
+        with contextlib.suppress(Exception):
+            if event.is_start and event.data:
+                self._note(event.data["dispatcher"], "compile", [event.data["args"]], {})
+            elif event.is_start and "numbagg" in sys.modules:
+                for frame, _ in traceback.walk_stack(sys._getframe()):
+                    self._note_if_numbaggs(frame)
+
+    def _note_if_numbaggs(self, frame: types.FrameType) -> None:
+        """Its functions build their loops in a cached method, for which numba has no event."""
+        code = frame.f_code
+        if code.co_name == "gufunc" and frame.f_globals["__name__"] == "numbagg.decorators":
+            function, *given = (frame.f_locals[one] for one in code.co_varnames[: code.co_argcount])
+            self._note(function, "gufunc", given, {"target": frame.f_locals["target"]})
+
+    def _note(self, function: Any, *call: object) -> None:
+        self._compiled[id(function), type(function).__name__, pickle.dumps(call)] = None
+
+    def lessons(self) -> Lessons:
+        return imports.noted, list(self._compiled)
+
+
+def _compile(compiled: list[Compiled]) -> None:
+    """Functions that the fork made by itself are not found."""
+    wanted = {(address, kind) for address, kind, _ in compiled}
+    gc.unfreeze()
+    found = {id(one): one for one in gc.get_objects() if (id(one), type(one).__name__) in wanted}
+    for address, _, call in compiled:
+        with contextlib.suppress(Exception):
+            method, arguments, keywords = pickle.loads(call)
+            getattr(found[address], method)(*arguments, **keywords)
+
+
+def _threads() -> int:
+    """But for those of numba's workqueue, which starts them again in a fork."""
+    count, parallel = len(os.listdir("/proc/self/task")), sys.modules.get("numba.np.ufunc.parallel")
+    if getattr(parallel, "_threading_layer", None) == "workqueue":
+        count -= sys.modules["numba.core.config"].NUMBA_NUM_THREADS
+    return count
+
+
+def _unfit_for_forks() -> object:
+    """A fork loses threads, and shares descriptors and shared memory with the next. Modes of
+    arithmetic would reach bundles that have not asked for them.
+    """
+    with open("/proc/self/maps", "rb") as maps:
+        shared = [line for line in maps if line.split()[1] in (b"rw-s", b"rwxs")]
+    one, nudge = 1.0, 0.75 * sys.float_info.epsilon
+    rounded = pickle.dumps((5e-324 * one, one + nudge, -one - nudge))
+    return _threads(), os.listdir("/proc/self/fd"), shared, rounded, sys.modules["numpy"].geterr()
+
+
+class Warmth:
+    """In a graph's warm copy."""
+
+    def __init__(self) -> None:
+        self.lessons: Lessons = [], []
+        self._at_first = _unfit_for_forks()
+
+    def prepare(self, code: bytes) -> bool:
+        """Whether a bundle may still fork from this process."""
+        (modules, compiled), self.lessons = self.lessons, ([], [])
+        functions = set(functions_of(code)) - graph.functions.keys()
+        for name in modules:
+            importlib.import_module(name)
+        for number in sorted(functions):
+            part(number)
+        if compiled:
+            _compile(compiled)
+        return not (modules or functions or compiled) or _unfit_for_forks() == self._at_first
