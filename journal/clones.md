@@ -29,7 +29,8 @@ The sketch had the gate refuse writes. But the operator passes the gate, and is 
 The sketch kept the array's ID under a hidden name. But handles fail, steps' names lapse and replacements exclude late writes all because that ID is dropped.
 Handing the blocks to a new ID keeps those rules as they are. It costs one thing: a job can't resume its named steps on an undeleted array. The receipts go with the blocks, so it is refused and not applied twice.
 
-Ages go by wall clocks, unlike the catalog's others. Its ticks stand still while a local cluster is stopped, and would write to an idle cluster's log for a week after each removal.
+Ages first went by wall clocks, unlike the catalog's others. Its ticks stand still while a local cluster is stopped, and write to an idle cluster's log for a week after each removal.
+[That lost arrays](bugs/wrong-clock-discarded-deleted-arrays.md), so they now go by both.
 
 ## What it gained
 

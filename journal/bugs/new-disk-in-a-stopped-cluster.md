@@ -6,7 +6,7 @@
 
 **Cause.** Two restarted voters beside an empty one could not show that neither was rolled back.
 
-**Fix.** [Seals](../seals.md).
+**Fix.** [Seals](../seals.md). They were later dropped with their tests, so the operator is needed again.
 
 **A first form was wrong.** An independent test found that a running node showed its old seal to an emptied peer, which matched it with a rolled-back
 one's and lost writes. The seal now goes at any peer's second start. That test also found that a start without the third node used the seals up, so

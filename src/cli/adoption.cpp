@@ -162,12 +162,13 @@ Status move_store_aside(const os::Path& folder) {
 
 }  // namespace
 
-Result<Adoption> adopt(const LocalCluster& local) {
+Result<Adoption> adopt(const LocalCluster& local, bool with_shares) {
   const auto cluster = config::read_cluster(local.config_file());
   if (!cluster.ok()) return cluster.status();
   if (const auto old = config::read_client_key(cluster->client_key); old.ok() && !old->user.empty())
     return fault(Code::kDenied, "only the operator's folder can be restored. Nothing changed");
-  const config::NodeKey key = pending_or_new_key(local);
+  config::NodeKey key = pending_or_new_key(local);
+  key.ends_shares = !with_shares;
   auto choice = choose_stores(inspect_stores(local, *cluster), founding_of(key),
                               is_nearly_adopted(local, *cluster));
   if (!choice.ok()) return choice;
@@ -240,10 +241,12 @@ Status settle_stores(const LocalCluster& local, bool starts_all) {
       left_over.push_back(node);
     }
   }
-  if (idle_copies.size() == cluster->nodes.size() || is_nearly_adopted(local, *cluster)) {
-    if (const auto adoption = adopt(local); !adoption.ok()) return adoption.status();
-    fmt::print(stderr, "{} is a copy, so it is now a cluster of its own, with new keys.\n",
-               local.folder().string());
+  const bool is_begun = is_nearly_adopted(local, *cluster);
+  if (idle_copies.size() == cluster->nodes.size() || is_begun) {
+    const bool with_shares = is_begun && !key->ends_shares;
+    if (const auto adoption = adopt(local, with_shares); !adoption.ok()) return adoption.status();
+    fmt::print(stderr, "{} is a copy, so it is now a cluster of its own, with new keys{}.\n",
+               local.folder().string(), with_shares ? "" : " and no shares");
     return {};
   }
   if (2 * members < cluster->nodes.size()) left_over.clear();  // Their nodes will refuse them.

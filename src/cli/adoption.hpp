@@ -14,7 +14,8 @@ struct Adoption {
 
 // Makes new keys, and adopts the stores that lie beside cluster.toml: the copies, or all if none is
 // a copy. The caller holds the lock of a local cluster. If it is interrupted, it can be repeated.
-Result<Adoption> adopt(const LocalCluster& local);
+// All shares end unless `with_shares`, as any may have been stopped since the copies were made.
+Result<Adoption> adopt(const LocalCluster& local, bool with_shares);
 
 // Adopts one more store, for the keys that adopt() made.
 Status adopt_folder(const os::Path& cluster_file, NodeId node, const os::Path& folder);

@@ -34,7 +34,7 @@ Status check_all_are_down(const LocalCluster& local) {
   return fault(Code::kBusy, "stop {} first. Nothing changed", name_of(running));
 }
 
-Status adopt_cluster(const os::Path& cluster_file) {
+Status adopt_cluster(const os::Path& cluster_file, bool with_shares) {
   const LocalCluster local = LocalCluster::around(os::absolute(cluster_file));
   if (cluster_file.filename() != local.config_file().filename()) {
     return fault(Code::kInvalid, "{} must be named cluster.toml. Nothing changed",
@@ -43,10 +43,10 @@ Status adopt_cluster(const os::Path& cluster_file) {
   const auto lock = local.nodes_present().empty() ? os::Descriptor() : local.lock();
   if (!lock.ok()) return lock.status();
   if (Status down = check_all_are_down(local); !down.ok()) return down;
-  const auto adoption = adopt(local);
+  const auto adoption = adopt(local, with_shares);
   if (!adoption.ok()) return adoption.status();
-  fmt::print("Made new keys in {}. Each user needs a new one from `tarn user key`.\n",
-             local.folder().string());
+  fmt::print("Made new keys in {}. Each user needs a new one from `tarn user key`.{}\n",
+             local.folder().string(), with_shares ? "" : " All shares end.");
   if (adoption->adopted.empty()) {
     fmt::print(
         "Copy node.key to each host. There, as the node's account and before it starts, run:\n"
@@ -82,10 +82,8 @@ Action define_restore(CLI::App& command) {
       ->type_name("NAME")
       ->check(node::refuse_empty)
       ->needs(backups);
-  command
-      .add_flag("--with-shares", selection.with_shares,
-                "Bring the backup's shares back, in a cluster where no user has a key")
-      ->needs(backups);
+  auto* shares = command.add_flag("--with-shares", selection.with_shares,
+                                  "Bring the shares back too, if it adopts or no user has a key");
   auto* adopt =
       command
           .add_flag(
@@ -97,7 +95,7 @@ Action define_restore(CLI::App& command) {
                          "Then, on each host that has the new node.key: adopt this folder");
   auto* id =
       node::add_number_option(command, "--id", options->node, "The node whose folder that is");
-  folder->type_name("DIR")->needs(id)->needs(adopt);
+  folder->type_name("DIR")->needs(id)->needs(adopt)->excludes(shares);
   id->type_name("K")->needs(folder);
   return [options] {
     if (!options->adopts) {
@@ -107,7 +105,7 @@ Action define_restore(CLI::App& command) {
       return crew.ok() ? restore_backup(**crew, options->selection) : crew.status();
     }
     return options->node ? adopt_folder(options->cluster_file, *options->node, options->node_folder)
-                         : adopt_cluster(options->cluster_file);
+                         : adopt_cluster(options->cluster_file, options->selection.with_shares);
   };
 }
 

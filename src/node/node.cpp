@@ -89,7 +89,7 @@ class Node {
       if (Status status = (this->*step)(); !status.ok()) return status;
     }
     stop_signals_.async_wait([this](std::error_code, int signal) {
-      if (signal == SIGINT || !serving_) return seal_and_leave("it was asked to");
+      if (signal == SIGINT || !serving_) leave("it was asked to");
       stop_signals_.async_wait([](std::error_code, int) { leave("it was asked to again"); });
       health_->begin_stopping();
       stop_in_order(loop_.now());
@@ -99,14 +99,6 @@ class Node {
   }
 
  private:
-  // The seal only spares the operator a question, so a disk that hangs is not awaited.
-  void seal_and_leave(const char* why) {
-    static constexpr Duration kTimeToSeal = std::chrono::seconds(4);
-    if (!serving_ || disk_->longest_wait() > kTimeToSeal) leave(why);
-    server_->seal([why] { leave(why); });
-    loop_.after(kTimeToSeal, [why] { leave(why); });
-  }
-
   // Nobody sets it aside if the others are stopping too, and its work then has nowhere to go.
   void stop_in_order(Time began) {
     using namespace std::chrono_literals;
@@ -121,9 +113,8 @@ class Node {
       });
       const bool is_done =
           waited < kTimeToHandOver ? is_aside && !leads && !has_work : !was_set_aside_ || !has_work;
-      if (is_done) return seal_and_leave("it was asked to");
-      if (waited >= kTimeToSave)
-        return seal_and_leave("it was asked to, and a step is too long to wait for");
+      if (is_done) leave("it was asked to");
+      if (waited >= kTimeToSave) leave("it was asked to, and a step is too long to wait for");
       loop_.after(50ms, [this, began] { stop_in_order(began); });
     });
   }
@@ -202,6 +193,7 @@ class Node {
     const auto key = config::read_node_key(cluster_.node_key);
     if (!key.ok()) return key.status();
     if (key->founding != 0) adopted_ = static_cast<replication::FoundingId>(key->founding);
+    adoption_ends_shares_ = key->ends_shares;
     auto transport = despite_predecessor(
         [&] { return net::make_node_transport(loop_, cluster_, options_.id, *key); });
     if (!transport.ok()) return transport.status();
@@ -228,7 +220,7 @@ class Node {
         [this] {
           if (server_) server_->tidy();
         },
-        [this] { seal_and_leave("no program uses the cluster"); });
+        [] { leave("no program uses the cluster"); });
     return {};
   }
 
@@ -249,6 +241,7 @@ class Node {
     settings.blocks.highest_class = [this](const std::string& user) { return class_of(user); };
     settings.catalog.keep_deleted = std::chrono::seconds(cluster_.keep_deleted_s);
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);
+    settings.catalog.adoption_ends_shares = adoption_ends_shares_;
     settings.catalog.threads = cluster_.threads;
     settings.catalog.is_faulty = [this](NodeId node) {
       return health_ && health_->is_faulty(node);
@@ -383,6 +376,7 @@ class Node {
   config::Cluster cluster_;
   CoreShare cores_;
   std::optional<replication::FoundingId> adopted_;
+  bool adoption_ends_shares_ = false;
   Status confinement_ = check_confinement();
   catalog::ClusterMap first_map_;
   os::Descriptor pid_file_;

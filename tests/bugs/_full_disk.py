@@ -10,6 +10,7 @@ if "OWN_MOUNTS" not in os.environ:
 
 import atexit
 import contextlib
+import signal
 import threading
 import time
 
@@ -18,7 +19,8 @@ from rig import Cluster, must, run
 
 def cluster_with_small_disk(memory: str = "256M") -> Cluster:
     cluster = Cluster(3, "--threads", 1, "--memory", memory)
-    cluster.down()
+    cluster.signal(2, signal.SIGKILL)  # The others stay up, and so can vouch for what is saved.
+    time.sleep(1)
     must("mount", "-t", "tmpfs", "-o", "size=600M,mode=700", "tmpfs", cluster.dir / "node-2")
     atexit.register(run, "umount", "--lazy", cluster.dir / "node-2")
     atexit.register(cluster.down)

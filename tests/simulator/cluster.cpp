@@ -77,6 +77,7 @@ void Cluster::start(NodeId node) {
     options.catalog.on_map = [this](const catalog::ClusterMap& map) { on_map(map); };
   for (const catalog::Member& member : map_.members) options.nodes.push_back(member.id);
   options.adopted = adopted_;
+  options.catalog.adoption_ends_shares = adoption_ends_shares_;
   if (splits_ && !plan_.grows()) options.catalog.split_after = std::chrono::milliseconds(200);
   if (!machines_[number(node)].has_room) options.blobs.max_bytes = 1;
   options.use_order = [this](replication::FoundingId founding) {

@@ -56,7 +56,10 @@ class Cluster {
   void set_on_own_folder(NodeId node, bool own) { machines_[number(node)].on_own_folder = own; }
   void take_map_back(catalog::ClusterMap map) { map_ = std::move(map); }
   // Nodes start with new keys from now on, which are only for the stores of this founding.
-  void adopt(replication::FoundingId founding) { adopted_ = founding; }
+  void adopt(replication::FoundingId founding, bool ends_shares) {
+    adopted_ = founding;
+    adoption_ends_shares_ = ends_shares;
+  }
   // The operator has kept a copy of the order to found the cluster, and uses it.
   void repeat_order() { ordered_.reset(); }
   // From now on their operator leaves them running.
@@ -103,6 +106,7 @@ class Cluster {
   bool splits_ = plan_.grows();
   std::optional<replication::FoundingId> ordered_;  // The one that used up the order.
   std::optional<replication::FoundingId> adopted_;
+  bool adoption_ends_shares_ = false;
 };
 
 }  // namespace tarn::sim

@@ -105,12 +105,16 @@ Routine<> Caller::remove_and_undelete() {
     if (!*removed) ledger_.violate("a copy under {} was lost", folder);
   }
   (void)co_await dawdle();
+  if (plan.has(Fault::kWallClockJump) && random_.chance(0.3))
+    (void)co_await sleep(process_, random_.between(0s, 8s));
   const auto entry = begin("undeletion");
   const catalog::Undelete undelete{folder};
   const auto back = co_await until([&](auto done) { client_.undelete(undelete, done); });
   ledger_.end(entry, back.status());
-  const bool may_be_purged = plan.has(Fault::kFullDisk) || plan.has(Fault::kWallClockJump) ||
-                             workload_.world.now() - began >= plan.server.catalog.keep_deleted;
+  const bool may_be_purged =
+      plan.has(Fault::kFullDisk) ||
+      (plan.has(Fault::kWallClockJump) && plan.has(Fault::kSteadyClockJump)) ||
+      workload_.world.now() - began >= plan.server.catalog.keep_deleted;
   if (!back.ok()) {
     co_return vet(back.status(), {may_be_purged ? Code::kNotFound : Code::kOk,
                                   plan.gentle ? Code::kOk : Code::kBusy});

@@ -113,8 +113,11 @@ void Nemesis::strike_node(Fault fault, NodeId node) {
         caller.jump_wall_clock(error);
         return later([&caller, error] { caller.jump_wall_clock(-error); });
       }
-      cluster_.set_wall_clock_error(node, error);
-      return later([this, node] { cluster_.set_wall_clock_error(node, 0s); });
+      const std::vector<NodeId> nodes = random_.chance(0.5) ? cluster_.nodes() : std::vector{node};
+      for (const NodeId one : nodes) cluster_.set_wall_clock_error(one, error);
+      return later([this, nodes] {
+        for (const NodeId one : nodes) cluster_.set_wall_clock_error(one, 0s);
+      });
     }
     default:
       return;

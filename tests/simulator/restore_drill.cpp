@@ -52,6 +52,7 @@ bool RestoreDrill::start_on_copies() {
 
 bool RestoreDrill::adopt_backup() {
   ledger_.reach("drill: backup adopted");
+  if (!share(std::nullopt)) return false;
   const Backup backup = back_up();
   start_fitfully(backup);
   if (!audit_.cluster_recovers() || !leave_a_future()) return false;
@@ -73,9 +74,33 @@ bool RestoreDrill::adopt_backup() {
       disk.wipe();
     }
   }
-  cluster_.adopt(founding);
+  const bool ends_shares = random_.chance(0.7);
+  cluster_.adopt(founding, ends_shares);
   cluster_.take_map_back(backup.map);
   start_fitfully(backup);
+  if (!audit_.cluster_recovers() || !share(!ends_shares)) return false;
+  start_fitfully(backup);
+  return audit_.cluster_recovers() && share(true);
+}
+
+bool RestoreDrill::share(std::optional<bool> was_shared) {
+  const std::string name = kArrayNames[0];
+  Process& process = world_.start_client("");
+  store::Client& client = cluster_.make_client(process);
+  Status status = world_.await([&](auto done) { client.connect(done); }).status();
+  if (status.ok() && was_shared) {
+    const auto array =
+        world_.await<catalog::ArrayInfo>([&](auto done) { client.open(name, done); });
+    status = array.status();
+    if (array.ok() && array->shares.contains(kEverybody) != *was_shared)
+      ledger_.violate("a share must end at an adoption that is to end it, and only then");
+  }
+  if (status.ok()) {
+    status = world_.await([&](auto done) { client.share(name, kEverybody, Right::read, done); })
+                 .status();
+  }
+  if (!status.ok()) ledger_.violate("with no faults left: {}", status.message);
+  process.crash();
   return !ledger_.violation();
 }
 

@@ -32,6 +32,8 @@ class RestoreDrill {
   // It leaves every node stopped.
   Backup back_up();
   bool leave_a_future();
+  // Checks whether an array is shared, and then shares it.
+  bool share(std::optional<bool> was_shared);
   // Starts the nodes in any order, and kills some on the way.
   void start_fitfully(const Backup& backup);
   void expect_none_to_serve(const Backup& backup, Duration span);

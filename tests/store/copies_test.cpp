@@ -38,13 +38,9 @@ class Copies : public StoreTest {
     world.run_for(3s);
   }
 
-  // After a crash, nothing shows that the other two stores were not rolled back. Seals do.
-  void restart_all_beside(NodeId odd_one, bool after_crash) {
-    for (const NodeId node : three) {
-      if (node != odd_one && !after_crash) stop({node});
-    }
+  // Nothing shows that the other two stores were not rolled back.
+  void restart_all() {
     restart(three);
-    if (!after_crash) return;
     expect_all_to_wait();
     vouch();
     world.run_for(3s);
@@ -76,14 +72,11 @@ class Copies : public StoreTest {
   Backup monday;
 };
 
-class CopiesBesideRestarts : public Copies, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(StopOrCrash, CopiesBesideRestarts, testing::Bool());
-
-TEST_P(CopiesBesideRestarts, OneAtATimeCatchUpAndBecomeOriginals) {
+TEST_F(Copies, OneAtATimeCatchUpAndBecomeOriginals) {
   for (const NodeId node : three) {
     add_everywhere(1, 1 + number(node));
     put_back(monday, {node});
-    node == NodeId{1} ? restart_all_beside(node, GetParam()) : restart({node});
+    node == NodeId{1} ? restart_all() : restart({node});
     EXPECT_THAT(server::provenance_of(disk(node)), Gives(server::Provenance::kOriginal));
   }
   restart(three);
@@ -180,7 +173,7 @@ TEST_F(Copies, OfTwoAgesWaitIfMostAreTheOlderUntilALossIsAccepted) {
   add_everywhere(0, 2);
 }
 
-TEST_P(CopiesBesideRestarts, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
+TEST_F(Copies, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasAddedSince) {
   const std::vector<NodeId> added{NodeId{3}, NodeId{4}};
   for (const int machine : {3, 4}) {
     ASSERT_THAT(run(connect(""), &Client::change_members, start_new_node(machine), std::nullopt),
@@ -202,7 +195,7 @@ TEST_P(CopiesBesideRestarts, ThatWereAdoptedLetInNoLaterBackupNorAnyNodeThatWasA
     ASSERT_THAT(disk(node).remove(disk(node).list("founding.")->at(0)), IsOk());
     EXPECT_EQ(try_to_start(node).code, Code::kInvalid);
     disk(node).wipe();
-    restart_all_beside(node, GetParam());
+    restart_all();
     EXPECT_THAT(servers.at(node)->status().incomplete, testing::IsEmpty());
   }
 

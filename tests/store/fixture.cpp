@@ -64,17 +64,20 @@ void StoreTest::start_node(NodeId node) { ASSERT_THAT(try_to_start(node), IsOk()
 
 Status StoreTest::try_to_start(NodeId node) {
   sim::Process& process = world.start_node(node);
+  process.jump_wall_clock(wall_clock_error);
   const auto use_order = [this](replication::FoundingId founding) {
     if (!ordered) ordered = founding;
     return ordered == founding;
   };
-  const server::ServerOptions options{
-      .replication = log_options,
-      .catalog = {.repair_after = kRepairAfter, .split_after = split_after},
-      .cluster = cluster_id,
-      .nodes = listed,
-      .adopted = adopted,
-      .use_order = use_order};
+  const server::ServerOptions options{.replication = log_options,
+                                      .catalog = {.repair_after = kRepairAfter,
+                                                  .keep_deleted = keep_deleted,
+                                                  .split_after = split_after,
+                                                  .adoption_ends_shares = adoption_ends_shares},
+                                      .cluster = cluster_id,
+                                      .nodes = listed,
+                                      .adopted = adopted,
+                                      .use_order = use_order};
   auto& server = process.make<server::Server>(node, process, *disks_[number(node)], first, options);
   Status status = world.await([&](Done<> done) { server.start(std::move(done)); }).status();
   servers[node] = &server;
@@ -96,15 +99,6 @@ void StoreTest::crash(NodeId node) {
   servers.erase(node);
   world.node(node)->crash();
   disks_[number(node)]->lose_power();
-}
-
-void StoreTest::stop(const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) {
-    bool is_sealed = false;
-    servers.at(node)->seal([&] { is_sealed = true; });
-    ASSERT_TRUE(world.run_until([&] { return is_sealed; }, 1s));
-    crash(node);
-  }
 }
 
 Caller StoreTest::start_caller(const std::string& user, std::optional<NodeId> near) {

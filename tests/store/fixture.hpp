@@ -63,8 +63,6 @@ class StoreTest : public testing::Test {
   // The node is down again if that fails.
   Status try_to_start(NodeId node);
   void crash(NodeId node);
-  // In order, so that each leaves a seal.
-  void stop(const std::vector<NodeId>& nodes);
   // Does to the stores of stopped nodes what `tarn restore --adopt` does.
   void adopt(const std::vector<NodeId>& nodes);
   sim::Disk& disk(NodeId node) { return *disks_[number(node)]; }
@@ -107,7 +105,10 @@ class StoreTest : public testing::Test {
   std::optional<Duration> split_after;  // Most tests name groups by hand, so none splits.
   std::optional<replication::FoundingId> ordered;  // The founding that has used up the order.
   std::optional<replication::FoundingId> adopted;  // In the key of each node that starts.
-  std::map<NodeId, server::Server*> servers;       // Those that are up.
+  bool adoption_ends_shares = false;               // Likewise.
+  std::chrono::seconds wall_clock_error{};         // Of each node that starts.
+  Duration keep_deleted = std::chrono::days(7);
+  std::map<NodeId, server::Server*> servers;  // Those that are up.
 
  private:
   template <class T, class Begin>

@@ -330,7 +330,7 @@ TEST_F(Founding, ANodeThatSleptThroughTheReplacementOfAllItsPeersHearsTheirHeirs
   EXPECT_THAT(get(caller, array, kGroup), Gives(7));
 }
 
-enum class BadDisk : std::uint8_t { kOld, kEmptyBesideStops, kEmptyBesideCrashes };
+enum class BadDisk : std::uint8_t { kOld, kEmpty };
 
 // Node 2 has the first cluster.toml, and its peers of then have been replaced.
 class Heirs : public Founding, public testing::WithParamInterface<BadDisk> {
@@ -364,10 +364,9 @@ class Heirs : public Founding, public testing::WithParamInterface<BadDisk> {
     world.run_for(3s);
   }
 
-  static bool needs_operator() { return GetParam() == BadDisk::kEmptyBesideCrashes; }
+  static bool needs_operator() { return GetParam() == BadDisk::kEmpty; }
 
   void take_down(const std::vector<NodeId>& nodes) {
-    if (GetParam() == BadDisk::kEmptyBesideStops) return stop(nodes);
     for (const NodeId node : nodes) crash(node);
   }
 
@@ -440,9 +439,7 @@ TEST_P(Heirs, ThatRunOnThroughARestoreEraseNoLogAndTeachNoEmptiedNode) {
   EXPECT_THAT(get(connect(""), array, kGroup), Gives(3));
 }
 
-INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs,
-                         testing::Values(BadDisk::kEmptyBesideCrashes, BadDisk::kOld,
-                                         BadDisk::kEmptyBesideStops));
+INSTANTIATE_TEST_SUITE_P(OldOrEmptyDisk, Heirs, testing::Values(BadDisk::kEmpty, BadDisk::kOld));
 
 TEST_F(Founding, AnEmptiedNodeRejoinsAfterAPowerCutThoughEveryFounderHasLeft) {
   found({0, 1, 2});

@@ -122,6 +122,28 @@ TEST_F(Release, DataWithMarksAndNoOriginsOpensWholeAndAgainOnceItsCopyIsAdopted)
   expect_everything();
 }
 
+// Its own adoptions kept the shares, and an upgrade must not end those.
+TEST_F(Release, SealedDataOpensWholeAndKeepsItsSharesUntilAnAdoptionEndsThem) {
+  cluster_id = 1;
+  keep_deleted = 100s;
+  wall_clock_error = std::chrono::years(20);
+  found({0, 0, 0}, [](NodeId node, sim::Disk& disk) { load("9ccf3457", node, disk); });
+  const std::vector<NodeId> nodes{NodeId{0}, NodeId{1}, NodeId{2}};
+  const auto deleted = [&] { return run(connect(""), &Client::list_deleted, "")->size(); };
+  for (const bool ends_shares : {false, true}) {
+    for (const NodeId node : nodes) crash(node);
+    adoption_ends_shares = ends_shares;
+    adopt(nodes);
+    for (const NodeId node : nodes) start_node(node);
+    world.run_for(10s);
+    EXPECT_EQ(deleted(), 30);
+    EXPECT_EQ(run(connect(""), &Client::open, "field")->shares.size(), ends_shares ? 0 : 1);
+  }
+  expect_everything();
+  world.run_for(160s);
+  EXPECT_EQ(deleted(), 0);
+}
+
 TEST_F(Release, ItsGroupsSplit) {
   split_after = 1s;
   start();

@@ -94,10 +94,11 @@ Result<NodeKey> read_node_key(const std::filesystem::path& file) {
   if (!text.ok()) return text.status();
   TomlReader reader(file, *text, kKeyFormat);
   expect_kind(reader, "node");
-  reader.allow_only(reader.root(), {"format", "kind", "founding", "secret"});
+  reader.allow_only(reader.root(), {"format", "kind", "founding", "ends_shares", "secret"});
   const NodeKey key{
       read_secret(reader),
-      reader.integer(reader.root(), "founding", 0, std::numeric_limits<std::int64_t>::max(), 0)};
+      reader.integer(reader.root(), "founding", 0, std::numeric_limits<std::int64_t>::max(), 0),
+      reader.integer(reader.root(), "ends_shares", 0, 1, 0) == 1};
   if (!reader.status().ok()) return reader.status();
   return key;
 }
@@ -119,7 +120,8 @@ Result<ClientKey> read_client_key(const std::filesystem::path& file) {
 }
 
 Status write_key(const std::filesystem::path& file, const NodeKey& key) {
-  const auto details = key.founding != 0 ? fmt::format("founding = {}\n", key.founding) : "";
+  std::string details = key.founding != 0 ? fmt::format("founding = {}\n", key.founding) : "";
+  if (key.ends_shares) details += "ends_shares = 1\n";
   return write_key_file(file, "node", details, key.secret);
 }
 

@@ -23,6 +23,7 @@ struct NodeKey {
   Secret secret{};
   // If the key was made when stores were adopted, the founding that they were given. Otherwise 0.
   std::int64_t founding = 0;
+  bool ends_shares = false;  // Whether those stores' shares end when they first serve.
 };
 
 struct ClientKey {

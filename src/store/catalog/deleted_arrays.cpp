@@ -51,7 +51,8 @@ void Directory::bound_deleted() {
     descriptions.add_deleted(deletion.owner, deletion.array,
                              std::max(deletion.weight, kMaxDeletedBytes / kMaxDeletedArrays));
   }
-  for (const ArrayId array : descriptions.discard_down_to(kMaxDeletedBytes)) purge({array});
+  for (const ArrayId array : descriptions.discard_down_to(kMaxDeletedBytes))
+    purge({array}, "too many are kept");
 }
 
 Outcome Directory::remove_as_asked(const Remove& removal, const Origin& origin) {
@@ -67,12 +68,17 @@ Outcome Directory::remove_as_asked(const Remove& removal, const Origin& origin) 
   std::set<ArrayId> earlier;
   for (const Deletion& deletion : deleted_.arrays)
     if (deletion.name == name && deletion.is_open_to(origin.user)) earlier.insert(deletion.array);
-  purge(earlier);
+  purge(earlier, "a final removal named it");
   if (!earlier.empty()) removed.status = {};
   return removed;
 }
 
-void Directory::purge(const std::set<ArrayId>& arrays) {
+void Directory::purge(const std::set<ArrayId>& arrays, std::string_view why) {
+  for (const Deletion& one : deleted_.arrays) {
+    if (arrays.contains(one.array))
+      discards_.push_back(fmt::format("discarded the deleted array {:?} of {}, as {}", one.name,
+                                      name_of_user(one.owner), why));
+  }
   for (const ArrayId array : arrays) remove(name_of_deleted(array), {});
   if (deleted_.released_coordinates.empty()) return;
   std::set<std::string> unused = deleted_.released_coordinates;

@@ -98,7 +98,7 @@ class Directory {
   bool awaits_removal(const Undelete& undelete, const std::string& user) const;
   Status undelete(const Undelete& undelete, const Origin& origin, const QuotaOf& quota_of);
   // Removes those of them that are still deleted.
-  void purge(const std::set<ArrayId>& arrays);
+  void purge(const std::set<ArrayId>& arrays, std::string_view why);
   // The deleted array that is to get the blocks of one that is being dropped.
   std::optional<ArrayId> heir_of(ArrayId array) const;
   // The oldest is first.
@@ -205,6 +205,12 @@ class Directory {
   std::uint32_t now_s() const { return later_.now_s; }
   // The library's arrays that are removed in time: see hidden_names.hpp. It looks at every array.
   std::vector<std::string> ageing() const;
+  // Removes one of those.
+  void abandon(const std::string& name);
+  // Whether the array has had this name for so long, by the directory's clock.
+  bool has_lasted(const std::string& name, std::uint64_t seconds) const;
+  // A line for the node's log about each array that has been discarded since the last call.
+  std::vector<std::string> take_discards() { return std::exchange(discards_, {}); }
   // If the clock is at `from_s`, moves it on, and removes those whose time is up.
   void tick(std::uint32_t from_s);
   // For the replay of older logs.
@@ -340,6 +346,7 @@ class Directory {
   Removals removals_;
   Restoring restoring_;
   std::uint64_t changes_ = 0;
+  std::vector<std::string> discards_;
 };
 
 }  // namespace tarn::catalog

@@ -198,11 +198,19 @@ void Directory::tick(std::uint32_t from_s) {
     if (const auto used = entries_.find(reference); used != entries_.end())
       used->second.named_s = later_.now_s;
   }
-  // An array may have been named just before a tick, which therefore doesn't count.
-  for (const std::string& name : ageing()) {
-    if (entries_.at(name).named_s + kTickSeconds + lifetime_of(name) <= later_.now_s)
-      remove(name, {});
-  }
+  for (const std::string& name : ageing())
+    if (has_lasted(name, lifetime_of(name))) abandon(name);
+}
+
+// It may have been named just before a tick, which therefore doesn't count.
+bool Directory::has_lasted(const std::string& name, std::uint64_t seconds) const {
+  return entries_.at(name).named_s + kTickSeconds + seconds <= later_.now_s;
+}
+
+void Directory::abandon(const std::string& name) {
+  discards_.push_back(fmt::format("discarded {:?} of {}, as no program uses it", name,
+                                  name_of_user(entries_.at(name).array.owner)));
+  remove(name, {});
 }
 
 void Directory::sweep_as_format_3(std::uint32_t now_s) {

@@ -148,19 +148,28 @@ void Janitor::tidy() {
   take_up();
   if (replica_.state().must_take_stock() && !std::exchange(taking_stock_, true))
     take_stock([this](const Result<Nothing>&) { taking_stock_ = false; });
-  const auto propose = [&](const Entry& entry) {
-    replica_.propose(entry, [](const Result<Outcome>&) {});
-  };
-  const Directory& directory = replica_.state().directory();
-  const Time now = scheduler_.now();
-  if (tick_.has_run(directory.now_s(), now, std::chrono::seconds(Directory::kTickSeconds)) &&
-      !directory.ageing().empty())
-    propose(entry::Tick{directory.now_s()});
+  tick();
   const Outcomes& outcomes = replica_.state().outcomes();
-  if (hour_.has_run(outcomes.hour(), now, std::chrono::hours(1)) && !outcomes.empty()) {
-    propose(entry::EndHour{outcomes.hour(),
-                           Outcomes::latest_birth_to_expire(scheduler_.unix_seconds())});
+  if (hour_.has_run(outcomes.hour(), scheduler_.now(), std::chrono::hours(1)) &&
+      !outcomes.empty()) {
+    replica_.propose(entry::EndHour{outcomes.hour(),
+                                    Outcomes::latest_birth_to_expire(scheduler_.unix_seconds())},
+                     [](const Result<Outcome>&) {});
   }
+}
+
+// Each tick times the next, or the clock would lose a day in a week to the pauses between rounds.
+void Janitor::tick() {
+  static constexpr std::chrono::seconds kSpan(Directory::kTickSeconds);
+  const Directory& directory = replica_.state().directory();
+  if (!tick_.has_run(directory.now_s(), scheduler_.now(), kSpan) ||
+      (directory.deleted().empty() && directory.ageing().empty()))
+    return;
+  replica_.propose(entry::Tick{directory.now_s()}, [this](const Result<Outcome>& logged) {
+    if (!logged.ok()) return;
+    tick();
+    scheduler_.after(kSpan, [this] { tick(); });
+  });
 }
 
 // A program may be connecting at this very moment, so what is new is left alone.

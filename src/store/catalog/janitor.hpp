@@ -64,6 +64,7 @@ class Janitor {
     int under_way = 0;
   };
 
+  void tick();
   void await_removals(const std::vector<ArrayId>& arrays,
                       const std::function<void(const Status&)>& then);
   std::set<ArrayId> coordinates_to_spare();

@@ -27,7 +27,6 @@ void Monitor::probe(Probe probe, Task then) {
   }
   astray_.clear();
   is_room_needed_ = false;
-  clocks_s_.clear();
   misjudged_.clear();
   const auto one_done = gather(nodes.size(), [this, then = std::move(then)](const Status&) {
     count_on();
@@ -77,10 +76,6 @@ void Monitor::probe_again(NodeId node, net::Request request, Task then) {
                   });
 }
 
-std::uint32_t Monitor::median_clock_s() const {
-  return clocks_s_.empty() ? 0 : *std::next(clocks_s_.begin(), (std::ssize(clocks_s_) - 1) / 2);
-}
-
 void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   Contact& contact = contacts_[node];
   contact.version = reply.ok() ? std::optional(reply->version) : std::nullopt;
@@ -101,7 +96,6 @@ void Monitor::hear(NodeId node, const Result<ProbeReply>& reply) {
   if (reply.ok()) health_.capacities[node] = reply->capacity;
   usages_.erase(node);
   if (reply.ok()) usages_[node] = reply->usage;
-  if (reply.ok()) clocks_s_.insert(reply->now_s);
   if (reply.ok() && reply->needs_room) is_room_needed_ = true;
   if (reply.ok() && reply->is_full) health_.full.insert(node);
   const bool is_silent = !reply.ok() || !reply->can_write;

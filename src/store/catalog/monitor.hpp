@@ -35,9 +35,8 @@ class Monitor {
   const Moves& astray() const { return astray_; }
   const std::map<GroupId, GroupRange>& misjudged() const { return misjudged_; }
 
-  // Whether any node's disk was nearly full then, and the median of their wall clocks.
+  // Whether any node's disk was nearly full then.
   bool is_room_needed() const { return is_room_needed_; }
-  std::uint32_t median_clock_s() const;
 
  private:
   struct Contact {
@@ -65,7 +64,6 @@ class Monitor {
   Health health_;
   Usages usages_;
   bool is_room_needed_ = false;
-  std::multiset<std::uint32_t> clocks_s_;
   Moves astray_;
   std::map<GroupId, GroupRange> misjudged_;
 };

@@ -523,12 +523,11 @@ struct ProbeReply {
   std::map<GroupId, GroupRange> misjudged;
   Capacity capacity;
   bool needs_room = false;           // Its disk is nearly full.
-  std::uint32_t now_s = 0;           // By its wall clock.
   std::uint64_t logged_version = 0;  // Of the newest map that it has ever had.
   std::optional<Absences> absences;  // The last that it heard of, if the probe had none.
   storage::Usage usage;
-  TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity, needs_room, now_s,
-              logged_version, absences, usage)
+  TARN_FIELDS(version, can_write, is_full, astray, misjudged, capacity, needs_room, logged_version,
+              absences, usage)
 };
 
 // From the catalog's leader to every node, to see that it is there and to give it a newer map.

@@ -1,7 +1,5 @@
 #include "store/catalog/purger.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "store/catalog/discarding.hpp"
 #include "store/catalog/gather.hpp"
 
@@ -26,23 +24,24 @@ storage::Usage without_bytes(storage::Usage usage, std::uint64_t freed) {
 
 }  // namespace
 
-// Here and in tidy(), one wrong clock can only make an array last longer.
 entry::Apply::Keeping Purger::keeping() const {
   if (keep_for_ == Duration::zero()) return {};
-  return {std::max({scheduler_.unix_seconds(), nodes_s_, 1U})};
+  return {std::max(scheduler_.unix_seconds(), 1U)};
 }
 
-void Purger::tidy(std::uint32_t nodes_s, bool is_room_needed) {
-  nodes_s_ = nodes_s;
-  const std::chrono::seconds now(std::min(nodes_s, scheduler_.unix_seconds()));
+// The two clocks must agree, so a leap of either can only make an array last longer.
+void Purger::tidy(bool is_room_needed) {
+  const Directory& directory = replica_.state().directory();
+  const std::chrono::seconds now(scheduler_.unix_seconds());
   std::set<ArrayId> expired;
-  for (const ArrayInfo* array : replica_.state().directory().deleted()) {
-    if (std::chrono::seconds(array->standing.deleted_s) + keep_for_ < now)
+  for (const ArrayInfo* array : directory.deleted()) {
+    if (std::chrono::seconds(array->standing.deleted_s) + keep_for_ < now &&
+        directory.has_lasted(array->name, keep_for_ / std::chrono::seconds(1)))
       expired.insert(array->id);
   }
   const bool was_freeing = is_freeing();
   if (!expired.empty()) {
-    purge(std::move(expired), [](const Result<bool>&) {});
+    purge({std::move(expired), {.have_expired = true}}, [](const Result<bool>&) {});
   } else if (is_room_needed && !was_freeing && !is_asking_) {
     make_room_for(RoomFor::kUpkeep, [](const Result<bool>&) {});
   }
@@ -147,12 +146,10 @@ void Purger::make_room(const Disks& disks, Done<bool> done) {
   if (is_freeing()) return done(true);
   std::set<ArrayId> arrays = choose(disks);
   if (arrays.empty()) return done(false);
-  spdlog::info("purging {} deleted arrays, as their room is needed", arrays.size());
-  purge(std::move(arrays), std::move(done));
+  purge({std::move(arrays)}, std::move(done));
 }
 
-void Purger::purge(std::set<ArrayId> arrays, Done<bool> done) {
-  const entry::Purge entry{std::move(arrays)};
+void Purger::purge(const entry::Purge& entry, Done<bool> done) {
   std::map<ArrayId, std::string> owners;
   for (const ArrayInfo* array : replica_.state().directory().deleted())
     if (entry.arrays.contains(array->id)) owners[array->id] = array->owner;

@@ -34,8 +34,8 @@ class Purger {
 
   // For an edit that is about to be logged.
   entry::Apply::Keeping keeping() const;
-  // Call it after each round of probes, with the median of the nodes' wall clocks.
-  void tidy(std::uint32_t nodes_s, bool is_room_needed);
+  // Call it after each round of probes.
+  void tidy(bool is_room_needed);
   // Does what a MakeRoom message asks.
   void make_room_for(RoomFor need, Done<bool> done);
   // Purges some deleted arrays, if the replicas of the `unwanted` nodes would fit without them all.
@@ -47,7 +47,7 @@ class Purger {
   void find_leftovers(IsShortOfRoom question, const std::function<void(const Disks&)>& then);
   void make_room(const Disks& disks, Done<bool> done);
   std::set<ArrayId> choose(const Disks& disks) const;
-  void purge(std::set<ArrayId> arrays, Done<bool> done);
+  void purge(const entry::Purge& entry, Done<bool> done);
   // Whether some node may be about to free the blobs of purged arrays.
   bool is_freeing();
 
@@ -56,7 +56,6 @@ class Purger {
   Replica& replica_;
   Janitor& janitor_;
   Duration keep_for_;
-  std::uint32_t nodes_s_ = 0;
   std::map<ArrayId, std::string> undropped_;  // Of those that it has purged, with their owners.
   Time freed_by_{};
   bool is_asking_ = false;

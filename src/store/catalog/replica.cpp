@@ -24,8 +24,11 @@ class Replica::Machine final : public replication::StateMachine {
     // leave this replica with a state of its own.
     if (!entry.ok()) spdlog::critical("{}", entry.status().message);
     TARN_CHECK(entry.ok());
-    replica_.on_logged_(bytes.size());
+    replica_.options_.on_logged(bytes.size());
     const Outcome outcome = replica_.state_.apply(*entry);
+    // One that is replaying its log has told of these before.
+    for (const std::string& line : replica_.state_.take_discards())
+      if (replica_.host_.caught_up(kCatalogGroup)) spdlog::info("{}", line);
     replica_.update();
     return wire::encode_flat(outcome);
   }
@@ -53,15 +56,13 @@ class Replica::Machine final : public replication::StateMachine {
 };
 
 Replica::Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-                 std::vector<NodeId> listed, std::function<void()> on_leadership,
-                 std::function<void(std::size_t)> on_logged)
+                 const ServiceOptions& options, std::function<void()> on_leadership)
     : host_(host),
       transport_(transport),
       scheduler_(transport.scheduler()),
       cache_(cache),
-      listed_(std::move(listed)),
-      on_leadership_(std::move(on_leadership)),
-      on_logged_(std::move(on_logged)) {}
+      options_(options),
+      on_leadership_(std::move(on_leadership)) {}
 
 std::unique_ptr<replication::StateMachine> Replica::make_state_machine() {
   state_ = {};
@@ -75,6 +76,7 @@ void Replica::begin() {
   if (!elected_ || !tenure) return;
   if (state_.map().version == 0) return propose_first(entry::Found{cache_.map()});
   entry::Begin first{scheduler_.random(), replication::epoch_of(tenure->term)};
+  if (options_.adoption_ends_shares) first.adoption = {founding()};
   if (first.epoch == state_.epoch()) return propose_first(first);
   gather_maps([this, first, tenure = tenure_]() mutable {
     first.newest = cache_.map();
@@ -84,7 +86,7 @@ void Replica::begin() {
 
 void Replica::gather_maps(Task then) {
   std::vector<net::Request> requests;
-  std::set<NodeId> nodes(listed_.begin(), listed_.end());
+  std::set<NodeId> nodes(options_.listed.begin(), options_.listed.end());
   for (const Member& member : cache_.map().members) nodes.insert(member.id);
   requests.reserve(nodes.size());
   for (const NodeId node : nodes)

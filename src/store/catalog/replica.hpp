@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "store/catalog/map_cache.hpp"
+#include "store/catalog/service.hpp"
 #include "store/catalog/state.hpp"
 #include "store/replication/host.hpp"
 
@@ -13,10 +14,9 @@ namespace tarn::catalog {
 // Every node has one. On a node that is not a replica of the catalog it is empty, and never leads.
 class Replica {
  public:
-  // `on_leadership` is called whenever leading() changes, and `on_logged` with each entry's size.
+  // `on_leadership` is called whenever leading() changes. `options` must outlive it.
   Replica(replication::Host& host, net::Transport& transport, MapCache& cache,
-          std::vector<NodeId> listed, std::function<void()> on_leadership,
-          std::function<void(std::size_t)> on_logged);
+          const ServiceOptions& options, std::function<void()> on_leadership);
 
   // Empties the state, and gives the host's handle on it.
   std::unique_ptr<replication::StateMachine> make_state_machine();
@@ -49,9 +49,8 @@ class Replica {
   net::Transport& transport_;
   Scheduler& scheduler_;
   MapCache& cache_;
-  std::vector<NodeId> listed_;  // See ServiceOptions.
+  const ServiceOptions& options_;
   std::function<void()> on_leadership_;
-  std::function<void(std::size_t)> on_logged_;
   State state_;
   std::uint64_t tenure_ = 0;  // Counts the times that it was elected or deposed.
   bool elected_ = false;

@@ -129,8 +129,7 @@ struct Service::Parts {
                   [this](std::uint64_t sign) { report_rollback(sign); }),
         rights(transport, cache, host),
         lengths(transport, cache),
-        replica(
-            host, transport, cache, options.listed, [this] { on_leadership(); }, options.on_logged),
+        replica(host, transport, cache, options, [this] { on_leadership(); }),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         pauses(transport.scheduler()),
         janitor(transport, replica, cache, arbiter),
@@ -422,7 +421,6 @@ struct Service::Parts {
                       reshaper.misjudged(),
                       {options.disk_bytes(), options.threads},
                       is_nearly_full(),
-                      transport.scheduler().unix_seconds(),
                       proven_version,
                       absences && !probe.absences
                           ? std::optional(absences->first.after(now - absences->second))

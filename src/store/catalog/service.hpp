@@ -33,6 +33,7 @@ struct ServiceOptions {
   std::function<bool(NodeId)> is_faulty = [](NodeId) { return true; };
   std::uint32_t threads = 0;   // Of each of the node's workers. It leads groups in proportion.
   std::vector<NodeId> listed;  // The members as far as this node was told, which the map may lack.
+  bool adoption_ends_shares = false;  // As in the node's key.
   // Called on the loop each time that this node learns a newer map, which may list new members.
   std::function<void(const ClusterMap&)> on_map;
   // Called after Host::drop() of a replica that has moved away, so that its blobs can be deleted.

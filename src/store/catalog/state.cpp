@@ -49,6 +49,9 @@ Outcome State::on(const entry::Found& found) {
 Outcome State::on(const entry::Begin& begin) {
   directory_.renumber(begin.salt);
   roster_.renumber(begin.salt);
+  if (begin.adoption.founding != replication::FoundingId{} &&
+      std::exchange(adoption_.founding, begin.adoption.founding) != begin.adoption.founding)
+    directory_.end_all_shares();
   if (!begin.newest || begin.epoch <= epoch()) return {};
   // Any right may have been taken away in the entries that are lost. Logs of format 4 went by the
   // map.
@@ -159,7 +162,7 @@ Outcome State::on(const entry::Tick& tick) {
 
 Outcome State::on(const entry::Abandon& abandon) {
   for (const std::string& name : directory_.ageing())
-    if (abandon.names.contains(name)) directory_.remove(name, {});
+    if (abandon.names.contains(name)) directory_.abandon(name);
   return {};
 }
 
@@ -189,7 +192,8 @@ Outcome State::on(const entry::FinishSplit& finish) {
 }
 
 Outcome State::on(const entry::Purge& purge) {
-  directory_.purge(purge.arrays);
+  directory_.purge(purge.arrays,
+                   purge.cause.have_expired ? "its time is up" : "its room is needed");
   return {};
 }
 

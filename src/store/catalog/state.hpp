@@ -6,12 +6,20 @@
 #include "store/catalog/directory.hpp"
 #include "store/catalog/outcomes.hpp"
 #include "store/catalog/roster.hpp"
+#include "store/replication/host.hpp"
 
 namespace tarn::catalog {
 
 // Starts each log entry and snapshot.
-inline constexpr std::uint32_t kFormatVersion = 6;
+inline constexpr std::uint32_t kFormatVersion = 7;
 inline constexpr std::uint32_t kOldestFormatVersion = 2;  // That is still read.
+
+// The founding that an adoption gave the stores, if that is to end all shares.
+struct Adoption {
+  static constexpr std::uint32_t kSinceFormat = 7;
+  replication::FoundingId founding{};
+  TARN_FIELDS(founding)
+};
 
 namespace entry {
 
@@ -94,7 +102,8 @@ struct Begin {
   std::uint64_t salt = 0;
   std::uint64_t epoch = 0;           // Of its term. It rises when the catalog resumes after a loss.
   std::optional<ClusterMap> newest;  // In a new epoch, the newest map that any node has.
-  TARN_FIELDS(salt, epoch, newest)
+  Adoption adoption;
+  TARN_FIELDS(salt, epoch, newest, adoption)
 };
 
 // Says that a node has a map of this version. If that is ahead, the catalog has been put back.
@@ -151,7 +160,12 @@ struct FinishSplit {
 // Ends deleted arrays, whose time is up or whose room is needed.
 struct Purge {
   std::set<ArrayId> arrays;
-  TARN_FIELDS(arrays)
+  struct Cause {
+    static constexpr std::uint32_t kSinceFormat = 7;
+    bool have_expired = false;
+    TARN_FIELDS(have_expired)
+  } cause;
+  TARN_FIELDS(arrays, cause)
 };
 
 }  // namespace entry
@@ -176,12 +190,13 @@ class State {
   const Outcomes& outcomes() const { return outcomes_; }
 
   Outcome apply(const Entry& entry);
+  std::vector<std::string> take_discards() { return directory_.take_discards(); }
 
   Payload save() const;
   // kCorrupt if the format is unknown.
   static Result<State> load(Buffer snapshot);
 
-  TARN_FIELDS(roster_, directory_, outcomes_)
+  TARN_FIELDS(roster_, directory_, outcomes_, adoption_)
 
  private:
   Outcome on(const entry::Found& found);
@@ -225,6 +240,7 @@ class State {
   Roster roster_;
   Directory directory_;
   Outcomes outcomes_;
+  Adoption adoption_;  // The last that has ended them.
 };
 
 }  // namespace tarn::catalog

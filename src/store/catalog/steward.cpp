@@ -53,7 +53,7 @@ void Steward::wake() {
     self->woken_ |= self->monitor_.has_news();
     self->janitor_.tidy();
     self->freezer_.tidy();
-    self->purger_.tidy(self->monitor_.median_clock_s(), self->monitor_.is_room_needed());
+    self->purger_.tidy(self->monitor_.is_room_needed());
     self->plan();
     for (const auto& [group, replicas] : self->replica_.state().map().moves) {
       if (self->advancing_.try_emplace(group).second) self->advance(group);

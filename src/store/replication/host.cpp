@@ -7,7 +7,6 @@
 
 #include "store/replication/membership.hpp"
 #include "store/replication/replica.hpp"
-#include "store/replication/seal.hpp"
 #include "store/storage/checksum.hpp"
 #include "store/storage/log.hpp"
 
@@ -15,8 +14,6 @@ namespace tarn::replication {
 namespace {
 
 constexpr Duration kLongestTurn = std::chrono::milliseconds(20);
-// The seal in the log counts only beside this empty file, which even a full disk can remove.
-constexpr const char* kSealFile = "seal";
 
 // Whether the sender takes the receiver for a member: newly added, or its disk was emptied. Only a
 // leader's word is current, so no other brings back a replica that was dropped.
@@ -48,7 +45,6 @@ class NodeHost final : public Host {
         scheduler_(transport.scheduler()),
         factory_(std::move(factory)),
         options_(options),
-        disk_(disk),
         origin_(disk.origin()),
         log_(scheduler_, disk, options.segment_bytes, [this](GroupId id) { checkpoint(id); }) {}
 
@@ -62,25 +58,6 @@ class NodeHost final : public Host {
         });
   }
 
-  void seal(Task done) override {
-    Seal seal{runs_.all()};
-    seal.runs[self_] = run_;
-    std::vector<Task> unsent;
-    for (const auto& [group, replica] : replicas_) {
-      if (!replica->raft().may_seal()) continue;
-      seal.groups.insert(group);
-      replica->raft().hurry_update();
-      carry_out(group, unsent);
-    }
-    is_sealed_ = true;
-    if (seal.groups.empty() || !log_.health().ok()) return scheduler_.post(std::move(done));
-    save_label(
-        Label::kSeal, std::string(wire::encode_flat(seal).text()), [this, done = std::move(done)] {
-          scheduler_.offload(
-              [&disk = disk_] { std::ignore = disk.open(kSealFile, {.create = true}); }, done);
-        });
-  }
-
   void set_founding(FoundingId founding) override {
     founding_ = founding;
     // What they have said so far went unheard.
@@ -90,7 +67,9 @@ class NodeHost final : public Host {
   FoundingId founding() const override { return founding_; }
 
   void set_label(Label which, std::string label) override {
-    if (this->label(which) != label) save_label(which, std::move(label), [] {});
+    if (this->label(which) == label) return;
+    log_.append(encode_label(group_of(which), label), [] {});
+    labels_[group_of(which)] = std::move(label);
   }
 
   std::string label(Label which) const override {
@@ -266,10 +245,6 @@ class NodeHost final : public Host {
   Status load(const storage::Log::Histories& histories, Provenance provenance) {
     for (const auto& [group, history] : histories)
       if (is_label(group)) labels_[group] = label_in(history);
-    const auto seal_files = disk_.list(kSealFile);
-    if (!seal_files.ok()) return seal_files.status();
-    has_old_seal_ = !seal_files->empty();
-    const Seal seal = wire::decode<Seal>(Buffer::adopt(label(Label::kSeal))).value_or(Seal{});
     for (const auto& [group, history] : histories) {
       if (is_label(group)) continue;
       auto stored = replay(history);
@@ -287,11 +262,6 @@ class NodeHost final : public Host {
         stored->condition = std::min(stored->condition, Condition::kCopied);
       stored->is_adopted =
           stored->condition == Condition::kIntact && is_copy(*stored, Provenance::kUnknown);
-      for (const NodeId voter : stored->entries.members().voters) {
-        if (has_old_seal_ && seal.groups.contains(group) && seal.runs.contains(voter) &&
-            !histories.at(group_of(Label::kSeal)).damaged)
-          stored->seal[voter] = seal.runs.at(voter);
-      }
       auto machine = factory_(group);
       // An empty state is that of a machine that has applied nothing.
       if (const LogIndex index = stored->entries.base().index; index > 0) {
@@ -315,10 +285,7 @@ class NodeHost final : public Host {
     }
     net::receive<Bundle>(
         transport_, lifetime_.guard([this](const net::Caller& caller, Bundle bundle) {
-          if (caller.role != net::Caller::Role::kNode || bundle.founding != founding_ || is_sealed_)
-            return;
-          runs_.hear(caller.address.node, bundle.run);
-          break_seal();
+          if (caller.role != net::Caller::Role::kNode || bundle.founding != founding_) return;
           if (bundle.turns_away) options_.on_turned_away();
           for (auto& [group, message] : bundle.messages) {
             receive(caller.address.node, group, std::move(message));
@@ -327,25 +294,6 @@ class NodeHost final : public Host {
     // Nodes that start together must not tick together, or their elections would keep colliding.
     tick_after(options_.tick + Duration(scheduler_.random() % options_.tick.count()));
     advance();
-  }
-
-  void save_label(Label which, std::string label, Task saved) {
-    log_.append(encode_label(group_of(which), label), std::move(saved));
-    labels_[group_of(which)] = std::move(label);
-  }
-
-  // A seal says that the node has helped no peer to resume since, so answers wait until it is gone.
-  void break_seal() {
-    if (!has_old_seal_ || std::exchange(is_breaking_seal_, true)) return;
-    set_label(Label::kSeal, {});
-    const auto removed = std::make_shared<Status>();
-    scheduler_.offload([&disk = disk_, removed] { *removed = disk.remove(kSealFile); },
-                       lifetime_.guard([this, removed] {
-                         is_breaking_seal_ = false;
-                         has_old_seal_ = !removed->ok();
-                         if (has_old_seal_) bundles_.clear();
-                         advance_soon();
-                       }));
   }
 
   void add(GroupId group, Stored stored, std::unique_ptr<StateMachine> machine) {
@@ -489,7 +437,6 @@ class NodeHost final : public Host {
   }
 
   void advance() {
-    if (is_sealed_) return;
     std::vector<Task> answers;
     const std::uint64_t records_before = records_;
     carry_out_touched(answers);
@@ -503,14 +450,13 @@ class NodeHost final : public Host {
       }
     }
     hurry_later();
-    if (!is_breaking_seal_) send_bundles();
+    send_bundles();
     for (const Task& answer : answers) answer();
   }
 
   void send_bundles() {
     for (auto& [destination, bundle] : std::exchange(bundles_, {})) {
       bundle.founding = founding_;
-      bundle.run = run_;
       const auto [node, lane] = destination;
       transport_.send({{node}, Bundle::kMethod, lane, wire::encode(bundle)});
     }
@@ -606,16 +552,11 @@ class NodeHost final : public Host {
   Scheduler& scheduler_;
   StateMachineFactory factory_;
   HostOptions options_;
-  storage::Disk& disk_;
   storage::Origin origin_;
   storage::Log log_;
 
   bool started_ = false;
   Run run_ = scheduler_.random();
-  LatestRuns runs_;
-  bool has_old_seal_ = false;
-  bool is_breaking_seal_ = false;
-  bool is_sealed_ = false;
   FoundingId founding_{};
   std::map<GroupId, std::string> labels_;
   std::set<GroupId> saved_;

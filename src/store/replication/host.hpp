@@ -26,7 +26,7 @@ inline constexpr std::size_t kMaxEntryBytes = std::size_t{32} << 20;
 enum class Label : std::uint32_t {
   kMark = 0xfffffffe,
   kMap = 0xfffffffd,
-  kSeal = 0xfffffffc,
+  kSeal = 0xfffffffc,  // Only release 0.5.0 wrote it, and nothing reads it.
   kLeases = 0xfffffffb
 };
 
@@ -215,10 +215,6 @@ class Host {
   virtual void start(Provenance provenance, Done<> done) = 0;
   void start(Done<> done) { start(Provenance::kUnknown, std::move(done)); }
 
-  // Ends all part in the groups, and logs that. `done` is called once that is saved, or at once if
-  // it can't be. The node should then exit.
-  virtual void seal(Task done) = 0;
-
   // Says which founding of the cluster the log belongs to. Only hosts with the same hear each
   // other.
   virtual void set_founding(FoundingId founding) = 0;
@@ -321,8 +317,7 @@ class Host {
   virtual bool drop(GroupId group, const std::vector<NodeId>& successors) = 0;
 };
 
-// Serves methods 100 to 199, and names its files "log.*" and "seal". `transport` and `disk`
-// outlive the host.
+// Serves methods 100 to 199, and names its files "log.*". `transport` and `disk` outlive the host.
 std::unique_ptr<Host> make_host(NodeId self, net::Transport& transport, storage::Disk& disk,
                                 StateMachineFactory factory, HostOptions options = {});
 

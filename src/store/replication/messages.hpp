@@ -16,8 +16,7 @@ using Round = std::uint64_t;        // Ties a reply to requests sent at or after
 using Incarnation = std::uint64_t;  // Random. Names one replica from its start to its crash.
 using Stamp = std::uint64_t;        // A replica's changes whenever it learns that a peer restarted.
 using Run = std::uint64_t;          // Random. Names one node from its start to its end.
-using Runs = std::map<NodeId, Run>;
-using Sign = std::uint64_t;  // Random. Names one discovery of a rollback, and 0 none.
+using Sign = std::uint64_t;         // Random. Names one discovery of a rollback, and 0 none.
 // In place of a sign, which is odd: the loss has been accepted, and so has cast its doubt already.
 inline constexpr Sign kWrittenOff = 2;
 
@@ -177,9 +176,8 @@ struct Report {
   Excerpt log;
   bool contradicts = false;  // The asker's log, as the query showed it.
   Sign proof = 0;            // See Raft::is_proof.
-  Runs seal;                 // Of its voters, if its node last stopped in order. See seal.hpp.
   bool lacks_data = false;   // That the asker may hold, as its log is from before a loss.
-  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, proof, seal,
+  TARN_FIELDS(asker, reporter, condition, last, members, dropped, log, contradicts, proof,
               lacks_data)
 };
 
@@ -212,9 +210,8 @@ struct Bundle {
   static constexpr net::Method kMethod = 100;
   FoundingId founding{};
   std::vector<std::pair<GroupId, Message>> messages;
-  Run run = 0;              // The sender's.
   bool turns_away = false;  // It has ignored a message. See HostOptions::may_meet.
-  TARN_FIELDS(founding, messages, run, turns_away)
+  TARN_FIELDS(founding, messages, turns_away)
 };
 
 }  // namespace tarn::replication

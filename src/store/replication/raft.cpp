@@ -20,7 +20,6 @@ Raft::Raft(NodeId self, const HostOptions& options, std::uint64_t seed, Stored s
       needs_checkpoint_(stored.needs_checkpoint),
       proof_(stored.proof),
       next_sign_(stored.run),
-      seal_(std::move(stored.seal)),
       recovery_(Recovery{.survey = Survey(stored.is_adopted),
                          .is_of_copy = condition_ == Condition::kCopied}) {
   local_.saved = written_;

@@ -93,8 +93,6 @@ class Raft {
   bool caught_up() const { return !recovery_; }
   // Whether its log, or the best that it has heard of since it started, has that node as a member.
   bool knows(NodeId node) const;
-  // Whether it is known to hold all that it has promised.
-  bool may_seal() const { return !recovery_ || recovery_->survey.do_seals_vouch_for(local_.self); }
   // Whether some voter has shown that its log is of another history,
   bool is_disputed() const;
   // and whether most have.
@@ -293,7 +291,6 @@ class Raft {
   Sign undone_loss_ = 0;  // Set once a log that was written off has resumed with no loss accepted.
   // Replicas that start together find the same rollback, which must cast its doubt only once.
   Sign next_sign_;
-  Runs seal_;  // Until a peer starts that may have been part of the resumed group.
   std::optional<Recovery> recovery_;
   std::map<NodeId, Restart> restarted_;
   // The strangers that would lead it, each with the incarnation whose log agrees with its own, or

@@ -22,8 +22,7 @@ Report Raft::report(Incarnation asker) const {
           std::max(tombstone_ ? tombstone_->last : Position{}, latest_of_strangers()),
           {.commit = entries.position(local_.commit)},
           false,
-          proof_,
-          seal_};
+          proof_};
 }
 
 // Until an epoch records an accepted loss, the damage is the only sign of it.
@@ -88,11 +87,8 @@ void Raft::ask_for_report(NodeId node) {
 
 void Raft::note_incarnation(NodeId node, Incarnation incarnation) {
   const auto [known, added] = incarnations_.try_emplace(node, incarnation);
-  const Incarnation before = std::exchange(known->second, incarnation);
-  if (!added && before == incarnation) return;
+  if (!added && std::exchange(known->second, incarnation) == incarnation) return;
   ++stamp_;
-  // A seal speaks only of the time before its group next resumes. 0 is a node with no replica.
-  if (added ? !recovery_ : before != 0) seal_.clear();
   if (!contains(local_.entries.members().voters, node)) return;
   ticks_since_voter_started_ = 0;
   if (recovery_) return;
@@ -121,7 +117,6 @@ void Raft::on(NodeId from, const Unheard& unheard) {
 void Raft::recover_again(NodeId peer) {
   incarnation_ = incarnation_ * random_() + random_();
   restarted_.clear();
-  seal_.clear();
   if (is_stored_whole_) condition_at_start_ = Condition::kIntact;
   stamp_ = next_sign_ = incarnation_;
   introduced_to_.clear();

@@ -92,7 +92,6 @@ struct Stored {
   bool is_adopted = false;  // It is from a backup, and has not caught up since.
   Sign proof = 0;           // As in Update.
   Run run = 0;              // In which it starts.
-  Runs seal;                // As in Report.
 };
 
 // Fails with kDenied if a record has an unknown version.

@@ -94,24 +94,6 @@ bool Survey::all_have_reported() const {
          std::ranges::all_of(voters, [this](NodeId voter) { return heard_from(voter); });
 }
 
-bool Survey::has_agreeing_seal(NodeId voter) const {
-  const auto is_sealed = [this](NodeId node) {
-    return at_least(node, Condition::kIntact) && report_of(node)->seal.contains(node);
-  };
-  const auto is_named = [&](NodeId other) {
-    const Runs& seal = report_of(voter)->seal;
-    return !is_sealed(other) ||
-           (seal.contains(other) && seal.at(other) == report_of(other)->seal.at(other));
-  };
-  return is_sealed(voter) && std::ranges::all_of(members().voters, is_named);
-}
-
-// None of them can have caught up again without a report from another, whose seal would then be
-// gone or name that later run. So none was rolled back, unless all were.
-bool Survey::are_most_sealed() const {
-  return most_voters(members(), [this](NodeId voter) { return has_agreeing_seal(voter); });
-}
-
 bool Survey::are_all_waiting() const {
   return all_have_reported() && std::ranges::all_of(members().voters, [this](NodeId voter) {
            return answers_.at(voter).ticks <= 1 && !at_least(voter, Condition::kTrusted);
@@ -137,7 +119,7 @@ bool Survey::best_of_all_suffices(bool is_vouched_for) const {
 
 std::optional<Survey::Verdict> Survey::verdict() const {
   const std::optional<Position> floor = trusted_floor();
-  const bool after_loss = !floor && !best_of_all_suffices(is_vouched_for_ || are_most_sealed());
+  const bool after_loss = !floor && !best_of_all_suffices(is_vouched_for_);
   const bool is_expected = expected_voters_.empty() || members().voters == expected_voters_;
   if (after_loss && !(accepts_loss_ && is_expected && all_have_reported())) return std::nullopt;
   const Report& best = best_report();

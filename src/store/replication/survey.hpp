@@ -53,9 +53,6 @@ class Survey {
 
   // Whether every voter has just reported, and none has caught up.
   bool are_all_waiting() const;
-  bool do_seals_vouch_for(NodeId voter) const {
-    return has_agreeing_seal(voter) && are_most_sealed();
-  }
   // Whether vouch() would give a verdict.
   bool would_vouching_suffice() const { return best_of_all_suffices(true); }
 
@@ -74,8 +71,6 @@ class Survey {
   bool at_least(NodeId node, Condition condition) const;
   std::optional<Position> trusted_floor() const;
   bool all_have_reported() const;
-  bool has_agreeing_seal(NodeId voter) const;
-  bool are_most_sealed() const;
   bool best_of_all_suffices(bool is_vouched_for) const;
 
   std::map<NodeId, Answer> answers_;

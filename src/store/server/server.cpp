@@ -209,8 +209,6 @@ void Server::start(Done<> done) {
       });
 }
 
-void Server::seal(Task done) { parts_->host->seal(std::move(done)); }
-
 const catalog::ClusterMap& Server::map() const { return parts_->catalog.map(); }
 
 Status Server::check_key(const std::string& user, std::uint32_t generation) {

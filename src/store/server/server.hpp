@@ -44,9 +44,6 @@ class Server {
   // exit.
   void start(Done<> done);
 
-  // See replication::Host::seal. Only once start() has succeeded.
-  void seal(Task done);
-
   // The newest map that this node has heard of. See also catalog::ServiceOptions::on_map.
   const catalog::ClusterMap& map() const;
   // Whether a client's key is valid: see catalog::Rights.

@@ -1,9 +1,7 @@
 """One disk is rolled back and another emptied, while the third node has been down. A read gives the saved value or an error.
 
-No design can tell this from a disk that is replaced in a stopped cluster. See journal/seals.md.
+Its disks hold the same bytes as when one is replaced in a stopped cluster, so both must wait for the operator.
 """
-
-# Open bug: expected to fail.
 
 from _nodes import client, prepare, roll_back, settle, start, status, until, vouch
 from rig import Cluster, must, verdict
