@@ -9,10 +9,10 @@
 #include "placement/links.hpp"
 #include "store/client/client.hpp"
 #include "worker/idle_poll.hpp"
+#include "worker/job.hpp"
 #include "worker/launch/loaded_state.hpp"
 #include "worker/launch/prefetch.hpp"
 #include "worker/pace.hpp"
-#include "worker/protocol.hpp"
 #include "worker/workspace/block_cache.hpp"
 
 namespace tarn::worker {

@@ -1,16 +1,12 @@
 // What running a launch came to, on one thread, on one worker or on all.
 #pragma once
 
-#include <set>
 #include <vector>
 
-#include "process_state/ambient/made_time.hpp"
-#include "process_state/ambient/used_files.hpp"
-#include "worker/diagnostics/output.hpp"
+#include "worker/array_effects.hpp"
 #include "worker/job.hpp"
-#include "worker/math_error.hpp"
+#include "worker/process_effects.hpp"
 #include "worker/traffic.hpp"
-#include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
 
@@ -23,15 +19,7 @@ struct Partial {
   TARN_FIELDS(first_chunk, chunks, bytes)
 };
 
-// One worker's part of a serial loop. See segments.hpp.
-struct Segment {
-  Index first = 0;
-  std::uint64_t entry = 0;  // Fingerprints of the bodies' state.
-  std::uint64_t exit = 0;
-  TARN_FIELDS(first, entry, exit)
-};
-
-struct Outcome {
+struct Outcome : ArrayEffects, ProcessEffects {
   // Not ok if the launch was given up, and is to be run again in another workspace.
   Status status;
   std::optional<NodeId> suspect;  // The node that failed to answer.
@@ -39,35 +27,25 @@ struct Outcome {
   bool needs_new_workers = false;
   bool has_spilled = false;
 
-  std::optional<Failure> failure;  // The lowest iteration's.
-  bool is_cut_short = false;       // Unless so: lower iterations may not have ended.
-  std::optional<Overrun> overrun;  // The lowest.
-  std::vector<Partial> partials;   // For a single call, its result.
-  blocks::BlockSets read;
-  blocks::BlockSets overwritten;  // In full.
-  std::set<GroupId> groups_written;
-  std::set<ArrayId> arrays_written;
+  std::optional<Failure> failure;           // The lowest iteration's.
+  bool is_cut_short = false;                // Unless so: lower iterations may not have ended.
+  std::optional<Overrun> overrun;           // The lowest.
+  std::vector<Partial> partials;            // For a single call, its result.
   std::map<std::string, SiteReport> sites;  // By file, line and size class.
   Traffic traffic;
-  Buffer statics;  // What bodies wrote to static variables, for the caller.
-  std::optional<ambient::ThreadState> thread;  // As a serial launch has left it.
-  MathError math_error;                        // The latest.
-  ambient::MadeTime made_time;
-  int raised_flags = 0;  // By a parallel launch, if the program may read them without a call.
-  std::vector<Segment> segments;
-  diagnostics::Output output;
-  ambient::UsedFiles files;
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::Census census;
-  TARN_FIELDS(status, suspect, needed, needs_new_workers, has_spilled, failure, is_cut_short,
-              overrun, partials, read, overwritten, groups_written, arrays_written, sites, traffic,
-              statics, thread, math_error, made_time, raised_flags, segments, output, files, census)
+  TARN_FIELDS(arrays(), process(), status, suspect, needed, needs_new_workers, has_spilled, failure,
+              is_cut_short, overrun, partials, sites, traffic, census)
+
+  ArrayEffects& arrays() { return *this; }
+  const ArrayEffects& arrays() const { return *this; }
+  ProcessEffects& process() { return *this; }
+  const ProcessEffects& process() const { return *this; }
 
   void add(Outcome other);
   // For a launch that comes after those so far, as a stencil's next pass does.
   void append(Outcome later);
 };
-
-void add_to(blocks::BlockSets& sets, const blocks::BlockSets& more);
 
 }  // namespace tarn::worker

@@ -2,7 +2,7 @@
 // their number in bytes. The lists are regular, and their differences compress to almost nothing.
 #pragma once
 
-#include "worker/protocol.hpp"
+#include "worker/protocol/launches.hpp"
 
 namespace tarn::worker {
 

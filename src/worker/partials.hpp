@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
 
 namespace tarn::worker {
 

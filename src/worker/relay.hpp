@@ -2,7 +2,7 @@
 #pragma once
 
 #include "worker/host.hpp"
-#include "worker/protocol.hpp"
+#include "worker/protocol/launches.hpp"
 
 namespace tarn::worker {
 

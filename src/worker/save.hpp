@@ -4,7 +4,8 @@
 #include <memory>
 
 #include "worker/host.hpp"
-#include "worker/protocol.hpp"
+#include "worker/protocol/saves.hpp"
+#include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
 

@@ -1,7 +1,7 @@
 // A launch that touches a group outside its snapshot is given up, to start again on a wider one.
 #pragma once
 
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
 
 namespace tarn::worker {
 

@@ -20,7 +20,7 @@
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/team.hpp"
 #include "worker/mathematics.hpp"
-#include "worker/service.hpp"
+#include "worker/service/service.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
@@ -73,7 +73,7 @@ void keep_program_in_memory() {
         host.pace.set(message.pace);
         done(Nothing{});
       });
-  const Service service(host);
+  Service service(host);
   loop.run();
   std::_Exit(EXIT_SUCCESS);
 }

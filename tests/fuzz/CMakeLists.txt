@@ -5,12 +5,9 @@ find_package(BZip2 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp ${PROJECT_SOURCE_DIR}/src/files/zarr/*.cpp)
 foreach(name files/calendar files/netcdf/classic_length files/decoder caller/dynamic/shape
              files/encoding files/limits files/units files/labels/variable
-             files/stamps worker/protocol)
+             files/stamps)
   list(APPEND sources ${PROJECT_SOURCE_DIR}/src/${name}.cpp)
 endforeach()
-# Alone, this is linked only where it is needed.
-set_source_files_properties(${PROJECT_SOURCE_DIR}/src/worker/protocol.cpp
-                            PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 add_library(tarn_fuzz_targets STATIC ${sources} ../store/fixture.cpp)
 target_link_libraries(tarn_fuzz_targets PUBLIC tarn_server tarn_workspace tarn_net tarn_simworld
                       tarn_backup PkgConfig::compression BZip2::BZip2

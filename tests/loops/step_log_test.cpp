@@ -10,8 +10,9 @@ Operation write_to(BlockNumber block) { return {Operation::Writes{{{.slot = 1, .
 // How many of the operations each launch of a replay carries.
 std::vector<std::size_t> launches_for(const std::vector<Operation>& operations) {
   StepLog log;
-  for (const Operation& operation : operations)
-    log.append(operation, {.groups_written = {GroupId{}}}, {});
+  worker::Outcome outcome;
+  outcome.groups_written = {GroupId{}};
+  for (const Operation& operation : operations) log.append(operation, outcome, {});
   std::vector<std::size_t> counts;
   for (std::size_t position = 0, first = 0; position < log.size(); first = position) {
     const Operation replay = log.next_replay(position);

@@ -1,9 +1,10 @@
-#include "worker/service.hpp"
+#include "worker/service/service.hpp"
 
 #include <gtest/gtest.h>
 
 #include "net/event_loop.hpp"
 #include "store/catalog/protocol.hpp"
+#include "worker/read_boxes.hpp"
 
 namespace tarn::worker {
 namespace {

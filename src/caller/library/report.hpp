@@ -4,7 +4,7 @@
 #include <string>
 
 #include "node/worker_protocol.hpp"
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
 
 namespace tarn::library {
 

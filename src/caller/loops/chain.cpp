@@ -117,9 +117,9 @@ Result<std::uint64_t> Chain::read_ahead(Step& step, Slot slot, const Boxes& boxe
 bool Chain::note_read(Step& step, std::uint64_t snapshot, ArrayId array, BlockNumber block) {
   const Lock lock = runner_.lock();
   if (snapshot != footing_.number()) return false;
-  Outcome outcome;
-  outcome.read[array].add(block);
-  step.log.note(outcome);
+  worker::ArrayEffects effects;
+  effects.read[array].add(block);
+  step.log.note(effects);
   return true;
 }
 

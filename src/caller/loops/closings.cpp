@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "worker/protocol.hpp"
+#include "worker/protocol/saves.hpp"
 
 namespace tarn::loops {
 

@@ -5,7 +5,7 @@ namespace tarn::loops {
 worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis& basis,
                        const Step& step, std::uint32_t after,
                        absl::FunctionRef<void(const CallId&)> note_transaction) {
-  const worker::Outcome& effects = step.log.effects();
+  const worker::ArrayEffects& effects = step.log.effects();
   Connection& connection = *program.connection;
   const auto early = worker_group.transactions().take(step);
   std::set<GroupId> groups = effects.groups_written;

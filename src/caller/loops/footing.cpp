@@ -43,7 +43,7 @@ void Footing::widen(std::optional<GroupId> group) {
   locks_are_stale_ = true;
 }
 
-void Footing::lock_more(const worker::Outcome& effects) {
+void Footing::lock_more(const worker::ArrayEffects& effects) {
   guarded_.clear();
   locks_are_stale_ = true;
   locked_.insert(effects.arrays_written.begin(), effects.arrays_written.end());
@@ -68,7 +68,7 @@ void Footing::move_to(Basis next) {
 }
 
 // Nobody can change a locked array, so a change to one shows that the lock has lapsed.
-Status Footing::check_locks(Program& program, const worker::Outcome& effects) const {
+Status Footing::check_locks(Program& program, const worker::ArrayEffects& effects) const {
   blocks::BlockSets read = effects.read;
   std::erase_if(read, [&](const auto& entry) { return !guarded_.contains(entry.first); });
   return !read.empty() && basis_.validate(program, read).code == Code::kConflict ? lost_locks()
@@ -77,7 +77,7 @@ Status Footing::check_locks(Program& program, const worker::Outcome& effects) co
 
 // An exclusive step never conflicts, so any other program's change to what it read has a cause that
 // the user must remove.
-Status Footing::explain_conflict(Program& program, const worker::Outcome& effects,
+Status Footing::explain_conflict(Program& program, const worker::ArrayEffects& effects,
                                  bool only_reads) const {
   // A step that writes would have met this conflict anyway, when it came to be saved.
   if (!is_exclusive()) return is_lost_ && only_reads ? lost_snapshot() : conflict();

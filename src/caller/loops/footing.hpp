@@ -30,7 +30,7 @@ class Footing {
   // To that group, or else to all.
   void widen(std::optional<GroupId> group);
   // The next basis is taken under locks on all that the step has used.
-  void lock_more(const worker::Outcome& effects);
+  void lock_more(const worker::ArrayEffects& effects);
   // The next basis is taken under new locks on the same arrays.
   void lock_anew() { locks_are_stale_ = true; }
   void drop_locks();
@@ -39,9 +39,10 @@ class Footing {
   void move_to(Basis next);
 
   // The fault to report, if an exclusive array that the step has read has changed.
-  Status check_locks(Program& program, const worker::Outcome& effects) const;
+  Status check_locks(Program& program, const worker::ArrayEffects& effects) const;
   // For a step that has read something that has changed.
-  Status explain_conflict(Program& program, const worker::Outcome& effects, bool only_reads) const;
+  Status explain_conflict(Program& program, const worker::ArrayEffects& effects,
+                          bool only_reads) const;
 
  private:
   Status lost_locks() const;

@@ -11,7 +11,7 @@
 #include <set>
 
 #include "caller/loops/arrays.hpp"
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
 
 namespace tarn::loops {
 

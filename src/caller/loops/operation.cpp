@@ -1,5 +1,7 @@
 #include "caller/loops/operation.hpp"
 
+#include "worker/protocol/writes.hpp"
+
 namespace tarn::loops {
 
 std::size_t Operation::bytes() const {

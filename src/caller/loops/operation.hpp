@@ -10,7 +10,8 @@
 #include "caller/loops/kept_globals.hpp"
 #include "caller/loops/kept_writes.hpp"
 #include "caller/loops/sums.hpp"
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
+#include "worker/stencil/plan.hpp"
 
 namespace tarn::loops {
 

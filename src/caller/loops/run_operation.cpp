@@ -180,10 +180,12 @@ Outcome run_operation(WorkerGroup& workers, const Operation& operation, std::uin
     return {.status = fault(Code::kInitialises, Reason::kCannotRehearse,
                             "an iteration may be waiting for the program")};
   // A rehearsal that has got its values ends as a failure does, with nothing written.
-  if (outcome.status.code == Code::kInitialises && !outcome.statics.empty())
-    return {.failure = worker::Failure{},
-            .read = std::move(outcome.read),
-            .statics = std::move(outcome.statics)};
+  if (outcome.status.code == Code::kInitialises && !outcome.statics.empty()) {
+    Outcome rehearsed{.failure = worker::Failure{}};
+    rehearsed.read = std::move(outcome.read);
+    rehearsed.statics = std::move(outcome.statics);
+    return rehearsed;
+  }
   // Bodies have been stopped in mid-course, and other threads may have used that library.
   if (outcome.status.code == Code::kNeedsLibraries) workers.program().workers.stop();
   if (outcome.made_time.is_in_doubt && outcome.status.ok() && !outcome.failure &&

@@ -161,7 +161,7 @@ recovery::Action Runner::decide(Lock& lock, recovery::Machine& machine, const St
 }
 
 Status Runner::take_locks(Lock& lock, Step& step, Next next) {
-  const Outcome& effects = step.log.effects();
+  const worker::ArrayEffects& effects = step.log.effects();
   const Status held = recovering(lock, [&] { return footing_.check_locks(program_, effects); });
   if (!held.ok()) {
     doom_from(step, held);
@@ -254,7 +254,8 @@ Status Runner::renew_basis(Lock& lock) {
   if (!next.ok()) return next.status();
   for (const std::shared_ptr<Step>& step : std::vector(steps_.all.begin(), steps_.all.end())) {
     if (!step->fate.ok() || step->log.effects().read.empty()) continue;
-    const Outcome effects = step->log.effects();  // A copy, as the step may be rolled back.
+    // A copy, as the step may be rolled back.
+    const worker::ArrayEffects effects = step->log.effects();
     const bool only_reads = !step->rerunnable && !step->follows && step->log.empty();
     Status status =
         recovering(lock, [&] { return footing_.basis().validate(program_, effects.read); });

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
 #include "worker/stamp_files.hpp"
 
 namespace tarn::loops {

@@ -16,10 +16,8 @@ const std::vector<workspace::BlockWrites>* own_writes_of(const Operation& operat
   return writes != nullptr && !writes->more ? &writes->blocks : nullptr;
 }
 
-worker::Outcome writes_in(const worker::Outcome& outcome) {
-  return {.overwritten = outcome.overwritten,
-          .groups_written = outcome.groups_written,
-          .arrays_written = outcome.arrays_written};
+worker::ArrayEffects writes_in(const worker::ArrayEffects& effects) {
+  return {{}, effects.overwritten, effects.groups_written, effects.arrays_written};
 }
 
 }  // namespace
@@ -47,13 +45,13 @@ void StepLog::append(Operation operation, const worker::Outcome& outcome, Durati
 }
 
 // What the step has overwritten in full owes nothing to the snapshot.
-void StepLog::note(const worker::Outcome& outcome) {
-  for (const auto& [array, blocks] : outcome.read) {
+void StepLog::note(const worker::ArrayEffects& more) {
+  for (const auto& [array, blocks] : more.read) {
     const auto own = effects_.overwritten.find(array);
     effects_.read[array].add(own == effects_.overwritten.end() ? blocks
                                                                : blocks.without(own->second));
   }
-  effects_.add(writes_in(outcome));
+  effects_.add(writes_in(more));
 }
 
 void StepLog::note_all_read(const std::map<Slot, Arrays::Pointer>& arrays) {

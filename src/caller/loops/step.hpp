@@ -12,7 +12,7 @@ struct Savepoint {
   std::size_t operations = 0;
   std::size_t kept_bytes = 0;
   Duration spent{};
-  worker::Outcome written;  // StepLog::effects(), without the reads.
+  worker::ArrayEffects written;  // StepLog::effects(), without the reads.
 };
 
 // The operations that have written, and what the step has read and written in all.
@@ -23,14 +23,14 @@ class StepLog {
   std::size_t kept_bytes() const { return kept_bytes_; }
   // On its operations, and so about what a replay takes.
   Duration spent() const { return spent_; }
-  const worker::Outcome& effects() const { return effects_; }
+  const worker::ArrayEffects& effects() const { return effects_; }
 
   // Has the operation share what it can of its globals with earlier ones. This comes before its
   // bytes are counted or it is appended.
   void share_globals(Operation& operation) const;
   void append(Operation operation, const worker::Outcome& outcome, Duration spent);
-  // For an outcome whose operation is not appended.
-  void note(const worker::Outcome& outcome);
+  // For an operation that is not appended.
+  void note(const worker::ArrayEffects& more);
   void note_all_read(const std::map<Slot, Arrays::Pointer>& arrays);
   void set_reads(blocks::BlockSets read) { effects_.read = std::move(read); }
 
@@ -48,7 +48,7 @@ class StepLog {
   std::vector<Operation> operations_;
   std::size_t kept_bytes_ = 0;
   Duration spent_{};
-  worker::Outcome effects_;
+  worker::ArrayEffects effects_;
 };
 
 struct Step {

@@ -13,6 +13,7 @@
 #include "caller/loops/homes.hpp"
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
+#include "worker/protocol/launches.hpp"
 
 namespace tarn::loops {
 

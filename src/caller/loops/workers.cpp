@@ -10,6 +10,7 @@
 #include "node/program_ids.hpp"
 
 #include "process_state/globals/globals.hpp"
+#include "worker/protocol/launches.hpp"
 
 namespace tarn::loops {
 namespace {

@@ -9,7 +9,7 @@
 #include "caller/loops/demand.hpp"
 #include "caller/loops/recovery.hpp"
 #include "node/worker_protocol.hpp"
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
 
 namespace tarn::loops {
 

@@ -36,9 +36,9 @@ void Rehearsal::enter(const void* guard) {
   } else if (Result<Buffer> values = globals::written(places()); !values.ok()) {
     launch.ask_for_caller(values.status().message);
   } else {
-    Outcome outcome{.status = {Code::kInitialises},
-                    .read = launch.why_over().read,
-                    .statics = std::move(*values)};
+    Outcome outcome{.status = {Code::kInitialises}};
+    outcome.read = launch.why_over().read;
+    outcome.statics = std::move(*values);
     thread_.report_reads(outcome);
     launch.report(std::move(outcome));
   }

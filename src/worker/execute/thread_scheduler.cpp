@@ -42,8 +42,8 @@ bool ThreadScheduler::advance(bool must_wait) {
   detail::context.tables = launch_->blocks().tables();
   detail::context.in_body = true;
   detail::context.window = {};
-  const std::uint64_t epoch = launch_->work_epoch();
-  if (std::exchange(seen_epoch_, epoch) != epoch) cursor_.look_again();
+  const std::uint64_t mark = launch_->work_mark();
+  if (std::exchange(seen_mark_, mark) != mark) cursor_.look_again();
   reads_.begin_slice();
   calls_.begin_slice();
   if (fold_ended() || replies_.resume_ready()) return true;
@@ -60,7 +60,7 @@ bool ThreadScheduler::advance(bool must_wait) {
   bool sent = reads_.send_all();
   sent |= parts_.send_all();
   if (calls_.send_all() || lanes_.run_all() || sent) return true;
-  if (!must_wait) return rest_if_done(epoch);
+  if (!must_wait) return rest_if_done(mark);
   make_way();
   return false;
 }
@@ -142,8 +142,8 @@ bool ThreadScheduler::fold_ended() {
 }
 
 // Calls that it serves for other workers don't count, as their iterations keep those workers busy.
-bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
-  if (rested_at_ == epoch || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
+bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
+  if (rested_at_ == mark || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
       cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() || sweeper_.is_busy() ||
       planned_.is_busy())
     return false;
@@ -161,12 +161,12 @@ bool ThreadScheduler::rest_if_done(std::uint64_t epoch) {
   launch_->read_log().files()->look_again();
   for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
   calls_.report(outcome_);
-  if (!std::exchange(rested_at_, epoch))
+  if (!std::exchange(rested_at_, mark))
     outcome_.traffic.add({.threads = 1,
                           .round_trip_ns = model_.links().round_trip_ns(),
                           .ns_per_byte = model_.links().ns_per_byte()});
   make_way();  // Its step may be in no hurry to go on.
-  launch_->rest(epoch, std::exchange(outcome_, {}));
+  launch_->rest(mark, std::exchange(outcome_, {}));
   return true;
 }
 

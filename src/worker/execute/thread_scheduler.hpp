@@ -41,7 +41,7 @@ class ThreadScheduler {
   bool advance(bool must_wait);
   Duration& leeway_had() { return leeway_had_; }
   bool has_loop_to_run() const {
-    return launch_->pieces() != nullptr && rested_at_ != launch_->work_epoch();
+    return launch_->pieces() != nullptr && rested_at_ != launch_->work_mark();
   }
   // A function that any thread may call in order to run `task` here.
   Task later(std::function<void(ThreadScheduler&)> task) {
@@ -90,7 +90,7 @@ class ThreadScheduler {
   bool start_tile();
   bool fold_ended();
   void make_way();
-  bool rest_if_done(std::uint64_t epoch);
+  bool rest_if_done(std::uint64_t mark);
 
   [[gnu::tls_model("initial-exec")]] static constinit inline thread_local ThreadScheduler* running =
       nullptr;
@@ -98,7 +98,7 @@ class ThreadScheduler {
   Executor& executor_;
   const std::shared_ptr<Launch> launch_;
   Outcome outcome_;
-  std::uint64_t seen_epoch_ = 0;
+  std::uint64_t seen_mark_ = 0;
   std::optional<std::uint64_t> rested_at_;
   Duration leeway_had_{};
 

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/scheduler.hpp"
-#include "worker/protocol.hpp"
+#include "worker/job.hpp"
 
 namespace tarn::worker {
 

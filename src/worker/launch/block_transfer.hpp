@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "worker/peer_protocol.hpp"
+#include "worker/protocol/reads.hpp"
 
 namespace tarn::worker {
 

@@ -5,7 +5,9 @@
 
 #include "placement/links.hpp"
 #include "worker/once.hpp"
-#include "worker/peer_protocol.hpp"
+#include "worker/protocol/parcels.hpp"
+#include "worker/protocol/silence.hpp"
+#include "worker/protocol/writes.hpp"
 
 namespace tarn::worker {
 

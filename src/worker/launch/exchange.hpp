@@ -11,7 +11,7 @@
 #include "worker/exchange/routes.hpp"
 #include "worker/launch/value_groups.hpp"
 #include "worker/once.hpp"
-#include "worker/peer_protocol.hpp"
+#include "worker/outcome.hpp"
 
 namespace tarn::worker {
 

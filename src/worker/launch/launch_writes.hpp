@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "worker/outcome.hpp"
+#include "worker/protocol/saves.hpp"
 #include "worker/workspace/slice_writes.hpp"
 
 namespace tarn::worker {

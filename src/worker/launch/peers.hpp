@@ -8,7 +8,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "worker/peer_protocol.hpp"
+#include "worker/protocol/calls.hpp"
+#include "worker/protocol/launches.hpp"
 
 namespace tarn::worker {
 

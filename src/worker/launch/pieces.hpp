@@ -8,7 +8,8 @@
 #include <optional>
 #include <vector>
 
-#include "worker/peer_protocol.hpp"
+#include "placement/home_table.hpp"
+#include "worker/protocol/parcels.hpp"
 
 namespace tarn::worker {
 

@@ -11,7 +11,8 @@
 #include <span>
 #include <vector>
 
-#include "worker/peer_protocol.hpp"
+#include "worker/outcome.hpp"
+#include "worker/protocol/launch_ref.hpp"
 
 namespace tarn::worker {
 

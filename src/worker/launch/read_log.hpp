@@ -10,7 +10,7 @@
 #include <deque>
 #include <mutex>
 
-#include "worker/peer_protocol.hpp"
+#include "worker/protocol/calls.hpp"
 
 namespace tarn::worker {
 

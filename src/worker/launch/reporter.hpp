@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "worker/protocol.hpp"
+#include "worker/outcome.hpp"
 
 namespace tarn::worker {
 

@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "worker/peer_protocol.hpp"
+#include "worker/protocol/launches.hpp"
 #include "worker/stencil/wave.hpp"
 
 namespace tarn::worker {

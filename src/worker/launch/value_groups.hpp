@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "worker/exchange/records.hpp"
-#include "worker/peer_protocol.hpp"
+#include "worker/job.hpp"
 
 namespace tarn::worker {
 

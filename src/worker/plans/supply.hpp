@@ -7,6 +7,7 @@
 #include <map>
 
 #include "worker/plans/piece_plan.hpp"
+#include "worker/protocol/reads.hpp"
 
 namespace tarn::worker {
 

@@ -1,4 +1,4 @@
-#include "worker/protocol.hpp"
+#include "worker/protocol/writes.hpp"
 
 #include "worker/stray.hpp"
 

@@ -1,4 +1,4 @@
-#include "worker/peer_protocol.hpp"
+#include "worker/protocol/reads.hpp"
 
 namespace tarn::worker {
 

@@ -1,9 +1,10 @@
-// What a launch's workers say to each other.
+// How a launch's workers read each other's blocks.
 #pragma once
 
 #include "net/traffic.hpp"
-#include "worker/exchange/router.hpp"
-#include "worker/protocol.hpp"
+#include "worker/job.hpp"
+#include "worker/protocol/launch_ref.hpp"
+#include "worker/workspace/array.hpp"
 
 namespace tarn::worker {
 
@@ -105,60 +106,6 @@ struct FetchHalo : FetchBlock {
 };
 static_assert(net::kind_of(FetchBlock::kMethod) == net::TrafficKind::kBlockCopies &&
               net::kind_of(FetchHalo::kMethod) == net::TrafficKind::kHalos);
-
-// Shipped `on` calls of one kernel and size class, in the form that call_records.hpp gives.
-struct RunCalls {
-  static constexpr net::Method kMethod = 603;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  // How much of a worker's ReadLog has been received.
-  struct LogMark {
-    NodeId node{};
-    std::uint64_t length = 0;
-    std::uint64_t files = 0;
-    TARN_FIELDS(node, length, files)
-  };
-  LaunchRef launch;
-  NodeId caller{};
-  CodeAddress kernel;
-  std::uint32_t count = 0;
-  Buffer records;
-  LogMark known;
-  TARN_FIELDS(launch, caller, kernel, count, records, known)
-  struct Reply {
-    Load load;
-    float body_ns = 0;  // The latest estimates, or less than 0 if there are none.
-    float reads = 0;
-    std::vector<std::uint32_t> offsets;  // Of each call's record.
-    Buffer records;
-    std::vector<workspace::BlockKey> read;  // The rest of the log.
-    std::vector<ambient::UsedFile> files;
-    LogMark known;
-    diagnostics::Output output;       // Its worker may have answered the caller already.
-    ambient::MadeTime made_time;      // Likewise.
-    std::optional<Outcome> given_up;  // Set instead of the rest.
-    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, made_time,
-                given_up)
-  };
-};
-
-// Iterations in a block, or an ordered reduction's chunk.
-struct PieceRef {
-  std::uint64_t block_or_chunk = 0;
-  Index begin = 0;
-  Index count = 0;
-  TARN_FIELDS(block_or_chunk, begin, count)
-};
-
-// The reply comes once all its parcels have been taken in where they are going.
-struct SendBundle {
-  static constexpr net::Method kMethod = 650;
-  static constexpr net::Lane kLane = net::Lane::kBulk;
-  LaunchRef launch;
-  std::uint64_t id = 0;  // Random, so that a duplicate is known.
-  exchange::Bundle bundle;
-  TARN_FIELDS(launch, id, bundle)
-  using Reply = Nothing;
-};
 
 // The same number on every worker.
 inline std::uint64_t key_of(const workspace::OpenArray& array, BlockNumber block) {

@@ -1,0 +1,44 @@
+// How a launch's workers ship single calls to each other.
+#pragma once
+
+#include "worker/outcome.hpp"
+#include "worker/protocol/reads.hpp"
+
+namespace tarn::worker {
+
+// Shipped `on` calls of one kernel and size class, in the form that call_records.hpp gives.
+struct RunCalls {
+  static constexpr net::Method kMethod = 603;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  // How much of a worker's ReadLog has been received.
+  struct LogMark {
+    NodeId node{};
+    std::uint64_t length = 0;
+    std::uint64_t files = 0;
+    TARN_FIELDS(node, length, files)
+  };
+  LaunchRef launch;
+  NodeId caller{};
+  CodeAddress kernel;
+  std::uint32_t count = 0;
+  Buffer records;
+  LogMark known;
+  TARN_FIELDS(launch, caller, kernel, count, records, known)
+  struct Reply {
+    Load load;
+    float body_ns = 0;  // The latest estimates, or less than 0 if there are none.
+    float reads = 0;
+    std::vector<std::uint32_t> offsets;  // Of each call's record.
+    Buffer records;
+    std::vector<workspace::BlockKey> read;  // The rest of the log.
+    std::vector<ambient::UsedFile> files;
+    LogMark known;
+    diagnostics::Output output;       // Its worker may have answered the caller already.
+    ambient::MadeTime made_time;      // Likewise.
+    std::optional<Outcome> given_up;  // Set instead of the rest.
+    TARN_FIELDS(load, body_ns, reads, offsets, records, read, files, known, output, made_time,
+                given_up)
+  };
+};
+
+}  // namespace tarn::worker

@@ -1,0 +1,29 @@
+// How a launch's workers send each other records, writes and pieces.
+#pragma once
+
+#include "worker/exchange/router.hpp"
+#include "worker/job.hpp"
+#include "worker/protocol/launch_ref.hpp"
+
+namespace tarn::worker {
+
+// Iterations in a block, or an ordered reduction's chunk.
+struct PieceRef {
+  std::uint64_t block_or_chunk = 0;
+  Index begin = 0;
+  Index count = 0;
+  TARN_FIELDS(block_or_chunk, begin, count)
+};
+
+// The reply comes once all its parcels have been taken in where they are going.
+struct SendBundle {
+  static constexpr net::Method kMethod = 650;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  LaunchRef launch;
+  std::uint64_t id = 0;  // Random, so that a duplicate is known.
+  exchange::Bundle bundle;
+  TARN_FIELDS(launch, id, bundle)
+  using Reply = Nothing;
+};
+
+}  // namespace tarn::worker

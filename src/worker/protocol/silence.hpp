@@ -1,0 +1,30 @@
+// What the caller asks and tells workers about one that has fallen silent.
+#pragma once
+
+#include "worker/protocol/launch_ref.hpp"
+
+namespace tarn::worker {
+
+// What this worker knows of a node that the caller finds silent.
+struct AskAbout {
+  static constexpr net::Method kMethod = 622;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef launch;
+  NodeId node{};
+  std::int64_t lately_ns = 0;
+  TARN_FIELDS(launch, node, lately_ns)
+  struct Reply {
+    bool can_spare = false;  // The launch could go on with a stand-in for it.
+    bool heard = false;      // A request or a reply has come from it lately.
+    TARN_FIELDS(can_spare, heard)
+  };
+};
+
+// A worker that is home to a silent one's groups from now on, and runs its pieces. See peers.hpp.
+struct StandIn {
+  NodeId silent{};
+  NodeId node{};
+  TARN_FIELDS(silent, node)
+};
+
+}  // namespace tarn::worker

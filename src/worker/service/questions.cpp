@@ -1,0 +1,46 @@
+// Answers what the caller and the node ask about this worker. None of it changes anything.
+#include "node/worker_protocol.hpp"
+#include "worker/reach.hpp"
+#include "worker/service/service.hpp"
+#include "worker/stamp_files.hpp"
+
+namespace tarn::worker {
+namespace {
+
+// The launch may not have come yet, if the silent node was to relay it.
+AskAbout::Reply tell_about(Service& service, const AskAbout& request) {
+  const Time lately = service.host().loop.now() - Duration(request.lately_ns);
+  const OpenWorkspace* open = service.workspaces().find(request.launch);
+  Launch* launch = open == nullptr ? nullptr : open->find(request.launch).get();
+  if (launch == nullptr) return {.can_spare = true};
+  return {!launch->is_over() && launch->peers().can_spare(request.node),
+          launch->peers().heard_at(request.node) > lately};
+}
+
+}  // namespace
+
+void serve_questions(Service& service) {
+  Host& host = service.host();
+  const auto& open = service.workspaces().all();
+  service.serve<node::HasWork>([&open](node::HasWork, auto done) { done(!open.empty()); });
+  service.serve<GetProgress>([&open](GetProgress, auto done) {
+    if (open.empty() || open.rbegin()->second.launches.empty())
+      return done(std::optional<double>());
+    done(open.rbegin()->second.launches.back()->progress());
+  });
+  service.serve<AskAbout>(
+      [&service](const AskAbout& request, auto done) { done(tell_about(service, request)); });
+  service.serve<WhoAnswers>(std::bind_front(find_who_answers, std::ref(host.transport)));
+  service.serve<StampFiles>([&host](StampFiles request, auto done) {
+    const auto files = std::make_shared<StampFiles::Reply>();
+    host.loop.offload([files, request = std::move(request)] { *files = request.answer(); },
+                      [files, done = std::move(done)] { done(std::move(*files)); });
+  });
+  service.serve<IsDiskFull>([&host](IsDiskFull, auto done) {
+    const auto is_full = std::make_shared<bool>();
+    host.loop.offload([&host, is_full] { *is_full = host.cache.pager().has_no_room_to_spill(); },
+                      [is_full, done = std::move(done)] { done(*is_full); });
+  });
+}
+
+}  // namespace tarn::worker

@@ -1,0 +1,106 @@
+#include "worker/service/workspaces.hpp"
+
+namespace tarn::worker {
+namespace {
+
+constexpr auto kLongestWaitForLaunch = std::chrono::seconds(10);
+constexpr auto kLongestSpin = std::chrono::seconds(4);
+
+}  // namespace
+
+Status no_longer_here() {
+  return fault(Code::kBusy, "a worker no longer has the loop that it was asked about");
+}
+
+std::shared_ptr<Launch> OpenWorkspace::find(LaunchRef ref) const {
+  const auto found = std::ranges::find(launches, ref, &Launch::ref);
+  return found == launches.end() ? nullptr : *found;
+}
+
+OpenWorkspace* OpenWorkspaces::open(std::uint64_t workspace) {
+  return closed_.contains(workspace) ? nullptr : &open_[workspace];
+}
+
+bool OpenWorkspaces::brief(OpenWorkspace& open, StartLaunch& message) {
+  if (std::optional<Briefing> briefing = std::exchange(message.briefing, std::nullopt)) {
+    if (!open.workspace) {
+      open.workspace = make_workspace(std::move(*briefing));
+    } else if (briefing->homes.epoch > open.workspace->homes().epoch) {
+      open.workspace->set_homes(std::move(briefing->homes));
+    }
+  }
+  return open.workspace && open.workspace->homes().epoch == message.epoch;
+}
+
+OpenWorkspace* OpenWorkspaces::find(LaunchRef ref) {
+  const auto open = open_.find(ref.workspace);
+  if (open == open_.end() || !open->second.workspace || open->second.is_stale(ref)) return nullptr;
+  return &open->second;
+}
+
+void OpenWorkspaces::await_launch(LaunchRef ref, WithLaunch then) {
+  const auto open = open_.find(ref.workspace);
+  if (open != open_.end()) {
+    if (open->second.has_passed(ref)) return then(no_longer_here());
+    if (const std::shared_ptr<Launch> launch = open->second.find(ref)) return then(launch);
+  }
+  if (closed_.contains(ref.workspace)) return then(no_longer_here());
+  auto& waiting = early_[ref];
+  waiting.push_back(std::move(then));
+  if (waiting.size() > 1) return;
+  host_.loop.after(kLongestWaitForLaunch, [this, ref] {
+    auto late = early_.extract(ref);
+    for (std::size_t k = 0; late && k < late.mapped().size(); ++k)
+      late.mapped()[k](no_longer_here());
+  });
+}
+
+void OpenWorkspaces::release_early(LaunchRef ref) {
+  auto waiting = early_.extract(ref);
+  for (std::size_t k = 0; waiting && k < waiting.mapped().size(); ++k)
+    await_launch(ref, std::move(waiting.mapped()[k]));
+}
+
+// Launches and saves share it, and the last of them may end on any thread.
+std::shared_ptr<workspace::Workspace> OpenWorkspaces::make_workspace(Briefing briefing) {
+  const std::uint64_t id = briefing.spec.id;
+  unfreed_.try_emplace(id);
+  return {
+      new workspace::Workspace(std::move(briefing.spec), std::move(briefing.homes), host_.cache),
+      [this, id](const workspace::Workspace* unused) {
+        delete unused;
+        host_.loop.post([this, id] {
+          const auto freed = unfreed_.extract(id);
+          for (const Done<>& done : freed.mapped()) done(Nothing{});
+        });
+      }};
+}
+
+void OpenWorkspaces::close(std::uint64_t workspace, Done<> done) {
+  const auto unfreed = unfreed_.find(workspace);
+  unfreed == unfreed_.end() ? done(Nothing{}) : unfreed->second.push_back(std::move(done));
+  closed_.add(workspace);
+  const auto open = open_.extract(workspace);
+  if (!open) return;
+  for (auto next = early_.lower_bound({workspace});
+       next != early_.end() && next->first.workspace == workspace;)
+    release_early((next++)->first);
+  for (const auto& launch : open.mapped().launches) {
+    launch->give_up(no_longer_here());
+    if (launch->message().members > 1 && !launch->is_idle()) watch_for_spinning(launch);
+  }
+}
+
+// A convoy's body may have read what is out of date, and never end. The next try would wait for its
+// thread, and only a new worker gives that back.
+void OpenWorkspaces::watch_for_spinning(std::weak_ptr<Launch> given_up) {
+  host_.loop.after(Overrun::kBetweenLooks, [this, given_up = std::move(given_up)] {
+    const std::shared_ptr<Launch> launch = given_up.lock();
+    if (!launch) return;
+    const std::optional<Overrun> overrun = host_.find_overrun(*launch);
+    if (overrun && Duration(overrun->ns) > kLongestSpin) std::_Exit(EXIT_FAILURE);
+    watch_for_spinning(given_up);
+  });
+}
+
+}  // namespace tarn::worker

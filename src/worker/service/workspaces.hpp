@@ -1,0 +1,67 @@
+// A worker's open workspaces, and the launch that each request refers to.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "worker/launch/launch.hpp"
+#include "worker/once.hpp"
+
+namespace tarn::worker {
+
+// The answer to a request that is stale, or whose launch or workspace has ended.
+Status no_longer_here();
+
+struct OpenWorkspace {
+  std::shared_ptr<workspace::Workspace> workspace;  // Null until it has been briefed.
+  // Those of the latest turn that have come, and of the turn before while others may come.
+  std::vector<std::shared_ptr<Launch>> launches;
+  std::vector<std::shared_ptr<Launch>> previous;
+  Once<SaveStep::Reply> saves;
+
+  // Whether homes have moved between the request's being addressed and the latest launch.
+  bool is_stale(LaunchRef ref) const {
+    return !launches.empty() && launches.front()->ref().epoch > ref.epoch;
+  }
+  bool has_passed(LaunchRef ref) const {
+    return is_stale(ref) || (!launches.empty() && launches.front()->ref().number > ref.number);
+  }
+  std::shared_ptr<Launch> find(LaunchRef ref) const;
+};
+
+// It lives on the loop's thread.
+class OpenWorkspaces {
+ public:
+  using WithLaunch = Done<std::shared_ptr<Launch>>;
+
+  explicit OpenWorkspaces(Host& host) : host_(host) {}
+
+  const std::map<std::uint64_t, OpenWorkspace>& all() const { return open_; }
+  // Null if it has been closed.
+  OpenWorkspace* open(std::uint64_t workspace);
+  // Takes the message's briefing. False unless the workspace then has the homes of its epoch.
+  bool brief(OpenWorkspace& open, StartLaunch& message);
+  // Null unless it has been briefed, and the request is not stale.
+  OpenWorkspace* find(LaunchRef ref);
+
+  // Another worker's request may arrive before the launch itself does, and then waits for that.
+  void await_launch(LaunchRef ref, WithLaunch then);
+  void release_early(LaunchRef ref);
+
+  // `done` is called once its memory and disk are free.
+  void close(std::uint64_t workspace, Done<> done);
+
+ private:
+  std::shared_ptr<workspace::Workspace> make_workspace(Briefing briefing);
+  void watch_for_spinning(std::weak_ptr<Launch> given_up);
+
+  Host& host_;
+  std::map<std::uint64_t, OpenWorkspace> open_;
+  RangeSet closed_;
+  // Workspaces that have not been freed yet, each with the requests to close it.
+  std::map<std::uint64_t, std::vector<Done<>>> unfreed_;
+  std::map<LaunchRef, std::vector<WithLaunch>> early_;
+};
+
+}  // namespace tarn::worker
