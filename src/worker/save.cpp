@@ -201,6 +201,8 @@ class Save : public std::enable_shared_from_this<Save> {
     const workspace::OpenArray& array = *workspace_->array(block.key.first);
     const BlockNumber number = block.key.second;
     const GroupId group = array.layout.group_of(number);
+    // Otherwise two workers might each save a part of the block's writes.
+    TARN_CHECK(homes_.home_of(array.layout, number) == host_.self.node);
     if (block.uses_old) reply_.depends_on[array.spec.id].add(number);
     blocks::ArrayWrites& writes =
         writes_[group]

@@ -197,6 +197,7 @@ Status Chain::save(Step& step) {
   if (!status.ok()) runner_.doom_from(step, status);
   if (const CallId committed = std::exchange(saving_, {}); status.ok() && committed != CallId{})
     footing_.basis().own.push_back(committed);
+  TARN_CHECK(steps_.all.front().get() == &step);
   steps_.all.pop_front();
   runner_.wake_waiters();
   // The chain may last much longer, while a later step's closure runs. But a rerunnable step that
@@ -210,6 +211,7 @@ bool Chain::abandon(Step& step) {
   step.fate = fault(Code::kInvalid, "the step has been given up");
   if (!step.log.empty()) runner_.drop_workspace();
   if (step.rerunnable) footing_.mark_stale();
+  TARN_CHECK(steps_.all.back().get() == &step);
   steps_.all.pop_back();
   if (!step.rerunnable && steps_.all.empty()) footing_.drop_locks();
   return steps_.first_doomed < step.number;

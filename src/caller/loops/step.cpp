@@ -82,6 +82,7 @@ Operation StepLog::next_replay(std::size_t& position) const {
 Savepoint StepLog::savepoint() const { return {size(), kept_bytes_, spent_, writes_in(effects_)}; }
 
 void StepLog::roll_back(Savepoint savepoint) {
+  TARN_CHECK(size() >= savepoint.operations);
   while (size() > savepoint.operations) operations_.pop_back();
   kept_bytes_ = savepoint.kept_bytes;
   spent_ = savepoint.spent;

@@ -203,8 +203,10 @@ Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& gro
   request.after.epoch = table.epoch;
   return call_each<worker::SaveStep::Reply>(requests_for(nodes, incarnations().program, request),
                                             [&](std::size_t, auto reply, Outcome&) {
-                                              for (auto& [group, staged] : reply.staged)
+                                              for (auto& [group, staged] : reply.staged) {
+                                                TARN_CHECK(groups.contains(group));
                                                 gathered.staged[group].add(std::move(staged));
+                                              }
                                               worker::add_to(gathered.depends_on, reply.depends_on);
                                             });
 }

@@ -176,9 +176,14 @@ Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std
   Block& held = block(key);
   const std::lock_guard lock(held.contents_mutex);
   if (Status status = apply_before(key, held, launch); !status.ok()) return status;
-  if (const std::lock_guard pending(held.pending_mutex);
-      held.last_writer != nullptr && held.last_step == step)
-    std::exchange(held.last_writer, nullptr)->note_kept();
+  {
+    const std::lock_guard pending(held.pending_mutex);
+    // All of the step's writes are in its edit, and those of earlier steps have been taken.
+    TARN_CHECK(held.pending.empty() || held.pending.front().first.step > step);
+    TARN_CHECK(!held.unsaved.empty() && held.unsaved.begin()->first == step);
+    if (held.last_writer != nullptr && held.last_step == step)
+      std::exchange(held.last_writer, nullptr)->note_kept();
+  }
   Edit edit = std::move(held.unsaved[step]);
   held.unsaved.erase(step);
   recount(key, held);
@@ -273,7 +278,10 @@ WriteSet* Workspace::Block::writes_of(Turn turn) {
 
 WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn,
                                const std::optional<ExpectedSave>& save) {
+  // A later launch would have missed them, or had them applied out of order.
+  TARN_CHECK(turn.launch >= block.seen_by);
   if (WriteSet* begun = block.writes_of(turn)) return *begun;
+  TARN_CHECK(block.pending.empty() || block.pending.back().first.launch <= turn.launch);
   record_bytes_ +=
       kRecordPartBytes + (std::exchange(block.is_written, true) ? 0 : kBlockRecordBytes);
   const std::lock_guard lock(mutex_);
@@ -309,6 +317,7 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
     Buffer beneath;
     {
       const std::lock_guard lock(block.pending_mutex);
+      block.seen_by = std::max(block.seen_by, launch);
       if (block.pending.empty() || block.pending.front().first.launch >= launch) break;
       const auto& [turn, writes] = block.pending.front();
       if (writes.is_only_a_list(std::min(kMostWritesAtOnce, overlay_room(key, block, turn.step))))

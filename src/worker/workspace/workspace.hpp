@@ -89,7 +89,8 @@ class Workspace : public Snapshot {
     std::size_t saved_bytes = 0;
 
     SmallMutex pending_mutex;
-    bool is_written = false;  // Whether any writes have ever been pending.
+    bool is_written = false;    // Whether any writes have ever been pending.
+    std::uint32_t seen_by = 0;  // The latest launch that has been shown all earlier writes.
     std::list<std::pair<Turn, WriteSet>> pending;
     // That of the body which wrote it last, until it is known whether `last_step` does so again.
     WritingHabit* last_writer = nullptr;
