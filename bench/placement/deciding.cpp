@@ -19,7 +19,7 @@ double seconds_per_decision(std::uint32_t node_count) {
   const std::uint64_t blocks = columns * size.lat / nightly::kTile;
   std::vector<NodeId> nodes;
   while (nodes.size() < node_count) nodes.push_back(static_cast<NodeId>(nodes.size()));
-  std::vector<placement::Call> calls;
+  std::vector<placement::PricedCall> calls;
   while (calls.size() < kCalls) {
     const nightly::Point p = position(size, nightly::kColumn, 0, std::ssize(calls));
     const std::uint64_t block = p.y / nightly::kTile * columns + p.x / nightly::kTile;
@@ -32,7 +32,7 @@ double seconds_per_decision(std::uint32_t node_count) {
   for (int loop = 0; loop < kLoops; ++loop) {
     placement::Model model({.nodes = nodes}, links, loop);
     std::vector<placement::BlockUse> uses(blocks);
-    for (const placement::Call& call : calls)
+    for (const placement::PricedCall& call : calls)
       model.assign(model.choose(site, uses[call.block_key], call).node, site.body_ns.value());
   }
   return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC / (kLoops * kCalls);

@@ -20,7 +20,7 @@ void carry(Capacity& node, double bytes) {
 }
 
 // One way to run a node's work at another.
-struct Way {
+struct Relief {
   double once_bytes = 0;
   double each_bytes = 0;
   bool fetches = false;
@@ -55,9 +55,9 @@ class Levelling {
     while (left >= 1 && is_over(work.node) && !takers_.empty()) {
       const std::size_t taker = takers_.begin()->second;
       const double copy_bytes = taker == work.owner ? 0 : work.block_bytes + kMessageBytes;
-      const Way copying{copy_bytes, (work.blocks - 1) * copy_bytes / work.units};
-      const Way fetching{.each_bytes = work.part_bytes.value_or(0) + kTypicalPartBytes,
-                         .fetches = true};
+      const Relief copying{copy_bytes, (work.blocks - 1) * copy_bytes / work.units};
+      const Relief fetching{.each_bytes = work.part_bytes.value_or(0) + kTypicalPartBytes,
+                            .fetches = true};
       const double units = units_for(work, taker, copying, left);
       const bool fetches =
           work.part_bytes && taker != work.owner &&
@@ -69,7 +69,7 @@ class Levelling {
   }
 
   // As many as the giver must lose, and the taker has room for. None unless the giver gains.
-  double units_for(const Work& work, std::size_t to, const Way& way, double left) const {
+  double units_for(const Work& work, std::size_t to, const Relief& way, double left) const {
     Capacity giver = nodes_[work.node];
     Capacity taker = nodes_[to];
     const double own = work.owner == work.node ? 1 : 0;
@@ -93,7 +93,7 @@ class Levelling {
     return units > 0 && after_ns < finish_ns(nodes_[work.node]) ? units : 0;
   }
 
-  double shift(std::size_t position, std::size_t to, const Way& way, double left) {
+  double shift(std::size_t position, std::size_t to, const Relief& way, double left) {
     const Work& work = work_[position];
     const double units = units_for(work, to, way, left);
     if (units == 0) return 0;

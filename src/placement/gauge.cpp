@@ -33,9 +33,9 @@ std::optional<double> Gauge::rate(double usual) const {
   return best();
 }
 
-bool Gauge::is_in_doubt() const { return std::ranges::any_of(transfers_, &Transfer::was_starved); }
+bool Gauge::is_in_doubt() const { return std::ranges::any_of(transfers_, &Observed::was_starved); }
 
-double Gauge::best() const { return std::ranges::max(transfers_, {}, &Transfer::rate).rate; }
+double Gauge::best() const { return std::ranges::max(transfers_, {}, &Observed::rate).rate; }
 
 bool Gauge::is_low(double usual) const { return !transfers_.empty() && is_behind(best(), usual); }
 

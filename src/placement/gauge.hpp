@@ -38,14 +38,14 @@ class Gauge {
   bool is_in_doubt() const;
 
  private:
-  struct Transfer {
+  struct Observed {
     double rate = 0;
     bool was_starved = false;
   };
 
   double best() const;
 
-  std::deque<Transfer> transfers_;  // Oldest first.
+  std::deque<Observed> transfers_;  // Oldest first.
   std::size_t bytes_ = kLeastBytes;
 };
 

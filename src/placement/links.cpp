@@ -11,14 +11,14 @@ constexpr std::uint64_t kBandwidthBoundBytes = 64 << 10;
 
 }  // namespace
 
-Links::Mark Links::begin(NodeId node) {
+Links::UnderWay Links::begin(NodeId node) {
   if (number(node) >= bytes_by_node_.size()) bytes_by_node_.resize(number(node) + 1);
   return {node, bytes_by_node_[number(node)], bytes_};
 }
 
 // An exchange shares this end's link with those that end while it waits, and the other end's with
 // that node's other callers. Anything else can only hold it up, so the quicker timings are truer.
-void Links::end(const Mark& mark, const Timing& timing) {
+void Links::end(const UnderWay& mark, const Timing& timing) {
   const auto [bytes, waited_ns, held_ns, callers] = timing;
   const std::uint64_t from_node = (bytes_by_node_[number(mark.node)] += bytes) - mark.from_node;
   const std::uint64_t from_all = (bytes_ += bytes) - mark.from_all;

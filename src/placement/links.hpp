@@ -19,20 +19,20 @@ inline constexpr double kCpuNsPerByte = 1.2;
 class Links {
  public:
   // An exchange under way.
-  struct Mark {
+  struct UnderWay {
     NodeId node{};
     std::uint64_t from_node = 0;  // The bytes of the exchanges that had ended when it began.
     std::uint64_t from_all = 0;
   };
 
-  Mark begin(NodeId node);
+  UnderWay begin(NodeId node);
   struct Timing {
     std::size_t bytes = 0;
     double waited_ns = 0;  // It leaves out
     double held_ns = 0;    // the time that the node held the request.
     double callers = 1;    // How many nodes probably send that one as much.
   };
-  void end(const Mark& mark, const Timing& timing);
+  void end(const UnderWay& mark, const Timing& timing);
   // Another node's rate serves until this thread has timed its own.
   void hear_of(double ns_per_byte) {
     if (timings_ == 0) ns_per_byte_ = ns_per_byte;

@@ -66,7 +66,7 @@ void Site::note_fetch(const Reach& touched, std::uint64_t elements, std::uint64_
   bytes_per_read.add(static_cast<double>(bytes) / static_cast<double>(elements));
 }
 
-Model::Model(const Loop& loop, Links& links, std::uint64_t seed)
+Model::Model(const PricedLoop& loop, Links& links, std::uint64_t seed)
     : loop_(loop),
       links_(links),
       random_(seed),
@@ -83,7 +83,7 @@ void Model::observe(double progress, double backlog_ns) {
   ns_per_byte_ = links_.is_timed() ? links_.ns_per_byte() : kUntimedNsPerByte;
 }
 
-[[gnu::flatten]] Choice Model::choose(Site& site, BlockUse& use, const Call& call) {
+[[gnu::flatten]] Choice Model::choose(Site& site, BlockUse& use, const PricedCall& call) {
   ++use.calls;
   if (call.block_is_here) use.is_copied = false;  // If it leaves memory, it is priced afresh.
   if (call.owner != loop_.self) note_demand(call.owner, 1, site.body_ns.value());
@@ -94,7 +94,7 @@ void Model::observe(double progress, double backlog_ns) {
   return option.choice;
 }
 
-Model::Option Model::by_policy(const Site& site, BlockUse& use, const Call& call) {
+Model::Option Model::by_policy(const Site& site, BlockUse& use, const PricedCall& call) {
   const double chance = static_cast<double>(draw() >> 11) * 0x1p-53;
   const bool at_random = loop_.policy.kind == Policy::Kind::kRandom;
   if (at_random && chance < 0.2)
@@ -109,7 +109,7 @@ Model::Option Model::by_policy(const Site& site, BlockUse& use, const Call& call
 }
 
 // A node's calls on its own blocks are no more than its share of the loop, so they always stay.
-Model::Option Model::cheapest(const Site& site, BlockUse& use, const Call& call) {
+Model::Option Model::cheapest(const Site& site, BlockUse& use, const PricedCall& call) {
   if (is_at_hand(use, call)) return run_here(site, call);
   const Way ship = shipping(site, call);
   const Way fetch = fetching(site);
@@ -126,16 +126,17 @@ Model::Option Model::cheapest(const Site& site, BlockUse& use, const Call& call)
   return option;
 }
 
-bool Model::is_at_hand(const BlockUse& use, const Call& call) const {
+bool Model::is_at_hand(const BlockUse& use, const PricedCall& call) const {
   return call.owner == loop_.self || call.block_is_here || use.is_copied;
 }
 
-Model::Option Model::run_here(const Site& site, const Call& call) const {
+Model::Option Model::run_here(const Site& site, const PricedCall& call) const {
   const Kind kind = call.owner == loop_.self || call.block_is_here ? Kind::kHere : Kind::kCopy;
   return {{kind, loop_.self}, {.near = {.cpu = site.body_ns.value()}}};
 }
 
-Model::Option Model::ship_to(NodeId node, const Site& site, BlockUse& use, const Call& call) const {
+Model::Option Model::ship_to(NodeId node, const Site& site, BlockUse& use,
+                             const PricedCall& call) const {
   if (node != loop_.self)
     return {{node == call.owner ? Kind::kShip : Kind::kShipToCopy, node}, shipping(site, call)};
   use.is_copied = true;
@@ -150,7 +151,7 @@ Model::Way Model::exchanging(double cpu_ns, double sent_bytes, double received_b
   return {{each_ns, received_ns, sent_ns}, {each_ns, sent_ns, received_ns}};
 }
 
-Model::Way Model::shipping(const Site& site, const Call& call) const {
+Model::Way Model::shipping(const Site& site, const PricedCall& call) const {
   Way way =
       exchanging(kShipNs, kShipBytes + static_cast<double>(call.bytes), site.result_bytes.value());
   way.far.cpu += site.body_ns.value();
@@ -167,7 +168,7 @@ Model::Way Model::fetching(const Site& site) const {
   return way;
 }
 
-Model::Way Model::copying(const Call& call) const {
+Model::Way Model::copying(const PricedCall& call) const {
   return exchanging(kCopyNs, 0, static_cast<double>(call.block_bytes));
 }
 
@@ -185,7 +186,7 @@ double Model::price_at_owner(const Way& way, NodeId owner) const {
 
 // Of the owner and two of the block's holders.
 std::pair<NodeId, double> Model::best_server(const Way& ship, const BlockUse& use,
-                                             const Call& call) {
+                                             const PricedCall& call) {
   std::pair best(call.owner, price_at_owner(ship, call.owner));
   if (use.holders == 0) return best;
   const std::uint32_t first = below(use.holders, draw() >> 32);
@@ -206,7 +207,8 @@ double Model::price_of_copy(const Way& copy, Resources taker, Resources giver) c
 }
 
 // A hot owner's block is passed on by those who copy it, while any other's is sent to each.
-bool Model::copy_if_it_pays(const Site& site, BlockUse& use, const Call& call, double best_ns) {
+bool Model::copy_if_it_pays(const Site& site, BlockUse& use, const PricedCall& call,
+                            double best_ns) {
   if (!is_due_for_review(use)) return false;
   const double saving_ns = best_ns * (1 - kLeastSaving) - site.body_ns.value() * own_prices_.cpu;
   const Way copy = copying(call);
@@ -227,7 +229,7 @@ bool Model::copy_if_it_pays(const Site& site, BlockUse& use, const Call& call, d
 
 // From this thread. Among hundreds of nodes a caller names even a hot block seldom, so the owner's
 // other blocks speak for it, as far as its own count allows.
-double Model::calls_to_come(const BlockUse& use, const Call& call) const {
+double Model::calls_to_come(const BlockUse& use, const PricedCall& call) const {
   const double earlier = use.calls - 1;
   const double usual = call.blocks == 0 ? 0
                                         : at_least(peer(call.owner).calls) *
@@ -237,7 +239,7 @@ double Model::calls_to_come(const BlockUse& use, const Call& call) const {
 }
 
 // One more holder would take its share of all callers' calls to come, at an ordinary node's prices.
-void Model::add_holder_if_it_pays(const Way& ship, BlockUse& use, const Call& call,
+void Model::add_holder_if_it_pays(const Way& ship, BlockUse& use, const PricedCall& call,
                                   double best_ns) {
   const double worth_ns = best_ns * (1 - kLeastSaving);
   if (!is_due_for_review(use) || use.holders == Holding::kRanks ||
@@ -268,7 +270,7 @@ void Model::add_holder_if_it_pays(const Way& ship, BlockUse& use, const Call& ca
                       : utilisation_.charge_holder(giver, given);
 }
 
-void Model::charge(const Option& option, const Site& site, const Call& call) {
+void Model::charge(const Option& option, const Site& site, const PricedCall& call) {
   const auto& [near, far] = option.way;
   utilisation_.charge_caller(near);
   option.choice.kind == Kind::kShipToCopy ? utilisation_.charge_holder(option.choice.node, far)
@@ -279,7 +281,7 @@ void Model::charge(const Option& option, const Site& site, const Call& call) {
                               (Resources{.cpu = site.body_ns.value()} + near * -1) * per_caller_);
 }
 
-void Model::review(const Call& call) {
+void Model::review(const PricedCall& call) {
   per_caller_ = 1 / utilisation_.callers();
   longest_backlog_ns_ = kLongQueue * all_.backlog_ns * per_caller_ + kJitterNs;
   longest_delay_ns_ = kLongQueue * all_.delay_ns * per_caller_ + kJitterNs;
@@ -368,14 +370,14 @@ double Model::assign_parts(NodeId owner, std::size_t count, std::size_t bytes) {
   return work_ns;
 }
 
-Model::Exchange Model::sent(NodeId node, double work_ns, std::size_t bytes) {
+Model::RoundTrip Model::sent(NodeId node, double work_ns, std::size_t bytes) {
   if (node == loop_.self) return {{node}, work_ns};
   peer(node).bytes += static_cast<double>(bytes);
   all_.bytes += static_cast<double>(bytes);
   return {links_.begin(node), work_ns, bytes};
 }
 
-void Model::answered(const Exchange& exchange, const Answer& answer) {
+void Model::answered(const RoundTrip& exchange, const Answer& answer) {
   const NodeId node = exchange.mark.node;
   for (Peer* known : {&peer(node), &all_}) {
     known->work_ns = std::max(0.0, known->work_ns - exchange.work_ns);

@@ -51,7 +51,7 @@ struct BlockUse {
   bool is_copied;         // A copy is on its way here.
 };
 
-struct Call {
+struct PricedCall {
   NodeId owner{};
   std::uint64_t block_key = 0;  // Any number that every caller gives for this block.
   std::size_t block_bytes = 0;
@@ -82,19 +82,19 @@ struct Choice {
 
 class Model {
  public:
-  struct Loop {
+  struct PricedLoop {
     Policy policy;
     NodeId self{};
     std::span<const NodeId> nodes;  // All that run it. Not empty.
     std::uint32_t threads = 1;      // On each.
   };
 
-  Model(const Loop& loop, Links& links, std::uint64_t seed);
+  Model(const PricedLoop& loop, Links& links, std::uint64_t seed);
 
   // What fraction of this node's iterations have started, and the work that waits here.
   void observe(double progress, double backlog_ns);
 
-  Choice choose(Site& site, BlockUse& use, const Call& call);
+  Choice choose(Site& site, BlockUse& use, const PricedCall& call);
 
   // The cost of one remote read, among `waiting` suspended iterations, and of copying a block
   // instead.
@@ -112,8 +112,8 @@ class Model {
   // Whether so much is unanswered that no more of a site's calls should start.
   bool has_enough_under_way(const Site& site) const;
 
-  struct Exchange {
-    Links::Mark mark;
+  struct RoundTrip {
+    Links::UnderWay mark;
     double work_ns = 0;     // As assigned.
     std::size_t bytes = 0;  // Expected, both ways.
   };
@@ -125,8 +125,8 @@ class Model {
     double held_ns = 0;
     double ns_per_byte = 0;  // As the node has measured it, if it has.
   };
-  Exchange sent(NodeId node, double work_ns, std::size_t bytes);
-  void answered(const Exchange& exchange, const Answer& answer);
+  RoundTrip sent(NodeId node, double work_ns, std::size_t bytes);
+  void answered(const RoundTrip& exchange, const Answer& answer);
 
   const Links& links() const { return links_; }
 
@@ -157,19 +157,19 @@ class Model {
   Peer& peer(NodeId node) { return peers_[number(node)]; }
   const Peer& peer(NodeId node) const { return peers_[number(node)]; }
   void note_demand(NodeId owner, double count, double each_ns);
-  void review(const Call& call);
+  void review(const PricedCall& call);
 
-  Option by_policy(const Site& site, BlockUse& use, const Call& call);
-  Option cheapest(const Site& site, BlockUse& use, const Call& call);
-  bool is_at_hand(const BlockUse& use, const Call& call) const;
-  Option run_here(const Site& site, const Call& call) const;
-  Option ship_to(NodeId node, const Site& site, BlockUse& use, const Call& call) const;
-  void charge(const Option& option, const Site& site, const Call& call);
+  Option by_policy(const Site& site, BlockUse& use, const PricedCall& call);
+  Option cheapest(const Site& site, BlockUse& use, const PricedCall& call);
+  bool is_at_hand(const BlockUse& use, const PricedCall& call) const;
+  Option run_here(const Site& site, const PricedCall& call) const;
+  Option ship_to(NodeId node, const Site& site, BlockUse& use, const PricedCall& call) const;
+  void charge(const Option& option, const Site& site, const PricedCall& call);
 
   Way exchanging(double cpu_ns, double sent_bytes, double received_bytes) const;
-  Way shipping(const Site& site, const Call& call) const;
+  Way shipping(const Site& site, const PricedCall& call) const;
   Way fetching(const Site& site) const;
-  Way copying(const Call& call) const;
+  Way copying(const PricedCall& call) const;
 
   Resources excess_at(NodeId node) const;
   Resources load_of(NodeId node) const { return utilisation_.load(node) + excess_at(node); }
@@ -179,18 +179,20 @@ class Model {
   double price_at(const Way& way, Resources load) const;
   double price_at_owner(const Way& way, NodeId owner) const;
   double price_of_copy(const Way& copy, Resources taker, Resources giver) const;
-  std::pair<NodeId, double> best_server(const Way& ship, const BlockUse& use, const Call& call);
+  std::pair<NodeId, double> best_server(const Way& ship, const BlockUse& use,
+                                        const PricedCall& call);
 
-  double calls_to_come(const BlockUse& use, const Call& call) const;
+  double calls_to_come(const BlockUse& use, const PricedCall& call) const;
   // `best_ns` is the call's price without that.
-  bool copy_if_it_pays(const Site& site, BlockUse& use, const Call& call, double best_ns);
-  void add_holder_if_it_pays(const Way& ship, BlockUse& use, const Call& call, double best_ns);
+  bool copy_if_it_pays(const Site& site, BlockUse& use, const PricedCall& call, double best_ns);
+  void add_holder_if_it_pays(const Way& ship, BlockUse& use, const PricedCall& call,
+                             double best_ns);
   NodeId holder(std::uint64_t block_key, std::uint32_t rank) const {
     return Holding(loop_.nodes, block_key).holder(rank);
   }
   std::uint64_t draw();
 
-  const Loop loop_;
+  const PricedLoop loop_;
   Links& links_;
   std::uint64_t random_;
   std::vector<Peer> peers_;  // By number.

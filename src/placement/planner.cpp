@@ -73,7 +73,7 @@ std::int64_t Planner::first_budget_ns(const Policy& policy, std::size_t nodes) {
   return 15'000'000 + 250'000 * static_cast<std::int64_t>(nodes);
 }
 
-Planner::Planner(Loop loop, Holders& holders, std::uint64_t seed)
+Planner::Planner(BalancedLoop loop, Holders& holders, std::uint64_t seed)
     : loop_(std::move(loop)), holders_(holders), random_(seed) {}
 
 // A worker wakes only when work is delivered to it, and its sender stays busy until then. So if all

@@ -33,7 +33,7 @@ struct Decisions {
 
 class Planner {
  public:
-  struct Loop {
+  struct BalancedLoop {
     Policy policy;
     std::vector<NodeId> nodes;  // In order.
   };
@@ -41,7 +41,7 @@ class Planner {
   // How long workers that are busy wait before they give their first census.
   static std::int64_t first_budget_ns(const Policy& policy, std::size_t nodes);
 
-  Planner(Loop loop, Holders& holders, std::uint64_t seed);
+  Planner(BalancedLoop loop, Holders& holders, std::uint64_t seed);
 
   // Nothing once every iteration has ended. `taken_ns` is how long the census took to gather.
   std::optional<Plan> answer(const Census& census, double taken_ns);
@@ -69,7 +69,7 @@ class Planner {
   std::vector<Transfer> loans(const Loads& loads);
   double budget_ns(const Loads& loads) const;
 
-  Loop loop_;
+  BalancedLoop loop_;
   Holders& holders_;
   std::minstd_rand random_;
   Decisions decisions_;

@@ -28,7 +28,7 @@ class Handovers : public ::testing::Test {
   }
 
   placement::Plan plan(double hot, float reads_per_block) {
-    placement::Planner::Loop loop;
+    placement::Planner::BalancedLoop loop;
     placement::Census census;
     for (std::uint32_t node = 0; node < kNodes; ++node) {
       loop.nodes.push_back(NodeId{node});

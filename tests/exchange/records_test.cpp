@@ -48,7 +48,7 @@ TEST(Routes, ShareOutPlannedBlocksAndSendTheRestHome) {
   std::map<std::tuple<std::uint32_t, std::uint32_t, Access>, std::size_t> counts;
   const RecordSorter::Sorted sorted = sorter.sort(5);
   for (const auto& [node, bytes] : routes.deal(
-           kReads, sorted, [](std::uint32_t block) { return Routes::Runner{NodeId{block % 2}}; },
+           kReads, sorted, [](std::uint32_t block) { return Routes::Taker{NodeId{block % 2}}; },
            0.5, Packing(kReads.words(), {}, sorted.records()), NodeId{1})) {
     const std::optional<Batch> batch = Batch::parse(bytes);
     ASSERT_TRUE(batch);
@@ -171,7 +171,7 @@ TEST(Routes, AddAQuarterToRecordsThatAreScatteredAmongHundredsOfWorkers) {
   std::size_t bytes = 0;
   for (const auto& [node, batch] : Routes().deal(
            kReads, sorter.sort(kBlocks),
-           [](std::uint32_t block) { return Routes::Runner{NodeId{block / kBlocksEach}}; }, 0,
+           [](std::uint32_t block) { return Routes::Taker{NodeId{block / kBlocksEach}}; }, 0,
            Packing(kReads.words())))
     bytes += batch.size();
   EXPECT_LT(bytes, 1.26 * kRecords * kReads.bytes());

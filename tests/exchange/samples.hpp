@@ -32,7 +32,7 @@ inline void note(Contents& contents, RecordType type, std::uint32_t block, Bytes
 inline Batch batch_of(RecordSorter& sorter, std::uint64_t blocks) {
   const RecordSorter::Sorted sorted = sorter.sort(blocks);
   const auto batches = Routes().deal(
-      sorter.type(), sorted, [](std::uint32_t) { return Routes::Runner{}; }, 0,
+      sorter.type(), sorted, [](std::uint32_t) { return Routes::Taker{}; }, 0,
       Packing(sorter.type().words(), {.place_bits = 21}, sorted.records()));
   return *Batch::parse(batches.at(0).second);
 }

@@ -49,10 +49,11 @@ TEST(Links, DoesNotMistakeAHotNodesQueueForASlowLink) {
 TEST(Links, DoesNotMistakeItsOwnQueueForASlowLink) {
   Links links;
   for (int round = 0; round < 20; ++round) {
-    std::array<Links::Mark, 30> marks;
-    for (Links::Mark& mark : marks) mark = links.begin(NodeId{1});
+    std::array<Links::UnderWay, 30> marks;
+    for (Links::UnderWay& mark : marks) mark = links.begin(NodeId{1});
     double waited_ns = links.round_trip_ns();
-    for (const Links::Mark& mark : marks) links.end(mark, {1 << 20, waited_ns += 3.2 * (1 << 20)});
+    for (const Links::UnderWay& mark : marks)
+      links.end(mark, {1 << 20, waited_ns += 3.2 * (1 << 20)});
   }
   EXPECT_NEAR(links.ns_per_byte(), 3.2, 0.1);
 }

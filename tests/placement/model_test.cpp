@@ -204,8 +204,8 @@ TEST(Model, SparesANodeWithAnUnusualQueueUntilItHasAnswered) {
                                     Model::Answer{.bytes = 100, .waited_ns = 1e8, .callers = 15}}) {
     Caller caller;
     Site site = site_of_equal_ways();
-    const Model::Exchange first = caller.model.sent(NodeId{3}, 0, 100);
-    const Model::Exchange second = caller.model.sent(NodeId{3}, 0, 100);
+    const Model::RoundTrip first = caller.model.sent(NodeId{3}, 0, 100);
+    const Model::RoundTrip second = caller.model.sent(NodeId{3}, 0, 100);
     caller.model.answered(first, late);
     EXPECT_EQ(caller.call(site, kFarBlock, kEqualArguments).kind, Kind::kFetch);
     caller.model.answered(second, late);

@@ -14,7 +14,7 @@ constexpr std::uint32_t kPlannedBlockBytes = 1 << 20;
 class Planning : public ::testing::Test {
  protected:
   void start(std::uint32_t nodes, const char* policy = "adaptive") {
-    Planner::Loop loop{*parse_policy(policy)};
+    Planner::BalancedLoop loop{*parse_policy(policy)};
     census = {};
     for (std::uint32_t node = 0; node < nodes; ++node) {
       loop.nodes.push_back(NodeId{node});

@@ -34,7 +34,7 @@ Status cannot_keep_writes() {
 KeptWrites::~KeptWrites() {
   bool has_used_file = false;
   for (const auto& kept : kept_) {
-    if (const auto* entry = std::get_if<SpillFile::Entry>(&kept)) {
+    if (const auto* entry = std::get_if<SpillFile::Spilled>(&kept)) {
       file_of_writes().erase(*entry);
       has_used_file = true;
     } else {
@@ -52,14 +52,14 @@ Status KeptWrites::add(const Batch& batch) {
     kept_.emplace_back(std::move(encoded));
     return {};
   }
-  const Result<SpillFile::Entry> entry = file_of_writes().write(encoded.bytes());
+  const Result<SpillFile::Spilled> entry = file_of_writes().write(encoded.bytes());
   if (!entry.ok()) return cannot_keep_writes();
   kept_.emplace_back(*entry);
   return {};
 }
 
 Result<KeptWrites::Batch> KeptWrites::batch(std::size_t number) const {
-  const auto* entry = std::get_if<SpillFile::Entry>(&kept_[number]);
+  const auto* entry = std::get_if<SpillFile::Spilled>(&kept_[number]);
   if (entry == nullptr) return wire::decode<Batch>(std::get<Buffer>(kept_[number])).value();
   const auto encoded = MutableBuffer::for_transfer(entry->size);
   if (!file_of_writes().read(*entry, encoded.bytes()).ok()) return cannot_keep_writes();

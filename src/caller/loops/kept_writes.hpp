@@ -26,7 +26,7 @@ class KeptWrites {
 
  private:
   const std::size_t memory_bytes_;
-  std::vector<std::variant<Buffer, workspace::SpillFile::Entry>> kept_;
+  std::vector<std::variant<Buffer, workspace::SpillFile::Spilled>> kept_;
 };
 
 }  // namespace tarn::loops

@@ -29,7 +29,7 @@ Routes::Routes(std::span<const placement::Transfer> routes,
   }
 }
 
-Routes::Runner Routes::runner_of(const placement::BlockGroup& group, std::uint32_t block) const {
+Routes::Taker Routes::runner_of(const placement::BlockGroup& group, std::uint32_t block) const {
   const auto found = handovers_.find(group.fields());
   if (found == handovers_.end() || shares_.contains({group.slot, block, group.calls}))
     return {group.owner};
@@ -50,7 +50,7 @@ std::vector<NodeId> Routes::holders_of(const placement::BlockRef& block) const {
 
 std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     RecordType type, const RecordSorter::Sorted& sorted,
-    absl::FunctionRef<Runner(std::uint32_t)> runner_for, double dither, const Packing& packing,
+    absl::FunctionRef<Taker(std::uint32_t)> runner_for, double dither, const Packing& packing,
     std::optional<NodeId> self) const {
   const std::size_t record_bytes = type.bytes();
   const std::size_t most_single_bytes =
@@ -61,20 +61,20 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     BatchWriter::Size size;
     std::optional<BatchWriter> batch;
   };
-  struct Part {
+  struct Portion {
     NodeId node;
     std::uint32_t block;
     Access access;
     Bytes records;
   };
   std::vector<Destination> destinations;  // By number.
-  std::vector<Part> parts;
+  std::vector<Portion> parts;
   std::vector<std::pair<NodeId, std::uint32_t>> singles;  // With their place among the runs.
   const auto size_for = [&](NodeId node) -> BatchWriter::Size& {
     if (number(node) >= destinations.size()) destinations.resize(number(node) + 1);
     return destinations[number(node)].size;
   };
-  const auto add = [&](const Part& part) {
+  const auto add = [&](const Portion& part) {
     if (part.records.empty()) return;
     size_for(part.node).add(part.records);
     parts.push_back(part);
@@ -85,7 +85,7 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     const auto& [block, records] = sorted.runs[place];
     const std::size_t count = records.size() / record_bytes;
     std::size_t dealt = 0;
-    const Runner runner = runner_for(block);
+    const Taker runner = runner_for(block);
     const placement::BlockRef ref = type.block(block);
     if (const auto found = is_planned ? shares_.find(ref.fields()) : shares_.end();
         found != shares_.end()) {
@@ -108,7 +108,7 @@ std::vector<std::pair<NodeId, Buffer>> Routes::deal(
     Destination& to = destinations[number(node)];
     return to.batch ? *to.batch : to.batch.emplace(type, to.size, node == self ? plain : packing);
   };
-  for (const Part& part : parts) batch_for(part.node).add(part.block, part.access, part.records);
+  for (const Portion& part : parts) batch_for(part.node).add(part.block, part.access, part.records);
   for (const auto& [node, place] : singles)
     batch_for(node).add_singles(sorted.runs[place].first, sorted.runs[place].second);
   std::vector<std::pair<NodeId, Buffer>> batches;

@@ -12,7 +12,7 @@ namespace tarn::exchange {
 class Routes {
  public:
   // Who runs those of a block's iterations that no route takes elsewhere.
-  struct Runner {
+  struct Taker {
     NodeId node{};
     Access access = Access::kAtHome;
   };
@@ -22,7 +22,7 @@ class Routes {
                   std::span<const placement::Handover> handovers = {});
 
   bool has_handovers() const { return !handovers_.empty(); }
-  Runner runner_of(const placement::BlockGroup& group, std::uint32_t block) const;
+  Taker runner_of(const placement::BlockGroup& group, std::uint32_t block) const;
 
   // The workers, other than its home, that are to have a copy of a block.
   std::vector<NodeId> holders_of(const placement::BlockRef& block) const;
@@ -30,7 +30,7 @@ class Routes {
   // Makes one batch for each worker. `dither`, in [0, 1), rounds the shares of short runs fairly.
   // All are packed but that for `self`.
   std::vector<std::pair<NodeId, Buffer>> deal(RecordType type, const RecordSorter::Sorted& sorted,
-                                              absl::FunctionRef<Runner(std::uint32_t)> runner_for,
+                                              absl::FunctionRef<Taker(std::uint32_t)> runner_for,
                                               double dither, const Packing& packing,
                                               std::optional<NodeId> self = {}) const;
 

@@ -47,7 +47,7 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
     arguments_.resize(size);
     return arguments_.data();
   }
-  Site& site = site_of(kernel, anchor.source, size);
+  CallSite& site = site_of(kernel, anchor.source, size);
   if (!thread_.ambient().may_move() || !fibers.may_suspend(size)) {
     count(site, {placement::Choice::Kind::kHere});
     thread_.meter().begin_call(*site.estimates);
@@ -65,7 +65,7 @@ std::byte* Calls::place_call(const detail::Kernel& kernel, const detail::Anchor&
   return arguments_.data();
 }
 
-void Calls::count_at_block(Site& site, const workspace::BlockKey& block, std::size_t count,
+void Calls::count_at_block(CallSite& site, const workspace::BlockKey& block, std::size_t count,
                            std::size_t own) {
   Launch& launch = thread_.launch();
   const bool is_home =
@@ -81,12 +81,12 @@ void Calls::count_at_block(Site& site, const workspace::BlockKey& block, std::si
 
 void Calls::note_staged(const detail::staged::CallSite& where, const workspace::BlockKey& block,
                         std::size_t count, std::size_t own, double ns) {
-  Site& site = site_of(*where.kernel, {where.file, where.line}, where.size);
+  CallSite& site = site_of(*where.kernel, {where.file, where.line}, where.size);
   CallMeter::note_batch(*site.estimates, count, ns);
   count_at_block(site, block, count, own);
 }
 
-std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anchor,
+std::byte* Calls::choose(CallSite& site, const View& view, const detail::Anchor& anchor,
                          BlockNumber block, std::size_t size) {
   const FiberState& fiber = thread_.fibers().state();
   if (fiber.kind == FiberState::Kind::kRows && fiber.depth == 0)
@@ -118,7 +118,7 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
     return nullptr;
   }
 
-  Batch& batch = site.batches[choice.node];
+  CallBatch& batch = site.batches[choice.node];
   batch.site = &site;
   batch.node = choice.node;
   batch.is_urgent |= thread_.fibers().is_in_shipped_call();
@@ -137,7 +137,7 @@ std::byte* Calls::choose(Site& site, const View& view, const detail::Anchor& anc
 const std::byte* Calls::ship_call() {
   if (std::exchange(is_carried_, false)) return result_.data();
   if (shipping_ == nullptr) return call_at_block();
-  Batch& batch = *shipping_;
+  CallBatch& batch = *shipping_;
   std::optional<InRuntime> in_runtime(std::in_place);
   thread_.writes().export_to(batch.records);
   if (batch.fibers.count() + 1 >= kBatchCalls ||
@@ -180,12 +180,12 @@ const std::byte* Calls::call_at_block() {
   return result;
 }
 
-const std::byte* Calls::call_from_copy(const Site& site, Bytes call) {
+const std::byte* Calls::call_from_copy(const CallSite& site, Bytes call) {
   const std::vector copy(call.begin(), call.end());
   return call_here(site, copy.data(), std::nullopt);
 }
 
-const std::byte* Calls::call_here(const Site& site, const std::byte* call,
+const std::byte* Calls::call_here(const CallSite& site, const std::byte* call,
                                   std::optional<workspace::BlockKey> block) {
   thread_.meter().begin_call(*site.estimates, false);
   try {
@@ -217,13 +217,13 @@ bool Calls::read_much() const {
          last_site_->estimates->reads.value() >= kManyReads;
 }
 
-Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLine& source,
-                            std::size_t size) {
+Calls::CallSite& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLine& source,
+                                std::size_t size) {
   const int size_class = placement::size_class(size);
   if (last_site_ != nullptr && last_site_->kernel == &kernel &&
       last_site_->size_class == size_class)
     return *last_site_;
-  Site& site = sites_[{&kernel, size_class}];
+  CallSite& site = sites_[{&kernel, size_class}];
   if (site.kernel == nullptr)
     site = {&kernel, size_class, address_of(kernel), source,
             &thread_.executor().site(kernel, size)};
@@ -231,7 +231,7 @@ Calls::Site& Calls::site_of(const detail::Kernel& kernel, const detail::SourceLi
   return site;
 }
 
-void Calls::count(Site& site, const placement::Choice& choice) {
+void Calls::count(CallSite& site, const placement::Choice& choice) {
   SiteReport& report = site.report;
   ++(choice.kind == placement::Choice::Kind::kHere         ? report.here
      : choice.kind == placement::Choice::Kind::kShip       ? report.shipped
@@ -261,7 +261,7 @@ bool Calls::has_enough_under_way() const {
   return true;
 }
 
-std::size_t Calls::result_bytes(const Batch& batch) {
+std::size_t Calls::result_bytes(const CallBatch& batch) {
   return batch.fibers.count() *
          static_cast<std::size_t>(batch.site->estimates->result_bytes.value());
 }
@@ -282,7 +282,7 @@ bool Calls::send_all() {
   return sent;
 }
 
-void Calls::send(Batch& batch) {
+void Calls::send(CallBatch& batch) {
   const std::size_t reply_bytes = result_bytes(batch);
   ++batch.requests;
   const bool is_nested = std::exchange(batch.is_urgent, false);

@@ -47,9 +47,9 @@ class Calls {
   void report(Outcome& outcome);
 
  private:
-  struct Site;
-  struct Batch {
-    Site* site = nullptr;
+  struct CallSite;
+  struct CallBatch {
+    CallSite* site = nullptr;
     NodeId node{};
     CallRecords records;
     Parked fibers;
@@ -57,42 +57,43 @@ class Calls {
     std::uint32_t requests = 0;  // On their way.
     bool is_urgent = false;      // Another worker waits for one of its calls.
   };
-  struct Site {
+  struct CallSite {
     const detail::Kernel* kernel = nullptr;
     int size_class = 0;
     CodeAddress address;
     detail::SourceLine source;
     placement::Site* estimates = nullptr;
     SiteReport report;
-    absl::node_hash_map<NodeId, Batch> batches;
+    absl::node_hash_map<NodeId, CallBatch> batches;
   };
 
-  std::byte* choose(Site& site, const View& view, const detail::Anchor& anchor, BlockNumber block,
-                    std::size_t size);
-  void count_at_block(Site& site, const workspace::BlockKey& block, std::size_t count,
+  std::byte* choose(CallSite& site, const View& view, const detail::Anchor& anchor,
+                    BlockNumber block, std::size_t size);
+  void count_at_block(CallSite& site, const workspace::BlockKey& block, std::size_t count,
                       std::size_t own);
   const std::byte* call_at_block();
-  const std::byte* call_from_copy(const Site& site, Bytes call);
+  const std::byte* call_from_copy(const CallSite& site, Bytes call);
   // Gives the packed result. Only a call that has a block may run in a window.
-  const std::byte* call_here(const Site& site, const std::byte* call,
+  const std::byte* call_here(const CallSite& site, const std::byte* call,
                              std::optional<workspace::BlockKey> block);
-  Site& site_of(const detail::Kernel& kernel, const detail::SourceLine& source, std::size_t size);
-  static void count(Site& site, const placement::Choice& choice);
-  static std::size_t result_bytes(const Batch& batch);
-  void send(Batch& batch);
+  CallSite& site_of(const detail::Kernel& kernel, const detail::SourceLine& source,
+                    std::size_t size);
+  static void count(CallSite& site, const placement::Choice& choice);
+  static std::size_t result_bytes(const CallBatch& batch);
+  void send(CallBatch& batch);
 
   ThreadScheduler& thread_;
-  absl::node_hash_map<std::pair<const detail::Kernel*, int>, Site> sites_;
+  absl::node_hash_map<std::pair<const detail::Kernel*, int>, CallSite> sites_;
   // Kept apart for batches with nested calls, whose reads go into this worker's log too.
   absl::flat_hash_map<std::pair<NodeId, bool>, RunCalls::LogMark> known_;
-  Site* last_site_ = nullptr;
-  Batch* shipping_ = nullptr;  // Null for the call that a record came to make,
-  workspace::BlockKey block_;  // about this block.
+  CallSite* last_site_ = nullptr;
+  CallBatch* shipping_ = nullptr;  // Null for the call that a record came to make,
+  workspace::BlockKey block_;      // about this block.
   std::vector<std::byte> arguments_;
   std::vector<std::byte> result_;
   std::size_t result_size_ = 0;
   bool is_carried_ = false;  // The record has brought the call's result.
-  Batch* full_ = nullptr;
+  CallBatch* full_ = nullptr;
   ambient::MadeTime made_time_;
 };
 

@@ -86,19 +86,19 @@ void Incoming::reply(const placement::Site& site, const placement::Links& links,
 void CallQueue::add(Incoming& batch) {
   for (std::uint32_t position = 0; position < batch.count(); ++position) {
     const CallHeader header = batch.call(position).header;
-    std::vector<Call>& calls = by_block_[{header.slot, header.block}];
+    std::vector<QueuedCall>& calls = by_block_[{header.slot, header.block}];
     if (calls.empty()) order_.emplace_back(header.slot, header.block);
     calls.push_back({&batch, position});
   }
 }
 
-std::optional<CallQueue::Call> CallQueue::take() {
+std::optional<CallQueue::QueuedCall> CallQueue::take() {
   if (current_.empty()) {
     if (order_.empty()) return std::nullopt;
     current_ = std::move(by_block_.extract(order_.front()).mapped());
     order_.pop_front();
   }
-  const Call call = current_.back();
+  const QueuedCall call = current_.back();
   current_.pop_back();
   return call;
 }

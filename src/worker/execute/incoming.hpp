@@ -67,19 +67,19 @@ class Incoming {
 // The calls that wait to start. Those that name one block run together, while it is in cache.
 class CallQueue {
  public:
-  struct Call {
+  struct QueuedCall {
     Incoming* batch = nullptr;
     std::uint32_t position = 0;
   };
 
   void add(Incoming& batch);
-  std::optional<Call> take();
+  std::optional<QueuedCall> take();
 
  private:
   using Key = std::pair<Slot, std::uint32_t>;
-  absl::flat_hash_map<Key, std::vector<Call>> by_block_;
+  absl::flat_hash_map<Key, std::vector<QueuedCall>> by_block_;
   std::deque<Key> order_;
-  std::vector<Call> current_;
+  std::vector<QueuedCall> current_;
 };
 
 }  // namespace tarn::worker

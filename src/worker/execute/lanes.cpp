@@ -13,19 +13,19 @@ constexpr std::size_t kLaneBatchCalls = 64;  // The lanes of the widest pack.
 
 std::byte* Lanes::space(const detail::LaneKernel& kernel) {
   thread_.fibers().check_may_wait();
-  const auto found = std::ranges::find(batches_, &kernel, &Batch::kernel);
+  const auto found = std::ranges::find(batches_, &kernel, &LaneBatch::kernel);
   if (found != batches_.end()) {
     joining_ = &*found;
   } else {
     const InRuntime in_runtime;
     joining_ = &batches_.emplace_back(
-        Batch{&kernel, std::vector<std::byte>(kLaneBatchCalls * kernel.argument_size)});
+        LaneBatch{&kernel, std::vector<std::byte>(kLaneBatchCalls * kernel.argument_size)});
   }
   return joining_->arguments.data() + joining_->fibers.count() * kernel.argument_size;
 }
 
 const std::byte* Lanes::join() {
-  Batch& batch = *joining_;
+  LaneBatch& batch = *joining_;
   const detail::LaneKernel& kernel = *batch.kernel;
   // A loop that was cut short must find out just which call doesn't end.
   if (has_given_up_ || thread_.launch().is_serial() ||
@@ -51,7 +51,7 @@ const std::byte* Lanes::call_alone(const detail::LaneKernel& kernel, const std::
 
 bool Lanes::run_all() {
   bool ran = false;
-  for (Batch& batch : batches_) {
+  for (LaneBatch& batch : batches_) {
     if (batch.fibers.count() == 0) continue;
     run(batch);
     ran = true;
@@ -59,7 +59,7 @@ bool Lanes::run_all() {
   return ran;
 }
 
-void Lanes::run(Batch& batch) {
+void Lanes::run(LaneBatch& batch) {
   const MutableBuffer results(batch.fibers.count() * batch.kernel->result_size);
   computing_ = &batch;
   results_ = results.data();
@@ -74,7 +74,7 @@ void Lanes::run(Batch& batch) {
 }
 
 void Lanes::compute_batch() {
-  Batch& batch = *computing_;
+  LaneBatch& batch = *computing_;
   const std::size_t count = batch.fibers.count();
   const Scheduler& clock = thread_.launch().host().loop;
   const Time start = clock.now();

@@ -33,7 +33,7 @@ class Lanes {
   void give_up() { has_given_up_ = true; }
 
  private:
-  struct Batch {
+  struct LaneBatch {
     const detail::LaneKernel* kernel = nullptr;
     std::vector<std::byte> arguments;
     Parked fibers;
@@ -41,14 +41,14 @@ class Lanes {
     Index highest_iteration = 0;
   };
 
-  void run(Batch& batch);
+  void run(LaneBatch& batch);
   const std::byte* call_alone(const detail::LaneKernel& kernel, const std::byte* arguments);
 
   ThreadScheduler& thread_;
-  std::list<Batch> batches_;
-  Batch* joining_ = nullptr;
-  Batch* full_ = nullptr;
-  Batch* computing_ = nullptr;
+  std::list<LaneBatch> batches_;
+  LaneBatch* joining_ = nullptr;
+  LaneBatch* full_ = nullptr;
+  LaneBatch* computing_ = nullptr;
   std::byte* results_ = nullptr;
   bool has_given_up_ = false;
   LoneLane lone_;

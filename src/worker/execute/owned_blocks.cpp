@@ -10,7 +10,7 @@ namespace tarn::worker {
 
 bool OwnedBlocks::are_all() const {
   std::size_t bytes = 0;
-  for (const Entry& entry : std::span(entries_.data(), count_)) {
+  for (const OwnedBlock& entry : std::span(entries_.data(), count_)) {
     if (entry.number <= list_.allocations_before) return false;  // An earlier iteration's.
     bytes += malloc_usable_size(entry.block);
   }

@@ -31,7 +31,7 @@ class OwnedBlocks final : public globals::heap::Watcher {
  private:
   static constexpr std::size_t kMost = 256;
 
-  struct Entry {
+  struct OwnedBlock {
     void* block;
     std::uint64_t number;  // Among the thread's allocations.
   };
@@ -39,7 +39,7 @@ class OwnedBlocks final : public globals::heap::Watcher {
   const detail::RecordList& list_;
   const std::uint32_t staying_;
   std::size_t count_ = 0;
-  std::array<Entry, kMost> entries_;  // Oldest first.
+  std::array<OwnedBlock, kMost> entries_;  // Oldest first.
 };
 
 }  // namespace tarn::worker

@@ -13,9 +13,9 @@ constexpr Index kReadAhead = 4;           // Times the distance of a read that w
 constexpr double kMostElementsPerRead = 32;
 
 // In the block's own coordinates, in which the call's element is at `anchor`.
-FetchParts::Part box_for(const Part& part, const placement::Site& site, const Point4& anchor,
-                         const Point4& block_extents) {
-  FetchParts::Part box{};
+FetchParts::BoxOfBlock box_for(const Part& part, const placement::Site& site, const Point4& anchor,
+                               const Point4& block_extents) {
+  FetchParts::BoxOfBlock box{};
   for (int a = 0; a < kMaxRank; ++a) {
     const auto [low, high] = site.reach.along(a);
     const auto [least, most] = part.touched.along(a);
@@ -41,7 +41,7 @@ const std::byte* Parts::fetch(Part& part, const placement::Site& site, const Vie
     anchor[a] = part.anchor[a] -
                 static_cast<Index>(array.layout.axes()[a].block_extent.divide(part.anchor[a])) *
                     array.spec.layout.block[a];
-  FetchParts::Part wanted = box_for(part, site, anchor, array.spec.layout.block);
+  FetchParts::BoxOfBlock wanted = box_for(part, site, anchor, array.spec.layout.block);
   wanted.block = static_cast<std::uint32_t>(block);
   const Index elements = wanted.box().size();
   if (static_cast<double>(elements) >
@@ -55,7 +55,7 @@ const std::byte* Parts::fetch(Part& part, const placement::Site& site, const Vie
     part.bytes_fetched += bytes;
     return nullptr;
   }
-  Batch& batch = batches_[{*home, part.slot}];
+  PartBatch& batch = batches_[{*home, part.slot}];
   batch.node = *home;
   batch.slot = part.slot;
   batch.parts.push_back(wanted);
@@ -86,7 +86,7 @@ bool Parts::send_all() {
   return sent;
 }
 
-void Parts::send(Batch& batch) {
+void Parts::send(PartBatch& batch) {
   const FetchParts fetch{thread_.launch().ref(), batch.slot,
                          Buffer::copy_of(std::as_bytes(std::span(batch.parts)))};
   const double load_ns = thread_.model().assign_parts(batch.node, batch.parts.size(), batch.bytes);

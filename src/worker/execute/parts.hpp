@@ -58,10 +58,10 @@ class Parts {
   bool send_all();
 
  private:
-  struct Batch {
+  struct PartBatch {
     NodeId node{};
     Slot slot = 0;
-    std::vector<FetchParts::Part> parts;
+    std::vector<FetchParts::BoxOfBlock> parts;
     std::vector<std::uint32_t> offsets;  // In the reply.
     std::size_t bytes = 0;
     double body_ns = 0;  // Of the calls that wait for it.
@@ -71,11 +71,11 @@ class Parts {
 
   const std::byte* fetch(Part& part, const placement::Site& site, const View& view,
                          const Point4& index);
-  void send(Batch& batch);
+  void send(PartBatch& batch);
 
   ThreadScheduler& thread_;
-  absl::node_hash_map<std::pair<NodeId, Slot>, Batch> batches_;
-  Batch* full_ = nullptr;
+  absl::node_hash_map<std::pair<NodeId, Slot>, PartBatch> batches_;
+  PartBatch* full_ = nullptr;
 };
 
 }  // namespace tarn::worker

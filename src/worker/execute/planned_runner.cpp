@@ -56,13 +56,13 @@ void PlannedRunner::note_rest() {
 
 void PlannedRunner::give_up() { is_on_ = false; }
 
-PlannedRunner::Turn PlannedRunner::advance() {
+PlannedRunner::Advance PlannedRunner::advance() {
   Cursor& cursor = thread_.cursor();
-  if ((!is_on_ && waiting_.empty()) || cursor.has_rest()) return Turn::kNone;
+  if ((!is_on_ && waiting_.empty()) || cursor.has_rest()) return Advance::kNone;
   if (launch_.has_failed() || launch_.is_paging()) is_on_ = false;
   if (!take_piece()) {
     drafts_.clear();
-    return waiting_.empty() ? Turn::kNone : Turn::kWaits;
+    return waiting_.empty() ? Advance::kNone : Advance::kWaits;
   }
   if (is_on_) {
     thread_.fibers().start({.kind = FiberState::Kind::kPlanned});
@@ -70,7 +70,7 @@ PlannedRunner::Turn PlannedRunner::advance() {
   }
   if (piece_ || !is_on_) drafts_.clear();
   if (piece_) cursor.put_back(*std::exchange(piece_, std::nullopt));
-  return Turn::kWorked;
+  return Advance::kWorked;
 }
 
 const Supply::Supplied* PlannedRunner::find(const Piece& piece) const {

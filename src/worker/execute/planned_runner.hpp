@@ -21,8 +21,8 @@ class PlannedRunner {
   // From the scheduler.
 
   // Between the cursor's pieces. Only after kNone may that open another.
-  enum class Turn : std::uint8_t { kNone, kWorked, kWaits };
-  Turn advance();
+  enum class Advance : std::uint8_t { kNone, kWorked, kWaits };
+  Advance advance();
   bool is_busy() const { return !waiting_.empty(); }
   void note_rest();
   // After a failure in a stage.

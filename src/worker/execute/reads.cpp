@@ -117,7 +117,7 @@ Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shift
     thread_.scout().note_miss(view, block, false);
   const bool is_near =
       place.offset - std::exchange(known.last_offset, place.offset) - 1 < kNearElements;
-  Batch* batch = batch_for(view, block, known, is_near);
+  ReadBatch* batch = batch_for(view, block, known, is_near);
   if (batch != nullptr && prefetched) return *prefetched;
   if (batch != nullptr) {
     ArrayReads& array = arrays_[view.array->spec.slot];
@@ -130,7 +130,8 @@ Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shift
   return value;
 }
 
-Reads::Batch* Reads::batch_for(const View& view, BlockNumber block, Route& known, bool is_near) {
+Reads::ReadBatch* Reads::batch_for(const View& view, BlockNumber block, Route& known,
+                                   bool is_near) {
   if (view.find(block) != nullptr) return nullptr;
   const Slot slot = view.array->spec.slot;
   if (!known.noted || (is_serving_ && !known.logged)) [[unlikely]]
@@ -145,7 +146,7 @@ Reads::Batch* Reads::batch_for(const View& view, BlockNumber block, Route& known
   return known.spent_ns > arrays_[slot].copy_after_ns ? nullptr : known.batch;
 }
 
-Bits Reads::await(Batch& batch, layout::Place place) {
+Bits Reads::await(ReadBatch& batch, layout::Place place) {
   if (!thread_.fibers().may_suspend()) [[unlikely]] {
     if (thread_.fibers().state().kind == FiberState::Kind::kRecords)
       thread_.fibers().detach_iteration();
@@ -311,8 +312,8 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   return known;
 }
 
-Reads::Batch& Reads::batch_to(NodeId node, Slot slot) {
-  Batch& batch = batches_[{node, slot}];
+Reads::ReadBatch& Reads::batch_to(NodeId node, Slot slot) {
+  ReadBatch& batch = batches_[{node, slot}];
   batch.node = node;
   batch.slot = slot;
   return batch;
@@ -328,7 +329,7 @@ void Reads::spread(Route& known, const View& view, BlockNumber block) {
 
 // A miss is priced as if all the work in sight shared its round trip. But that work may be unable
 // to start, as records are before their sweep. Here the thread has run out, and knows who shares.
-void Reads::charge_round_trip(const Batch& batch) {
+void Reads::charge_round_trip(const ReadBatch& batch) {
   const View& view = *thread_.launch().blocks().view(batch.slot);
   for (const std::uint64_t address : batch.addresses) {
     Route& known = route(view, address >> kOffsetBits);
@@ -352,7 +353,7 @@ bool Reads::send_all() {
 
 // The first read of a block waits for it, which suits a loop that goes through its blocks in turn.
 // One that comes back to a block after it has left memory shares the loader's next read of it.
-Reads::Batch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known) {
+Reads::ReadBatch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known) {
   Launch& launch = thread_.launch();
   last_route_ = &known;
   if (!std::exchange(known.loaded, true) || launch.is_serial() || launch.blocks().bring(key) ||
@@ -361,7 +362,7 @@ Reads::Batch* Reads::batch_for_disk(const workspace::BlockKey& key, Route& known
   return &batch_to(launch.host().self.node, key.first);
 }
 
-void Reads::send(Batch& batch) {
+void Reads::send(ReadBatch& batch) {
   const View& view = *thread_.launch().blocks().view(batch.slot);
   const std::size_t count = batch.addresses.size();
   const Gather gather{thread_.launch().ref(), batch.slot,

@@ -16,7 +16,7 @@ class ThreadScheduler;
 
 class Reads {
  public:
-  struct Batch {
+  struct ReadBatch {
     NodeId node{};
     Slot slot = 0;
     std::vector<std::uint64_t> addresses;
@@ -26,8 +26,8 @@ class Reads {
 
   // What this thread knows of a block in this launch. All zeros at first.
   struct Route {
-    Batch* batch;    // Null if this worker is its home.
-    float spent_ns;  // On reading single elements of it.
+    ReadBatch* batch;  // Null if this worker is its home.
+    float spent_ns;    // On reading single elements of it.
     placement::BlockUse use;
     std::uint32_t misses;
     float round_trips;          // Its share of those waited for, since they last earned a copy.
@@ -51,7 +51,7 @@ class Reads {
   Bits read(const View& view, layout::Place place) {
     if (const std::byte* block = view.find(place.block))
       return view.array->load(block, place.offset);
-    Batch* batch = batch_for(view, place.block, route(view, place.block));
+    ReadBatch* batch = batch_for(view, place.block, route(view, place.block));
     return batch != nullptr ? await(*batch, place) : read_whole(view, place);
   }
   // Counts a miss of another home's block, and says whether those have cost as much as a copy.
@@ -112,7 +112,7 @@ class Reads {
   };
 
   // Null if the block is at hand, or should be brought there. `is_near` the block's last miss.
-  Batch* batch_for(const View& view, BlockNumber block, Route& known, bool is_near = false);
+  ReadBatch* batch_for(const View& view, BlockNumber block, Route& known, bool is_near = false);
   std::optional<Bits> find_prefetched(const View& view, layout::Place place);
   void attend_prefetches();
   void copy(const View& view, BlockNumber block);
@@ -120,22 +120,22 @@ class Reads {
   bool is_cheaper_alone(const View& view, BlockNumber block);
   Bits fetch_alone(const View& view, layout::Place place);
   Bits read_unshared(const View& view, layout::Place place);  // By one that can't be suspended.
-  Bits await(Batch& batch, layout::Place place);
+  Bits await(ReadBatch& batch, layout::Place place);
   const std::byte* read_from_part(const View& view, const Point4& index);
   Route& locate(const View& view, BlockNumber block);
-  Batch& batch_to(NodeId node, Slot slot);
+  ReadBatch& batch_to(NodeId node, Slot slot);
   void spread(Route& known, const View& view, BlockNumber block);
   void note(Route& known, const workspace::BlockKey& key, bool comes_to_hand);
-  void charge_round_trip(const Batch& batch);
-  void send(Batch& batch);
-  Batch* batch_for_disk(const workspace::BlockKey& key, Route& known);
+  void charge_round_trip(const ReadBatch& batch);
+  void send(ReadBatch& batch);
+  ReadBatch* batch_for_disk(const workspace::BlockKey& key, Route& known);
 
   ThreadScheduler& thread_;
   std::vector<ArrayReads> arrays_;      // By slot.
   std::vector<Slot> prefetched_slots_;  // Those that have a Prefetch.
   Parked prefetching_;
-  absl::node_hash_map<std::pair<NodeId, Slot>, Batch> batches_;
-  Batch* full_ = nullptr;
+  absl::node_hash_map<std::pair<NodeId, Slot>, ReadBatch> batches_;
+  ReadBatch* full_ = nullptr;
   Route* last_route_ = nullptr;
   absl::node_hash_map<workspace::BlockKey, Parked> copying_;
   std::vector<workspace::BlockKey> unreported_;

@@ -28,7 +28,7 @@ class Replies {
     double load_ns = 0;  // As the model has counted it.
     std::size_t bytes = 0;
     std::size_t reply_bytes = 0;  // As expected.
-    placement::Model::Exchange exchange;
+    placement::Model::RoundTrip exchange;
   };
 
   explicit Replies(ThreadScheduler& thread);

@@ -38,7 +38,7 @@ Scout::Scout(ThreadScheduler& thread)
 void Scout::note_miss(const View& view, BlockNumber block, bool calls) {
   const Slot slot = view.array->spec.slot;
   Cursor& cursor = thread_.cursor();
-  if (backoffs_.empty() || state_ != State::kOff || cursor.started() < backoffs_[slot].due ||
+  if (backoffs_.empty() || state_ != Phase::kOff || cursor.started() < backoffs_[slot].due ||
       (calls && !may_ship_calls()))
     return;
   const bool is_own = cursor.piece()->piece.block == block &&
@@ -50,7 +50,7 @@ void Scout::note_miss(const View& view, BlockNumber block, bool calls) {
   // their values wait in the queues instead.
   if (launch_.kernel().ordered && !launch_.is_on_disk(slot) && !launch_.exchange().values_fit())
     return back_off(slot);
-  state_ = State::kProbing;
+  state_ = Phase::kProbing;
   target_.slot = slot;
   listed_ = timed_ = 0;
   iteration_ns_ = std::numeric_limits<double>::infinity();
@@ -58,12 +58,12 @@ void Scout::note_miss(const View& view, BlockNumber block, bool calls) {
 }
 
 void Scout::back_off(Slot slot) {
-  Backoff& backoff = backoffs_[slot];
+  ProbeBackoff& backoff = backoffs_[slot];
   backoff.interval = std::max(kFirstBackoff, backoff.interval * kBackoffGrowth);
   backoff.due = thread_.cursor().started() + backoff.interval;
 }
 
-bool Scout::advance() { return state_ == State::kProbing ? probe() : scout(); }
+bool Scout::advance() { return state_ == Phase::kProbing ? probe() : scout(); }
 
 bool Scout::list(bool probes, Index most) {
   const std::optional<Piece> piece = thread_.cursor().take(most);
@@ -127,10 +127,10 @@ void Scout::judge() {
                                  thread_.model().links());
   if (movement == placement::Movement::kCopyArray) thread_.reads().copy_eagerly(slot);
   if (movement == placement::Movement::kShipIterations) {
-    state_ = State::kScouting;
+    state_ = Phase::kScouting;
     ++launch_.exchange().scouts;
   } else {
-    state_ = State::kOff;
+    state_ = Phase::kOff;
     for (const auto& [missed, unused] : by_array) back_off(missed.first);
   }
   target_ = {slot, calls ? RecordType::Kind::kCall : RecordType::Kind::kRead};
@@ -172,7 +172,7 @@ bool Scout::scout() {
 }
 
 void Scout::stop_scouting() {
-  if (std::exchange(state_, State::kOff) == State::kScouting) --launch_.exchange().scouts;
+  if (std::exchange(state_, Phase::kOff) == Phase::kScouting) --launch_.exchange().scouts;
 }
 
 bool Scout::ships_next_call() {

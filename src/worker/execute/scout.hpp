@@ -19,7 +19,7 @@ class Scout {
   ~Scout() { stop_scouting(); }
 
   // From the scheduler. While it is active, the cursor's iterations are its to start.
-  bool is_active() const { return state_ != State::kOff; }
+  bool is_active() const { return state_ != Phase::kOff; }
   // For when the RecordRunner has no list.
   bool advance();
 
@@ -31,12 +31,12 @@ class Scout {
   bool ships_all_calls() const { return shipped_share_ >= 1; }
   bool ships_next_call();
   // Whether a fixed fraction of the calls is being shipped, so that the rest must fetch.
-  bool leaves_calls() const { return state_ == State::kScouting && leaves_calls_; }
+  bool leaves_calls() const { return state_ == Phase::kScouting && leaves_calls_; }
 
  private:
-  enum class State : std::uint8_t { kOff, kProbing, kScouting };
+  enum class Phase : std::uint8_t { kOff, kProbing, kScouting };
   // When an array may next be probed, in iterations that the thread has started.
-  struct Backoff {
+  struct ProbeBackoff {
     Index due = 0;
     Index interval = 0;
   };
@@ -53,8 +53,8 @@ class Scout {
   Launch& launch_;
   const double shipped_share_;  // Of calls, by the policy.
   const bool leaves_calls_;
-  State state_ = State::kOff;
-  std::vector<Backoff> backoffs_;  // By slot.
+  Phase state_ = Phase::kOff;
+  std::vector<ProbeBackoff> backoffs_;  // By slot.
   exchange::RecordType target_;
   std::optional<BlockNumber> block_;  // Of the loop, that the last list lay in.
   Index listed_ = 0;                  // Since the state began,

@@ -54,7 +54,7 @@ void ServedCalls::begin_single_call() {
 bool ServedCalls::start_some() {
   int turn = 0;
   for (; turn < kCallsPerTurn && !thread_.launch().is_over(); ++turn) {
-    const std::optional<CallQueue::Call> call = unstarted_.take();
+    const std::optional<CallQueue::QueuedCall> call = unstarted_.take();
     if (!call) break;
     if (call->batch->is_full()) {
       call->batch->decline(call->position);

@@ -108,8 +108,8 @@ bool ThreadScheduler::start_work() {
 
 bool ThreadScheduler::start_rows() {
   if (cursor_.piece() == nullptr) {
-    const PlannedRunner::Turn turn = planned_.advance();
-    if (turn != PlannedRunner::Turn::kNone) return turn == PlannedRunner::Turn::kWorked;
+    const PlannedRunner::Advance turn = planned_.advance();
+    if (turn != PlannedRunner::Advance::kNone) return turn == PlannedRunner::Advance::kWorked;
   }
   if (cursor_.piece() == nullptr &&
       (cursor_.bytes_left_behind() > fibers_.room() || !cursor_.open_next_piece()))

@@ -28,7 +28,7 @@ bool WindowCalls::run_version(void (*call)(const std::byte*), const std::byte* p
   return call_window_with_exit(exit.data(), call, packed);
 }
 
-bool WindowCalls::try_unchecked(const detail::WindowCalls& calls, Use& use,
+bool WindowCalls::try_unchecked(const detail::WindowCalls& calls, WindowUse& use,
                                 const std::byte* packed) {
   context.window.excess = {};
   use.is_traceable = run_version(calls.traced, packed);
@@ -47,7 +47,7 @@ bool WindowCalls::try_call(const detail::Kernel& kernel, const workspace::BlockK
     return false;
   const detail::WindowCalls& calls = *kernel.in_window;
   const auto [entry, is_new] = uses_.try_emplace(&kernel);
-  Use& use = entry->second;
+  WindowUse& use = entry->second;
   if (is_new) {
     examined_ = &use;
     context.window.guard_page.values = guard_page();

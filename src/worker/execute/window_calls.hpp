@@ -25,7 +25,7 @@ class WindowCalls {
   [[noreturn]] void leave_window();
 
  private:
-  struct Use {
+  struct WindowUse {
     bool allowed = false;
     bool is_traceable = false;
     std::uint64_t tries = 0;
@@ -33,11 +33,11 @@ class WindowCalls {
   };
 
   bool run_version(void (*call)(const std::byte*), const std::byte* packed);
-  bool try_unchecked(const detail::WindowCalls& calls, Use& use, const std::byte* packed);
+  bool try_unchecked(const detail::WindowCalls& calls, WindowUse& use, const std::byte* packed);
 
   ThreadScheduler& thread_;
-  absl::node_hash_map<const detail::Kernel*, Use> uses_;
-  Use* examined_ = nullptr;
+  absl::node_hash_map<const detail::Kernel*, WindowUse> uses_;
+  WindowUse* examined_ = nullptr;
   BlockNumber block_ = 0;  // Of Context::window.
 };
 

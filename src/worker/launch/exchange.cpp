@@ -125,7 +125,7 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
   std::size_t count = records.size();
   const std::shared_ptr<const exchange::Routes> routes = this->routes();
   const bool may_be_handed_over = type.is_iteration() && routes->has_handovers();
-  const auto runner_for = [&](std::uint32_t block) -> exchange::Routes::Runner {
+  const auto runner_for = [&](std::uint32_t block) -> exchange::Routes::Taker {
     if (type.kind == exchange::RecordType::Kind::kValue) return {value_groups().home_of(block)};
     const NodeId home = home_of(type.slot, block);
     if (!may_be_handed_over) return {home};

@@ -25,7 +25,7 @@ class Reporter {
 
  private:
   // What had been done when a rate was last worked out.
-  struct Mark {
+  struct Tally {
     Index count = 0;
     double ns = 0;
     double cpu_ns = 0;
@@ -46,9 +46,9 @@ class Reporter {
   std::uint64_t answers_ = 0;
   std::uint32_t wave_ = 0;
   const std::uint64_t spills_before_;
-  const Mark start_;
-  Mark iterations_ = start_;
-  Mark records_;
+  const Tally start_;
+  Tally iterations_ = start_;
+  Tally records_;
   float iteration_ns_ = 0;
   float iteration_cpu_ns_ = 0;
   float iteration_bytes_ = 0;

@@ -11,17 +11,17 @@ Status no_such_element() {
 
 // A reply that is being filled in. Items whose blocks are not at hand are put off, and each such
 // block is then asked for once.
-struct Answer {
+struct Gathering {
   MutableBuffer values;
   std::function<void(std::uint32_t item, const std::byte* block)> fill;
   absl::flat_hash_map<BlockNumber, std::vector<std::uint32_t>> put_off;
 };
 
-Result<Answer> begin_answer(const View& view, const Gather& request) {
+Result<Gathering> begin_answer(const View& view, const Gather& request) {
   const workspace::OpenArray& array = *view.array;
   const AddressForm form(array);
   const std::size_t count = request.addresses.size() / form.size;
-  Answer answer{MutableBuffer(count * sizeof(Bits))};
+  Gathering answer{MutableBuffer(count * sizeof(Bits))};
   auto* out = reinterpret_cast<Bits*>(answer.values.data());
   const std::uint64_t blocks = array.layout.block_count();
   const std::size_t elements = array.shape.elements();
@@ -47,21 +47,21 @@ Result<Answer> begin_answer(const View& view, const Gather& request) {
   return answer;
 }
 
-Result<Answer> begin_answer(const View& view, const FetchParts& request) {
+Result<Gathering> begin_answer(const View& view, const FetchParts& request) {
   const workspace::OpenArray& array = *view.array;
-  std::vector<std::pair<FetchParts::Part, std::size_t>> parts(request.parts.size() /
-                                                              sizeof(FetchParts::Part));
+  std::vector<std::pair<FetchParts::BoxOfBlock, std::size_t>> parts(request.parts.size() /
+                                                                    sizeof(FetchParts::BoxOfBlock));
   const std::byte* in = request.parts.data();
   std::size_t bytes = 0;
   for (auto& [part, offset] : parts) {
-    part = detail::unpack<FetchParts::Part>(in);
+    part = detail::unpack<FetchParts::BoxOfBlock>(in);
     const detail::Lattice box = part.box();
     if (part.block >= array.layout.block_count() || !array.has_box(box.first, box.count) ||
         bytes > kMaxPackedBytes)
       return no_such_element();
     offset = std::exchange(bytes, bytes + box.size() * array.element_size);
   }
-  Answer answer{MutableBuffer(bytes)};
+  Gathering answer{MutableBuffer(bytes)};
   answer.fill = [&array, parts, out = answer.values.data()](std::uint32_t item,
                                                             const std::byte* block) {
     const detail::Lattice box = parts[item].first.box();
@@ -82,13 +82,13 @@ void answer(const std::shared_ptr<Launch>& launch, const Request& request,
   const View* view = launch->blocks().view(request.slot);
   if (view == nullptr) return done(no_such_element());
   const Time arrived = launch->host().loop.now();
-  Result<Answer> begun = begin_answer(*view, request);
+  Result<Gathering> begun = begin_answer(*view, request);
   if (!begun.ok()) return done(begun.status());
   if (begun->put_off.empty())
     return done(Gather::Reply{launch->load_since(arrived), begun->values.freeze()});
 
   struct Waiting {
-    Answer answer;
+    Gathering answer;
     std::size_t blocks;
     Done<Gather::Reply> done;
     Status status;

@@ -98,8 +98,8 @@ Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
     const std::optional<NodeId> home = launch_.blocks().home_of(key);
     if (!home || home == launch_.host().self.node) return;
     const detail::Lattice part = layout::overlap_of(array.layout, key.second, needed).in_block;
-    std::shared_ptr<Halo>& halo = of_band[key];
-    if (!halo) halo = std::make_shared<Halo>(Halo{*home, {part.first, part.count}});
+    std::shared_ptr<BandHalo>& halo = of_band[key];
+    if (!halo) halo = std::make_shared<BandHalo>(BandHalo{*home, {part.first, part.count}});
     layout::Region& box = halo->box;
     for (int a = 0; a < kMaxRank; ++a) {
       const Index end = std::max(box.first[a] + box.extents[a], part.first[a] + part.count[a]);
@@ -124,7 +124,7 @@ void Sweeps::fetch_halos() {
 }
 
 // Returns the bytes that will come.
-std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<Halo>& halo) {
+std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<BandHalo>& halo) {
   const FetchBlock request{launch_.ref(), key.first, key.second,
                            std::pair(halo->box.first, halo->box.extents)};
   fetch_block(launch_, halo->home, FetchHalo{request}, [this, halo](Buffer values) {

@@ -37,19 +37,19 @@ class Sweeps {
 
  private:
   // What a band of tiles needs of another home's block.
-  struct Halo {
+  struct BandHalo {
     NodeId home{};
     layout::Region box;  // Within its block.
     bool asked = false;
     bool came = false;
     Buffer values;
   };
-  using Halos = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<Halo>>;
+  using Halos = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<BandHalo>>;
 
   template <class Visit>
   void for_each_input(const stencil_form::Tile& tile, Visit visit) const;
   Halos halos_of(const stencil_form::Tile& tile, Halos& of_band);
-  std::size_t fetch(const workspace::BlockKey& key, const std::shared_ptr<Halo>& halo);
+  std::size_t fetch(const workspace::BlockKey& key, const std::shared_ptr<BandHalo>& halo);
   void release_tiles();
   bool may_sweep();
   void ask_ahead(std::size_t tile) const;

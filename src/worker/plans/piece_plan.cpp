@@ -74,7 +74,7 @@ bool PiecePlanner::add(std::span<const Noted> noted) {
   return std::ssize(boxes_) + std::ssize(row_) <= kSpareBoxes + iterations.count / kFewestInBox;
 }
 
-bool PiecePlanner::lengthen(Box& box, std::span<const Noted> accesses) const {
+bool PiecePlanner::lengthen(OpenBox& box, std::span<const Noted> accesses) const {
   if (accesses.size() != box.uses.size()) return false;
   if (box.count == 1) {
     box.room = piece_.iterations.count;
@@ -104,7 +104,7 @@ bool PiecePlanner::lengthen(Box& box, std::span<const Noted> accesses) const {
 }
 
 bool PiecePlanner::begin_box(std::span<const Noted> accesses) {
-  Box& box = row_.emplace_back(Box{.position = added_});
+  OpenBox& box = row_.emplace_back(OpenBox{.position = added_});
   box.uses.reserve(accesses.size());
   std::array<Slot, detail::planned::kMostWrites> written{};
   auto* written_end = written.begin();
@@ -129,7 +129,7 @@ bool PiecePlanner::begin_box(std::span<const Noted> accesses) {
 }
 
 // Both are known to lie within their blocks.
-bool PiecePlanner::deepen(Box& box, const Box& row) {
+bool PiecePlanner::deepen(OpenBox& box, const OpenBox& row) {
   if (box.count != row.count || box.uses.size() != row.uses.size()) return false;
   for (std::size_t k = 0; k < box.uses.size(); ++k) {
     Use& use = box.uses[k];
@@ -153,7 +153,7 @@ void PiecePlanner::end_row() {
   const std::size_t known = above_.size();
   above_.resize(row_.size());
   for (std::size_t k = 0; k < row_.size(); ++k) {
-    Box* const box = k < known ? &boxes_[above_[k]] : nullptr;
+    OpenBox* const box = k < known ? &boxes_[above_[k]] : nullptr;
     if (box != nullptr &&
         box->position + box->rows * iterations.lattice.count[kAlong] == row_[k].position &&
         deepen(*box, row_[k]))
@@ -164,7 +164,7 @@ void PiecePlanner::end_row() {
   row_.clear();
 }
 
-void PiecePlanner::add_box(PiecePlan& plan, const Box& box) const {
+void PiecePlanner::add_box(PiecePlan& plan, const OpenBox& box) const {
   const Point4 first = piece_.iterations.at(box.position);
   PiecePlan::Box& added =
       plan.boxes.emplace_back(PiecePlan::Box{.position = static_cast<std::uint32_t>(box.position),
@@ -199,7 +199,7 @@ std::shared_ptr<const PiecePlan> PiecePlanner::finish() {
   end_row();
   PiecePlan plan;
   Index iterations = 0;
-  for (const Box& box : boxes_) {
+  for (const OpenBox& box : boxes_) {
     add_box(plan, box);
     iterations += box.rows * box.count;
   }

@@ -73,25 +73,25 @@ class PiecePlanner {
     const workspace::OpenArray* array = nullptr;
     layout::Place place;
   };
-  struct Box {
+  struct OpenBox {
     Index position = 0;
     Index rows = 1, count = 1;
     Index room = 0;  // The count at which a use that advances would leave its block.
     std::vector<Use> uses;
   };
 
-  bool lengthen(Box& box, std::span<const detail::planned::Noted> accesses) const;
+  bool lengthen(OpenBox& box, std::span<const detail::planned::Noted> accesses) const;
   bool begin_box(std::span<const detail::planned::Noted> accesses);
-  static bool deepen(Box& box, const Box& row);
+  static bool deepen(OpenBox& box, const OpenBox& row);
   void end_row();
-  void add_box(PiecePlan& plan, const Box& box) const;
+  void add_box(PiecePlan& plan, const OpenBox& box) const;
 
   const Piece& piece_;
   const layout::Layout& loop_;
   const FindArray find_array_;
   Index added_ = 0;
-  std::vector<Box> row_;
-  std::vector<Box> boxes_;
+  std::vector<OpenBox> row_;
+  std::vector<OpenBox> boxes_;
   std::vector<std::size_t> above_;  // The boxes that the last row went into.
 };
 

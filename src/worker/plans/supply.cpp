@@ -50,7 +50,7 @@ class Supplier {
     const auto found = origins_.find(key_of(part));
     if (found == origins_.end()) return {};
     if (found->second.kind != kHome) return found->second;
-    Block& block = blocks_[part.key];
+    WantedBlock& block = blocks_[part.key];
     if (2 * block.wanted < launch_.array(part.key.first).shape.bytes())
       return found->second = add_to_halo(part);
     if (!block.copy) {
@@ -61,7 +61,7 @@ class Supplier {
   }
 
  private:
-  struct Block {
+  struct WantedBlock {
     std::size_t wanted = 0;
     std::optional<std::uint32_t> copy;
   };
@@ -86,7 +86,7 @@ class Supplier {
       supply_.halos.push_back({part.key.first});
     }
     Supply::Halo& halo = supply_.halos[*number];
-    FetchParts::Part& wanted = halo.parts.emplace_back();
+    FetchParts::BoxOfBlock& wanted = halo.parts.emplace_back();
     wanted.block = part.key.second;
     std::ranges::copy(part.first, wanted.first.begin());
     std::ranges::copy(part.count, wanted.count.begin());
@@ -97,7 +97,7 @@ class Supplier {
   Supply& supply_;
   const Launch& launch_;
   absl::flat_hash_map<PartKey, Supply::Origin> origins_;
-  absl::flat_hash_map<workspace::BlockKey, Block> blocks_;
+  absl::flat_hash_map<workspace::BlockKey, WantedBlock> blocks_;
 };
 
 }  // namespace

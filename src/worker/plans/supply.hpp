@@ -37,7 +37,7 @@ struct Supply {
   // What one neighbour has of one array.
   struct Halo {
     Slot slot = detail::kNoSlot;
-    std::vector<FetchParts::Part> parts;
+    std::vector<FetchParts::BoxOfBlock> parts;
     std::size_t bytes = 0;
   };
   struct Neighbour {

@@ -57,7 +57,7 @@ struct Gather {
 struct FetchParts {
   static constexpr net::Method kMethod = 621;
   static constexpr net::Lane kLane = net::Lane::kBulk;
-  struct Part {
+  struct BoxOfBlock {
     std::uint32_t block;
     std::array<std::uint32_t, kMaxRank> first;
     std::array<std::uint32_t, kMaxRank> count;

@@ -41,18 +41,18 @@ double volume(const Region& region) {
   return product;
 }
 
-struct Cut {
+struct TileCut {
   Point4 tile{};
   int wave_axis = 0;
   Index planes = 2;
   bool fits = true;
 };
 
-Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
-            std::size_t element_size) {
-  Cut cut{region.extents,
-          static_cast<int>(std::max_element(region.extents.begin(), region.extents.end() - 1) -
-                           region.extents.begin())};
+TileCut cut_for(const Region& region, const Point4& extents, const Pass& pass,
+                std::size_t element_size) {
+  TileCut cut{region.extents,
+              static_cast<int>(std::max_element(region.extents.begin(), region.extents.end() - 1) -
+                               region.extents.begin())};
   const Index reach = pass.radius[cut.wave_axis];
   const auto size = static_cast<Index>(element_size);
   Point4 parts{1, 1, 1, divide_up(region.extents[kLastAxis] * size, kLongestRowBytes)};
@@ -89,7 +89,7 @@ Cut cut_for(const Region& region, const Point4& extents, const Pass& pass,
 
 double ns_per_sweep(const Region& region, const Point4& extents, const Pass& pass,
                     std::size_t element_size) {
-  const Cut cut = cut_for(region, extents, pass, element_size);
+  const TileCut cut = cut_for(region, extents, pass, element_size);
   const Region tile{region.first, cut.tile};
   const auto bytes = static_cast<double>(element_size * pass.arrays.size());
   double tile_ns =
@@ -125,7 +125,7 @@ Index length_in(std::size_t bytes, const Point4& across, const Region& region, i
 
 // The extents of a band of whole tiles. If a band stays in memory, the next finds there the blocks
 // that they share, so a region that is too wide for that is swept in strips.
-Point4 band_for(const Region& region, const Cut& cut, const Point4& block, const Pass& pass,
+Point4 band_for(const Region& region, const TileCut& cut, const Point4& block, const Pass& pass,
                 std::size_t element_size, const Means& means) {
   const auto length = [&](std::size_t bytes, const Point4& across) {
     return length_in(bytes, across, region, cut.wave_axis, block, pass, element_size);
@@ -172,7 +172,7 @@ void join_along(int axis, std::vector<Region>& regions) {
 
 std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, const Pass& pass,
                            std::size_t element_size, const Means& means) {
-  Cut cut = cut_for(region, layout.spec().extents, pass, element_size);
+  TileCut cut = cut_for(region, layout.spec().extents, pass, element_size);
   Lattice grid{.first = region.first};
   for (int a = 0; a < kMaxRank; ++a) grid.count[a] = divide_up(region.extents[a], cut.tile[a]);
   const auto fewest_tiles =

@@ -154,7 +154,7 @@ bool Pager::try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder
   return true;
 }
 
-Result<SpillFile::Entry> Pager::write_out(const Frame& frame, SpillEncoder& encoder) {
+Result<SpillFile::Spilled> Pager::write_out(const Frame& frame, SpillEncoder& encoder) {
   const Bytes values = frame.memory->bytes();
   const Buffer encoded =
       frame.shape ? encoder.encode(*frame.shape, values, spill_.ns_per_byte()) : Buffer();
@@ -169,7 +169,7 @@ Status Pager::read_in(const Frame& frame, Upload* upload, const BlockMemory& mem
   return codec::decode(*frame.shape, encoded->bytes(), memory.bytes());
 }
 
-Result<Buffer> Pager::read_spilled(const SpillFile::Entry& entry) {
+Result<Buffer> Pager::read_spilled(const SpillFile::Spilled& entry) {
   const auto bytes = MutableBuffer::for_transfer(entry.size);
   if (Status status = spill_.read(entry, bytes.bytes()); !status.ok()) return status;
   return bytes.freeze();
@@ -304,7 +304,7 @@ Status Pager::copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder) {
     frame.is_uploaded = true;
     return {};
   }
-  const Result<SpillFile::Entry> entry = write_out(frame, encoder);
+  const Result<SpillFile::Spilled> entry = write_out(frame, encoder);
   lock.lock();
   if (entry.ok()) frame.spilled = *entry;
   return entry.status();
@@ -419,7 +419,7 @@ Result<Buffer> Page::encoded(const codec::BlockShape& shape, codec::Encoder& enc
       return upload->read();
     }
     if (!frame_->memory && frame_->spilled && frame_->spilled->size < size_) {
-      const SpillFile::Entry entry = *frame_->spilled;
+      const SpillFile::Spilled entry = *frame_->spilled;
       lock.unlock();
       return frame_->pager->read_spilled(entry);
     }

@@ -102,8 +102,8 @@ class Pager {
     std::size_t size = 0;
     std::optional<codec::BlockShape> shape;
     std::optional<BlockMemory> memory;
-    std::optional<SpillFile::Entry> spilled;  // Only while it equals the contents.
-    std::shared_ptr<Upload> upload;           // Where it goes in place of the spill file.
+    std::optional<SpillFile::Spilled> spilled;  // Only while it equals the contents.
+    std::shared_ptr<Upload> upload;             // Where it goes in place of the spill file.
     std::uint32_t keepers = 0;
     std::uint32_t lenders = 0;  // Keepers, until the disk is full.
     std::uint32_t watchers = 0;
@@ -123,9 +123,9 @@ class Pager {
   Fresh take(BlockMemory memory, const std::optional<codec::BlockShape>& shape);
   // These are for a frame that is moving, and don't need the mutex.
   bool try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
-  Result<SpillFile::Entry> write_out(const Frame& frame, SpillEncoder& encoder);
+  Result<SpillFile::Spilled> write_out(const Frame& frame, SpillEncoder& encoder);
   Status read_in(const Frame& frame, Upload* upload, const BlockMemory& memory);
-  Result<Buffer> read_spilled(const SpillFile::Entry& entry);
+  Result<Buffer> read_spilled(const SpillFile::Spilled& entry);
 
   // All but the first two need the mutex.
   void release(Frame& frame, Count count);

@@ -100,11 +100,11 @@ double SpillFile::ns_per_byte() {
   return bytes_moved_ == 0 || is_half_full_ ? 0 : busy_ns_ / bytes_moved_;
 }
 
-Result<SpillFile::Entry> SpillFile::write(Bytes bytes) {
+Result<SpillFile::Spilled> SpillFile::write(Bytes bytes) {
   ++writes_;
   const Result<Extent> extent = take(in_whole_pages(bytes.size()));
   if (!extent.ok()) return extent.status();
-  const Entry entry{*extent, bytes.size(), storage::checksum_of(bytes)};
+  const Spilled entry{*extent, bytes.size(), storage::checksum_of(bytes)};
   const std::size_t in_place = size_in_place(bytes);
   const auto rest = MutableBuffer::for_transfer(extent->size - in_place);
   std::fill(std::ranges::copy(bytes.subspan(in_place), rest.data()).out, rest.data() + rest.size(),
@@ -120,7 +120,7 @@ Status SpillFile::write_fault(int error, std::string_view action) const {
   return disk_fault(error, action);
 }
 
-Status SpillFile::read(const Entry& entry, std::span<std::byte> bytes) {
+Status SpillFile::read(const Spilled& entry, std::span<std::byte> bytes) {
   const std::size_t in_place = size_in_place(bytes);
   const auto rest = MutableBuffer::for_transfer(entry.extent.size - in_place);
   if (const int error = transfer(::preadv, entry.extent, {{bytes.first(in_place), rest.bytes()}}))
@@ -133,7 +133,7 @@ Status SpillFile::read(const Entry& entry, std::span<std::byte> bytes) {
                folder_.string());
 }
 
-void SpillFile::erase(const Entry& entry) {
+void SpillFile::erase(const Spilled& entry) {
   const std::lock_guard lock(mutex_);
   space_.give(entry.extent);
   --entries_;

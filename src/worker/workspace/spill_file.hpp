@@ -17,7 +17,7 @@ namespace tarn::workspace {
 // synced. Any thread may call it. Its faults are all kCannotSpill.
 class SpillFile {
  public:
-  struct Entry {
+  struct Spilled {
     Extent extent;
     std::size_t size = 0;
     std::uint64_t checksum = 0;
@@ -29,10 +29,10 @@ class SpillFile {
       : folder_(std::move(folder)), most_bytes_(most_bytes), on_refusal_(std::move(on_refusal)) {}
 
   // Fails at the limit, or rather than take the last of the disk from its node.
-  Result<Entry> write(Bytes bytes);
+  Result<Spilled> write(Bytes bytes);
   // `bytes` has the entry's size. Fails if they have changed.
-  Status read(const Entry& entry, std::span<std::byte> bytes);
-  void erase(const Entry& entry);
+  Status read(const Spilled& entry, std::span<std::byte> bytes);
+  void erase(const Spilled& entry);
   // It grows only while the newest loop's forecast allows.
   void heed(std::shared_ptr<SpillForecast> forecast);
   // Blocks that are uploaded instead take three times the disk, so they may have only half of what
