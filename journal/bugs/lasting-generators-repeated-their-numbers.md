@@ -1,4 +1,4 @@
-# A generator that a package made by itself gave every task the same numbers (fixed in part)
+# A generator that a package made by itself gave every task the same numbers
 
 - **Found by** independent tests of Dask's tasks and of the manual.
 - **Showed:** four tasks drew one number from `default_rng(1)` behind `functools.cache`. So they did from the generator of a module that only the tasks imported, seeded or not.
@@ -8,3 +8,4 @@
 - **Cost:** such a graph starts three or four times, and one of several bundles whose tasks leave any seeded generator in a module starts twice. Every fork looks once through the objects that it has made.
 - **Tried:** a rehearsal, in which a bundle ran once to make the generator, gave it a stream, and ran again. That also covered a global that gets its generator at first use, and later computations. An independent test found that it changed all other globals twice, reseeded generators that tasks only copy, and broke `random.seed` (`xarray/rehearsal_steps_a_model_twice`, `undrawn_generator_is_reseeded` and `seed_no_longer_repeats_a_cached_generator`).
 - **Left:** such a global (`xarray/lazy_global_generator_gives_the_same_noise`), and a cache whose key is no string, number or tuple of those. So are a bare `SeedSequence` or bit generator, and one in a `threading.local` (`xarray/cached_seed_sequence_repeats_its_noise`). Computations that each have a single bundle also still repeat each other's numbers.
+- **Later:** the streams also gave a model other weights in each chunk (`xarray/fixed_weights_differ_between_chunks`). They are gone, and [all these generators are refused](../refusing-what-a-task-cannot-match.md).

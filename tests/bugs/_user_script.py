@@ -19,6 +19,15 @@ def field(value=1.0, times=4):
 def say(**seen):
     print(json.dumps(seen))
 
+def or_refused(work):
+    "Where a task may differ from its program, Tarn may refuse, if it names the change to make."
+    try:
+        return work()
+    except RuntimeError as error:
+        if "Move the import" in str(error) or "pass them to the task" in str(error):
+            return "refused"
+        raise
+
 def start_writer(name):
     "Another program, which gives all the elements 1, then 2 and so on, each in one write."
     text = f"import tarn,time\\na=tarn.open({name!r})\\nfor k in range(1,5000):\\n a[...]=k\\n if k==1: print(flush=True)\\n time.sleep(.005)"

@@ -1,8 +1,10 @@
 """Tasks draw from the program's generators of random numbers as its own threads would."""
 
+import copy
 import importlib
 import random
 import sys
+import tempfile
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -73,71 +75,71 @@ def test_a_generator_that_tasks_pass_on_gives_no_number_twice(kind: Any, is_prog
     assert len(set(together.compute(scheduler=tarn.scheduler))) == 4
 
 
-def test_a_generator_deep_in_a_package_gives_no_number_twice(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    (site := tmp_path / "site-packages").mkdir()
-    (site / f"{(name := 'noise' + uuid.uuid4().hex)}.py").write_text(
-        """from numpy.random import default_rng
-class Slotted:
-    __slots__ = ["rng"]
-    shared = [default_rng(1)]
-(held := Slotted()).rng = default_rng(2)
-draws = [lambda: held.rng.random(), lambda: held.shared[0].random()]
-draws += [(lambda rng: lambda: rng.random())(default_rng(3)), lambda f=default_rng(4).random: f()]
-def draw(): return [one() for one in draws]
-"""
-    )
-    monkeypatch.syspath_prepend(site)
-    try:
-        assert len(np.unique(results(*[importlib.import_module(name).draw] * 3))) == 12
-    finally:
-        del sys.modules[name]
-
-
-LAZY = """import functools, random
+LAZY = """import functools, random, threading
 from numpy.random import RandomState, default_rng
 make = {}
 @functools.cache
 def cached(): return make(1)
-@functools.lru_cache
-def bounded(key): return make(1)
-at_import, unseeded, latest = make(1), make(), None
-def draw(kind, key):
-    global latest
-    if kind == "reseeded": latest = make(1)
-    return dict(cached=cached, bounded=lambda: bounded(key=key), at_import=lambda: at_import,
-                unseeded=lambda: unseeded, reseeded=lambda: latest)[kind]().random()
+class Slotted:
+    __slots__ = ["rng"]
+    def __reduce__(self): return Slotted, ()
+    def __init__(self): self.rng = make(1)
+at_import, unseeded, held, local = make(1), make(), Slotted(), threading.local()
+CONSTANT = at_import.random()
+def lazy(): return vars(local).setdefault("rng", make(1))
 """
 
 
 @pytest.fixture(params=["default_rng", "RandomState", "random.Random"])
-def draw(request: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
-    """From a package that only the tasks import."""
+def package(request: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
+    """Gives a function that imports it."""
     (site := tmp_path / "site-packages").mkdir()
     (site / f"{(name := 'noise' + uuid.uuid4().hex)}.py").write_text(LAZY.format(request.param))
     monkeypatch.syspath_prepend(site)
-    return lambda kind, key=0: lambda: importlib.import_module(name).draw(kind, key)
+    return lambda: importlib.import_module(name)
 
 
-def test_a_generator_that_a_package_makes_gives_no_number_twice(draw: Any) -> None:
-    for kind in "cached", "bounded", "at_import":
-        numbers = [*results(draw(kind), draw(kind), draw(kind)), *results(draw(kind), draw(kind))]
-        assert len(set(numbers)) == 5, kind
+def test_a_generator_that_outlasts_its_task_is_refused(package: Any) -> None:
+    given = package().Slotted()
+    for words, function in [
+        ("import of noise", lambda: package().at_import.random()),
+        ("import of noise", lambda: package().unseeded.random()),
+        ("import of noise", lambda: package().held.rng.random()),
+        ("unpickling", lambda: given.rng.random()),
+        ("left a generator", lambda: package().cached()),
+        ("left a generator", lambda: package().lazy().random()),
+    ]:
+        with pytest.raises(RuntimeError, match=f"{words}.*pass them to the task"):
+            results(function)
 
 
-def test_an_imports_unseeded_generator_follows_the_computations_seed(draw: Any) -> None:
-    def drawn(seed: int) -> list[float]:
-        random.seed(seed)
-        return results(draw("unseeded"), draw("unseeded"))
+def test_a_generator_that_a_task_leaves_in_its_input_is_refused() -> None:
+    class Model:
+        def draw(self) -> Any:
+            return vars(self).setdefault("rng", np.random.default_rng(1)).random()
 
-    assert len({*(first := drawn(1)), *drawn(2)}) == 4 and drawn(1) == first
+    model = dask.delayed(Model)()
+    with pytest.raises(RuntimeError, match="left a generator"):
+        dask.compute(*(model.draw() for _ in range(4)), scheduler=tarn.scheduler)
 
 
-def test_a_packages_generator_that_no_tasks_share_keeps_its_numbers(draw: Any) -> None:
-    apart = [draw("bounded", key) for key in range(3)]
-    (first,) = results(draw("cached"))
-    assert results(*apart, draw("reseeded"), draw("reseeded")) == [first] * 5
+def test_generators_that_no_tasks_share_keep_their_numbers(package: Any) -> None:
+    def task() -> Any:
+        with tempfile.NamedTemporaryFile():
+            cycle: list[Any] = [package().make(1)]
+            cycle.append(cycle)
+            return (
+                package().CONSTANT,
+                copy.deepcopy(package().at_import).random(),
+                cycle[0].random(),
+            )
+
+    assert results(*[task] * 12) == [task()] * 12
+
+
+def test_a_packages_generator_can_be_passed_to_tasks(package: Any) -> None:
+    generator = package().at_import
+    assert len(set(results(*[lambda: generator.random()] * 4))) == 4
 
 
 def test_dasks_random_arrays_keep_their_numbers() -> None:
@@ -149,27 +151,15 @@ def test_dasks_random_arrays_keep_their_numbers() -> None:
     assert drawn(tarn.scheduler) == drawn("sync")
 
 
-@pytest.mark.parametrize("folder", ["own", "site-packages"])
 def test_a_modules_generator_gives_no_number_twice(
-    folder: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    name = f"noise{uuid.uuid4().hex}"
-    (tmp_path / folder).mkdir()
-    (tmp_path / folder / f"{name}.py").write_text(
+    (tmp_path / f"{(name := 'noise' + uuid.uuid4().hex)}.py").write_text(
         "import numpy\nrng = numpy.random.default_rng()\ndef draw(f=rng.random): return f()\n"
     )
-    monkeypatch.syspath_prepend(tmp_path / folder)
-    module = importlib.import_module(name)
-
-    def importing() -> Any:
-        return importlib.import_module(name).draw()
-
-    try:
-        for draw in module.draw, importing:
-            numbers = [*results(draw, draw, draw), *results(draw), *results(draw), draw()]
-            assert len(set(numbers)) == 6
-    finally:
-        del sys.modules[name]
+    monkeypatch.syspath_prepend(tmp_path)
+    draw = importlib.import_module(name).draw
+    assert len({*results(draw, draw, draw), *results(draw), *results(draw), draw()}) == 6
 
 
 def after_first_run(patch: pytest.MonkeyPatch, event: Callable[[], Any]) -> list[Any]:

@@ -116,7 +116,6 @@ def test_a_parallel_loop_of_numba_runs_and_is_not_compiled_for_each_chunk() -> N
                 out[y, x] = series[y, x].sum()
         return out
 
-    totals.__module__ = "__main__"
     compiled, (values, chunked) = numba.njit(totals, parallel=True), series()
     sums = xr.apply_ufunc(
         compiled, chunked, input_core_dims=[["time"]], dask="parallelized", output_dtypes=[float]

@@ -5,6 +5,7 @@ import importlib
 import os
 import pickle
 import sys
+import sysconfig
 import threading
 import time
 import warnings
@@ -23,6 +24,7 @@ from conftest import run
 from conftest import new_name
 from tarn._graphs import packing, scheduling
 from tarn._graphs.interpreter import packages
+from tarn._graphs.own_code import OwnCode
 
 MODEL = """
 import abc, dataclasses, enum, functools, logging, threading, typing
@@ -221,26 +223,76 @@ def test_a_store_within_a_save_reaches_its_target() -> None:
     assert target.tolist() == [1] * 4
 
 
-def test_an_imported_module_has_the_programs_values(model: Any) -> None:
+def test_an_import_of_the_programs_module_is_refused_even_if_it_is_caught(model: Any) -> None:
+    Path(model.__file__).parents[1].joinpath("unloaded.py").write_text("def answer(): return 1")
+    for name in model.__name__, "unloaded":
+        with pytest.raises(RuntimeError, match=r"imports (lab|unloaded).*Move the import"):
+            answer_of(name)
+    assert answer_of("no_such_module") == "a default"
+
+
+def test_a_module_and_its_cached_function_have_the_programs_values(model: Any) -> None:
+    Path(model.__file__).write_text(MODEL.replace("*", "+"))
     for factor in 2, 3:
         model.constants.FACTOR, model.Tuning.gain = factor, 10
-        assert answer_of(model.__name__) == 10 * factor
+        assert on_cluster(model.answer) == on_cluster(lambda: model.answer()) == 10 * factor
 
 
-def test_a_function_that_is_pickled_by_name_has_them_too(model: Any) -> None:
-    for factor in 2, 3:
-        model.constants.FACTOR = factor
-        assert on_cluster(model.answer) == factor
+def test_a_modules_functions_and_attributes_agree(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its package has no `__init__.py`."""
+    (tmp_path / "bare").mkdir()
+    (tmp_path / "bare/clock.py").write_text(
+        "day, step = 0, 1\ndef advance():\n global day\n day += step"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    bare = __import__("bare.clock")
+
+    def task(package: Any = bare) -> Any:
+        package.clock.step = 5
+        package.clock.advance()
+        return package.clock.day
+
+    assert on_cluster(task) == dask.delayed(task)(bare).compute(scheduler=tarn.scheduler) == 5
 
 
-def test_an_edited_file_is_not_run(model: Any) -> None:
-    Path(model.__file__).write_text(MODEL.replace("*", "+"))
-    with pytest.raises(RuntimeError, match="does not give the answer"):
-        answer_of(model.__name__)
+EXTENSION = """
+#include <Python.h>
+double factor_of_library(void);
+static PyObject* factor(PyObject* m, PyObject* a) { return PyFloat_FromDouble(factor_of_library()); }
+static PyMethodDef methods[] = {{"factor", factor, METH_NOARGS}, {}};
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, "physics", NULL, -1, methods};
+PyMODINIT_FUNC PyInit_physics(void) { return PyModule_Create(&module); }
+"""
+
+
+@pytest.mark.parametrize("change", ["library", "renamed"])
+def test_a_compiled_module_is_the_programs_or_is_refused(model: Any, change: str) -> None:
+    folder = Path(model.__file__).parent
+
+    def build(text: str, file: Path, *more: object) -> None:
+        (source := folder / "source.c").write_text(text)
+        include = sysconfig.get_path("include")
+        run("gcc", "-shared", "-fPIC", f"-I{include}", source, *more, "-o", file)
+
+    build("double factor_of_library(void) { return 3; }", library := folder / "libfactor.so")
+    build(EXTENSION, module := folder / "physics.so", library)
+    importlib.invalidate_caches()
+    physics = importlib.import_module(f"{folder.name}.physics")
+    assert on_cluster(physics.factor) == on_cluster(lambda: physics.factor()) == 3
+    if change == "library":
+        build("double factor_of_library(void) { return 7; }", library)
+    else:
+        module.rename(folder / "physics.old.so")
+        build(EXTENSION.replace("(factor_of_library())", "(7)"), module)
+    with pytest.raises(RuntimeError, match="start your program again"):
+        on_cluster(physics.factor)
+    assert on_cluster(lambda: 1) == 1
 
 
 def test_modules_travel_until_the_last_thread_is_done(model: Any) -> None:
-    first, second = packing.own_modules_by_value(), packing.own_modules_by_value()
+    first, second = (packing.own_modules_by_value(OwnCode()) for _ in range(2))
     first.__enter__()
     with second:
         first.__exit__(None, None, None)

@@ -1,6 +1,5 @@
 """Pickles bundles of tasks, and describes the Python that they need."""
 
-import collections
 import contextlib
 import functools
 import inspect
@@ -8,11 +7,9 @@ import io
 import os
 import pickle
 import sys
-import threading
-import types
 import uuid
 import warnings
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable
 from importlib import import_module
 from typing import Any
 
@@ -22,9 +19,10 @@ import numpy as np
 
 from tarn import _fitting, _native
 from tarn._array import Array
-from tarn._graphs import generators, interpreter, lasting, own_modules, settings
+from tarn._graphs import generators, interpreter, settings
 from tarn._graphs.boxes import Read, Write
 from tarn._graphs.interpreter import bundles, channel, confinement, packages, pickling
+from tarn._graphs.own_code import OwnCode, installed_paths, pickled_by_value, search_paths
 from tarn._lazy import LazyArray, times
 
 LEAST_PART_BYTES = 4096
@@ -48,13 +46,8 @@ READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_", "BLIS_", "NUMBA_CPU_"
 # Every node can run one of these if NumPy uses such instructions, by their old or new name.
 NUMBAS_TARGETS = {"skylake-avx512": {"AVX512_SKX", "X86_V4"}, "haswell": {"AVX2", "X86_V3"}}
 
-# The packages of the program's own that a task has imported by name.
-imported_by_tasks: set[str] = set()
 # The paths that a task could not read.
 closed_to_tasks: set[str] = set()
-# cloudpickle has one registry for all threads. These count those that need each module there.
-_by_value = collections.Counter[types.ModuleType]()
-_registry_lock = threading.Lock()
 
 # Gives the number of an array in the job, and the boxes of it that hold these values.
 Locate = Callable[[Read | Write], tuple[int, list[channel.Box]]]
@@ -100,63 +93,8 @@ def command() -> bytes:
     return b"".join(os.fsencode(word) + b"\0" for word in (*settings, "", program, *arguments))
 
 
-def _installed() -> tuple[str, ...]:
-    roots = (os.path.join(root, "lib", "") for root in (sys.prefix, sys.base_prefix))
-    prefixes = tuple(roots)
-    return tuple(p for p in sys.path if p.startswith(prefixes) or p.endswith("-packages"))
-
-
-def _stateful_modules(are_installed: bool) -> list[types.ModuleType]:
-    installed, modules = _installed(), []
-    for name, module in list(sys.modules.items()):
-        file = str(vars(module).get("__file__")) if type(module) is types.ModuleType else ""
-        fits = file.endswith(".py") and file.startswith(installed) == are_installed
-        if fits and name == module.__name__ != "__main__" and pickling.may_keep_state(module):
-            modules.append(module)
-    return modules
-
-
-def _own_modules() -> list[types.ModuleType]:
-    return _stateful_modules(False)
-
-
-@functools.lru_cache(1)
-def _search(modules: tuple[types.ModuleType, ...]) -> list[generators.Path]:
-    return list(generators.paths_to_generators(modules))
-
-
-def libraries_generators() -> list[generators.Path]:
-    """In the installed modules but Python's own. A node has only those that their imports make."""
-    standard = sys.stdlib_module_names
-    modules = [one for one in _stateful_modules(True) if one.__name__.split(".")[0] not in standard]
-    return _search(tuple(modules))
-
-
-@contextlib.contextmanager
-def _pickled_by_value(modules: list[types.ModuleType]) -> Iterator[None]:
-    with _registry_lock:
-        registered = cloudpickle.list_registry_pickle_by_value()
-        modules = [one for one in modules if _by_value[one] or one.__name__ not in registered]
-        for module in modules:
-            cloudpickle.register_pickle_by_value(module)
-        _by_value.update(modules)
-    try:
-        yield
-    finally:
-        with _registry_lock:
-            _by_value.subtract(modules)
-            for module in modules:
-                if not _by_value[module]:
-                    del _by_value[module]
-                    cloudpickle.unregister_pickle_by_value(module)
-
-
-def own_modules_by_value(by_name: Container[str] = ()) -> contextlib.AbstractContextManager[None]:
-    """The nodes import what is installed. Other modules travel with the tasks, but for those of
-    the packages `by_name`, which the tasks import.
-    """
-    copied = [one for one in _own_modules() if one.__name__.partition(".")[0] not in by_name]
-    return _pickled_by_value([times, _fitting, *copied])
+def own_modules_by_value(own: OwnCode) -> contextlib.AbstractContextManager[None]:
+    return pickled_by_value([times, _fitting, *own.sources])
 
 
 def _names_of(category: Any) -> set[tuple[str, str]]:
@@ -173,38 +111,30 @@ def _start() -> tuple[list[str], dict[str, str]]:
     """The paths and variables with which a root imports its libraries, whichever graph starts it."""
     loaded = [sys.modules.get(name) for name in pickling.STATELESS - {"tarn"}]
     homes = {os.path.dirname(path) for one in loaded for path in getattr(one, "__path__", ())}
-    known = {*homes, *_installed()}
+    known = {*homes, *installed_paths()}
     skipped = {*_own_variables(), *_environment_for_numpy()}
     variables = {key: one for key, one in os.environ.items() if key not in skipped}
-    return [os.path.abspath(path) for path in sys.path if path in known], variables
+    return [path for path in search_paths() if path in known], variables
 
 
-def common(seed: int, originals: generators.Originals, plan: lasting.Plan) -> bytes:
+def common(seed: int, originals: generators.Originals, own: OwnCode) -> bytes:
     """As `interpreter.serving.Root` reads it. Interpreters tell jobs apart by it, so no two are equal."""
-    installed = _installed()
-    paths = [os.path.abspath(path) for path in sys.path]
+    installed = own.installed
     filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
     expected = packages.packages(installed)
-    names = [module.__name__ for module in _own_modules()]
-    sent = [name for name in names if name.partition(".")[0] in imported_by_tasks]
     unreadable = {path for path in list(closed_to_tasks) if not os.access(path, os.R_OK)}
-    state = (
-        settings.Settings(_own_variables()),
-        originals.begin_run(),
-        lasting.Lasting(plan),
-        own_modules.OwnModules(names, sent, originals.send),
-    )
-    with _pickled_by_value([settings, generators, lasting, own_modules]):
+    state = settings.Settings(_own_variables()), originals.begin_run(), own.description()
+    with pickled_by_value([settings, generators]):
         rest = cloudpickle.dumps((state, filters, packages.kernels(), unreadable))
-    description = pickle.dumps((paths, installed, expected, os.getcwd(), seed, rest))
+    description = pickle.dumps((search_paths(), installed, expected, os.getcwd(), seed, rest))
     return pickle.dumps((uuid.uuid4().bytes, *_start(), description))
 
 
 class _References:
     """Pickles what must not simply be copied, and notes the numbers of the generators in that."""
 
-    def __init__(self, originals: generators.Originals) -> None:
-        self._originals = originals
+    def __init__(self, parts: "Parts") -> None:
+        self._originals, self._own = parts.originals, parts.own
         self.generators: set[int] = set()
 
     def __call__(self, value: object) -> tuple[Any, ...] | None:
@@ -212,14 +142,14 @@ class _References:
         if sent := self._originals.send(value):
             self.generators.add(sent[0])
             return bundles.generator, (sent,)
-        return pickling.reference_to(value)
+        return pickling.reference_to(value) or self._own.reduction_of(value)
 
 
 class Parts:
     """Large arrays, and the user's functions, are pickled once however many bundles use them."""
 
-    def __init__(self, originals: generators.Originals) -> None:
-        self.originals = originals
+    def __init__(self, originals: generators.Originals, own: OwnCode) -> None:
+        self.originals, self.own = originals, own
         self.packed: list[bytes] = []
         self.generators: list[set[int]] = []
         self._known: dict[int, tuple[int, object]] = {}  # Each is kept, so its id stays its own.
@@ -227,8 +157,8 @@ class Parts:
     def number_of(self, value: object) -> int:
         if id(value) not in self._known:
             self._known[id(value)] = len(self.packed), value
-            references = _References(self.originals)
-            self.packed.append(bytes(pickling.pack(value, bytearray, references)))
+            references = _References(self)
+            self.packed.append(bytes(pickling.pack(value, bytearray, references, self.own.globals)))
             self.generators.append(references.generators)
         return self._known[id(value)][0]
 
@@ -250,7 +180,7 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         super().__init__(file := io.BytesIO(), 5)
         self._file, self._all_parts, self._locate = file, parts, locate
         self._is_stateful = False
-        self._references = _References(parts.originals)
+        self._references = _References(parts)
         self._functions: list[int] = []
         self.parts: list[int] = []
         self.boxes: "list[_native.GraphBox]" = []
@@ -276,7 +206,8 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         reference = self._references(value)
         is_stateful = pickling.may_keep_state(value)
         is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES
-        if is_large or (is_stateful and callable(value) and not isinstance(value, type)):
+        is_code = inspect.ismodule(value) or (callable(value) and not isinstance(value, type))
+        if is_large or (is_stateful and is_code):
             self.parts.append(number := self._all_parts.number_of(value))
             self._functions += [] if is_large else [number]
             self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0

@@ -21,8 +21,7 @@ from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices
 from tarn._graphs.generators import Originals
 from tarn._graphs.interpreter import channel, confinement, pickling
 from tarn._graphs.interpreter.bundles import NeedsReports, call_with_inputs
-from tarn._graphs.lasting import Streams
-from tarn._graphs.own_modules import ClassWouldExistTwice
+from tarn._graphs.own_code import OwnCode
 from tarn._graphs.tasks import Task, structure
 from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
@@ -86,23 +85,16 @@ def _users_line() -> str:
     return ""
 
 
-class _ModuleWasNotSent(Exception):
-    """A task has imported one of the program's own. The argument is its name."""
-
-
 def _as_raised(error: Error) -> BaseException:
     """The task's own exception. Its frames' lines are looked up here, where a notebook's are."""
     if not (found := re.search(r"<python (\S+)>", str(error))):
         return error
-    whole, summary, key, frames, missing = pickle.loads(base64.b64decode(found[1]))
-    if missing:
-        return _ModuleWasNotSent(missing)
+    whole, summary, key, frames = pickle.loads(base64.b64decode(found[1]))
     if summary == f"{NeedsReports.__name__}: ":
         return NeedsReports()
     kind, _, message = summary.partition(": ")
-    for known in confinement.UsedClosedPath, ClassWouldExistTwice:
-        if kind == known.__name__:
-            return known(message)
+    if kind == confinement.UsedClosedPath.__name__:
+        return confinement.UsedClosedPath(message)
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
         if isinstance(own := pickling.unpack(memoryview(bytearray(whole))), Exception):
@@ -127,25 +119,18 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     undo = computation.undo if computation else contextlib.ExitStack()
     spare = _spare_seeds.setdefault(computation, []) if computation else []
     undo.callback(spare.append, seed := spare.pop() if spare else random.getrandbits(64))
-    by_name: set[str] = set()
     while True:
         try:
             with contextlib.ExitStack() as draws:
-                originals = Originals(packing.libraries_generators(), draws)
-                streams, values = Streams(seed), None
+                originals = Originals(draws)
+                values = None
                 while values is None:
                     try:
-                        values = _run_once(tasks, wanted, seed, originals, streams, by_name)
+                        values = _run_once(tasks, wanted, seed, originals)
                     except NeedsReports:
                         originals.are_results_drawn_from = True
                 undo.push(draws.pop_all())
                 return values
-        except _ModuleWasNotSent as missing:
-            packing.imported_by_tasks.add(missing.args[0].partition(".")[0])
-        except ClassWouldExistTwice as twice:
-            if (package := re.split("[. ]", str(twice))[0]) in by_name:
-                raise
-            by_name.add(package)
         except confinement.UsedClosedPath as used:
             if os.access(path := used.args[0], os.R_OK):
                 advice = "a task may not read this. Ask the operator for `tarn node --allow-read`"
@@ -154,23 +139,19 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
 
 
 def _run_once(
-    tasks: Sequence[Task],
-    wanted: Sequence[int],
-    seed: int,
-    originals: Originals,
-    streams: Streams,
-    by_name: set[str],
+    tasks: Sequence[Task], wanted: Sequence[int], seed: int, originals: Originals
 ) -> list[Any] | None:
     """None if its bundles drew the same random numbers."""
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
+    own_code = OwnCode()
     job = _native.GraphJob(
         f"the computation{_users_line()}",
         packing.command(),
-        packing.common(seed, originals, streams.plan),
+        packing.common(seed, originals, own_code),
     )
-    parts, distinct, work = packing.Parts(originals), list(dict.fromkeys(wanted)), []
+    parts, distinct, work = packing.Parts(originals, own_code), list(dict.fromkeys(wanted)), []
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
-        with packing.own_modules_by_value(by_name):
+        with packing.own_modules_by_value(own_code):
             for number, bundle in enumerate(bundles):
                 kept, pickler = set(bundle.kept), packing.BundlePickler(parts, arrays.locate)
                 own = [
@@ -191,6 +172,5 @@ def _run_once(
         except Error as error:
             raise _as_raised(error) from None
     values = {k: pickling.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
-    drawn, left = ([values[k][part] for k in reports] for part in (0, 1))
-    counts = streams.accept(left) and originals.accept(drawn)
+    counts = originals.accept([values[k] for k in reports])
     return [values[k] for k in wanted] if counts else None

@@ -1,4 +1,4 @@
-"""Tasks draw their own numbers from a generator that an installed package keeps in a cache."""
+"""Tasks draw their own numbers from a generator that an installed package keeps in a cache, or are refused."""
 
 from _user_script import script
 from rig import SCRATCH, Cluster, verdict
@@ -19,11 +19,11 @@ seen = script(
     f"sys.path.append({str(site)!r})"
     + """
 import dask, noise
-say(**{f.__name__: [len(set(dask.compute(*[dask.delayed(f)() for _ in range(4)], scheduler=one))) for one in ("sync", tarn.scheduler)]
+say(**{f.__name__: [or_refused(lambda: len(set(dask.compute(*[dask.delayed(f)() for _ in range(4)], scheduler=one)))) for one in ("sync", tarn.scheduler)]
        for f in (noise.control, noise.cached, noise.keyed)})
 """,
 )
 verdict(
-    all(one == [4, 4] for one in seen.values()),
+    all(one in ([4, 4], [4, "refused"]) for one in seen.values()),
     f"distinct numbers of 4, [in the program, on the cluster]: {seen}",
 )

@@ -18,12 +18,12 @@ rng, draw = np.random.default_rng(1), dask.delayed(lambda held, _: held[0].rando
 holders = [dask.delayed(lambda: [rng])() for _ in range(4)]
 count = dask.delayed(len)(holders)
 say(control=distinct([draw([rng], count) for _ in range(4)]), passed_on=distinct([draw(one, count) for one in holders]),
-    installed=distinct([dask.delayed(noise.draw)() for _ in range(4)]))
+    installed=or_refused(lambda: distinct([dask.delayed(noise.draw)() for _ in range(4)])))
 """,
 )
 if seen["control"] != [4, 4]:
     undecided(str(seen))
 verdict(
-    all(one == [4, 4] for one in seen.values()),
+    seen["passed_on"] == [4, 4] and seen["installed"] in ([4, 4], "refused"),
     f"distinct numbers of 4, [in the program, on the cluster]: {seen}",
 )

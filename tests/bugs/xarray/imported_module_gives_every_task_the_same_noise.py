@@ -1,15 +1,15 @@
-"""If a task imports a module that has `from numpy.random import normal`, every task draws the same numbers."""
+"""If tasks import a package that has `from numpy.random import normal`, each draws its own numbers."""
 
 from _user_script import script
 from rig import SCRATCH, Cluster, undecided, verdict
 
-(SCRATCH / "model").mkdir()
+(SCRATCH / "site-packages").mkdir()
 
 seen = script(
     Cluster(),
     """
 import dask, importlib
-os.chdir("model"), sys.path.insert(0, os.getcwd())
+os.chdir("site-packages"), sys.path.insert(0, os.getcwd())
 def module(name, *lines):
     with open(name + ".py", "w") as file:
         print(*lines, sep=chr(10), file=file)

@@ -1,7 +1,7 @@
-"""A module that a task imports silently differs from the program's in closures, decorators, module aliases, shared objects and classes."""
+"""A task's module has the program's closures, decorators, aliases, shared objects and classes. Its own import of that may be refused."""
 
 from _user_script import script
-from rig import SCRATCH, Cluster, undecided, verdict
+from rig import SCRATCH, Cluster, verdict
 
 (SCRATCH / "model").mkdir()
 
@@ -16,10 +16,7 @@ def module(name, *lines):
     importlib.invalidate_caches()
     return importlib.import_module(name)
 def both(function, *arguments):
-    try:
-        there = dask.delayed(function)(*arguments).compute(scheduler=tarn.scheduler)
-    except Exception as error:
-        there = repr(error)[:70]
+    there = or_refused(lambda: dask.delayed(function)(*arguments).compute(scheduler=tarn.scheduler))
     return [function(*arguments), there]
 def importing(name):
     return lambda: importlib.import_module(name).f()
@@ -34,12 +31,15 @@ for factor in 2, 30:  # The second only edits the file.
 module("shared", "UNSET = object()", "OPTIONS = {'fill': UNSET}", "def f(): return OPTIONS['fill'] is UNSET").OPTIONS["n"] = 1
 kinds = module("kinds", "import enum", "class Kind(enum.Enum):", " A = 1")
 seen = {name: both(importing(name)) for name in ("control", "closure", "alias", "edited", "shared")}
+for name in list(seen):
+    seen[f"{name} at the top"] = both(lambda one=sys.modules[name]: one.f())
 say(**seen, enum=both(lambda kind: kind == importlib.import_module("kinds").Kind.A, kinds.Kind.A))
 """,
 )
-if not (seen["control"] == [5, 5]):
-    undecided(str(seen))
 verdict(
-    all(here == there or isinstance(there, str) for here, there in seen.values()),
+    all(
+        here == there or (there == "refused" and "top" not in name)
+        for name, (here, there) in seen.items()
+    ),
     f"[in the program, in a task]: {seen}",
 )

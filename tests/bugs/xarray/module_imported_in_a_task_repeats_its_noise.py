@@ -1,4 +1,4 @@
-"""Tasks draw different numbers from an unseeded generator at the top of a module that only they import."""
+"""Tasks draw different numbers from an unseeded generator at the top of a module that only they import, or are refused."""
 
 from _user_script import script
 from rig import SCRATCH, Cluster, verdict
@@ -16,10 +16,10 @@ def distinct(name):
     def perturb(block): return block + __import__(name).rng.random(block.shape)
     made = xr.apply_ufunc(perturb, members, dask="parallelized", output_dtypes=[float])
     return len({one.tobytes() for one in tarn.save(made, name).values})
-say(**{name: distinct(name) for name in ("early", "installed", "own")})
+say(**{name: or_refused(lambda: distinct(name)) for name in ("early", "installed", "own")})
 """,
 )
 verdict(
-    set(seen.values()) == {8},
+    set(seen.values()) <= {8, "refused"},
     f"distinct members of 8, where the program itself imports only `early`: {seen}",
 )

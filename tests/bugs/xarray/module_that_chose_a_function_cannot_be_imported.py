@@ -1,4 +1,4 @@
-"""A task can import a module whose file is unchanged, after the module has put one of its functions in a global."""
+"""A task gets the function that a module has put in a global. Its own import of that module may be refused."""
 
 from _user_script import script
 from rig import SCRATCH, Cluster, verdict
@@ -22,13 +22,11 @@ import schemes
 tas = tarn.save(field(), "tas").chunk({"time": 2})
 def task(block):
     import schemes
-    return schemes.double(block)
-def mean():
-    try: return float(xr.apply_ufunc(task, tas, dask="parallelized", output_dtypes=[float]).mean())
-    except RuntimeError as error: return str(error)
-control = mean()
+    return schemes.method(block)
+def mean(task):
+    return float(xr.apply_ufunc(task, tas, dask="parallelized", output_dtypes=[float]).mean())
 schemes.use("double")
-say(control=control, chosen=mean())
+say(moved=mean(lambda block: schemes.method(block)), lazy=or_refused(lambda: mean(task)))
 """,
 )
-verdict(all(one == 2 for one in seen.values()), str(seen))
+verdict(seen["moved"] == 2 and seen["lazy"] in (2, "refused"), str(seen))

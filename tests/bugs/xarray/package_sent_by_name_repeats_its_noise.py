@@ -1,4 +1,4 @@
-"""Tasks draw different numbers from their package's generator, also if the package goes by name."""
+"""Tasks draw different numbers from their package's generator, also if they are given one of its objects."""
 
 from _user_script import script
 from rig import SCRATCH, Cluster, undecided, verdict
@@ -9,9 +9,9 @@ from rig import SCRATCH, Cluster, undecided, verdict
 (LAB / "util.py").write_text("def scaled(x, by): return x * by\n")
 (LAB / "noise.py").write_text(
     """import numpy as np
+from .util import scaled
 rng = np.random.default_rng()
 def perturb(block, config=None):
-    from .util import scaled
     return block + scaled(rng.random(block.shape), config.size if config else 1)
 """
 )

@@ -1,4 +1,4 @@
-"""After random.seed(1), a computation repeats, also if a package makes an unseeded generator at its first use."""
+"""After random.seed(1), a computation repeats, also if a package makes an unseeded generator at its first use. That may be refused."""
 
 from _user_script import script
 from rig import SCRATCH, Cluster, undecided, verdict
@@ -20,11 +20,11 @@ zero = tarn.save(field(0.0), "zero").chunk({"time": 1})
 def total(function):
     made = xr.apply_ufunc(function, zero, dask="parallelized", output_dtypes=[float]).sum()
     random.seed(1)
-    return float(made)
+    return or_refused(lambda: float(made))
 say(**{one.__name__: [total(one) for _ in range(3)] for one in (noise.control, noise.kept)})
 """,
 )
-if len(set(seen["control"])) != 1:
+if len(set(seen["control"]) - {"refused"}) != 1:
     undecided(str(seen))
 verdict(
     len(set(seen["kept"])) == 1,

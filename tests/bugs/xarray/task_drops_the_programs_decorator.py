@@ -1,7 +1,5 @@
 """A task that imports one of the program's modules gets a function that the program has wrapped, or fails."""
 
-# Open bug: expected to fail.
-
 from _user_script import script
 from rig import SCRATCH, Cluster, verdict
 
@@ -16,9 +14,11 @@ lab.rain = not_negative(lab.rain)
 def task():
     import lab
     return lab.run(1)
-try: there = dask.delayed(task)().compute(scheduler=tarn.scheduler)
-except RuntimeError: there = "refused"
-say(here=task(), there=there)
+def there(task): return dask.delayed(task)().compute(scheduler=tarn.scheduler)
+say(here=task(), there=or_refused(lambda: there(task)), moved=there(lambda: lab.run(1)))
 """,
 )
-verdict(seen["there"] in (0, "refused"), f"rain that the program has clipped at 0: {seen}")
+verdict(
+    seen["there"] in (0, "refused") and seen["moved"] == 0,
+    f"rain that the program has clipped at 0: {seen}",
+)

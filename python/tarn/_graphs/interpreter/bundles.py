@@ -6,19 +6,21 @@ tasks, and the number of any report to keep. A plain bundle names only STATELESS
 
 import builtins
 import collections
+import contextlib
 import copyreg
+import inspect
 import io
 import pickle
 import sys
-import types
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 from .chance import chance
 from .channel import worker
+from .leftovers import leftovers
 from .packages import kernels, packages
-from .pickling import Unpickler, may_keep_generators, reference_to, unpack
+from .pickling import Unpickler, reference_to, unpack
 
 MOST_CACHED_BYTES = 64 << 20
 
@@ -28,7 +30,7 @@ class NotPlain(Exception):
 
 
 class NeedsReports(Exception):
-    """A task has left a generator, or drawn from one in another's result. Others may have too."""
+    """A task has drawn from a generator in another's result. Others may have too."""
 
 
 def call(task: Any, values: dict[Any, Any]) -> Any:
@@ -46,13 +48,18 @@ def first(chunk: Any, _: Any) -> Any:
     return chunk
 
 
+def _unpickling(is_stateful: object) -> contextlib.AbstractContextManager[None]:
+    return leftovers.loading("an object's unpickling") if is_stateful else contextlib.nullcontext()
+
+
 def part(number: int) -> Any:
     """Something that many bundles use. Each gets its own copy of an array."""
     if number in graph.functions:
         return graph.functions[number]
     memory = graph.arrays.get(number) or worker.take(-1 - number).tobytes()
-    value = unpack(memoryview(bytearray(memory)))
-    if callable(value):
+    with _unpickling(memory[0]):
+        value = unpack(memoryview(bytearray(memory)))
+    if callable(value) or inspect.ismodule(value):
         graph.functions[number] = value
     elif sum(map(len, graph.arrays.values())) + len(memory) < MOST_CACHED_BYTES:
         graph.arrays[number] = memory
@@ -86,21 +93,20 @@ class Graph:
         self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
         self.settings: Any = None  # As in settings.py,
         self.generators: Any = None  # generators.py,
-        self.lasting: Any = None  # lasting.py
-        self.modules: Any = None  # and own_modules.py.
+        self.modules: Any = None  # and modules.py.
 
     def begin(self, description: bytes, enter: Callable[..., None]) -> None:
         """`enter` is for the program's folder."""
-        sys.path[:], self.installed, expected, folder, self.seed, rest = pickle.loads(description)
-        if (found := packages(self.installed)) != expected:
+        sys.path[:], installed, expected, folder, self.seed, rest = pickle.loads(description)
+        if (found := packages(installed)) != expected:
             raise ImportError(
                 f"a node's Python differs from yours. It lacks {sorted(expected - found)}, and has "
                 f"{sorted(found - expected)}. Use an environment that is on a shared file system, "
                 f"and that the nodes may read (`tarn node --allow-read`)"
             )
-        state, filters, wanted, unreadable = pickle.loads(rest)
+        state, filters, wanted, unreadable = Unpickler(io.BytesIO(rest)).load()
         enter(folder, unreadable)
-        self.settings, self.generators, self.lasting, modules = state
+        self.settings, self.generators, modules = state
         if (own := kernels()) != wanted:
             raise RuntimeError(
                 f"a node's processor would round differently from yours. Start your program with "
@@ -109,7 +115,6 @@ class Graph:
                 f"can stand for, such as Haswell"
             )
         self.settings.apply()
-        modules.begin(generator)
         sys.meta_path.insert(0, modules)
         warnings.resetwarnings()
         vars(warnings)["filters"] += [
@@ -133,27 +138,29 @@ def keep(task: int, value: object) -> None:
     worker.keep(task, (value, found), refer)
 
 
-def lasting_generators() -> Iterator[Any]:
-    modules = [one for _, one in sorted(sys.modules.items()) if type(one) is types.ModuleType]
-    return graph.lasting.find(filter(may_keep_generators, modules), chance, graph.generators.ids())
-
-
 def functions_of(code: bytes) -> list[int]:
     return pickle.loads(memoryview(code)[1:])
 
 
 def run(code: bytes, running: list[Any], is_alone: bool) -> None:
     """`running` gets each task's key. A bundle `is_alone` in a process that ends with it."""
+    try:
+        _run(code, running, is_alone)
+    finally:
+        graph.modules.check()
+
+
+def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
     file = io.BytesIO(memoryview(code)[1:])
     pickle.load(file)
-    number, tasks, generators = Unpickler(file).load()
+    with _unpickling(is_alone):
+        number, tasks, generators = Unpickler(file).load()
+    graph.generators.begin_results()
     if is_alone:
-        graph.generators.begin(number, generators)
+        graph.generators.begin(number, generators, (tasks, graph.functions))
     chance.seed(f"{graph.seed} {number}")
     chance.seed_numba()
-    graph.lasting.give_streams(number)
-    graph.generators.begin_results()
-    values = dict[int, Any]()
+    values, objects = dict[int, Any](), list[Any]()  # A task may leave a generator in the latter.
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
     for task, is_kept, key, inputs, function in tasks:
         running.append(key)
@@ -161,9 +168,11 @@ def run(code: bytes, running: list[Any], is_alone: bool) -> None:
             if one not in values:
                 if (memory := worker.take(one))[0] and not is_alone:
                     raise NotPlain
-                values[one], found = unpack(memory)
+                with _unpickling(memory[0]):
+                    values[one], found = unpack(memory)
+                objects += [values[one]] if memory[0] else []
                 del memory
-                graph.generators.receive(number, one, found)
+                graph.generators.receive(number, one, found, values[one])
         values[task] = function({key: values[one] for key, one in inputs.items()})
         if is_kept:
             keep(task, values[task])
@@ -171,10 +180,11 @@ def run(code: bytes, running: list[Any], is_alone: bool) -> None:
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
-    report, left = graph.generators.report(), graph.lasting.report(
-        number, lasting_generators() if is_alone else []
-    )
+    report = graph.generators.report()
+    if is_alone:
+        running.clear()  # Nothing tells which task it was.
+        leftovers.check(graph.generators.forget_made())
     if place := int.from_bytes(code[-8:]):
-        keep(place, (report, left))
-    elif any(report) or any(left):
+        keep(place, report)
+    elif any(report):
         raise NeedsReports

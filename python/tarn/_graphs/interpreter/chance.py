@@ -18,9 +18,7 @@ class Chance:
 
     def __init__(self) -> None:
         self.text, self.count = "", 0
-        self.is_importing, self.at_imports = False, set[int]()  # What `bits` has given them.
-        self.imported: dict[int, Any] = {}  # As in lasting.py.
-        self.seeds = weakref.WeakKeyDictionary[random.Random, str]()  # Those that were given.
+        self.for_names = weakref.WeakSet[random.Random]()
 
     def take_over(self) -> None:
         # NumPy's generators get their seeds here when they are given none.
@@ -31,8 +29,8 @@ class Chance:
             # The names of temporary files must differ between a task's runs.
             is_for_names = sys._getframe(2).f_globals.get("__name__") == "tempfile"
             seed(generator, self.bits(128) if a is None and not is_for_names else a, version)
-            if a is not None and type(generator) is random.Random:
-                self.seeds[generator] = repr(a)
+            if is_for_names:
+                self.for_names.add(generator)
 
         setattr(random.Random, "seed", seed_unless_given)
         setattr(random, "seed", getattr(random.random, "__self__").seed)
@@ -40,10 +38,7 @@ class Chance:
     def bits(self, count: int) -> int:
         self.count += 1
         digest = hashlib.shake_128(f"{self.text} {self.count}".encode()).digest(count // 8 + 1)
-        drawn = int.from_bytes(digest) % (1 << count)
-        if self.is_importing:
-            self.at_imports.add(drawn)
-        return drawn
+        return int.from_bytes(digest) % (1 << count)
 
     def seed(self, text: str) -> None:
         import numpy.random
@@ -67,7 +62,7 @@ class Chance:
                 stack.callback(random.setstate, random.getstate())
                 stack.callback(numpys.set_state, numpys.get_state())
                 self.seed(module.__name__)
-            self.text, self.count, self.is_importing = module.__name__, 0, True
+            self.text, self.count = module.__name__, 0
             yield
 
 

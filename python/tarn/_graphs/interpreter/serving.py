@@ -53,9 +53,7 @@ def described(error: BaseException, running: list[Any]) -> bytes:
         whole = b""
     summary = f"{type(error).__name__}: {error}"[:10_000]
     said = whole if len(whole) < 100_000 else b"", summary, repr(running[-1:])[1:-1], frames[-20:]
-    return b"<python %s>" % base64.b64encode(
-        pickle.dumps((*said, graph.modules and graph.modules.missing))
-    )
+    return b"<python %s>" % base64.b64encode(pickle.dumps(said))
 
 
 class Copy:
@@ -209,8 +207,6 @@ class Root:
             notes = Notes() if is_alone else None
             bundles.run(code, running, is_alone)
             confinement.check_bundle()
-            if graph.modules.missing:  # The task has gone on without it.
-                raise ImportError(graph.modules.missing)
         except bundles.NotPlain:
             return Outcome(is_declined=True)
         except BaseException as error:

@@ -15,7 +15,7 @@ from typing import Any
 
 from .bundles import functions_of, graph, part
 from .chance import chance
-from .pickling import may_keep_generators
+from .leftovers import leftovers
 
 Compiled = tuple[int, str, bytes]  # A function's address and type, and the call that compiles it.
 Lessons = tuple[list[str], list[Compiled]]
@@ -47,10 +47,7 @@ class Imports:
             is_repeatable = not self._depth and sys.modules.get(name) is module
             if is_repeatable and self._usual != self._surroundings():
                 is_repeatable, self._usual = False, None
-            with contextlib.ExitStack() as stack:
-                stack.enter_context(chance.importing(module))
-                if graph.lasting and may_keep_generators(module):
-                    stack.enter_context(graph.lasting.importing(chance.imported))
+            with chance.importing(module), leftovers.loading(f"the import of {name}"):
                 self._depth += 1
                 try:
                     run_module(loader, module)
@@ -151,4 +148,5 @@ class Warmth:
             part(number)
         if compiled:
             _compile(compiled)
+        gc.freeze()
         return not (modules or functions or compiled) or _unfit_for_forks() == self._at_first
