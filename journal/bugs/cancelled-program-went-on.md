@@ -13,5 +13,9 @@
   It now starts no more workers until most have answered, and `tarn cancel` fails unless most have recorded it.
 - **Its cost:** while most of the nodes that the map gives the catalog are away, a program that has rested or lost a worker can't run loops, even on blocks that have their majorities.
 - **Not chosen:** to go on and keep asking, which would let it save until the catalog was back.
-- **Open:** each failed serial loop replaces the workers, and so the ID. An independent test found that a program which skips many such failures outruns its 16 earlier IDs while `tarn cancel` waits for a paused node.
-  The command then reports success, and the program goes on. `hangs/cancel_misses_a_program_whose_serial_loops_fail` shows the changing ID, and is expected to fail. An ID that lasts for the whole program has not been tried.
+- **A fourth time:** each failed serial loop replaced the workers, and so the ID. An independent test found that a program which skips many such failures outran its 16 earlier IDs while `tarn cancel` waited for a paused node.
+  The command then reported success, and the program went on (`hangs/cancel_misses_a_program_whose_serial_loops_fail`).
+  A program now has one ID for life, and the list is gone. Its sets of workers are numbered, and each is called under an address that is made from the ID and the number.
+- **Not chosen:** to put the number in the ID's own bits, which would leave fewer of the 23 that show whose it is.
+- **Two more of the kind:** between two sets a program is not listed, so its ID was refused. And one whose loops all ran in the program never asked (`hangs/cancel_misses_a_program_without_workers`).
+  The command now takes any ID that fits a user, and such a loop first asks the catalog's nodes if the program has no workers, which costs a round trip.

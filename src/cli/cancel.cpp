@@ -1,9 +1,12 @@
 // tarn cancel
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "cli/commands.hpp"
 #include "cli/survey.hpp"
+#include "node/program_ids.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -13,6 +16,17 @@ struct CancelOptions {
   std::string program;
 };
 
+// A program is not listed while it has no workers. An ID that is mistyped fits no user.
+std::optional<ProgramId> as_id(const Survey& survey, const std::string& text) {
+  std::uint64_t bits = 0;
+  if (!absl::SimpleHexAtoi(text, &bits)) return std::nullopt;
+  const ProgramId id{bits};
+  const auto owns_it = [&](const auto& user) { return node::is_program_of(user.first, id); };
+  return node::is_program_of("", id) || std::ranges::any_of(survey.map.users, owns_it)
+             ? std::optional(id)
+             : std::nullopt;
+}
+
 Result<ProgramId> find_program(const Survey& survey, const std::string& wanted) {
   std::vector<ProgramId> matches;
   for (const auto& [id, program] : survey.programs) {
@@ -20,6 +34,7 @@ Result<ProgramId> find_program(const Survey& survey, const std::string& wanted) 
   }
   if (matches.size() == 1) return matches.front();
   if (matches.empty()) {
+    if (const std::optional<ProgramId> id = as_id(survey, wanted)) return *id;
     return fault(Code::kNotFound, "no running program is called '{}'; `tarn status` lists them",
                  wanted);
   }
@@ -41,7 +56,10 @@ Status cancel(const CancelOptions& options) {
   std::vector<NodeId> nodes;
   for (const auto& [node, status] : state->nodes)
     if (status.ok()) nodes.push_back(node);
-  const ProgramSurvey& program = state->programs.at(*id);
+  const bool is_listed = state->programs.contains(*id);
+  const std::string program =
+      is_listed ? fmt::format("{} ({})", state->programs.at(*id).label, name_of(*id))
+                : name_of(*id);
   const auto replies = (*connection)->ask_each(nodes, node::CancelProgram{*id});
   const auto knows = [&](NodeId node) { return replies.contains(node) && replies.at(node).ok(); };
   if (std::ranges::none_of(nodes, knows)) return replies.begin()->second.status();
@@ -50,11 +68,12 @@ Status cancel(const CancelOptions& options) {
   if (const std::size_t aware = std::erase_if(unaware, knows); aware <= unaware.size()) {
     return fault(
         Code::kNoMajority,
-        "{} ({}) has lost the workers that could be reached, but may go on, as the "
+        "{} has lost the workers that could be reached, but may go on, as the "
         "catalog's {} did not record that. Cancel it again if `tarn status` shows it later",
-        program.label, name_of(*id), name_of(unaware));
+        program, name_of(unaware));
   }
-  fmt::print("Cancelled {} ({})\n", program.label, name_of(*id));
+  fmt::print("Cancelled {}{}\n", program,
+             is_listed ? "" : ", which has no workers, and may have ended");
   return {};
 }
 

@@ -143,7 +143,7 @@ void gather_programs(Survey& survey) {
       program.label = worker.label;
       program.user = worker.user;
       if (program.activity.empty()) program.activity = worker.activity.text;
-      program.nodes.push_back(id);
+      if (program.nodes.empty() || program.nodes.back() != id) program.nodes.push_back(id);
       program.memory_bytes += worker.memory_bytes;
     }
   }

@@ -62,7 +62,7 @@ struct GetKnownMap {
   using Reply = catalog::ClusterMap;
 };
 
-// Ends the program's worker, and refuses it another. Only its user and the operator may.
+// Ends the program's workers, and refuses it more. Only its user and the operator may.
 struct CancelProgram {
   static constexpr net::Method kMethod = 512;
   static constexpr net::Lane kLane = net::Lane::kControl;

@@ -8,13 +8,21 @@
 
 namespace tarn::node {
 
+inline constexpr int kUsersBitCount = 24;
+
 // The upper 40 bits are those of `random`. The rest follow from them and the user, and are not 0.
 inline ProgramId program_id_of(const std::string& user, std::uint64_t random) {
-  constexpr std::uint64_t kUsersBits = (std::uint64_t{1} << 24) - 1;
+  constexpr std::uint64_t kUsersBits = (std::uint64_t{1} << kUsersBitCount) - 1;
   const std::uint64_t drawn = random & ~kUsersBits;
   const config::Secret digest = config::derive({}, "program", fmt::format("{} {}", drawn, user));
   return ProgramId{drawn |
                    (std::bit_cast<std::array<std::uint64_t, 4>>(digest).front() & kUsersBits) | 1U};
+}
+
+// A program keeps its ID for life, but replaces its workers whenever their state may be spoilt.
+// Each set of them is called under an address of its own, so that no late message reaches the next.
+inline ProgramId address_of_set(const std::string& user, ProgramId program, std::uint64_t set) {
+  return program_id_of(user, number(program) + (set << kUsersBitCount));
 }
 
 inline bool is_program_of(const std::string& user, ProgramId program) {

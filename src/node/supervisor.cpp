@@ -101,7 +101,7 @@ Supervisor::Supervisor(net::EventLoop& loop, net::NodeTransport& transport, Node
   });
   net::serve<CheckCancelled>(
       transport, [this](const Caller& caller, const CheckCancelled& message, auto done) {
-        reply(done, check_cancelled(caller, message.ids));
+        reply(done, check_cancelled(caller, message.program));
       });
   net::serve<DiskRefused>(transport, [this](const Caller& caller, DiskRefused, Done<> done) {
     if (caller.role != Caller::Role::kWorker)
@@ -118,7 +118,7 @@ std::vector<WorkerStatus> Supervisor::status(const net::Caller& caller) const {
   std::vector<WorkerStatus> all;
   for (const auto& [program, worker] : workers_) {
     if (worker->pid == 0) continue;
-    all.push_back({program, worker->label, worker->owner.user, worker->activity, worker->pid,
+    all.push_back({worker->id, worker->label, worker->owner.user, worker->activity, worker->pid,
                    os::family_memory(worker->pid), os::processor_seconds(worker->pid),
                    worker->is_stalled(), worker->demand.program_class, worker->is_idle(),
                    worker->standing.hindrance});
@@ -141,8 +141,7 @@ std::vector<pid_t> Supervisor::processes() const {
 }
 
 void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> done) {
-  if (message.program == ProgramId{} || caller.role == net::Caller::Role::kWorker ||
-      message.earlier_ids.size() > StartWorker::kMostEarlierIds) {
+  if (message.program == ProgramId{} || caller.role == net::Caller::Role::kWorker) {
     return done(fault(Code::kInvalid, "only a program can start its workers"));
   }
   // Not even the operator may, as the worker would be theirs and the program would not notice.
@@ -151,10 +150,10 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   if (!key)
     return done(
         fault(Code::kUnreachable, "node {} has heard that this key was revoked", number(self_)));
-  for (const ProgramId earlier : message.earlier_ids)
-    if (Status cancellation = cancellations_.check(earlier); !cancellation.ok())
-      return done(std::move(cancellation));
-  auto found = find(caller, message.program);
+  if (Status cancellation = cancellations_.check(message.program); !cancellation.ok())
+    return done(std::move(cancellation));
+  const ProgramId address = address_of_set(caller.user, message.program, message.set);
+  auto found = find(caller, address);
   if (found.code() == Code::kDenied) return done(found.status());
   if (found.ok()) {
     Worker& running = **found;
@@ -176,14 +175,15 @@ void Supervisor::start(const net::Caller& caller, StartWorker message, Done<> do
   if (Status place = find_place(); !place.ok()) return done(as_refusal(std::move(place)));
 
   const auto worker =
-      std::make_shared<Worker>(Worker{.program = message.program,
+      std::make_shared<Worker>(Worker{.program = address,
+                                      .id = message.program,
                                       .owner = caller,
                                       .key = key,
                                       .label = printable(std::move(message.label), kMaxLabelBytes),
                                       .addresses = std::move(message.addresses),
                                       .demand = message.demand,
                                       .waiting = {std::move(done)}});
-  workers_[message.program] = worker;
+  workers_[address] = worker;
   schedule_tick(kTick);
   if (!message.digest) {
     return launch(worker, std::make_shared<os::Path>(options_.prefix / "bin/tarn-worker"));
@@ -247,22 +247,19 @@ Status Supervisor::stop(const net::Caller& caller, ProgramId program) {
   return worker.code() == Code::kDenied ? worker.status() : Status{};
 }
 
-Status Supervisor::check_cancelled(const net::Caller& caller,
-                                   const std::vector<ProgramId>& ids) const {
-  if (ids.size() > StartWorker::kMostEarlierIds + 1)
-    return fault(Code::kInvalid, "a program has named too many IDs");
-  for (const ProgramId id : ids)
-    if (const auto worker = find(caller, id); worker.code() == Code::kDenied)
-      return worker.status();
-  return {};
+Status Supervisor::check_cancelled(const net::Caller& caller, ProgramId program) const {
+  if (!caller.user.empty() && !is_program_of(caller.user, program)) return anothers(program);
+  return cancellations_.check(program);
 }
 
 void Supervisor::cancel(const net::Caller& caller, ProgramId program, Done<> done) {
-  const auto worker = find(caller, program);
-  if (worker.code() == Code::kDenied && worker.status().reason != Reason::kCancelled)
-    return done(worker.status());
+  if (!caller.user.empty() && !is_program_of(caller.user, program)) return done(anothers(program));
+  std::vector<WorkerHandle> ended = all();
+  std::erase_if(ended, [&](const WorkerHandle& worker) { return worker->id != program; });
+  for (const WorkerHandle& worker : ended)
+    if (!may_control(caller, worker->owner)) return done(anothers(program));
   cancellations_.add(program, caller.user, std::move(done));
-  if (worker.ok()) end(*worker, cancellations_.check(program));
+  for (const WorkerHandle& worker : ended) end(worker, cancellations_.check(program));
 }
 
 // A program that reaches this node through others has no connection here that could be closed.
@@ -289,8 +286,7 @@ Result<Supervisor::WorkerHandle> Supervisor::find(const net::Caller& caller,
     if (may_control(caller, found->second->owner)) return found->second;
     return anothers(program);
   }
-  if (!caller.user.empty() && !is_program_of(caller.user, program)) return anothers(program);
-  if (Status cancellation = cancellations_.check(program); !cancellation.ok()) return cancellation;
+  if (Status refusal = check_cancelled(caller, program); !refusal.ok()) return refusal;
   const auto ending = std::ranges::find(endings_, program, &std::pair<ProgramId, Status>::first);
   if (ending != endings_.end()) return ending->second;
   return fault(Code::kNoWorker, "the program has no worker on node {}", number(self_));
@@ -550,7 +546,8 @@ void Supervisor::end(const WorkerHandle& worker, const Status& reason) {
   workers_.erase(worker->program);
   if (worker->pid != 0) ::kill(worker->pid, SIGKILL);
   if (worker->executable) transport_.detach_worker(worker->program, reason);
-  if (reason.code == Code::kNoWorker) endings_.emplace_front(worker->program, reason);
+  if (reason.code == Code::kNoWorker || reason.reason == Reason::kCancelled)
+    endings_.emplace_front(worker->program, reason);
   if (endings_.size() > kMaxEndings) endings_.pop_back();
   for (const Done<>& done : std::exchange(worker->waiting, {})) done(reason);
 }

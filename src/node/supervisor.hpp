@@ -58,7 +58,8 @@ class Supervisor {
 
  private:
   struct Worker {
-    ProgramId program{};
+    ProgramId program{};  // The address of its set.
+    ProgramId id{};       // The program's own, which users see.
     net::Caller owner;
     std::optional<std::uint32_t> key;
     std::string label;
@@ -105,7 +106,7 @@ class Supervisor {
   void note_demand(Worker& worker, const Demand& demand);
   Result<KeepWorker::Reply> keep(const net::Caller& caller, const KeepWorker& message);
   Status stop(const net::Caller& caller, ProgramId program);
-  Status check_cancelled(const net::Caller& caller, const std::vector<ProgramId>& ids) const;
+  Status check_cancelled(const net::Caller& caller, ProgramId program) const;
   void cancel(const net::Caller& caller, ProgramId program, Done<> done);
 
   // The program's worker, if the caller may control it. Otherwise, why there is none for them.

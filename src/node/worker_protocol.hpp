@@ -74,19 +74,17 @@ struct StartWorker {
   Buffer executable;      // If empty and the node has not cached it, the reply is kNotFound.
   std::string addresses;  // The caller's, which the worker takes too.
   Demand demand;
-  // The last that the program had. It may have been cancelled under one, and not have heard.
-  std::vector<ProgramId> earlier_ids;
-  static constexpr std::size_t kMostEarlierIds = 16;
-  TARN_FIELDS(program, label, digest, executable, addresses, demand, earlier_ids)
+  std::uint64_t set = 0;  // Other messages give address_of_set() in place of the program's ID.
+  TARN_FIELDS(program, label, digest, executable, addresses, demand, set)
   using Reply = Nothing;
 };
 
-// Fails as StartWorker would if the program has been cancelled under any of these IDs.
+// Fails as StartWorker would if the program has been cancelled.
 struct CheckCancelled {
   static constexpr net::Method kMethod = 504;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  std::vector<ProgramId> ids;
-  TARN_FIELDS(ids)
+  ProgramId program{};  // Its ID, whichever set of workers it has.
+  TARN_FIELDS(program)
   using Reply = Nothing;
 };
 

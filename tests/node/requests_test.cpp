@@ -40,7 +40,7 @@ std::vector<net::Request> to_be_refused(ProgramId anns) {
       catalog::Change{}, catalog::Settle{});
   // Whose program it is.
   add(StartWorker{anns}, KeepWorker{anns}, StopWorker{anns}, CancelProgram{anns},
-      CheckCancelled{{anns}});
+      CheckCancelled{anns});
   // Only for the operator, or for nodes.
   add(CheckFolder{}, server::ForceRecovery{}, server::Greet{}, server::CompareLogs{},
       server::OrderFounding{}, health::Report{}, backup::Run{}, backup::Watch{});
@@ -187,11 +187,13 @@ TEST_F(RequestsTest, ACancellationOutlastsAWorkersEnd) {
   EXPECT_THAT(ann_.start().message, HasSubstr("cancelled by ann"));
 }
 
-TEST_F(RequestsTest, ACancellationOutlastsAChangeOfId) {
+TEST_F(RequestsTest, ACancellationHoldsForEverySetOfWorkers) {
+  ASSERT_EQ(ann_.call(StartWorker{.program = ann_.id(), .set = 70}).status().message, "");
   ASSERT_TRUE(ann_.call(CancelProgram{ann_.id()}).ok());
-  const StartWorker renewed{.program = program_id_of("ann", ~number(ann_.id())),
-                            .earlier_ids = {ann_.id()}};
-  EXPECT_THAT(ann_.call(renewed).status().message, HasSubstr("cancelled by ann"));
+  EXPECT_THAT(ann_.call(KeepWorker{address_of_set("ann", ann_.id(), 70)}).status().message,
+              HasSubstr("cancelled by ann"));
+  EXPECT_THAT(ann_.call(StartWorker{.program = ann_.id(), .set = 1000}).status().message,
+              HasSubstr("cancelled by ann"));
 }
 
 }  // namespace

@@ -51,8 +51,9 @@ Workers::Workers(Connection& connection, MonitoredCalls& calls, Recovery& recove
       calls_(calls),
       recovery_(recovery),
       own_executable_(own_executable),
-      message_{.label = program_invocation_short_name},
-      program_(new_program_id(connection.user())) {
+      message_{.program = new_program_id(connection.user()),
+               .label = program_invocation_short_name},
+      program_(message_.program) {
   connection_.loop().post([this] { keep_alive(); });
 }
 
@@ -66,8 +67,7 @@ worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& inca
     std::ranges::copy_if(nodes, std::back_inserter(missing),
                          [&](NodeId node) { return !running_.contains(node); });
   }
-  if (worker::Outcome outcome =
-          are_still(incarnations) ? start(missing, incarnations.program) : worker::Outcome{};
+  if (worker::Outcome outcome = are_still(incarnations) ? start(missing) : worker::Outcome{};
       !outcome.status.ok())
     return outcome;
   {
@@ -78,12 +78,11 @@ worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& inca
   return {.status = are_still(incarnations) ? Status{} : loss_of(incarnations)};
 }
 
-worker::Outcome Workers::start(const std::vector<NodeId>& nodes, ProgramId program) {
+worker::Outcome Workers::start(const std::vector<NodeId>& nodes) {
   worker::Outcome outcome;
   if (nodes.empty() || !(outcome.status = read_executable()).ok()) return outcome;
   if (!(outcome.status = ask_if_cancelled()).ok()) return outcome;
   node::StartWorker message = message_;
-  message.program = program;
   message.demand = meter_.demand();
   for (std::vector<NodeId> asked = nodes; !asked.empty(); message.executable = executable_) {
     std::vector<NodeId> lacking;
@@ -170,8 +169,7 @@ void Workers::note_fault(const Status& status, NodeId node) {
 Status Workers::ask_if_cancelled() {
   std::unique_lock lock(mutex_);
   if (starts_ == 0) return {};  // Nobody has seen it yet.
-  node::CheckCancelled question{message_.earlier_ids};
-  question.ids.push_back(program_);
+  const node::CheckCancelled question{message_.program};
   lock.unlock();
   const std::vector<NodeId> nodes = connection_.map()->catalog;
   const Result<bool> have_most_answered = connection_.ask<bool>([&](store::Client&,
@@ -196,6 +194,14 @@ Status Workers::ask_if_cancelled() {
   return fault(Code::kBusy,
                "most of the catalog's nodes must answer before workers start, as the program may "
                "have been cancelled");
+}
+
+Status Workers::check_cancelled() {
+  std::unique_lock lock(mutex_);
+  if (!cancellation_.ok() || !running_.empty()) return cancellation_;
+  lock.unlock();
+  const Status answer = ask_if_cancelled();
+  return answer.reason == Reason::kCancelled ? answer : Status{};
 }
 
 void Workers::note_if_cancelled(const Status& status) {
@@ -240,9 +246,7 @@ void Workers::stop() {
   const std::lock_guard lock(mutex_);
   for (const auto& [node, start] : std::exchange(running_, {})) idle_.insert(node);
   connection_.tell_each(requests_for(std::exchange(idle_, {}), {}, node::StopWorker{program_}));
-  std::vector<ProgramId>& earlier = message_.earlier_ids;
-  if (earlier.size() == node::StartWorker::kMostEarlierIds) earlier.erase(earlier.begin());
-  earlier.push_back(std::exchange(program_, new_program_id(connection_.user())));
+  program_ = node::address_of_set(connection_.user(), message_.program, ++message_.set);
 }
 
 void Workers::set_activity(node::Activity activity) {
@@ -332,7 +336,6 @@ void Workers::probe_unable() {
     if (connection_.loop().now() < trials_[node].due) continue;
     trials_[node].due = Time::max();
     node::StartWorker message = message_;
-    message.program = program_;
     message.demand = meter_.demand();
     try_to_start(node, message);
   }

@@ -34,12 +34,15 @@ class Workers {
   bool awaits_catalog() const { return awaits_catalog_; }
   // Whether none has been started again since, which would have lost its state.
   bool are_still(const Incarnations& incarnations) const;
-  // Of the present workers. It changes with each stop().
+  // The address of the present set of workers. It changes with each stop().
   ProgramId id() const;
   // Whether stop() has ended them.
   bool were_stopped(const Incarnations& incarnations) const;
   // The fault of a workspace whose workers are not still the same.
   Status loss_of(const Incarnations& incarnations) const;
+
+  // For work that needs no workers. Without any, the program hears only if it asks.
+  Status check_cancelled();
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);
@@ -66,7 +69,7 @@ class Workers {
     Duration pause{};
   };
 
-  worker::Outcome start(const std::vector<NodeId>& nodes, ProgramId program);
+  worker::Outcome start(const std::vector<NodeId>& nodes);
   void note_failed_start(NodeId node);
   Status read_executable();
   Status ask_if_cancelled();

@@ -1,7 +1,5 @@
 """A program can be cancelled by the ID that `tarn status` showed, though it has since skipped twenty failed serial loops."""
 
-# Open bug: expected to fail.
-
 from _bodies import program
 from _nodes import status
 from rig import Cluster, verdict
