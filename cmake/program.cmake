@@ -35,6 +35,8 @@ tarn_runs_on_fibers(tarn_program_options INTERFACE)
 
 # The compiler's plugin is apart from those, as its path changes with the installation's.
 add_library(tarn_plugin_options INTERFACE)
+# Tarn's own libraries and their tests include its headers without it. Those with bodies do load it.
+add_compile_definitions(TARN_OWN_BUILD)
 # It goes with the plugin. Otherwise x * 1 would be arithmetic in one version of a body, and a copy in another.
 set(TARN_GCC_PLUGIN_OPTION -fsignaling-nans)
 set(TARN_CLANG_VERSION 14)  # The one that has a plugin.

@@ -48,8 +48,9 @@ The pass for g++ runs after vectorising, so two earlier simplifications had to g
 `-masked`, for `masked = land ? NAN : x`, became the constant `-NAN` over land, so a first pass turns constant NaNs into loads. That doesn't reach the
 NaNs in a static constant table, though three bodies that negate one were alike in three layouts. The tests are `bodies/computed_nan_is_standard` and `bodies/computed_nan_with_clang`.
 
-With no plugin the bug stays (`engine/nans_sign_differs_without_a_plugin`, which is expected to fail). One version of each body [was tried](bugs/zeros-of-either-sign.md), and is no cure.
-To refuse such compilers would stop the many programs that never look at a NaN's bytes.
+With no plugin the bug stayed (`engine/nans_sign_differs_without_a_plugin`). One version of each body [was tried](bugs/zeros-of-either-sign.md), and is no cure.
+So such compilers are refused, and the second set of rules, by which every stored or returned NaN was replaced, is gone. We had held back because that stops programs that never look at a NaN's bytes,
+but all of Debian 12's compilers have a plugin, and any other g++ can build its own. The refusal is an `.error` for the assembler. An `#error` would also stop clangd, which defines no macro to tell it by.
 
 g++ loads only a plugin that defines `plugin_is_GPL_compatible`, so `src/compiler_plugin/gcc` needs such a licence if it is distributed.
 

@@ -28,10 +28,10 @@ Release 0.3.0 also ran serial loops on a worker, but had no other place for them
 
 ## What stays open
 
-- A loop in the program that fails keeps its changes to variables, and its error says so (`engine/failure_in_the_program_keeps_variables`). It also still fails if it loses its locks and meets a
+- A loop in the program that fails keeps its changes to variables, and so [throws another type](bugs/retry-counted-twice.md) (`engine/failure_in_the_program_keeps_variables`). It also still fails if it loses its locks and meets a
   conflict. In general no design can mend that, as the body may have read a pipe. A body that only calls `gmtime` or an unlisted function
   is [first tried on a worker](bugs/gmtime-kept-a-failed-loops-variables.md), but not once it has succeeded: each try costs new workers.
   A trial program put its own static data back after such a failure. Its counter then read 0 beside a file of eight records. After a body that closed the file before it threw, it died of a double free.
-- After `OutcomeUnknown` the changes stay, as before, whatever `settle` then says.
+- After `OutcomeUnknown` the changes stay, and `settle` throws that type if the loop was not applied.
 - A crash in the program runs no destructor, so a mutex that the body held stays locked. A crash on another thread, or in an OpenMP region, still ends the program.
 - On a worker, a body sees atomic variables as they were at the loop's call, as a parallel one does. Other threads see its changes only at the end.

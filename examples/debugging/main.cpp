@@ -24,7 +24,7 @@ int main(int count, char** arguments) try {
     return millimetres(rain(i));
   });
   std::printf("%.1f mm\n", total);
-} catch (const tarn::Error& error) {
+} catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;
 }

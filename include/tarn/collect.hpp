@@ -88,7 +88,7 @@ struct Collection {
     std::ranges::stable_sort(entries, {}, &Entry::position);
     std::vector<Item> items;
     items.reserve(entries.size());
-    for (const Entry& entry : entries) items.push_back(as_returned(entry.item));
+    for (const Entry& entry : entries) items.push_back(entry.item);
     return items;
   }
 

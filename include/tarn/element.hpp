@@ -10,7 +10,6 @@
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/dense.hpp"
 #include "tarn/detail/mixed_math.hpp"
-#include "tarn/detail/one_nan.hpp"
 #include "tarn/detail/staged.hpp"
 
 namespace tarn {
@@ -162,7 +161,7 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] T assign(T value) const {
     if (is_in(Version::kDense)) {
-      detail::dense::assign(row_, index_, detail::as_stored(value));
+      detail::dense::assign(row_, index_, value);
       return value;
     }
     if (is_in(Version::kStaged)) {
@@ -175,15 +174,14 @@ class Element : detail::mixed_math::Operand {
     for (int a = kMaxRank - Rank; a < kMaxRank; ++a) own = own && index_[a] == context.index[a];
     if (own && context.targets[slot_].values != 0) [[likely]] {
       const detail::Target target = context.targets[slot_];
-      *reinterpret_cast<T*>(target.values + place_ * sizeof(T)) = detail::as_stored(value);
+      *reinterpret_cast<T*>(target.values + place_ * sizeof(T)) = value;
       *reinterpret_cast<detail::Mark*>(target.marks + place_) = detail::Mark::kWritten;
       context.written |= bit();
     } else if (own && inside_ && context.log.next != context.log.end &&
                context.targets[slot_].is_logged) {
-      log(detail::Write::Kind::kAssignment, detail::as_stored(value));
+      log(detail::Write::Kind::kAssignment, value);
     } else {
-      detail::assign(slot_, index_[0], index_[1], index_[2], index_[3],
-                     detail::to_bits(context.in_body ? detail::as_stored(value) : value));
+      detail::assign(slot_, index_[0], index_[1], index_[2], index_[3], detail::to_bits(value));
     }
     return value;
   }

@@ -14,7 +14,6 @@
 
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/number_traits.hpp"
-#include "tarn/detail/one_nan.hpp"
 #include "tarn/detail/staged.hpp"
 #include "tarn/detail/vectors.hpp"
 
@@ -182,7 +181,7 @@ struct Laned {
   }
   template <class AnyPack>
   static void take(const AnyPack& pack, int lane, std::byte*& out) {
-    const Value value = as_stored(pack.get(lane));
+    const Value value = pack.get(lane);
     std::memcpy(std::exchange(out, out + sizeof value), &value, sizeof value);
   }
 };

@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "tarn/detail/kernel.hpp"
+#include "tarn/detail/pointer_members.hpp"
 #include "tarn/detail/records.hpp"
 #include "tarn/detail/unchanged.hpp"
 #include "tarn/detail/vectors.hpp"
@@ -161,7 +162,7 @@ template <class Result, class Body, class... Arguments>
                                           const Body& body, const Arguments&... arguments) {
   const LentArguments<Arguments...> lent(arguments...);
   const std::vector<std::byte> result = run_call(kernel, element, packed(body, arguments...));
-  if constexpr (!std::is_void_v<Result>) return as_returned(unpack_result<Result>(result.data()));
+  return unpack_result<Result>(result.data());
 }
 
 }  // namespace detail
@@ -169,7 +170,7 @@ template <class Result, class Body, class... Arguments>
 // Runs `body(index..., arguments...)` for every index, in parallel across the cluster.
 //
 // Reads see one snapshot, and the iteration's own writes. When forall returns all writes are saved,
-// and when it throws none are (but see OutcomeUnknown). Of two iterations that assign one element,
+// and when it throws none are (but see error.hpp). Of two iterations that assign one element,
 // the later in row-major order wins. The body captures by value and may run more than once.
 template <class Body, class... Arguments>
 void forall(const detail::LoopOver<1>& domain, Body body, const Arguments&... arguments) {

@@ -7,6 +7,7 @@
 
 #include "tarn/array.hpp"
 #include "tarn/detail/axes.hpp"
+#include "tarn/detail/one_nan.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/reducers.hpp"
 

@@ -57,7 +57,8 @@ inline constexpr Deferred deferred;  // NOLINT(readability-identifier-naming)
 // throws.
 //
 // Throws Conflict if another program changed a block that the step read. Returns false if a step of
-// this name had been saved already, in which case this one wrote nothing.
+// this name had been saved already, in which case this one wrote nothing. Once a serial body has
+// changed variables, it throws VariablesChanged in place of any Error but OutcomeUnknown.
 bool step(const StepOptions& options, const std::function<void()>& closure);
 inline void step(const std::function<void()>& closure) { step({}, closure); }
 

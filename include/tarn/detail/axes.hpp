@@ -21,6 +21,7 @@
 #include <span>
 
 #include "tarn/array.hpp"
+#include "tarn/detail/one_nan.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/reducers.hpp"
 

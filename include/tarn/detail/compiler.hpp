@@ -16,6 +16,13 @@
 #error "Tarn's loops are not known to be compiled correctly by this g++. Use version 12 or later"
 #endif
 
+// The assembler refuses this, so tools that only parse, such as an editor's, need no plugin.
+#if !defined(TARN_HAS_PLUGIN) && !defined(TARN_OWN_BUILD)
+asm(".error \"This compiler has not loaded Tarn's plugin, so a NaN's sign could differ between "
+    "layouts. Compile with `tarn c++` or CMake's tarn::tarn, and with clang 14 or the g++ that "
+    "built Tarn. To use another g++, build Tarn with it\"");
+#endif
+
 // `#pragma omp simd reduction` lets the compiler sum in as many lanes as a version of a body has,
 // or in one if it can't vectorise that version. So with OpenMP a body has just one.
 #if defined(_OPENMP) || __has_cpp_attribute(omp::directive)

@@ -1,11 +1,10 @@
-// A body that runs in the program can be given its caller's own arguments, and not copies. A
+// A body that runs in the program is given its caller's own arguments, and not copies. A
 // pointer that it keeps to one is then as good as after a plain loop.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <memory>
-#include <span>
 #include <utility>
 
 #include "tarn/detail/pack.hpp"
@@ -14,11 +13,11 @@
 namespace tarn::detail {
 
 struct CallersArguments {
-  std::span<const void* const> places;
+  const void* const* places = nullptr;
   std::vector<std::byte> (*pack)(const void* const* places) = nullptr;
 };
 
-// Both are always null in a worker. The second has a null for each argument that is not lent.
+// Both are always null in a worker.
 [[gnu::tls_model(
     "initial-exec")]] extern constinit thread_local const CallersArguments* callers_arguments;
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local const void* const* lent_arguments;
@@ -32,28 +31,21 @@ class LentArguments {
   ~LentArguments() { callers_arguments = outer_; }
 
  private:
-  // Those that are not null.
-  static std::vector<std::byte> pack_some([[maybe_unused]] const void* const* places) {
-    std::vector<std::byte> bytes;
-    [[maybe_unused]] const auto add = [&](const auto* argument) {
-      if (argument == nullptr) return;
-      const std::vector<std::byte> more = packed(*argument);
-      bytes.insert(bytes.end(), more.begin(), more.end());
-    };
-    (add(static_cast<const Arguments*>(*places++)), ...);
-    return bytes;
+  static std::vector<std::byte> pack_all([[maybe_unused]] const void* const* places) {
+    return [&]<std::size_t... kPlaces>(std::index_sequence<kPlaces...>) {
+      return packed(*static_cast<const Arguments*>(places[kPlaces])...);
+    }
+    (std::index_sequence_for<Arguments...>{});
   }
 
   const std::array<const void*, sizeof...(Arguments)> places_;
-  const CallersArguments own_{places_, pack_some};
+  const CallersArguments own_{places_.data(), pack_all};
   const CallersArguments* const outer_ = std::exchange(callers_arguments, &own_);
 };
 
 template <std::size_t kPlace, class Argument>
 [[gnu::always_inline]] inline const Argument& lent_or(const Argument& copy) {
-  if (is_in(Version::kDense) || is_in(Version::kStaged) || lent_arguments == nullptr ||
-      lent_arguments[kPlace] == nullptr)
-    return copy;
+  if (is_in(Version::kDense) || is_in(Version::kStaged) || lent_arguments == nullptr) return copy;
   return *static_cast<const Argument*>(lent_arguments[kPlace]);
 }
 

@@ -1,6 +1,6 @@
 // Of two NaNs, arithmetic gives whichever the compiler has put first, and that differs between the
 // versions of a body. The compiler's plugin makes every computed NaN the same one, and leaves
-// copies alone. Without it, every NaN that leaves a body becomes that one. See also system/cmath.
+// copies alone. These do the same for sums and reductions. See also system/cmath.
 #pragma once
 
 #include <limits>
@@ -11,12 +11,6 @@
 
 namespace tarn::detail {
 
-#ifdef TARN_HAS_PLUGIN
-constexpr bool kHasPlugin = true;
-#else
-constexpr bool kHasPlugin = false;
-#endif
-
 template <class T>
 [[gnu::always_inline]] inline T one_nan(T value) {
   if constexpr (std::is_floating_point_v<T>) {
@@ -24,11 +18,6 @@ template <class T>
   } else {
     return value;
   }
-}
-
-template <class T>
-[[gnu::always_inline]] inline T as_stored(T value) {
-  return kHasPlugin ? value : one_nan(value);
 }
 
 // It has no zero byte, so it shows where in a struct of zeros a number of its type lies.
@@ -112,12 +101,6 @@ void unify_nans(T& value) {
 template <class T>
 T with_one_nan(T value) {
   unify_nans(value);
-  return value;
-}
-
-template <class T, bool kIsKept = kHasPlugin>
-T as_returned(T value) {
-  if constexpr (!kIsKept) unify_nans(value);
   return value;
 }
 

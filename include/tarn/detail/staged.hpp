@@ -12,7 +12,6 @@
 #include <utility>
 
 #include "tarn/detail/context.hpp"
-#include "tarn/detail/one_nan.hpp"
 #include "tarn/detail/planned.hpp"
 #include "tarn/detail/vectors.hpp"
 
@@ -294,7 +293,6 @@ template <int Rank, Kind kKind, class Number>
     using Stored = std::conditional_t<kKind == Kind::kAssign, Number, dense::Term<Number>>;
     auto& cell = planned::cell_in<Stored, dense::Stage::kHasWritten>(
         iteration.streams, take(iteration.writes), number(iteration.row), number(iteration.at));
-    if constexpr (kKind == Kind::kAssign) value = as_stored(value);
     cell.value = static_cast<decltype(cell.value)>(static_cast<Stored>(value));
   }
   if (number(iteration.stage) == kInspection) note_for_plan(tag_of(kKind, slot), index);
@@ -304,7 +302,6 @@ template <int Rank, Kind kKind, class Number>
   const Index position = take(iteration.writes);
   Accesses& to = iteration.batch->writes[position < kMostWrites ? position : kMostWrites];
   note<Rank>(to, tag_of(kKind, slot), index);
-  if constexpr (kKind == Kind::kAssign) value = as_stored(value);
   to.values[number(iteration.at)] = Value{to_bits(value)};
 }
 

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "tarn/detail/kernel.hpp"
-#include "tarn/detail/one_nan.hpp"
 
 namespace tarn::detail {
 
@@ -60,9 +59,9 @@ void store_results(const Result& result, std::index_sequence<I...> /*outputs*/, 
                 "a stencil's body returns a value for each swept array, in a std::tuple if there "
                 "are several");
   if constexpr (kIsTuple) {
-    ((out = as_stored(static_cast<T>(std::get<I>(result)))), ...);
+    ((out = static_cast<T>(std::get<I>(result))), ...);
   } else {
-    ((out = as_stored(static_cast<T>(result))), ...);
+    ((out = static_cast<T>(result)), ...);
   }
 }
 

@@ -30,12 +30,6 @@
 #define TARN_OF_ONE(T, name) TARN_UNFOLDED_REAL(T, name, (T x), call(x))
 #define TARN_OF_TWO(T, name) TARN_UNFOLDED_REAL(T, name, (T x, T y), call(x, y))
 #define TARN_OF_ORDER(T, name) TARN_UNFOLDED_REAL(T, name, (int n, T x), call(n, x))
-#ifdef TARN_HAS_PLUGIN  // It deals with the exponents 2 and -1, where they are written in the call.
-#define TARN_POWER TARN_OF_TWO
-#else
-#define TARN_POWER(T, name) \
-  TARN_UNFOLDED_REAL(T, name, (T x, T y), y == 2 ? x * x : y == -1 ? 1 / x : call(x, y))
-#endif
 #define TARN_OF_COMPLEX(T, name) \
   TARN_UNFOLDED_BUILTIN(__complex__ T, name, (__complex__ T z), call(z))
 #define TARN_REAL_OF_COMPLEX(T, name) TARN_UNFOLDED_BUILTIN(T, name, (__complex__ T z), call(z))
@@ -65,7 +59,7 @@ TARN_EACH_TYPE(TARN_OF_ONE, j1)     TARN_EACH_TYPE(TARN_OF_ONE, y1)
 TARN_EACH_TYPE(TARN_OF_ORDER, jn)   TARN_EACH_TYPE(TARN_OF_ORDER, yn)
 TARN_EACH_TYPE(TARN_OF_TWO, atan2)  TARN_EACH_TYPE(TARN_REAL_OF_COMPLEX, carg)
 TARN_EACH_TYPE(TARN_OF_TWO, hypot)  TARN_EACH_TYPE(TARN_REAL_OF_COMPLEX, cabs)
-TARN_EACH_TYPE(TARN_POWER, pow)     TARN_EACH_TYPE(TARN_COMPLEX_POWER, cpow)
+TARN_EACH_TYPE(TARN_OF_TWO, pow)    TARN_EACH_TYPE(TARN_COMPLEX_POWER, cpow)
 TARN_EACH_TYPE(TARN_OF_COMPLEX, csqrt)
 #ifdef __x86_64__  // Of two zeros these give the second, and g++ would swap them at will.
 TARN_EACH_TYPE(TARN_OF_TWO, fmin)   TARN_EACH_TYPE(TARN_OF_TWO, fmax)
@@ -78,7 +72,6 @@ TARN_EACH_TYPE(TARN_OF_TWO, fmin)   TARN_EACH_TYPE(TARN_OF_TWO, fmax)
 #undef TARN_OF_ONE
 #undef TARN_OF_TWO
 #undef TARN_OF_ORDER
-#undef TARN_POWER
 #undef TARN_OF_COMPLEX
 #undef TARN_REAL_OF_COMPLEX
 #undef TARN_COMPLEX_POWER

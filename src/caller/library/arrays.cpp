@@ -10,6 +10,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/library/variable_watch.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/client/call_text.hpp"
 #include "tarn/array.hpp"
@@ -179,6 +180,7 @@ bool settle(const CallName& id) {
     }));
   };
   if (was_applied(id)) return true;
+  library::expect_no_changes_left(id);
   if (store::parse_call(id)) return false;
   const std::string pythons = library::recorded_name(id, library::Language::kPython);
   return store::check_call_name(pythons).ok() &&

@@ -3,6 +3,7 @@
 #include "caller/library/deferral.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/library/variable_watch.hpp"
 #include "tarn/detail/seen_nans.hpp"
 
 namespace tarn::library {
@@ -16,6 +17,7 @@ void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
   loops::OpenStep* const step = open_step();
   Deferral* const deferral = Deferral::open();
   LocalLoop* const loop = LocalLoop::current;
+  VariableWatch* const watch = VariableWatch::innermost;
   // A region within another has the same turns, unless its first thread keeps the others waiting.
   std::mutex new_turns;
   std::mutex* const turns =
@@ -34,10 +36,12 @@ void Crew::run(openmp::Fork fork, openmp::Work region, unsigned /*threads*/) {
     const auto outer_viewer = loops::Arrays::acting_for;
     if (step != nullptr) loops::Arrays::acting_for = viewer;
     const Saving* const outer_saves = std::exchange(teams_saves, saves);
+    VariableWatch* const outer_watch = std::exchange(VariableWatch::innermost, watch);
     const Deferral::Scope scope(deferral);
     region();
     openmp::finish_tasks();
     loops::Arrays::acting_for = outer_viewer;
+    VariableWatch::innermost = outer_watch;
     teams_saves = outer_saves;
     detail::seen_nans = outer_nans;
     detail::context = outer_context;

@@ -5,6 +5,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "caller/library/unfit_builds.hpp"
+#include "caller/library/variable_watch.hpp"
 #include "tarn/error.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/partials.hpp"
@@ -18,10 +19,11 @@ ShownLoop::ShownLoop(loops::Program& program, const std::string& what)
 
 ShownLoop::~ShownLoop() { program_.workers.set_activity(describe_activity("")); }
 
-std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program& program,
-                                        const loops::Reach& reach,
-                                        absl::FunctionRef<Status(LoopTry&)> work) {
-  await_deferred();
+namespace {
+
+std::vector<worker::Partial> try_until_saved(const std::string& what, loops::Program& program,
+                                             const loops::Reach& reach,
+                                             absl::FunctionRef<Status(LoopTry&)> work) {
   const Time start = program.connection->loop().now();
   const std::uint64_t setbacks_before = loops::setbacks_so_far();
   const ShownLoop shown(program, what);
@@ -45,7 +47,7 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
       if (!latest->take_back())
         throw Error(what +
                     " failed: it had to run again, but another thread had changed a variable that "
-                    "its body writes. It has written no array. Guard the variable with a mutex");
+                    "its body writes. Guard the variable with a mutex. It has written nothing");
       latest.reset();  // The next try waits for locks, whose holder may be waiting for its turn.
       needs_program |= next == recovery::Next::kRunInCaller;
       takes_turn = next == recovery::Next::kRunInTurn;
@@ -61,6 +63,15 @@ std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program&
   if (Deferral::running() != nullptr) Deferral::note(latest->total());
   latest->hand_over();
   return std::move(latest->total().partials);
+}
+
+}  // namespace
+
+std::vector<worker::Partial> run_as_one(const std::string& what, loops::Program& program,
+                                        const loops::Reach& reach,
+                                        absl::FunctionRef<Status(LoopTry&)> work) {
+  await_deferred();
+  return VariableWatch::over([&] { return try_until_saved(what, program, reach, work); });
 }
 
 std::vector<worker::Partial> run(const std::string& what, loops::Program& program,

@@ -1,7 +1,4 @@
-// Chooses which of the caller's own arguments a body gets in the program.
-//
-// An argument keeps the value that it had at the loop's call. So one that the body could also reach
-// by name, and change, is lent only if the body is known to keep a pointer.
+// Gives a body that runs in the program its caller's own arguments.
 #pragma once
 
 #include <vector>
@@ -13,18 +10,20 @@ namespace tarn::library {
 // It lives while the body runs.
 class Loan {
  public:
-  explicit Loan(bool keeps_pointer);
+  Loan() { detail::lent_arguments = given_ != nullptr ? given_->places : nullptr; }
   Loan(const Loan&) = delete;
   ~Loan() { detail::lent_arguments = nullptr; }
 
+  // A body that reaches one by another name could change it, which it couldn't on a worker.
   bool is_unchanged() const { return contents() == before_; }
 
  private:
-  std::vector<std::byte> contents() const;
+  std::vector<std::byte> contents() const {
+    return given_ != nullptr ? given_->pack(given_->places) : std::vector<std::byte>();
+  }
 
   const detail::CallersArguments* const given_ = detail::callers_arguments;
-  std::vector<const void*> places_;
-  std::vector<std::byte> before_;
+  const std::vector<std::byte> before_ = contents();
 };
 
 }  // namespace tarn::library

@@ -62,7 +62,7 @@ Result<worker::Outcome> LocalLoop::run(const loops::Program& program, loops::Ope
                                        const loops::Operation& operation, int& error_number) {
   if (Status status = step.flush(); !status.ok()) return status;
   LocalLoop loop(program, step, **worker::kernel_at(operation.job.kernel));
-  const Loan loan(program.serial_kernels.keeps_pointer(operation.job.kernel));
+  const Loan loan;
   // Whoever has asked for every loop to run here wants to see a crash as it is.
   loop.run_body(operation, !program.serial_kernels.has_all(), error_number);
   if (!loop.outcome_.failure && !loan.is_unchanged())

@@ -1,8 +1,11 @@
 #include "caller/library/loop_try.hpp"
 
+#include <dlfcn.h>
+
 #include "caller/library/local_loop.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/saves.hpp"
+#include "caller/library/variable_watch.hpp"
 #include "process_state/ambient/exception_flags.hpp"
 #include "process_state/ambient/threads.hpp"
 #include "worker/diagnostics/backtrace.hpp"
@@ -15,7 +18,7 @@ using worker::Outcome;
 
 constinit std::atomic<std::uint64_t> loops_that_changed_statics = 0;
 
-Status failure_of(const Operation& operation, worker::Failure failure, bool has_changed_variables) {
+Status failure_of(const Operation& operation, worker::Failure failure) {
   std::string where;
   if (const auto* loop = std::get_if<Operation::Loop>(&operation.kind)) {
     const detail::Point4 index =
@@ -23,12 +26,15 @@ Status failure_of(const Operation& operation, worker::Failure failure, bool has_
     where = fmt::format("at index {}, ", layout::Layout(loop->layout).text_of(index));
   }
   const std::string backtrace = diagnostics::take_backtrace(failure.cause);
-  return fault(Code::kBodyFailed, failure.reason, "{}{}. It has written nothing{}{}", where,
-               failure.cause,
-               has_changed_variables
-                   ? " to arrays, but it ran in the program, so its changes to variables remain"
-                   : "",
-               backtrace);
+  return fault(Code::kBodyFailed, failure.reason, "{}{}. It has written nothing{}", where,
+               failure.cause, backtrace);
+}
+
+// Those of Python, imports and exports, which TARN_SERIAL brings here too, use no variables.
+bool is_tarns_own(const worker::CodeAddress& kernel) {
+  Dl_info module{};
+  return dladdr(*worker::kernel_at(kernel), &module) != 0 &&
+         std::string_view(module.dli_fname).ends_with("/libtarn_dynamic.so");
 }
 
 }  // namespace
@@ -147,6 +153,7 @@ Status LoopTry::run_here(const Task& task, Operation operation) {
     return loops::refuse_deferred(
         program_.serial_kernels.reason_for(operation.job.kernel).value_or(""));
   if (!may_run_here_) return {Code::kRunsInCaller};
+  if (Status status = program_.workers.check_cancelled(); !status.ok()) return status;
   const Result<loops::OpenStep::Mark> mark = step_.mark();
   if (!mark.ok()) return mark.status();
   take_turn();
@@ -154,6 +161,7 @@ Status LoopTry::run_here(const Task& task, Operation operation) {
   program_.serial_kernels.announce(operation, false);
   hand_over();
   has_run_here_ = true;
+  if (!is_tarns_own(operation.job.kernel)) VariableWatch::note_change();
   if (task.has_run_serially != nullptr) *task.has_run_serially = true;
   Result<Outcome> outcome = Outcome{};
   turn_.run_body(step_.chain(),
@@ -168,9 +176,7 @@ Status LoopTry::run_here(const Task& task, Operation operation) {
 
 Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& sequel) {
   total_.output.add(std::exchange(outcome.output, {}));
-  if (outcome.failure)
-    return failure_of(operation, std::move(*outcome.failure),
-                      has_run_here_ && !program_.serial_kernels.has_all());
+  if (outcome.failure) return failure_of(operation, std::move(*outcome.failure));
   if (const Buffer written = std::exchange(outcome.statics, {}); !written.empty()) {
     if (!has_latest_statics())
       return outdated(fault(Code::kBusy, "another thread's loop has changed statics"));
@@ -178,6 +184,7 @@ Status LoopTry::keep(const Operation& operation, Outcome outcome, const Sequel& 
     serial_kernel_ = operation.job.kernel;
   }
   if (Status status = sequel ? sequel(step_, outcome) : Status{}; !status.ok()) return status;
+  has_changed_thread_ |= outcome.thread && !outcome.thread->is_as(operation.job.ambient.thread);
   has_run_in_parallel_ |= !operation.job.globals.empty() && !outcome.thread;
   total_.append(std::move(outcome));
   return {};
@@ -257,6 +264,7 @@ LoopTry::~LoopTry() {
 }
 
 void LoopTry::make_statics() {
+  if (serial_kernel_) VariableWatch::note_change();
   if (deferred_ != nullptr) Deferral::pass_on(*statics_);
   if (statics_->make().ok()) statics_->make_final();
   statics_.reset();
@@ -270,6 +278,7 @@ void LoopTry::hand_over() {
   if (const int number = std::exchange(total_.math_error, {}).number) error_number_ = number;
   std::exchange(total_.made_time, {}).repeat();
   if (const auto left = std::exchange(total_.thread, std::nullopt)) {
+    if (has_changed_thread_) VariableWatch::note_change();
     left->install();
     error_number_ = left->error_number;
   }

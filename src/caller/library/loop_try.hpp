@@ -86,6 +86,7 @@ class LoopTry {
   bool stays_in_program_ = false;
   bool is_prepared_ = false;
   bool has_run_here_ = false;
+  bool has_changed_thread_ = false;  // Its variables or settings, on workers.
   bool has_run_in_parallel_ = false;
   int rehearsals_ = 0;
   std::optional<int> error_number_;  // The program's errno, which the runtime's calls overwrite.

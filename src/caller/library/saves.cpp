@@ -10,6 +10,7 @@
 
 #include "base/os/signals.hpp"
 #include "caller/library/runtime.hpp"
+#include "caller/library/variable_watch.hpp"
 
 namespace tarn {
 namespace library {
@@ -26,6 +27,7 @@ struct Save {
   std::promise<Status> promise;
   const std::shared_future<Status> status = promise.get_future();
   std::atomic<bool> told = false;
+  bool has_changed_variables = false;
 
   bool is_done() const { return status.wait_for(Duration::zero()) == std::future_status::ready; }
   // These two wait.
@@ -45,7 +47,9 @@ Status take_news(const Saves& saves, const Save* asked = nullptr) {
   Status news;
   if (!saves.empty()) saves.back()->status.wait();
   for (const std::shared_ptr<Save>& save : saves) {
-    if (!save->has_failed() || save->told.exchange(true) || !news.ok()) continue;
+    if (!save->has_failed() || save->told.exchange(true)) continue;
+    if (save->has_changed_variables) VariableWatch::note_change();
+    if (!news.ok()) continue;
     news = save->status.get();
     ++news_taken;
     if (news.code == Code::kOutcomeUnknown && save.get() != asked) news.code = Code::kNoMajority;
@@ -154,10 +158,11 @@ bool was_saved(const Status& status) {
   return true;
 }
 
-Saving start_save(std::function<Status()> save) {
+Saving start_save(bool has_changed_variables, std::function<Status()> save) {
   Saves saves = own_saves();
   const std::shared_ptr<Save> earlier = saves.empty() ? nullptr : saves.back();
   const std::shared_ptr<Save> next = saves.emplace_back(std::make_shared<Save>());
+  next->has_changed_variables = has_changed_variables;
   const tarn::Task task = [earlier, next,
                            work = std::make_shared<decltype(save)>(std::move(save))] {
     if (earlier) earlier->status.wait();
@@ -197,9 +202,11 @@ std::optional<Saving> unfinished_saves() {
 void finish_saves() {
   if (teams_saves != nullptr) teams_saves->wait();
   if (has_thread_ended || own.saves.empty()) return;
-  const Status news = take_news(own.saves);
-  own.saves.clear();
-  check("an earlier step", news);
+  VariableWatch::over([] {
+    const Status news = take_news(own.saves);
+    own.saves.clear();
+    check("an earlier step", news);
+  });
 }
 
 std::uint64_t failures_told() { return news_taken; }
@@ -219,8 +226,12 @@ bool abandon_all_saves() {
 bool Saving::wait() const {
   if (!state_) return false;
   const library::Save* own = state_->was_skipped ? nullptr : state_->saves.back().get();
-  library::check(library::kStep, library::take_news(state_->saves, own));
-  return own != nullptr && library::was_saved(own->status.get());
+  return library::VariableWatch::over([&] {
+    library::check(library::kStep, library::take_news(state_->saves, own));
+    if (own == nullptr) return false;
+    if (own->has_failed() && own->has_changed_variables) library::VariableWatch::note_change();
+    return library::was_saved(own->status.get());
+  });
 }
 
 bool Saving::is_done() const {

@@ -9,6 +9,7 @@
 #include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
+#include "caller/library/variable_watch.hpp"
 #include "tarn/step.hpp"
 
 namespace tarn {
@@ -21,6 +22,7 @@ constexpr std::uint32_t kLongestChain = 64;
 struct Begun {
   std::shared_ptr<loops::Chain> chain;  // Null if there is nothing to save.
   std::shared_ptr<loops::Step> step;
+  bool has_changed_variables = false;
 };
 
 // These have no destructors, as steps may still run after those of a thread's objects.
@@ -73,6 +75,9 @@ bool is_saved_by_now(loops::Program& program, const std::string& name) {
 
 Status save(loops::Program& program, const Begun& ran) {
   Status status = ran.chain->save(*ran.step);
+  if (ran.has_changed_variables && status.code == Code::kOutcomeUnknown)
+    set_left_changes(store::call_in(status), true);
+  if (ran.has_changed_variables && status.ok()) set_left_changes(ran.step->name, false);
   if (status.code == Code::kConflict && is_saved_by_now(program, ran.step->name))
     return {Code::kExists};
   return status;
@@ -106,6 +111,9 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   };
   // Then what it throws is true only if the earlier steps are saved.
   const auto may_rest_on_unsaved = [&] { return begun.chain->has_read_unsaved(*begun.step); };
+  const absl::Cleanup note_changes = [&] {
+    if (!options.name.empty()) set_left_changes(options.name, VariableWatch::has_seen_change());
+  };
   const Crew::OpenMark mark;
   current_step = &open;
   current_begun = &begun;
@@ -136,6 +144,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   }
   current_step = nullptr;
   begun.step->naming = std::move(*naming);
+  begun.has_changed_variables = VariableWatch::has_seen_change();
   return begun;
 }
 
@@ -254,12 +263,14 @@ bool step(const StepOptions& options, const std::function<void()>& closure) {
     if (!options.locked.empty() || !options.name.empty())
       throw Error(
           "a step inside a step can't be exclusive or named. Give the options to the outer one");
-    library::run_within(program, *outer, options, closure);
+    library::VariableWatch::over([&] { library::run_within(program, *outer, options, closure); });
     return true;
   }
-  const library::Begun ran = library::run_closure(program, options, false, closure);
-  library::finish_saves();
-  return ran.chain && library::was_saved(library::save(program, ran));
+  return library::VariableWatch::over([&] {
+    const library::Begun ran = library::run_closure(program, options, false, closure);
+    library::finish_saves();
+    return ran.chain && library::was_saved(library::save(program, ran));
+  });
 }
 
 Saving step_async(const StepOptions& options, const std::function<void()>& closure) {
@@ -267,7 +278,8 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
   if (library::open_step() != nullptr) throw Error("tarn::step_async can't be used inside a step");
   thread_local std::uint64_t calls = 0;
   const std::uint64_t number = ++calls;
-  library::Begun ran = library::run_closure(program, options, true, closure);
+  library::Begun ran = library::VariableWatch::over(
+      [&] { return library::run_closure(program, options, true, closure); });
   if (!ran.chain) return library::skipped_save();
   const bool may_grow = options.locked.empty() && ran.step->number + 1 < library::kLongestChain;
   if (!library::has_stepping_thread_ended)
@@ -276,11 +288,13 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
   std::string which = options.name.empty()
                           ? fmt::format("this thread's step_async number {}", number)
                           : fmt::format("the step named \"{}\"", options.name);
-  return library::start_save([&program, ran = std::move(ran), which = std::move(which)] {
-    Status status = library::save(program, ran);
-    if (!status.ok()) status.message += ". That was " + which;
-    return status;
-  });
+  const bool has_changed_variables = ran.has_changed_variables;
+  return library::start_save(has_changed_variables,
+                             [&program, ran = std::move(ran), which = std::move(which)] {
+                               Status status = library::save(program, ran);
+                               if (!status.ok()) status.message += ". That was " + which;
+                               return status;
+                             });
 }
 
 }  // namespace tarn

@@ -8,7 +8,6 @@
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/serial_verdict.hpp"
 #include "caller/loops/transfers.hpp"
-#include "process_state/globals/writes.hpp"
 
 namespace tarn::loops {
 namespace {
@@ -125,7 +124,6 @@ Outcome run_serially(WorkerGroup& workers, const Operation& operation, std::uint
   if (verdict == SerialVerdict::kStands && !outcome.failure)
     kernels.settle(operation.job.kernel, true);
   if (verdict != SerialVerdict::kNeedsNextWay) return outcome;
-  if (outcome.status.subject == globals::kLeftPointer) kernels.note_pointer(operation.job.kernel);
   if (!is_divided && operation.is_replay) {
     if (outcome.status.code != Code::kNeedsSerial) return outcome;
     return {.failure = worker::Failure{0, outcome.status.message}};

@@ -87,16 +87,6 @@ bool SerialKernels::replays_serially(const worker::CodeAddress& kernel) const {
   return in_replays_.contains(kernel);
 }
 
-void SerialKernels::note_pointer(const worker::CodeAddress& kernel) {
-  const std::lock_guard lock(mutex_);
-  with_pointers_.insert(kernel);
-}
-
-bool SerialKernels::keeps_pointer(const worker::CodeAddress& kernel) const {
-  const std::lock_guard lock(mutex_);
-  return with_pointers_.contains(kernel);
-}
-
 SerialWay SerialKernels::way_for(const Operation& operation) const {
   const std::lock_guard lock(mutex_);
   // A worker has threads of its own in their place, which a body could hand work to.

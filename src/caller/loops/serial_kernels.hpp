@@ -41,9 +41,6 @@ class SerialKernels {
   // A loop that ran in parallel is replayed so, unless a replay has found that it can't be.
   void add_for_replays(const worker::CodeAddress& kernel);
   bool replays_serially(const worker::CodeAddress& kernel) const;
-  // Its body has left a pointer that a worker could not bring back, perhaps to an argument.
-  void note_pointer(const worker::CodeAddress& kernel);
-  bool keeps_pointer(const worker::CodeAddress& kernel) const;
   // The first that suits it, and has not been ruled out.
   SerialWay way_for(const Operation& operation) const;
   // With those before it.
@@ -58,7 +55,6 @@ class SerialKernels {
   std::map<worker::CodeAddress, std::string> reasons_;
   std::map<worker::CodeAddress, std::optional<Index>> in_doubt_;
   std::map<worker::CodeAddress, SerialWay> first_ways_;
-  std::set<worker::CodeAddress> with_pointers_;
   std::set<worker::CodeAddress> in_replays_;
   std::set<std::pair<std::string, bool>> announced_;
 };

@@ -4,6 +4,7 @@
 // the versions of a body. So a computed NaN is replaced wherever its bits could be seen. This comes
 // after inlining and vectorising, and so hinders neither. See journal/one-nan.md.
 #include "compiler_plugin/gcc/constants.hpp"
+#include "compiler_plugin/gcc/element_sizes.hpp"
 #include "compiler_plugin/gcc/exposure.hpp"
 #include "compiler_plugin/gcc/folding.hpp"
 
@@ -146,6 +147,12 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
       [](void*, void*) {
         tarn::plugin::heed_rounding_modes();
         tarn::plugin::hide_tables_of_nans();
+      },
+      nullptr);
+  register_callback(
+      plugin_info->base_name, PLUGIN_PRE_GENERICIZE,
+      [](void* function, void*) {
+        tarn::plugin::refuse_sizes_of_elements(static_cast<tree>(function));
       },
       nullptr);
   add(new tarn::plugin::HideNans, PASS_POS_INSERT_AFTER, "cfg");

@@ -69,14 +69,11 @@ class Follower {
                    "set or list does, and that can't be brought back. Make it static or local");
     }
     if (!(arena_.holds(word) ? may_have_been_argument(word) : points_into_worker(word))) return {};
-    Status status =
-        fault(Code::kBodyFailed,
-              "the body made {} point to something that only its worker has, such as a file, an "
-              "argument or a system library's memory. Keep a copy or an index instead, or make "
-              "it a local variable",
-              is_thread_local(place) ? "a thread_local variable" : describe_variable(place));
-    status.subject = kLeftPointer;
-    return status;
+    return fault(Code::kBodyFailed,
+                 "the body made {} point to something that only its worker has, such as a file, an "
+                 "argument or a system library's memory. Keep a copy or an index instead, or make "
+                 "it a local variable",
+                 is_thread_local(place) ? "a thread_local variable" : describe_variable(place));
   }
 
   bool may_have_been_argument(Word word) const {

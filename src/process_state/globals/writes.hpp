@@ -7,9 +7,6 @@
 
 namespace tarn::globals {
 
-// The subject of the fault for a pointer to what only the worker has.
-inline constexpr const char* kLeftPointer = "a pointer";
-
 // The changed words, and the new heap blocks that they may lead to.
 Result<Writes> collect_writes(const heap::Lock& lock, const Snapshot& before,
                               const Context& context, const std::vector<ExitCall>& exit_calls);

@@ -1,4 +1,4 @@
-"""An argument keeps its value wherever a serial loop runs, though the body writes the global that was passed."""
+"""If a serial body writes the global that was passed to it, its argument keeps its value, or the loop fails and saves nothing."""
 
 from _bodies import program
 from rig import Cluster, undecided, verdict
@@ -12,7 +12,11 @@ void test(const std::string& how) {
   if (how.ends_with("thread")) std::thread([] { for (;;) sched_yield(); }).detach();
   const long copy = next_id;
   const long& given = how.starts_with("control") ? copy : next_id;
-  tarn::forall(a.domain(), [=](Index k, long first) { a(k) = next_id++ - first; }, given);
+  try {
+    tarn::forall(a.domain(), [=](Index k, long first) { a(k) = next_id++ - first; }, given);
+  } catch (const tarn::VariablesChanged& error) {
+    if (std::strstr(error.what(), "Pass a copy")) std::printf("refused ");
+  }
   for (long value : a.get()) std::printf("%ld", value);
 }
 """
@@ -32,4 +36,4 @@ def saved(kind):
 if set((control := saved("control")).values()) != {"01234"}:
     undecided(f"with a copy as the argument: {control}")
 got = saved("variable")
-verdict(len(set(got.values())) == 1, f"the loop saved {got}")
+verdict(set(got.values()) <= {"01234", "refused 00000"}, f"the loop saved {got}")

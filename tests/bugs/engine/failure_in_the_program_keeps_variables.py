@@ -1,9 +1,7 @@
-"""A failed serial loop leaves its changes to variables if it ran in the program: if its body uses a file, or an earlier run needed the program.
+"""A serial loop that fails in the program keeps its changes to variables, so what it throws is no `tarn::Error`.
 
-Its error says so. journal/serial-loops-on-a-worker.md says why they are not undone.
+It runs there if its body uses a file, or an earlier run needed the program.
 """
-
-# Open bug: expected to fail.
 
 from _bodies import account, program
 from rig import Cluster, verdict
@@ -21,7 +19,8 @@ void count(Index bad, Day day) {
       day();
       if (k == bad) throw std::runtime_error("a missing value");
     });
-  } catch (const tarn::Error&) { std::printf("%ld ", days); }
+  } catch (const tarn::Error&) { std::printf("Error %ld ", days); }
+  catch (const tarn::VariablesChanged&) { std::printf("changed %ld ", days); }
 }
 std::FILE* notes = nullptr;
 void test(const std::string&) {
@@ -33,4 +32,4 @@ void test(const std::string&) {
 """
 )
 done = Cluster(3).run(built)
-verdict(done.stdout == "0 0 ", account(done))
+verdict(done.stdout == "changed 8 changed 8 ", account(done))

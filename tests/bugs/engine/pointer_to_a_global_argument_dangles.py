@@ -1,7 +1,5 @@
 """A body that needs the program keeps a good pointer to its argument, even if a global was passed."""
 
-# Open bug: expected to fail.
-
 from _bodies import account, program
 from rig import Cluster, verdict
 

@@ -18,6 +18,8 @@ std::string error_from(const std::function<void()>& action) {
     action();
   } catch (const Error& error) {
     return error.what();
+  } catch (const VariablesChanged& error) {
+    return error.what();
   }
   return "no error";
 }

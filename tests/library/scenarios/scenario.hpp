@@ -35,7 +35,7 @@ inline Domain<1> spread(Index size, Index block = 16) {
   return Domain{size}.distributed(Distribution::block_cyclic, {block});
 }
 
-// The message of the tarn::Error that `action` throws, or "no error".
+// The message of the Error or VariablesChanged that `action` throws, or "no error".
 std::string error_from(const std::function<void()>& action);
 
 // Runs `role(number)` in another copy of this program, on the same cluster.
