@@ -32,10 +32,13 @@ class LentArguments {
 
  private:
   static std::vector<std::byte> pack_all([[maybe_unused]] const void* const* places) {
-    return [&]<std::size_t... kPlaces>(std::index_sequence<kPlaces...>) {
-      return packed(*static_cast<const Arguments*>(places[kPlaces])...);
-    }
-    (std::index_sequence_for<Arguments...>{});
+    std::vector<std::byte> bytes;
+    [[maybe_unused]] const auto add = [&](const auto* argument) {
+      const std::vector<std::byte> more = packed(*argument);
+      bytes.insert(bytes.end(), more.begin(), more.end());
+    };
+    (add(static_cast<const Arguments*>(*places++)), ...);
+    return bytes;
   }
 
   const std::array<const void*, sizeof...(Arguments)> places_;

@@ -52,7 +52,7 @@ void fails(const char* what, const char* words, auto work, const char* serial_fo
   try {
     work();
     std::printf("WRONG %s: it did not fail\n", what);
-  } catch (const tarn::Error& error) {
+  } catch (const std::runtime_error& error) {  // An Error, or VariablesChanged.
     std::strstr(error.what(), words) ? std::printf("same %s\n", what) : std::printf("WRONG %s: %s\n", what, error.what());
   }
   std::fputs("</failing>\n", stderr);
@@ -62,7 +62,7 @@ void test();
 int main() {
   try {
     test();
-  } catch (const tarn::Error& error) {
+  } catch (const std::runtime_error& error) {
     std::printf("REFUSED %s\n", std::string(error.what(), std::strcspn(error.what(), "\n")).c_str());
   }
 }

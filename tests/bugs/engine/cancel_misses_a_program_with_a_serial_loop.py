@@ -19,7 +19,7 @@ void test(const std::string&) try {
     tarn::forall(year.domain(), [=](Index k) { year(k) += 1900; });
     if (hour == 2) std::puts("runs");
   }
-} catch (const tarn::Error& error) { show(error); }
+} catch (const std::exception& error) { show(error); }
 """
 )
 cluster = Cluster(3)

@@ -1,6 +1,7 @@
 """The manual's recipe for OutcomeUnknown gives a serial loop's effects exactly once, on variables too.
 
-A loop adds 10 to a global. The program is cut off after each of its messages in turn. If the global has kept the 10,
+A loop adds 10 to a global. The program is cut off before one of its messages, sooner or later until that is the commit.
+If the global has kept the 10,
 `settle` must not say "not applied", as the repeated loop would leave 20.
 """
 
@@ -40,7 +41,7 @@ int main() {
   const auto count = [=] { tarn::forall(number.domain(), [=](tarn::Index k) { number(k) = ++days; }); };
   count(), count();
   cut_before(1000), count();
-  for (long message = 1000 - left(), tries = 0; message > 0 && tries < 8; --message, ++tries) {
+  for (long message = 1000 - left(), tries = 0; message > 0 && tries < 30; --message, ++tries) {
     days = 0;
     cut_before(message);
     try {
@@ -56,7 +57,7 @@ int main() {
       }
     } catch (const tarn::VariablesChanged&) {
       return std::printf("changed %ld\n", days) < 0;
-    } catch (const tarn::Error&) { std::printf(days == 0 ? "error " : "kept "); }
+    } catch (const tarn::Error&) { std::printf(days == 0 ? "error " : "kept "), message += 2; }
     cut_before(0), sleep(1);
     count();
   }

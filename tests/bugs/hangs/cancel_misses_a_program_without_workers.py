@@ -6,13 +6,14 @@ from rig import Cluster, undecided, verdict
 
 built = program(
     r"""
+long seen = 0;
 std::FILE* notes = nullptr;
 void test(const std::string&) try {
   notes = std::tmpfile();
   tarn::forall(Domain{10}, [](Index) {});
   std::puts("listed"), std::getchar();
   for (int time = 0; time < 2; ++time) {
-    tarn::reduce(Domain{10}, tarn::sum, [](Index) { return std::fprintf(notes, "."); });
+    tarn::reduce(Domain{10}, tarn::sum, [](Index) { return ++seen, std::fprintf(notes, "."); });
     std::puts("ran"), std::getchar();
   }
 } catch (const tarn::Error& error) { show(error); }
@@ -23,8 +24,8 @@ child = cluster.start(built)
 child.stdout.readline()
 shown = status(cluster)["programs"][0]["id"]
 print(file=child.stdin, flush=True)
-while (line := child.stdout.readline()) not in ("ran\n", ""):
-    pass
+if (line := child.stdout.readline()) != "ran\n":
+    undecided(line)
 if not until(lambda: not cluster.workers(), 30):
     undecided("the program still has workers")
 if cluster.tarn("cancel", f"{int(shown, 16) ^ 2:016x}").returncode == 0:
