@@ -21,7 +21,7 @@ long count() {
 }
 void show(auto body) try {
   std::cout << tarn::collect(tarn::Domain(4), body).back() << std::endl;
-} catch (const tarn::Error&) {
+} catch (const tarn::VariablesChanged&) {
   std::cout << "failed" << std::endl;
 }
 int main() {

@@ -31,7 +31,7 @@ int main(int, char** words) {
       out(0) = ++visits + (reads ? +a(0) : 0);
       asked.set_value(), answered.get_future().wait();
     });
-  } catch (const tarn::Error& error) {
+  } catch (const tarn::VariablesChanged& error) {
     std::printf("%s ", std::strstr(error.what(), "without its locks") ? "failed" : error.what());
   }
   std::printf("%d %ld %ld", visits, +a(0), +out(0));

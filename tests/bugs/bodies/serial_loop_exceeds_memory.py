@@ -23,7 +23,7 @@ int main(int, char** words) {
       a(k == failing ? -1 : k) = ++visits;
       if (needs_program && k == 0) std::srand(1);
     });
-  } catch (const tarn::Error& error) {
+  } catch (const std::runtime_error& error) {
     std::printf("%s ", std::strstr(error.what(), "Set TMPDIR") ? "no room" : "failed");
   }
   rusage usage{};

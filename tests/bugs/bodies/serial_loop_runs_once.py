@@ -41,9 +41,7 @@ int main(int, char** words) {
   try {
     if (role == "lone") loop();
     else tarn::step([&] { loop(), await_line("after the loop"); });
-  } catch (const tarn::Conflict&) {
-    std::printf("conflict ");
-  } catch (const tarn::Error& error) {
+  } catch (const tarn::VariablesChanged& error) {
     std::printf("%s ", std::string(error.what()).find("lost its locks") != std::string::npos ? "lost" : error.what());
   }
   std::printf("%ld %ld\n", visits, tarn::reduce(a.domain(), tarn::sum, [=](Index k) { return a(k); }));

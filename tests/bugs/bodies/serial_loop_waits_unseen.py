@@ -43,7 +43,7 @@ int main(int, char** words) {
   });
   try {
     other.get();
-  } catch (const tarn::Error& error) {
+  } catch (const tarn::VariablesChanged& error) {
     std::printf("%s ", std::strstr(error.what(), "without its locks") ? "failed" : error.what());
   }
   std::printf("%d %d %ld %ld", visits, other_visits, +a(0), +a(1));

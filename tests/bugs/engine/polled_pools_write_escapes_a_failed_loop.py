@@ -25,7 +25,7 @@ void test(const std::string&) {
       await(2);
       throw std::runtime_error("a bad column");
     });
-  } catch (const tarn::Error&) {}
+  } catch (const tarn::VariablesChanged&) {}
   pool.join();
   std::printf("%d", +a(0));
 }

@@ -17,7 +17,7 @@ void test(const std::string& how) {
         submit([=] { a(i + 1) = a(i) + 1; });
       });
       std::printf("saved");
-    } catch (const tarn::Error&) { std::printf("error"); }
+    } catch (const std::runtime_error&) { std::printf("error"); }
     for (const int value : a.get()) std::printf(" %d", value);
     std::puts("");
   }

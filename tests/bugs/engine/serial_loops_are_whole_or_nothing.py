@@ -17,7 +17,7 @@ void visit(Index k, Index bad) {
 }
 int recurse(volatile int* depth) { volatile int next = *depth + 1; return next < 0 ? 0 : recurse(&next) + next; }
 bool fails(const std::function<void()>& work) {
-  try { return work(), false; } catch (const tarn::Error&) { return true; }
+  try { return work(), false; } catch (const tarn::Error&) { return true; } catch (const tarn::VariablesChanged&) { return true; }
 }
 #define EXPECT(...) if (!(__VA_ARGS__)) std::printf("line %d; ", __LINE__)
 

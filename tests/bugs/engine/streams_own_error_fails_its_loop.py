@@ -27,7 +27,7 @@ void test(const std::string&) {
       std::fputs("too long", memory), std::fflush(memory), std::fputs("more", memory), std::fclose(memory);
       throw std::runtime_error("a label is too long");
     });
-  } catch (const tarn::Error& error) { std::strstr(error.what(), "a label") ? void(std::printf("own")) : show(error); }
+  } catch (const std::runtime_error& error) { std::strstr(error.what(), "a label") ? void(std::printf("own")) : show(error); }
 }
 """
 )
