@@ -64,7 +64,12 @@ int main() {
 }
 """
 )
-done = Cluster().run(built, env={"LD_PRELOAD": str(SCRATCH / "cut.so"), "TARN_WAIT": "1"}, limit=300)
+done = Cluster().run(
+    built, env={"LD_PRELOAD": str(SCRATCH / "cut.so"), "TARN_WAIT": "1"}, limit=300
+)
 if "saved" not in done.stdout and "unknown changed" not in done.stdout:
     undecided(f"no call was settled as not applied: {done.stdout} {done.stderr[-200:]}")
-verdict("kept" not in done.stdout and done.stdout.split()[-1] == "10", f"ten days were counted, and the program said: {done.stdout}")
+verdict(
+    "kept" not in done.stdout and done.stdout.split()[-1] == "10",
+    f"ten days were counted, and the program said: {done.stdout}",
+)
