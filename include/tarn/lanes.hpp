@@ -14,6 +14,7 @@
 
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/number_traits.hpp"
+#include "tarn/detail/pack.hpp"
 #include "tarn/detail/staged.hpp"
 #include "tarn/detail/vectors.hpp"
 
