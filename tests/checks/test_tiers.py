@@ -130,7 +130,7 @@ def test_a_real_runs_log_refreshes_the_table(checkout: Checkout) -> None:
     shutil.copy(REPOSITORY / "tools/reschedule", tool)
     kept = ["7 0.1 a.failing", "8 0.2 a.not_run", "9 0.3 unbuilt.test"]
     table.write_text("\n".join([*kept, "50 0.4 a.gone", "50 0.5 a.quick", "50 2.5 a.slow (1)\n"]))
-    commands = {"new": "sleep 2", "slow (1)": "sleep 2", "failing": "false", "not_run": "false"}
+    commands = {"new": "sleep 3", "slow (1)": "sleep 3", "failing": "false", "not_run": "false"}
     tests = [f'add_test("a.{name}" {command})' for name, command in commands.items()]
     checkout.write("build", "\n".join([*tests, "add_test(a.quick true)\n"]))
     with open(checkout.folder / "log", "w") as log:

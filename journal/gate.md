@@ -1,0 +1,43 @@
+# A gate of 20 minutes
+
+**Problem.** `.ci/run` took 3,577 s on 32 cores, and [scheduling had little more to give](quick-ci.md): its stages come to about 1,740 core-minutes.
+Twenty minutes hold 640, so most checks had to move to a run that is made less often. [Checking a change](../docs/internals/checking.md) says which.
+
+## What the gate costs
+
+These were measured on a few cores of a busy machine, at loads of 16 to 60. The same clang-tidy job took from 20 to 33 s of processor time, by the load.
+
+| stage | core-minutes | method |
+|---|---|---|
+| plain build | 105 | one cold build, which took 4:57 on 32 cores. So a third of the cores' time was idle |
+| lint, in one pass | 153 | 20 of its 348 jobs, evenly spaced. All passes make 604 jobs |
+| thread sanitizer's build of the product and six suites | 62 | every compilation's processor time |
+| plain tests | 222 reserved, about 130 used | the schedule, with half a second for each test that it doesn't list |
+| the engine's tests under the thread sanitizer | 58 reserved, about 40 used | the same |
+
+What is used comes to 490 core-minutes, or 17 minutes if the cores are 90% busy. With what the tests reserve it is 600, or 19 minutes. So expect **17 to 19 minutes,
+which is a sum, and not a timed run.** Installing packages on a new machine comes on top. At a load of 60, the sanitizer's tests took up to twice their tables' seconds.
+
+The plain build, the plain tests and the sanitizer's tests run in turn, for about 5, 7.5 and 2 minutes. The sanitizer's build and then lint fill their gaps at
+idle priority, and lint ends last. While tests run, those two keep to five cores in eight, as they did before.
+
+## Choices
+
+- **Tiers come from the schedule, by seconds.** A list of the gate's tests would let a new test fall out unseen. Here a test is in the gate until a table says that it is long.
+  The price is that the gate grows unseen until `tools/reschedule` has read a run's log.
+- **Python's modules stay whatever their length.** Each holds many tests, and the eleven long ones of Python, files and the manual reserve only 7 core-minutes.
+- **Five longer tests stay under the thread sanitizer.** The last race that it found was between the threads of a deferred step, and no scenario of those takes under 30 s.
+- **The tests that run alone are out.** Their 265 s would be 141 core-minutes.
+
+## Tried on lint, which is the dearest stage
+
+We had guessed 118 core-minutes, from three files. Parsing is about a quarter of a job. The rest is spread over a hundred checks, which version 14 matches against
+every system header too. The dearest, of names, has 17%.
+
+| option | result |
+|---|---|
+| huge pages for `malloc` | up to 8% less for clang-tidy, and 2% for g++, in six pairs side by side. One pair in turn gave 16%. Not worth a setting |
+| Debian's clang-tidy 22, with the same hundred checks | 9.7 s against 19.8 in one pair, and a third to two thirds of version 14's times in seven other jobs, at another load. **This is the next cut,** of about 2.5 minutes. It had three new findings in eight jobs, so it needs a sweep of all code |
+| batching, for lint alone, the 107 files of the four largest targets that are compiled singly | not tried. It would save 20 core-minutes at most, and their local names may clash |
+
+Lowering the plain tests' limit from 20 s to 15 would move 50 cases out, and save 19 reserved core-minutes. At 10 s it is 142 cases and 42.
