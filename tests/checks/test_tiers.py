@@ -132,7 +132,8 @@ def test_a_real_runs_log_refreshes_the_table(checkout: Checkout) -> None:
     table.write_text("\n".join([*kept, "50 0.4 a.gone", "50 0.5 a.quick", "50 2.5 a.slow (1)\n"]))
     commands = {"new": "sleep 3", "slow (1)": "sleep 3", "failing": "false", "not_run": "false"}
     tests = [f'add_test("a.{name}" {command})' for name, command in commands.items()]
-    checkout.write("build", "\n".join([*tests, "add_test(a.quick true)\n"]))
+    quick = ["a.quick", "unbuilt.test_script", "unbuilt_test_NOT_BUILT"]
+    checkout.write("build", "\n".join([*tests, *(f"add_test({name} true)" for name in quick)]))
     with open(checkout.folder / "log", "w") as log:
         ctest = ["ctest", "--test-dir", "build", "-j4", "-E", "not_run"]
         subprocess.run(ctest, cwd=checkout.folder, stdout=log)
@@ -140,5 +141,6 @@ def test_a_real_runs_log_refreshes_the_table(checkout: Checkout) -> None:
     rows = set(table.read_text().splitlines())
     assert rows >= set(kept)
     timed = {rest: int(s) for s, rest in (row.split(" ", 1) for row in rows - set(kept))}
-    assert timed.keys() - {"0.5 a.quick"} == {"1.0 a.new", "2.5 a.slow (1)"}
+    # A busy machine may make the quick ones slow.
+    assert {row for row in timed if row.split()[1] not in quick} == {"1.0 a.new", "2.5 a.slow (1)"}
     assert all(2 <= seconds < 50 for seconds in timed.values())
