@@ -87,8 +87,7 @@ bool Parts::send_all() {
 }
 
 void Parts::send(PartBatch& batch) {
-  const FetchParts fetch{thread_.launch().ref(), batch.slot,
-                         Buffer::copy_of(std::as_bytes(std::span(batch.parts)))};
+  const Buffer boxes = Buffer::copy_of(std::as_bytes(std::span(batch.parts)));
   const double load_ns = thread_.model().assign_parts(batch.node, batch.parts.size(), batch.bytes);
   const View& view = *thread_.launch().blocks().view(batch.slot);
   thread_.moved(view).elements_fetched += batch.bytes / view.array->element_size;
@@ -96,11 +95,11 @@ void Parts::send(PartBatch& batch) {
   batch.body_ns = 0;
   ++batch.requests;
   thread_.replies().request<FetchParts>(
-      batch.node, fetch,
-      {std::move(batch.fibers), load_ns, fetch.parts.size(), std::exchange(batch.bytes, 0)},
+      batch.node, {thread_.launch().ref(), {{batch.slot, boxes}}},
+      {std::move(batch.fibers), load_ns, boxes.size(), std::exchange(batch.bytes, 0)},
       [&batch, offsets = std::exchange(batch.offsets, {})](FetchParts::Reply& reply) {
         --batch.requests;
-        return Answers{.values = std::move(reply.values), .offsets = offsets};
+        return Answers{.values = std::move(reply.values.at(0)), .offsets = offsets};
       });
 }
 

@@ -20,7 +20,7 @@ template <class Message>
 inline constexpr bool kIsPure =
     std::is_same_v<Message, Gather> || std::is_same_v<Message, FetchParts> ||
     std::is_base_of_v<FetchBlock, Message> || std::is_same_v<Message, RunCalls> ||
-    std::is_same_v<Message, FollowPlan> || std::is_same_v<Message, FetchHalos>;
+    std::is_same_v<Message, FollowPlan>;
 
 // It lives on the loop's thread.
 class Peers {

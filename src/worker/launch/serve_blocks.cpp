@@ -17,16 +17,16 @@ struct Gathering {
   absl::flat_hash_map<BlockNumber, std::vector<std::uint32_t>> put_off;
 };
 
-Result<Gathering> begin_answer(const View& view, const Gather& request) {
+Result<Gathering> begin_gather(const View& view, const Buffer& addresses) {
   const workspace::OpenArray& array = *view.array;
   const AddressForm form(array);
-  const std::size_t count = request.addresses.size() / form.size;
+  const std::size_t count = addresses.size() / form.size;
   Gathering answer{MutableBuffer(count * sizeof(Bits))};
   auto* out = reinterpret_cast<Bits*>(answer.values.data());
   const std::uint64_t blocks = array.layout.block_count();
   const std::size_t elements = array.shape.elements();
   // Finding every address first leaves the second loop free to have many cache misses in flight.
-  const std::byte* in = request.addresses.data();
+  const std::byte* in = addresses.data();
   for (std::size_t k = 0; k < count; ++k) {
     const layout::Place place = form.unpack(in);
     if (place.block >= blocks || place.offset >= elements) return no_such_element();
@@ -39,19 +39,18 @@ Result<Gathering> begin_answer(const View& view, const Gather& request) {
   }
   for (std::size_t k = 0; k < count; ++k)
     out[k] = array.load(reinterpret_cast<const std::byte*>(out[k]), 0);
-  answer.fill = [&array, form, out, addresses = request.addresses](std::uint32_t item,
-                                                                   const std::byte* block) {
+  answer.fill = [&array, form, out, addresses](std::uint32_t item, const std::byte* block) {
     const std::byte* address = addresses.data() + item * form.size;
     out[item] = array.load(block, form.unpack(address).offset);
   };
   return answer;
 }
 
-Result<Gathering> begin_answer(const View& view, const FetchParts& request) {
+Result<Gathering> begin_parts(const View& view, const Buffer& boxes) {
   const workspace::OpenArray& array = *view.array;
-  std::vector<std::pair<FetchParts::BoxOfBlock, std::size_t>> parts(request.parts.size() /
+  std::vector<std::pair<FetchParts::BoxOfBlock, std::size_t>> parts(boxes.size() /
                                                                     sizeof(FetchParts::BoxOfBlock));
-  const std::byte* in = request.parts.data();
+  const std::byte* in = boxes.data();
   std::size_t bytes = 0;
   for (auto& [part, offset] : parts) {
     part = detail::unpack<FetchParts::BoxOfBlock>(in);
@@ -76,28 +75,25 @@ Result<Gathering> begin_answer(const View& view, const FetchParts& request) {
   return answer;
 }
 
-template <class Request>
-void answer(const std::shared_ptr<Launch>& launch, const Request& request,
-            Done<Gather::Reply> done) {
-  const View* view = launch->blocks().view(request.slot);
+void answer(const std::shared_ptr<Launch>& launch, Slot slot, const Buffer& wanted,
+            Result<Gathering> (*begin)(const View&, const Buffer&), Done<Buffer> done) {
+  const View* view = launch->blocks().view(slot);
   if (view == nullptr) return done(no_such_element());
-  const Time arrived = launch->host().loop.now();
-  Result<Gathering> begun = begin_answer(*view, request);
+  Result<Gathering> begun = begin(*view, wanted);
   if (!begun.ok()) return done(begun.status());
-  if (begun->put_off.empty())
-    return done(Gather::Reply{launch->load_since(arrived), begun->values.freeze()});
+  if (begun->put_off.empty()) return done(begun->values.freeze());
 
   struct Waiting {
     Gathering answer;
     std::size_t blocks;
-    Done<Gather::Reply> done;
+    Done<Buffer> done;
     Status status;
   };
   const std::size_t blocks = begun->put_off.size();
   const auto waiting =
       std::make_shared<Waiting>(Waiting{std::move(*begun), blocks, std::move(done)});
   for (const auto& [block, items] : waiting->answer.put_off) {
-    const workspace::BlockKey key{request.slot, block};
+    const workspace::BlockKey key{slot, block};
     launch->blocks().obtain(key, std::nullopt, [=, items = &items](const Result<Buffer>& contents) {
       if (contents.ok()) {
         for (const std::uint32_t item : *items) waiting->answer.fill(item, contents->data());
@@ -107,7 +103,7 @@ void answer(const std::shared_ptr<Launch>& launch, const Request& request,
       }
       if (--waiting->blocks > 0) return;
       if (!waiting->status.ok()) return waiting->done(waiting->status);
-      waiting->done(Gather::Reply{launch->load_since(arrived), waiting->answer.values.freeze()});
+      waiting->done(waiting->answer.values.freeze());
     });
   }
 }
@@ -115,36 +111,38 @@ void answer(const std::shared_ptr<Launch>& launch, const Request& request,
 }  // namespace
 
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done) {
-  answer(launch, request, std::move(done));
+  answer(
+      launch, request.slot, request.addresses, begin_gather,
+      [launch, arrived = launch->host().loop.now(), done = std::move(done)](Result<Buffer> values) {
+        if (!values.ok()) return done(values.status());
+        done(Gather::Reply{launch->load_since(arrived), std::move(*values)});
+      });
 }
 
 void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
            Done<FetchParts::Reply> done) {
-  answer(launch, request, std::move(done));
-}
-
-void serve(const std::shared_ptr<Launch>& launch, const FetchHalos& request,
-           Done<FetchHalos::Reply> done) {
   struct Gathered {
-    FetchHalos::Reply values;
+    std::vector<Buffer> values;
     std::size_t awaited;
-    Done<FetchHalos::Reply> done;
+    Done<FetchParts::Reply> done;
     Status status;
   };
   const std::size_t count = request.parts.size();
   if (count == 0) return done(no_such_element());
   const auto all =
-      std::make_shared<Gathered>(Gathered{FetchHalos::Reply(count), count, std::move(done)});
+      std::make_shared<Gathered>(Gathered{std::vector<Buffer>(count), count, std::move(done)});
+  const Time arrived = launch->host().loop.now();
   for (std::size_t k = 0; k < count; ++k) {
-    const auto& [slot, parts] = request.parts[k];
-    answer(launch, FetchParts{request.launch, slot, parts}, [all, k](Result<Gather::Reply> reply) {
-      if (reply.ok()) {
-        all->values[k] = std::move(reply->values);
+    const auto& [slot, boxes] = request.parts[k];
+    answer(launch, slot, boxes, begin_parts, [launch, arrived, all, k](Result<Buffer> values) {
+      if (values.ok()) {
+        all->values[k] = std::move(*values);
       } else {
-        all->status = reply.status();
+        all->status = values.status();
       }
       if (--all->awaited > 0) return;
-      all->status.ok() ? all->done(std::move(all->values)) : all->done(all->status);
+      if (!all->status.ok()) return all->done(all->status);
+      all->done(FetchParts::Reply{launch->load_since(arrived), std::move(all->values)});
     });
   }
 }

@@ -47,14 +47,14 @@ PlannedLaunch::PlannedLaunch(Launch& launch, std::shared_ptr<LoopPlan> plan)
     launch.blocks().fetch_copy(supply_->copies[k], std::nullopt, take);
   }
   for (const auto& [node, neighbour] : supply_->neighbours) {
-    launch.call<FetchHalos>(node, {launch.ref(), neighbour.parts},
-                            [this, from = node](FetchHalos::Reply reply, Duration) {
-                              take_halos(from, std::move(reply));
+    launch.call<FetchParts>(node, {launch.ref(), neighbour.parts},
+                            [this, from = node](FetchParts::Reply reply, Duration) {
+                              take_halos(from, std::move(reply.values));
                             });
   }
 }
 
-void PlannedLaunch::take_halos(NodeId neighbour, FetchHalos::Reply reply) {
+void PlannedLaunch::take_halos(NodeId neighbour, std::vector<Buffer> reply) {
   const std::vector<std::uint32_t>& numbers = supply_->neighbours.at(neighbour).halos;
   const auto bytes_of = [this](std::uint32_t number) { return supply_->halos[number].bytes; };
   if (!std::ranges::equal(reply, numbers, {}, &Buffer::size, bytes_of))

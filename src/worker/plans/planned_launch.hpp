@@ -26,7 +26,7 @@ class PlannedLaunch {
 
  private:
   // On the loop's thread.
-  void take_halos(NodeId neighbour, FetchHalos::Reply reply);
+  void take_halos(NodeId neighbour, std::vector<Buffer> reply);
   void note_arrival();
 
   Launch& launch_;

@@ -42,7 +42,7 @@ struct Supply {
   };
   struct Neighbour {
     std::vector<std::uint32_t> halos;   // Their numbers,
-    decltype(FetchHalos::parts) parts;  // and how to ask for them.
+    decltype(FetchParts::parts) parts;  // and how to ask for them.
   };
 
   Supply(const PiecePlans& plans, const Launch& launch);

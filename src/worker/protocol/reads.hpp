@@ -54,6 +54,7 @@ struct Gather {
   };
 };
 
+// Boxes of one home's blocks: for some calls, or all that a planned loop reads of them.
 struct FetchParts {
   static constexpr net::Method kMethod = 621;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -67,20 +68,13 @@ struct FetchParts {
     }
   };
   LaunchRef launch;
-  Slot slot = 0;
-  Buffer parts;
-  TARN_FIELDS(launch, slot, parts)
-  using Reply = Gather::Reply;  // Each part's elements, packed.
-};
-
-// All that a planned loop reads of one neighbour's blocks.
-struct FetchHalos {
-  static constexpr net::Method kMethod = 623;
-  static constexpr net::Lane kLane = net::Lane::kBulk;
-  LaunchRef launch;
-  std::vector<std::pair<Slot, Buffer>> parts;  // For each array, as in FetchParts.
+  std::vector<std::pair<Slot, Buffer>> parts;  // For each array, its boxes.
   TARN_FIELDS(launch, parts)
-  using Reply = std::vector<Buffer>;
+  struct Reply {
+    Load load;
+    std::vector<Buffer> values;  // For each array, the elements of its boxes, packed.
+    TARN_FIELDS(load, values)
+  };
 };
 
 // A worker that is not the block's home takes a copy first, and passes it on.
