@@ -57,7 +57,7 @@ double at_least(double count) { return count - 1.5 * std::sqrt(count); }
 
 }  // namespace
 
-void Site::note_fetch(const Reach& touched, std::uint64_t elements, std::uint64_t bytes,
+void Site::note_fetch(const CallReach& touched, std::uint64_t elements, std::uint64_t bytes,
                       int missed) {
   reach.add(touched);
   misses.add(missed);

@@ -41,7 +41,8 @@ struct Site {
   Average misses{0};
   std::uint64_t runs = 0;  // On this thread.
 
-  void note_fetch(const Reach& touched, std::uint64_t elements, std::uint64_t bytes, int missed);
+  void note_fetch(const CallReach& touched, std::uint64_t elements, std::uint64_t bytes,
+                  int missed);
 };
 
 // What one thread's calls in one loop have made of a block. All zeros at first.

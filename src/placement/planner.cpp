@@ -17,7 +17,7 @@ constexpr double kLeastLentIterationNs = 150;  // A lighter one costs as much to
 constexpr double kLeastLentNsPerByte = 4;      // To read, decode and send the blocks that it needs.
 constexpr double kLoanPenalty = 1.2;           // A borrower must fetch what the lender had.
 // A loan is a list of pieces, which must stay small however long the loop. So it leaves the
-// borrower at most this many iterations, which last until the next census.
+// borrower at most this many iterations, which last until the next load report.
 constexpr double kMostLeftAfterLoan = 1 << 25;
 constexpr double kLeastRouteGainNs = 1e6;
 constexpr double kLeastMoveGainNs = 2e6;
@@ -77,16 +77,16 @@ Planner::Planner(BalancedLoop loop, Holders& holders, std::uint64_t seed)
     : loop_(std::move(loop)), holders_(holders), random_(seed) {}
 
 // A worker wakes only when work is delivered to it, and its sender stays busy until then. So if all
-// are idle, and none has delivered any since the last census, none will wake again.
-std::optional<Plan> Planner::answer(const Census& census, double taken_ns) {
+// are idle, and none has delivered any since the last load report, none will wake again.
+std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_ns) {
   std::uint64_t delivered = 0;
   double held_ns = 0;
-  for (const WorkerLoad& load : census.workers) {
+  for (const WorkerLoad& load : load_report.workers) {
     delivered += load.delivered;
     held_ns = std::max<double>(held_ns, load.held_ns);
   }
   const auto any = [&](bool WorkerLoad::*flag) {
-    return std::ranges::any_of(census.workers, flag);
+    return std::ranges::any_of(load_report.workers, flag);
   };
   const bool is_quiet =
       std::exchange(delivered_, delivered) == delivered && !any(&WorkerLoad::is_busy);
@@ -97,12 +97,12 @@ std::optional<Plan> Planner::answer(const Census& census, double taken_ns) {
   decisions_.sweeps += is_quiet ? 1 : 0;
   Plan plan{.wave = static_cast<std::uint32_t>(++decisions_.waves),
             .sweep = static_cast<std::uint32_t>(decisions_.sweeps)};
-  plan.has_iterations = std::ranges::any_of(census.workers, &WorkerLoad::records);
-  const Loads loads = loads_in(census);
-  if (!census.forecast.empty()) {
+  plan.has_iterations = std::ranges::any_of(load_report.workers, &WorkerLoad::records);
+  const Loads loads = loads_in(load_report);
+  if (!load_report.forecast.empty()) {
     // Workers that begin to scout later add to the picture.
-    Census all{.forecast = std::move(forecast_)};
-    all.add({.forecast = census.forecast});
+    LoadReport all{.forecast = std::move(forecast_)};
+    all.add({.forecast = load_report.forecast});
     forecast_ = std::move(all.forecast);
     add_routes(plan, loads);
   } else if (!any(&WorkerLoad::is_paced)) {
@@ -124,9 +124,9 @@ std::optional<std::size_t> Planner::position_of(NodeId node) const {
   return found - loop_.nodes.begin();
 }
 
-Planner::Loads Planner::loads_in(const Census& census) const {
+Planner::Loads Planner::loads_in(const LoadReport& load_report) const {
   Loads loads(loop_.nodes.size());
-  for (const WorkerLoad& load : census.workers)
+  for (const WorkerLoad& load : load_report.workers)
     if (const auto position = position_of(load.node)) loads[*position] = load;
   return loads;
 }
@@ -314,7 +314,7 @@ std::vector<Transfer> Planner::loans(const Loads& loads) {
   return loans;
 }
 
-// The next census is due when the first worker runs out, or sooner if one has.
+// The next load report is due when the first worker runs out, or sooner if one has.
 double Planner::budget_ns(const Loads& loads) const {
   const auto [least, most] = std::ranges::minmax(loads, {}, ns_left);
   const double due_ns = std::max(ns_left(least), ns_left(most) / 4);

@@ -1,4 +1,5 @@
-// Steers one loop: it answers each census of the workers with a plan, until the loop has ended.
+// Steers one loop: it answers each load report of the workers with a plan, until the loop has
+// ended.
 //
 // It touches no clock or socket. docs/cost-model.md gives the reasoning.
 #pragma once
@@ -9,7 +10,7 @@
 #include <span>
 
 #include "placement/balance.hpp"
-#include "placement/census.hpp"
+#include "placement/load_report.hpp"
 #include "placement/policy.hpp"
 
 namespace tarn::placement {
@@ -38,13 +39,13 @@ class Planner {
     std::vector<NodeId> nodes;  // In order.
   };
 
-  // How long workers that are busy wait before they give their first census.
+  // How long workers that are busy wait before they give their first load report.
   static std::int64_t first_budget_ns(const Policy& policy, std::size_t nodes);
 
   Planner(BalancedLoop loop, Holders& holders, std::uint64_t seed);
 
-  // Nothing once every iteration has ended. `taken_ns` is how long the census took to gather.
-  std::optional<Plan> answer(const Census& census, double taken_ns);
+  // Nothing once every iteration has ended. `taken_ns` is how long the load report took to gather.
+  std::optional<Plan> answer(const LoadReport& load_report, double taken_ns);
   // The node's counts no longer stand.
   void lose(NodeId node);
 
@@ -54,7 +55,7 @@ class Planner {
   using Loads = std::vector<WorkerLoad>;  // One for each node.
 
   std::optional<std::size_t> position_of(NodeId node) const;
-  Loads loads_in(const Census& census) const;
+  Loads loads_in(const LoadReport& load_report) const;
   bool may_shift(const BlockRef& block) const;
   std::vector<Capacity> capacities(const Loads& loads, bool calls) const;
   std::optional<Work> work_for(const BlockRef& block, const Demand& demand, NodeId node,
@@ -74,7 +75,7 @@ class Planner {
   std::minstd_rand random_;
   Decisions decisions_;
   Demands forecast_;
-  std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last census.
+  std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last load report.
   double overhead_ns_ = 0;                      // Of a wave.
 };
 

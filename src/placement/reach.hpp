@@ -9,7 +9,7 @@
 namespace tarn::placement {
 
 // A box of offsets. It always holds the element itself.
-class Reach {
+class CallReach {
  public:
   static constexpr int kAxes = 4;
 
@@ -17,7 +17,7 @@ class Reach {
     low_[axis] = std::min(low_[axis], offset);
     high_[axis] = std::max(high_[axis], offset);
   }
-  void include(const Reach& other) {
+  void include(const CallReach& other) {
     for (int axis = 0; axis < kAxes; ++axis) {
       include(axis, other.low_[axis]);
       include(axis, other.high_[axis]);
@@ -34,7 +34,7 @@ class Reach {
 // That of the last few hundred calls.
 class RecentReach {
  public:
-  void add(const Reach& call) {
+  void add(const CallReach& call) {
     if (++calls_ % kCallsRemembered == 0) both_ = std::exchange(newer_, {});
     newer_.include(call);
     both_.include(call);
@@ -43,8 +43,8 @@ class RecentReach {
 
  private:
   static constexpr std::uint32_t kCallsRemembered = 256;
-  Reach both_;
-  Reach newer_;
+  CallReach both_;
+  CallReach newer_;
   std::uint32_t calls_ = 0;
 };
 

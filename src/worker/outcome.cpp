@@ -30,7 +30,7 @@ void Outcome::add(Outcome other) {
   std::move(other.partials.begin(), other.partials.end(), std::back_inserter(partials));
   for (const auto& [source, report] : other.sites) sites[source].add(report);
   traffic.add(other.traffic);
-  census.add(std::move(other.census));
+  load_report.add(std::move(other.load_report));
 }
 
 }  // namespace tarn::worker

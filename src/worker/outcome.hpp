@@ -34,9 +34,9 @@ struct Outcome : ArrayEffects, ProcessEffects {
   std::map<std::string, SiteReport> sites;  // By file, line and size class.
   Traffic traffic;
   // Unless this shows that the launch has ended, the rest is incomplete.
-  placement::Census census;
+  placement::LoadReport load_report;
   TARN_FIELDS(arrays(), process(), status, suspect, needed, needs_new_workers, has_spilled, failure,
-              is_cut_short, overrun, partials, sites, traffic, census)
+              is_cut_short, overrun, partials, sites, traffic, load_report)
 
   ArrayEffects& arrays() { return *this; }
   const ArrayEffects& arrays() const { return *this; }

@@ -53,7 +53,7 @@ std::uint64_t fingerprint(const Buffer& statics, const ambient::ThreadState& thr
 }  // namespace
 
 bool divide(const StartLaunch& message) {
-  const auto* loop = std::get_if<Loop>(&message.kind);
+  const auto* loop = std::get_if<LaunchedLoop>(&message.kind);
   return message.serial && loop != nullptr && !loop->lone_runner;
 }
 

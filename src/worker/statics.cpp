@@ -171,7 +171,7 @@ void statics::conclude(const Launch& launch, Outcome& outcome) {
   const StartLaunch& message = launch.message();
   if (!outcome.status.ok()) return;
   if (message.job.is_rehearsal &&
-      std::get<Loop>(message.kind).lone_runner == launch.host().self.node)
+      std::get<LaunchedLoop>(message.kind).lone_runner == launch.host().self.node)
     outcome.status = end_of_rehearsal(message.job, outcome);
   if (message.job.is_rehearsal || outcome.failure) return;
   if (ambient::have_formats_changed()) [[unlikely]] {

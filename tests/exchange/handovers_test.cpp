@@ -29,20 +29,20 @@ class Handovers : public ::testing::Test {
 
   placement::Plan plan(double hot, float reads_per_block) {
     placement::Planner::BalancedLoop loop;
-    placement::Census census;
+    placement::LoadReport load_report;
     for (std::uint32_t node = 0; node < kNodes; ++node) {
       loop.nodes.push_back(NodeId{node});
-      census.workers.push_back({.node = NodeId{node}, .threads = 1, .is_busy = true});
+      load_report.workers.push_back({.node = NodeId{node}, .threads = 1, .is_busy = true});
     }
     const float each = reads_per_block * kBlocks / kSampled;
     for (int k = 0; k < kSampled; ++k) {
       const std::uint32_t block = draw(hot);
       const placement::BlockGroup group = group_of(block);
       const placement::Demand demand{group.owner, 1 << 20, each, each, group.group, kBlocksInGroup};
-      census.add({.forecast = {{{1, block}, demand}}});
+      load_report.add({.forecast = {{{1, block}, demand}}});
     }
     placement::Holders holders;
-    return placement::Planner(loop, holders, 1).answer(census, 0).value();
+    return placement::Planner(loop, holders, 1).answer(load_report, 0).value();
   }
 
   // Over the mean, for reads that the plan has not seen.

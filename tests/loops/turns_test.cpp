@@ -16,7 +16,7 @@ TEST(Turns, ComeToOneThatMustBeAloneThoughOthersAlwaysOverlap) {
   for (std::jthread& other : others) {
     other = std::jthread([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
-        const Turns::Turn turn = turns.wait({}, false);
+        const Turns::Lease turn = turns.wait({}, false);
         ++sharing;
         std::this_thread::sleep_for(std::chrono::milliseconds(5));
         --sharing;
@@ -25,8 +25,8 @@ TEST(Turns, ComeToOneThatMustBeAloneThoughOthersAlwaysOverlap) {
   }
   for (int round = 0; round < 20; ++round) {
     while (sharing < 2) std::this_thread::yield();
-    const Turns::Turn alone = turns.wait({}, true);
-    const Turns::Turn within = turns.wait({}, false);
+    const Turns::Lease alone = turns.wait({}, true);
+    const Turns::Lease within = turns.wait({}, false);
     EXPECT_EQ(sharing, 0);
   }
 }

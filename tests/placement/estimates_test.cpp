@@ -59,9 +59,9 @@ TEST(Links, DoesNotMistakeItsOwnQueueForASlowLink) {
 }
 
 TEST(RecentReach, HoldsRecentCallsAndForgetsAnOutlier) {
-  Reach usual;
+  CallReach usual;
   usual.include(1, -3);
-  Reach outlier;
+  CallReach outlier;
   outlier.include(1, 5000);
   RecentReach reach;
   reach.add(outlier);

@@ -1,4 +1,5 @@
-// The planner's answers to made-up censuses: when a loop ends, and how its choices follow prices.
+// The planner's answers to made-up load reports: when a loop ends, and how its choices follow
+// prices.
 #include "placement/planner.hpp"
 
 #include <gmock/gmock.h>
@@ -15,10 +16,10 @@ class Planning : public ::testing::Test {
  protected:
   void start(std::uint32_t nodes, const char* policy = "adaptive") {
     Planner::BalancedLoop loop{*parse_policy(policy)};
-    census = {};
+    load_report = {};
     for (std::uint32_t node = 0; node < nodes; ++node) {
       loop.nodes.push_back(NodeId{node});
-      census.workers.push_back({.node = NodeId{node}, .threads = 1, .is_busy = true});
+      load_report.workers.push_back({.node = NodeId{node}, .threads = 1, .is_busy = true});
     }
     planner.emplace(loop, holders, 1);
   }
@@ -29,25 +30,25 @@ class Planning : public ::testing::Test {
 
   // Each node has 20 blocks. Those of the first twentieth of the nodes are 30 times as hot.
   void forecast(float cold, bool calls = false) {
-    const auto nodes = static_cast<std::uint32_t>(census.workers.size());
+    const auto nodes = static_cast<std::uint32_t>(load_report.workers.size());
     for (std::uint32_t block = 0; block < 20 * nodes; ++block)
-      census.forecast[{1, block, calls}] = {NodeId{block / 20}, kPlannedBlockBytes,
-                                            block < nodes ? 30 * cold : cold};
+      load_report.forecast[{1, block, calls}] = {NodeId{block / 20}, kPlannedBlockBytes,
+                                                 block < nodes ? 30 * cold : cold};
   }
 
   void set(float WorkerLoad::*field, float value) {
-    for (WorkerLoad& load : census.workers) load.*field = value;
+    for (WorkerLoad& load : load_report.workers) load.*field = value;
   }
 
-  Plan plan() { return planner->answer(census, 0).value(); }
+  Plan plan() { return planner->answer(load_report, 0).value(); }
 
   // The iterations that each node would run.
   std::vector<double> shares(const Plan& plan) {
-    std::vector<double> counts(census.workers.size());
-    for (const auto& [block, demand] : census.forecast)
+    std::vector<double> counts(load_report.workers.size());
+    for (const auto& [block, demand] : load_report.forecast)
       counts[number(demand.owner)] += demand.iterations;
     for (const Transfer& route : plan.routes) {
-      const double count = route.amount * census.forecast.at(route.block).iterations;
+      const double count = route.amount * load_report.forecast.at(route.block).iterations;
       counts[number(route.from)] -= count;
       counts[number(route.to)] += count;
     }
@@ -56,28 +57,28 @@ class Planning : public ::testing::Test {
 
   Holders holders;
   std::optional<Planner> planner;
-  Census census;
+  LoadReport load_report;
 };
 
-TEST_F(Planning, ALoopEndsOnlyAfterACensusWithNoDeliveriesSinceTheLast) {
+TEST_F(Planning, ALoopEndsOnlyAfterALoadReportWithNoDeliveriesSinceTheLast) {
   start(2);
   EXPECT_FALSE(planner->answer({}, 0));
 
   start(2);
-  EXPECT_TRUE(planner->answer(census, 0));
-  for (WorkerLoad& load : census.workers) load.is_busy = false;
-  census.workers[1].delivered = 3;  // The other may have answered before they came.
-  EXPECT_TRUE(planner->answer(census, 0));
+  EXPECT_TRUE(planner->answer(load_report, 0));
+  for (WorkerLoad& load : load_report.workers) load.is_busy = false;
+  load_report.workers[1].delivered = 3;  // The other may have answered before they came.
+  EXPECT_TRUE(planner->answer(load_report, 0));
   planner->lose(NodeId{0});
-  EXPECT_TRUE(planner->answer(census, 0));
-  EXPECT_FALSE(planner->answer(census, 0));
+  EXPECT_TRUE(planner->answer(load_report, 0));
+  EXPECT_FALSE(planner->answer(load_report, 0));
 }
 
 TEST_F(Planning, ASweepOfTheDisksWaitsUntilNoMoreRecordsCanCome) {
   start(2);
-  census.workers[0] = {.is_paced = true, .awaits_sweep = true};
+  load_report.workers[0] = {.is_paced = true, .awaits_sweep = true};
   EXPECT_EQ(plan().sweep, 0);
-  census.workers[1] = {.node = NodeId{1}, .delivered = 1};
+  load_report.workers[1] = {.node = NodeId{1}, .delivered = 1};
   EXPECT_EQ(plan().sweep, 0);
   EXPECT_EQ(plan().sweep, 1);
 }
@@ -98,7 +99,7 @@ TEST_F(Planning, UnevenDemandIsLevelledOnFewNodesOrMany) {
     for (std::uint32_t block = 0; block < 50 * nodes; ++block) {
       const auto demand =
           static_cast<float>(20'000 * (block < nodes * 5 / 2 ? 300 + 3000.0 / (block + 1) : 17));
-      census.forecast[{1, block}] = {NodeId{block / 50}, kPlannedBlockBytes, demand};
+      load_report.forecast[{1, block}] = {NodeId{block / 50}, kPlannedBlockBytes, demand};
       mean += demand / nodes;
     }
     EXPECT_GT(std::ranges::max(shares({})), 2 * mean);
@@ -108,8 +109,8 @@ TEST_F(Planning, UnevenDemandIsLevelledOnFewNodesOrMany) {
 
 TEST_F(Planning, TheLastIterationsAreSharedOutAmongAllWhoAreIdle) {
   start(15);
-  census.workers[0].iterations_left = 16'000;
-  census.workers[0].iteration_ns = census.workers[0].iteration_cpu_ns = 100'000;
+  load_report.workers[0].iterations_left = 16'000;
+  load_report.workers[0].iteration_ns = load_report.workers[0].iteration_cpu_ns = 100'000;
   const std::vector<Transfer> loans = plan().loans;
   EXPECT_GE(loans.size(), 13);
   for (const Transfer& loan : loans) EXPECT_LT(loan.amount, 1.1 * 16'000 / 15);
@@ -118,8 +119,8 @@ TEST_F(Planning, TheLastIterationsAreSharedOutAmongAllWhoAreIdle) {
 TEST_F(Planning, EvenDemandStaysAtHome) {
   start(20);
   for (std::uint32_t block = 0; block < 400; ++block)
-    census.forecast[{1, block}] = {NodeId{block / 20}, kPlannedBlockBytes,
-                                   16'000.0F + block % 7 * 100};
+    load_report.forecast[{1, block}] = {NodeId{block / 20}, kPlannedBlockBytes,
+                                        16'000.0F + block % 7 * 100};
   EXPECT_THAT(plan().routes, ::testing::IsEmpty());
 }
 
@@ -154,9 +155,9 @@ TEST_F(Planning, ASlowNodeIsGivenLess) {
   start(20);
   forecast(16'000);
   set(&WorkerLoad::record_ns, 50);
-  census.workers[5].record_ns = 500;
-  census.workers[6].ns_per_byte = 12;
-  for (WorkerLoad& load : census.workers) load.ns_per_byte = std::max(load.ns_per_byte, 1.2F);
+  load_report.workers[5].record_ns = 500;
+  load_report.workers[6].ns_per_byte = 12;
+  for (WorkerLoad& load : load_report.workers) load.ns_per_byte = std::max(load.ns_per_byte, 1.2F);
   const std::vector<double> counts = shares(plan());
   EXPECT_LT(counts[5], counts[7] / 4);
   EXPECT_LT(counts[6], counts[7] / 2);
@@ -184,9 +185,10 @@ TEST_F(Planning, AFixedFractionKeepsCallsAtTheirOwners) {
 TEST_F(Planning, QueuesAreMovedToWorkersThatHaveRunOut) {
   start(3);
   set(&WorkerLoad::record_ns, 10'000);
-  census.workers[0].records = 30'000;
+  load_report.workers[0].records = 30'000;
   for (std::uint32_t block = 0; block < 3; ++block)
-    census.workers[0].longest_queues[{1, block, true}] = {NodeId{0}, kPlannedBlockBytes, 10'000};
+    load_report.workers[0].longest_queues[{1, block, true}] = {NodeId{0}, kPlannedBlockBytes,
+                                                               10'000};
   std::map<NodeId, double> moved;
   for (const Transfer& move : plan().moves) moved[move.to] += move.amount;
   EXPECT_NEAR(moved[NodeId{1}], 10'000, 1000);
@@ -196,10 +198,10 @@ TEST_F(Planning, QueuesAreMovedToWorkersThatHaveRunOut) {
 TEST_F(Planning, OnlyIterationsThatAreWorthItAreLent) {
   const auto lent = [&](std::int64_t left, float cpu_ns, double overhead_ns = 0) {
     start(2);
-    census.workers[0].iterations_left = left;
-    census.workers[0].iteration_ns = 10'000;
-    census.workers[0].iteration_cpu_ns = cpu_ns;
-    const std::vector<Transfer> loans = planner->answer(census, overhead_ns)->loans;
+    load_report.workers[0].iterations_left = left;
+    load_report.workers[0].iteration_ns = 10'000;
+    load_report.workers[0].iteration_cpu_ns = cpu_ns;
+    const std::vector<Transfer> loans = planner->answer(load_report, overhead_ns)->loans;
     return loans.empty() ? 0 : loans.front().amount;
   };
   EXPECT_NEAR(lent(90'000, 10'000), 41'000, 3000);
@@ -212,9 +214,9 @@ TEST_F(Planning, OnlyIterationsThatAreWorthItAreLent) {
 TEST_F(Planning, IterationsThatDoLittleWithMuchDataAreNotLent) {
   const auto loans = [&](float bytes) {
     start(2);
-    census.workers[0].iterations_left = 90'000;
-    census.workers[0].iteration_ns = census.workers[0].iteration_cpu_ns = 10'000;
-    census.workers[0].iteration_bytes = bytes;
+    load_report.workers[0].iterations_left = 90'000;
+    load_report.workers[0].iteration_ns = load_report.workers[0].iteration_cpu_ns = 10'000;
+    load_report.workers[0].iteration_bytes = bytes;
     return plan().loans.size();
   };
   EXPECT_EQ(loans(100), 1);
@@ -247,8 +249,8 @@ TEST(Probe, ShipsScatteredReadsOfLargeArraysAndCopiesSmallOnes) {
 
 TEST_F(Planning, LendsALittleAtATimeOfAVastLoop) {
   start(3);
-  census.workers[0].iterations_left = 10'000'000'000'000;
-  census.workers[1].iterations_left = 1'000'000'000;
+  load_report.workers[0].iterations_left = 10'000'000'000'000;
+  load_report.workers[1].iterations_left = 1'000'000'000;
   set(&WorkerLoad::iteration_ns, 1000);
   set(&WorkerLoad::iteration_cpu_ns, 1000);
   const std::vector<Transfer> loans = plan().loans;

@@ -12,7 +12,7 @@ namespace {
 // The first of a workspace, on a cluster that has run for long. Some groups are away from home.
 StartLaunch launch_on(std::uint32_t nodes) {
   std::mt19937 random(nodes);
-  StartLaunch launch{.briefing = Briefing{}, .kind = Loop{}};
+  StartLaunch launch{.briefing = Briefing{}, .kind = LaunchedLoop{}};
   for (std::uint32_t group = 0; group < 2 * nodes; ++group) {
     const NodeId home{(group / 2 + (random() % 50 == 0 ? 7 : 0)) % nodes};
     launch.briefing->spec.indices.emplace_back(GroupId{group}, 5'000'000 + random() % 60'000);

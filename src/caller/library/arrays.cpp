@@ -107,7 +107,7 @@ void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values) {
 void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values) {
   const auto reach = reach_of("Array::put", slot, box, values.size());
   if (values.empty()) return;
-  const library::Crew::Turn turn;
+  const library::Crew::StepLock turn;
   if (library::Deferral* deferral = library::Deferral::open())
     return deferral->add_write(
         [=, copy = std::vector(values.begin(), values.end())] { put(slot, box, copy); },

@@ -163,7 +163,7 @@ std::exception_ptr attempt(const Ways& ways, absl::FunctionRef<void()> way) {
 
 // The program never hears of its error, as the next way has the last word.
 bool try_by_blocks(Ways& ways) {
-  const library::Crew::Turn turn;
+  const library::Crew::StepLock turn;
   loops::OpenStep* const step = library::open_step();
   blocks::BlockSets dependencies = step != nullptr ? step->dependencies() : blocks::BlockSets{};
   if (!attempt(ways, [&] { ways.by_blocks(*ways.indices); })) return true;

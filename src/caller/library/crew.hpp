@@ -24,16 +24,16 @@ class Crew {
   };
 
   // While one lives, a member may use the step or loop. To any other thread it is nothing.
-  class Turn {
+  class StepLock {
    public:
-    Turn() {
+    StepLock() {
       if (taker_ == nullptr) [[likely]]
         return;
       taker_->turns->lock();
       taker_->has_turn = true;
     }
-    Turn(const Turn&) = delete;
-    ~Turn() {
+    StepLock(const StepLock&) = delete;
+    ~StepLock() {
       if (taker_ == nullptr) [[likely]]
         return;
       taker_->has_turn = false;

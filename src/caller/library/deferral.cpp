@@ -72,7 +72,7 @@ void Deferral::note(const worker::Outcome& outcome) {
 }
 
 void Deferral::add_loop(Entry entry, bool at_once) {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   if (failure_) return;
   at_once |= program_.serial_kernels.has_all();
   const int error_number = errno;
@@ -102,7 +102,7 @@ void Deferral::share_statics(Entry& entry) const {
 }
 
 void Deferral::add_write(std::function<void()> write, std::size_t bytes) {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   if (!failure_) add({.run = std::move(write), .bytes = bytes});
 }
 
@@ -115,7 +115,7 @@ void Deferral::add(Entry entry) {
 
 // A body's versions inline all that they can see, and this batch of files has some.
 [[gnu::noinline]] void Deferral::run_all() {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   error_number_ = errno;
   try {
     while (!entries_.empty()) {
@@ -133,12 +133,12 @@ void Deferral::add(Entry entry) {
 }
 
 void Deferral::make_room() {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   if (bytes_ + sizeof(Entry) > kMostWaitingBytes) run_all();
 }
 
 void Deferral::wait() {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   run_all();
   if (failure_) std::rethrow_exception(failure_);
 }

@@ -65,7 +65,7 @@ Result<Bits> in_store(loops::Program& program, const loops::KnownArray& array,
   op = {op.kind,      array->spec.id, array->shape, place.block,
         place.offset, op.operand,     op.expected,  {array->stored_length}};
   library::finish_saves_unless_in_step();
-  const library::Crew::Turn turn;
+  const library::Crew::StepLock turn;
   library::Deferral* const deferral = library::Deferral::open();
   if (deferral != nullptr && !deferral->is_settled()) [[unlikely]] {
     if (!needs_value) {
@@ -153,7 +153,7 @@ void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment) {
 
 void refuse_body(const char* cause) {
   if (library::LocalLoop* local = library::LocalLoop::current) local->refuse(cause);
-  const worker::Team::Turn turn;
+  const worker::Team::RuntimeLock turn;
   worker::ThreadScheduler::current().fibers().refuse(cause);
 }
 
@@ -162,7 +162,7 @@ static bool put_off_in_step(Slot slot, const Point4& index, const loops::TermInT
   if (library::Deferral* deferral = deferral_of_caller()) deferral->run_all();
   const worker::InRuntime in_runtime;
   const loops::Arrays::Pointer array = library::array_in(library::program(kWhat), slot);
-  const library::Crew::Turn turn;
+  const library::Crew::StepLock turn;
   loops::OpenStep* step = library::open_step();
   return step != nullptr && array->layout.contains(index) &&
          step->put_off(array, array->layout.place_of(index), term);

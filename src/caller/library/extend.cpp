@@ -40,8 +40,8 @@ struct Change {
 Status claim_array(loops::Program& program, Change& change) {
   constexpr int kMostRedos = 8;
   catalog::Amend& amend = change.amend;
-  std::optional<Turn> turn;
-  amend.pause = Turn::is_taken(change.record) ? turn.emplace(change.record).token() : 0;
+  std::optional<LongPause> turn;
+  amend.pause = LongPause::is_taken(change.record) ? turn.emplace(change.record).token() : 0;
   Status status = send(program, amend);
   for (int k = 0; k < kMostRedos && status.code == Code::kConflict && change.redo; ++k) {
     if (!turn) amend.pause = turn.emplace(change.record).token();

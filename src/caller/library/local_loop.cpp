@@ -195,7 +195,7 @@ layout::Place LocalLoop::locate(Slot slot, const Point4& index) {
 template <class Access>
 auto LocalLoop::in_turn(Access access) -> decltype(access()) {
   const CrashGuard::Off off;
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   if (Crew::member() == outer_member_ || skipped_accesses_ == kMostSkippedAccesses) return access();
   try {
     return access();
@@ -284,7 +284,7 @@ std::byte* LocalLoop::result_space(std::size_t size) {
 }
 
 void LocalLoop::fail(std::string cause) {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   if (!outcome_.failure) outcome_.failure = {iteration(), std::move(cause)};
   context.attention = true;
 }

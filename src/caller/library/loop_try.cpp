@@ -118,7 +118,7 @@ Status LoopTry::draft_rehearsal(const Task& task) {
   ++rehearsals_;
   // Another thread's loop may have initialised it.
   if (!has_latest_statics()) return draft(task.operation);
-  if (std::holds_alternative<Operation::Call>(task.operation.kind))
+  if (std::holds_alternative<Operation::OnCall>(task.operation.kind))
     return draft_serial(task.operation, "");
   Operation serial = task.operation.can_be_serial() ? task.operation : task.serial_form();
   serial.job.is_rehearsal = true;

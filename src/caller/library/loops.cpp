@@ -108,7 +108,7 @@ std::vector<std::byte> run_call(const Kernel& kernel, const Anchor& anchor,
   const loops::Arrays::Pointer placed = program.in_last_tier(array);
   const GroupId group = placed->layout.group_of(block);
   const loops::Operation operation{
-      loops::Operation::Call{group, array->shape.bytes(), placed->layout.slice_of(block)},
+      loops::Operation::OnCall{group, array->shape.bytes(), placed->layout.slice_of(block)},
       job_for(kernel, std::move(packed))};
   return std::move(run(what, program, {.groups = std::set{group}}, {operation}).at(0).bytes);
 }
@@ -148,7 +148,7 @@ void end_call() {
 void fail_call() {
   if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
     return local->fail_with_current_exception();
-  const worker::Team::Turn turn;
+  const worker::Team::RuntimeLock turn;
   ThreadScheduler::current().fibers().fail_with_current_exception();
 }
 std::byte* result_space(std::size_t size) {

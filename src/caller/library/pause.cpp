@@ -65,10 +65,10 @@ bool Pause::has_lapsed() const {
   return std::chrono::steady_clock::now() - began_ > catalog::Pause::kLongest;
 }
 
-Turn::Turn(const catalog::ArrayInfo& array) : Pause({array}, /*is_kept=*/true) {
+LongPause::LongPause(const catalog::ArrayInfo& array) : Pause({array}, /*is_kept=*/true) {
   while (is_behind(token(), array.id)) std::this_thread::sleep_for(kBetweenQuestions);
 }
 
-bool Turn::is_taken(const catalog::ArrayInfo& array) { return is_behind(0, array.id); }
+bool LongPause::is_taken(const catalog::ArrayInfo& array) { return is_behind(0, array.id); }
 
 }  // namespace tarn::library

@@ -37,10 +37,10 @@ class Pause {
 
 // A pause of one who would rewrite an array's coordinates, which may take any time. It is kept for
 // as long as this lives and the program runs.
-class Turn : public Pause {
+class LongPause : public Pause {
  public:
   // Waits for those who asked before.
-  explicit Turn(const catalog::ArrayInfo& array);
+  explicit LongPause(const catalog::ArrayInfo& array);
 
   // If so, one who would change the array's length or coordinates must wait for a turn.
   static bool is_taken(const catalog::ArrayInfo& array);

@@ -171,7 +171,7 @@ loops::Program& program(std::string_view what) {
         "tarn::on",
         what);
     if (LocalLoop* local = LocalLoop::current) local->refuse(std::move(cause));
-    const worker::Team::Turn turn;
+    const worker::Team::RuntimeLock turn;
     worker::ThreadScheduler::current().fibers().refuse(std::move(cause));
   }
   if (ambient::starter() || ambient::LoopInCaller::has_started_this_thread()) {

@@ -150,7 +150,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
 
 void run_within(loops::Program& program, loops::OpenStep& outer, const StepOptions& options,
                 const std::function<void()>& closure) {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   await_deferred();
   const openmp::OwnTasks tasks;
   loops::OpenStep::Mark mark = checked(kStep, outer.mark());
@@ -230,7 +230,7 @@ void step_on(detail::Slot array, const std::function<void()>& closure) {
 void in_step(std::string_view what, const loops::Reach& reach,
              absl::FunctionRef<Status(loops::OpenStep&)> work,
              const std::function<void(recovery::Next)>& before_next_try) {
-  const Crew::Turn turn;
+  const Crew::StepLock turn;
   loops::Program& running = program(what);
   await_deferred();
   loops::OpenStep* const outer = open_step();

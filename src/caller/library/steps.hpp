@@ -10,7 +10,7 @@
 
 namespace tarn::library {
 
-// Null outside a step. An OpenMP team shares one, so its use needs a Crew::Turn.
+// Null outside a step. An OpenMP team shares one, so its use needs a Crew::StepLock.
 loops::OpenStep* open_step();
 
 // For what a step may do on top of the unsaved ones before it.

@@ -131,7 +131,7 @@ bool can_improve_on(const ChosenHomes& present, Program& program, const catalog:
 
 // A call that fetches runs on the caller's machine, where there is a node on it.
 NodeId runner_for(const Program& program, const catalog::ClusterMap& map, NodeId owner,
-                  const Operation::Call& call, std::size_t packed_size) {
+                  const Operation::OnCall& call, std::size_t packed_size) {
   std::vector<NodeId> near;
   std::vector<NodeId> far;
   const placement::SpeedOf speed_of = speeds_in(program);

@@ -22,7 +22,7 @@ bool can_improve_on(const ChosenHomes& present, Program& program, const catalog:
 
 // `owner` is the home of the element that the call names.
 NodeId runner_for(const Program& program, const catalog::ClusterMap& map, NodeId owner,
-                  const Operation::Call& call, std::size_t packed_size);
+                  const Operation::OnCall& call, std::size_t packed_size);
 
 // The time, as placement takes it.
 double now_ns(const Program& program);

@@ -20,9 +20,9 @@ struct Operation {
     catalog::LayoutSpec layout;
     std::optional<stencil_form::Pass> stencil;  // Repeated until the sweeps are made.
     Index sweeps = 0;
-    detail::Slot scanned = detail::kNoSlot;  // As in worker::Loop.
+    detail::Slot scanned = detail::kNoSlot;  // As in worker::LaunchedLoop.
   };
-  struct Call {
+  struct OnCall {
     GroupId group{};  // Of the element that it names.
     std::size_t block_bytes = 0;
     layout::Slices slice = 0;
@@ -45,7 +45,7 @@ struct Operation {
     std::vector<Operation> loops;
   };
 
-  std::variant<Loop, Call, Writes, Sums, Convoy> kind;
+  std::variant<Loop, OnCall, Writes, Sums, Convoy> kind;
   worker::Job job;
   // The caller's last part in it, which may yet fail it. It is not repeated in a replay.
   std::function<void(worker::Outcome&)> conclude;

@@ -26,7 +26,7 @@ placement::Plan look_again() { return {.budget_ns = worker::Overrun::kBetweenLoo
 
 bool is_busy(const Outcome& outcome) {
   return outcome.status.ok() &&
-         std::ranges::any_of(outcome.census.workers, &placement::WorkerLoad::is_busy);
+         std::ranges::any_of(outcome.load_report.workers, &placement::WorkerLoad::is_busy);
 }
 
 // No part of a stencil can be run without the rest.
@@ -55,7 +55,7 @@ void note_overrun(const Program& program, const worker::Job& job, const Outcome&
 worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration lately,
                                   const worker::StartLaunch& message) {
   using Reply = worker::AskAbout::Reply;
-  const auto* loop = std::get_if<worker::Loop>(&message.kind);
+  const auto* loop = std::get_if<worker::LaunchedLoop>(&message.kind);
   const std::vector<NodeId> others = without(message.nodes, node);
   if (others.empty() || others.size() == message.nodes.size()) return {};
   Reply all{.can_spare = message.members == 1 && !workers.needs(node) && !message.serial &&
@@ -78,14 +78,14 @@ void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& messag
 }
 
 // What its members' threads share.
-struct Convoy {
+struct SharedRounds {
   SweepGate gate;
   std::mutex planning;  // Their planners know one another's copies.
 };
 
 class Rounds {
  public:
-  Rounds(WorkerGroup& workers, worker::StartLaunch message, Convoy* convoy = nullptr)
+  Rounds(WorkerGroup& workers, worker::StartLaunch message, SharedRounds* convoy = nullptr)
       : workers_(workers), message_(std::move(message)), convoy_(convoy) {
     if (std::holds_alternative<worker::SingleCall>(message_.kind)) return;
     planner_.emplace(placement::Planner({message_.policy, message_.nodes}, workers.holders(),
@@ -155,14 +155,14 @@ class Rounds {
     const double asked_ns = now_ns(program_);
     Outcome outcome =
         workers_.call_each<Outcome>(next_requests(), add_up, {message_.nodes, grace_for});
-    const auto* loop = std::get_if<worker::Loop>(&message_.kind);
+    const auto* loop = std::get_if<worker::LaunchedLoop>(&message_.kind);
     if (loop != nullptr && (loop->stencil || message_.serial) && is_busy(outcome)) {
       plan_ = look_again();
       return outcome;
     }
     std::unique_lock planning =
         convoy_ != nullptr ? std::unique_lock(convoy_->planning) : std::unique_lock<std::mutex>();
-    plan_ = outcome.status.ok() ? planner.answer(outcome.census, now_ns(program_) - asked_ns)
+    plan_ = outcome.status.ok() ? planner.answer(outcome.load_report, now_ns(program_) - asked_ns)
                                 : std::nullopt;
     planning = {};
     outcome.traffic.decisions = planner.decisions();
@@ -176,7 +176,7 @@ class Rounds {
   WorkerGroup& workers_;
   Program& program_ = workers_.program();
   worker::StartLaunch message_;
-  Convoy* const convoy_;  // Null unless it is in a convoy.
+  SharedRounds* const convoy_;  // Null unless it is in a convoy.
   std::uint32_t sweeps_ = 0;
   const Time began_ = program_.connection->loop().now();
   std::optional<placement::Planner> planner_;  // Unless it is a single call.
@@ -192,7 +192,7 @@ Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
 
 std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {
   forget_stale_copies(workers, messages.front());
-  Convoy convoy{SweepGate(messages.size())};
+  SharedRounds convoy{SweepGate(messages.size())};
   std::vector<Outcome> outcomes(messages.size());
   const auto run = [&](std::size_t k) {
     const exact::OwnArithmetic own_arithmetic;

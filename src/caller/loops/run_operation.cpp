@@ -15,16 +15,17 @@ namespace {
 using worker::Outcome;
 
 // Adds the nodes on which its iterations start to the set.
-worker::Loop place(WorkerGroup& workers, const Operation::Loop& given, std::set<NodeId>& runners) {
-  worker::Loop loop{.layout = workers.in_tier(given.layout), .stencil = given.stencil};
+worker::LaunchedLoop place(WorkerGroup& workers, const Operation::Loop& given,
+                           std::set<NodeId>& runners) {
+  worker::LaunchedLoop loop{.layout = workers.in_tier(given.layout), .stencil = given.stencil};
   for (const GroupId group : layout::Layout(loop.layout).groups())
     workers.homes().add_nodes_of(group, runners);
   return loop;
 }
 
-worker::Loop place_serial(WorkerGroup& workers, const Operation::Loop& given, bool in_segments,
-                          std::set<NodeId>& runners) {
-  worker::Loop loop{.layout = workers.in_tier(given.layout)};
+worker::LaunchedLoop place_serial(WorkerGroup& workers, const Operation::Loop& given,
+                                  bool in_segments, std::set<NodeId>& runners) {
+  worker::LaunchedLoop loop{.layout = workers.in_tier(given.layout)};
   const layout::Layout layout(loop.layout);
   if (in_segments) {
     for (const NodeId node : workers.homes().main_homes_in(layout)) runners.insert(node);
@@ -37,10 +38,10 @@ worker::Loop place_serial(WorkerGroup& workers, const Operation::Loop& given, bo
 Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
   const std::vector<Operation>& members = std::get<Operation::Convoy>(operation.kind).loops;
   std::set<NodeId> runners;
-  std::vector<worker::Loop> loops;
+  std::vector<worker::LaunchedLoop> loops;
   for (const Operation& member : members) {
     const auto& given = std::get<Operation::Loop>(member.kind);
-    worker::Loop& loop = loops.emplace_back(place(workers, given, runners));
+    worker::LaunchedLoop& loop = loops.emplace_back(place(workers, given, runners));
     loop.scanned = given.scanned;
     loop.save = workers.plan_save(loop.layout, operation.ends_step);
   }
@@ -62,7 +63,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
                     bool serial, bool in_segments) {
   if (std::holds_alternative<Operation::Convoy>(operation.kind))
     return run_convoy(workers, operation, step);
-  if (const auto* call = std::get_if<Operation::Call>(&operation.kind)) {
+  if (const auto* call = std::get_if<Operation::OnCall>(&operation.kind)) {
     const NodeId runner = runner_for(workers.program(), workers.map(),
                                      workers.homes().home_of(call->group, call->slice), *call,
                                      operation.job.packed.size());
@@ -75,7 +76,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   }
   const auto& given = std::get<Operation::Loop>(operation.kind);
   std::set<NodeId> runners;
-  worker::Loop loop =
+  worker::LaunchedLoop loop =
       serial ? place_serial(workers, given, in_segments, runners) : place(workers, given, runners);
   const std::optional<worker::SavePlan> save = workers.plan_save(loop.layout, operation.ends_step);
   if (!loop.stencil) {
@@ -94,7 +95,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
 
 Outcome run_job(WorkerGroup& workers, const Operation& operation, std::uint32_t step, bool serial,
                 bool in_segments) {
-  const Turns::Turn turn = workers.program().turns.wait(operation.job, serial);
+  const Turns::Lease turn = workers.program().turns.wait(operation.job, serial);
   Outcome outcome = run_in_turn(workers, operation, step, serial, in_segments);
   if (!serial) outcome.add({.failure = operation.job.known_failure});
   // They can't be trusted any more, and must be gone before the next launch has its turn.

@@ -68,7 +68,7 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
   recovery::Machine machine = program_.recovery.machine_for(lessons_);
   while (step.fate.ok()) {
     recovery::Setback setback{.began = clock.now()};
-    Turns::Turn turn;  // From a rebuild to the end of the try that follows it.
+    Turns::Lease turn;  // From a rebuild to the end of the try that follows it.
     Outcome outcome;
     if (!workspace_ && trying_ > 0) {
       wait(lock, [&] { return workspace_ || trying_ == 0; });
@@ -120,7 +120,7 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
   return {.status = step.fate};
 }
 
-Outcome Runner::try_once(Lock& lock, Attempt attempt, Turns::Turn turn, recovery::Setback& times) {
+Outcome Runner::try_once(Lock& lock, Attempt attempt, Turns::Lease turn, recovery::Setback& times) {
   const std::shared_ptr<WorkerGroup> workspace = workspace_;
   workspace->set_stake(steps_.stake());
   ++trying_;
@@ -192,7 +192,7 @@ void Runner::close_full_workspaces(Lock& lock) {
     recovering(lock, [&] { workspace->close(); });
 }
 
-Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Turn& turn) {
+Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Lease& turn) {
   close_full_workspaces(lock);
   // A workspace starts from its snapshot, which therefore must hold the steps that have been saved.
   if (footing_.is_stale() || !footing_.basis().own.empty()) {

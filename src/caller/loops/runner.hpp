@@ -53,13 +53,14 @@ class Runner {
   // Runs something that waits for the cluster. Only lock_to_drop() can be had meanwhile.
   template <class Work>
   auto recovering(Lock& lock, Work work);
-  worker::Outcome try_once(Lock& lock, Attempt attempt, Turns::Turn turn, recovery::Setback& times);
+  worker::Outcome try_once(Lock& lock, Attempt attempt, Turns::Lease turn,
+                           recovery::Setback& times);
   recovery::Action decide(Lock& lock, recovery::Machine& machine, const Step& step,
                           const worker::Outcome& outcome, recovery::Setback setback);
   Status take_locks(Lock& lock, Step& step, recovery::Next next);
   void note_failure(Step& step, const worker::Outcome& outcome);
   // If it ends well with no workspace, it must start again. Takes `turn` if it is to be `alone`.
-  worker::Outcome rebuild(Lock& lock, bool alone, Turns::Turn& turn);
+  worker::Outcome rebuild(Lock& lock, bool alone, Turns::Lease& turn);
   std::optional<worker::Outcome> replay(Lock& lock, Step& step, WorkerGroup& workspace);
   void close_full_workspaces(Lock& lock);
 

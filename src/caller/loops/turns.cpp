@@ -2,7 +2,7 @@
 
 namespace tarn::loops {
 
-Turns::Turn Turns::wait(const worker::Job& job, bool alone) {
+Turns::Lease Turns::wait(const worker::Job& job, bool alone) {
   const std::thread::id nobody;
   std::unique_lock lock(mutex_);
   if (lone_user_ != std::this_thread::get_id()) {

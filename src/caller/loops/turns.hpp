@@ -15,11 +15,11 @@ namespace tarn::loops {
 class Turns {
  public:
   // It lasts until this is dropped.
-  using Turn = std::shared_ptr<void>;
+  using Lease = std::shared_ptr<void>;
 
   // Shared with those that need the same state, unless it is wanted `alone`. A thread that has a
   // turn alone needs no other.
-  Turn wait(const worker::Job& job, bool alone);
+  Lease wait(const worker::Job& job, bool alone);
 
  private:
   std::mutex mutex_;

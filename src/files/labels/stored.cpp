@@ -224,7 +224,7 @@ Revision::Revision(const Labelled& array, const std::function<void(View&)>& chan
 
 void update(const std::string& array_name, const std::function<void(Field&)>& change) {
   library::finish_saves();
-  std::optional<library::Turn> turn;
+  std::optional<library::LongPause> turn;
   for (ArrayId contested{};;) {
     const Labelled array = look_up(array_name);
     if (array.record.id != contested) turn.reset();
@@ -232,7 +232,7 @@ void update(const std::string& array_name, const std::function<void(Field&)>& ch
     library::Relabelling relabelling = revision.relabelling();
     if (turn) relabelling.pause = turn->token();
     try {
-      if (turn || !library::Turn::is_taken(array.record))
+      if (turn || !library::LongPause::is_taken(array.record))
         return revision.packed().hand_over([&] { library::relabel(array.record, relabelling); });
     } catch (const Conflict&) {  // It starts again, in its turn.
     }

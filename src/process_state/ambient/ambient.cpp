@@ -51,7 +51,7 @@ Ambient::~Ambient() {
 
 Ambient* Ambient::current() { return turn_taker; }
 
-Ambient::Turn::Turn(Ambient& ambient) {
+Ambient::Occupancy::Occupancy(Ambient& ambient) {
   if (std::exchange(loaded, &ambient) != &ambient) {
     Descriptors::of_this_thread().use(ambient.opened_, ambient.files_, ambient.own_files_);
     ambient.thread_locals_.load(ambient.callers_.thread_locals, ambient.is_serial_);
@@ -64,7 +64,7 @@ Ambient::Turn::Turn(Ambient& ambient) {
   turn_taker = &ambient;
 }
 
-Ambient::Turn::~Turn() {
+Ambient::Occupancy::~Occupancy() {
   Ambient& ambient = *std::exchange(turn_taker, nullptr);
   ambient.look_at_flags();  // For lanes.
   if (std::exchange(ambient.has_run_in_turn_, false)) ambient.publish_left();

@@ -84,11 +84,11 @@ struct Left {
 class Ambient {
  public:
   // While one lives, the thread has the launch's settings, and may run its fibers.
-  class Turn {
+  class Occupancy {
    public:
-    explicit Turn(Ambient& ambient);
-    Turn(const Turn&) = delete;
-    ~Turn();
+    explicit Occupancy(Ambient& ambient);
+    Occupancy(const Occupancy&) = delete;
+    ~Occupancy();
   };
 
   // In a serial launch nothing is watched, and each iteration gets what the one before it left.

@@ -12,7 +12,7 @@
 #include <optional>
 #include <span>
 
-#include "placement/census.hpp"
+#include "placement/load_report.hpp"
 #include "worker/exchange/packing.hpp"
 #include "worker/workspace/array.hpp"
 #include "worker/workspace/memory.hpp"

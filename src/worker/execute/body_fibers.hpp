@@ -34,7 +34,7 @@ class InRuntime {
 
  private:
   const ambient::Kept kept_;
-  const Team::Turn turn_;
+  const Team::RuntimeLock turn_;
   const std::uint64_t allocations_ = globals::heap::allocations;
   const bool was_counting_ = std::exchange(globals::heap::tally.is_counting, false);
 };

@@ -13,8 +13,8 @@ namespace tarn::worker {
 // Followed by `size` bytes, and then by the writes that the iteration has made so far.
 struct CallHeader {
   // kDeclined: the reply had no room for the result, and the caller must make the call itself.
-  enum class State : std::uint8_t { kOk, kFailed, kCrashed, kDeclined };
-  State state = State::kOk;       // In a result. After a failure, the bytes are the cause.
+  enum class Verdict : std::uint8_t { kOk, kFailed, kCrashed, kDeclined };
+  Verdict state = Verdict::kOk;   // In a result. After a failure, the bytes are the cause.
   Reason reason = Reason::kNone;  // For a failure.
   std::uint8_t copies = 0;        // In a call: whether to copy its block before running it.
   std::uint8_t math_error = 0;  // In a result: what the call has left in errno, if EDOM or ERANGE.

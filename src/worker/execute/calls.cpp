@@ -20,7 +20,7 @@ std::size_t mean_result_bytes(const RunCalls::Reply& reply) {
   for (const std::uint32_t offset : reply.offsets) {
     const CallHeader header = CallRecord(reply.records.data() + offset).header;
     bytes += header.result_bytes;
-    made -= header.state == CallHeader::State::kDeclined && header.result_bytes == 0 ? 1 : 0;
+    made -= header.state == CallHeader::Verdict::kDeclined && header.result_bytes == 0 ? 1 : 0;
   }
   return bytes / std::max<std::size_t>(made, 1);
 }
@@ -146,15 +146,15 @@ const std::byte* Calls::ship_call() {
   const std::size_t offset = batch.records.last();
   const CallRecord result(static_cast<const std::byte*>(
       thread_.fibers().suspend(batch.fibers, batch.records.size() - offset)));
-  if (result.header.state == CallHeader::State::kDeclined) [[unlikely]] {
+  if (result.header.state == CallHeader::Verdict::kDeclined) [[unlikely]] {
     // The request is freed while the call is suspended.
     const CallRecord sent(thread_.replies().request_answered().data() + offset);
     in_runtime.reset();
     return call_from_copy(*batch.site, {sent.bytes, sent.header.size});
   }
-  if (result.header.state != CallHeader::State::kOk) [[unlikely]]
+  if (result.header.state != CallHeader::Verdict::kOk) [[unlikely]]
     thread_.fibers().refuse({reinterpret_cast<const char*>(result.bytes), result.header.size},
-                            result.header.state == CallHeader::State::kCrashed,
+                            result.header.state == CallHeader::Verdict::kCrashed,
                             result.header.reason);
   thread_.writes().drop_unlogged();
   thread_.writes().import_from(result);

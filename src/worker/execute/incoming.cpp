@@ -42,7 +42,7 @@ std::byte* Incoming::begin_result(std::uint32_t position, std::size_t size) {
 void Incoming::decline(std::uint32_t position, std::size_t result_bytes) {
   offsets_[position] = results_.size();
   results_.begin(
-      {.state = CallHeader::State::kDeclined,
+      {.state = CallHeader::Verdict::kDeclined,
        .result_bytes = static_cast<std::uint32_t>(std::min(result_bytes, kMaxPackedBytes))});
   ended_bytes_ = results_.size();
 }
@@ -53,7 +53,7 @@ bool Incoming::end(std::uint32_t position) {
     const Failure& failure = failed->second;
     offsets_[position] = results_.size();
     std::byte* cause = results_.begin(
-        {.state = failure.crashed ? CallHeader::State::kCrashed : CallHeader::State::kFailed,
+        {.state = failure.crashed ? CallHeader::Verdict::kCrashed : CallHeader::Verdict::kFailed,
          .reason = failure.reason,
          .size = static_cast<std::uint32_t>(failure.cause.size())});
     std::memcpy(cause, failure.cause.data(), failure.cause.size());

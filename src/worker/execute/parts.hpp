@@ -20,7 +20,7 @@ struct Part {
   Point4 anchor{};
   layout::Region box{};
   std::vector<std::byte> values;
-  placement::Reach touched;
+  placement::CallReach touched;
   std::uint64_t reads = 0;
   std::uint64_t bytes_fetched = 0;
   int fetches = 0;

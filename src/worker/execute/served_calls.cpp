@@ -34,10 +34,10 @@ void ServedCalls::begin_single_call() {
     Outcome& outcome = thread_.outcome();
     outcome.traffic.ran_ns = thread_.launch().age_ns() - outcome.traffic.queued_ns;
     const CallRecord result(reply.records.data() + reply.offsets.front());
-    if (result.header.state != CallHeader::State::kOk) {
+    if (result.header.state != CallHeader::Verdict::kOk) {
       outcome.failure = {0,
                          {reinterpret_cast<const char*>(result.bytes), result.header.size},
-                         result.header.state == CallHeader::State::kCrashed,
+                         result.header.state == CallHeader::Verdict::kCrashed,
                          result.header.reason};
       return;
     }

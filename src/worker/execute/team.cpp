@@ -15,13 +15,13 @@ constexpr detail::Context kMembers{.in_body = true};
 
 Team::Team() : thread_(ThreadScheduler::current()), seat_(PinnedBlocks::seat()), bodys_(context) {}
 
-void Team::Turn::begin() {
+void Team::RuntimeLock::begin() {
   taker_->team.mutex_.lock();
   context = taker_->team.bodys_;
   taker_->has_turn = true;
 }
 
-void Team::Turn::end(Member& member) {
+void Team::RuntimeLock::end(Member& member) {
   member.has_turn = false;
   member.team.bodys_ = std::exchange(context, kMembers);
   member.team.mutex_.unlock();
@@ -55,7 +55,7 @@ void Team::take_part(Work region) {
 
 void Team::crash_unless_on_fiber() {
   if (Fibers::is_on_fiber()) return;
-  if (own != nullptr && own->has_turn) Turn::end(*own);
+  if (own != nullptr && own->has_turn) RuntimeLock::end(*own);
   std::abort();
 }
 

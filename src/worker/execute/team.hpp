@@ -26,14 +26,14 @@ class Team {
   };
 
   // While one lives, a member may use the runtime. To any other thread it is nothing.
-  class Turn {
+  class RuntimeLock {
    public:
-    Turn() {
+    RuntimeLock() {
       if (taker_ != nullptr) [[unlikely]]
         begin();
     }
-    Turn(const Turn&) = delete;
-    ~Turn() {
+    RuntimeLock(const RuntimeLock&) = delete;
+    ~RuntimeLock() {
       if (taker_ != nullptr) [[unlikely]]
         end(*taker_);
     }

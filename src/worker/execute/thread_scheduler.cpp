@@ -38,7 +38,7 @@ bool ThreadScheduler::advance(bool must_wait) {
     return true;
   }
   running = this;
-  const ambient::Ambient::Turn turn(ambient_);
+  const ambient::Ambient::Occupancy turn(ambient_);
   detail::context.tables = launch_->blocks().tables();
   detail::context.in_body = true;
   detail::context.window = {};
@@ -102,8 +102,8 @@ bool ThreadScheduler::has_room_to_wait() {
 bool ThreadScheduler::start_work() {
   if (!has_room_to_wait()) return false;
   if (records_.run_some()) return true;
-  if (launch_->exchange().has_long_queues() && sweeper_.advance()) return true;
-  return (scout_.is_active() ? scout_.advance() : start_rows()) || sweeper_.advance();
+  if (launch_->exchange().has_long_queues() && queue_scan_.advance()) return true;
+  return (scout_.is_active() ? scout_.advance() : start_rows()) || queue_scan_.advance();
 }
 
 bool ThreadScheduler::start_rows() {
@@ -144,15 +144,15 @@ bool ThreadScheduler::fold_ended() {
 // Calls that it serves for other workers don't count, as their iterations keep those workers busy.
 bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
   if (rested_at_ == mark || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
-      cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() || sweeper_.is_busy() ||
-      planned_.is_busy())
+      cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() ||
+      queue_scan_.is_busy() || planned_.is_busy())
     return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   records_.fold();
   const bool sent = record_outbox_.send_all();
   if (writes_.send_all() || sent) return true;
   // Records may have been passed over for want of credit.
-  if (sweeper_.advance()) return true;
+  if (queue_scan_.advance()) return true;
 
   if (ambient_.may_share_files()) [[unlikely]]
     launch_->ask_for_caller(ambient::kSharesFile);

@@ -13,6 +13,7 @@
 #include "worker/execute/ordered_values.hpp"
 #include "worker/execute/parts.hpp"
 #include "worker/execute/planned_runner.hpp"
+#include "worker/execute/queue_scan.hpp"
 #include "worker/execute/reads.hpp"
 #include "worker/execute/record_runner.hpp"
 #include "worker/execute/rehearsal.hpp"
@@ -20,7 +21,6 @@
 #include "worker/execute/scout.hpp"
 #include "worker/execute/served_calls.hpp"
 #include "worker/execute/staged_runner.hpp"
-#include "worker/execute/sweeper.hpp"
 #include "worker/execute/window_calls.hpp"
 #include "worker/partials.hpp"
 
@@ -123,7 +123,7 @@ class ThreadScheduler {
   PlannedRunner planned_{*this};
   OrderedValues ordered_values_{*this};
   Scout scout_{*this};
-  Sweeper sweeper_{*this};
+  QueueScan queue_scan_{*this};
   ServedCalls served_calls_{*this};
   Rehearsal rehearsal_{*this};
 };

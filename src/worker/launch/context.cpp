@@ -10,7 +10,7 @@ constexpr std::size_t kMostWorkingBytes = std::size_t{1} << 32;
 LaunchContext::LaunchContext(Host& host, std::shared_ptr<workspace::Workspace> workspace,
                              StartLaunch message, const detail::Kernel* kernel)
     : host_(host), workspace_(std::move(workspace)), message_(std::move(message)), kernel_(kernel) {
-  const auto* loop = std::get_if<Loop>(&message_.kind);
+  const auto* loop = std::get_if<LaunchedLoop>(&message_.kind);
   if (loop == nullptr) return;
   if (loop->lone_runner) lone_ = placement::HomeTable{.main = {*loop->lone_runner}};
   state_ = host.states.load(*kernel_, message_.job.packed);

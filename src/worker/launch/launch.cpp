@@ -8,7 +8,7 @@ namespace tarn::worker {
 Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, StartLaunch message,
                const detail::Kernel* kernel)
     : LaunchState(host, std::move(workspace), std::move(message), kernel) {
-  const auto* loop = std::get_if<Loop>(&this->message().kind);
+  const auto* loop = std::get_if<LaunchedLoop>(&this->message().kind);
   if (loop == nullptr) return;
   pieces_ = pieces_of(host.self.node);
   if (this->workspace().array(loop->scanned) != nullptr && is_on_disk(loop->scanned))
@@ -17,7 +17,7 @@ Launch::Launch(Host& host, std::shared_ptr<workspace::Workspace> workspace, Star
 
 std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
   using enum Pieces::Cut;
-  return std::make_unique<Pieces>(std::get<Loop>(message().kind).layout, starts(),
+  return std::make_unique<Pieces>(std::get<LaunchedLoop>(message().kind).layout, starts(),
                                   is_serial() || kernel().ordered ? kChunks : kBlocks, runner,
                                   threads());
 }
@@ -26,7 +26,7 @@ void Launch::begin() {
   for (const StandIn& stand_in : message().stand_ins) move_homes(stand_in);
   blocks_.begin();
   writes_.forecast();
-  const auto* loop = std::get_if<Loop>(&message().kind);
+  const auto* loop = std::get_if<LaunchedLoop>(&message().kind);
   if (loop != nullptr && loop->save) writes_.expect(*loop->save);
   if (loop == nullptr) return;
   if (!loop->stencil) {
@@ -130,7 +130,7 @@ Outcome Launch::failure_so_far() {
 }
 
 std::optional<double> Launch::progress() const {
-  const auto* loop = std::get_if<Loop>(&message().kind);
+  const auto* loop = std::get_if<LaunchedLoop>(&message().kind);
   if (loop == nullptr || loop->stencil || !pieces_) return std::nullopt;
   return pieces_->progress();
 }

@@ -33,9 +33,10 @@ void LaunchWrites::forecast() {
       return bytes;
     };
     forecast_ = std::make_shared<workspace::SpillForecast>(
-        workspace::SpillForecast::Writer{[this] { return launch_.pieces()->progress(); },
-                                         array_bytes, [this] { launch_.pieces()->begin_sample(); },
-                                         [this] { return launch_.pieces()->is_sampling(); }},
+        workspace::SpillForecast::WritingLoop{[this] { return launch_.pieces()->progress(); },
+                                              array_bytes,
+                                              [this] { launch_.pieces()->begin_sample(); },
+                                              [this] { return launch_.pieces()->is_sampling(); }},
         launch_.message().nodes.size());
   }
   launch_.pager().heed(forecast_);

@@ -58,7 +58,7 @@ void Reporter::answer() {
     outcome = launch_.why_over();
   } else if (!is_idle || launch_.has_added_work() || launch_.exchange().delivered() > 0 ||
              awaits_sweep()) {
-    outcome.census = {{load(!is_idle)}, launch_.exchange().take_forecast()};
+    outcome.load_report = {{load(!is_idle)}, launch_.exchange().take_forecast()};
   }
   outcome.has_spilled = launch_.pager().spills() > spills_before_;
   // An idle worker may be running others' calls.
@@ -116,9 +116,9 @@ double Reporter::cpu_ns() const {
 void Reporter::time_iterations() {
   if (launch_.pieces() == nullptr) return;
   const bool is_alone = launch_.message().members == 1;
-  const Tally now{launch_.pieces()->started(),
-                  is_alone ? launch_.age_ns() : launch_.turns_ns() / launch_.threads(), cpu_ns(),
-                  static_cast<double>(launch_.blocks().bytes_scanned())};
+  const Checkpoint now{launch_.pieces()->started(),
+                       is_alone ? launch_.age_ns() : launch_.turns_ns() / launch_.threads(),
+                       cpu_ns(), static_cast<double>(launch_.blocks().bytes_scanned())};
   if (launch_.exchange().awaits_calls) iterations_ = start_;
   const auto count = static_cast<double>(now.count - iterations_.count);
   if (count > 0 && now.ns - iterations_.ns >= kShortestTimedNs) {
@@ -136,8 +136,8 @@ void Reporter::time_iterations() {
 }
 
 void Reporter::time_records() {
-  const Tally now{launch_.exchange().records_run,
-                  static_cast<double>(launch_.exchange().records_ns)};
+  const Checkpoint now{launch_.exchange().records_run,
+                       static_cast<double>(launch_.exchange().records_ns)};
   if (now.count == records_.count || now.ns - records_.ns < kShortestTimedNs) return;
   const auto latest = static_cast<float>((now.ns - records_.ns) / launch_.threads() /
                                          static_cast<double>(now.count - records_.count));

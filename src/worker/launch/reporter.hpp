@@ -1,4 +1,5 @@
-// Answers the caller for one launch: with a census while there is work, and then with its outcome.
+// Answers the caller for one launch: with a load report while there is work, and then with its
+// outcome.
 #pragma once
 
 #include <vector>
@@ -25,7 +26,7 @@ class Reporter {
 
  private:
   // What had been done when a rate was last worked out.
-  struct Tally {
+  struct Checkpoint {
     Index count = 0;
     double ns = 0;
     double cpu_ns = 0;
@@ -46,9 +47,9 @@ class Reporter {
   std::uint64_t answers_ = 0;
   std::uint32_t wave_ = 0;
   const std::uint64_t spills_before_;
-  const Tally start_;
-  Tally iterations_ = start_;
-  Tally records_;
+  const Checkpoint start_;
+  Checkpoint iterations_ = start_;
+  Checkpoint records_;
   float iteration_ns_ = 0;
   float iteration_cpu_ns_ = 0;
   float iteration_bytes_ = 0;

@@ -39,7 +39,7 @@ class HeldBlocks {
 
 }  // namespace
 
-Sweeps::Sweeps(Launch& launch, const Loop& loop)
+Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
     : launch_(launch), pass_(*loop.stencil), extents_(loop.layout.extents) {
   for (const Slot slot : pass_.arrays) {
     if (launch.blocks().view(slot) != nullptr) continue;

@@ -19,7 +19,7 @@ class Launch;
 
 class Sweeps {
  public:
-  Sweeps(Launch& launch, const Loop& loop);
+  Sweeps(Launch& launch, const LaunchedLoop& loop);
 
   // On the loop's thread. Asks for the halos of the next tiles, as far as there is room, and wakes
   // the threads as they come.

@@ -14,7 +14,7 @@ struct Idle {
 };
 
 // Its iterations start at the homes of their slices, as those are when the launch begins.
-struct Loop {
+struct LaunchedLoop {
   catalog::LayoutSpec layout;
   std::optional<NodeId> lone_runner;  // If set, they all start there instead.
   std::optional<stencil_form::Pass> stencil;
@@ -40,7 +40,7 @@ struct Briefing {
 
 // Goes to every home of the workspace, and every runner. A worker replies once it has nothing to
 // do and its writes have reached their homes, and goes on serving the others. In a loop it may
-// reply sooner, with a census. It may be sent again, with more stand-ins.
+// reply sooner, with a load report. It may be sent again, with more stand-ins.
 struct StartLaunch {
   static constexpr net::Method kMethod = 600;
   static constexpr net::Lane kLane = net::Lane::kControl;
@@ -54,7 +54,7 @@ struct StartLaunch {
   std::set<ArrayId> written;      // By the launch before.
   placement::Policy policy;
   std::int64_t patience_ms = 0;  // For calls between workers.
-  std::variant<Idle, Loop, SingleCall> kind;
+  std::variant<Idle, LaunchedLoop, SingleCall> kind;
   Job job;
   std::vector<StandIn> stand_ins;  // Named since it began. Each raises the epoch.
   // One thread of the one runner starts each iteration, in row-major order, once the last has
@@ -71,7 +71,7 @@ struct StartLaunch {
   LaunchRef ref() const { return {workspace, turn.launch, turn.member, epoch}; }
 };
 
-// Answers a census of all the launch's workers. They reply as they do to StartLaunch.
+// Answers a load report of all the launch's workers. They reply as they do to StartLaunch.
 struct FollowPlan {
   static constexpr net::Method kMethod = 651;
   static constexpr net::Lane kLane = net::Lane::kControl;

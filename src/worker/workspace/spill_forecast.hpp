@@ -14,7 +14,7 @@ namespace tarn::workspace {
 // It is for one loop. Any thread may call it.
 class SpillForecast {
  public:
-  struct Writer {
+  struct WritingLoop {
     std::function<double()> progress;  // The share of its iterations that this worker has begun.
     // Of the arrays that it has been seen to write, so it can't write more.
     std::function<double()> array_bytes;
@@ -23,7 +23,7 @@ class SpillForecast {
     std::function<bool()> is_sampling;
   };
 
-  SpillForecast(Writer loop, std::size_t workers)
+  SpillForecast(WritingLoop loop, std::size_t workers)
       : loop_(std::move(loop)), workers_(static_cast<double>(workers)) {}
 
   struct Objection {
@@ -46,7 +46,7 @@ class SpillForecast {
   };
 
   std::mutex mutex_;
-  std::optional<Writer> loop_;
+  std::optional<WritingLoop> loop_;
   double workers_;
   bool has_sampled_ = false;
   std::optional<Sample> first_;

@@ -57,12 +57,12 @@ struct WorkerLoad {
               part_bytes, ns_per_byte, longest_queues)
 };
 
-struct Census {
+struct LoadReport {
   std::vector<WorkerLoad> workers;  // Those that finished with no exchange of work are left out.
   Demands forecast;                 // From samples of the iterations that are being scouted.
   TARN_FIELDS(workers, forecast)
 
-  void add(Census other) {
+  void add(LoadReport other) {
     std::move(other.workers.begin(), other.workers.end(), std::back_inserter(workers));
     for (const auto& [block, demand] : other.forecast)
       if (const auto [known, is_new] = forecast.emplace(block, demand); !is_new)

@@ -8,9 +8,9 @@ namespace tarn::worker {
 
 class ThreadScheduler;
 
-class Sweeper {
+class QueueScan {
  public:
-  explicit Sweeper(ThreadScheduler& thread);
+  explicit QueueScan(ThreadScheduler& thread);
 
   // For when the RecordRunner has no list. Returns whether there was anything to do.
   bool advance();

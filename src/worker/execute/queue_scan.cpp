@@ -1,4 +1,4 @@
-#include "worker/execute/sweeper.hpp"
+#include "worker/execute/queue_scan.hpp"
 
 #include <numeric>
 
@@ -51,16 +51,16 @@ bool store(Bytes records, const workspace::DenseWrites& into, std::uint32_t shif
 
 }  // namespace
 
-Sweeper::Sweeper(ThreadScheduler& thread) : thread_(thread), launch_(thread.launch()) {}
+QueueScan::QueueScan(ThreadScheduler& thread) : thread_(thread), launch_(thread.launch()) {}
 
-std::size_t Sweeper::slice_size() const {
+std::size_t QueueScan::slice_size() const {
   const placement::Average& record_ns = thread_.records().record_ns();
   if (!record_ns.measured()) return kUntimedSlice;
   return std::min({static_cast<std::size_t>(kSliceNs / record_ns.value()) + 1, kLargestSlice,
                    launch_.working_bytes() / 64 + 1});
 }
 
-bool Sweeper::advance() {
+bool QueueScan::advance() {
   if (awaits_copy_) return false;
   if (!slice_) {
     if (launch_.exchange().queues().is_paced() && std::exchange(has_run_, false)) {
@@ -88,7 +88,7 @@ bool Sweeper::advance() {
   return true;
 }
 
-void Sweeper::read_ahead() {
+void QueueScan::read_ahead() {
   const std::size_t fitting =
       launch_.all_working_bytes() / 2 / launch_.blocks().view(block().first)->array->shape.bytes();
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
@@ -105,7 +105,7 @@ void Sweeper::read_ahead() {
 }
 
 // False if it is yet to come, or the launch has been given up.
-bool Sweeper::get_block() {
+bool QueueScan::get_block() {
   const workspace::BlockKey key = block();
   if (contents_.empty()) contents_ = launch_.blocks().hold_at_once(key);
   if (!contents_.empty()) return true;
@@ -128,7 +128,7 @@ bool Sweeper::get_block() {
   return false;
 }
 
-void Sweeper::write(const workspace::OpenArray& array) {
+void QueueScan::write(const workspace::OpenArray& array) {
   if (launch_.has_failed()) return;
   const Result<workspace::DenseWrites> dense = launch_.writes().dense_writes(block());
   if (!dense.ok()) return;
@@ -142,7 +142,7 @@ void Sweeper::write(const workspace::OpenArray& array) {
   if (!fits) launch_.give_up(writes_fit_no_block());
 }
 
-void Sweeper::list_writes(const workspace::OpenArray& array) {
+void QueueScan::list_writes(const workspace::OpenArray& array) {
   if (launch_.has_failed()) return;
   const std::uint32_t shift = workspace::low_shift(array, block().second);
   const std::uint32_t mask = exchange::offset_mask(array);
@@ -170,7 +170,7 @@ void Sweeper::list_writes(const workspace::OpenArray& array) {
 }
 
 template <class BucketOf>
-void Sweeper::sort(const workspace::OpenArray& array, std::size_t buckets, BucketOf bucket_of) {
+void QueueScan::sort(const workspace::OpenArray& array, std::size_t buckets, BucketOf bucket_of) {
   RecordRunner& runner = thread_.records();
   const RecordType type = slice_->key.type;
   const std::uint32_t shift = workspace::low_shift(array, block().second);
@@ -193,7 +193,7 @@ void Sweeper::sort(const workspace::OpenArray& array, std::size_t buckets, Bucke
   });
 }
 
-void Sweeper::run(const workspace::OpenArray& array) {
+void QueueScan::run(const workspace::OpenArray& array) {
   const RecordType type = slice_->key.type;
   const std::size_t bytes = array.shape.bytes();
   if (!contents_.empty() && type.kind == RecordType::Kind::kCall) {
