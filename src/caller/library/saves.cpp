@@ -158,7 +158,7 @@ bool was_saved(const Status& status) {
   return true;
 }
 
-Saving start_save(bool has_changed_variables, std::function<Status()> save) {
+Saving start_save(std::function<Status()> save, bool has_changed_variables) {
   Saves saves = own_saves();
   const std::shared_ptr<Save> earlier = saves.empty() ? nullptr : saves.back();
   const std::shared_ptr<Save> next = saves.emplace_back(std::make_shared<Save>());

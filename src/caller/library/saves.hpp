@@ -20,7 +20,7 @@ bool was_saved(const Status& status);
 // Runs `save` once this thread's earlier saves have ended. It must fail if one of those has. When
 // nobody would be left to wait for it, as in a destructor after main, it returns or throws only
 // once the save has ended.
-Saving start_save(bool has_changed_variables, std::function<Status()> save);
+Saving start_save(std::function<Status()> save, bool has_changed_variables = false);
 // For a step that was skipped: it stands for the thread's earlier saves.
 Saving skipped_save();
 

@@ -289,12 +289,12 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
                           ? fmt::format("this thread's step_async number {}", number)
                           : fmt::format("the step named \"{}\"", options.name);
   const bool has_changed_variables = ran.has_changed_variables;
-  return library::start_save(has_changed_variables,
-                             [&program, ran = std::move(ran), which = std::move(which)] {
-                               Status status = library::save(program, ran);
-                               if (!status.ok()) status.message += ". That was " + which;
-                               return status;
-                             });
+  auto save = [&program, ran = std::move(ran), which = std::move(which)] {
+    Status status = library::save(program, ran);
+    if (!status.ok()) status.message += ". That was " + which;
+    return status;
+  };
+  return library::start_save(std::move(save), has_changed_variables);
 }
 
 }  // namespace tarn
