@@ -61,3 +61,12 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     with local_cluster(tmp_path_factory.mktemp("cluster") / "nodes", 3) as folder:
         os.environ["TARN_CLUSTER"] = str(folder / "cluster.toml")
         yield folder
+
+
+@pytest.fixture(scope="module")
+def numpys_arithmetic() -> Iterator[None]:
+    """For tests that take xarray's results for NumPy's. numbagg adds in another order."""
+    import xarray as xr
+
+    with xr.set_options(**dict.fromkeys({"use_numbagg"} & xr.get_options().keys(), False)):
+        yield

@@ -11,6 +11,7 @@ import tarn
 import xarray as xr
 from conftest import new_name
 
+pytestmark = pytest.mark.usefixtures("numpys_arithmetic")
 SUMMED = "dim" if "dim" in inspect.signature(xr.dot).parameters else "dims"
 
 

@@ -12,7 +12,10 @@ import xarray as xr
 from conftest import TARN, imported, new_name, run
 
 Operation = Callable[[Any], Any]
-pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+pytestmark = [
+    pytest.mark.filterwarnings("ignore::RuntimeWarning"),
+    pytest.mark.usefixtures("numpys_arithmetic"),
+]
 
 
 def on_cluster(values: Any, **layout: Any) -> Any:
