@@ -11,7 +11,7 @@ write_basic_package_version_file(${package_folder}/tarn-config-version.cmake
 
 add_custom_target(product)  # All that is installed.
 foreach(target tarn_cli tarn-node tarn-confine tarn-worker nightly tarn tarn_main
-               tarn-files tarn_files tarn_dynamic tarn_gcc_plugin tarn_clang_plugin)
+               tarn-files tarn_files tarn_dynamic tarn_watcher tarn_gcc_plugin tarn_clang_plugin)
   if(TARGET ${target})
     add_dependencies(product ${target})
     set_target_properties(${target} PROPERTIES INSTALL_RPATH $ORIGIN/../lib)

@@ -11,7 +11,7 @@ target_link_libraries(tarn-node PRIVATE tarn_node CLI11::CLI11)
 target_link_libraries(tarn-confine PRIVATE tarn_node CLI11::CLI11)
 add_dependencies(tarn-node tarn-confine)
 # With the rest of a batch it would load TLS and HTTP libraries, at the start of every worker.
-set_source_files_properties(confinement.cpp keeper.cpp lent_files.cpp
+set_source_files_properties(confinement.cpp keeper.cpp lent_files.cpp refusals.cpp
                             PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 if(TARN_SANITIZE)
   set_property(SOURCE worker_launcher.cpp PROPERTY COMPILE_DEFINITIONS

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <linux/filter.h>
+#include <linux/fs.h>
 #include <linux/landlock.h>
 #include <linux/openat2.h>
 #include <sched.h>
@@ -25,6 +26,7 @@
 #include <memory>
 
 #include "base/os/passing.hpp"
+#include "node/refusals.hpp"
 #include "node/worker_ends.hpp"
 
 namespace tarn::node {
@@ -46,30 +48,35 @@ constexpr std::uint64_t kWrite = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_
 constexpr std::string_view kAllowedCalls =
     // Memory.
     "brk mmap mremap munmap mprotect madvise mincore msync mlock munlock membarrier get_mempolicy "
+    "set_mempolicy mbind mlock2 mlockall munlockall pkey_alloc pkey_free pkey_mprotect "
     // Threads and time.
     "futex set_robust_list set_tid_address rseq arch_prctl exit exit_group sched_yield getcpu "
     "sched_getaffinity sched_getparam sched_getscheduler sched_get_priority_min "
     "sched_get_priority_max getpriority nanosleep clock_nanosleep clock_gettime clock_getres "
     "gettimeofday time times getrusage alarm setitimer getitimer timer_create timer_settime "
-    "timer_gettime timer_delete "
+    "timer_gettime timer_getoverrun timer_delete futex_waitv "
+    "sched_getattr sched_rr_get_interval "
     // Signals that it receives.
     "rt_sigaction rt_sigprocmask rt_sigreturn rt_sigpending rt_sigsuspend rt_sigtimedwait "
-    "sigaltstack pause restart_syscall "
-    // Facts about itself.
+    "sigaltstack pause restart_syscall signalfd signalfd4 "
+    // Its own facts and settings.
     "getpid gettid getppid getuid geteuid getgid getegid getresuid getresgid getgroups getrlimit "
-    "uname sysinfo getrandom getcwd "
+    "uname sysinfo getrandom getcwd getpgrp getpgid getsid setrlimit umask fchdir wait4 waitid "
     // Descriptors that it has.
     "read readv pread64 preadv preadv2 write writev pwrite64 pwritev pwritev2 lseek close dup dup2 "
     "dup3 pipe pipe2 fstat fstatfs fsync fdatasync sync_file_range ftruncate fallocate fadvise64 "
     "flock getdents64 poll ppoll select pselect6 epoll_create epoll_create1 epoll_ctl epoll_wait "
     "epoll_pwait eventfd eventfd2 timerfd_create timerfd_settime timerfd_gettime "
-    "recvfrom recvmsg shutdown getsockopt getsockname getpeername "
+    "recvfrom recvmsg shutdown getsockopt getsockname getpeername recvmmsg epoll_pwait2 "
+    "sendfile copy_file_range splice tee readahead close_range fgetxattr flistxattr "
     // Paths: these either change nothing, or are governed by Landlock.
     "stat lstat newfstatat statx statfs access faccessat faccessat2 readlink readlinkat chdir "
-    "mkdir mkdirat rmdir unlink unlinkat rename renameat execve";
+    "mkdir mkdirat rmdir unlink unlinkat rename renameat creat execve";
 
 // Which argument has the flags.
 constexpr std::array kFlagsOfOpens{std::pair{"open", 1U}, std::pair{"openat", 2U}};
+
+using Bpf = std::vector<sock_filter>;
 
 class Filter {
  public:
@@ -87,40 +94,42 @@ class Filter {
                                     conditions.begin());
   }
 
-  Status load() {
-    if (error_ == 0) error_ = seccomp_load(context_.get());
-    return error_ == 0 ? Status{} : os::system_fault(-error_, "filter system calls");
-  }
-
-  Status write_to(int file) {
-    if (error_ == 0) error_ = seccomp_export_bpf(context_.get(), file);
-    return error_ == 0 ? Status{} : os::system_fault(-error_, "write a filter");
-  }
-
-  // As load(), with a flag that libseccomp lacks: no signal interrupts a call that the listener has
-  // taken up. Linux has that from 5.19. Gives the listener, or -1 and errno.
-  int load_with_listener() {
+  // Empty, with errno set, if it could not be made.
+  Bpf code() {
     std::array<int, 2> ends{};  // A limit on the size of files would bind one in memory too.
-    if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return -1;
+    if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return {};
     const os::Descriptor from(ends[0]);
     const os::Descriptor to(ends[1]);
-    if (!write_to(to.get()).ok()) return errno = -error_, -1;
-    std::vector<sock_filter> code(BPF_MAXINSNS);
+    if (error_ == 0) error_ = seccomp_export_bpf(context_.get(), to.get());
+    if (error_ != 0) return errno = -error_, Bpf{};
+    Bpf code(BPF_MAXINSNS);
     const ssize_t bytes = ::read(from.get(), code.data(), code.size() * sizeof code[0]);
-    if (bytes < 0) return -1;
-    const sock_fprog program{static_cast<std::uint16_t>(bytes / sizeof code[0]), code.data()};
-    const auto load_with = [&](std::uint64_t flag) {
-      return static_cast<int>(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                                        SECCOMP_FILTER_FLAG_NEW_LISTENER | flag, &program));
-    };
-    const int listener = load_with(SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV);
-    return listener < 0 && errno == EINVAL ? load_with(0) : listener;
+    code.resize(std::max(bytes, 0L) / sizeof code[0]);
+    return code;
   }
 
  private:
   std::unique_ptr<void, void (*)(void*)> context_;
   int error_ = 0;
 };
+
+// Gives what seccomp(2) does.
+int load(Bpf code, std::uint64_t flags = 0) {
+  if (code.empty()) return -1;
+  const sock_fprog program{static_cast<std::uint16_t>(code.size()), code.data()};
+  return static_cast<int>(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program));
+}
+
+Status write_filter(int file, const Bpf& code) {
+  if (!code.empty() && ::write(file, code.data(), code.size() * sizeof code[0]) > 0) return {};
+  return os::system_fault(errno, "write a filter");
+}
+
+Bpf with_traps(Bpf code) {
+  for (sock_filter& step : code)
+    if (step.code == (BPF_RET | BPF_K) && step.k == SCMP_ACT_ERRNO(EPERM)) step.k = SCMP_ACT_TRAP;
+  return code;
+}
 
 scmp_arg_cmp has_bits(unsigned argument, std::uint64_t mask, std::uint64_t bits) {
   return {argument, SCMP_CMP_MASKED_EQ, mask, bits};
@@ -147,27 +156,35 @@ void allow_calls_on_itself(Filter& filter) {
     const bool is_outsiders = std::ranges::count(kOutsidersSignals, signal) > 0;
     on_own_signal(filter, signal, is_outsiders ? SCMP_ACT_KILL_PROCESS : SCMP_ACT_ALLOW);
   }
-  for (const char* call : {"prlimit64", "sched_setaffinity", "sched_setscheduler"}) {
+  for (const char* call :
+       {"prlimit64", "sched_setaffinity", "sched_setscheduler", "sched_setparam"}) {
     filter.allow(call, {equals(0, 0)});
   }
   filter.allow("setpriority", {equals(0, PRIO_PROCESS), equals(1, 0)});
-  for (const int option : {PR_SET_NAME, PR_GET_NAME, PR_SET_TIMERSLACK}) {
+  for (const int option : {PR_SET_NAME, PR_GET_NAME, PR_SET_TIMERSLACK, PR_GET_TIMERSLACK,
+                           PR_SET_VMA, PR_SET_THP_DISABLE, PR_GET_THP_DISABLE, PR_GET_DUMPABLE,
+                           PR_GET_SECCOMP, PR_SET_SECCOMP, PR_CAPBSET_READ}) {
     filter.allow("prctl", {equals(0, option)});
   }
 }
 
-// Threads, but no processes, which could outlive the worker.
-void allow_threads(Filter& filter) {
-  filter.allow("clone", {has_bits(0, CLONE_THREAD, CLONE_THREAD)});
-  // A filter can't see clone3's flags. This answer makes the C library use clone.
-  filter.add(SCMP_ACT_ERRNO(ENOSYS), "clone3");
+// The only calls that fail unnoticed. Whoever makes one has another way, or needs none.
+void answer_probes(Filter& filter) {
+  // A filter can't see the flags of the first two. The C library then uses clone and openat.
+  for (const char* call : {"clone3", "openat2", "io_uring_setup"})
+    filter.add(SCMP_ACT_ERRNO(ENOSYS), call);
+  // As the C library asks a daemon for users' names, before it reads /etc/passwd.
+  filter.add(SCMP_ACT_ERRNO(EACCES), "socket",
+             {equals(0, AF_UNIX), equals(1, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK)});
+  filter.add(SCMP_ACT_ERRNO(EOPNOTSUPP), "ioctl", {equals(1, FICLONE)});
+  filter.add(SCMP_ACT_ERRNO(EOPNOTSUPP), "listxattr");  // As netCDF-C does with every file.
+  // A filter can't tell its threads from others'. Where one runs changes no answer.
+  filter.add(SCMP_ACT_ERRNO(0), "sched_setaffinity", {{0, SCMP_CMP_NE, 0, 0}});
 }
 
 // Only as the C library's fork() does it: with no new namespace, and no other parent.
 void allow_forks(Filter& filter) {
   filter.allow("clone", {equals(0, CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID | SIGCHLD)});
-  filter.allow("wait4");
-  filter.allow("prctl", {equals(0, PR_SET_SECCOMP)});
 }
 
 // With MSG_FASTOPEN, a TCP socket that the node has handed over could be connected elsewhere.
@@ -185,11 +202,14 @@ void allow_file_control(Filter& filter) {
     filter.allow(call, {has_bits(flags, O_ACCMODE, O_WRONLY)});
     filter.allow(call, {has_bits(flags, O_ACCMODE, O_RDWR)});
   }
-  for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC, F_GETLK,
-                            F_SETLK, F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW}) {
+  for (const int command :
+       {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_DUPFD, F_DUPFD_CLOEXEC, F_GETLK, F_SETLK, F_SETLKW,
+        F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_GETPIPE_SZ, F_GET_SEALS}) {
     filter.allow("fcntl", {equals(1, command)});
   }
-  for (const int request : {FIONBIO, FIONREAD, FIOCLEX, FIONCLEX, TCGETS})
+  filter.allow("renameat2", {has_bits(4, ~std::uint32_t{RENAME_NOREPLACE}, 0)});
+  constexpr int kTcgets2 = static_cast<int>(0x802c542a);  // Its header clashes with <termios.h>.
+  for (const int request : {FIONBIO, FIONREAD, FIOCLEX, FIONCLEX, TCGETS, kTcgets2, TIOCGWINSZ})
     filter.allow("ioctl", {equals(1, request)});
 }
 
@@ -269,30 +289,42 @@ Status drop_privileges() {
   return {};
 }
 
-Status restrict_system_calls(Forking forking) {
+Status restrict_system_calls(Confined process) {
   if (Status dropped = drop_privileges(); !dropped.ok()) return dropped;
   Filter filter(SCMP_ACT_ERRNO(EPERM));
   for (const auto call : absl::StrSplit(std::string(kAllowedCalls), ' ')) {
     filter.allow(std::string(call));
   }
   allow_calls_on_itself(filter);
-  allow_threads(filter);
+  // Threads, but no processes, which could outlive the worker.
+  filter.allow("clone", {has_bits(0, CLONE_THREAD, CLONE_THREAD)});
   allow_sending(filter);
   allow_file_control(filter);
-  if (forking == Forking::kAllowed) allow_forks(filter);
-  return filter.load();
+  answer_probes(filter);
+  if (process == Confined::kInterpreter) allow_forks(filter);
+  const Bpf code = filter.code();
+  if (process == Confined::kWorker) {
+    std::array<int, 2> ends{};
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0 || ::dup2(ends[0], kTrapFilter) < 0)
+      return os::system_fault(errno, "make a pipe");
+    if (Status written = write_filter(ends[1], with_traps(code)); !written.ok()) return written;
+  }
+  if (load(process == Confined::kInterpreter ? with_traps(code) : code) == 0) return {};
+  return os::system_fault(errno, "filter system calls");
 }
 
 Status write_filter_against_forks(int file) {
   Filter filter(SCMP_ACT_ALLOW);
-  filter.add(SCMP_ACT_ERRNO(EPERM), "clone", {has_bits(0, CLONE_THREAD, 0)});
-  return filter.write_to(file);
+  filter.add(SCMP_ACT_TRAP, "clone", {has_bits(0, CLONE_THREAD, 0)});
+  return write_filter(file, filter.code());
 }
 
 Status mark_own_signals() {
+  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0)
+    return os::system_fault(errno, "forgo privileges");
   Filter filter(SCMP_ACT_ALLOW);
   for (const int signal : kOutsidersSignals) on_own_signal(filter, signal, SCMP_ACT_KILL_PROCESS);
-  return filter.load();
+  return load(filter.code()) == 0 ? Status{} : os::system_fault(errno, "filter signals");
 }
 
 Result<bool> refer_opens(os::Descriptor lender) {
@@ -301,7 +333,11 @@ Result<bool> refer_opens(os::Descriptor lender) {
   for (const auto& [call, flags] : kFlagsOfOpens) {
     filter.add(SCMP_ACT_NOTIFY, call, {has_bits(flags, O_ACCMODE | O_TRUNC | O_PATH, O_RDONLY)});
   }
-  const int listener = filter.load_with_listener();
+  // From Linux 5.19, no signal need interrupt a call that the listener has taken up.
+  const Bpf code = filter.code();
+  int listener =
+      load(code, SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV);
+  if (listener < 0 && errno == EINVAL) listener = load(code, SECCOMP_FILTER_FLAG_NEW_LISTENER);
   // A process can have only one listener, and some containers have theirs. A bare note says so.
   if (listener < 0 && errno == EBUSY && ::write(lender.get(), "", 1) == 1) return false;
   if (listener < 0) return os::system_fault(errno, "filter opens");

@@ -35,9 +35,11 @@ Status drop_privileges();
 // These bind the calling process, which must have one thread, and every program that it becomes.
 // They can't be undone.
 
-// Drops all privileges, and allows only the system calls that computing needs.
-enum class Forking : bool { kDenied, kAllowed };
-Status restrict_system_calls(Forking forking = Forking::kDenied);
+// Drops all privileges, and allows only the system calls that computing needs. The others fail with
+// EPERM. In an interpreter, which may also fork, they raise SIGSYS. So they do in a worker, once it
+// has called trap_refused_calls().
+enum class Confined : char { kWorker, kInterpreter, kFileProcess };
+Status restrict_system_calls(Confined process);
 
 // Writes a filter that a process which may fork can load, so that it no longer may.
 Status write_filter_against_forks(int file);

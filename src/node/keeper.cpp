@@ -19,13 +19,22 @@
 #include "base/os/passing.hpp"
 #include "base/os/process.hpp"
 #include "node/confinement.hpp"
+#include "node/watcher/notes.hpp"
 
 namespace tarn::node {
 namespace {
 
 using Ends = std::array<os::Descriptor, kInterpreterEnds>;
 
-constexpr int kFirstUnusedDescriptor = 6;
+constexpr int kOwnFilter = 5;
+constexpr int kFirstUnusedDescriptor = kOwnWatcher + 1;
+
+// What a keeper starts.
+struct Kind {
+  bool confines = true;
+  os::Path watcher;          // For Python.
+  std::string only_command;  // For tarn-files.
+};
 
 struct KeptInterpreter {
   pid_t pid = 0;
@@ -45,18 +54,26 @@ void run_through_loader(char** program, char** environment) {
   ::execve(words.front(), words.data(), environment);
 }
 
-[[noreturn]] void become_interpreter(std::string command, const Ends& own, pid_t keeper,
-                                     bool confines) {
+[[noreturn]] void become_interpreter(std::string command, const Ends& own, int watcher,
+                                     pid_t keeper, const Kind& kind) {
   ::setpgid(0, 0);
-  std::array<int, kFirstUnusedDescriptor - 1> given{};
-  for (std::size_t k = 0; k < kLeash; ++k) given[k] = own[k].get();
-  given.back() = ::memfd_create("tarn-filter", 0);
+  std::array<int, kFirstUnusedDescriptor - 1> given{own[kOutputPipe].get(),
+                                                    own[kErrorPipe].get(),
+                                                    own[kRequestSocket].get(),
+                                                    own[kSharedMemory].get(),
+                                                    ::memfd_create("tarn-filter", 0),
+                                                    own[kNoteSocket].get(),
+                                                    watcher};
   for (int& one : given) one = ::fcntl(one, F_DUPFD, kFirstUnusedDescriptor);
   for (int k = 0; k < std::ssize(given); ++k) ::dup2(given[k], k + 1);
   ::close_range(kFirstUnusedDescriptor, ~0U, 0);
   if (!os::die_with(keeper)) ::_exit(126);
-  Status status = confines ? write_filter_against_forks(kFirstUnusedDescriptor - 1) : Status{};
-  if (status.ok() && confines) status = restrict_system_calls(Forking::kAllowed);
+  const bool is_python = kind.only_command.empty();
+  // Its own path may have a space, which this variable can't hold.
+  if (is_python) command.insert(0, fmt::format("LD_PRELOAD=/proc/self/fd/{}", kOwnWatcher) + '\0');
+  Status status = kind.confines ? write_filter_against_forks(kOwnFilter) : Status{};
+  if (status.ok() && kind.confines)
+    status = restrict_system_calls(is_python ? Confined::kInterpreter : Confined::kFileProcess);
   if (status.ok()) {
     std::vector<char*> words;
     for (std::size_t at = 0; at < command.size(); at += std::strlen(&command[at]) + 1)
@@ -72,10 +89,12 @@ void run_through_loader(char** program, char** environment) {
 }
 
 bool make_ends(Ends& workers, Ends& own) {
-  for (const InterpreterEnd which : {kOutputPipe, kErrorPipe, kRequestSocket, kLeash}) {
+  for (const InterpreterEnd which :
+       {kOutputPipe, kErrorPipe, kRequestSocket, kNoteSocket, kLeash}) {
     std::array<int, 2> pair{};
     const bool is_pipe = which <= kErrorPipe;
-    if ((is_pipe ? ::pipe(pair.data()) : ::socketpair(AF_UNIX, SOCK_STREAM, 0, pair.data())) != 0)
+    const int type = which == kNoteSocket ? SOCK_SEQPACKET : SOCK_STREAM;
+    if ((is_pipe ? ::pipe(pair.data()) : ::socketpair(AF_UNIX, type, 0, pair.data())) != 0)
       return false;
     workers[which] = os::Descriptor(pair[0]);
     own[which] = os::Descriptor(pair[1]);
@@ -94,13 +113,14 @@ void end_interpreter(const KeptInterpreter& kept) {
   while (::waitpid(-kept.pid, nullptr, 0) > 0) continue;
 }
 
-void start_interpreter(const std::string& command, bool confines,
+void start_interpreter(const std::string& command, const Kind& kind,
                        std::vector<KeptInterpreter>& all) {
   Ends workers;
   Ends own;
   const pid_t keeper = ::getpid();
-  const pid_t pid = make_ends(workers, own) ? ::fork() : -1;
-  if (pid == 0) become_interpreter(command, own, keeper, confines);
+  const os::Descriptor watcher(::open(kind.watcher.c_str(), O_PATH));
+  const pid_t pid = watcher && make_ends(workers, own) ? ::fork() : -1;
+  if (pid == 0) become_interpreter(command, own, watcher.get(), keeper, kind);
   if (pid < 0) {
     const int error = errno;
     ::send(kKeeperSocket, &error, sizeof error, MSG_NOSIGNAL);
@@ -113,7 +133,7 @@ void start_interpreter(const std::string& command, bool confines,
     os::send_descriptor(kKeeperSocket, one.get(), std::as_bytes(std::span(&pid, 1)));
 }
 
-[[noreturn]] void keep_interpreters(bool confines, const std::optional<std::string>& only_command) {
+[[noreturn]] void keep_interpreters(const Kind& kind) {
   std::vector<KeptInterpreter> all;
   while (true) {
     std::vector<pollfd> waits{{kKeeperSocket, POLLIN, 0}};
@@ -130,7 +150,7 @@ void start_interpreter(const std::string& command, bool confines,
     const ssize_t size = ::recv(kKeeperSocket, command.data(), command.size(), 0);
     if (size <= 0) break;
     command.resize(size);
-    start_interpreter(only_command.value_or(command), confines, all);
+    start_interpreter(kind.only_command.empty() ? command : kind.only_command, kind, all);
   }
   std::ranges::for_each(all, end_interpreter);
   ::_exit(0);
@@ -161,7 +181,8 @@ Status fork_keeper(int socket, int other_kept, const std::function<void()>& keep
 
 }  // namespace
 
-Status start_keeper(bool confines, const std::function<Status(const char*)>& wall_in) {
+Status start_keeper(bool confines, const os::Path& prefix,
+                    const std::function<Status(const char*)>& wall_in) {
   return fork_keeper(kKeeperSocket, -1, [&] {
     std::string command(kMostCommandBytes + 4, '\0');
     if (::recv(kKeeperSocket, command.data(), kMostCommandBytes, MSG_PEEK) <= 0) return;
@@ -169,7 +190,7 @@ Status start_keeper(bool confines, const std::function<Status(const char*)>& wal
     while (*word != 0) word += std::strlen(word) + 1;
     if (const Status walled = wall_in(word + 1); !walled.ok())
       return fmt::print(stderr, "{}\n", walled.message);
-    keep_interpreters(confines, {});
+    keep_interpreters({confines, prefix / "lib/libtarn_watcher.so"});
   });
 }
 
@@ -188,7 +209,7 @@ Status start_file_keeper(bool confines, const os::Path& prefix, int lender,
         program, std::string(kFileCommand)};
     std::string command;
     for (const std::string& word : words) command += word + '\0';
-    keep_interpreters(confines, command);
+    keep_interpreters({confines, "/dev/null", command});
   });
 }
 

@@ -26,7 +26,8 @@ enum InterpreterEnd : std::size_t {
   kErrorPipe,
   kRequestSocket,
   kSharedMemory,
-  kLeash,  // To close it ends the interpreter. Otherwise it gives the status of its end.
+  kNoteSocket,  // See watcher/notes.hpp.
+  kLeash,       // To close it ends the interpreter. Otherwise it gives the status of its end.
   kInterpreterEnds,
 };
 // An interpreter's own descriptors for two of those.
@@ -36,8 +37,10 @@ inline constexpr std::size_t kSharedBytes = std::size_t{16} << 30;  // Only what
 
 // Forks the keeper of the calling process, which has one thread, and has yet to restrict
 // itself. If it `confines`, an interpreter's descriptor 5 holds a filter that forbids it to fork.
-// Before it starts the first, it calls `wall_in` with that one's program.
-Status start_keeper(bool confines, const std::function<Status(const char*)>& wall_in);
+// Each has the watcher of this `prefix`. Before it starts the first, it calls `wall_in` with that
+// one's program.
+Status start_keeper(bool confines, const std::filesystem::path& prefix,
+                    const std::function<Status(const char*)>& wall_in);
 
 // The same, for the second keeper. It calls `wall_in` when it is first
 // needed, and of the descriptors that it inherits keeps only `lender` until then.

@@ -396,7 +396,10 @@ void Supervisor::process_ended(const WorkerHandle& worker, const Ending& ending,
   const int signal = WIFSIGNALED(ending.wait_status) ? WTERMSIG(ending.wait_status) : 0;
   const bool is_starved = signal == SIGKILL && memory_ran_out;
   if (is_starved) what_happened += ", as its machine ran out of memory";
-  if (signal == SIGSYS) what_happened += ", as it tried to end or pause itself with a signal";
+  if (signal == SIGSYS)
+    what_happened +=
+        ", as it tried to end or pause itself with a signal, or made a system call that "
+        "confinement refuses with SIGSYS blocked";
   if (signal == SIGABRT) what_happened += os::describe_address_limit();
   if (!ending.last_words.empty()) what_happened += ", after printing: " + ending.last_words;
   Status reason = no_worker(*worker, what_happened);

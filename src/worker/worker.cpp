@@ -13,12 +13,15 @@
 #include "node/disk_shortage.hpp"
 #include "node/worker_protocol.hpp"
 #include "process_state/ambient/foreign_calls.hpp"
+#include "process_state/ambient/instructions.hpp"
+#include "process_state/ambient/modes.hpp"
 #include "process_state/ambient/nans.hpp"
 #include "process_state/globals/objects.hpp"
 #include "process_state/install.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/team.hpp"
+#include "worker/library_files.hpp"
 #include "worker/mathematics.hpp"
 #include "worker/service/service.hpp"
 #include "worker/statics.hpp"
@@ -39,6 +42,7 @@ void keep_program_in_memory() {
 
 [[noreturn]] void serve(const node::WorkerSetup& setup) {
   keep_program_in_memory();
+  exit_if_libraries_changed();
   fit_buffer_pool(setup.memory_bytes);
   os::fit_heap(setup.memory_bytes, setup.threads);
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is then like a full disk.
@@ -47,6 +51,9 @@ void keep_program_in_memory() {
   process_state::watch_worker(Team::run_region);
   diagnostics::redirect_stops();
   ambient::watch_foreign_calls();
+  ambient::program_sets_modes_inline();  // These two decode the code that traps now overwrite.
+  ambient::program_reads_flags_inline();
+  ambient::trap_instructions();
   diagnostics::capture_output();
 
   // Its offloaded work waits for the store, so it needs more threads than there are cores.

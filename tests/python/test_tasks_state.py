@@ -161,18 +161,6 @@ def test_a_task_can_use_a_pool_of_threads() -> None:
     assert dask.delayed(task)().compute(scheduler=tarn.scheduler) == [1, 2]
 
 
-def test_a_bundle_checks_only_its_own_paths(tmp_path: Path) -> None:
-    np.save(file := str(tmp_path / "a.npy"), 1)
-    loads = [dask.delayed(np.load)(file) for _ in range(12)]
-    assert sum(dask.compute(*loads, scheduler=tarn.scheduler)) == 12
-
-    def was_tried() -> bool:
-        return file in sys.modules["_tarn_interpreter.serving"].confinement._paths.tried
-
-    asks = [dask.delayed(was_tried)() for _ in loads]
-    assert not any(dask.compute(*asks, scheduler=tarn.scheduler))
-
-
 def test_a_task_can_pickle_its_filters_of_warnings() -> None:
     def task() -> list[bool]:
         from dask.array import PerformanceWarning as kind

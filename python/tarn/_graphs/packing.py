@@ -46,8 +46,6 @@ READ_AT_IMPORT = "NPY_", "NUMPY_", "OPENBLAS_", "MKL_", "BLIS_", "NUMBA_CPU_"
 # Every node can run one of these if NumPy uses such instructions, by their old or new name.
 NUMBAS_TARGETS = {"skylake-avx512": {"AVX512_SKX", "X86_V4"}, "haswell": {"AVX2", "X86_V3"}}
 
-# The paths that a task could not read.
-closed_to_tasks: set[str] = set()
 
 # Gives the number of an array in the job, and the boxes of it that hold these values.
 Locate = Callable[[Read | Write], tuple[int, list[channel.Box]]]
@@ -122,10 +120,9 @@ def common(seed: int, originals: generators.Originals, own: OwnCode) -> bytes:
     installed = own.installed
     filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
     expected = packages.packages(installed)
-    unreadable = {path for path in list(closed_to_tasks) if not os.access(path, os.R_OK)}
     state = settings.Settings(_own_variables()), originals.begin_run(), own.description()
     with pickled_by_value([settings, generators]):
-        rest = cloudpickle.dumps((state, filters, packages.kernels(), unreadable))
+        rest = cloudpickle.dumps((state, filters, packages.kernels(), os.path.expanduser("~")))
     description = pickle.dumps((search_paths(), installed, expected, os.getcwd(), seed, rest))
     return pickle.dumps((uuid.uuid4().bytes, *_start(), description))
 

@@ -19,7 +19,7 @@ from tarn._errors import Error
 from tarn._graphs import packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals
-from tarn._graphs.interpreter import channel, confinement, pickling
+from tarn._graphs.interpreter import channel, pickling
 from tarn._graphs.interpreter.bundles import NeedsReports, call_with_inputs
 from tarn._graphs.own_code import OwnCode
 from tarn._graphs.tasks import Task, structure
@@ -85,16 +85,21 @@ def _users_line() -> str:
     return ""
 
 
+def _as_refusal(error: Error) -> Exception:
+    if missed := re.search(r'a task could not read "(.*)", though.*', str(error)):
+        return PermissionError(errno.EACCES, missed[0], missed[1])
+    if refused := re.search(r"a task .*which confinement refuses.*", str(error)):
+        return PermissionError(errno.EPERM, refused[0])
+    return error
+
+
 def _as_raised(error: Error) -> BaseException:
     """The task's own exception. Its frames' lines are looked up here, where a notebook's are."""
     if not (found := re.search(r"<python (\S+)>", str(error))):
-        return error
+        return _as_refusal(error)
     whole, summary, key, frames = pickle.loads(base64.b64decode(found[1]))
     if summary == f"{NeedsReports.__name__}: ":
         return NeedsReports()
-    kind, _, message = summary.partition(": ")
-    if kind == confinement.UsedClosedPath.__name__:
-        return confinement.UsedClosedPath(message)
     raised: BaseException = RuntimeError(summary)
     with contextlib.suppress(Exception):
         if isinstance(own := pickling.unpack(memoryview(bytearray(whole))), Exception):
@@ -119,23 +124,16 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     undo = computation.undo if computation else contextlib.ExitStack()
     spare = _spare_seeds.setdefault(computation, []) if computation else []
     undo.callback(spare.append, seed := spare.pop() if spare else random.getrandbits(64))
-    while True:
-        try:
-            with contextlib.ExitStack() as draws:
-                originals = Originals(draws)
-                values = None
-                while values is None:
-                    try:
-                        values = _run_once(tasks, wanted, seed, originals)
-                    except NeedsReports:
-                        originals.are_results_drawn_from = True
-                undo.push(draws.pop_all())
-                return values
-        except confinement.UsedClosedPath as used:
-            if os.access(path := used.args[0], os.R_OK):
-                advice = "a task may not read this. Ask the operator for `tarn node --allow-read`"
-                raise PermissionError(errno.EACCES, advice, path) from None
-            packing.closed_to_tasks.add(path)
+    with contextlib.ExitStack() as draws:
+        originals = Originals(draws)
+        values = None
+        while values is None:
+            try:
+                values = _run_once(tasks, wanted, seed, originals)
+            except NeedsReports:
+                originals.are_results_drawn_from = True
+        undo.push(draws.pop_all())
+        return values
 
 
 def _run_once(

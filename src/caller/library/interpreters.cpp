@@ -18,6 +18,7 @@
 #include "base/os/passing.hpp"
 #include "base/os/process.hpp"
 #include "caller/library/body_boxes.hpp"
+#include "caller/library/task_notes.hpp"
 #include "node/keeper.hpp"
 #include "tarn/error.hpp"
 #include "worker/diagnostics/output.hpp"
@@ -103,6 +104,7 @@ class Interpreter::Process {
       moved < 0 ? await(event) : void(done += moved);
     }
     has_spoken_ |= event == POLLIN;
+    if (event == POLLIN) notes_.heed(ends_[node::kNoteSocket]);
   }
 
   void rest() {
@@ -118,11 +120,13 @@ class Interpreter::Process {
   const char* name() const { return is_for_files_ ? "tarn-files" : "Python"; }
 
   void await(std::int16_t event) {
-    std::array<pollfd, 3> waits{{{ends_[node::kRequestSocket].get(), event, 0},
+    std::array<pollfd, 4> waits{{{ends_[node::kRequestSocket].get(), event, 0},
                                  {ends_[node::kOutputPipe].get(), POLLIN, 0},
-                                 {ends_[node::kErrorPipe].get(), POLLIN, 0}}};
+                                 {ends_[node::kErrorPipe].get(), POLLIN, 0},
+                                 {ends_[node::kNoteSocket].get(), POLLIN, 0}}};
     ::poll(waits.data(), waits.size(), kBetweenLooks.count());
     if (waits[1].revents != 0 || waits[2].revents != 0) pass_on_output();
+    if (waits[3].revents != 0) notes_.heed(ends_[node::kNoteSocket]);
     stop_if_launch_is_over();
     count_memory();
   }
@@ -161,6 +165,7 @@ class Interpreter::Process {
   }
 
   [[noreturn]] void explain_end() {
+    notes_.heed(ends_[node::kNoteSocket]);
     int status = 0;
     const bool is_known =
         ::recv(ends_[node::kLeash].get(), &status, sizeof status, MSG_WAITALL) == sizeof status;
@@ -184,6 +189,7 @@ class Interpreter::Process {
   std::array<os::Descriptor, node::kInterpreterEnds> ends_;
   pid_t pid_ = 0;
   std::span<std::byte> shared_;
+  TaskNotes notes_;
   bool has_spoken_ = false;
   diagnostics::Output printed_;  // Until it has spoken, as an error may quote that instead.
   std::string last_words_;

@@ -15,6 +15,7 @@ using AskForStamps = std::function<worker::Outcome(const worker::StampFiles&, Fi
 
 // A file that the bodies found as this machine has it passes, and nobody is asked. Any other must
 // be alike on all the nodes, and here too if it is here. So only one version can ever pass.
+// A task's must also be here if it is there, and there if it is here.
 worker::Outcome expect_same_files(const ambient::UsedFiles& used, const AskForStamps& ask);
 
 }  // namespace tarn::loops

@@ -99,10 +99,10 @@ int run(int argc, char** argv) {
     status = start_file_keeper(!unconfined, prefix, kFileLenderSocket, wall_in_file_keeper);
   if (!prefix.empty() && !lent.empty()) ::close(kFileLenderSocket);
   if (status.ok()) status = borrow(executable, kLenderSocket);
-  if (status.ok() && !prefix.empty()) status = start_keeper(!unconfined, wall_in_keeper);
+  if (status.ok() && !prefix.empty()) status = start_keeper(!unconfined, prefix, wall_in_keeper);
   if (status.ok()) status = wall_in();
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
-  if (status.ok() && !unconfined) status = restrict_system_calls();
+  if (status.ok() && !unconfined) status = restrict_system_calls(Confined::kWorker);
   if (status.ok()) status = os::become({executable});
   fmt::print(stderr, "{}\n", status.message);
   return 126;

@@ -295,4 +295,10 @@ bool Ambient::absorb_fault(const void* address) {
   return true;
 }
 
+void Ambient::absorb_refused_call(int number) {
+  note_refused_call(number);
+  deputy::send_to_program();
+  if (current() != nullptr) has_news = detail::context.attention = true;
+}
+
 }  // namespace tarn::ambient

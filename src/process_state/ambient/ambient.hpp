@@ -182,6 +182,8 @@ class Ambient {
 
   // For the handler of SIGSEGV: whether it has dealt with the fault, and the thread may go on.
   static bool absorb_fault(const void* address);
+  // For that of SIGSYS. The C library may hold its locks, so the iteration fails only as it ends.
+  static void absorb_refused_call(int number);
 
  private:
   static bool is_in_region();

@@ -160,7 +160,7 @@ void note_effect(Descriptors& descriptors, const Calls& calls, const Arguments& 
       if (command != F_DUPFD && command != F_DUPFD_CLOEXEC) break;
       [[fallthrough]];
     case Effect::kOpens:
-      if (number < 0) deputy::send_to_program();  // As when it may not have a socket.
+      if (number < 0) deputy::send_to_program();  // The program might have got one.
       return descriptors.note_opened(number);
     case Effect::kOpensStream:
       if (result != 0) descriptors.note_opened(fileno(reinterpret_cast<std::FILE*>(result)), true);

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <pthread.h>
+#include <sys/stat.h>
 #include <threads.h>
 
 #include "process_state/ambient/ambient.hpp"
@@ -66,6 +67,12 @@ void* open_library(const char* name, int flags) {
   return library;
 }
 
+mode_t set_umask(mode_t mask) {
+  if (Descriptors::current() == nullptr) return umask(mask);
+  ask_for_caller("the body calls umask, whose setting stays with main. Call it there");
+  return 0;
+}
+
 }  // namespace
 
 void redirect_own_modules() {
@@ -73,6 +80,7 @@ void redirect_own_modules() {
   globals::redirect("pthread_getspecific", thread_specific);
   globals::redirect("tss_get", thread_specific_in_c);
   globals::redirect("dlopen", open_library);
+  globals::redirect("umask", set_umask);
   globals::redirect("uselocale", use_locale);
   for (const char* name : {"_gfortran_rand", "_gfortran_irand"})
     globals::redirect(name, fortran_random);

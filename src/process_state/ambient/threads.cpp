@@ -7,17 +7,32 @@
 #include <memory>
 #include <utility>
 
+#include "node/refusals.hpp"
 #include "tarn/detail/seen_nans.hpp"
 
 namespace tarn::ambient {
 namespace {
 
-using Refusal = std::atomic<std::string*>;
+constexpr int kNoCall = -1;
+
+struct Refusal {
+  std::atomic<std::string*> cause = nullptr;
+  std::atomic<int> call = kNoCall;
+
+  bool is_set() const { return cause != nullptr || call != kNoCall; }
+  std::optional<std::string> take() {
+    const std::unique_ptr<std::string> text{cause.exchange(nullptr)};
+    const int number = call.exchange(kNoCall);
+    if (text) return std::move(*text);
+    if (number == kNoCall) return std::nullopt;
+    return "the body made " + node::describe_refused_call(number) + ". Leave it to main";
+  }
+};
 
 // A thread that runs bodies, as those that they start see it.
 struct Starter {
   pthread_t thread{};
-  Refusal refusal = nullptr;  // Left here, so that the right iteration fails.
+  Refusal refusal;  // Left here, so that the right iteration fails.
   std::atomic<int> running = 0;
 };
 
@@ -28,7 +43,7 @@ struct Start {
   Descriptors* descriptors;
 };
 
-constinit Refusal anyones_refusal = nullptr;  // From a thread whose starter is not known.
+constinit Refusal anyones_refusal;  // From a thread whose starter is not known.
 constinit std::atomic<int> all_running = 0;
 constinit std::atomic<bool> any_stranded = false;
 constinit std::atomic<bool> caller_has_threads = false;
@@ -39,6 +54,11 @@ constinit std::atomic<bool> is_spoilt = false;
 // Null unless a body started this thread.
 [[gnu::tls_model("initial-exec")]] constinit thread_local const Start* own_start = nullptr;
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool is_counted = true;
+
+Refusal& refusal_of_this_thread() {
+  if (own_start != nullptr) return own_start->starter->refusal;
+  return runs_bodies ? as_starter.refusal : anyones_refusal;
+}
 
 void count_running(Starter& starter, int change) {
   starter.running += change;
@@ -84,13 +104,12 @@ void note_runs_bodies() {
   detail::seen_nans = detail::SeenNans::kAsOne;
 }
 
-bool has_thread_refusal() { return as_starter.refusal != nullptr || anyones_refusal != nullptr; }
+bool has_thread_refusal() { return as_starter.refusal.is_set() || anyones_refusal.is_set(); }
 
 std::optional<std::string> take_thread_refusal() {
-  const std::unique_ptr<std::string> own{as_starter.refusal.exchange(nullptr)};
-  const std::unique_ptr<std::string> anyones{anyones_refusal.exchange(nullptr)};
-  if (!own && !anyones) return std::nullopt;
-  return std::move(own ? *own : *anyones);
+  const std::optional<std::string> own = as_starter.refusal.take();
+  const std::optional<std::string> anyones = anyones_refusal.take();
+  return own ? own : anyones;
 }
 
 bool strand_threads() {
@@ -128,8 +147,12 @@ Descriptors* inherited_descriptors() {
 }
 
 void refuse_from_bodys_thread(std::string cause) {
-  Refusal& refusal = own_start != nullptr ? own_start->starter->refusal : anyones_refusal;
-  delete refusal.exchange(new std::string(std::move(cause)));
+  delete refusal_of_this_thread().cause.exchange(new std::string(std::move(cause)));
+}
+
+void note_refused_call(int number) {
+  int none = kNoCall;
+  refusal_of_this_thread().call.compare_exchange_strong(none, number);
 }
 
 void stop_counting_thread() {

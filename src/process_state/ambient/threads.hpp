@@ -40,6 +40,9 @@ std::optional<pthread_t> starter();
 Descriptors* inherited_descriptors();
 // From such a thread: fails the iteration that its starter is running.
 void refuse_from_bodys_thread(std::string cause);
+// The same, or the iteration of this thread, for a system call that it was refused.
+// Async-signal-safe.
+void note_refused_call(int number);
 // From a thread that has crashed, or will do nothing more for its body. Async-signal-safe.
 void stop_counting_thread();
 

@@ -16,13 +16,17 @@ namespace tarn::ambient {
 // After a folder's path, for the names of its entries.
 inline constexpr const char* kListing = "/.";
 
+// A task must find just what its program would. A body may use a file that only the nodes have.
+enum class UsedBy : std::uint8_t { kBody, kTask, kTaskInVain };
+
 struct UsedFile {
   std::string path;         // Or a pattern, as for glob.
   std::uint64_t stamp = 0;  // Of its contents, or 0 if it has none that can be read.
   bool is_unread = false;   // It is large, and the stamp is only of its size and time.
   // Of a regular file's inode, size and times, which a shared file system gives alike everywhere.
   std::uint64_t identity = 0;
-  TARN_FIELDS(path, stamp, is_unread, identity)
+  UsedBy by = UsedBy::kBody;
+  TARN_FIELDS(path, stamp, is_unread, identity, by)
 
   auto operator<=>(const UsedFile&) const = default;
 };

@@ -81,16 +81,6 @@ void check_path(const void* code, const char* path, bool has_failed) {
       path);
 }
 
-// After a failure, which a plain loop would not have had if the worker's confinement is the cause.
-void check_denial(const void* code, const char* path) {
-  if ((errno == EPERM || errno == EXDEV) && (path == nullptr || is_own_file(code, path)) &&
-      is_bodys(code))
-    refuse(
-        "the body did something to a file that a worker may not, such as make a link or a pipe, "
-        "set its times or owner, or move it to another folder. Keep to plain files, or do that in "
-        "main");
-}
-
 template <class Result>
 Result checked_path(const void* code, const char* path, Result result) {
   bool has_failed = false;
@@ -101,7 +91,8 @@ Result checked_path(const void* code, const char* path, Result result) {
   }
   if (has_failed && is_disk_fault(errno) && is_own_file(code, path))
     descriptors_of(code)->note_disk_fault(errno);
-  if (has_failed) check_denial(code, path);
+  if (has_failed && errno == EXDEV && is_own_file(code, path) && is_bodys(code))
+    refuse("the body moved a file to another folder, and a worker may not. Leave it to main");
   check_path(code, path, has_failed);
   return result;
 }
@@ -174,11 +165,6 @@ std::FILE* nameless_file() {
   return fdopen(descriptor, "w+");
 }
 
-// A worker may not use the system call creat.
-int create_by_opening(const char* path, mode_t mode) {
-  return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC, mode));
-}
-
 // A worker may truncate only a file that it has opened for writing.
 int truncate_by_descriptor(const char* path, off_t size) {
   const auto descriptor =
@@ -186,15 +172,6 @@ int truncate_by_descriptor(const char* path, off_t size) {
   if (descriptor < 0) return -1;
   const int result = ftruncate(descriptor, size);
   close(descriptor);
-  return result;
-}
-
-// A worker may not, as that would reach files that it may only read.
-int changed_mode(const void* code, int result) {
-  if (result < 0 && errno == EPERM && is_bodys(code))
-    refuse(
-        "the body set a file's permissions, as std::filesystem::copy_file does, and a worker may "
-        "not. Copy the contents through streams, or read the file where it is");
   return result;
 }
 
@@ -273,19 +250,12 @@ int interposed_mkdir(const char* path, mode_t mode) {
                  return __VA_ARGS__)
 #define TARN_USES(name) TARN_WORDS(name, checked_path(caller, path_of(a), result))
 #define TARN_USES_AT(name) TARN_WORDS(name, checked_path(caller, path_of(a, b), result))
-#define TARN_USES_OPEN(name) \
-  TARN_WORDS(name, result < 0 ? checked_path(caller, nullptr, result) : result)
 #define TARN_TRUNCATES(name)                     \
   TARN_INTERPOSE(                                \
       int, name, (const char* path, off_t size), \
       return checked_path(                       \
           caller, path,                          \
           is_own_file(caller, path) ? truncate_by_descriptor(path, size) : real(path, size)))
-#define TARN_MAKES(name)                          \
-  TARN_INTERPOSE(                                 \
-      int, name, (const char* path, mode_t mode), \
-      return opened(caller, path,                 \
-                    is_own_file(caller, path) ? create_by_opening(path, mode) : real(path, mode)))
 #define TARN_MAKES_UNIQUE(name) TARN_WORDS(name, made_unique(caller, path_of(a), result))
 #define TARN_LISTS(name) TARN_WORDS(name, listed(caller, path_of(a), result))
 
@@ -298,26 +268,8 @@ TARN_USES(statvfs64)
 TARN_WORDS(remove, removed(caller, path_of(a), result))
 TARN_WORDS(unlink, removed(caller, path_of(a), result))
 TARN_USES(rmdir)
-TARN_USES(mkfifo)
-TARN_USES(mknod)
 TARN_TRUNCATES(truncate)
 TARN_TRUNCATES(truncate64)
-TARN_USES_OPEN(fchown)
-TARN_USES_OPEN(futimens)
-TARN_USES_OPEN(futimes)
-TARN_USES_OPEN(fsetxattr)
-TARN_WORDS(chmod, checked_path(caller, path_of(a), changed_mode(caller, result)))
-TARN_WORDS(lchmod, checked_path(caller, path_of(a), changed_mode(caller, result)))
-TARN_WORDS(fchmod, changed_mode(caller, result))
-TARN_USES(chown)
-TARN_USES(lchown)
-TARN_USES(utime)
-TARN_USES(utimes)
-TARN_USES(lutimes)
-TARN_USES(setxattr)
-TARN_USES(lsetxattr)
-TARN_USES(removexattr)
-TARN_USES(lremovexattr)
 TARN_USES(ftok)
 TARN_USES_AT(faccessat)
 TARN_USES_AT(fstatat)
@@ -325,14 +277,8 @@ TARN_USES_AT(fstatat64)
 TARN_USES_AT(statx)
 TARN_USES_AT(unlinkat)
 TARN_USES_AT(mkdirat)
-TARN_USES_AT(mkfifoat)
-TARN_USES_AT(mknodat)
-TARN_WORDS(fchmodat, checked_path(caller, path_of(a, b), changed_mode(caller, result)))
-TARN_USES_AT(fchownat)
-TARN_USES_AT(utimensat)
-TARN_USES_AT(futimesat)
-TARN_MAKES(creat)
-TARN_MAKES(creat64)
+TARN_WORDS(creat, opened(caller, path_of(a), result))
+TARN_WORDS(creat64, opened(caller, path_of(a), result))
 TARN_MAKES_UNIQUE(mkstemp)
 TARN_MAKES_UNIQUE(mkstemp64)
 TARN_MAKES_UNIQUE(mkstemps)
@@ -353,11 +299,7 @@ TARN_WORDS(__openat_2, opened(caller, path_of(a, b), result))
 TARN_WORDS(__openat64_2, opened(caller, path_of(a, b), result))
 TARN_WORDS(glob, matched(caller, path_of(a), result))
 TARN_WORDS(glob64, matched(caller, path_of(a), result))
-TARN_WORDS(symlink, checked_path(caller, path_of(b), result))
-TARN_WORDS(symlinkat, checked_path(caller, path_of(b, c), result))
-TARN_WORDS(link, checked_paths(caller, {path_of(a), path_of(b)}, result))
 TARN_WORDS(rename, checked_paths(caller, {path_of(a), path_of(b)}, result))
-TARN_WORDS(linkat, checked_paths(caller, {path_of(a, b), path_of(c, d)}, result))
 TARN_WORDS(renameat, checked_paths(caller, {path_of(a, b), path_of(c, d)}, result))
 TARN_WORDS(renameat2, checked_paths(caller, {path_of(a, b), path_of(c, d)}, result))
 TARN_PATH(std::FILE*, freopen64, (const char* path, const char* mode, std::FILE* file),
@@ -370,8 +312,6 @@ TARN_PATH(char*, __realpath_chk, (const char* path, char* out, std::size_t room)
 TARN_PATH(ssize_t, __readlink_chk,
           (const char* path, char* out, std::size_t size, std::size_t room),
           (path, out, size, room))
-TARN_PATH(ssize_t, getxattr, (const char* path, const char* name, void* out, std::size_t size),
-          (path, name, out, size))
 TARN_PATH(ssize_t, listxattr, (const char* path, char* out, std::size_t size), (path, out, size))
 TARN_INTERPOSE(ssize_t, readlinkat, (int folder, const char* path, char* out, std::size_t size),
                return checked_path(caller, from_working_folder(folder, path),

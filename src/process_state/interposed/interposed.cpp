@@ -136,9 +136,11 @@ char* or_default(const void* code, const char* name, char* value) {
   return is_needed ? folder.data() : value;
 }
 
-void refuse_program(const void* code, const char* name) {
-  if (is_bodys(code))
-    refuse("the body called {}, but a worker can start no program. Run it from main", name);
+// These block all signals, so the refusal of their system call would end the worker.
+bool refuses_program(const void* code, const char* name) {
+  if (!is_bodys(code)) return false;
+  refuse("the body called {}, but a worker can start no program. Run it from main", name);
+  return true;
 }
 
 }  // namespace
@@ -206,11 +208,16 @@ TARN_INTERPOSE(char*, getenv, (const char* name),
 TARN_INTERPOSE(char*, secure_getenv, (const char* name),
                return check_variable(caller, name) ? or_default(caller, name, real(name)) : nullptr)
 
-TARN_INTERPOSE(int, system, (const char* command), refuse_program(caller, "system");
-               return real(command))
+TARN_INTERPOSE(int, system, (const char* command),
+               return refuses_program(caller, "system") ? -1 : real(command))
 TARN_INTERPOSE(std::FILE*, popen, (const char* command, const char* mode),
-               refuse_program(caller, "popen");
-               return real(command, mode))
+               return refuses_program(caller, "popen") ? nullptr : real(command, mode))
+#define TARN_SPAWN(name)                                                            \
+  TARN_INTERPOSE(int, name, (void* a, void* b, void* c, void* d, void* e, void* f), \
+                 return refuses_program(caller, #name) ? EPERM : real(a, b, c, d, e, f))
+TARN_SPAWN(posix_spawn)
+TARN_SPAWN(posix_spawnp)
+
 #define TARN_FENV(name, parameters, arguments, learnt, lost)                    \
   TARN_INTERPOSE(int, name, parameters, hold_environment(caller, learnt, lost); \
                  return real arguments)

@@ -418,7 +418,9 @@ void BodyFibers::refuse(std::string cause, bool crashed, Reason reason) {
   refuse(view->array->out_of_bounds({i, j, k, l}));
 }
 
-void BodyFibers::fail_with_current_exception() { fail(describe_current_exception(), false); }
+void BodyFibers::fail_with_current_exception() {
+  fail(ambient::take_thread_refusal().value_or(describe_current_exception()), false);
+}
 
 void BodyFibers::check_size(const char* what, std::size_t size) {
   if (size > kMaxPackedBytes) [[unlikely]]

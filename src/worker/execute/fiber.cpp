@@ -16,7 +16,9 @@
 #include <new>
 
 #include "base/check.hpp"
+#include "node/refusals.hpp"
 #include "process_state/ambient/ambient.hpp"
+#include "process_state/ambient/instructions.hpp"
 #include "process_state/globals/globals.hpp"
 #include "process_state/globals/objects.hpp"
 #include "worker/diagnostics/output.hpp"
@@ -140,6 +142,13 @@ struct Fibers::Switch {
 
   // A crash in a body ends only its fiber. Any other is the runtime's, and ends the process.
   static void on_signal(int signal, siginfo_t* info, void* context) {
+    if (signal == SIGSYS && node::RefusedCall::is_cause_of(*info)) {
+      node::RefusedCall(context).give(-EPERM);
+      return ambient::Ambient::absorb_refused_call(info->si_syscall);
+    }
+    if (signal == SIGTRAP &&
+        ambient::resume_after_trap(context, globals::heap::tally.is_counting || ambient::starter()))
+      return;
     if (signal == SIGSEGV && absorb_guard_fault(info->si_addr, context)) return;
     if (signal == SIGSEGV && ambient::Ambient::absorb_fault(info->si_addr)) return;
     if (signal == SIGSEGV &&
@@ -190,7 +199,7 @@ struct Fibers::Switch {
     struct sigaction action {};
     action.sa_sigaction = on_signal;
     action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
-    for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP})
+    for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS})
       kSetHandler(signal, &action, nullptr);
   }
 };
@@ -208,6 +217,7 @@ Fibers::Fibers()
   TARN_CHECK(sigaltstack(&signal_stack, nullptr) == 0);
   Switch::current = this;
   Switch::catch_crashes();
+  node::trap_refused_calls();
 }
 
 Fibers::~Fibers() {

@@ -1,6 +1,7 @@
 #include "worker/launch/reporter.hpp"
 
 #include "worker/launch/launch.hpp"
+#include "worker/library_files.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
@@ -64,6 +65,7 @@ void Reporter::answer() {
   // An idle worker may be running others' calls.
   if (!launch_.is_over() && launch_.message().job.watched_after)
     outcome.overrun = launch_.host().find_overrun(launch_);
+  exit_if_libraries_changed();
   for (const Done<Outcome>& done : std::exchange(askers_, {})) done(outcome);
 }
 

@@ -1,7 +1,5 @@
 """A body that makes a system call or reads the floating-point flags in assembly gets what a plain loop would, or fails."""
 
-# Open bug: expected to fail.
-
 from _bodies import account, program
 from rig import Cluster, verdict
 

@@ -1,7 +1,5 @@
 """A loop is right, or fails, after a table has been damaged in a library that its running worker has loaded from the installation."""
 
-# Open bug: expected to fail.
-
 import shutil
 import struct
 from pathlib import Path

@@ -1,7 +1,5 @@
 """A computation fails if a task's C code looks for files in a folder that is closed to workers."""
 
-# Open bug: expected to fail.
-
 from _shared_cluster import Shared
 from rig import SCRATCH, undecided, verdict
 

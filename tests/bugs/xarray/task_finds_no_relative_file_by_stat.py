@@ -1,7 +1,5 @@
 """A Dask task that asks whether a relative path exists gives the program's answer, or raises."""
 
-# Open bug: expected to fail.
-
 import os
 
 from _shared_cluster import Shared

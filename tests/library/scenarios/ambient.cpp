@@ -225,7 +225,7 @@ TEST_F(Ambient, AFailedLoopLeavesNoRoundingBehind) {
 // Sets the mode without a call.
 [[gnu::always_inline]] inline void flush_to_zero(bool flushes) {
 #ifdef __x86_64__
-  __builtin_ia32_ldmxcsr((__builtin_ia32_stmxcsr() & ~0x8000) | (flushes ? 0x8000 : 0));
+  __builtin_ia32_ldmxcsr(flushes ? 0x9f80 : 0x1f80);
 #else
   _FPU_SETCW(flushes ? 1 << 24 : 0);
 #endif

@@ -96,7 +96,7 @@ class Graph:
         self.modules: Any = None  # and modules.py.
 
     def begin(self, description: bytes, enter: Callable[..., None]) -> None:
-        """`enter` is for the program's folder."""
+        """`enter` is for the program's folders."""
         sys.path[:], installed, expected, folder, self.seed, rest = pickle.loads(description)
         if (found := packages(installed)) != expected:
             raise ImportError(
@@ -104,8 +104,8 @@ class Graph:
                 f"{sorted(found - expected)}. Use an environment that is on a shared file system, "
                 f"and that the nodes may read (`tarn node --allow-read`)"
             )
-        state, filters, wanted, unreadable = Unpickler(io.BytesIO(rest)).load()
-        enter(folder, unreadable)
+        state, filters, wanted, home = Unpickler(io.BytesIO(rest)).load()
+        enter(folder, home, installed)
         self.settings, self.generators, modules = state
         if (own := kernels()) != wanted:
             raise RuntimeError(

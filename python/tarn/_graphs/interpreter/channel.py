@@ -74,10 +74,10 @@ class Worker:
         memory = pack(value, self.allocate, refer)
         self.ask(KEEP, task, self.offset, memory.size)
 
-    def finish(self, failure: bytes, is_last: bool) -> None:
+    def finish(self, failure: bytes) -> None:
         offset = len(self.memory) - len(failure)
         self.memory[offset:] = failure
-        self.ask(FAILED if failure else DONE, is_last, offset, len(failure))
+        self.ask(FAILED if failure else DONE, 0, offset, len(failure))
 
 
 worker = Worker()

@@ -1,4 +1,7 @@
-"""Notices what a node's walls have done to a bundle: its files, its disk and its signals."""
+"""Notices what a node's walls have done to a bundle: its files, its disk and its signals.
+
+The watcher (src/node/watcher) sees the paths and the refused calls, and tells the worker itself.
+"""
 
 import contextlib
 import ctypes
@@ -9,17 +12,22 @@ import struct
 import sys
 import time
 import traceback
+from collections.abc import Iterable
 from typing import Any
 
 FILTER = 5  # As in src/node/keeper.hpp.
-FOLDERS = "HOME", "TMPDIR", "NUMBA_CACHE_DIR"  # These name the only one that it may write in.
+FOLDERS = "HOME", "TMPDIR", "NUMBA_CACHE_DIR"  # These lie in the only one that it may write in.
 DISK_FAULTS = errno.ENOSPC, errno.EDQUOT
 LEAST_FREE_BYTES = 64 << 20  # More than a task can write between two looks.
 SECONDS_BETWEEN_LOOKS = 0.005
-# These look for files only to find a module or show its source, or for settings that are sent.
-LOOKING_FOR_CODE = tuple(
-    """importlib _frozen_importlib zipimport linecache pkgutil numba. entrypoints
-    pkg_resources dask.config""".split()
+# These look for files, programs or sockets only to find code, fonts or facts about the machine, or
+# for settings that are sent. They make do without.
+PROBING = tuple(
+    f"{name}."
+    for name in """importlib importlib_metadata _frozen_importlib _frozen_importlib_external
+    zipimport linecache pkgutil numba entrypoints pkg_resources dask.config ctypes.util platform
+    uuid numpy.testing matplotlib.font_manager urllib3.util.connection
+    _tarn_interpreter.warming""".split()
 )
 
 
@@ -61,46 +69,29 @@ class Disk:
         return self.was_opened
 
 
-class UsedClosedPath(Exception):
-    """The argument is that path."""
+def _is_harmless_probe() -> bool:
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if f"{frame.f_globals.get('__name__')}.".startswith(PROBING):
+            return True
+        if frame.f_code.co_name == "<module>":
+            break
+    return False
 
 
-class Paths:
-    """Those that a bundle has tried to read. `glob` and many others take a refusal for absence."""
+def _look_at_library(event: str, arguments: tuple[Any, ...]) -> None:
+    """The watcher doesn't see what the C library's loader opens."""
+    if event == "ctypes.dlopen" and arguments[0] and "/" in os.fsdecode(arguments[0]):
+        os.access(arguments[0], os.R_OK)
 
-    def __init__(self) -> None:
-        self.tried: set[str] = set()
-        self.unreadable: set[str] = set()  # Even for the program.
-        self.lost_folder: str | None = None  # The program's, if it can't be entered.
-        self.lost: set[str] = set()  # Those that start from there.
-        self.has_missed = False  # A module may then have been imported without its files.
 
-    def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
-        is_read = event == "open" and not arguments[2] & os.O_ACCMODE
-        if not is_read and event not in ("os.scandir", "os.listdir"):
-            return
-        for frame, _ in traceback.walk_stack(sys._getframe()):
-            if str(frame.f_globals.get("__name__")).startswith(LOOKING_FOR_CODE):
-                return
-            if frame.f_code.co_name == "<module>":
-                break
-        if not isinstance(arguments[0], int):
-            path = os.fsdecode(arguments[0] or ".")
-            # `os.open` gives no mode, and doesn't say which folder its path starts from.
-            if os.path.isabs(path) or not is_read or arguments[1] is not None:
-                if self.lost_folder and not os.path.isabs(path) and os.getcwd() == "/":
-                    self.lost.add(os.path.join(self.lost_folder, path))
-                else:
-                    self.tried.add(os.path.abspath(path))
+class Watched(ctypes.Structure):
+    """As `Graph` in src/node/watcher/paths.cpp."""
 
-    def first_closed(self) -> str | None:
-        for path in sorted(self.tried - self.unreadable):
-            try:
-                os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
-            except OSError as error:
-                if error.errno == errno.EACCES and not path.startswith(("/proc/", "/sys/")):
-                    return path
-        return min(self.lost - self.unreadable, default=None)
+    _fields_ = [
+        ("is_harmless_probe", ctypes.CFUNCTYPE(ctypes.c_int)),
+        *((name, ctypes.c_char_p) for name in ("own", "own_home", "programs_home", "lost_folder")),
+        ("installed", ctypes.POINTER(ctypes.c_char_p)),
+    ]
 
 
 def _forbid_forks() -> None:
@@ -116,20 +107,33 @@ class Confinement:
     """An interpreter has one. It calls these in this order, but those for a fork only if it forks."""
 
     def __init__(self) -> None:
-        self._disk, self._paths = Disk(), Paths()
-        os.environ.update(dict.fromkeys(FOLDERS, self._disk.folder))
-        sys.addaudithook(self._paths.hear)
+        self._disk = Disk()
+        self._home = os.path.join(self._disk.folder, "home")
+        os.environ.update(dict.fromkeys(FOLDERS, self._disk.folder), HOME=self._home)
+        with contextlib.suppress(OSError):
+            os.mkdir(self._home)
+        sys.addaudithook(_look_at_library)
 
-    def begin_bundle(self) -> None:
-        self._paths.tried, self._paths.lost = set(), set()
+    def end_graph(self) -> None:
+        """In the root, once the copies that served it have ended."""
+        ctypes.CDLL(None).tarn_end_graph()
 
-    def begin_graph(self, folder: str, unreadable: set[str]) -> None:
-        """Within its first bundle. The folder is the program's."""
+    def begin_graph(self, folder: str, home: str, installed: Iterable[str]) -> None:
+        """In each copy that serves it. The folders are the program's."""
         os.chdir("/")  # In its own folder, a write to a relative path would silently be lost.
-        self._paths.lost_folder, self._paths.unreadable = folder, unreadable
+        lost: bytes | None = os.fsencode(folder)
         with contextlib.suppress(OSError):
             os.chdir(folder)
-            self._paths.lost_folder = None
+            lost = None
+        left_out = [os.fsencode(os.path.abspath(one)) for one in installed]
+        watched = Watched(
+            ctypes.CFUNCTYPE(ctypes.c_int)(_is_harmless_probe),
+            *map(os.fsencode, (self._disk.folder, self._home, home)),
+            lost,
+            (ctypes.c_char_p * (len(left_out) + 1))(*left_out),
+        )
+        ctypes.CDLL(None).tarn_watch_graph(ctypes.byref(watched))
+        self._watched = watched
 
     def before_fork(self) -> None:
         self._disk.begin()
@@ -142,18 +146,12 @@ class Confinement:
         """In its parent, every SECONDS_BETWEEN_LOOKS."""
         self._disk.look()
 
-    def check_bundle(self) -> None:
-        """Raises if its tasks' results don't count."""
-        if path := self._paths.first_closed():
-            raise UsedClosedPath(path)
-
     def note_failure(self, error: BaseException) -> None:
-        self._paths.has_missed = self._paths.first_closed() is not None
         self._disk.has_failed = isinstance(error, OSError) and error.errno in DISK_FAULTS
 
     def leave_fork(self) -> Any:
         """What its parent must know."""
-        return self._disk.was_opened, self._disk.has_failed, self._paths.has_missed
+        return self._disk.was_opened, self._disk.has_failed
 
     def after_fork(self, code: int, said: Any) -> None:
         """It has ended with this code, and said what `leave_fork` gave, or None."""
@@ -161,10 +159,9 @@ class Confinement:
             os._exit(128 + signal.SIGKILL)
         if code or not said:
             how = signal.strsignal(-code) if code < 0 else f"exit code {code}"
+            if code == -signal.SIGSYS:
+                how = "it made a system call that confinement refuses"
             raise RuntimeError(f"a task ended its Python on a node: {how}")
-        self._disk.was_opened, self._disk.has_failed, self._paths.has_missed = said
+        self._disk.was_opened, self._disk.has_failed = said
         if self._disk.may_have_spoiled():
             os._exit(os.EX_IOERR)  # Its worker then leaves the step to other nodes.
-
-    def is_interpreter_spoiled(self) -> bool:
-        return self._paths.has_missed

@@ -135,12 +135,12 @@ class Root:
         """Gives the bundle's failure, if any."""
         if common != self._common:
             self._end_copies()
+            confinement.end_graph()
             _, paths, environment, self._description = pickle.loads(common)
             if not self._common:
                 sys.path[:] = paths
                 os.environ.update(environment)
             self._common, self._is_cold = common, False
-        confinement.begin_bundle()
         try:
             outcome = self._hand_over(code)
         except Exception as error:
@@ -200,13 +200,10 @@ class Root:
 
     def _serve_here(self, code: bytes, is_alone: bool) -> Outcome:
         running: list[Any] = []
-        if not is_alone:
-            confinement.begin_bundle()
         try:
             self._begin_graph()
             notes = Notes() if is_alone else None
             bundles.run(code, running, is_alone)
-            confinement.check_bundle()
         except bundles.NotPlain:
             return Outcome(is_declined=True)
         except BaseException as error:
@@ -217,7 +214,6 @@ class Root:
         return Outcome(lessons=notes.lessons() if notes else ([], []), loaded=loaded)
 
     def _serve_warm(self, code: bytes) -> Outcome:
-        confinement.begin_bundle()
         try:
             self._begin_graph()
             self._warmth = self._warmth or Warmth()
@@ -242,4 +238,4 @@ def serve() -> NoReturn:
     confinement, root = Confinement(), Root()
     while True:
         common, code = worker.receive(worker.number()), worker.receive(worker.number())
-        worker.finish(root.run(common, code), confinement.is_interpreter_spoiled())
+        worker.finish(root.run(common, code))

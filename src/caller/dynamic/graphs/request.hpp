@@ -9,7 +9,7 @@ namespace tarn::dynamic {
 struct Request {
   enum class Kind : Index { kDone, kFailed, kRead, kWrite, kMeasure, kTake, kKeep };
   Kind kind = Kind::kDone;
-  Index subject = 0;  // An array or a value. After a failure, whether to end the interpreter.
+  Index subject = 0;  // An array or a value.
   Index offset = 0;   // In the shared memory.
   Index size = 0;
   Box<kMaxRank> box;

@@ -37,7 +37,7 @@ class Service {
     while ((request = next_request()).kind > Request::Kind::kFailed) send(answer(request));
     const std::span<std::byte> said = interpreter_.shared(request.offset, request.size);
     const std::string failure(reinterpret_cast<const char*>(said.data()), said.size());
-    if (request.subject == 0) interpreter_.give_back();  // Otherwise it has asked to be ended.
+    interpreter_.give_back();
     if (request.kind != Request::Kind::kDone) throw Error(failure);
     shelf_.finish();
   }

@@ -1,0 +1,94 @@
+// The watcher's part in the system calls that an interpreter is refused.
+#include <pthread.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <ctime>
+#include <utility>
+
+#include "node/refusals.hpp"
+#include "node/watcher/watcher.hpp"
+#include "node/worker_ends.hpp"
+
+namespace tarn::node::watcher {
+namespace {
+
+// A filter can name only the process that it was made for, so a fork can't signal itself. A timer
+// can, and reaches no other process. `thread` may be 0 for any. Gives what a system call would.
+long signal_self(pid_t thread, int signal) {
+  if (signal == 0) return 0;
+  sigevent event{};
+  event.sigev_notify = thread == 0 ? SIGEV_SIGNAL : SIGEV_THREAD_ID;
+  event.sigev_signo = signal;
+  event._sigev_un._tid = thread;
+  int timer = 0;
+  if (::syscall(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer) != 0) return -errno;
+  // To delete a timer withdraws its signal, so each stays until the next of its kind.
+  static constinit std::array<std::atomic<int>, NSIG> earlier{};
+  ::syscall(SYS_timer_delete, earlier[signal].exchange(timer + 1) - 1);
+  itimerspec left{.it_value = {.tv_nsec = 1}};
+  ::syscall(SYS_timer_settime, timer, 0, &left, nullptr);
+  while (::syscall(SYS_timer_gettime, timer, &left) == 0 && left.it_value.tv_nsec != 0)
+    ::sched_yield();
+  return 0;
+}
+
+long answer(int number, const RefusedCall& call) {
+  const auto argument = [&](int k) { return static_cast<int>(call.argument(k)); };
+  if ((number == SYS_kill || number == SYS_tgkill) && argument(0) == ::getpid()) {
+    const int signal = argument(number == SYS_kill ? 1 : 2);
+    if (std::ranges::count(kOutsidersSignals, signal) == 0)
+      return signal_self(number == SYS_kill ? 0 : argument(1), signal);
+  }
+  if (number != SYS_socket || !is_harmless_probe()) tell(Note::Kind::kRefusedCall, {}, number);
+  return -EPERM;
+}
+
+[[gnu::constructor]] void catch_refusals() {
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO | SA_NODEFER;
+  action.sa_sigaction = [](int, siginfo_t* info, void* context) {
+    if (!RefusedCall::is_cause_of(*info)) ::_exit(128 + SIGSYS);
+    const int error = errno;
+    RefusedCall call(context);
+    call.give(answer(info->si_syscall, call));
+    errno = error;
+  };
+  ::sigaction(SIGSYS, &action, nullptr);
+}
+
+long refuse_program(long result) {
+  if (!is_harmless_probe()) tell(Note::Kind::kRefusedCall, {}, SYS_clone);
+  errno = EPERM;
+  return result;
+}
+
+bool can_catch_refusals() {
+  sigset_t blocked;
+  return ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked) == 0 && sigismember(&blocked, SIGSYS) == 0;
+}
+
+int signal_thread(pthread_t thread, int signal) {
+  clockid_t clock = 0;
+  if (const int error = ::pthread_getcpuclockid(thread, &clock)) return error;
+  const pid_t id = ~(clock >> 3);  // As Linux names a thread's clock.
+  return ::syscall(SYS_tgkill, ::getpid(), id, signal) == 0 ? 0 : errno;
+}
+
+}  // namespace
+
+// These make their calls with all signals blocked, or are called so by Python.
+TARN_EXPORT(vfork, return refuse_program(-1))
+TARN_EXPORT(fork, return can_catch_refusals() ? TARN_NEXT(fork)(0, 0, 0, 0, 0) : refuse_program(-1))
+TARN_EXPORT(system, return a == 0 ? 0 : refuse_program(-1))
+TARN_EXPORT(popen, return refuse_program(0))
+TARN_EXPORT(posix_spawn, return refuse_program(EPERM))
+TARN_EXPORT(posix_spawnp, return refuse_program(EPERM))
+TARN_EXPORT(pthread_kill, return signal_thread(a, static_cast<int>(b)))
+
+}  // namespace tarn::node::watcher

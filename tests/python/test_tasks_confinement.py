@@ -1,0 +1,205 @@
+"""What confinement refuses a task, and the files that it looks at, never change an answer unseen."""
+
+import contextlib
+import ctypes
+import glob
+import importlib.util
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import uuid
+from pathlib import Path
+
+import dask
+import numpy as np
+import pytest
+import tarn
+from conftest import run
+
+
+def on_a_node(function):
+    return dask.delayed(function)().compute(scheduler=tarn.scheduler)
+
+
+def ignoring_errors(function):
+    def task():
+        with contextlib.suppress(OSError):
+            function()
+
+    return task
+
+
+def in_c(name, *arguments):
+    return ctypes.CDLL(None)[name](*arguments)
+
+
+def test_the_network_is_refused_by_name():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = listener.getsockname()
+        for task in lambda: socket.socket().connect(address), lambda: socket.socket().bind(address):
+            for form in task, ignoring_errors(task):
+                with pytest.raises(PermissionError, match="socket, which confinement .* network"):
+                    on_a_node(form)
+        listener.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            listener.accept()
+
+
+REFUSED = {
+    "system": (lambda: os.system("true"), "start a program"),
+    "subprocess": (lambda: subprocess.run("true"), "start a program"),
+    "spawn": (lambda: os.posix_spawn("/bin/true", ["true"], {}), "start a program"),
+    "popen": (lambda: in_c("popen", b"true", b"r"), "start a program"),
+    "fork": (lambda: os.fork() or os._exit(0), "confinement refuses"),
+    "mode": (lambda: os.fchmod(tempfile.mkstemp()[0], 0o400), "fchmod"),
+    "link": (lambda: os.symlink("a", f"{tempfile.mkdtemp()}/b"), "symlink"),
+    "memory file": (lambda: in_c("memfd_create", b"a", 0), "memfd_create"),
+    "move": (lambda: os.rename(tempfile.mkstemp()[1], f"{tempfile.mkdtemp()}/a"), "another folder"),
+    "end": (lambda: os.kill(os.getpid(), signal.SIGTERM), "end or pause its own"),
+}
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_refusal_that_is_ignored_fails_the_computation(name):
+    attempt, words = REFUSED[name]
+    with pytest.raises((PermissionError, RuntimeError), match=words):
+        on_a_node(ignoring_errors(attempt))
+    assert on_a_node(lambda: 7) == 7
+
+
+def test_a_write_that_c_code_is_refused_fails_the_computation(tmp_path):
+    with pytest.raises(PermissionError, match=f"{tmp_path}/log.*confinement"):
+        on_a_node(lambda: in_c("fopen", f"{tmp_path}/log".encode(), b"a"))
+
+
+def test_a_file_may_be_read_after_a_try_to_write_it_too(tmp_path):
+    """As Fortran's OPEN does."""
+    (file := tmp_path / "table").write_text("1")
+
+    def task():
+        with contextlib.suppress(PermissionError):
+            os.open(file, os.O_RDWR | os.O_CREAT)
+        return file.read_text()
+
+    assert on_a_node(task) == "1"
+
+
+def test_a_task_gets_its_own_signals():
+    def task():
+        got = []
+        signal.signal(signal.SIGUSR1, lambda *_: got.append("handled"))
+        signal.raise_signal(signal.SIGUSR1)
+        os.kill(os.getpid(), signal.SIGUSR1)
+        os.kill(os.getpid(), 0)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+        other = threading.Thread(target=lambda: got.append(signal.sigwait([signal.SIGUSR2])))
+        other.start()
+        signal.pthread_kill(other.ident, signal.SIGUSR2)
+        other.join()
+        return got
+
+    assert on_a_node(task) == ["handled", "handled", signal.SIGUSR2]
+    with pytest.raises(RuntimeError, match="Abort"):
+        on_a_node(lambda: os.abort())
+
+
+def test_a_task_may_use_its_own_descriptors_and_settings():
+    def task():
+        os.umask(0o027)
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "a").write_text("text")
+            shutil.copyfile(f"{folder}/a", f"{folder}/b")
+            has_file = in_c("tmpfile") != 0
+            return os.umask(0), Path(folder, "b").read_text(), has_file
+
+    assert on_a_node(task) == (0o027, "text", True)
+
+
+def test_common_libraries_import_and_work(tmp_path):
+    wanted = "scipy.stats scipy.signal pandas netCDF4 h5py zarr matplotlib.pyplot numba"
+    names = [one for one in wanted.split() if importlib.util.find_spec(one.split(".")[0])]
+
+    def task():
+        import ctypes.util
+        import getpass
+        import platform
+
+        import xarray as xr
+
+        modules = {name: importlib.import_module(name) for name in names}
+        platform.platform(), uuid.uuid1(), ctypes.util.find_library("m"), shutil.get_terminal_size()
+        with contextlib.suppress(KeyError, OSError):
+            getpass.getuser()
+        values = xr.Dataset({"v": ("x", np.linalg.solve(np.eye(3), np.arange(3.0)))})
+        with tempfile.TemporaryDirectory() as folder:
+            values.to_netcdf(f"{folder}/a.nc")
+            modules["h5py"].File(f"{folder}/a.nc").close()
+            if plot := modules.get("matplotlib.pyplot"):
+                plot.switch_backend("agg")
+                plot.plot(values.v)
+                plot.savefig(f"{folder}/a.png")
+            read = xr.load_dataset(f"{folder}/a.nc").v.values
+        total = lambda a: a.sum()  # noqa: E731
+        return (modules["numba"].njit(total) if "numba" in modules else total)(read), repr(values)
+
+    assert on_a_node(task)[0] == 3
+
+
+LOOKS = {
+    "exists": lambda folder: os.path.exists(f"{folder}/only_here"),
+    "only on the nodes": lambda folder: os.path.exists(f"{folder}/only_there"),
+    "size": lambda folder: os.stat(f"{folder}/both").st_size,
+    "access": lambda folder: os.access(f"{folder}/only_here", os.R_OK),
+    "listing": lambda folder: sorted(os.listdir(folder)),
+    "glob": lambda folder: glob.glob(f"{folder}/only_h*"),
+    "from a folder": lambda folder: os.access("only_here", 0, dir_fd=os.open(folder, os.O_PATH)),
+    "c": lambda folder: ctypes.CDLL(None).fopen(f"{folder}/only_here".encode(), b"r") != 0,
+    "numpy": lambda folder: float(np.loadtxt(f"{folder}/both")),
+    "relative": lambda _: Path("both").read_text(),
+}
+
+
+def test_a_file_that_differs_on_the_nodes_fails_the_computation(tmp_path):
+    """The program has another folder at one path, as it has on a local disk."""
+    for name, only, both in ("local", "only_there", "1"), ("own", "only_here", "10"):
+        (folder := tmp_path / name).mkdir()
+        (folder / only).touch()
+        (folder / "both").write_text(both)
+        (folder / "copy").write_text("alike")
+    script = f"""
+import os, sys, tarn
+sys.path += {[str(folder) for folder in Path(__file__).parents[:2]]}
+from test_tasks_confinement import LOOKS, on_a_node
+os.chdir(folder := "{tmp_path}/local")
+for name, look in LOOKS.items():
+    try: print(name, on_a_node(lambda: look(folder)))
+    except (PermissionError, tarn.Error) as error: assert folder in str(error), error
+print(on_a_node(lambda: open("copy").read()), on_a_node(lambda: os.path.exists("nowhere")))
+"""
+    mount = f'mount --bind {tmp_path}/own {tmp_path}/local && exec "$@"'
+    unshare = "unshare", "-m" if os.geteuid() == 0 else "-rm", "sh", "-c", mount, "sh"
+    assert run(*unshare, sys.executable, "-Bc", script) == "alike False\n"
+
+
+def test_a_file_of_the_programs_home_is_not_taken_for_absent(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / "mask").touch()
+    (tmp_path / ".settings").touch()
+    for task in lambda: Path("~/mask").expanduser().exists(), lambda: os.listdir(Path.home()):
+        with pytest.raises(PermissionError, match=str(tmp_path)):
+            on_a_node(task)
+    for name in "~/.settings", "~/other":
+        assert not on_a_node(lambda: Path(name).expanduser().exists())
+
+
+def test_a_graph_is_not_blamed_for_the_files_of_an_earlier_one(tmp_path):
+    np.save(file := tmp_path / "a.npy", 1)
+    loads = [dask.delayed(np.load)(str(file)) for _ in range(12)]
+    assert sum(dask.compute(*loads, scheduler=tarn.scheduler)) == 12
+    file.unlink()
+    assert sum(dask.compute(*map(dask.delayed(abs), range(12)), scheduler=tarn.scheduler)) == 66
