@@ -1,6 +1,7 @@
 // Answers the caller's own reads. They run no body, so they need no launch.
 #pragma once
 
+#include "worker/job.hpp"
 #include "worker/protocol/launch_ref.hpp"
 #include "worker/workspace/block_source.hpp"
 
