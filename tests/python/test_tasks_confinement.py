@@ -144,7 +144,7 @@ def test_common_libraries_import_and_work(tmp_path):
                 plot.plot(values.v)
                 plot.savefig(f"{folder}/a.png")
             read = xr.load_dataset(f"{folder}/a.nc").v.values
-        total = lambda a: a.sum()  # noqa: E731
+        total = eval("lambda a: a.sum()", {})  # numba would import the module of any other.
         return (modules["numba"].njit(total) if "numba" in modules else total)(read), repr(values)
 
     assert on_a_node(task)[0] == 3

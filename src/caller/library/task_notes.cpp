@@ -34,9 +34,9 @@ void TaskNotes::heed(const os::Descriptor& socket) {
       lasting_.clear();
       seen_.clear();
     } else if (seen_.emplace(path, note.kind, note.outlasts_bundle).second) {
-      ambient::UsedFile file = note.kind == kFound ? ambient::stamp_file(std::move(path))
-                                                   : ambient::UsedFile{std::move(path)};
-      file.by = note.kind == kFound ? ambient::UsedBy::kTask : ambient::UsedBy::kTaskInVain;
+      ambient::UsedFile file = note.kind == kSeen ? ambient::stamp_file(std::move(path))
+                                                  : ambient::UsedFile{std::move(path)};
+      file.by = note.kind == kSeen ? ambient::UsedBy::kTask : ambient::UsedBy::kTaskInVain;
       if (note.outlasts_bundle) lasting_.insert(file);
       log_->add({std::move(file)});
     }

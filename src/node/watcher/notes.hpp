@@ -8,9 +8,10 @@ namespace tarn::node {
 inline constexpr int kOwnNotes = 6;
 inline constexpr int kOwnWatcher = 7;
 
-// Each is a packet. An absolute path may follow.
+// Each is a packet. A path is missed if it is closed to tasks, and else seen, even if it is absent.
+// An absolute path may follow.
 struct Note {
-  enum class Kind : char { kEndOfGraph, kFound, kMissed, kRefusedWrite, kRefusedCall };
+  enum class Kind : char { kEndOfGraph, kSeen, kMissed, kRefusedWrite, kRefusedCall };
   Kind kind = Kind::kEndOfGraph;
   bool outlasts_bundle = false;  // It is from a process that began the graph, not from a fork.
   int call = 0;                  // The number of a system call.

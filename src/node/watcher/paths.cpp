@@ -99,9 +99,10 @@ void note(const void* caller, int folder, const char* given, Use use, int error)
   if (is_pythons && is_harmless_probe()) return;
   if (use == Use::kWrites && error != EEXIST && error != ENOENT)
     return tell(Note::Kind::kRefusedWrite, path);
-  const bool is_missed =
-      error == ENOENT || error == ENOTDIR || (error == EACCES && use != Use::kAsks);
-  tell(is_missed ? Note::Kind::kMissed : Note::Kind::kFound, path);
+  // A file that is only absent may yet appear, so the caller compares the machines itself.
+  const bool is_lost = graph->lost_folder != nullptr && is_within(graph->lost_folder, path);
+  const bool is_closed = (error == EACCES && use != Use::kAsks) || (error == ENOENT && is_lost);
+  tell(is_closed ? Note::Kind::kMissed : Note::Kind::kSeen, path);
 }
 
 // Fortran's OPEN asks for both ways, and then makes do with reading.

@@ -135,7 +135,7 @@ const UsedFile* find_changed(const UsedFiles& first, const UsedFiles& again) {
   const auto changed = std::ranges::find_if(again, [&](const UsedFile& file) {
     const auto earlier = first.lower_bound({file.path});
     const auto same = first.lower_bound({file.path, file.stamp});
-    return earlier != first.end() && earlier->path == file.path &&
+    return file.by == UsedBy::kBody && earlier != first.end() && earlier->path == file.path &&
            (same == first.end() || same->path != file.path || same->stamp != file.stamp);
   });
   return changed != again.end() ? &*changed : nullptr;

@@ -38,7 +38,8 @@ UsedFile stamp_file(std::string path, bool whole = false);
 bool are_alike(const UsedFile& a, const UsedFile& b);
 bool is_alike_here(const UsedFile& file);
 
-// One that `again` found as no body of the `first` run did, or null.
+// One that `again` found as no body of the `first` run did, or null. Tasks' don't count, as
+// their program has seen nothing of their first run.
 const UsedFile* find_changed(const UsedFiles& first, const UsedFiles& again);
 
 // One launch's, on one worker. Any thread may call it.
