@@ -1,13 +1,16 @@
 #include "placement/home_table.hpp"
 
 #include <algorithm>
+#include <span>
 
 namespace tarn::placement {
 namespace {
 
-auto slices_apart_in(const HomeTable& table, GroupId group) {
-  return std::ranges::equal_range(table.apart, group, {},
-                                  &std::pair<GroupId, HomeTable::Home>::first);
+using Apart = std::pair<GroupId, SliceHome>;
+
+std::span<const Apart> slices_apart_in(const HomeTable& table, GroupId group) {
+  return {std::ranges::lower_bound(table.apart, group, {}, &Apart::first),
+          std::ranges::upper_bound(table.apart, group, {}, &Apart::first)};
 }
 
 }  // namespace
@@ -23,8 +26,8 @@ NodeId HomeTable::home_of(const layout::Layout& layout, BlockNumber block) const
   return home_of(group, slices_apart_in(*this, group).empty() ? 0 : layout.slice_of(block));
 }
 
-absl::InlinedVector<HomeTable::Home, 3> HomeTable::homes_of(GroupId group) const {
-  absl::InlinedVector<Home, 3> homes{{home_of(group), layout::kAllSlices}};
+absl::InlinedVector<SliceHome, 3> HomeTable::homes_of(GroupId group) const {
+  absl::InlinedVector<SliceHome, 3> homes{{home_of(group), layout::kAllSlices}};
   for (const auto& [same, home] : slices_apart_in(*this, group)) {
     TARN_CHECK((home.slices & ~homes.front().slices) == 0);
     homes.front().slices &= ~home.slices;
@@ -40,7 +43,7 @@ std::set<NodeId> HomeTable::nodes() const {
 }
 
 void HomeTable::add_nodes_of(GroupId group, std::set<NodeId>& nodes) const {
-  for (const Home& home : homes_of(group)) nodes.insert(home.node);
+  for (const SliceHome& home : homes_of(group)) nodes.insert(home.node);
 }
 
 std::vector<NodeId> HomeTable::main_homes_in(const layout::Layout& layout) const {
@@ -54,7 +57,7 @@ std::vector<detail::Stretch> HomeTable::blocks_on(NodeId node, const layout::Lay
   for (std::uint32_t k = 0; k < layout.spec().group_count(); ++k) {
     const GroupId group{layout.spec().tier.first + k};
     layout::Slices slices = 0;
-    for (const Home& home : homes_of(group)) slices |= home.node == node ? home.slices : 0;
+    for (const SliceHome& home : homes_of(group)) slices |= home.node == node ? home.slices : 0;
     if (slices != 0) std::ranges::copy(layout.blocks_of(group, slices), std::back_inserter(blocks));
   }
   return blocks;

@@ -10,22 +10,24 @@
 
 namespace tarn::placement {
 
+// A node, and the slices of some group that it is home to.
+struct SliceHome {
+  NodeId node{};
+  layout::Slices slices = 0;
+  TARN_FIELDS(node, slices)
+
+  bool operator==(const SliceHome&) const = default;
+};
+
 // A slice's home holds its unsaved writes, serves its blocks and starts its iterations. A workspace
 // has one table at a time. Each change raises the epoch, and requests carry the epoch by which they
 // were addressed, so that a worker can refuse one that may have come to the wrong home.
 struct HomeTable {
-  struct Home {
-    NodeId node{};
-    layout::Slices slices = 0;
-    TARN_FIELDS(node, slices)
-    bool operator==(const Home&) const = default;
-  };
-
   // Each group's *main* home, by its number. Later groups go round again, so a table of one node
   // gives that node everything.
   std::vector<NodeId> main;
   // Slices that are at another home, in order of group. There are none in a calm cluster.
-  std::vector<std::pair<GroupId, Home>> apart;
+  std::vector<std::pair<GroupId, SliceHome>> apart;
   std::uint32_t epoch = 0;
   TARN_FIELDS(main, apart, epoch)
 
@@ -35,7 +37,7 @@ struct HomeTable {
   NodeId home_of(GroupId group, layout::Slices slice = 0) const;
   NodeId home_of(const layout::Layout& layout, BlockNumber block) const;
   // The main home comes first. Each slice is in just one, but a node may have several.
-  absl::InlinedVector<Home, 3> homes_of(GroupId group) const;
+  absl::InlinedVector<SliceHome, 3> homes_of(GroupId group) const;
 
   std::set<NodeId> nodes() const;
   void add_nodes_of(GroupId group, std::set<NodeId>& nodes) const;

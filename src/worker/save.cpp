@@ -242,7 +242,7 @@ class Save : public std::enable_shared_from_this<Save> {
   // A small number that differs between the nodes that are home to a group's blocks.
   std::uint8_t place_among_homes(GroupId group) const {
     const auto homes = homes_.homes_of(group);
-    const auto own = std::ranges::find(homes, host_.self.node, &placement::HomeTable::Home::node);
+    const auto own = std::ranges::find(homes, host_.self.node, &placement::SliceHome::node);
     TARN_CHECK(own != homes.end());
     return own - homes.begin();
   }

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "worker/exchange/block_queues.hpp"
+#include "worker/exchange/router.hpp"
 #include "worker/exchange/routes.hpp"
 #include "worker/launch/value_groups.hpp"
 #include "worker/once.hpp"
