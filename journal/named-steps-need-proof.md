@@ -1,5 +1,7 @@
 # Named steps go by two kinds of evidence
 
+[A ledger for each job](ledger.md) has since replaced this design.
+
 A step was known by its record, its receipts, its arrays' former names, a mark among those, and in Python an array. Now a record says
 that it was saved, and receipts say which values hold it. [The internals](../docs/internals/named-steps.md) have the rules.
 

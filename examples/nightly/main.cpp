@@ -70,6 +70,15 @@ bool has_begun_tonight(const Options& options) {
   return false;
 }
 
+// Its job is forgotten only once it can no longer be resumed.
+void end_last_run(const std::string& lines) {
+  std::string job;
+  for (tarn::Description& array : tarn::list(lines))
+    if (array.name == lines) job = array.attributes["job"];
+  tarn::remove(lines);
+  if (!job.empty()) tarn::forget_job(job);
+}
+
 std::optional<Options> parse(const std::vector<std::string_view>& words) {
   Options options;
   Size& size = options.size;
@@ -103,9 +112,10 @@ class Run {
                                  ", " + std::to_string(size_.cycles) + " cycles of " +
                                  std::to_string(size_.sweeps) + " sweeps, seed " +
                                  std::to_string(size_.seed);
-    tarn::Attributes attributes{{"settings", settings},
-                                {"run", std::to_string(std::random_device{}()) + "-" +
-                                            std::to_string(std::random_device{}())}};
+    const std::string run =
+        std::to_string(std::random_device{}()) + "-" + std::to_string(std::random_device{}());
+    tarn::Attributes attributes{
+        {"settings", settings}, {"run", run}, {"job", options_.name + "-" + run}};
     if (!options_.night.empty()) {
       attributes["night"] = options_.night;
       options_.resume = has_begun_tonight(options_);
@@ -113,10 +123,12 @@ class Run {
     if (options_.resume) attributes = tarn::describe(options_.name + "/lines").attributes;
     if (attributes["settings"] != settings)
       throw tarn::Error("the run to resume had other options: " + attributes["settings"]);
-    run_ = attributes["run"];
+    // A run that release 0.5.0 began has no job.
+    steps_ = attributes.contains("job") ? attributes["job"] + "/"
+                                        : options_.name + " " + attributes["run"] + " ";
 
     // The lines go first and come last, so that a half-made set of arrays is never resumed.
-    if (!options_.resume) tarn::remove(options_.name + "/lines");
+    if (!options_.resume) end_last_run(options_.name + "/lines");
     arrays_ = {array<double>("field", tarn::Domain{kLevels, size_.lat, size_.lon}),
                array<double>("innov", tarn::Domain{size_.lookups()}),
                array<i64>("hits", tarn::Domain{size_.lat, size_.lon}),
@@ -127,7 +139,7 @@ class Run {
 
   void run() {
     for (int cycle = 0; cycle < size_.cycles; ++cycle) {
-      const std::string name = options_.name + " " + run_ + " cycle " + std::to_string(cycle);
+      const std::string name = steps_ + "cycle " + std::to_string(cycle);
       timed("sweeps", [&] {
         tarn::step_async(tarn::named(name + " sweeps") | tarn::deferred, [&] {
           if (cycle == 0) fill(size_, arrays_);
@@ -189,7 +201,7 @@ class Run {
 
   Options options_;
   const Size size_;
-  std::string run_;    // Makes the steps' names differ from other runs'.
+  std::string steps_;  // Begins the steps' names, which differ from other runs'.
   int steps_run_ = 0;  // The others had been saved.
   Arrays arrays_;
   tarn::Array<char, 2> lines_;

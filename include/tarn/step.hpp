@@ -34,10 +34,9 @@ StepOptions exclusive(const Arrays&... arrays) {
   return {{arrays.slot()...}, {}};
 }
 
-// Gives the step the caller's own call ID. A step of this name is saved at most once, by any
-// program, so a program that is run again skips those that were saved. Names are kept for at least
-// 24 hours. One lapses once all the arrays that its step wrote have been removed. If only some
-// have, the step throws.
+// A step of this name is saved at most once, by any of your programs, so a program that is run
+// again skips those that were saved. The name is "JOB/STEP", and lasts until forget_job(JOB). The
+// step throws if the job's arrays are all gone, or another array has taken one of their names.
 inline StepOptions named(CallName name) { return {{}, std::move(name)}; }
 
 struct Deferred {

@@ -6,6 +6,7 @@
 #include "tarn/domain.hpp"
 #include "tarn/error.hpp"
 #include "tarn/extend.hpp"
+#include "tarn/jobs.hpp"
 #include "tarn/lanes.hpp"
 #include "tarn/later.hpp"
 #include "tarn/loops.hpp"

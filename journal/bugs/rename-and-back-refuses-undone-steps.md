@@ -4,4 +4,5 @@
 - **Shows:** a job's array is set aside and restored, the job resumes, and the array is renamed and back. The remaining undone steps then throw. No answer is wrong.
 - **Cause:** not confirmed. An array counts as restored only while its latest name is the one that the restore gave it.
 - **Tried:** nothing yet.
-- **Test:** `steps/rename_and_back_refuses_undone_steps`, expected to fail.
+- **Test:** `steps/rename_and_back_refuses_undone_steps`.
+- **Since fixed** by [a ledger for each job](../ledger.md), which no longer follows values or guesses from a restore.

@@ -3,11 +3,9 @@
 #include "caller/dynamic/expressions/compute.hpp"
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/operations.hpp"
-#include "caller/library/jobs.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
 #include "files/labels/new_array.hpp"
-#include "files/labels/steps_note.hpp"
 #include "native/bulk.hpp"
 #include "native/handle.hpp"
 
@@ -52,18 +50,8 @@ struct Draft {
   labels::Field field;
   std::optional<std::size_t> result;            // Which of the formulas has its values,
   std::map<std::string, std::size_t> computed;  // and those of each label that is computed.
-  Lineage lineage;
+  std::set<ArrayId> continued;                  // Arrays of its own name that its formula reads.
 };
-
-// Whether it has values from the program, other than blanks, and single ones beside an array's.
-bool has_programs_values(const Formula& formula) {
-  const std::size_t fewest = formula.sources->arrays.empty() ? 1 : 2;
-  return std::ranges::any_of(dynamic::nodes_of(formula.expression), [&](const auto& node) {
-    return node->values.size() >= fewest && std::ranges::any_of(node->values, [](double one) {
-             return one != 0 && !std::isnan(one);
-           });
-  });
-}
 
 // Adds to `formulas`.
 Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& formulas) {
@@ -73,8 +61,8 @@ Draft draft_of(const NewArray& given, bool is_filled, std::vector<Formula>& form
                 attributes_from(attributes)},
                {},
                attributes_from(file_attributes)}};
-  draft.lineage = lineage_of(*formula.sources);
-  draft.lineage.is_incomplete |= has_programs_values(formula);
+  for (const Sources::Handle& operand : formula.sources->arrays)
+    if (operand.name == name) draft.continued.insert(operand.id);
   if (!is_filled) {
     draft.result = formulas.size();
     formulas.push_back(formula);
@@ -104,10 +92,10 @@ class Unpublished {
   bool begin_step(const std::string& name) {
     return call(Effect::kReads, [held = held(), name] {
       const std::lock_guard lock(held->mutex);
-      const library::NamedTry& step =
-          held->step.emplace(library::program("tarn.step"), name, library::Language::kPython);
-      library::begin_job(step.name());
-      return !step.is_skipped() && !step.has_bare_mark();
+      const auto step =
+          library::begin_named(library::program("tarn.step"), name, library::Language::kPython);
+      if (step) held->step = *step;
+      return step.has_value();
     });
   }
 
@@ -137,7 +125,7 @@ class Unpublished {
         return library::create(held->reserved[name].text(), element,
                                dynamic::domain_of(extents, Distribution::block, block), {});
       });
-      held->unseen.emplace_back(made.record.id, Lineage{.is_incomplete = true});
+      held->unseen.emplace_back(made.record.id);
       return Handle{{made.record}, {made.handle, element}};
     });
   }
@@ -158,7 +146,7 @@ class Unpublished {
         for (const auto& [label, which] : draft.computed)
           results.read(which, draft.field.labels.at(label).values.bytes);
         handles->push_back(held->add(draft, results));
-        held->unseen.emplace_back(handles->back().record.id, draft.lineage);
+        held->unseen.emplace_back(handles->back().record.id);
         stop_if_abandoned();
       }
     };
@@ -176,8 +164,7 @@ class Unpublished {
       const std::lock_guard lock(ending->mutex);
       ending->has_ended = true;
       ending->unseen.clear();
-      if (reads && ending->step) return ending->arrays.publish_as(*ending->step, *reads);
-      if (reads) ending->arrays.publish(*reads);
+      if (reads) ending->arrays.publish(*reads, ending->step);
       return reads != nullptr;
     });
   }
@@ -198,7 +185,7 @@ class Unpublished {
     std::mutex mutex;  // Threads may share a step.
     bool has_ended = false;
     std::deque<Unseen> unseen;
-    std::optional<library::NamedTry> step;
+    catalog::NamedStep step;
     labels::NewArrays arrays;
     std::map<std::string, dynamic::PendingName> reserved;
 
@@ -210,7 +197,7 @@ class Unpublished {
         filled.give_up();
         set_attributes(hidden, {stored.begin(), stored.end()});
       };
-      arrays.set_lineage(draft.name, draft.lineage);
+      step.continued.insert(draft.continued.begin(), draft.continued.end());
       return arrays.add(draft.name, draft.field, make);
     }
   };
@@ -270,22 +257,6 @@ Formula with_origins(const Formula& self, const std::vector<SharedOrigin>& origi
   return {self.expression, sources};
 }
 
-Formula with_lineages(const Formula& self, const std::vector<Lineage>& lineages) {
-  const auto sources = std::make_shared<Sources>(*self.sources);
-  for (const Lineage& lineage : lineages) sources->lineage.add(lineage);
-  return {self.expression, sources};
-}
-
-// Of the export whose variable has these attributes.
-Lineage lineage_in(const GivenAttributes& attributes) {
-  return {.from_files =
-              labels::receipts_in_note(labels::steps_noted_in(attributes_from(attributes)))};
-}
-
-Lineage lineage_now(const Formula& self) {
-  return call(Effect::kReads, [self] { return lineage_of(*self.sources).as_of_now(); });
-}
-
 void define_enums(const Scope& module) {
   using enum dynamic::Fold;
   using enum dynamic::Between;
@@ -333,8 +304,6 @@ void define_expressions(const Scope& module) {
                 })
       .def("resting_on", resting_on)
       .def("with_origins", with_origins)
-      .def("with_lineages", with_lineages)
-      .def("lineage_now", lineage_now)
       .def("stored_box", stored_box)
       .def("laid_out",
            [](const Formula& self, const Shape& strides) {
@@ -380,7 +349,6 @@ void define_expressions(const Scope& module) {
       });
   module.def("read", read);
   module.def("note_read", [](const Formula& values) { run_reading(*values.sources, [] {}); });
-  module.def("lineage_in", lineage_in);
   module.def("read_chunk", read_chunk);
   module.add_class<Unpublished>("tarn._native.Unpublished")
       .def("__new__", [](const Object& /*type*/) { return Unpublished(); })

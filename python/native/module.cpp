@@ -6,7 +6,6 @@
 #include "base/os/process.hpp"
 #include "caller/dynamic/copy.hpp"
 #include "caller/dynamic/loops.hpp"
-#include "caller/library/jobs.hpp"
 #include "files/additions.hpp"
 #include "files/agreement.hpp"
 #include "files/calendar.hpp"
@@ -22,6 +21,7 @@
 #include "native/transactions.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/selection.hpp"
+#include "tarn/jobs.hpp"
 
 namespace tarn::python {
 namespace {
@@ -199,7 +199,6 @@ void define_writes(const Scope& type) {
                        "\" has been extended or replaced since it was opened, so nothing was "
                        "appended. Open it again");
       check_additions(now, more, meanings);
-      library::leave_trace(held, held.name);
       const auto fill = [&](const dynamic::Array& longer, Index first) {
         if (reads) reads->set->guard_open_step();
         dynamic::Region box = dynamic::whole(extents);
@@ -404,6 +403,14 @@ void define_names(const Scope& module) {
   module.def("rename", [](const std::string& from, const std::string& to) {
     allow_change();
     run(kWrites, [=] { rename(from, to); });
+  });
+  module.def("forget_job", [](const std::string& job) {
+    allow_change();
+    return call(kWrites, [=] { return forget_job(job); });
+  });
+  module.def("accept_job", [](const std::string& job) {
+    allow_change();
+    return call(kWrites, [=] { return accept_job(job); });
   });
   module.def("settle",
              [](const CallName& id) { return call(kWrites, [=] { return settle(id); }); });

@@ -1,6 +1,5 @@
 #include "native/transactions.hpp"
 
-#include "caller/library/jobs.hpp"
 #include "store/catalog/hidden_names.hpp"
 
 namespace tarn::python {
@@ -12,7 +11,7 @@ struct SharedOwnWrite {
 
 struct UnseenArrays {
   std::mutex mutex;
-  std::multimap<ArrayId, Lineage> lineages;
+  std::multiset<ArrayId> ids;
 };
 
 // It is never destroyed, as calls may outlast the interpreter.
@@ -23,7 +22,7 @@ UnseenArrays& unseen_arrays() {
 
 bool is_unseen(ArrayId array) {
   const std::lock_guard lock(unseen_arrays().mutex);
-  return unseen_arrays().lineages.contains(array);
+  return unseen_arrays().ids.contains(array);
 }
 
 Object ask_python(const char* function) {
@@ -37,30 +36,16 @@ ReadSet::All sets_from(const char* function) {
   return sets;
 }
 
-void expose(const ReadSet::All& sets, const Sources& sources) {
-  for (const auto& set : sets) set->note_exposed(lineage_of(sources));
-}
-
 }  // namespace
 
-Unseen::Unseen(ArrayId array, Lineage lineage) : array_(array) {
+Unseen::Unseen(ArrayId array) : array_(array) {
   const std::lock_guard lock(unseen_arrays().mutex);
-  unseen_arrays().lineages.emplace(array, std::move(lineage));
+  unseen_arrays().ids.insert(array);
 }
 
 Unseen::~Unseen() {
   const std::lock_guard lock(unseen_arrays().mutex);
-  unseen_arrays().lineages.extract(array_);
-}
-
-Lineage lineage_of(const Sources& sources) {
-  Lineage lineage = sources.lineage;
-  const std::lock_guard lock(unseen_arrays().mutex);
-  for (const Sources::Handle& array : sources.arrays) {
-    const auto unseen = unseen_arrays().lineages.find(array.id);
-    unseen == unseen_arrays().lineages.end() ? lineage.add(array.id) : lineage.add(unseen->second);
-  }
-  return lineage;
+  unseen_arrays().ids.extract(array_);
 }
 
 Sources sources_of(const Handle& handle) {
@@ -75,7 +60,6 @@ Sources sources_of(const std::vector<SharedOrigin>& origins) {
 
 void run_reading(Sources sources, std::function<void()> work, Effect effect) {
   const ReadSet::All sets = sets_from("readers");
-  if (effect == Effect::kReads) expose(sets, sources);
   std::erase_if(sources.arrays, [](const Sources::Handle& array) { return is_unseen(array.id); });
   run(effect, [sets, sources = std::move(sources), work = std::move(work)] {
     ReadSet::note_read(sets, sources);
@@ -85,7 +69,6 @@ void run_reading(Sources sources, std::function<void()> work, Effect effect) {
 
 void run_getting(Sources sources, std::function<void(const ReadSet::Get&)> work) {
   const ReadSet::All sets = sets_from("readers");
-  expose(sets, sources);
   const Sources::Handle array = sources.arrays.extract(sources.arrays.begin()).value();
   run(Effect::kReads, [sets, sources, array, work = std::move(work)] {
     ReadSet::note_read(sets, sources);
@@ -103,11 +86,9 @@ void run_writing(const Handle& handle, std::function<void()> work) {
   allow_change();
   const auto own = from_python<std::optional<SharedOwnWrite>>(
       call_python(Object::imported("tarn._origins").attribute("own_write")));
-  run(Effect::kWrites,
-      [own, array = handle.record, slot = handle.array.slot(), work = std::move(work)] {
-        library::leave_trace(array, array.name);
-        own ? own->write->make(slot, work) : work();
-      });
+  run(Effect::kWrites, [own, slot = handle.array.slot(), work = std::move(work)] {
+    own ? own->write->make(slot, work) : work();
+  });
 }
 
 void define_transactions(const Scope& module) {
@@ -138,12 +119,6 @@ void define_transactions(const Scope& module) {
            })
       .def("was_alone", [](const SharedOwnWrite& self) {
         return call(Effect::kReads, [self] { return self.write->was_alone(); });
-      });
-  module.add_class<Lineage>("tarn._native.Lineage")
-      .def("__new__", [](const Object& /*type*/, const std::vector<Lineage>& parts) {
-        Lineage all;
-        for (const Lineage& part : parts) all.add(part);
-        return all;
       });
   module.add_class<SharedReadSet>("tarn._native.ReadSet")
       .def("__new__",
@@ -183,10 +158,6 @@ void define_transactions(const Scope& module) {
              std::vector<SharedOrigin> all;
              for (const auto& origin : self.set->origins()) all.push_back({origin});
              return all;
-           })
-      .def("lineage_now",
-           [](const SharedReadSet& self) {
-             return call(Effect::kReads, [self] { return self.set->exposed().as_of_now(); });
            })
       .def("unlock", [](const SharedReadSet& self) { self.set->unlock(); })
       .def("end", [](const SharedReadSet& self) { self.set->end(); });

@@ -8,7 +8,6 @@
 
 namespace tarn::python {
 
-using library::Lineage;
 using library::ReadSet;
 using library::Sources;
 
@@ -24,7 +23,7 @@ struct SharedOrigin {
 // While this lives, nobody else can see the array, so no transaction need hear of its use.
 class Unseen {
  public:
-  Unseen(ArrayId array, Lineage lineage);
+  explicit Unseen(ArrayId array);
   Unseen(const Unseen&) = delete;
   ~Unseen();
 
@@ -32,7 +31,6 @@ class Unseen {
   const ArrayId array_;
 };
 
-Lineage lineage_of(const Sources& sources);
 Sources sources_of(const Handle& handle);
 Sources sources_of(const std::vector<SharedOrigin>& origins);
 

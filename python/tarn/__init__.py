@@ -15,7 +15,7 @@ from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._lazy import LazyArray
 from tarn._origins import waive_origins
 from tarn._programs import prefix
-from tarn._steps import step
+from tarn._steps import accept_job, forget_job, step
 
 if TYPE_CHECKING:
     from tarn._datasets import load, open_dataarray, open_dataset, save
@@ -44,10 +44,12 @@ __all__ = [
     "Error",
     "LazyArray",
     "OutcomeUnknown",
+    "accept_job",
     "copy",
     "create",
     "create_tag",
     "deleted",
+    "forget_job",
     "load",
     "names",
     "open",

@@ -21,7 +21,6 @@ from tarn._description import Description
 from tarn._digests import check_digests
 from tarn._errors import Error
 from tarn._fitting import fitted
-from tarn._lineage import add_lineages
 from tarn._local_schedulers import wrap_local_schedulers
 from tarn._origins import writing_to
 from tarn._selection import Selection
@@ -168,11 +167,7 @@ class Array(Description):
             self._handle.read_box(selection.first, selection.extents, values)
         elif values.size > 1:
             self._handle.read_outer(selection.indices(), values)
-        result = values[selection.local]
-        # A smaller read must not depend on all the array's groups.
-        if isinstance(result, np.ndarray) and 2 * values.size >= self.size > 0:
-            add_lineages(result, [_native.Expression.of_array(self._handle).lineage_now()])
-        return result
+        return values[selection.local]
 
     def __setitem__(self, key: object, value: ArrayLike) -> None:
         selection = self._selection(key)

@@ -8,9 +8,7 @@ import numpy as np
 import xarray as xr
 from xarray.core.indexing import ExplicitlyIndexed
 
-from tarn import _native
 from tarn._lazy import LazyArray, is_dasks, lazy
-from tarn._lineage import is_any_known, lineages_of, pass_lineages
 from tarn._origins import Origin, add_origins, are_any_held, origins_of, owner_of
 
 # Where the objects that `groupby`, `rolling`, `weighted` and the like give have their values.
@@ -87,17 +85,6 @@ def mark(result: Any, origins: list[Origin], operands: Any = ()) -> None:
     for key, holder in _by_id(result).items():
         if key not in shared:
             add_origins(holder, origins)
-
-
-def carry_lineages(
-    result: Any, operands: Any, is_in_place: bool = False, read: _native.Lineage | None = None
-) -> None:
-    """`read` is that of what the operation has read from the cluster."""
-    if read is None and not is_any_known():
-        return
-    holders = list(_holders_in(operands))
-    lineages = lineages_of(holders) + ([] if read is None else [read])
-    pass_lineages(lineages, _holders_in(result), [] if is_in_place else holders)
 
 
 def make_programs_own(data: Any) -> None:

@@ -5,7 +5,6 @@ from typing import Any, Literal, TypeVar
 
 import numpy as np
 import xarray as xr
-from xarray.core.indexing import ExplicitlyIndexed
 
 import tarn
 from tarn import _native
@@ -222,8 +221,6 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> tuple[Any, ...]
     numbers = _numbers_for(main.variable, name)
     values = numbers.data if is_dasks(numbers.data) else lazy(numbers.data)
     attributes = _attributes_of(numbers)
-    if _is_as_in_file(main.variable):
-        values = values.with_lineage(_native.lineage_in(native_attributes(attributes)))
     if main.encoding.get("grid_mapping") in main.coords:  # decode_coords="all" moves it there.
         attributes.setdefault("grid_mapping", main.encoding["grid_mapping"])
     others = [str(one) for one in main.coords if one not in main.dims]
@@ -249,15 +246,6 @@ def _new_array(dataset: xr.Dataset, key: Hashable, name: str) -> tuple[Any, ...]
         labels,
         native_attributes(dataset.attrs),
     )
-
-
-def _is_as_in_file(variable: xr.Variable) -> bool:
-    """Only then is an export's note of steps true of its values, as any copy has its attributes."""
-    if not isinstance(variable._data, ExplicitlyIndexed) or variable.dtype.kind not in "biuf":
-        return False
-    has_all_axes = variable.ndim == len(variable.encoding.get("original_shape", ()))
-    has_note = any(str(key).startswith("_NC_tarn_steps_") for key in variable.attrs)
-    return has_all_axes and has_note and np.nan_to_num(variable.values).any()
 
 
 def _numbers_for(variable: xr.Variable, name: str) -> xr.Variable:

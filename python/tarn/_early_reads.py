@@ -14,7 +14,7 @@ import xarray as xr
 from xarray.core import accessor_dt
 
 from tarn import _native
-from tarn._carrying import carry_lineages, depending, mark, origins_in
+from tarn._carrying import depending, mark, origins_in
 from tarn._engine_cache import CurrentCache
 from tarn._lazy import LazyArray, lazy
 from tarn._origins import Origin, natives, refuse_two_instants
@@ -76,15 +76,11 @@ def reading_early(
 
         def resting_on(result: Any, reads: _native.ReadSet) -> Any:
             pass_on(_origins_of(reads), result)
-            carry_lineages(
-                arguments[0] if is_in_place else result, operands, is_in_place, reads.lineage_now()
-            )
             return result if is_in_place else _resting_on(result, reads)
 
         operands, is_outermost = (arguments, options), open_computation() is None
         is_pure = may_repeat and not any(map(_is_programs_code, (*arguments, *options.values())))
         result = at_one_instant(work, resting_on, is_pure)
-        carry_lineages(arguments[0] if is_in_place else result, operands, is_in_place)
         if given := origins_in(operands):
             pass_on(given, result)
             if is_outermost and not is_in_place:
@@ -124,8 +120,6 @@ def _copying(method: Callable[..., Any]) -> Callable[..., Any]:
         if data is None and isinstance(self._data, CurrentCache):
             data = self._data.copied(deep)
         result = method(self, deep, data, **options)
-        if deep and data is None:
-            carry_lineages(result, self)
         if deep and data is None and (origins := origins_in(self)):
             mark(result, origins, self)
         return result

@@ -10,7 +10,6 @@ import xarray as xr
 
 from tarn._lazy import LazyArray
 from tarn._lazy.times import in_unit_of
-from tarn._lineage import add_lineages, lineages_of
 from tarn._origins import origins_of, owner_of
 
 
@@ -20,12 +19,6 @@ def _plain(value: Any) -> Any:
     return np.asarray(value) if isinstance(value, ReadValues) else value
 
 
-def _descended(result: Any, inputs: tuple[Any, ...]) -> Any:
-    if isinstance(result, np.ndarray):
-        add_lineages(result, lineages_of(one for one in inputs if isinstance(one, np.ndarray)))
-    return result
-
-
 class ReadValues(np.ndarray[Any, Any]):
     """NumPy's `ufunc.at` writes even to an array that is read-only. It can't to this one."""
 
@@ -33,10 +26,10 @@ class ReadValues(np.ndarray[Any, Any]):
         if method == "at" and inputs[0] is self and not self.flags.writeable:
             raise ValueError("these values are a read-only copy. To edit one, take .values.copy()")
         options = {key: _plain(one) for key, one in options.items()}
-        return _descended(getattr(ufunc, method)(*_plain(inputs), **options), inputs)
+        return getattr(ufunc, method)(*_plain(inputs), **options)
 
     def copy(self, order: Any = "C") -> Any:
-        return _descended(_plain(self).copy(order), (self,))
+        return _plain(self).copy(order)
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return _plain(self).__reduce_ex__(protocol)

@@ -29,6 +29,7 @@ def step(function: Callable[[], object], name: str | None = None) -> bool:
     Raises Conflict if another program has changed anything that it read.
 
     A step that has a name is saved at most once. If one of that name has been, this returns False.
+    The name is "JOB/STEP", and lasts until `forget_job(JOB)`.
     """
     if own_step():
         raise Error("a step can't be inside another")
@@ -58,3 +59,16 @@ def step(function: Callable[[], object], name: str | None = None) -> bool:
                 return False  # Another program was first.
         raise
     return own.is_saved
+
+
+def forget_job(job: str) -> bool:
+    """Starts a job afresh, so that all its steps run again. False if there is no such job."""
+    return _native.forget_job(job)
+
+
+def accept_job(job: str) -> bool:
+    """Says that the arrays now under the job's names hold just its saved steps, so it can go on.
+
+    False if there is no such job.
+    """
+    return _native.accept_job(job)

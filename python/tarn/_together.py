@@ -9,7 +9,6 @@ import xarray as xr
 
 from tarn import _native
 from tarn._carrying import (
-    carry_lineages,
     chunked_in,
     computed_in,
     make_programs_own,
@@ -62,10 +61,7 @@ def _loading(method: Callable[..., Any]) -> Callable[..., Any]:
             _note_origins(self)
             if computed:
                 _read_into(computed)
-            chunked, result = chunked_in(self), method(self, *arguments, **options)
-            if chunked and (computation := open_computation()):
-                carry_lineages(chunked, (), read=computation.reads.lineage_now())
-            return result
+            return method(self, *arguments, **options)
 
         try:
             result = at_one_instant(load)

@@ -8,8 +8,8 @@ namespace tarn::backup {
 namespace {
 
 // Of the records in each format of backups, as `kSinceFormat` counts.
-constexpr std::array<std::uint32_t, kFormatVersion> kFormatOfRecords{5, 6};
-static_assert(catalog::kFormatVersion == 7,
+constexpr std::array<std::uint32_t, kFormatVersion> kFormatOfRecords{5, 6, 7};
+static_assert(kFormatOfRecords.back() == catalog::kFormatVersion,
               "backups hold the catalog's records, so they need a new format too");
 
 template <class T>
@@ -117,12 +117,13 @@ Result<Manifest> decode_manifest(const File& file) {
   std::optional<Manifest> manifest = only_value_in<Manifest>(file);
   if (!manifest || manifest->taken_s > UINT32_MAX || !has_valid_arrays(manifest->contents))
     return damaged();
+  manifest->format.version = file.version;
   if (file.version == 1) manifest->later.arrays = count_arrays(manifest->contents.arrays);
   return std::move(*manifest);
 }
 
-Result<Contents> decode_contents(const Buffer& parts) {
-  std::optional<Contents> contents = decode_record<Contents>(parts, 2);
+Result<Contents> decode_contents(const Buffer& parts, std::uint32_t version) {
+  std::optional<Contents> contents = decode_record<Contents>(parts, version);
   if (!contents || !has_valid_arrays(*contents)) return damaged();
   return std::move(*contents);
 }

@@ -3,13 +3,14 @@
 
 #include "backup/heading.hpp"
 #include "store/blocks/backups.hpp"
+#include "store/catalog/jobs.hpp"
 #include "store/catalog/records.hpp"
 #include "store/storage/blob.hpp"
 
 namespace tarn::backup {
 
 // It follows the heading of every file.
-inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::uint32_t kFormatVersion = 3;
 inline bool is_known_format(std::uint32_t version) {
   return version >= 1 && version <= kFormatVersion;
 }
@@ -92,20 +93,25 @@ struct BlockIndex {
   TARN_FIELDS(packs, blocks)
 };
 
-// The catalog and the steps' names at one instant.
+// The catalog at one instant.
 struct Contents {
   std::vector<catalog::ArrayInfo> arrays;
-  std::map<ArrayId, std::vector<std::string>> names_of_arrays;  // As in catalog::NamesOf.
+  std::map<ArrayId, std::vector<std::string>> unused;
   std::map<std::string, catalog::User> users;
-  blocks::SavedNames steps;
-  // Only these tell which steps an undeleted array holds, as their names have lapsed.
-  blocks::Receipts::Keys receipts;
+  // Formats 1 and 2 have these in place of `jobs`.
+  blocks::SavedNames old_steps;
+  blocks::Receipts::Keys old_receipts;
   struct Spread {
     static constexpr std::uint32_t kSinceFormat = 6;
     std::map<ArrayId, RangeSet> groups;  // Whose indices may have its blocks. By default, all.
     TARN_FIELDS(groups)
   } spread;
-  TARN_FIELDS(arrays, names_of_arrays, users, steps, receipts, spread)
+  struct Jobs {
+    static constexpr std::uint32_t kSinceFormat = 7;
+    std::optional<catalog::JobRecords> records;
+    TARN_FIELDS(records)
+  } jobs;
+  TARN_FIELDS(arrays, unused, users, old_steps, old_receipts, spread, jobs)
 };
 
 // A backup exists once its manifest does.
@@ -123,7 +129,13 @@ struct Manifest {
     bool is_adopted = false;     // The cluster began as a copy of another.
     TARN_FIELDS(founding, arrays, parts, is_adopted)
   } later;
-  TARN_FIELDS(cluster, taken_s, bytes, contents, indices, later)
+  // That of the backup. decode_manifest() sets it.
+  struct Format {
+    static constexpr std::uint32_t kSinceFormat = 7;
+    std::uint32_t version = 0;
+    TARN_FIELDS(version)
+  } format;
+  TARN_FIELDS(cluster, taken_s, bytes, contents, indices, later, format)
 };
 
 Payload encode_file(const Blobs& blobs);
@@ -145,7 +157,7 @@ using ArrayFilter = std::function<bool(ArrayId)>;
 Result<File> decode_file(const Buffer& bytes);
 Result<BlockIndex> decode_index(const File& file, const ArrayFilter& wanted = nullptr);
 Result<Manifest> decode_manifest(const File& file);
-Result<Contents> decode_contents(const Buffer& parts);
+Result<Contents> decode_contents(const Buffer& parts, std::uint32_t version = kFormatVersion);
 
 // It leaves out the library's own.
 std::uint64_t count_arrays(const std::vector<catalog::ArrayInfo>& arrays);

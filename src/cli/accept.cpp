@@ -2,7 +2,6 @@
 
 #include "cli/commands.hpp"
 #include "cli/store_connection.hpp"
-#include "store/client/steps.hpp"
 
 namespace tarn::cli {
 namespace {
@@ -44,9 +43,9 @@ Status resume_steps_on(StoreConnection& store, const AcceptOptions& options) {
   if (!arrays.ok()) return arrays.status();
   for (const catalog::ArrayInfo& array : *arrays) {
     if (!user.empty() && user != array.owner) continue;
-    const auto resumed = store.connection().await([&](const Done<>& done) {
-      store::resume_steps(store.client().cluster(), store::Placed::of(array, store.map()), done);
-    });
+    const auto resumed =
+        store.ask(&store::Client::change_job,
+                  catalog::ChangeJob{catalog::ChangeJob::Kind::kResume, array.name});
     if (!resumed.ok()) return fault(resumed.code(), "{}: {}", array.name, resumed.status().message);
   }
   fmt::print("Named steps may write these arrays again.\n");
@@ -89,8 +88,9 @@ Action define_accept(CLI::App& command) {
       .add_flag("--all", options->all,
                 "All of yours that are in doubt, or everybody's if you are the operator")
       ->excludes(arrays);
-  command.add_flag("--resume-steps", options->resumes_steps,
-                   "Let named steps write them again, though a lost one may then run out of order");
+  command.add_flag(
+      "--resume-steps", options->resumes_steps,
+      "Let new jobs write them too, though a job whose ledger was lost would repeat steps");
   return [options] { return accept_arrays(*options); };
 }
 

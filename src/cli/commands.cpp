@@ -45,6 +45,7 @@ constexpr std::array kCommands = {
     Command{"rm", "Remove arrays", nullptr},
     Command{"undelete", "Bring back arrays that were removed or replaced", nullptr},
     Command{"accept", "Take arrays as they are, after a loss has put them in doubt", define_accept},
+    Command{"job", "List, forget or accept jobs of named steps", define_job},
     Command{"c++", "Compile and link a program", define_compile},
 };
 

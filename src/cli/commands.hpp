@@ -30,6 +30,7 @@ Action define_cancel(CLI::App& command);
 Action define_user(CLI::App& command);
 Action define_share(CLI::App& command);
 Action define_accept(CLI::App& command);
+Action define_job(CLI::App& command);
 Action define_add(CLI::App& command);
 Action define_drain(CLI::App& command);
 Action define_recover(CLI::App& command);

@@ -88,8 +88,8 @@ Status name_unreadable(StoreConnection& store, const std::map<ArrayId, std::uint
   for (const auto& [array, count] : unreadable) arrays.insert(array);
   const auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, arrays);
   if (!names.ok() || names->empty()) return names.status();
-  for (const auto& [array, history] : *names)
-    fmt::print("{}: {} blocks are lost.\n", history.back(), unreadable.at(array));
+  for (const auto& [array, name] : *names)
+    fmt::print("{}: {} blocks are lost.\n", name, unreadable.at(array));
   return fault(Code::kCorrupt, "some blocks can't be read. Overwrite or remove their arrays");
 }
 

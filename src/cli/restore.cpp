@@ -84,6 +84,16 @@ Action define_restore(CLI::App& command) {
       ->needs(backups);
   auto* shares = command.add_flag("--with-shares", selection.with_shares,
                                   "Bring the shares back too, if it adopts or no user has a key");
+  command.add_option("--job", selection.jobs, "Take this job back too [default names: its arrays]")
+      ->type_name("JOB")
+      ->allow_extra_args(false)
+      ->excludes("--as")
+      ->needs(backups);
+  command.add_option("--job-prefix", selection.job_prefixes, "The same for all jobs that start so")
+      ->type_name("PREFIX")
+      ->allow_extra_args(false)
+      ->excludes("--as")
+      ->needs(backups);
   auto* adopt =
       command
           .add_flag(

@@ -7,7 +7,6 @@
 #include "files/backup_note.hpp"
 #include "files/contents.hpp"
 #include "files/drafts.hpp"
-#include "files/labels/steps_note.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
 #include "files/nodes/exporting.hpp"
@@ -145,13 +144,6 @@ files::Contents contents_for(const std::vector<dynamic::Array>& arrays,
   return contents;
 }
 
-std::vector<std::string> notes_of_steps(library::Instant& instant) {
-  std::vector<std::string> notes;
-  for (const detail::AnyArray& array : instant.handles())
-    notes.push_back(labels::steps_note(instant.receipts_of(array.slot)));
-  return notes;
-}
-
 // False if the nodes were given up, and nothing was written.
 bool write_arrays(const files::Listing& list, const fs::path& file, const ExportOptions& options,
                   files::Nodes& nodes) {
@@ -178,9 +170,6 @@ bool write_arrays(const files::Listing& list, const fs::path& file, const Export
   }
   files::Contents contents = contents_for(arrays, std::move(fields), options);
   contents.compression = compression;
-  const std::vector<std::string> steps = notes_of_steps(*instant);
-  for (std::size_t k = 0; k < steps.size(); ++k)
-    labels::add_steps_note(contents.variables[k].attributes, steps[k]);
   Index total = 0;
   for (const dynamic::Array& array : arrays) {
     const Index count = dynamic::count_of(array.extents());
@@ -200,9 +189,6 @@ bool write_arrays(const files::Listing& list, const fs::path& file, const Export
   if ((is_for_nodes || instant->may_move()) &&
       !std::ranges::equal(records, look_up(names), are_same))
     throw Conflict("an array was extended or edited");
-  if (is_for_nodes) instant.emplace(records);  // The nodes had a later one.
-  if ((is_for_nodes || instant->may_move()) && notes_of_steps(*instant) != steps)
-    throw Conflict("a named step has written an array");
   instant.reset();
   writer->close();
   files::make_restorable(draft.path(), contents, *writer);

@@ -6,7 +6,6 @@
 #include "files/labels/growing.hpp"
 #include "files/labels/new_array.hpp"
 #include "files/labels/stacking.hpp"
-#include "files/labels/steps_note.hpp"
 #include "files/labels/stored.hpp"
 #include "files/layout_note.hpp"
 #include "files/nodes/importing.hpp"
@@ -78,7 +77,6 @@ Imported add_to(labels::NewArrays& arrays, const files::Series& series, const st
   labels::Field field = series.field();
   if (growing) files::prepare_to_grow(field);
   const labels::Variable main = labels::stacked(field.variable);
-  arrays.set_lineage(name, {.from_files = labels::receipts_in_note(series.steps())});
   const labels::Opened made =
       arrays.add(name, field, [&](const std::string& hidden, const Attributes& stored) {
         copy_in(series, field,

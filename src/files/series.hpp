@@ -38,12 +38,6 @@ class Series {
   const std::vector<std::string>& warnings() const { return warnings_.texts(); }
   const Shape& chunk() const { return sources_.front().chunk(); }
   const std::string& layout() const { return sources_.front().layout(); }
-  // What exports have recorded of their arrays' named steps.
-  std::string steps() const {
-    std::string all;
-    for (const Source& source : sources_) all += source.steps();
-    return all;
-  }
 
   // The values in the type of the target's variable, and in its units if they are times. Any thread
   // may call this.

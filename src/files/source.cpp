@@ -7,7 +7,6 @@
 #include "files/drafts.hpp"
 #include "files/gaps.hpp"
 #include "files/given_times.hpp"
-#include "files/labels/steps_note.hpp"
 #include "files/layout_note.hpp"
 #include "files/tiles.hpp"
 #include "files/time_scales.hpp"
@@ -66,8 +65,7 @@ Source::Source(const Path& path, Stored stored, const Readings& readings)
       readings_(readings),
       stored_(std::move(stored)),
       decoder_(stored_, readings),
-      layout_(labels::text_of(stored_.attributes, kLayoutKey)),
-      steps_(labels::steps_noted_in(stored_.attributes)) {}
+      layout_(labels::text_of(stored_.attributes, kLayoutKey)) {}
 
 void Source::read_from(wire::Reader& reader) {
   auto all = fields();

@@ -29,7 +29,6 @@ class Source {
   const Shape& chunk() const { return chunk_; }
   // What an export recorded of its array's layout, or nothing.
   const std::string& layout() const { return layout_; }
-  const std::string& steps() const { return steps_; }  // Likewise.
   const Decoder& decoder() const { return decoder_; }
   // Of all the files that it and its labels are read from.
   const Stamps& stamps() const { return stamps_; }
@@ -40,7 +39,7 @@ class Source {
   void check_whole() const;
 
   TARN_FIELDS(path_, readings_.fill, readings_.limits, readings_.is_blanked, stored_, extents_,
-              chunk_, layout_, steps_, stamps_)
+              chunk_, layout_, stamps_)
   void read_from(wire::Reader& reader);
 
  private:
@@ -53,7 +52,6 @@ class Source {
   Shape chunk_ = stored_.chunk;
   Decoder decoder_;
   std::string layout_;
-  std::string steps_;
   Stamps stamps_;
 };
 

@@ -43,7 +43,10 @@ TEST_F(BackupJob, AnInstantHasTheNamesOfJustTheStepsThatItHolds) {
         std::vector<blocks::BlockWanted>(1));
     ASSERT_EQ(read.status().message, "");
     ASSERT_FALSE(read->front().patch.values.empty());
-    ASSERT_EQ(read->front().patch.values.back(), instant->contents.steps.size()) << round;
+    std::size_t steps = 0;
+    const auto records = instant->contents.jobs.records.value_or(catalog::JobRecords{});
+    for (const auto& [key, ledger] : records.jobs) steps += ledger.steps.size();
+    ASSERT_EQ(read->front().patch.values.back(), steps) << round;
   }
 }
 

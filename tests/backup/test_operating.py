@@ -290,7 +290,7 @@ def test_no_step_is_saved_twice_in_undeleted_arrays(up: Up, tmp_path: Path, when
                 cluster.tarn("undelete", name)
 
     def check_refused(cluster: Cluster) -> None:
-        assert "removed and undeleted" in bank(cluster, "resume", -signal.SIGABRT)
+        assert "another array is now" in bank(cluster, "resume", -signal.SIGABRT)
         cluster.python("assert tarn.open('counts')[0] == 10")
 
     old, new = up(3), up(4)

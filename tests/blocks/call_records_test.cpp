@@ -160,10 +160,7 @@ TEST_F(Calls, AStateOfFormatThreeIsRead) {
                                    saved.slice(saved.size() - later, later)}));
 }
 
-TEST_F(Calls, AReceiptLastsUntilItsWritesGoBackOrItsArrayIsDropped) {
-  const auto has_writes = [&](const std::string& name) {
-    return state.has_writes({kHome, name, {kArray}}, false);
-  };
+TEST_F(Calls, OldLogsAreReplayedWithTheirReceipts) {
   const auto prepare = [](std::uint64_t sequence, const std::string& name) {
     Prepare request{kHome, part(call(sequence), replacing(0, {call(sequence)}))};
     request.part.receipt.name = name;
@@ -171,23 +168,13 @@ TEST_F(Calls, AReceiptLastsUntilItsWritesGoBackOrItsArrayIsDropped) {
   };
   succeed(prepare(1, "a"));
   restart();
-  EXPECT_EQ(has_writes("a").code(), Code::kBusy);
   succeed(Resolve{kHome, call(1), true});
-  const LogIndex after_a = state.applied();
   succeed(prepare(2, "b"));
   succeed(Resolve{kHome, call(2), false});
-  EXPECT_FALSE(*has_writes("b"));
   succeed(prepare(3, "b"));
   succeed(Resolve{kHome, call(3), true});
   restart();
-  EXPECT_TRUE(*has_writes("b"));
   EXPECT_EQ(code_of(prepare(4, "b")), Code::kExists);
-
-  succeed(Fold{kArray, 0, BlobId{call(3)}, 0, {call(5)}, 0, {true, after_a}});
-  EXPECT_TRUE(*has_writes("a"));
-  EXPECT_FALSE(*has_writes("b"));
-  succeed(DropArray{kHome, kArray});
-  EXPECT_TRUE(*has_writes("b"));
 }
 
 TEST_F(Calls, ADenialRulesOutJustTheTriesThatHaveBegun) {

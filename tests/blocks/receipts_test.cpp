@@ -18,10 +18,9 @@ TEST(Receipts, TellApartNamesThatHaveOneChecksum) {
   const ReceiptKey other = operators_key("nabhkmgmplpljgog");
   ASSERT_EQ(saved.checksum, other.checksum);
   Receipts receipts;
-  receipts.add(kHolder, saved, 1);
-  EXPECT_EQ(receipts.find(kHolder, saved), true);
-  EXPECT_EQ(receipts.find(kHolder, other), std::nullopt);
-  EXPECT_FALSE(receipts.contains(other));
+  receipts.add(kHolder, saved);
+  EXPECT_TRUE(receipts.has(kHolder, saved));
+  EXPECT_FALSE(receipts.has(kHolder, other));
 }
 
 TEST(Receipts, OfFormat5AreFoundByTheirChecksums) {
@@ -32,10 +31,9 @@ TEST(Receipts, OfFormat5AreFoundByTheirChecksums) {
   reader.get(stored);
   ASSERT_TRUE(reader.ok());
   Receipts receipts;
-  receipts.add(kHolder, stored, 1);
-  EXPECT_EQ(receipts.find(kHolder, key), true);
-  EXPECT_TRUE(receipts.contains(key));
-  EXPECT_FALSE(receipts.contains(operators_key("day 2")));
+  receipts.add(kHolder, stored);
+  EXPECT_TRUE(receipts.has(kHolder, key));
+  EXPECT_FALSE(receipts.has(kHolder, operators_key("day 2")));
 }
 
 }  // namespace

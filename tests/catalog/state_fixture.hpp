@@ -13,7 +13,7 @@ inline constexpr std::uint32_t kStart = 1000 * kHour;
 
 class CatalogState : public testing::Test {
  protected:
-  CatalogState() { state.apply(entry::Found{*first_map(members_of({3}))}); }
+  CatalogState() { state.apply(entry::Found{*first_map(members_of({3})), {.has_ledgers = true}}); }
 
   static CallId call(std::uint64_t sequence) { return {7, sequence, kStart, kCatalogGroup}; }
 

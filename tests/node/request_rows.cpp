@@ -84,12 +84,6 @@ void add_rows_for_groups(const auto& add) {
       [](Sender& s, const Subject& a) { return locks(s, a, blocks::kBriefLock); });
   add(blocks::ExpectWriter::kMethod, Takes::kRightToWrite,
       [](Sender& s, const Subject& a) { return s.ask(blocks::ExpectWriter{.array = a.id}).ok(); });
-  add(blocks::ReadReceipts::kMethod, Takes::kReading,
-      [](Sender& s, const Subject& a) { return s.ask(blocks::ReadReceipts{.array = a.id}).ok(); });
-  add(blocks::AddReceipts::kMethod, Takes::kRightToWrite,
-      [](Sender& s, const Subject& a) { return s.ask(blocks::AddReceipts{.array = a.id}).ok(); });
-  add(blocks::ResumeSteps::kMethod, Takes::kRightToWrite,
-      [](Sender& s, const Subject& a) { return s.ask(blocks::ResumeSteps{.array = a.id}).ok(); });
   add(blocks::BeginClones::kMethod, Takes::kMoreThanAnyUserHas, [](Sender& s, const Subject& a) {
     return s
         .ask(blocks::BeginClones{.since = present_index(s), .clones = {{own_array(s).id, {a.id}}}})
@@ -105,9 +99,10 @@ void add_rows_for_groups(const auto& add) {
   });
 }
 
-// Create and EndCopy name no array that exists. requests_test.cpp has the operator's two edits.
+// Create and EndCopy name no array that exists, and SaveStep changes only its user's own job.
+// requests_test.cpp has the operator's two edits.
 void add_rows_for_catalog(const auto& add) {
-  static_assert(std::variant_size_v<catalog::Edit> == 14, "a new edit needs a row");
+  static_assert(std::variant_size_v<catalog::Edit> == 16, "a new edit needs a row");
   add(catalog::Open::kMethod, Takes::kReading,
       [](Sender& s, const Subject& a) { return s.ask(catalog::Open{a.name}).ok(); });
   add(catalog::List::kMethod, Takes::kListing, [](Sender& s, const Subject& a) {
@@ -143,6 +138,9 @@ void add_rows_for_catalog(const auto& add) {
   });
   add(catalog::Change::kMethod, Takes::kOwning, [](Sender& s, const Subject& a) {
     return s.edits(catalog::Accept{a.name, a.id});
+  });
+  add(catalog::Change::kMethod, Takes::kOwning, [](Sender& s, const Subject& a) {
+    return s.edits(catalog::ChangeJob{catalog::ChangeJob::Kind::kResume, a.name});
   });
   add(catalog::Change::kMethod, Takes::kCopying, [](Sender& s, const Subject& a) {
     return s.edits(

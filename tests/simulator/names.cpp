@@ -57,11 +57,10 @@ Routine<> Caller::settle_name(std::uint64_t name) {
 
 Routine<> Caller::ask_about_name(std::uint64_t name) {
   const auto entry = begin("question about a name");
-  const auto applied = co_await until<blocks::NameRecord>(
-      [&](auto done) { client_.use_of_name(text_of_name(name), done); });
+  const auto applied = co_await until<catalog::AskStep::Reply>(
+      [&](auto done) { client_.ask_step(text_of_name(name), done); });
   if (applied.ok()) {
-    const auto access =
-        applied->use != blocks::NameUse::kFree ? history::read : history::read_other;
+    const auto access = applied->is_saved ? history::read : history::read_other;
     ledger_[entry].accesses.push_back(access(call_name_cell(name), kNameApplied));
   }
   ledger_.end(entry, applied.status());

@@ -193,20 +193,19 @@ TEST_F(Clones, ADeletedArrayGetsAllOfACommitThatWasBeingResolved) {
 TEST_F(Clones, ANamedStepIsNotSavedAgainInAnUndeletedArray) {
   const auto commit = [&] {
     Commit step = patching(ann.client.begin(kOne, "step"), id_of("a"), {kOne, kOther}, 9);
-    step.naming.wrote = {{id_of("a"), "a"}};
+    step.step.arrays = {{id_of("a"), "a"}};
     return run(ann, &Client::commit, step);
   };
   ASSERT_THAT(commit(), IsOk());
   remove("a");
-  ASSERT_EQ(run(ann, &Client::use_of_name, "step")->use, blocks::NameUse::kLapsed);
   ASSERT_EQ(undelete(ann, "a"), Code::kOk);
   EXPECT_EQ(commit().code(), Code::kInvalid);
 }
 
-TEST_F(Clones, ACopyRefusesJustTheNamedStepsThatItHolds) {
+TEST_F(Clones, AJobRefusesACopyUntilItIsAccepted) {
   const auto commit = [&](const std::string& name) {
-    Commit step = patching(ann.client.begin(kOne, name), id_of("a"), {kOne, kOther}, 9);
-    step.naming.wrote = {{id_of("a"), "a"}};
+    Commit step = patching(ann.client.begin(kOne, "job/" + name), id_of("a"), {kOne, kOther}, 9);
+    step.step.arrays = {{id_of("a"), "a"}};
     return run(ann, &Client::commit, step);
   };
   ASSERT_THAT(commit("before"), IsOk());
@@ -215,7 +214,13 @@ TEST_F(Clones, ACopyRefusesJustTheNamedStepsThatItHolds) {
   remove("a");
   ASSERT_EQ(copy(ann, "a@t", "a"), Code::kOk);
   EXPECT_EQ(commit("before").code(), Code::kInvalid);
-  EXPECT_THAT(commit("after"), IsOk());
+  EXPECT_EQ(commit("after").code(), Code::kInvalid);
+  EXPECT_EQ(commit("new").code(), Code::kInvalid);
+  ASSERT_THAT(
+      run(ann, &Client::change_job, catalog::ChangeJob{catalog::ChangeJob::Kind::kAccept, "job"}),
+      IsOk());
+  EXPECT_EQ(commit("after").code(), Code::kExists);
+  EXPECT_THAT(commit("new"), IsOk());
 }
 
 class SharedCoordinates : public Clones {

@@ -15,7 +15,8 @@ class Extensions : public StoreTest {
   }
 
   // Gives what the step would then commit.
-  Result<Commit> claim(const Caller& caller, const std::string& step, blocks::Bits value) {
+  Result<Commit> claim(const Caller& caller, const std::string& label, blocks::Bits value) {
+    const std::string step = extension(label);
     Commit commit = patching(caller.client.begin({}, step), array, {GroupId{0}, kNew}, value);
     const catalog::Amend amend{array, 1, 2, {}, {}, catalog::Decider{step, commit.transaction.id}};
     const Result<Nothing> claimed = run(caller, &Client::amend, amend);

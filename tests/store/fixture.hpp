@@ -84,6 +84,11 @@ class StoreTest : public testing::Test {
   Result<blocks::Bits> get(const Caller& caller, ArrayId array, GroupId group);
   Result<blocks::Bits> add(const Caller& caller, ArrayId array, GroupId group, blocks::Bits amount);
   // A commit that patches the element in each group.
+  // A name that a group records.
+  static std::string extension(const std::string& label) {
+    return fmt::format("extension {:024x}", std::hash<std::string>()(label));
+  }
+
   static Commit patching(Transaction transaction, ArrayId array, const std::vector<GroupId>& groups,
                          blocks::Bits value);
   // Commits a blob that is `value` throughout.

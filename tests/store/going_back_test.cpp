@@ -437,34 +437,19 @@ TEST_F(StoreTest, ANamedCommitThatALossHasPartedIsNeitherSkippedNorRepeated) {
     while (!test(GroupId{number})) ++number;
     return GroupId{number};
   };
-  const auto name_in = [&](GroupId group, std::string name) {
-    while (home_of(first, name) != group) name += '+';
-    return name;
-  };
   const GroupId lost = first_that(goes_back);
   const GroupId kept = first_that(stays);
   const auto save = [&](const std::string& name, const std::vector<GroupId>& groups) {
     Commit commit = patching(caller.client.begin({}, name), array, groups, 7);
-    commit.naming.wrote = {{array, "a"}};
+    commit.step.arrays = {{array, "a"}};
     return run(caller, &Client::commit, std::move(commit)).code();
   };
-  const auto has_lost_writes = [&](const std::string& name) {
-    return run(caller, &Client::use_of_name, name)->has_lost_writes;
-  };
-  const std::string early = name_in(kept, "early");
-  const std::string apart = name_in(kept, "apart");
-  const std::string unwritten = name_in(kept, "loses its writes");
-  const std::string unrecorded = name_in(lost, "loses its record");
-  const std::string undone = name_in(lost, "loses both");
-  ASSERT_EQ(save(early, {lost, kept}), Code::kOk);
+  ASSERT_EQ(save("job/early", {lost, kept}), Code::kOk);
   world.run_for(2s);
   crash(NodeId{2});
-  ASSERT_EQ(save(apart, {kept}), Code::kOk);
-  ASSERT_EQ(save(unwritten, {lost, kept}), Code::kOk);
-  EXPECT_FALSE(has_lost_writes(unwritten));
-  ASSERT_EQ(save(unrecorded, {lost, kept}), Code::kOk);
-  EXPECT_EQ(save(unrecorded, {lost, kept}), Code::kExists);
-  ASSERT_EQ(save(undone, {lost}), Code::kOk);
+  ASSERT_EQ(save("job/parted", {lost, kept}), Code::kOk);
+  EXPECT_EQ(save("job/parted", {lost, kept}), Code::kExists);
+  ASSERT_EQ(save("lost", {lost}), Code::kOk);
   world.run_for(2s);
 
   for (const NodeId node : {NodeId{0}, NodeId{1}}) {
@@ -478,23 +463,15 @@ TEST_F(StoreTest, ANamedCommitThatALossHasPartedIsNeitherSkippedNorRepeated) {
       net::call(caller.process, {node}, server::ForceRecovery{true}, {}, [](const auto&) {});
   }
   world.run_for(10s);
-  EXPECT_FALSE(has_lost_writes(early));
-  EXPECT_FALSE(has_lost_writes(apart));
-  EXPECT_TRUE(has_lost_writes(unwritten));
-  EXPECT_THAT(run(caller, &Client::settle, early), Gives(true));
-  EXPECT_THAT(run(caller, &Client::settle, apart), Gives(true));
-  EXPECT_EQ(run(caller, &Client::settle, unwritten).code(), Code::kInvalid);
-  EXPECT_EQ(run(caller, &Client::settle, unrecorded).code(), Code::kInvalid);
-  EXPECT_THAT(run(caller, &Client::settle, name_in(lost, "never tried")), Gives(false));
-  EXPECT_EQ(save(undone, {lost}), Code::kDenied);
   accept_arrays();
-  EXPECT_EQ(save(unrecorded, {lost, kept}), Code::kInvalid);
-  EXPECT_EQ(save(undone, {lost}), Code::kOk);
-
-  // A written group that doesn't serve may be one that has lost its part.
-  for (const NodeId node : {NodeId{0}, NodeId{1}}) crash(node);
-  EXPECT_EQ(run(caller, &Client::settle, unwritten).code(), Code::kNoMajority);
-  EXPECT_THAT(run(caller, &Client::settle, apart), Gives(true));
+  for (const std::string name : {"job/early", "job/parted", "lost", "job/new", "new"})
+    EXPECT_EQ(save(name, {lost, kept}), Code::kInvalid) << name;
+  for (const std::string name : {"job/early", "job/parted", "lost"})
+    EXPECT_EQ(run(caller, &Client::settle, name).code(), Code::kInvalid) << name;
+  const catalog::ChangeJob resume{catalog::ChangeJob::Kind::kResume, "a"};
+  ASSERT_THAT(run(caller, &Client::change_job, resume), IsOk());
+  EXPECT_THAT(run(caller, &Client::settle, "never tried"), Gives(false));
+  EXPECT_EQ(save("new", {lost, kept}), Code::kOk);
 }
 
 using Images = std::map<NodeId, sim::Disk::Image>;
@@ -715,11 +692,12 @@ TEST_F(Restores, SettleRulesOutATryThatBeganInTheLostHistory) {
       for (std::uint32_t group = 0; group < first.groups.size(); ++group)
         ASSERT_THAT(add(caller, array, GroupId{group}, 1), IsOk());
     }
-    const LogIndex begun = run(caller, &Client::use_of_name, name)->as_of;
+    ASSERT_THAT(run(caller, &Client::settle, name), Gives(false));
+    const std::uint64_t begun = run(caller, &Client::ask_step, name)->begun;
     restart_on(monday);
     ASSERT_THAT(run(caller, &Client::settle, name), Gives(false));
     Commit commit = patching(caller.client.begin({}, name), array, {kGroup}, 7);
-    commit.naming.attempt.begun = begun;
+    commit.step.begun = begun;
     EXPECT_EQ(run(caller, &Client::commit, std::move(commit)).code(), Code::kRuledOut);
   }
 }
@@ -737,7 +715,8 @@ class RestoredLengths : public Restores {
     monday = restart_on({});
   }
 
-  Commit claim(const std::string& step, Index length) {
+  Commit claim(const std::string& label, Index length) {
+    const std::string step = extension(label);
     Commit commit = patching(caller->client.begin({}, step), array, {kAdded}, 7);
     commit.extends = array;
     const catalog::Decider decider{step, commit.transaction.id};

@@ -85,9 +85,9 @@ class Release : public StoreTest {
     expect_array(caller, "zeros", 100, [](Index) { return 0; });
     EXPECT_EQ(run(caller, &Client::open, "field")->attributes.at("units"), "K");
     EXPECT_EQ(run(caller, &Client::list, "")->size(), 5);
-    EXPECT_EQ(run(caller, &Client::use_of_name, "first")->use, blocks::NameUse::kApplied);
-    EXPECT_EQ(run(caller, &Client::use_of_name, "second")->use, blocks::NameUse::kApplied);
-    EXPECT_EQ(run(caller, &Client::use_of_name, "third")->use, blocks::NameUse::kFree);
+    EXPECT_TRUE(run(caller, &Client::ask_step, "first")->is_saved);
+    EXPECT_TRUE(run(caller, &Client::ask_step, "second")->is_saved);
+    EXPECT_FALSE(run(caller, &Client::ask_step, "third")->is_saved);
   }
 };
 

@@ -88,8 +88,9 @@ TEST_F(Replacing, HoldsNoWriterUpForLongThoughItsLeaseIsRenewed) {
 }
 
 TEST_F(Replacing, SeesAnExtensionThatTheCatalogHasNotHeardTheEndOf) {
-  const Commit day = patching(writer.client.begin({}, "day"), old, {GroupId{2}}, 7);
-  const catalog::Amend claim{old, 1, 2, {}, {}, catalog::Decider{"day", day.transaction.id}};
+  const Commit day = patching(writer.client.begin({}, extension("day")), old, {GroupId{2}}, 7);
+  const catalog::Amend claim{old, 1,  2,
+                             {},  {}, catalog::Decider{extension("day"), day.transaction.id}};
   ASSERT_THAT(run(writer, &Client::amend, claim), IsOk());
   world.run_for(2s);  // The catalog now asks only rarely.
   ASSERT_THAT(run(writer, &Client::commit, day), IsOk());

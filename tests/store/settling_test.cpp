@@ -76,9 +76,7 @@ TEST_F(Settling, FailsForAnEditThatNamedLostValues) {
   ASSERT_THAT(run(caller, &Client::rename, "a", pending), IsOk());
   ASSERT_THAT(add(caller, array, lost, 7), IsOk());
   caller.tap.lose_replies = {catalog::Change::kMethod};
-  const auto publish = [&](auto done) {
-    caller.client.publish_as("", {}, {{{pending, "b"}}}, {}, done);
-  };
+  const auto publish = [&](auto done) { caller.client.publish({{{pending, "b"}}}, {}, done); };
   const std::string call = call_in(world.await(publish).status());
   caller.tap.lose_replies = {};
   ASSERT_THAT(run(caller, &Client::settle, call), Gives(true));

@@ -165,7 +165,7 @@ TEST_F(Splitting, AppliesAWriteOnceWhoseRepliesWereLostAcrossIt) {
 TEST_F(Splitting, RemembersNamesAndRefusesACommitFromBefore) {
   const auto named = [&](const std::string& name) {
     Commit commit = patching(user->client.begin({}, name), array, {GroupId{0}}, 3);
-    commit.naming.wrote[array] = "a";
+    commit.step.arrays[array] = "a";
     return commit;
   };
   ASSERT_THAT(run(*user, &Client::commit, named("first")), IsOk());
@@ -173,7 +173,7 @@ TEST_F(Splitting, RemembersNamesAndRefusesACommitFromBefore) {
   EXPECT_EQ(run(*user, &Client::commit, named("second")).code(), Code::kSplit);
   EXPECT_THAT(run(*user, &Client::settle, "first"), Gives(true));
   EXPECT_THAT(run(*user, &Client::settle, "second"), Gives(false));
-  EXPECT_FALSE(run(*user, &Client::use_of_name, "first")->has_lost_writes);
+  EXPECT_TRUE(run(*user, &Client::ask_step, "first")->is_saved);
   EXPECT_THAT(raise(*user, 0, 0), Gives(3));
 }
 

@@ -298,19 +298,18 @@ TEST_F(Transactions, OwnBlindPatchesAreNoChangeButWhatTheyCoverIs) {
 }
 
 TEST_F(Transactions, ANameIsAppliedOnceAndCanBeRuledOut) {
-  EXPECT_EQ(run(ann, &Client::use_of_name, "cycle 1")->use, blocks::NameUse::kFree);
+  EXPECT_FALSE(run(ann, &Client::ask_step, "cycle 1")->is_saved);
   EXPECT_THAT(run(ann, &Client::commit, setting_both(1, "cycle 1")), IsOk());
-  EXPECT_EQ(run(ann, &Client::use_of_name, "cycle 1")->use, blocks::NameUse::kApplied);
+  EXPECT_TRUE(run(ann, &Client::ask_step, "cycle 1")->is_saved);
   EXPECT_EQ(run(ann, &Client::commit, setting_both(2, "cycle 1")).code(), Code::kExists);
   EXPECT_THAT(run(ann, &Client::settle, "cycle 2"), Gives(false));
   EXPECT_EQ(run(ann, &Client::commit, setting_both(3, "cycle 2")).code(), Code::kRuledOut);
   EXPECT_THAT(get(bob, array, kRight), Gives(1));
 }
 
-TEST_F(Transactions, AnUnknownOutcomeUnderAReusedNameCarriesItsOwnId) {
-  ann.tap.lose_requests = {blocks::Decide::kMethod};
+TEST_F(Transactions, ANamedStepsUnknownOutcomeCarriesItsOwnId) {
+  ann.tap.lose_requests = {catalog::Change::kMethod};
   Commit commit = setting_both(8, "cycle 1");
-  commit.naming.is_reused = true;
   const Status lost = run(ann, &Client::commit, std::move(commit)).status();
   ASSERT_EQ(lost.code, Code::kOutcomeUnknown);
   EXPECT_NE(call_in(lost), "cycle 1");
@@ -322,6 +321,17 @@ TEST_F(Transactions, ACommitStandsThoughItsCallerNeverResolvesIt) {
   ASSERT_THAT(run(ann, &Client::commit, setting_both(7)), IsOk());
   ann.process.crash();
   EXPECT_THAT(get(bob, array, kRight), Gives(7));
+}
+
+TEST_F(Transactions, ANamedStepIsWholeOrAbsentThoughItsCallerDies) {
+  ann.tap.lose_requests = {blocks::Resolve::kMethod};
+  ASSERT_THAT(run(ann, &Client::commit, setting_both(7, "job/1")), IsOk());
+  world.run_for(40s);
+  ann.tap.lose_requests.insert(catalog::Change::kMethod);
+  EXPECT_EQ(run(ann, &Client::commit, setting_both(8, "job/2")).code(), Code::kOutcomeUnknown);
+  ann.process.crash();
+  for (const GroupId group : {kLeft, kRight}) EXPECT_THAT(get(bob, array, group), Gives(7));
+  EXPECT_FALSE(run(connect("ann"), &Client::ask_step, "job/2")->is_saved);
 }
 
 TEST_F(Transactions, ALostDecisionIsAnUnknownOutcome) {

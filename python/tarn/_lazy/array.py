@@ -17,7 +17,6 @@ from tarn._lazy import times, views
 from tarn._lazy.aliases import Aliased, Step
 from tarn._lent_copies import check_lent_copies, lend
 from tarn._native import Expression
-from tarn._lineage import add_lineages, lineages_of
 from tarn._origins import natives, origins_of, owner_of
 from tarn._selection import BY_ARRAYS, Selection
 from tarn._sources import unmasked
@@ -310,9 +309,6 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     def with_origins(self, origins: list[_native.Origin]) -> "LazyArray":
         return self._view(lambda expression: expression.with_origins(origins))
 
-    def with_lineage(self, lineage: _native.Lineage) -> "LazyArray":
-        return self._view(lambda expression: expression.with_lineages([lineage]))
-
     def _selected(self, key: object) -> "LazyArray":
         selection = Selection(key, self.shape)
         view = self.viewed(*views.indexed(self.shape, selection))
@@ -412,11 +408,7 @@ def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:
         at_one_instant(lambda: _native.read(wanted))
     else:
         _native.read(wanted)
-    results = [_as_type(out, array.dtype) for array, out in zip(arrays, results)]
-    for array, out in zip(arrays, results):
-        if out.ndim:
-            add_lineages(out, [array.expression.lineage_now()])
-    return results
+    return [_as_type(out, array.dtype) for array, out in zip(arrays, results)]
 
 
 def _as_type(values: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -501,7 +493,6 @@ def lazy(value: Any) -> LazyArray:
     doubles = np.ascontiguousarray(distinct, np.float64)
     values = Expression.of_values(stored, distinct.shape, doubles)
     values = values.with_origins(natives(origins_of([owner_of(given)])))
-    values = values.with_lineages(lineages_of([given]))
     array = broadcast_to(LazyArray(values, given.dtype), given.shape)
     return array.laid_out([stride // given.itemsize for stride in given.strides])
 

@@ -5,14 +5,11 @@
 
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
-#include "caller/library/jobs.hpp"
 #include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
-#include "caller/library/step_names.hpp"
 #include "caller/library/steps.hpp"
 #include "caller/library/variable_watch.hpp"
 #include "store/catalog/hidden_names.hpp"
-#include "store/client/call_text.hpp"
 #include "tarn/array.hpp"
 #include "tarn/error.hpp"
 
@@ -125,9 +122,6 @@ void rename(const std::string& from, const std::string& to) {
   library::finish_saves();
   const std::string what = fmt::format(R"(renaming "{}" to "{}")", from, to);
   library::check_new_name(what, to);
-  if (library::is_in_job() && !catalog::is_pending(to)) {
-    if (const auto array = library::find_record(from)) library::leave_trace(*array, to);
-  }
   checked(what, program.connection->ask([&](store::Client& store, auto done) {
     store.rename(from, to, std::move(done));
   }));
@@ -174,18 +168,12 @@ bool settle(const CallName& id) {
   // The answer may be what the program needs in order to deal with their failure.
   library::await_saves();
   const std::string what = fmt::format("settling {}", id);
-  const auto was_applied = [&](const std::string& call) {
-    return checked(what, program.connection->ask<bool>([&](store::Client& store, auto done) {
-      store.settle(call, std::move(done));
-    }));
-  };
-  if (was_applied(id)) return true;
-  library::expect_no_changes_left(id);
-  if (store::parse_call(id)) return false;
-  const std::string pythons = library::recorded_name(id, library::Language::kPython);
-  return store::check_call_name(pythons).ok() &&
-         (was_applied(pythons) ||
-          library::NamedTry(program, id, library::Language::kPython).has_bare_mark());
+  const bool was_applied =
+      checked(what, program.connection->ask<bool>([&](store::Client& store, auto done) {
+        store.settle(id, std::move(done));
+      }));
+  if (!was_applied) library::expect_no_changes_left(id);
+  return was_applied;
 }
 
 }  // namespace tarn

@@ -65,7 +65,7 @@ void save_with(loops::Program& program, Change& change, const std::function<void
   const CallName name = hidden_name(blocks::kExtensionsPrefix);
   std::exception_ptr refusal;
   const auto claim = [&](store::Commit& commit) -> Status {
-    commit.naming.wrote.emplace(record.id, record.name);  // So the name's record lasts as it does.
+    commit.step.arrays = {{record.id, record.name}};  // So the name's record lasts as it does.
     commit.extends = record.id;
     amend.decider = {name, commit.transaction.id};
     amend.inputs = {};

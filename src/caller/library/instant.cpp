@@ -1,7 +1,6 @@
 #include "caller/library/instant.hpp"
 
 #include "caller/library/arrays.hpp"
-#include "caller/library/lineage.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 
@@ -60,17 +59,6 @@ void Instant::get(detail::Slot slot, const Box<kMaxRank>& box, std::span<std::by
   const loops::KnownArray& array = *own_->arrays.at(slot);
   check(fmt::format("reading from \"{}\"", array.spec.name),
         loops::OpenStep(own_->chain, *own_->step).get(array, box, values));
-}
-
-store::ReceiptKeys Instant::receipts_of(detail::Slot slot) {
-  const auto array = own_ ? own_->arrays.at(slot) : array_in(program(kWhat), slot);
-  blocks::BlockSets all;
-  all[array->spec.id].add(0, array->layout.block_count());
-  const Ancestor then(array,
-                      own_ ? std::make_shared<store::Unchanged>(own_->chain.claim(all)) : nullptr);
-  store::ReceiptKeys keys = checked(kWhat, then.receipts());
-  std::erase_if(keys, std::not_fn(goes_with_values));
-  return keys;
 }
 
 }  // namespace tarn::library

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "caller/library/records.hpp"
-#include "store/client/steps.hpp"
 
 namespace tarn::library {
 
@@ -26,8 +25,6 @@ class Instant {
   bool may_move() const { return !own_; }
   // The box lies within the array, and `values` has its size.
   void get(detail::Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values);
-  // What shows which named steps an array's values hold. If it may move, they are the present ones.
-  store::ReceiptKeys receipts_of(detail::Slot slot);
 
  private:
   struct Own;

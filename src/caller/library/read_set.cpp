@@ -83,7 +83,6 @@ void Sources::add(const Sources& more) {
   arrays.insert(more.arrays.begin(), more.arrays.end());
   earlier.insert(more.earlier.begin(), more.earlier.end());
   origins.insert(more.origins.begin(), more.origins.end());
-  lineage.add(more.lineage);
 }
 
 // Of all the arrays that the program had open when it was taken.
@@ -235,16 +234,6 @@ ReadSet::Get ReadSet::note_boxes(const All& sets, const Sources::Handle& array) 
     if (!is_only_snapshot) noted.begin_read();
   }
   return std::bind_front(&Snapshot::get, snapshot, array.slot);
-}
-
-void ReadSet::note_exposed(const Lineage& lineage) {
-  const std::lock_guard lock(mutex_);
-  exposed_.add(lineage);
-}
-
-Lineage ReadSet::exposed() const {
-  const std::lock_guard lock(mutex_);
-  return exposed_;
 }
 
 void ReadSet::note_name(const std::string& name, const std::optional<Record>& record) {

@@ -8,7 +8,6 @@
 #include <set>
 #include <span>
 
-#include "caller/library/lineage.hpp"
 #include "caller/library/origins.hpp"
 
 namespace tarn::loops {
@@ -27,7 +26,6 @@ struct Sources {
   std::set<Handle> arrays;  // That are read to compute them.
   std::set<Reads> earlier;  // That were made to build their formula.
   Origins origins;          // Of the values in their formula that the program holds.
-  Lineage lineage;          // The same, for named steps.
 
   void add(const Sources& more);
 };
@@ -47,9 +45,6 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
   // The same, for boxes of one array. If the first set has one snapshot for all such reads, this
   // gives the function that they must use.
   static Get note_boxes(const All& sets, const Sources::Handle& array);
-  // The program's own code sees these values.
-  void note_exposed(const Lineage& lineage);
-  Lineage exposed() const;
   // These follow a look at the catalog.
   void note_name(const std::string& name, const std::optional<Record>& record);
   void note_listing(const std::string& prefix, const std::vector<std::string>& names);
@@ -112,7 +107,6 @@ class ReadSet : public std::enable_shared_from_this<ReadSet> {
   std::mutex taking_snapshot_;
   mutable std::mutex mutex_;  // Guards the rest. It is never held while waiting for the cluster.
   Noted noted_;
-  Lineage exposed_;
   std::shared_ptr<Snapshot> snapshot_;
   std::shared_ptr<const loops::HeldLocks> locks_;
   std::shared_ptr<ReadSet> next_;

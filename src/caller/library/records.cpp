@@ -82,7 +82,7 @@ std::optional<std::string> name_now(ArrayId array) {
                                         [&](store::Client& store, auto done) {
                                           store.names_of({array}, std::move(done));
                                         }));
-  return names.empty() ? std::nullopt : std::optional(names.begin()->second.back());
+  return names.empty() ? std::nullopt : std::optional(names.begin()->second);
 }
 
 Description description_of(const Record& record) {

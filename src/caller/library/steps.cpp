@@ -5,7 +5,6 @@
 #include "base/os/signals.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
-#include "caller/library/jobs.hpp"
 #include "caller/library/own_locks.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/step_names.hpp"
@@ -67,7 +66,7 @@ Begun begin_step(loops::Program& program, const StepOptions& options, const loop
 // A rival that saves the same step makes this one conflict, and those that began on top of it.
 bool is_saved_by_now(loops::Program& program, const std::string& name) {
   try {
-    return !name.empty() && NamedTry(program, name).is_skipped();
+    return !name.empty() && !begin_named(program, name);
   } catch (const Error&) {
     return false;  // The conflict is true too, and the next try will meet this.
   }
@@ -98,9 +97,8 @@ void call(const std::function<void()>& closure, loops::Program& program, loops::
 
 Begun run_closure(loops::Program& program, const StepOptions& options, bool overlapped,
                   const std::function<void()>& closure, const loops::Reach& reach = {}) {
-  std::optional<NamedTry> named;
-  if (!options.name.empty() && !is_made_up(options.name)) begin_job(options.name);
-  if (!options.name.empty() && named.emplace(program, options.name).is_skipped()) return {};
+  std::optional<catalog::NamedStep> named;
+  if (!options.name.empty() && !(named = begin_named(program, options.name))) return {};
 
   Begun begun =
       begin_step(program, options, {.name = options.name, .overlapped = overlapped}, reach);
@@ -117,7 +115,6 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   const Crew::OpenMark mark;
   current_step = &open;
   current_begun = &begun;
-  std::optional<store::Naming> naming = store::Naming{};
   const std::uint64_t told_before = failures_told();
   try {
     std::optional<ExclusiveMark> exclusive;
@@ -125,7 +122,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     call(closure, program, open, options, true);
     check(kStep, open.flush());
     if (named)
-      naming = named->naming_for(begun.chain->savepoint(*begun.step).written.arrays_written);
+      note_written(program, begun.chain->savepoint(*begun.step).written.arrays_written, *named);
   } catch (const Error& error) {
     // The earlier step's own error says more, such as that its outcome is unknown.
     if (give_up() || (!begun.step->has_met_fault && may_rest_on_unsaved())) finish_saves();
@@ -138,12 +135,8 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     if (may_rest_on_unsaved()) finish_saves();
     throw;
   }
-  if (!naming) {
-    give_up();
-    return {};
-  }
   current_step = nullptr;
-  begun.step->naming = std::move(*naming);
+  if (named) begun.step->named = std::move(*named);
   begun.has_changed_variables = VariableWatch::has_seen_change();
   return begun;
 }

@@ -32,7 +32,7 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
   if (step.log.empty() && !step.has_read_unsaved() && !step.before_commit) saved.depends_on.clear();
   store::Commit commit{transaction, std::move(saved.staged),
                        basis.claim(std::move(saved.depends_on)), basis.locks.id()};
-  commit.naming = step.naming;
+  commit.step = step.named;
   commit.lengths = basis.lengths();
   commit.arrays = effects.arrays_written;
   if (outcome.status.ok() && step.before_commit) outcome.status = step.before_commit(commit);

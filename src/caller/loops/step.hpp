@@ -53,9 +53,9 @@ class StepLog {
 
 struct Step {
   std::string name;
-  bool overlapped = false;  // Another step may begin before it is saved.
-  bool rerunnable = false;  // After kConflict its caller runs it again, rather than replay it.
-  store::Naming naming;     // Set before a named one is saved.
+  bool overlapped = false;   // Another step may begin before it is saved.
+  bool rerunnable = false;   // After kConflict its caller runs it again, rather than replay it.
+  catalog::NamedStep named;  // Set before a named one is saved.
   // Comes just before each attempt to commit, which is not made if it fails.
   std::function<Status(store::Commit&)> before_commit;
   bool has_all_arrays = false;  // It uses none that is opened after it began.

@@ -1,8 +1,7 @@
-// A snapshot covers only blocks. The catalog and the steps' names are read before and after it.
+// A snapshot covers only blocks. The catalog, with its ledgers, is read before and after it.
 #include "cli/backup/instant.hpp"
 
 #include "base/layout/layout.hpp"
-#include "cli/backup/steps.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/tiers.hpp"
 #include "store/client/cluster.hpp"
@@ -10,11 +9,10 @@
 namespace tarn::cli {
 namespace {
 
-// Leaves out the steps.
+// Leaves out the jobs.
 Result<backup::Contents> read_catalog(StoreConnection& store) {
   auto arrays = store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, std::string());
   if (!arrays.ok()) return arrays.status();
-  std::set<ArrayId> ids;
   for (const catalog::ArrayInfo& array : *arrays) {
     if (array.doubt.exists()) {
       return fault(Code::kDenied,
@@ -24,12 +22,9 @@ Result<backup::Contents> read_catalog(StoreConnection& store) {
     }
     if (array.reservation.step == catalog::Reservation::kUndecided)
       return fault(Code::kBusy, "cannot tell whether \"{}\" has just been extended", array.name);
-    ids.insert(array.id);
   }
-  auto names = store.ask<catalog::NamesOf::Reply>(&store::Client::names_of, ids);
-  if (!names.ok()) return names.status();
   if (const auto fresh = store.ask(&store::Client::refresh_map); !fresh.ok()) return fresh.status();
-  return backup::Contents{std::move(*arrays), std::move(*names), store.map().users};
+  return backup::Contents{std::move(*arrays), {}, store.map().users};
 }
 
 Result<catalog::Edition> read_edition(StoreConnection& store) {
@@ -41,9 +36,10 @@ Result<catalog::Edition> read_edition(StoreConnection& store) {
   return part->edition;
 }
 
-// The edition shows changes that cancel out. It lags behind steps' changes, which the contents
-// show.
-Result<Instant> try_instant(StoreConnection& store, bool may_omit_idle) {
+// The edition shows changes that cancel out. It lags behind extensions, which the contents
+// show. A named step's writes wait for its ledger, and the snapshot for them, so both hold the same
+// steps.
+Result<Instant> try_instant(StoreConnection& store) {
   const Result<catalog::Edition> first = read_edition(store);
   if (!first.ok()) return first.status();
   Result<backup::Contents> before = read_catalog(store);
@@ -54,20 +50,19 @@ Result<Instant> try_instant(StoreConnection& store, bool may_omit_idle) {
     if (!layout::reaching(array.layout, 0)) continue;  // It can have no block.
     scope[array.id] = layout::Layout(catalog::in_last_tier(store.map(), array.layout)).groups();
   }
-  Result<StepRecords> steps = list_steps(store, *before);
-  if (!steps.ok()) return steps.status();
   auto snapshot = store.ask<store::Snapshot>(&store::Client::snapshot, scope,
                                              blocks::HandleLengths{}, std::nullopt);
   if (!snapshot.ok()) return snapshot.status();
   store.client().announce_snapshots();
-  const Status added = add_steps_in(store, *snapshot, std::move(*steps), may_omit_idle, *before);
-  if (!added.ok()) return added;
   const Result<backup::Contents> after = read_catalog(store);
   if (!after.ok()) return after.status();
+  auto jobs = store.ask<catalog::JobRecords>(&store::Client::list_jobs);
+  if (!jobs.ok()) return jobs.status();
   const Result<catalog::Edition> last = read_edition(store);
   if (!last.ok()) return last.status();
   if (*first != *last || catalog_before != wire::encode_flat(*after))
     return fault(Code::kConflict, "arrays keep being created, changed or removed");
+  before->jobs.records = std::move(*jobs);
   return Instant{std::move(*before), std::move(scope), std::move(*snapshot)};
 }
 
@@ -87,7 +82,6 @@ CatalogPause::~CatalogPause() {
 
 Result<Instant> take_instant(Crew& crew) {
   constexpr int kTriesBeforePausing = 2;
-  constexpr int kTriesForIdleSteps = 6;
   constexpr std::array kPassing{Code::kConflict, Code::kNotFound, Code::kSplit, Code::kBusy,
                                 Code::kNoMajority};
   const Time deadline = crew.loop().now() + crew.patience();
@@ -95,7 +89,9 @@ Result<Instant> take_instant(Crew& crew) {
   for (int tries = 0;; ++tries) {
     std::optional<CatalogPause> pause;
     if (tries >= kTriesBeforePausing) pause.emplace(crew);
-    Result<Instant> instant = try_instant(crew.store(), tries >= kTriesForIdleSteps);
+    Result<Instant> instant = try_instant(crew.store());
+    // Steps that had begun to commit may have spoilt that.
+    if (pause && instant.code() == Code::kConflict) instant = try_instant(crew.store());
     if (std::ranges::count(kPassing, instant.code()) == 0 || crew.loop().now() > deadline)
       return instant;
     pause.reset();

@@ -1,9 +1,8 @@
 // Restores a backup. The nodes fill pending arrays, and one edit then gives those their names.
 #include "base/layout/layout.hpp"
 #include "cli/backup/choosing.hpp"
-#include "cli/backup/marks.hpp"
+#include "cli/backup/jobs.hpp"
 #include "cli/backup/shelf.hpp"
-#include "cli/backup/steps.hpp"
 #include "cli/survey.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/gather.hpp"
@@ -44,30 +43,24 @@ bool has_keys(const catalog::ClusterMap& map) {
 
 class RestoreRun {
  public:
-  RestoreRun(Crew& crew, const backup::Manifest& manifest, const Selection& selection)
-      : crew_(crew), store_(crew.store()), manifest_(manifest), selection_(selection) {}
+  RestoreRun(Crew& crew, const backup::Manifest& manifest, Selection selection)
+      : crew_(crew), store_(crew.store()), manifest_(manifest), selection_(std::move(selection)) {}
 
   Status run() {
-    for (const auto step : {&RestoreRun::choose, &RestoreRun::remove_leftovers, &RestoreRun::create,
-                            &RestoreRun::fill, &RestoreRun::freeze_tags, &RestoreRun::add_receipts,
-                            &RestoreRun::add_steps, &RestoreRun::check_users_again,
-                            &RestoreRun::review_marks, &RestoreRun::reinstate}) {
+    for (const auto step :
+         {&RestoreRun::choose_jobs, &RestoreRun::choose, &RestoreRun::remove_leftovers,
+          &RestoreRun::create, &RestoreRun::fill, &RestoreRun::freeze_tags,
+          &RestoreRun::check_users_again, &RestoreRun::reinstate}) {
       Status status = (this->*step)();
       if (status.ok()) continue;
       if (step == &RestoreRun::reinstate && status.code == Code::kOutcomeUnknown)
         return reworded(status, "{}. Either all arrays were restored, or none", status.message);
       if (status.code != Code::kNoMajority && status.code != Code::kUnreachable) {
-        std::ignore = marks_.end(false);
         std::ignore = remove(pending_);
       }
       return reworded(status, "{}. No array was restored", status.message);
     }
-    Status status = marks_.end(true);
-    if (status.ok()) return status;
-    return reworded(status,
-                    "{}. The arrays were restored, but their jobs' Python steps will throw. Remove "
-                    "the arrays, and restore them again",
-                    status.message);
+    return {};
   }
 
   const Arrays& chosen() const { return chosen_; }
@@ -75,6 +68,11 @@ class RestoreRun {
 
  private:
   store::Client& client() { return store_.client(); }
+
+  Status choose_jobs() {
+    const auto present = store_.ask<catalog::JobRecords>(&store::Client::list_jobs);
+    return present.ok() ? jobs_.choose(present->jobs, selection_) : present.status();
+  }
 
   Status choose() {
     auto chosen = choose_arrays(manifest_.contents.arrays, selection_,
@@ -84,23 +82,10 @@ class RestoreRun {
     const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
     if (!present.ok()) return present.status();
     if (Status free = check_names_are_free(*present); !free.ok()) return free;
-    if (Status status = choose_marks(*present); !status.ok()) return status;
     if (Status status = check_users(*present); !status.ok()) return status;
     for (catalog::ArrayInfo& array : chosen_)
       if (!selection_.with_shares) shares_left_out_ += std::exchange(array.shares, {}).size();
     return lay_out(chosen_, *present, store_.map());
-  }
-
-  // Some arrays go back to their own places.
-  bool is_by_name() const { return !selection_.names.empty() && selection_.new_name.empty(); }
-
-  Status choose_marks(const Arrays& present) {
-    if (!is_by_name() || manifest_.contents.steps.empty()) return {};
-    const auto marks =
-        marks_to_restore(store_, manifest_.contents, chosen_, selection_.names, present);
-    if (!marks.ok()) return marks.status();
-    chosen_.insert(chosen_.end(), marks->begin(), marks->end());
-    return {};
   }
 
   Status check_names_are_free(const Arrays& present) const {
@@ -118,7 +103,7 @@ class RestoreRun {
     return {};
   }
 
-  // Those of an interrupted restore would take room, and hold its steps' names, for some minutes.
+  // Those of an interrupted restore would take room for some minutes.
   Status remove_leftovers() {
     auto left = store_.ask<Arrays>(&store::Client::list, std::string(catalog::kRestoringPrefix));
     if (!left.ok()) return left.status();
@@ -228,39 +213,10 @@ class RestoreRun {
     return fresh.ok() ? check_users(*present) : fresh.status();
   }
 
-  Restored restored() const {
-    Restored arrays;
-    for (std::size_t k = 0; k < chosen_.size(); ++k) arrays[chosen_[k].id] = pending_[k];
-    return arrays;
-  }
-
-  Status add_receipts() { return restore_receipts(store_, manifest_.contents, restored()); }
-
-  // The names come first, so that no job finds its arrays without them. They lapse if those go.
-  Status add_steps() {
-    if (!selection_.new_name.empty()) return {};
-    const auto is_prefix = [](const std::string& name) { return name.ends_with('/'); };
-    if (manifest_.contents.steps.empty() && std::ranges::none_of(selection_.names, is_prefix))
-      return {};
-    const auto gone = store_.ask<catalog::ArrayInfo>(&store::Client::create,
-                                                     catalog::ArrayInfo{.name = pending_name("")});
-    if (!gone.ok()) return gone.status();
-    if (Status removed = remove({*gone}); !removed.ok()) return removed;
-    return restore_steps(store_, manifest_.contents, chosen_, restored(), gone->id,
-                         selection_.names);
-  }
-
-  Status review_marks() {
-    if (!is_by_name()) return {};
-    const auto present = store_.ask<Arrays>(&store::Client::list, std::string());
-    if (!present.ok()) return present.status();
-    const Status noted = note_missing_marks(store_, manifest_.contents, restored(), *present);
-    return noted.ok() ? marks_.begin(manifest_, chosen_, selection_.names, *present) : noted;
-  }
-
   Status reinstate() {
     constexpr std::size_t kBytesInEdit = std::size_t{1} << 20;
-    catalog::Reinstate edit{.parts = {.only_notes = true}};
+    const ArrayId keeper = pending_.empty() ? ArrayId{} : pending_.front().id;
+    catalog::Reinstate edit{.parts = {.only_notes = true}, .jobs = {keeper}};
     RangeSet noted;
     std::size_t bytes = 0;
     for (std::size_t k = 0; k < chosen_.size(); ++k) {
@@ -268,12 +224,6 @@ class RestoreRun {
       catalog::Reinstate::Array wanted{pending_[k].name, array.name, array.owner, array.shares};
       if (catalog::is_coordinates(catalog::reference_in(array.attributes)))
         wanted.coordinates = catalog::reference_in(array.attributes);
-      const auto& histories = manifest_.contents.names_of_arrays;
-      if (histories.contains(array.id)) wanted.former_names = histories.at(array.id);
-      if (!wanted.former_names.empty()) wanted.former_names.pop_back();
-      if (!selection_.new_name.empty()) std::erase(wanted.former_names, catalog::kStepsResultMark);
-      std::erase(wanted.former_names, catalog::kRestoredMark);
-      wanted.former_names.emplace_back(catalog::kRestoredMark);
       wanted.is_tag = array.standing.is_tag;
       bytes += size_of(wire::encode(wanted));
       edit.arrays.push_back(std::move(wanted));
@@ -283,7 +233,17 @@ class RestoreRun {
       edit.arrays.clear();
       bytes = 0;
     }
-    return send({.parts = {.noted = std::move(noted), .users = users_needed()}});
+    std::map<ArrayId, ArrayId> restored;
+    for (std::size_t k = 0; k < chosen_.size(); ++k) restored[chosen_[k].id] = pending_[k].id;
+    const catalog::RestoredJobs jobs = jobs_.for_arrays(restored, selection_);
+    for (const auto kind : {&catalog::RestoredJobs::taken_back, &catalog::RestoredJobs::brought}) {
+      for (catalog::JobRecords& part : (jobs.*kind).in_parts(kBytesInEdit)) {
+        (edit.jobs.part = {}).*kind = std::move(part);
+        if (Status sent = send(edit); !sent.ok()) return sent;
+      }
+    }
+    return send({.parts = {.noted = std::move(noted), .users = users_needed()},
+                 .jobs = {keeper, {.is_aside = jobs.is_aside}}});
   }
 
   Status send(const catalog::Reinstate& edit) {
@@ -295,8 +255,8 @@ class RestoreRun {
   Crew& crew_;
   StoreConnection& store_;
   const backup::Manifest& manifest_;
-  const Selection& selection_;
-  MarkReview marks_{store_};
+  Selection selection_;
+  JobChoice jobs_{manifest_.contents};
   Arrays chosen_;
   Arrays pending_;  // One for each of those.
   std::size_t shares_left_out_ = 0;
@@ -307,7 +267,9 @@ class RestoreRun {
 Status restore_backup(Crew& crew, const Selection& selection) {
   const Result<Shelf> shelf = Shelf::find(crew, selection.backup);
   if (!shelf.ok()) return shelf.status();
-  const auto wanted = selection.backup ? *selection.backup : shelf->usual(selection.names.empty());
+  const bool is_whole =
+      selection.names.empty() && selection.jobs.empty() && selection.job_prefixes.empty();
+  const auto wanted = selection.backup ? *selection.backup : shelf->usual(is_whole);
   if (!wanted.ok()) return wanted.status();
   const backup::Number number = *wanted;
   const auto manifest = read_manifest(crew, number);
@@ -316,7 +278,7 @@ Status restore_backup(Crew& crew, const Selection& selection) {
   if (Status status = restore.run(); !status.ok()) return status;
   // The folder may be read-only. Without the note, a later restore only asks which backup is meant.
   const std::optional<backup::Author> author = shelf->backups().at(number).author;
-  if (selection.names.empty() && author && author != shelf->self())
+  if (is_whole && author && author != shelf->self())
     std::ignore = crew.run(backup::order::NoteHeir{{shelf->newest().at(*author), shelf->self()}});
   fmt::print("Restored {} from backup {}, as of {}.\n",
              count_of(backup::count_arrays(restore.chosen())), number, time_of(*manifest));

@@ -110,7 +110,8 @@ Result<backup::Manifest> read_manifest(Crew& crew, backup::Number number) {
   Payload bytes;
   for (const backup::Blobs& part : *parts)
     for (const storage::Blob& blob : part) bytes.push_back(blob.bytes);
-  Result<backup::Contents> contents = backup::decode_contents(flatten(bytes));
+  Result<backup::Contents> contents =
+      backup::decode_contents(flatten(bytes), manifest.format.version);
   if (!contents.ok())
     return fault(Code::kCorrupt, "backup {} {}", number, contents.status().message);
   manifest.contents = std::move(*contents);

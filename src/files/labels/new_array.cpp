@@ -1,6 +1,5 @@
 #include "files/labels/new_array.hpp"
 
-#include "files/labels/steps_note.hpp"
 #include "store/catalog/selection.hpp"
 
 namespace tarn::labels {
@@ -33,9 +32,9 @@ Opened NewArrays::add(const std::string& name, Field field, const Make& make) {
     fail(
         "an array of that name already exists. Choose another name. To replace it with that array "
         "afterwards, use Python's tarn.save(x, name, mode=\"w\")");
-  // Attributes don't follow values in xarray, so such a note may be of any.
+  // Release 0.5.0 left such notes in its exports.
   std::erase_if(field.variable.attributes,
-                [](const auto& one) { return one.first.starts_with(kStepsPrefix); });
+                [](const auto& one) { return one.first.starts_with("_NC_tarn_steps_"); });
   Attributes attributes = plain_attributes(field);
   const Draft& draft = drafts_.emplace_back(name, field);
   attributes[kFieldKey] = draft.packed.reference();
@@ -45,42 +44,26 @@ Opened NewArrays::add(const std::string& name, Field field, const Make& make) {
   return {{made.record, draft.packed.bytes()}, {made.handle, made.record.type}};
 }
 
-void NewArrays::publish(library::ReadSet& reads) {
-  if (drafts_.empty()) return reads.confirm();
+void NewArrays::publish(library::ReadSet& reads, const catalog::NamedStep& step) {
+  if (drafts_.empty() && step.name.empty()) return reads.confirm();
   const auto [inputs, premises] = reads.conditions();
-  finish({.inputs = inputs, .premises = premises, .exposed = reads.exposed()});
+  finish({.inputs = inputs, .premises = premises, .step = step});
 }
 
 void NewArrays::publish(const library::Unwritten& inputs, const catalog::Premises& premises) {
   finish({.inputs = inputs, .premises = premises});
 }
 
-bool NewArrays::publish_as(const library::NamedTry& step, library::ReadSet& reads) {
-  dynamic::PendingName mark;
-  library::preparing(
-      [&] { library::create_record(mark.text(), ElementType::int64, Domain(1).erased(), {}); });
-  const auto [inputs, premises] = reads.conditions();
-  const bool is_saved = finish({.inputs = inputs,
-                                .premises = premises,
-                                .step = &step,
-                                .mark = mark.text(),
-                                .exposed = reads.exposed()});
-  if (is_saved) mark.give_up();
-  return is_saved;
-}
-
-bool NewArrays::finish(library::Publication publication) {
+void NewArrays::finish(library::Publication publication) {
   for (const Draft& draft : drafts_)
     publication.pending_and_final.emplace_back(draft.hidden.text(), draft.name);
   publication.replaced = replaced_;
-  publication.lineages = lineages_;
-  if (!library::publish(publication)) return false;
+  library::publish(publication);
   for (Draft& draft : drafts_) {
     draft.hidden.give_up();
     draft.packed.keep();
   }
   for (const library::Record& old : replaced_) release_field(old.attributes);
-  return true;
 }
 
 }  // namespace tarn::labels

@@ -19,25 +19,18 @@ class NewArrays {
                                        library::ReadSet& reads);
 
   // `make(hidden_name, attributes)` creates and fills an array. Gives it as it will be once it has
-  // `name`. It never throws OutcomeUnknown, since nobody can see what it has done. A
-  // note of steps among the attributes is dropped.
+  // `name`. It never throws OutcomeUnknown, since nobody can see what it has done.
   using Make = std::function<void(const std::string&, const Attributes&)>;
   Opened add(const std::string& name, Field field, const Make& make);
 
-  // Says where the values of one of them came from.
-  void set_lineage(const std::string& name, library::Lineage lineage) {
-    lineages_[name] = std::move(lineage);
-  }
-
   // Gives all of them their names. Throws OutcomeUnknown if they may yet take those.
   void publish(const library::Unwritten& inputs = {}, const catalog::Premises& premises = {});
-  // The same, but throws Conflict unless all that was read is unchanged at that moment.
-  void publish(library::ReadSet& reads);
-  // The same, as a named step. False if that is skipped after all.
-  bool publish_as(const library::NamedTry& step, library::ReadSet& reads);
+  // The same, but throws Conflict unless all that was read is unchanged at that moment. If the step
+  // has a name, it is saved too.
+  void publish(library::ReadSet& reads, const catalog::NamedStep& step = {});
 
  private:
-  bool finish(library::Publication publication);
+  void finish(library::Publication publication);
 
   struct Draft {
     Draft(std::string name, const Field& field)
@@ -50,7 +43,6 @@ class NewArrays {
 
   std::deque<Draft> drafts_;
   std::vector<library::Record> replaced_;
-  std::map<std::string, library::Lineage> lineages_;
 };
 
 }  // namespace tarn::labels

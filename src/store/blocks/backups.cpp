@@ -12,12 +12,13 @@ std::string private_name(const std::string& name, const std::string& user) {
   return name.empty() ? name : fmt::format("{}:{}:{}", user.size(), user, name);
 }
 
-std::string plain_name(const std::string& private_name) {
+std::pair<std::string, std::string> user_and_name_in(const std::string& private_name) {
   const char* first = private_name.data();
   std::uint32_t user_bytes = 0;
   const auto [colon, error] = std::from_chars(first, first + private_name.size(), user_bytes);
   const std::size_t start = (colon - first) + std::size_t{user_bytes} + 2;
-  return error == std::errc() && start < private_name.size() ? private_name.substr(start) : "";
+  if (error != std::errc() || start >= private_name.size()) return {};
+  return {private_name.substr(start - user_bytes - 1, user_bytes), private_name.substr(start)};
 }
 
 Outcome GroupState::on(const Freeze& entry) {

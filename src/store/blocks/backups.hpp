@@ -12,8 +12,8 @@ namespace tarn::blocks {
 
 // Two users may well both call a step "cycle 1", so groups keep it under this. Empty stays empty.
 std::string private_name(const std::string& name, const std::string& user);
-// The reverse, without the user. Empty if it is no such name.
-std::string plain_name(const std::string& private_name);
+// The reverse. Both are empty if it is no such name.
+std::pair<std::string, std::string> user_and_name_in(const std::string& private_name);
 
 // Blocks of one number that have the same fingerprint have the same contents, whatever their
 // arrays. Those of a copy or a tag keep their originals' until either is written or folded. Backups
@@ -43,7 +43,7 @@ struct ListStamps {
   TARN_FIELDS(group, at, array, first)
 };
 
-// As in NameRecord. Backups store it.
+// As in NameRecord. Backups of formats 1 and 2 store it.
 struct SavedName {
   Written wrote;
   bool is_idle = false;
@@ -52,48 +52,18 @@ struct SavedName {
 };
 using SavedNames = std::map<std::string, SavedName>;  // By private_name().
 
-// The applied transactions whose names the group records. Linearizable.
+// The applied transactions whose names the group records. Linearizable. kBusy if a Python step of
+// release 0.5.0 is still prepared.
 struct ListNames {
   static constexpr net::Method kMethod = 371;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   struct Reply {
     std::map<std::string, NameRecord> applied;
-    std::map<std::string, NameRecord> reserved;  // By a Publication that is prepared.
-    TARN_FIELDS(applied, reserved)
+    std::set<ArrayId> accepted;  // They have Receipts::kAcceptedLoss.
+    TARN_FIELDS(applied, accepted)
   };
   GroupId group{};
   TARN_FIELDS(group)
-};
-
-// Gives the receipts that the group had at an index.
-struct ListReceipts {
-  static constexpr net::Method kMethod = 372;
-  static constexpr net::Lane kLane = net::Lane::kBulk;
-  using Reply = Receipts::Keys;
-  GroupId group{};
-  LogIndex at = 0;
-  TARN_FIELDS(group, at)
-};
-
-// Gives those of the transactions for which HasWrites says no.
-struct FindLostWrites {
-  static constexpr net::Method kMethod = 376;
-  static constexpr net::Lane kLane = net::Lane::kBulk;
-  using Reply = std::vector<std::string>;
-  GroupId group{};
-  std::vector<HasWrites> questions;  // Each has a private_name().
-  TARN_FIELDS(group, questions)
-};
-
-// Records that these transactions were applied.
-struct RestoreNames {
-  static constexpr net::Method kMethod = 373;
-  static constexpr net::Lane kLane = net::Lane::kBulk;
-  using Reply = Nothing;
-  GroupId group{};
-  SavedNames names;
-  Try::Terms terms;  // Unless it supersedes, it leaves alone any name that is in use.
-  TARN_FIELDS(group, names, terms)
 };
 
 // Makes arrays refuse writes for good, as tags do. kSplit, kNotFound.

@@ -114,8 +114,8 @@ void Finisher::abort_prepare(const CallId& id) {
       });
 }
 
-// The catalog records this call. If that has replaced an array, no write may reach the old one
-// before it is dropped.
+// The catalog records this call, which is an edit or a named step. If that has replaced an array,
+// no write may reach the old one before it is dropped.
 void Finisher::end_replacement(const CallId& id, const BlockSets& held) {
   const auto self = shared_from_this();
   const auto release = [self, id](bool commit, const Status& status) {
@@ -124,8 +124,8 @@ void Finisher::end_replacement(const CallId& id, const BlockSets& held) {
   };
   replica_->node().router.call(catalog::Settle{id}, [=](const Result<bool>& settled) {
     if (!settled.ok() && settled.code() != Code::kExpired) return release(false, settled.status());
-    // If a forgotten edit was not applied, its new arrays go, and a step's name lapses with them.
-    const bool commit = !settled.ok() || *settled;
+    // The catalog remembers an outcome for as long as any group may need it.
+    const bool commit = settled.ok() && *settled;
     const auto one_done = catalog::gather(held.size() + 1, std::bind_front(release, commit));
     for (const auto& [array, blocks] : held) {
       self->replica_->node().router.call(

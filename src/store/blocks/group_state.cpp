@@ -150,7 +150,7 @@ void GroupState::finish(const CallId& id, Fate fate) {
     transactions_.apply(id, applied_, dropped_, versions_);
     const Transactions::Prepared& prepared = transactions_.prepared().at(id);
     for (const auto& [array, blocks] : prepared.footprint.writes) {
-      if (prepared.receipt.name && !is_dropped(array)) add_receipt(array, *prepared.receipt.name);
+      if (prepared.receipt.name && !is_dropped(array)) receipts_.add(array, *prepared.receipt.name);
     }
     if (const auto& [name, holder] = prepared.reservation; !name.empty()) take_name(name, holder);
   }
@@ -199,7 +199,7 @@ Outcome GroupState::on(const Unlock& entry) {
 
 Outcome GroupState::on(const Settle& entry) {
   if (entry.name.empty()) return verdict_of(decide(entry.call, false, {}));
-  if (transactions_.reserve(entry.name)) return {check_resolved(entry.name)};
+  if (transactions_.reserve(entry.name)) return {being_saved()};
   calls_.close_name(entry.name, false);
   const bool applied = calls_.find_name(entry.name).value_or(false);
   if (!applied) history_.denied[entry.name] = {applied_, calls_.hour()};
@@ -236,8 +236,6 @@ Outcome GroupState::on(const Fold& entry) {
   const CallId& call = entry.folded.call;
   calls_.acknowledge(call, entry.oldest);
   if (const auto record = calls_.find(call)) return outcome_of(*record);
-  if (entry.effect.changes && versions_.current({entry.array, entry.block}).blob == entry.base)
-    receipts_.spoil_after(entry.array, entry.effect.back_to);
   versions_.fold(entry, applied_);
   calls_.close(call, {Fate::kApplied});
   return {};

@@ -58,14 +58,7 @@ class GroupState {
   // In naming.cpp.
   NameUse use_of(const std::string& name) const;
   NameRecord record_of(const std::string& name) const;
-  ListNames::Reply saved_names() const;
-  // kBusy if a transaction of this name is prepared.
-  Status check_resolved(const std::string& name) const;
-  Result<bool> has_writes(const HasWrites& request, bool has_gone_back) const;
-  Result<FindReceipts::Reply> find_receipts(const FindReceipts& request) const;
-  // That of the last receipt which the array's values at `at` may hold.
-  LogIndex index_for_receipts(ArrayId array, LogIndex at) const;
-  Receipts::Keys receipts_at(LogIndex at) const;
+  Result<ListNames::Reply> saved_names() const;
 
   // The first birth that the entry would give after `place`, even if the group has retired.
   Result<replication::Birth> birth_by(LogIndex place, const Split& entry) const;
@@ -81,7 +74,6 @@ class GroupState {
   const Versions& versions() const { return versions_; }
   const Transactions& transactions() const { return transactions_; }
   const RangeSet& dropped() const { return dropped_; }
-  const Receipts& receipts() const { return receipts_; }
   const Locks& locks() const { return locks_; }
   const CallRecords& calls() const { return calls_; }
   // The commits recorded here that other groups may not have resolved, and those groups.
@@ -111,6 +103,7 @@ class GroupState {
   Outcome on(RestoreNames entry);
   Outcome on(const AddReceipts& entry);
   Outcome on(const ResumeSteps& entry);
+  static Status being_saved() { return {Code::kBusy, "a named step is being saved"}; }
   void take_name(const std::string& name, NameHolder holder);
   void set_holder(const std::string& name, NameHolder holder);
   void pass_names_on(const Succession& succession);
@@ -119,7 +112,6 @@ class GroupState {
   bool has_results(const Written& wrote) const;
   // The fate of a commit that takes this name.
   Fate fate_under(const std::string& name, Try attempt) const;
-  void add_receipt(ArrayId array, Receipts::Key key);
   bool has_receipt(const std::string& name, const BlockSets& blocks) const;
   // In backups.cpp.
   Outcome on(const Freeze& entry);

@@ -1,4 +1,5 @@
-// The part of GroupState that keeps the names of steps, and their receipts.
+// The part of GroupState that keeps the names of extensions. Up to release 0.5.0 it kept those of
+// all steps, and most of it serves only to replay those logs.
 #include <algorithm>
 
 #include "store/blocks/group_state.hpp"
@@ -105,14 +106,12 @@ NameRecord GroupState::record_of(const std::string& name) const {
   return record;
 }
 
-ListNames::Reply GroupState::saved_names() const {
-  ListNames::Reply names;
+Result<ListNames::Reply> GroupState::saved_names() const {
+  for (const auto& [id, prepared] : transactions_.prepared())
+    if (!prepared.reservation.name.empty()) return being_saved();
+  ListNames::Reply names{.accepted = receipts_.holders_of(Receipts::kAcceptedLoss)};
   for (const std::string& name : calls_.applied_names())
     names.applied.emplace_hint(names.applied.end(), name, record_of(name));
-  for (const auto& [id, prepared] : transactions_.prepared()) {
-    const auto& [name, holder] = prepared.reservation;
-    if (!name.empty()) names.reserved[name] = {.use = NameUse::kApplied, .wrote = holder.wrote};
-  }
   return names;
 }
 
@@ -135,84 +134,22 @@ Outcome GroupState::on(RestoreNames entry) {
   return {};
 }
 
-// A backup lists the receipts that are no later than the array's last change.
-void GroupState::add_receipt(ArrayId array, Receipts::Key key) {
-  receipts_.add(array, key, versions_.last_changed(array));
-}
-
 Outcome GroupState::on(const AddReceipts& entry) {
   if (Status exists = check_exists(entry.array); !exists.ok()) return {exists};
-  for (const Receipts::Key key : entry.keys) add_receipt(entry.array, key);
+  for (const Receipts::Key key : entry.keys) receipts_.add(entry.array, key);
   return {};
 }
 
 Outcome GroupState::on(const ResumeSteps& entry) {
   if (Status exists = check_exists(entry.array); !exists.ok()) return {exists};
-  receipts_.erase(entry.array, Receipts::kBeingRestored);
-  if (entry.only_from_restore) return {};
-  receipts_.erase(entry.array, Receipts::kAcceptedLoss);
-  receipts_.erase(entry.array, Receipts::kUndone);
-  receipts_.erase(entry.array, Receipts::kPerhapsUndone);
+  if (!entry.only_from_restore) receipts_.erase(entry.array, Receipts::kAcceptedLoss);
   return {};
-}
-
-// A restore in format 5 gave receipts a later index than their blocks.
-LogIndex GroupState::index_for_receipts(ArrayId array, LogIndex at) const {
-  return versions_.last_changed(array) <= at ? applied_ : at;
-}
-
-Receipts::Keys GroupState::receipts_at(LogIndex at) const {
-  return receipts_.keys_at([&](ArrayId array) { return index_for_receipts(array, at); });
 }
 
 bool GroupState::has_receipt(const std::string& name, const BlockSets& blocks) const {
   const std::optional<Receipts::Key> key = Receipts::key_of(name);
-  return key && std::ranges::any_of(blocks, [&](const auto& item) {
-           return receipts_.find(item.first, *key).has_value();
-         });
-}
-
-Status GroupState::check_resolved(const std::string& name) const {
-  const std::optional<Receipts::Key> key = Receipts::key_of(name);
-  for (const auto& [id, prepared] : transactions_.prepared()) {
-    if (key && prepared.receipt.name == key)
-      return {Code::kBusy, "a step of this name is being saved"};
-  }
-  return {};
-}
-
-Result<FindReceipts::Reply> GroupState::find_receipts(const FindReceipts& request) const {
-  if (family_.is_retired()) return has_split();
-  if (Status resolved = check_resolved(request.name); !resolved.ok()) return resolved;
-  const std::optional<Receipts::Key> key = Receipts::key_of(request.name);
-  FindReceipts::Reply found;
-  for (const ArrayId array : request.arrays) {
-    const auto has = [&](Receipts::Key one) { return receipts_.find(array, one).has_value(); };
-    if (key && has(*key)) found.holders.insert(array);
-    if (has(Receipts::kAcceptedLoss)) found.accepted.insert(array);
-    if (has(Receipts::kUndone)) found.undone.insert(array);
-    if (has(Receipts::kPerhapsUndone)) found.perhaps_undone.insert(array);
-    if (has(Receipts::kBeingRestored)) found.being_restored.insert(array);
-  }
-  return found;
-}
-
-Result<bool> GroupState::has_writes(const HasWrites& request, bool has_gone_back) const {
-  const std::optional<Receipts::Key> key = Receipts::key_of(request.name);
-  if (!key) return false;
-  if (request.arrays.empty() && family_.is_retired()) return has_split();
-  if (request.arrays.empty() && receipts_.contains(*key)) return true;
-  std::optional<bool> are_whole;
-  std::size_t dropped = 0;
-  for (const ArrayId array : request.arrays) {
-    if (is_dropped(array)) ++dropped;
-    if (const auto is_whole = receipts_.find(array, *key))
-      are_whole = are_whole.value_or(true) && *is_whole;
-  }
-  if (are_whole) return *are_whole;
-  if (dropped > 0 && dropped == request.arrays.size()) return true;
-  if (Status resolved = check_resolved(request.name); !resolved.ok()) return resolved;
-  return (dropped > 0 || request.wrote_others) && (!has_gone_back || request.follows_losses);
+  return key && std::ranges::any_of(
+                    blocks, [&](const auto& item) { return receipts_.has(item.first, *key); });
 }
 
 }  // namespace tarn::blocks

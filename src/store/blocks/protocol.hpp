@@ -354,21 +354,6 @@ struct WasApplied {
   TARN_FIELDS(group, name, user)
 };
 
-// Gives whether the group still has all that the transaction of this name wrote to `arrays` there.
-// With no `arrays`, whether it has a receipt of that name for any.
-// kBusy: it has yet to resolve it.
-struct HasWrites {
-  static constexpr net::Method kMethod = 321;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = bool;
-  GroupId group{};
-  std::string name;
-  std::vector<ArrayId> arrays;
-  bool wrote_others = false;    // So it may have written none of these here.
-  bool follows_losses = false;  // None has been accepted since it began to write.
-  TARN_FIELDS(group, name, arrays, wrote_others, follows_losses)
-};
-
 // From a node. Deletes an array's blocks for good. Whatever names it afterwards fails with
 // kNotFound.
 struct DropArray {

@@ -151,14 +151,11 @@ struct NameRecord {
   bool is_idle = false;
   LogIndex as_of = 0;  // Above every entry that had been applied.
   RangeSet receipts_in;
-  // One of those groups has lost its writes. Only Client::use_of_name finds that out.
-  bool has_lost_writes = false;
   std::uint64_t epoch = 0;  // The recording group's. It is 0 unless that has had a loss.
   Spread spread;
   std::set<ArrayId> gone;         // Those of `wrote` that have been dropped.
   std::uint64_t map_version = 0;  // As in Try.
-  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, has_lost_writes, epoch, spread, gone,
-              map_version)
+  TARN_FIELDS(use, wrote, is_idle, as_of, receipts_in, epoch, spread, gone, map_version)
 
   // A release before format 4 applied it, and kept no list of its arrays.
   bool is_unlisted() const { return use == NameUse::kApplied && wrote.empty() && !is_idle; }

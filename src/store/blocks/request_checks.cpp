@@ -121,12 +121,4 @@ Status check(const Settle& request) {
 
 Status check(const WasApplied& request) { return check_name(request.name); }
 
-Status check(const HasWrites& request) { return check_name(request.name); }
-
-Status check(const FindReceipts& request) { return check_name(request.name); }
-
-Status check(const AddReceipts& request) {
-  return require(request.keys.size() <= AddReceipts::kMostKeys, "it has too many receipts");
-}
-
 }  // namespace tarn::blocks

@@ -18,9 +18,6 @@ Status check(const CommitAlone& request);
 Status check(const Lock& request);
 Status check(const Settle& request);
 Status check(const WasApplied& request);
-Status check(const HasWrites& request);
-Status check(const FindReceipts& request);
-Status check(const AddReceipts& request);
 
 // The other requests are harmless whatever they hold.
 template <class Message>

@@ -23,12 +23,7 @@ void answer(Replica& replica, const ListStamps& request, Done<ListStamps::Reply>
 
 // In step_requests.cpp.
 void answer(Replica& replica, WasApplied request, Done<NameRecord> done);
-void answer(Replica& replica, HasWrites request, Done<bool> done);
-void answer(Replica& replica, FindReceipts request, Done<FindReceipts::Reply> done);
-void answer(Replica& replica, ReadReceipts request, Done<ReadReceipts::Reply> done);
 void answer(Replica& replica, ListNames request, Done<ListNames::Reply> done);
-void answer(Replica& replica, FindLostWrites request, Done<FindLostWrites::Reply> done);
-void answer(Replica& replica, ListReceipts request, Done<Receipts::Keys> done);
 
 // In commit_requests.cpp.
 void answer(Replica& replica, Stage request, Done<> done);

@@ -352,13 +352,10 @@ Service::Service(NodeId self, net::Transport& transport, replication::Host& host
                        std::move(check_handles)}) {
   parts_->serve<Element, Observe, Poll, Read, Validate, Stage, Prepare, Decide, CommitAlone,
                 Resolve, Forget, Lock, Unlock, Settle, WasApplied, DropArray, Renew, Abandon,
-                GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed, HasWrites>(
-      transport);
-  parts_->serve<FindReceipts, ReadReceipts, AddReceipts, ResumeSteps>(transport);
+                GiveUpLost, ReviewDoubts, ListHoldings, ExpectWriter, IsRenewed>(transport);
   parts_->serve<FreeSpace, ListLeases>(transport);
   parts_->serve<GetPatchRoom, Divide, BeginClones, FinishClones>(transport);
-  parts_->serve<ListStamps, ListNames, ListReceipts, FindLostWrites, RestoreNames, Freeze>(
-      transport);
+  parts_->serve<ListStamps, ListNames, Freeze>(transport);
   parts_->tick();
 }
 

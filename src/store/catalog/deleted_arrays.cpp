@@ -18,8 +18,7 @@ const ArrayInfo& Directory::array_of(const Deletion& deletion) const {
   return entries_.at(name_of_deleted(deletion.array)).array;
 }
 
-// The array's own ID is dropped like any other, so that its handles fail and its steps' names
-// lapse.
+// The array's own ID is dropped like any other, so that its handles fail.
 Outcome Directory::remove_or_keep(const std::string& name, const Origin& origin) {
   if (origin.deleted_s == 0 || is_hidden(name) || !check_owned(name, origin).ok())
     return remove(name, origin);
@@ -32,6 +31,7 @@ Outcome Directory::keep_as(ArrayId id, const std::string& name, const Origin& or
   const auto earlier = std::ranges::find(deleted_.arrays, heir.id, &Deletion::array);
   const std::string known_as = earlier != deleted_.arrays.end() ? earlier->name : name;
   removals_.heirs.add(heir.id, id);
+  ledgers_.note_heir(heir.id, id);
   Outcome removed = remove(name, origin);
   heir.id = deleted_.heirs[removed.array] = id;
   heir.name = name_of_deleted(heir.id);

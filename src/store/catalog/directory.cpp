@@ -46,6 +46,7 @@ Outcome Directory::create(ArrayInfo array, const Origin& origin) {
   array.doubt = {};
   array.standing = {};
   grants_[id].owner = origin.user;
+  if (!is_hidden(array.name)) ledgers_.note_creation(array.name);
   insert(std::move(array), origin);
   return {.array = id, .owner = origin.user};
 }
@@ -77,8 +78,8 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   dropping_.insert(id);
   if (!is_hidden(name)) removals_.names[id] = name;
   removals_.heirs.forget(id);
-  later_.former_names.forget(id);
-  std::erase_if(successors_.left_by_results, [&](const auto& left) { return left.second == id; });
+  restoring_.jobs.by_keeper.erase(id);
+  ledgers_.note_removal(id);
   later_.claims.erase(id);
   std::erase_if(later_.replaced, [&](const Replaced& old) { return old.array == id; });
   return {.array = id};
@@ -101,10 +102,7 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   if (entries_.contains(to)) return {taken(to)};
   ArrayInfo array = extract(from);
   const ArrayId id = array.id;
-  if (!from.starts_with(kPendingPrefix)) {
-    if (later_.former_names.is_named_by_step(id)) successors_.left_by_results[from] = id;
-    later_.former_names.add(id, from);
-  }
+  if (!is_hidden(to)) ledgers_.note_rename(id, from, to);
   array.name = to;
   insert(std::move(array), origin);
   return {.array = id};
@@ -130,12 +128,8 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
                   "an array that it would replace has been extended, replaced, renamed or removed "
                   "meanwhile, so nothing was saved. Open it again")};
   }
-  for (const auto& [from, to] : publish.renames) {
-    const auto successor = publish.terms.successors.find(entries_.at(from).array.id);
-    if (successor != publish.terms.successors.end() && entries_.contains(to))
-      note_successor(entries_.at(to).array.id, successor->first, successor->second);
-  }
   if (Status status = check(publish.terms.premises, origin.user); !status.ok()) return {status};
+  if (Status status = save_step_of(publish, origin.user); !status.ok()) return {status};
   for (const auto& [from, to] : publish.renames) {
     if (entries_.contains(to)) {
       ArrayInfo& successor = entries_.at(from).array;
@@ -146,8 +140,6 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
         replace(successor, std::move(owned));
       }
       grant.inherit(grants_.at(remove_or_keep(to, origin).array));
-    } else if (publish.terms.is_new_step) {
-      later_.former_names.set_named_by_step(entries_.at(from).array.id);
     }
     rename(from, to, origin);
   }
@@ -157,28 +149,6 @@ Outcome Directory::publish(const Publish& publish, const Origin& origin) {
     for (const auto& [array, length] : lengths) replaced.insert(array);
   }
   return {};
-}
-
-void Directory::note_successor(ArrayId old, ArrayId successor, const RangeSet& groups) {
-  for (auto& [forebear, latest] : successors_.of)
-    if (latest.first == old) latest = {successor, latest.second.empty() ? RangeSet{} : groups};
-  successors_.of[old] = {successor, groups};
-  for (const std::string& name : later_.former_names.of(old))
-    later_.former_names.add(successor, name);
-}
-
-// Groups hear of drops in any order, so each tells of all the forebears that are still being
-// dropped.
-blocks::Succession Directory::succession_of(ArrayId array) const {
-  const auto found = successors_.of.find(array);
-  if (found == successors_.of.end()) return {};
-  blocks::Succession succession{.array = found->second.first, .groups = found->second.second};
-  for (const auto& [forebear, latest] : successors_.of) {
-    if (latest.first != succession.array) continue;
-    succession.forebears.insert(forebear);
-    if (latest.second.empty()) succession.groups = {};  // Some receipts were not passed on.
-  }
-  return succession;
 }
 
 Status Directory::set_attributes(const SetAttributes& change, const Origin& origin) {
@@ -297,9 +267,7 @@ Status Directory::check_owned(const std::string& name, const Origin& origin) con
 void Directory::insert(ArrayInfo array, const Origin& origin) {
   note_change(array);
   if (!array.standing.is_deleted()) bytes_ += weight_of(array);
-  if (const auto left = successors_.left_by_results.extract(array.name);
-      left && left.mapped() == array.id)
-    later_.former_names.set_named_by_step(array.id);
+  if (!is_hidden(array.name)) ledgers_.note_name_given(array.name);
   std::string name = array.name;
   entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
 }
@@ -310,7 +278,7 @@ NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::s
     const ArrayId id = entry.array.id;
     if (!arrays.contains(id) || is_unnamed(name) || grants_.at(id).right_of(user) == Right::none)
       continue;
-    (names[id] = later_.former_names.of(id)).push_back(name);
+    names[id] = name;
   }
   return names;
 }

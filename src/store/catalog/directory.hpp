@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "store/blocks/doubts.hpp"
-#include "store/catalog/former_names.hpp"
+#include "store/catalog/ledgers.hpp"
 #include "store/catalog/numbering.hpp"
 #include "store/catalog/protocol.hpp"
 #include "store/catalog/selection.hpp"
@@ -86,6 +86,14 @@ class Directory {
   // Gives the array, and the right that the user had before.
   Result<std::pair<ArrayId, Right>> share(const Share& share, const Origin& origin);
   void end_all_shares();
+
+  // These are in named_steps.cpp.
+  const Ledgers& ledgers() const { return ledgers_; }
+  Result<AskStep::Reply> ask(const AskStep& question, const std::string& user) const;
+  Status save_step(const NamedStep& step, const std::string& user);
+  Status change_job(const ChangeJob& change, const Origin& origin);
+  void take_in_old_steps(JobRecords part, bool is_last);
+  std::vector<const ArrayInfo*> all_arrays() const;  // But for the library's own.
 
   // These are in copies.cpp.
   Status start_copy(const StartCopy& start, const Origin& origin, const QuotaOf& quota_of);
@@ -175,16 +183,14 @@ class Directory {
   // Those among them whose names were among these, or that were replaced as one of these was given.
   // Their handles may still work, so nobody may be told of that yet.
   std::vector<ArrayId> vacating(const std::function<bool(std::string_view)>& includes) const;
-  // What the groups must hear as they drop one of those.
-  blocks::Succession succession_of(ArrayId array) const;
   // Those among them that an array which is still there used to have, the earliest first.
   const std::vector<Replaced>& replaced() const { return later_.replaced; }
   void mark_dropped(ArrayId array) {
     std::erase_if(later_.replaced, [&](const Replaced& old) { return old.coordinates == array; });
     dropping_.erase(array);
-    successors_.of.erase(array);
     grants_.erase(array);
     doubted_.marks.erase(array);
+    ledgers_.account_for(array);
     deleted_.heirs.erase(array);
     removals_.names.erase(array);
     for (auto& [names, arrays] : removals_.replacements) arrays.erase(array);
@@ -217,7 +223,7 @@ class Directory {
   void sweep_as_format_3(std::uint32_t now_s);
 
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_, copies_,
-              deleted_, removals_, successors_, restoring_)
+              deleted_, removals_, unused_, restoring_, ledgers_)
 
  private:
   static constexpr std::uint64_t kIdsAhead = 1 << 16;
@@ -227,11 +233,11 @@ class Directory {
 
     std::map<ArrayId, Claim> claims;
     std::uint32_t now_s = 0;
-    FormerNames former_names;
+    std::pair<std::map<ArrayId, std::vector<std::string>>, std::uint64_t> unused;
     std::uint64_t stock_epoch = 0;
     std::set<std::string> left_coordinates;  // Those that some removed array had.
     std::vector<Replaced> replaced;
-    TARN_FIELDS(claims, now_s, former_names, stock_epoch, left_coordinates, replaced)
+    TARN_FIELDS(claims, now_s, unused, stock_epoch, left_coordinates, replaced)
   };
 
   struct Doubted {
@@ -250,14 +256,12 @@ class Directory {
     TARN_FIELDS(under_way)
   };
 
-  struct Successors {
+  struct Unused {
     static constexpr std::uint32_t kSinceFormat = 6;
 
-    // Of arrays that are being dropped: the latest, and its groups.
-    std::map<ArrayId, std::pair<ArrayId, RangeSet>> of;
-    // Names that steps gave to their results, and that no array has had since those were renamed.
-    std::map<std::string, ArrayId> left_by_results;
-    TARN_FIELDS(of, left_by_results)
+    std::map<ArrayId, std::pair<ArrayId, RangeSet>> successors;
+    std::map<std::string, ArrayId> names;
+    TARN_FIELDS(successors, names)
   };
 
   struct Deleted {
@@ -284,7 +288,12 @@ class Directory {
     static constexpr std::uint32_t kSinceFormat = 6;
 
     std::map<ArrayId, Reinstate::Array> noted;
-    TARN_FIELDS(noted)
+    struct WithJobs {
+      static constexpr std::uint32_t kSinceFormat = 7;
+      std::map<ArrayId, RestoredJobs> by_keeper;
+      TARN_FIELDS(by_keeper)
+    } jobs;
+    TARN_FIELDS(noted, jobs)
   };
 
   // As they are to be, but with their originals' IDs.
@@ -321,7 +330,10 @@ class Directory {
   Grant grant_of(const ArrayInfo& array) const;
   // The arrays of coordinates that some array has or has claimed, and those arrays.
   std::multimap<std::string_view, ArrayId> references() const;
-  void note_successor(ArrayId old, ArrayId successor, const RangeSet& groups);
+  Ledgers::Present present() const;
+  Result<Ledgers::Named> arrays_of(const NamedStep& step, const std::string& user) const;
+  // Comes before the renames, once nothing else can refuse them.
+  Status save_step_of(const Publish& publish, const std::string& user);
   void note_use(const ArrayInfo& array, const Origin& origin);
   void release(const std::string& reference, ArrayId array);
   void carry_out(const Amend& amend);
@@ -342,9 +354,10 @@ class Directory {
   Doubted doubted_;
   Copies copies_;
   Deleted deleted_;
-  Successors successors_;
+  Unused unused_;
   Removals removals_;
   Restoring restoring_;
+  Ledgers ledgers_;
   std::uint64_t changes_ = 0;
   std::vector<std::string> discards_;
 };

@@ -42,6 +42,7 @@ void Directory::doubt(std::set<ArrayId> arrays) {
   }
   for (const auto& [array, heir] : deleted_.heirs)
     if (arrays.contains(array) && grants_.contains(heir)) arrays.insert(heir);
+  ledgers_.note_loss(arrays);
   ++doubted_.changes;
   for (const ArrayId array : arrays) doubted_.marks[array] = doubted_.changes;
 }

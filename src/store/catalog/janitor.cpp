@@ -4,6 +4,7 @@
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/broadcast.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/catalog/old_steps.hpp"
 #include "store/catalog/tiers.hpp"
 
 namespace tarn::catalog {
@@ -144,7 +145,15 @@ bool Janitor::Stopwatch::has_run(std::uint64_t count, Time now, Duration span) {
   return now - since >= span;
 }
 
+Status Janitor::check_ledgers() {
+  if (!replica_.leading() || replica_.state().directory().ledgers().is_ready()) return {};
+  if (!std::exchange(taking_old_steps_, true))
+    take_in_old_steps(replica_, router_, [this] { taking_old_steps_ = false; });
+  return fault(Code::kBusy, "after an upgrade, jobs wait until every group has served");
+}
+
 void Janitor::tidy() {
+  std::ignore = check_ledgers();
   take_up();
   if (replica_.state().must_take_stock() && !std::exchange(taking_stock_, true))
     take_stock([this](const Result<Nothing>&) { taking_stock_ = false; });
@@ -152,9 +161,12 @@ void Janitor::tidy() {
   const Outcomes& outcomes = replica_.state().outcomes();
   if (hour_.has_run(outcomes.hour(), scheduler_.now(), std::chrono::hours(1)) &&
       !outcomes.empty()) {
-    replica_.propose(entry::EndHour{outcomes.hour(),
-                                    Outcomes::latest_birth_to_expire(scheduler_.unix_seconds())},
-                     [](const Result<Outcome>&) {});
+    // A group that is away may have prepared a step, and must still find its outcome.
+    const entry::EndHour end{outcomes.hour(),
+                             Outcomes::latest_birth_to_expire(scheduler_.unix_seconds())};
+    tell_groups(replica_, router_, HasSplit{}, [this, end](const Status& serve) {
+      if (serve.ok()) replica_.propose(end, [](const Result<Outcome>&) {});
+    });
   }
 }
 
@@ -188,10 +200,7 @@ void Janitor::note_idleness() {
 void Janitor::drop_everywhere(ArrayId array) {
   if (!waiting_.try_emplace(array).second) return;
   const std::optional<ArrayId> heir = replica_.state().directory().heir_of(array);
-  tell_groups(replica_, router_,
-              blocks::DropArray{.array = array,
-                                .heir = {heir},
-                                .succession = replica_.state().directory().succession_of(array)},
+  tell_groups(replica_, router_, blocks::DropArray{.array = array, .heir = {heir}},
               std::bind_front(&Janitor::report, this, array));
 }
 

@@ -43,6 +43,8 @@ class Janitor {
   void spread_doubts(Done<> done);
   // Call it whenever this node begins or ceases to lead.
   void forget_what_was_spread() { spread_ = std::make_shared<Spread>(); }
+  // kBusy until the steps of earlier releases are in the ledgers, which it then sees to.
+  Status check_ledgers();
   // Takes up the removals, claims and doubts that nobody is finishing.
   void take_up();
   // That, and it moves the catalog's clocks on. It is called every few seconds.
@@ -76,7 +78,8 @@ class Janitor {
   Arbiter& arbiter_;
   blocks::Router router_;
   bool taking_stock_ = false;  // Unasked.
-  int recording_ = 0;          // Drops that are done, and on their way into the log.
+  bool taking_old_steps_ = false;
+  int recording_ = 0;  // Drops that are done, and on their way into the log.
   std::set<std::string> ageing_when_idle_;
   std::map<ArrayId, LogIndex> replaced_by_;  // How far the log was when each was first seen.
   std::shared_ptr<Spread> spread_ = std::make_shared<Spread>();

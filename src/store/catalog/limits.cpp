@@ -76,7 +76,20 @@ Status check(const Rename& rename) {
   return from.ok() ? check_name(rename.to) : from;
 }
 
+Status check(const NamedStep& step) {
+  if (step.name.size() <= kMaxNameBytes) return {};
+  return fault(Code::kLimit, "a step's name may have {} bytes", kMaxNameBytes);
+}
+
+Status check(const SaveStep& save) { return check(save.step); }
+
+Status check(const ChangeJob& change) {
+  if (change.kind <= ChangeJob::Kind::kResume) return check(NamedStep{change.subject});
+  return fault(Code::kInvalid, "a change to a job is malformed");
+}
+
 Status check(const Publish& publish) {
+  if (Status status = check(publish.step); !status.ok()) return status;
   for (const Rename& rename : publish.renames) {
     if (!is_pending(rename.from))
       return fault(Code::kInvalid, "only unfinished arrays can be renamed together");

@@ -26,7 +26,7 @@ void Pauses::set(const Pause& pause, const std::string& user, const Directory& d
   if (pause.kind == Pause::Kind::kAll ? !user.empty() : pause.arrays.empty()) return end(is_same);
   if (pause.token == 0 || std::ranges::count(held_, user, &Held::user) >= kMostForEachUser) return;
   Pause allowed{.token = pause.token, .kind = pause.kind};
-  for (const auto& [array, names] : directory.names_of(pause.arrays, user)) {
+  for (const auto& [array, name] : directory.names_of(pause.arrays, user)) {
     allowed.arrays.insert(array);
     if (!user.empty() && directory.find(array)->owner != user) allowed.kind = Pause::Kind::kBrief;
   }
@@ -50,7 +50,10 @@ bool Pauses::is_behind(const Pause& pause, const std::string& user) const {
 
 void Pauses::await(const Edit& edit, const std::string& user, const Directory& directory,
                    Task then) {
-  if (held_.empty() || std::holds_alternative<ChangeMembers>(edit)) return then();
+  // A backup's snapshot would wait for a step's prepared writes.
+  if (held_.empty() || std::holds_alternative<ChangeMembers>(edit) ||
+      std::holds_alternative<SaveStep>(edit))
+    return then();
   const std::optional<ArrayId> array = array_changed_by(edit, directory);
   const auto* amend = std::get_if<Amend>(&edit);
   std::vector<Held*> older;

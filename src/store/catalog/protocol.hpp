@@ -13,6 +13,7 @@
 #include "net/transport.hpp"
 #include "store/catalog/absences.hpp"
 #include "store/catalog/grant.hpp"
+#include "store/catalog/jobs.hpp"
 #include "store/catalog/premises.hpp"
 #include "store/replication/host.hpp"
 #include "store/storage/usage.hpp"
@@ -94,15 +95,40 @@ struct List {
   TARN_FIELDS(prefix, known)
 };
 
-// For each of these arrays that exists, and that the caller may read: the latest names that it has
-// had, in order, up to its present one. Linearizable.
+// The names of those of these arrays that exist, and that the caller may read. Linearizable.
 struct NamesOf {
   static constexpr net::Method kMethod = 407;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = std::map<ArrayId, std::vector<std::string>>;
+  using Reply = std::map<ArrayId, std::string>;
   static constexpr GroupId group = kCatalogGroup;
   std::set<ArrayId> arrays;
   TARN_FIELDS(arrays)
+};
+
+// Gives whether one of the caller's named steps is to be skipped. Linearizable. kInvalid if it can
+// neither be skipped nor run. This, ListJobs and the edits of ledgers give kBusy after an upgrade,
+// until every group has told the catalog of its steps.
+struct AskStep {
+  static constexpr net::Method kMethod = 460;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct Reply {
+    bool is_saved = false;
+    std::uint64_t begun = 0;  // For NamedStep.
+    TARN_FIELDS(is_saved, begun)
+  };
+  static constexpr GroupId group = kCatalogGroup;
+  std::string name;
+  bool will_prepare = false;  // It then waits for a Pause of kAll, as a SaveStep can't.
+  TARN_FIELDS(name, will_prepare)
+};
+
+// The caller's jobs, or for the operator everybody's. Linearizable.
+struct ListJobs {
+  static constexpr net::Method kMethod = 461;
+  static constexpr net::Lane kLane = net::Lane::kBulk;
+  using Reply = JobRecords;
+  static constexpr GroupId group = kCatalogGroup;
+  TARN_FIELDS()
 };
 
 // Makes later changes to the lengths and attributes of these arrays wait, until it is sent again
@@ -275,15 +301,37 @@ struct Publish {
     Premises premises;  // kConflict unless they hold.
     // A successor goes to the old array's owner, whatever their quota. Format 5 gave them a share.
     bool keeps_owners = false;
-    // New arrays that take over the old ones' named steps, and the groups that have the receipts.
-    std::map<ArrayId, RangeSet> successors;
-    bool is_new_step = false;  // Arrays that take free names get kStepsResultMark.
-    TARN_FIELDS(premises, keeps_owners, successors, is_new_step)
+    std::map<ArrayId, RangeSet> unused_successors;
+    bool unused_flag = false;
+    TARN_FIELDS(premises, keeps_owners, unused_successors, unused_flag)
   };
   std::vector<Rename> renames;
   Replacing replacing;
   Terms terms;
-  TARN_FIELDS(renames, replacing, terms)
+  NamedStep step;  // If it has a name, it is saved too, with the faults of SaveStep.
+  TARN_FIELDS(renames, replacing, terms, step)
+};
+
+// Decides a named step whose writes the groups have prepared, under the ID of this edit's call.
+// kExists: it is saved already. kInvalid, as for AskStep. kRuledOut. kNotFound: an array is gone.
+struct SaveStep {
+  NamedStep step;
+  TARN_FIELDS(step)
+};
+
+// Forgets or accepts one of the caller's jobs. kNotFound.
+struct ChangeJob {
+  enum class Kind : std::uint8_t {
+    kForget,
+    kAccept,
+    kSettle,  // The subject is a step. kExists if it is saved. Otherwise no try that has begun is.
+    kResume,  // The subject is an array, which named steps may write again after a loss.
+  };
+  Kind kind = Kind::kForget;
+  std::string subject;
+  bool is_prefix = false;   // Of the names of jobs.
+  std::uint64_t token = 0;  // Drawn by the caller, for kSettle.
+  TARN_FIELDS(kind, subject, is_prefix, token)
 };
 
 // Ends the doubt about an array and its coordinates. Only its owner, or the operator, may.
@@ -306,9 +354,9 @@ struct Reinstate {
     std::string owner;
     Shares shares;
     std::string coordinates;  // The name of their array, or empty.
-    std::vector<std::string> former_names;
+    std::vector<std::string> unused;
     bool is_tag = false;  // The groups have frozen it.
-    TARN_FIELDS(pending, name, owner, shares, coordinates, former_names, is_tag)
+    TARN_FIELDS(pending, name, owner, shares, coordinates, unused, is_tag)
   };
   std::vector<Array> arrays;
   // One entry of the log can't hold the largest restore.
@@ -319,7 +367,14 @@ struct Reinstate {
     std::map<std::string, User> users;  // Those that the cluster lacks are added, with no key.
     TARN_FIELDS(only_notes, noted, users)
   } parts;
-  TARN_FIELDS(arrays, parts)
+  // They are noted too, for as long as `keeper` is pending.
+  struct WithJobs {
+    static constexpr std::uint32_t kSinceFormat = 7;
+    ArrayId keeper{};
+    RestoredJobs part;
+    TARN_FIELDS(keeper, part)
+  } jobs;
+  TARN_FIELDS(arrays, parts, jobs)
 };
 
 // Release 0.3.0 allowed an @ in any name. The catalog's leader sets this in each edit that it logs.
@@ -357,8 +412,9 @@ struct Undelete {
   TARN_FIELDS(from, to, old_names)
 };
 
-using Edit = std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes,
-                          Amend, Publish, Accept, Reinstate, StartCopy, EndCopy, Undelete>;
+using Edit =
+    std::variant<Create, Remove, Rename, ChangeMembers, Share, ChangeUser, SetAttributes, Amend,
+                 Publish, Accept, Reinstate, StartCopy, EndCopy, Undelete, SaveStep, ChangeJob>;
 
 // What became of an edit. It is final, and a duplicate gets the same.
 struct Outcome {

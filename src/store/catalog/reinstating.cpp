@@ -13,6 +13,11 @@ ArrayInfo reinstated(ArrayInfo array, const Reinstate::Array& wanted) {
   return array;
 }
 
+Status have_expired() {
+  return fault(Code::kNotFound,
+               "its unfinished arrays have expired, or another restore has removed them");
+}
+
 }  // namespace
 
 Status Directory::reinstate(const Reinstate& edit, const Origin& origin) {
@@ -24,9 +29,8 @@ Status Directory::reinstate(const Reinstate& edit, const Origin& origin) {
     arrays.push_back(wanted);
     found.add(number(id));
   }
-  if (wire::encode_flat(found) != wire::encode_flat(edit.parts.noted))
-    return fault(Code::kNotFound,
-                 "its unfinished arrays have expired, or another restore has removed them");
+  if (wire::encode_flat(found) != wire::encode_flat(edit.parts.noted)) return have_expired();
+  if (edit.jobs.keeper != ArrayId{} && !present().exists(edit.jobs.keeper)) return have_expired();
   std::set<std::string_view> names;
   std::uint64_t bytes = bytes_;
   for (const Reinstate::Array& wanted : arrays) {
@@ -42,6 +46,12 @@ Status Directory::reinstate(const Reinstate& edit, const Origin& origin) {
     return fault(Code::kLimit, "the names and attributes of all arrays may take {} MiB",
                  kMaxCatalogBytes >> 20);
   }
+  RestoredJobs& jobs = restoring_.jobs.by_keeper[edit.jobs.keeper];
+  jobs.taken_back.add(edit.jobs.part.taken_back);
+  jobs.brought.add(edit.jobs.part.brought);
+  jobs.is_aside = edit.jobs.part.is_aside;
+  Ledgers::Named named;
+  std::set<std::string> owners;
   for (const Reinstate::Array& wanted : arrays) {
     const ArrayId id = entries_.at(wanted.pending).array.id;
     if (edit.parts.only_notes) {
@@ -51,9 +61,14 @@ Status Directory::reinstate(const Reinstate& edit, const Origin& origin) {
     restoring_.noted.erase(id);
     ArrayInfo array = reinstated(extract(wanted.pending), wanted);
     grants_[array.id] = {wanted.owner, wanted.shares};
-    for (const std::string& name : wanted.former_names) later_.former_names.add(array.id, name);
+    named[wanted.name] = id;
+    owners.insert(wanted.owner);
     insert(std::move(array), origin);
   }
+  if (edit.parts.only_notes) return {};
+  ledgers_.restore(std::move(jobs), named, owners);
+  restoring_.jobs.by_keeper.erase(edit.jobs.keeper);
+  count_change();
   return {};
 }
 

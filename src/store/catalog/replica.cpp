@@ -74,7 +74,8 @@ std::unique_ptr<replication::StateMachine> Replica::make_state_machine() {
 void Replica::begin() {
   const std::optional<replication::Tenure> tenure = host_.tenure(kCatalogGroup);
   if (!elected_ || !tenure) return;
-  if (state_.map().version == 0) return propose_first(entry::Found{cache_.map()});
+  if (state_.map().version == 0)
+    return propose_first(entry::Found{cache_.map(), {.has_ledgers = true}});
   entry::Begin first{scheduler_.random(), replication::epoch_of(tenure->term)};
   if (options_.adoption_ends_shares) first.adoption = {founding()};
   if (first.epoch == state_.epoch()) return propose_first(first);

@@ -32,7 +32,8 @@ bool is_always_taken(const Edit& edit) {
   const auto* share = std::get_if<Share>(&edit);
   return std::holds_alternative<Remove>(edit) || std::holds_alternative<ChangeMembers>(edit) ||
          std::holds_alternative<ChangeUser>(edit) || std::holds_alternative<Accept>(edit) ||
-         std::holds_alternative<EndCopy>(edit) ||
+         std::holds_alternative<EndCopy>(edit) || std::holds_alternative<SaveStep>(edit) ||
+         std::holds_alternative<ChangeJob>(edit) ||
          (share != nullptr && share->right != Right::write);
 }
 
@@ -44,6 +45,13 @@ bool is_for_a_result(const Edit& edit) {
     return is_pending(create->array.name) && weight_of(create->array) <= kMostBytes;
   const auto* change = std::get_if<SetAttributes>(&edit);
   return change != nullptr && change->changes.empty();
+}
+
+bool uses_ledgers(const Edit& edit) {
+  const auto* publish = std::get_if<Publish>(&edit);
+  return std::holds_alternative<SaveStep>(edit) || std::holds_alternative<ChangeJob>(edit) ||
+         std::holds_alternative<Reinstate>(edit) ||
+         (publish != nullptr && !publish->step.name.empty());
 }
 
 bool adds_attributes(const Edit& edit) {
@@ -77,7 +85,8 @@ bool tells_of(const Edit& edit, std::string_view name) {
       return one.name == name;
     } else {
       return !std::is_same_v<Kind, ChangeMembers> && !std::is_same_v<Kind, ChangeUser> &&
-             !std::is_same_v<Kind, Amend>;
+             !std::is_same_v<Kind, Amend> && !std::is_same_v<Kind, SaveStep> &&
+             !std::is_same_v<Kind, ChangeJob>;
     }
   };
   return std::visit(names, edit);
@@ -137,6 +146,7 @@ struct Service::Parts {
         freezer(replica, router),
         reshaper(transport, host, self, cache, router, options) {
     serve_reads();
+    serve_jobs();
     serve_edits();
     serve_nodes();
   }
@@ -225,12 +235,31 @@ struct Service::Parts {
     });
   }
 
+  void serve_jobs() {
+    serve_confirmed<AskStep>([this](const std::string& user, const AskStep& question,
+                                    const Done<AskStep::Reply>& done) {
+      if (Status ready = janitor.check_ledgers(); !ready.ok()) return done(ready);
+      const auto reply = [answer = replica.state().directory().ask(question, user), done] {
+        done(answer);
+      };
+      question.will_prepare ? pauses.await(ChangeJob{}, user, replica.state().directory(), reply)
+                            : reply();
+    });
+    serve_confirmed<ListJobs>(
+        [this](const std::string& user, ListJobs, const Done<JobRecords>& done) {
+          if (Status ready = janitor.check_ledgers(); !ready.ok()) return done(ready);
+          done(replica.state().directory().ledgers().records(user));
+        });
+  }
+
   void serve_edits() {
     net::serve<Change>(transport, [this](const net::Caller& caller, Change change, auto done) {
       if (Status status = check_edit(change.edit); !status.ok()) return done(Outcome{status});
       if (Status status = check_names_given(change.edit, replica.state().directory());
           !status.ok() && !caller.user.empty())
         return done(Outcome{status});
+      if (Status ready = janitor.check_ledgers(); !ready.ok() && uses_ledgers(change.edit))
+        return done(std::move(ready));
       if (Status room = check_room(change); !room.ok()) return done(std::move(room));
       if (auto* start = std::get_if<StartCopy>(&change.edit)) start->old_names.are_known = true;
       if (auto* undelete = std::get_if<Undelete>(&change.edit))

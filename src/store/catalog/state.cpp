@@ -42,6 +42,7 @@ Outcome State::apply(const Entry& entry) {
 }
 
 Outcome State::on(const entry::Found& found) {
+  if (found.terms.has_ledgers && map().version == 0) directory_.take_in_old_steps({}, true);
   roster_.found(found.first);
   return {};
 }
@@ -197,6 +198,11 @@ Outcome State::on(const entry::Purge& purge) {
   return {};
 }
 
+Outcome State::on(const entry::OldSteps& old) {
+  directory_.take_in_old_steps(old.part, old.is_last);
+  return {};
+}
+
 std::optional<std::uint64_t> State::quota_of(const std::string& user) const {
   const auto found = map().users.find(user);
   return found == map().users.end() ? std::nullopt : found->second.quota_bytes;
@@ -283,6 +289,14 @@ Outcome State::edit(const EndCopy& end, const Origin& origin) {
 
 Outcome State::edit(const Undelete& undelete, const Origin& origin) {
   return {directory_.undelete(undelete, origin, std::bind_front(&State::quota_of, this))};
+}
+
+Outcome State::edit(const SaveStep& save, const Origin& origin) {
+  return {directory_.save_step(save.step, origin.user)};
+}
+
+Outcome State::edit(const ChangeJob& change, const Origin& origin) {
+  return {directory_.change_job(change, origin)};
 }
 
 Outcome State::edit(const ChangeMembers& change, const Origin& origin) {

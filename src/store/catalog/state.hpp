@@ -26,7 +26,12 @@ namespace entry {
 // The first map is logged, so that a replica's state never depends on its own configuration.
 struct Found {
   ClusterMap first;
-  TARN_FIELDS(first)
+  struct Terms {
+    static constexpr std::uint32_t kSinceFormat = 7;
+    bool has_ledgers = false;  // So no group has steps of its own.
+    TARN_FIELDS(has_ledgers)
+  } terms;
+  TARN_FIELDS(first, terms)
 };
 // An edit that is judged by the rules of format 3, and dated by a wall clock.
 struct ApplyOfFormat3 {
@@ -168,13 +173,20 @@ struct Purge {
   TARN_FIELDS(arrays, cause)
 };
 
+// Some of the steps that earlier releases saved. See old_steps.hpp.
+struct OldSteps {
+  JobRecords part;
+  bool is_last = false;
+  TARN_FIELDS(part, is_last)
+};
+
 }  // namespace entry
 
 using Entry = std::variant<entry::Found, entry::ApplyOfFormat3, entry::Settle, entry::Dropped,
                            entry::SweepOfFormat3, entry::StartMoves, entry::FinishMove,
                            entry::Apply, entry::Conclude, entry::Tick, entry::EndHour, entry::Begin,
                            entry::Outrun, entry::Stock, entry::Abandon, entry::Suspect,
-                           entry::StartSplit, entry::FinishSplit, entry::Purge>;
+                           entry::StartSplit, entry::FinishSplit, entry::Purge, entry::OldSteps>;
 
 Buffer encode_entry(const Entry& entry);
 // kCorrupt if the format is unknown.
@@ -218,6 +230,7 @@ class State {
   Outcome on(const entry::StartSplit& start);
   Outcome on(const entry::FinishSplit& finish);
   Outcome on(const entry::Purge& purge);
+  Outcome on(const entry::OldSteps& old);
 
   std::optional<std::uint64_t> quota_of(const std::string& user) const;
   Status make_room_for(const Edit& edit, const std::string& user);
@@ -236,6 +249,8 @@ class State {
   Outcome edit(const StartCopy& start, const Origin& origin);
   Outcome edit(const EndCopy& end, const Origin& origin);
   Outcome edit(const Undelete& undelete, const Origin& origin);
+  Outcome edit(const SaveStep& save, const Origin& origin);
+  Outcome edit(const ChangeJob& change, const Origin& origin);
 
   Roster roster_;
   Directory directory_;

@@ -4,7 +4,6 @@
 #include "store/catalog/directory.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/tiers.hpp"
-#include "store/client/steps.hpp"
 
 namespace tarn::store {
 namespace {
@@ -30,8 +29,10 @@ void check_whole(Cluster& cluster, Replicas& replicas, const catalog::ArrayInfo&
   });
 }
 
-void end_doubt(Cluster& cluster, Calls& calls, Replicas& replicas, const catalog::ArrayInfo& array,
-               Done<bool> done) {
+}  // namespace
+
+void accept(Cluster& cluster, Calls& calls, Replicas& replicas, const catalog::ArrayInfo& array,
+            Done<bool> done) {
   const Done<bool> edit = [&calls, array, done = std::move(done)](const Result<bool>& whole) {
     if (!whole.ok()) return done(whole);
     calls.edit(catalog::Accept{array.name, array.id, array.doubt.mark, !*whole},
@@ -49,18 +50,6 @@ void end_doubt(Cluster& cluster, Calls& calls, Replicas& replicas, const catalog
                    refreshed.ok() ? check_whole(cluster, replicas, *coordinates, 0, edit)
                                   : edit(refreshed.status());
                  });
-               });
-}
-
-}  // namespace
-
-void accept(Cluster& cluster, Calls& calls, Replicas& replicas, const catalog::ArrayInfo& array,
-            Done<bool> done) {
-  add_receipts(cluster, Placed::of(array, cluster.map()),
-               array.doubt.exists() ? ReceiptKeys{blocks::Receipts::kAcceptedLoss} : ReceiptKeys{},
-               [&, array, done = std::move(done)](const Result<Nothing>& added) {
-                 added.ok() ? end_doubt(cluster, calls, replicas, array, done)
-                            : done(added.status());
                });
 }
 

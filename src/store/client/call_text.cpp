@@ -11,6 +11,8 @@ namespace tarn::store {
 namespace {
 
 constexpr std::string_view kCallPrefix = "call";
+constexpr std::string_view kIsUnknown = " is unknown: ";
+constexpr std::string_view kMayTakeEffect = ". It may still take effect";
 
 constexpr int kHexadecimal = 16;
 
@@ -73,9 +75,15 @@ Status outcome_unknown(const std::string& call, const std::string& cause) {
   // A fault speaks for one copy of the request, and another may have been applied.
   const std::string_view trouble = std::string_view(cause).substr(0, cause.find(". Nothing "));
   std::ostringstream text;
-  text << "the outcome of call " << std::quoted(call) << " is unknown: " << trouble
-       << ". It may still take effect, in whole or not at all; settle that call ID to find out";
+  text << "the outcome of call " << std::quoted(call) << kIsUnknown << trouble << kMayTakeEffect
+       << ", in whole or not at all; settle that call ID to find out";
   return {.code = Code::kOutcomeUnknown, .message = text.str(), .subject = call};
+}
+
+std::string trouble_in(const Status& outcome_unknown) {
+  const std::string& text = outcome_unknown.message;
+  const std::size_t first = text.find(kIsUnknown) + kIsUnknown.size();
+  return text.substr(first, text.rfind(kMayTakeEffect) - first);
 }
 
 std::string call_in(const Status& outcome_unknown) { return outcome_unknown.subject; }

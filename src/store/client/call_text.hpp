@@ -25,4 +25,7 @@ std::optional<Dispersal> dispersal_in(const std::string& text);
 // kInvalid or kLimit unless a caller may give a transaction this name.
 Status check_call_name(const std::string& name);
 
+// The cause that outcome_unknown() was given.
+std::string trouble_in(const Status& outcome_unknown);
+
 }  // namespace tarn::store

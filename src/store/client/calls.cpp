@@ -5,8 +5,6 @@
 #include "store/catalog/tiers.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
-#include "store/client/committer.hpp"
-#include "store/client/steps.hpp"
 #include "store/replication/host.hpp"
 
 namespace tarn::store {
@@ -27,21 +25,6 @@ Status not_held(const Status& refusal) {
                "nothing was saved, as an array was read for it, and another program has {} "
                "meanwhile. Open it again",
                code == Code::kNotFound ? "replaced or removed it" : "written to it");
-}
-
-// What each group is to hold for an edit.
-std::map<GroupId, blocks::Part> parts_of(const catalog::ClusterMap& map, const Unchanged& reads,
-                                         const std::string& name,
-                                         const blocks::NameHolder& holder) {
-  std::map<GroupId, blocks::Part> parts;
-  for (const auto& [array, groups] : holder.attempt.terms.spread) {
-    for (const GroupId group : heirs_of(map, groups))
-      parts[group].publication.arrays.push_back(array);
-  }
-  if (!name.empty()) parts[home_of(map, name)].publication.holder = holder;
-  for (auto& [group, part] : parts) part.receipt = {name};
-  for (const auto& [group, index] : reads.since) parts[group].reads = claim_in(reads, group);
-  return parts;
 }
 
 // Passes on the recording group's answer, if no loss has been accepted since the call, or if every
@@ -126,13 +109,12 @@ void Calls::element(GroupId group, const blocks::ElementOp& op, Done<blocks::Bit
             });
 }
 
-void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads,
-                 const std::string& name, const blocks::NameHolder& holder) {
+void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads) {
   if (const Status status = catalog::check_edit(edit); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
   const CallId call = sessions_.open(kCatalogGroup);
-  if (reads.since.empty() && name.empty()) {
+  if (reads.since.empty()) {
     return send_edit(call, std::move(edit), [=, this](Result<catalog::Outcome> outcome) {
       sessions_.close(call);
       done(std::move(outcome));
@@ -140,10 +122,8 @@ void Calls::edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchange
   }
   std::vector<blocks::Prepare> holds;
   std::vector<blocks::Resolve> releases;
-  for (auto& [group, part] : parts_of(cluster_.map(), reads, name, holder)) {
-    part.transaction = call;
-    part.oldest = sessions_.oldest(call);
-    holds.push_back({group, std::move(part)});
+  for (const auto& [group, index] : reads.since) {
+    holds.push_back({group, {call, sessions_.oldest(call), claim_in(reads, group)}});
     releases.push_back({group, call, false});
   }
   const auto lease = std::make_shared<Hold>(
@@ -222,7 +202,16 @@ void Calls::settle(const std::string& call, Done<bool> done) {
                           : refreshed.status());
     });
   }
-  settle_name(cluster_, call, std::move(done));
+  if (const Status status = check_call_name(call); !status.ok())
+    return cluster_.give(std::move(done), status);
+  edit(catalog::ChangeJob{catalog::ChangeJob::Kind::kSettle, call, false,
+                          cluster_.scheduler().random() | 1},
+       [done = std::move(done)](const Result<catalog::Outcome>& outcome) {
+         if (outcome.ok() || outcome.code() == Code::kExists) return done(!outcome.ok());
+         // Nothing was written that could be settled in its turn.
+         if (outcome.code() != Code::kOutcomeUnknown) return done(outcome.status());
+         done(Status{Code::kNoMajority, trouble_in(outcome.status())});
+       });
 }
 
 }  // namespace tarn::store

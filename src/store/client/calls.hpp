@@ -23,10 +23,8 @@ class Calls {
 
   // Gives the outcome of an edit that was applied, or else the fault. A removal is done only once
   // every group has dropped the array. Blocks in `reads` are held against writes meanwhile: see
-  // "Replacing an array" in docs/internals/commit-protocol.md. The rest is as in
-  // Client::publish_as.
-  void edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads = {},
-            const std::string& name = {}, const blocks::NameHolder& holder = {});
+  // "Replacing an array" in docs/internals/commit-protocol.md.
+  void edit(catalog::Edit edit, Done<catalog::Outcome> done, const Unchanged& reads = {});
 
  private:
   void send_edit(const CallId& call, catalog::Edit edit, const Done<catalog::Outcome>& done);

@@ -14,7 +14,6 @@
 #include "store/client/replicas.hpp"
 #include "store/client/snapshots.hpp"
 #include "store/client/staging.hpp"
-#include "store/client/steps.hpp"
 
 namespace tarn::store {
 
@@ -169,18 +168,13 @@ void Client::amend(catalog::Amend amend, Done<> done) {
 }
 
 void Client::publish(catalog::Publish publish, const Unchanged& reads, Done<> done) {
-  publish_as({}, {}, std::move(publish), reads, std::move(done));
-}
-
-void Client::publish_as(const std::string& name, const blocks::NameHolder& holder,
-                        catalog::Publish publish, const Unchanged& reads, Done<> done) {
   parts_->calls.edit(
       publish,
       [=, this, done = std::move(done)](const Result<Outcome>& outcome) {
-        if (outcome.code() == Code::kSplit) return publish_as(name, holder, publish, reads, done);
+        if (outcome.code() == Code::kSplit) return this->publish(publish, reads, done);
         done(catalog::result_of(outcome.status()));
       },
-      inherited(reads, map()), name, holder);
+      inherited(reads, map()));
 }
 
 void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
@@ -281,8 +275,18 @@ void Client::settle(std::string call, Done<bool> done) {
   parts_->calls.settle(call, std::move(done));
 }
 
-void Client::use_of_name(std::string name, Done<blocks::NameRecord> done) {
-  store::use_of_name(parts_->cluster, name, std::move(done));
+void Client::ask_step(std::string name, Done<catalog::AskStep::Reply> done) {
+  if (const Status status = check_call_name(name); !status.ok())
+    return parts_->cluster.give(std::move(done), status);
+  parts_->cluster.call(catalog::AskStep{std::move(name)}, std::move(done));
+}
+
+void Client::change_job(catalog::ChangeJob change, Done<> done) {
+  parts_->calls.edit(std::move(change), ignoring_value<Outcome>(std::move(done)));
+}
+
+void Client::list_jobs(Done<catalog::JobRecords> done) {
+  parts_->cluster.call(catalog::ListJobs{}, std::move(done));
 }
 
 void Client::snapshot(const Scope& scope, const blocks::HandleLengths& lengths,

@@ -66,21 +66,12 @@ struct Staged {
   void add(Staged other);  // Another writer's.
 };
 
-// What a named transaction adds to its commit.
-struct Naming {
-  blocks::Written wrote;  // The name lapses once all of these are removed.
-  // The name has lapsed before. Settling it would give the earlier call's outcome, so an unknown
-  // one carries the transaction's own ID.
-  bool is_reused = false;
-  blocks::Try attempt;
-};
-
 struct Commit {
   Transaction transaction;
   std::map<GroupId, Staged> staged;
   Unchanged reads;
-  std::optional<CallId> locks;  // The caller's own locks, which don't stand in its way.
-  Naming naming;
+  std::optional<CallId> locks;    // The caller's own locks, which don't stand in its way.
+  catalog::NamedStep step;        // If the transaction has a name, which this need not repeat.
   ArrayId extends{};              // The array that it has claimed, and may write beyond its length.
   blocks::HandleLengths lengths;  // Of the arrays that it writes.
   std::set<ArrayId> arrays;       // That it uses. The client adds those that the fields above show.
@@ -157,12 +148,9 @@ class Client {
   void rename(std::string from, std::string to, Done<> done);
   void set_attributes(catalog::SetAttributes change, Done<> done);
   void amend(catalog::Amend amend, Done<> done);
-  // kConflict unless `reads` hold until the arrays that it replaces are gone.
+  // kConflict unless `reads` hold until the arrays that it replaces are gone. A step in it has the
+  // faults of a commit.
   void publish(catalog::Publish publish, const Unchanged& reads, Done<> done);
-  // The same, as the step of this name. Its arrays get receipts as `holder` spreads them. kExists
-  // and kRuledOut are as for a commit.
-  void publish_as(const std::string& name, const blocks::NameHolder& holder,
-                  catalog::Publish publish, const Unchanged& reads, Done<> done);
   void list(std::string prefix, Done<std::vector<catalog::ArrayInfo>> done);
   void names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done);
   void withdraw(const catalog::WithdrawClaim& claim);
@@ -199,11 +187,12 @@ class Client {
   void element_in(const layout::Layout& layout, blocks::ElementOp op, Done<blocks::Bits> done);
 
   // Gives whether the call was applied. If it was not, no try that has begun will be. `call` is the
-  // text of a runtime call ID, or a caller's own name. kInvalid if only a part of the transaction
-  // of that name can be found.
+  // text of a runtime call ID, or a caller's own name. kInvalid if neither answer is sure.
   void settle(std::string call, Done<bool> done);
-  // Gives whether a transaction of this name was applied, and changes nothing.
-  void use_of_name(std::string name, Done<blocks::NameRecord> done);
+  // See their messages in catalog/protocol.hpp.
+  void ask_step(std::string name, Done<catalog::AskStep::Reply> done);
+  void change_job(catalog::ChangeJob change, Done<> done);
+  void list_jobs(Done<catalog::JobRecords> done);
 
   // The state at one instant between this call and its end. Never starves: it locks arrays that
   // keep changing, for as long as it takes to observe them. `locks` are those that the caller
@@ -236,6 +225,7 @@ class Client {
   void validate(Unchanged claim, Done<> done);
 
   // The outcome of an unnamed transaction is recorded in `home`, best one of the groups it writes.
+  // So is an extension's. That of any other is recorded in its job's ledger.
   Transaction begin(GroupId home, std::string name = {});
   // Makes a blob durable on two of the group's replicas. Workers call this and stage(), each for
   // its own groups. kNoSpace if two replicas can't hold it.
@@ -270,11 +260,6 @@ class Client {
 
 // The text of a runtime call ID, as users see it and as settle() takes it.
 std::string text_of(const CallId& id);
-
-// For a named transaction whose record and writes a loss has parted.
-Status saved_in_part();
-// For one whose receipt is in an array that its record doesn't list.
-Status saved_in_original();
 
 // Makes a kOutcomeUnknown fault that names `call`, and finds the call in one.
 Status outcome_unknown(const std::string& call, const std::string& cause);

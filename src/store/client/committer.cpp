@@ -2,12 +2,12 @@
 
 #include <set>
 
+#include "store/blocks/receipts.hpp"
 #include "store/catalog/gather.hpp"
-#include "store/catalog/tiers.hpp"
+#include "store/catalog/hidden_names.hpp"
 #include "store/client/call_text.hpp"
 #include "store/client/claims.hpp"
 #include "store/client/staging.hpp"
-#include "store/storage/checksum.hpp"
 
 namespace tarn::store {
 namespace {
@@ -48,12 +48,6 @@ RangeSet groups_written(const Commit& commit) {
   return groups;
 }
 
-// A name that lists no arrays expires, and its receipts would not.
-RangeSet groups_with_receipts(const Commit& commit) {
-  return commit.transaction.name.empty() || commit.naming.wrote.empty() ? RangeSet{}
-                                                                        : groups_written(commit);
-}
-
 // Batches that are in the log may write any of the arrays.
 blocks::HandleLengths lengths_for(const Staged& staged, const blocks::HandleLengths& all) {
   if (staged.logged_batches > 0) return all;
@@ -66,36 +60,18 @@ blocks::HandleLengths lengths_for(const Staged& staged, const blocks::HandleLeng
 
 }  // namespace
 
-Status saved_in_part() {
-  return fault(Code::kInvalid,
-               "it was saved before, and part of that may have gone back when a loss was accepted. "
-               "So it can neither be skipped nor run again, and has written nothing. Check its "
-               "arrays, and then remove them or give it a new name");
-}
-
-Status saved_in_original() {
-  return {Code::kInvalid,
-          "it was saved before, in an array that has since been removed and undeleted, replaced by "
-          "a copy, or restored after a loss was accepted. So it can neither be skipped nor run "
-          "again, and has written nothing. Leave it out, or give it a new name"};
-}
-
-GroupId home_of(const catalog::ClusterMap& map, const std::string& name) {
-  return static_cast<GroupId>(storage::checksum_of(std::as_bytes(std::span(name))) %
-                              catalog::first_tier(map).count);
-}
-
 struct Committer::Attempt {
   Transaction transaction;
   std::set<GroupId> groups;  // Those that it reads or writes.
   Duration busy_for{};
   Done<> done;
-  Naming naming;
+  catalog::NamedStep step;
   Time began{};
   Dispersal dispersal;
 
   const CallId& id() const { return transaction.id; }
   GroupId home() const { return transaction.id.group; }
+  bool is_in_ledger() const { return home() == kCatalogGroup; }
 
   std::vector<GroupId> others() const {
     std::vector<GroupId> others(groups.begin(), groups.end());
@@ -105,21 +81,21 @@ struct Committer::Attempt {
 
   // What is to be settled if its outcome is unknown.
   std::string text() const {
-    if (!transaction.name.empty() && !naming.is_reused) return transaction.name;
     if (dispersal.groups.contains(number(kCatalogGroup))) return text_of(id(), dispersal);
     return others().empty() || dispersal.groups.empty() ? text_of(id()) : text_of(id(), dispersal);
   }
 };
 
 Transaction Committer::begin(GroupId home, std::string name) {
-  const CallId id = sessions_.open(name.empty() ? home : home_of(cluster_.map(), name));
+  const bool is_in_ledger =
+      !name.empty() && !catalog::is_token_under(blocks::kExtensionsPrefix, name);
+  const CallId id = sessions_.open(is_in_ledger ? kCatalogGroup : home);
   return {id, std::move(name), leases_.hold_transaction(id, [this, id] { sessions_.close(id); })};
 }
 
 blocks::Part Committer::take_part(Commit& commit, GroupId group) const {
   const CallId& id = commit.transaction.id;
   Staged& staged = commit.staged[group];
-  const bool has_receipt = commit.naming.attempt.receipts_in.contains(number(group));
   blocks::HandleLengths lengths = lengths_for(staged, commit.lengths);
   return {.transaction = id,
           .oldest = sessions_.oldest(id),
@@ -129,7 +105,6 @@ blocks::Part Committer::take_part(Commit& commit, GroupId group) const {
           .locks = commit.locks,
           .extension = {commit.extends},
           .handles = {std::move(lengths)},
-          .receipt = {has_receipt ? commit.transaction.name : ""},
           .used = {commit.arrays}};
 }
 
@@ -138,8 +113,7 @@ void Committer::commit(Commit commit, Done<> done) {
   if (const Status status = name.empty() ? Status{} : check_call_name(name); !status.ok()) {
     return cluster_.give(std::move(done), status);
   }
-  commit.naming.attempt.receipts_in = groups_with_receipts(commit);
-  commit.naming.attempt.terms.map_version = cluster_.map().version;
+  commit.step.name = name;
   commit.reads = coarsened(commit.reads);
   add_arrays_shown(commit);
   Duration busy_for{};
@@ -150,48 +124,53 @@ void Committer::commit(Commit commit, Done<> done) {
                                         groups_of(commit),
                                         busy_for,
                                         std::move(done),
-                                        commit.naming,
+                                        commit.step,
                                         cluster_.scheduler().now(),
                                         {cluster_.map().version, groups_written(commit)}});
   if (commit.extends != ArrayId{}) attempt->dispersal.groups.add(number(kCatalogGroup));
-  if (attempt->others().empty()) return commit_alone(attempt, take_part(commit, attempt->home()));
+  if (attempt->others().empty() && !attempt->is_in_ledger())
+    return commit_alone(attempt, take_part(commit, attempt->home()));
 
   std::vector<blocks::Prepare> requests;
   requests.reserve(attempt->groups.size());
   for (const GroupId group : attempt->groups) requests.push_back({group, take_part(commit, group)});
+  if (!attempt->is_in_ledger()) return prepare(attempt, requests);
+  cluster_.call(catalog::AskStep{name, true}, [this, attempt, requests = std::move(requests)](
+                                                  const Result<catalog::AskStep::Reply>& reply) {
+    if (reply.ok() && !reply->is_saved) return prepare(attempt, requests);
+    conclude(attempt,
+             reply.ok() ? Status{Code::kExists,
+                                 "a step of this name was saved before. Nothing was written now"}
+                        : reply.status(),
+             false);
+  });
+}
+
+void Committer::prepare(const AttemptPtr& attempt, const std::vector<blocks::Prepare>& requests) {
+  if (requests.empty()) return decide_step(attempt);
   cluster_.call_all(requests, attempt->busy_for,
                     [this, attempt](const Result<std::vector<Nothing>>& prepared) {
-                      if (prepared.ok()) return decide(attempt);
+                      if (prepared.ok())
+                        return attempt->is_in_ledger() ? decide_step(attempt) : decide(attempt);
                       if (prepared.code() == Code::kExpired) sessions_.keep_record(attempt->id());
                       Status refusal = prepared.status();
-                      if (refusal.code == Code::kExists) return explain_receipt(attempt, refusal);
                       if (refusal.code == Code::kGaveWay) refusal.code = Code::kBusy;
                       conclude(attempt, refusal, false);
                     });
 }
 
-// A rival try has just been saved, and its arrays may have been removed since. Or else the name's
-// record has been lost, or a copy or an undeleted array has the receipt.
-void Committer::explain_receipt(const AttemptPtr& attempt, const Status& refusal) {
-  cluster_.call(
-      blocks::WasApplied{attempt->home(), attempt->transaction.name},
-      [this, attempt, refusal](const Result<blocks::NameRecord>& record) {
-        if (!record.ok()) return conclude(attempt, record.status(), false);
-        const bool is_taken = !record->is_idle && (record->use == blocks::NameUse::kApplied ||
-                                                   record->use == blocks::NameUse::kPartlyLapsed);
-        if (is_taken) return conclude(attempt, refusal, false);
-        const Status removed{Code::kNotFound, "the array has been removed. Nothing was written"};
-        if (record->epoch > 0) return conclude(attempt, saved_in_part(), false);
-        const bool is_rival = std::ranges::any_of(attempt->naming.wrote, [&](const auto& item) {
-          return record->wrote.contains(item.first);
-        });
-        conclude(attempt, is_rival ? removed : saved_in_original(), false);
-      });
+void Committer::decide_step(const AttemptPtr& attempt) {
+  const catalog::Change request{attempt->id(), sessions_.oldest(attempt->id()),
+                                catalog::SaveStep{attempt->step}};
+  cluster_.call(request, [this, attempt](const Result<catalog::Outcome>& outcome) {
+    outcome.ok() ? conclude(attempt, outcome->status, true)
+                 : decide_abort(attempt, outcome.status());
+  });
 }
 
 void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {
   const blocks::CommitAlone request{attempt->home(), std::move(part), attempt->transaction.name,
-                                    attempt->naming.wrote, attempt->naming.attempt};
+                                    attempt->step.arrays};
   cluster_.call(request, attempt->busy_for, [this, attempt](const Result<Nothing>& reply) {
     if (reply.ok() || is_final_refusal(reply.code()))
       return conclude(attempt, reply.status(), true);
@@ -200,15 +179,15 @@ void Committer::commit_alone(const AttemptPtr& attempt, blocks::Part part) {
 }
 
 void Committer::decide(const AttemptPtr& attempt) {
-  attempt->naming.attempt.has_prepared = attempt->groups.contains(attempt->home());
-  const blocks::Decide request{.group = attempt->home(),
-                               .transaction = attempt->id(),
-                               .oldest = sessions_.oldest(attempt->id()),
-                               .commit = true,
-                               .name = attempt->transaction.name,
-                               .others = attempt->others(),
-                               .wrote = attempt->naming.wrote,
-                               .attempt = attempt->naming.attempt};
+  const blocks::Decide request{
+      .group = attempt->home(),
+      .transaction = attempt->id(),
+      .oldest = sessions_.oldest(attempt->id()),
+      .commit = true,
+      .name = attempt->transaction.name,
+      .others = attempt->others(),
+      .wrote = attempt->step.arrays,
+      .attempt = {.has_prepared = attempt->groups.contains(attempt->home())}};
   cluster_.call(request, [this, attempt](const Result<bool>& committed) {
     if (committed.ok())
       return conclude(attempt, *committed ? Status{} : aborted_by_another(), true);
@@ -223,11 +202,13 @@ void Committer::decide_abort(const AttemptPtr& attempt, const Status& failure) {
   if (failure.code == Code::kNoMajority || failure.code == Code::kExpired) {
     return leave_unknown(attempt, failure);
   }
-  const blocks::Decide request{attempt->home(), attempt->id(), sessions_.oldest(attempt->id())};
-  cluster_.call(request, [this, attempt, failure](const Result<bool>& committed) {
+  const auto hear = [this, attempt, failure](const Result<bool>& committed) {
     if (!committed.ok()) return leave_unknown(attempt, committed.status());
     conclude(attempt, *committed ? Status{} : failure, true);
-  });
+  };
+  if (attempt->is_in_ledger()) return cluster_.call(catalog::Settle{attempt->id()}, hear);
+  cluster_.call(blocks::Decide{attempt->home(), attempt->id(), sessions_.oldest(attempt->id())},
+                hear);
 }
 
 void Committer::abandon(const CallId& transaction, const std::set<GroupId>& groups) {
@@ -255,7 +236,9 @@ void Committer::conclude(const AttemptPtr& attempt, const Status& outcome, bool 
         requests, [this, forget, done, hold = std::move(hold), outcome,
                    call = is_in_doubt ? attempt->text() : "",
                    finished = background_.start()](const Result<std::vector<Nothing>>& resolved) {
-          if (resolved.ok() && outcome.ok()) forget_soon(forget);
+          const bool is_in_ledger = forget.group == kCatalogGroup;
+          if (resolved.ok() && outcome.ok() && !is_in_ledger) forget_soon(forget);
+          if (!resolved.ok() && is_in_ledger) sessions_.keep_record(forget.transaction);
           finished();
           if (!done) return;
           if (resolved.ok()) return done(catalog::result_of(outcome));

@@ -10,9 +10,6 @@
 
 namespace tarn::store {
 
-// The group that records a named transaction. A cluster's groups never change in number.
-GroupId home_of(const catalog::ClusterMap& map, const std::string& name);
-
 class Committer {
  public:
   Committer(Cluster& cluster, Leases& leases, Background& background)
@@ -31,7 +28,8 @@ class Committer {
 
   blocks::Part take_part(Commit& commit, GroupId group) const;
   void commit_alone(const AttemptPtr& attempt, blocks::Part part);
-  void explain_receipt(const AttemptPtr& attempt, const Status& refusal);
+  void prepare(const AttemptPtr& attempt, const std::vector<blocks::Prepare>& requests);
+  void decide_step(const AttemptPtr& attempt);
   void decide(const AttemptPtr& attempt);
   void decide_abort(const AttemptPtr& attempt, const Status& failure);
   void conclude(const AttemptPtr& attempt, const Status& outcome, bool recorded);

@@ -69,9 +69,6 @@ struct Demand {
     for (const ArrayId clone : request.clones) need(clone, Right::write);
   }
   void add(const blocks::ExpectWriter& request) { need(request.array, Right::write); }
-  void add(const blocks::ReadReceipts& request) { need(request.array, Right::read); }
-  void add(const blocks::AddReceipts& request) { need(request.array, Right::write); }
-  void add(const blocks::ResumeSteps& request) { need(request.array, Right::write); }
   void add(const blocks::Settle& request) {
     if (request.name.empty()) calls.push_back(request.call);
   }
@@ -132,9 +129,6 @@ Rule rule_for(net::Method method) {
                                           examined<blocks::Renew>(),
                                           examined<blocks::BeginClones>(),
                                           examined<blocks::FinishClones>(),
-                                          examined<blocks::ReadReceipts>(),
-                                          examined<blocks::AddReceipts>(),
-                                          examined<blocks::ResumeSteps>(),
                                           examined<catalog::Change>(),
                                           examined<catalog::Settle>(),
                                           open_to_all<blocks::WasApplied>(),
@@ -154,8 +148,8 @@ Rule rule_for(net::Method method) {
                                           open_to_all<catalog::GetRightsVersion>(),
                                           open_to_all<catalog::Pause>(),
                                           open_to_all<catalog::FinishRemoval>(),
-                                          open_to_all<blocks::HasWrites>(),
-                                          open_to_all<blocks::FindReceipts>(),
+                                          open_to_all<catalog::AskStep>(),
+                                          open_to_all<catalog::ListJobs>(),
                                           open_to_all<blocks::GetPatchRoom>()};
   if (const auto found = rules.find(method); found != rules.end()) return found->second;
   return [](const Buffer&) -> Result<Demand> {

@@ -11,6 +11,7 @@ int main(int, char** words) try {
   const std::string job = words[1];
   const int threshold = std::stoi(words[2]);
   tarn::remove(job);
+  if (job == "control") tarn::forget_job(job);
   const auto count = tarn::create<int>(job, tarn::Domain{100});
   for (int day = 0; day < 10; ++day) {
     tarn::step(tarn::named(job + "/day-" + std::to_string(day)), [&] {

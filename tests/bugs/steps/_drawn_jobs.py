@@ -21,20 +21,34 @@ int main(int, char** words) try {
 )
 SERVER = """
 import sys, numpy as np, tarn, xarray as xr
-from tarn import copy, create_tag, names, open_dataarray, remove, rename, save, settle, undelete
+from tarn import accept_job, copy, create_tag, forget_job, names, open_dataarray, remove, rename, save, settle, undelete
 
 def replace(name, source, more=0): save(open_dataarray(source) + more, name, mode="w")
 def replace_loaded(name, source): save(open_dataarray(source).load() * 1, name, mode="w")
 def replace_padded(name, source): save(open_dataarray(source).pad(x=(0, 1), constant_values=0), name, mode="w")
 def reset(name, step): tarn.step(lambda: save(xr.DataArray(np.zeros(12, int), dims="x"), name, mode="w"), name=step)
-def values(name): return tarn.open(name)[...].tolist()
 def create(name): tarn.create(name, 12, "int64", distribution="cyclic", block=[1], dims=["x"])
 
-def total(folder, days):
+def total(folder, days, steps=None):
     name = folder + "total"
-    for day in range(days): tarn.step(lambda: replace(name, name, 1), name=f"{folder}{day}")
+    for day in range(days): tarn.step(lambda: replace(name, name, 1), name=f"{steps or folder}{day}")
     values = set(tarn.open(name)[:12].tolist())
     return values.pop() if len(values) == 1 else values
+
+def lone(folder, days): return total(folder, days, "lone-")  # Each step is a job by itself.
+
+def moving(folder, days):
+    "It renames its result, and begins a second count on day 3."
+    def count(name): return int(tarn.open(name)[0]) if name in names(name) else 0
+    def step():
+        save(xr.DataArray([count(folder + "total") + 1]), folder + "next")
+        save(xr.DataArray([day]), folder + "log", mode="w")
+        if day >= 3: save(xr.DataArray([count(folder + "late") + 1]), folder + "late", mode="w")
+    for day in range(days):
+        if tarn.step(step, name=f"{folder}{day}"):
+            remove(folder + "total")
+            rename(folder + "next", folder + "total")
+    return count(folder + "total") if count(folder + "late") == max(days - 3, 0) else "another late count"
 
 def daily(folder, days):
     "It ends with the next day's scratch array in place."

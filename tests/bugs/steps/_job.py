@@ -13,7 +13,7 @@ int main(int, char** words) {
   int ran = 0;
   try {
     for (int day = 0; day < std::atoi(words[1]); ++day)
-      ran += tarn::step(tarn::named("day-" + std::to_string(day)), [&] {
+      ran += tarn::step(tarn::named("job/day-" + std::to_string(day)), [&] {
         for (tarn::Index i = 0; i < 4096; ++i) total(i) += 1;
       });
   } catch (const tarn::Error& error) {

@@ -46,8 +46,8 @@ accept_arrays(cluster)
 lines = must(jobs, env=cluster.env).splitlines()
 wrong = [line for line in lines if line not in ("right", "threw")]
 must(TARN, "accept", "--resume-steps", "a", env=cluster.env)
-if must(jobs, env=cluster.env).count("threw") >= lines.count("threw"):
-    verdict(False, "no lost step ran after --resume-steps")
+if set(must(jobs, env=cluster.env).split()) != {"threw"}:
+    verdict(False, "a job went on, though no command had named it")
 must(TARN, "accept", "--resume-steps", "--all", env=cluster.env)
 verdict(
     not wrong,

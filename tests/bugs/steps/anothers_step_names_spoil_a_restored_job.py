@@ -1,4 +1,4 @@
-"""A restored Python job resumes though another user's steps have since taken its marks' names."""
+"""A restored Python job resumes though another user's steps have since taken its steps' names."""
 
 from _shared_cluster import Shared
 from rig import undecided, verdict
@@ -9,9 +9,10 @@ def series(p, days):
     "Each night's step computes a result, which is then added to a series."
     if not tarn.names(p): tarn.create(p + 'series', (0,), 'int64', dims=('time',), growing=True)
     for day in range(days):
-        if tarn.step(lambda: tarn.save(xr.DataArray([day], dims='time'), p + 'today'), name=f'night-{day}'):
+        if tarn.step(lambda: tarn.save(xr.DataArray([day], dims='time'), p + 'today'), name=f'series/{day}'):
             tarn.open(p + 'series').append(tarn.open(p + 'today')[...])
             tarn.remove(p + 'today')
+            tarn.accept_job('series')
     return tarn.open(p + 'series')[...].tolist()
 def total(p, days):
     "Each step saves a total and that day's map. Only the last map is kept."
@@ -20,7 +21,7 @@ def total(p, days):
         def work():
             tarn.save(tarn.open_dataarray(p + 'total') + 1, p + 'total', mode='w')
             tarn.save(xr.DataArray([day], dims='x'), f'{p}map-{day}')
-        if tarn.step(work, name=f'day-{day}') and day: tarn.remove(f'{p}map-{day - 1}')
+        if tarn.step(work, name=f'total/{day}') and day: tarn.remove(f'{p}map-{day - 1}')
     return tarn.open(p + 'total')[...].tolist()
 def run(user, days):
     for job in series, total:
@@ -41,7 +42,11 @@ def resumed(with_bob: bool) -> list[str]:
     check(cluster.python(JOBS + "for name in tarn.names(''): tarn.remove(name)", env=ann))
     if with_bob:
         check(cluster.python(JOBS + "run('bob', 3)", env=bob))
-    check(cluster.tarn("restore", cluster.top / "backups", "ann/"))
+    check(
+        cluster.tarn(
+            "restore", cluster.top / "backups", "ann/", "--job", "series", "--job", "total"
+        )
+    )
     return check(cluster.python(JOBS + "run('ann', 4)", env=ann))
 
 

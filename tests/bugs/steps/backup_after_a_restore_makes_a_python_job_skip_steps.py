@@ -22,14 +22,14 @@ JOB = """
 import tarn, xarray as xr
 if not tarn.names("total"): tarn.save(xr.DataArray([0]), "total")
 for k in range(%d):
-    tarn.step(lambda: tarn.save(tarn.open_dataarray("total") + 1, "total", mode="w"), name=f"night{k}")
+    tarn.step(lambda: tarn.save(tarn.open_dataarray("total") + 1, "total", mode="w"), name=f"job/{k}")
 print(tarn.open("total")[0])
 """
 job(1)
 tarn("backup", "backups")
 job(4)
 tarn("rm", "total")
-tarn("restore", "backups", "total")
+tarn("restore", "backups", "total", "--job", "job")
 tarn("backup", "backups")
 if not CONTROL:
     cluster.down()

@@ -1,7 +1,5 @@
 """Steps that a backup holds in doubt don't run again unasked, if an older backup was restored in between."""
 
-# Open bug: expected to fail.
-
 import os
 import runpy
 from pathlib import Path

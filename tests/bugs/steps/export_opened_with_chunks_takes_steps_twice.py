@@ -1,6 +1,4 @@
-"""An export that xarray opens in chunks, and Python saves, keeps its named steps."""
-
-# Open bug: expected to fail.
+"""An export that xarray opens in chunks, and Python saves, does not take its named steps again."""
 
 from _job import run_job, tarn
 from _user_script import script

@@ -15,7 +15,10 @@ if total != 2:
 for fresh in "v = xr.ones_like(v)", "v = v.copy(data=np.ones(4096, int))", "v[:] = 0":
     tarn(cluster, "rm", "total")
     script(cluster, f"v = xr.open_dataset('total.nc').total; {fresh}; tarn.save(v, 'total'); say()")
+    if "tarn job forget" not in (error := run_job(cluster, 2)[2]):
+        verdict(False, f"after `{fresh}`, the job was not refused: {error}")
+    tarn(cluster, "job", "forget", "job")
     ran, _, error = run_job(cluster, 2)
     if ran != 2:
         verdict(False, f"after `{fresh}`, {ran} steps ran: {error}")
-verdict(True, "the export's values held its steps, and others that were made like them did not")
+verdict(True, "the job ran on other values only once it was forgotten")

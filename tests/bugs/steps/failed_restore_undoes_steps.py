@@ -16,6 +16,7 @@ def job(p, days):
         if tarn.step(lambda: tarn.save(today(), p + 'today'), name=f'{p}night-{day}'):
             tarn.open(p + 'series').append(tarn.open(p + 'today')[...])
             tarn.remove(p + 'today', now=True)
+            tarn.accept_job('ann')
     print(tarn.open(p + 'series')[:, 0].astype(int).tolist())
 """
 
@@ -39,7 +40,7 @@ def resumed(with_restore: bool) -> str:
     if with_restore:
         time.sleep(3)
         before = written()
-        restore = cluster.start(TARN, "restore", cluster.top / "backups", "ann/")
+        restore = cluster.start(TARN, "restore", cluster.top / "backups", "ann/", "--job", "ann")
         while written() < before + (1 << 20) and restore.poll() is None:
             time.sleep(0.001)
         restore.send_signal(signal.SIGSTOP)

@@ -13,26 +13,17 @@ for file in "total.nc", "total.zarr":
     _, total, error = run_job(cluster, 2)
     totals[file] = total if "saved before" in error else f"{total} {error}"
 
-# The note must not keep xarray from combining exports, or pass to new values.
-tarn(cluster, "rm", "total")
-script(cluster, "tarn.save(xr.zeros_like(xr.open_dataset('total.nc').total), 'total'); say()")
-totals["zeros"] = run_job(cluster, 3)[1] - 1
-tarn(cluster, "export", "total", "later.nc")
-script(
-    cluster,
-    "xr.concat([xr.open_dataset(one) for one in ('total.nc', 'later.nc')], 'run', combine_attrs='no_conflicts'); say()",
-)
-
-# A Python job goes on from the import, as from any copy.
+# A Python job goes on from the import once it is accepted.
 JOB = """
 if not tarn.names("count"): tarn.save(xr.DataArray([0]), "count")
-for day in range(%d): tarn.step(lambda: tarn.save(tarn.open_dataarray("count") + 1, "count", mode="w"), name=f"{day}")
+for day in range(%d): tarn.step(lambda: tarn.save(tarn.open_dataarray("count") + 1, "count", mode="w"), name=f"count/{day}")
 say(count=int(tarn.open("count")[0]))
 """
 script(cluster, JOB % 1)
 tarn(cluster, "export", "count", "count.nc")
 tarn(cluster, "rm", "count")
 tarn(cluster, "import", "count.nc", "--var", "count", "--as", "count")
+tarn(cluster, "job", "accept", "count")
 if set(totals.values()) == {2}:
     totals["Python"] = script(cluster, JOB % 2)["count"]
 verdict(set(totals.values()) == {2}, f"two days total {totals}")

@@ -1,13 +1,12 @@
 """Between drawn changes to its arrays, each run of a counting job ends with the right count.
 
-It may be refused only where the manual says so: on an array that lacks a saved step, in C++ on any copy,
-and after a loss. It must then resume from a backup, or start afresh. SEED=N draws other changes.
+It may be refused only if an array is no longer its own, or after a restore that doesn't name it, or a loss. It must then
+go on once it is accepted, restored or forgotten. SEED=N draws other changes, for fewer jobs.
 """
 
 import ast
 import os
 import random
-import re
 from typing import NamedTuple
 
 from _drawn_jobs import CPP_JOB, SERVER
@@ -41,10 +40,6 @@ def names(prefix: str) -> list[str]:
     return [name for name in ast.literal_eval(call("names", prefix)) if "@" not in name]
 
 
-def values(name: str) -> list[int]:
-    return ast.literal_eval(call("values", name))
-
-
 def tarn(*words: object) -> None:
     must(TARN, *words, env=cluster.env)
 
@@ -55,22 +50,25 @@ def spare() -> str:
 
 class State(NamedTuple):
     saved: int = 0  # The days whose steps count as saved.
-    held: int = 0  # Those that the array holds.
-    is_copy: bool = False
-    has_loss: bool = False
+    held: int = 0  # Those that its arrays hold, or -1 if they differ.
+    must_resume: bool = True
 
 
 class Job:
     def __init__(self, kind: str) -> None:
         self.kind, self.folder, self.name = kind, f"{kind}/", f"{kind}/total"
-        self.story, self.asides = [], []
+        self.story, self.asides, self.state = [], [], State()
+        self.has_one_array = kind not in ("daily", "moving")
         self.start_afresh()
         self.run()
 
-    def must_resume(self, state: State) -> bool:
-        # A copy of the scratch array lacks the steps that had its name before.
-        is_refused = state.held < state.saved if self.kind == "total" else state.is_copy
-        return not is_refused and not state.has_loss
+    def tell(self, action: str) -> None:
+        if self.kind == "lone":
+            tarn("job", action, "--prefix", "lone-")
+        elif draw.random() < 0.5:
+            tarn("job", action, self.kind)
+        else:
+            self.check(call(f"{action}_job", self.kind) == "True", f"{action} found no job")
 
     def check(self, holds: bool, said: str) -> None:
         if not holds:
@@ -83,55 +81,50 @@ class Job:
             return must(CPP_JOB, self.folder, days, env=cluster.env).strip()
         return ask(self.kind, self.folder, days)
 
-    def follow_advice(self, said: str) -> bool:
-        """The program may have put a result into its other job's array, so a restore leaves doubt."""
-        if asked := re.search(r'taken back.* remove "(steps/daily/(prepare-)?(\d+))"', said):
-            is_saved = int(asked[3]) < self.state.saved + bool(asked[2])
-            tarn("accept", "--resume-steps", asked[1]) if is_saved else call("remove", asked[1])
-        return bool(asked)
-
     def run(self) -> None:
         self.days = max(self.state.saved, self.state.held) + draw.randint(1, 2)
         said = self.count_to(self.days)
-        while IS_ONE_PROGRAM and self.follow_advice(said):
-            said = self.count_to(self.days)
         if said == str(self.days):
-            self.state = State(self.days, self.days, has_loss=self.state.has_loss)
-            settled = ask("settle", f"{self.folder}{draw.randrange(self.days)}")
+            self.state = State(self.days, self.days)
+            steps = "lone-" if self.kind == "lone" else self.folder
+            settled = ask("settle", f"{steps}{draw.randrange(self.days)}")
             return self.check(settled == "True", f"settle said {settled}")
-        is_refusal = "saved before" in said or "a loss was accepted" in said
-        self.check(is_refusal and not self.must_resume(self.state), said)
-        self.backups = [one for one in self.backups if self.must_resume(one[1])]
-        self.change(
-            Job.remove_and_restore if self.backups and draw.random() < 0.7 else Job.start_afresh
-        )
+        self.check("tarn job forget" in said and not self.state.must_resume, said)
+        self.backups = [one for one in self.backups if one[1].must_resume]
+        if self.state.held == self.state.saved and draw.random() < 0.8:
+            self.change(Job.accept)
+        else:
+            has_backup = self.backups and draw.random() < 0.7
+            self.change(Job.remove_and_restore if has_backup else Job.start_afresh)
         self.run()
+
+    def accept(self) -> None:
+        self.tell("accept")
+        self.state = self.state._replace(must_resume=True)
 
     def change(self, how) -> None:
         self.story.append(how.__name__)
         how(self)
 
-    def forget_the_past(self) -> None:
-        self.state, self.backups, self.copies = State(), [], []
-
-    def remove_marks(self) -> None:
-        for mark in names("steps/" + self.folder):
-            call("remove", mark)
-
-    def start_afresh(self) -> None:
+    def remove_all(self) -> None:
         self.asides += names(self.folder)
         self.remove_the_old()
-        self.remove_marks()
-        if self.kind != "daily":
+        if self.has_one_array:
             call("create", self.name)
-        self.forget_the_past()
+        self.note_copy_of(State())
+
+    def forget(self) -> None:
+        if self.state.saved:
+            self.tell("forget")
+
+    def start_afresh(self) -> None:
+        self.remove_all()
+        self.forget()
+        self.state, self.backups, self.copies = State(), [], []
 
     def reset_in_a_named_step(self) -> None:
-        self.remove_the_old()
-        self.remove_marks()
         call("reset", self.name, spare())
-        self.forget_the_past()
-        self.run()
+        self.note_copy_of(State())
 
     def copy(self) -> None:
         call("copy", self.name, other := spare())
@@ -142,12 +135,14 @@ class Job:
         self.copies.append((f"{self.name}@{tag}", self.state))
 
     def rename_and_back(self) -> None:
-        for name in draw.choice(names(self.folder)), *names(self.folder + "scratch"):
+        for name in names(self.folder)[:1] + names(self.folder + "scratch"):
             path = [name, *(spare() for _ in range(draw.choice([1, 20]))), name]
             for old, new in zip(path, path[1:]):
                 call("rename", old, new)
 
     def back_up(self) -> None:
+        if not names(self.folder):
+            self.run()
         tarn("backup", backup := spare())
         self.backups.append(((backup, names(self.folder)), self.state))
 
@@ -156,17 +151,54 @@ class Job:
             make()
         return draw.choice(earlier)
 
-    def restore(self, clear) -> None:
+    def restore(self, clear, names_job: bool = True, clears_all: bool = True) -> None:
         (backup, arrays), state = self.some(self.backups, self.back_up)
+        left = [] if clears_all else [name for name in names(self.folder) if name not in arrays]
         for name in names(self.folder):
-            clear(name)
-        if self.state.has_loss:
-            self.remove_marks()
-        tarn("restore", backup, *draw.choice([arrays, [self.folder]]))
-        self.state = state
+            if name not in left:
+                clear(name)
+        job = ("--job-prefix", "lone-") if self.kind == "lone" else ("--job", self.kind)
+        choices = [arrays, [self.folder], *[[]] * (names_job and state.must_resume)]
+        tarn("restore", backup, *draw.choice(choices), *job * names_job)
+        if names_job:
+            self.state = state._replace(held=-1, must_resume=False) if left else state
+        else:
+            self.note_copy_of(state)
 
-    def remove_and_restore(self) -> None:
-        self.restore(lambda name: call("remove", name))
+    def remove_and_restore(self, **options: bool) -> None:
+        self.restore(lambda name: call("remove", name), **options)
+
+    def restore_without_the_job(self) -> None:
+        self.remove_and_restore(names_job=False)
+
+    def restore_beside_later_arrays(self) -> None:
+        for change in Job.start_afresh, Job.run, Job.back_up, Job.run, Job.run, Job.run:
+            self.change(change)
+        self.remove_and_restore(clears_all=False)
+
+    def restore_one(self, name: str | None = None) -> None:
+        (backup, arrays), state = self.some(self.backups, self.back_up)
+        call("remove", name := name or draw.choice(arrays))
+        tarn("restore", backup, name)
+        self.note_copy_of(state if self.has_one_array else State(held=-1))
+
+    def restore_the_renamed_result(self) -> None:
+        if self.kind == "moving":
+            for change in Job.start_afresh, Job.run, Job.back_up, Job.run:
+                self.change(change)
+            self.restore_one(self.name)
+
+    def forget_and_restore_one(self) -> None:
+        if not self.state.must_resume:
+            return
+        self.backups = []
+        self.back_up()
+        self.forget()
+        for name in names(self.folder):
+            call("remove", name)
+        (backup, arrays), state = self.backups[0]
+        tarn("restore", backup, draw.choice(arrays))
+        self.state = State(state.saved, state.held if len(arrays) == 1 else -1, False)
 
     def set_aside(self, name: str) -> None:
         self.asides.append(spare())
@@ -185,7 +217,7 @@ class Job:
             call("remove", self.asides.pop())
 
     def note_copy_of(self, state: State) -> None:
-        self.state = self.state._replace(held=state.held, is_copy=True)
+        self.state = self.state._replace(held=state.held, must_resume=False)
 
     def adopt(self, other: str, state: State) -> None:
         call("remove", self.name)
@@ -229,6 +261,12 @@ class Job:
 
 HARMLESS = [Job.rename_and_back, Job.back_up, Job.remove_the_old]
 HARMLESS += [Job.remove_and_restore, Job.rename_and_restore, Job.restore_twice]
+HARMFUL = [Job.undelete, Job.remove_all, Job.restore_without_the_job, Job.restore_one]
+HARMFUL += [
+    Job.restore_beside_later_arrays,
+    Job.restore_the_renamed_result,
+    Job.forget_and_restore_one,
+]
 OF_ONE_ARRAY = [Job.copy, Job.tag, Job.adopt_a_copy, Job.adopt_a_restored, Job.adopt_a_saved]
 OF_ONE_ARRAY += [Job.replace_by_itself, Job.replace_by_its_loaded_values, Job.replace_by_a_copy]
 OF_ONE_ARRAY += [Job.reset_in_a_named_step]
@@ -236,8 +274,8 @@ OF_ONE_ARRAY += [Job.reset_in_a_named_step]
 
 def go_through(changes: list, most_after_each: int = 0) -> None:
     for job in jobs:
-        own = [one for one in changes if job.kind != "daily" or one not in OF_ONE_ARRAY]
-        for change in draw.sample(own, len(own)):
+        own = [one for one in changes if job.has_one_array or one not in OF_ONE_ARRAY]
+        for change in draw.sample(own, len(own) // (1 + most_after_each)):
             for each in [change, *draw.sample(own, draw.randint(0, most_after_each))]:
                 job.change(each)
             job.run()
@@ -252,12 +290,15 @@ def move_to_a_new_cluster(nodes: int, *selection: str) -> None:
         job.story.append("move")
         if selection:
             job.copies, job.asides = [], []
+        if selection and job.folder not in selection:
+            job.state = State(job.state.saved, -1, False)
         job.run()
 
 
 def lose_the_next_runs() -> None:
     cpp = jobs[0]
     cpp.change(Job.start_afresh)  # Its array then lies on all the nodes.
+    cpp.run()
     cpp.change(Job.back_up)
     settle(cluster)
     kill(cluster, 5)
@@ -270,25 +311,26 @@ def lose_the_next_runs() -> None:
         undecided("the cluster did not resume")
     accept_arrays(cluster)
     use(cluster)
+    said = must(CPP_JOB, "cpp/", cpp.days + 1, cpp.days, env=cluster.env)
+    cpp.check("tarn job forget" in said, f"a new step on an accepted array gave {said}")
+    said = ask("reset", cpp.name, "another/job")
+    cpp.check("--resume-steps" in said, f"a new job on an accepted array gave {said}")
+    tarn("accept", "--all", "--resume-steps")
     for job in jobs:
         job.story.append("loss")
-        job.state = job.state._replace(has_loss=True)
-    said = must(CPP_JOB, cpp.folder, cpp.days + 1, cpp.days, env=cluster.env)
-    cpp.check("--resume-steps" in said, f"a new step on an accepted array gave {said}")
-    tarn("accept", "--resume-steps", cpp.name)
-    for day in [day for day, count in enumerate(values(cpp.name)) if count == 0]:
-        before = sum(values(cpp.name))
-        said = must(CPP_JOB, cpp.folder, day + 1, day, env=cluster.env).strip()
-        cpp.check(said == str(before + 1) or "saved before" in said, f"lost day {day} gave {said}")
+        job.state = State(job.state.saved, -1, False)
 
 
 use(Cluster(3))
-jobs = [Job("cpp"), Job("total"), Job("daily")]
-go_through([*HARMLESS, *OF_ONE_ARRAY, Job.undelete])
-go_through([*HARMLESS, *OF_ONE_ARRAY, Job.undelete], 2)
-move_to_a_new_cluster(3, *(job.folder for job in jobs))
+kinds = ["total", "lone", "daily", "moving"]
+if "SEED" in os.environ:
+    kinds = ["total", "daily"] if IS_ONE_PROGRAM else [kinds[SEED % len(kinds)]]
+jobs = [Job(kind) for kind in ("cpp", *kinds)]
+go_through([*HARMLESS, *OF_ONE_ARRAY, *HARMFUL])
+go_through([*HARMLESS, *OF_ONE_ARRAY, *HARMFUL], 2)
+move_to_a_new_cluster(3, *(job.folder + "0" * (job.kind == "daily") for job in jobs))
 move_to_a_new_cluster(6)
-go_through(HARMLESS)
+go_through(draw.sample(HARMLESS, 2))
 lose_the_next_runs()
 go_through([draw.choice([Job.rename_and_back, Job.undelete])])
 go_through([Job.replace_by_itself])

@@ -12,7 +12,7 @@ from rig import SCRATCH, TARN, Cluster, must, undecided, verdict
 #include <unistd.h>
 ssize_t sendmsg(int file, const struct msghdr* message, int flags) {
   for (size_t k = 0; k < message->msg_iovlen; ++k)  // It dies as it begins to name the arrays.
-    if (memmem(message->msg_iov[k].iov_base, message->msg_iov[k].iov_len, ".pending/restored", 17))
+    if (memmem(message->msg_iov[k].iov_base, message->msg_iov[k].iov_len, "job/series", 10))
       kill(getpid(), SIGKILL);
   return syscall(SYS_sendmsg, file, message, flags);
 }
@@ -23,9 +23,10 @@ JOB = """
 import tarn, xarray as xr
 if not tarn.names('job/'): tarn.create('job/series', (0,), 'int64', dims=('time',), growing=True)
 for day in range(%d):
-    if tarn.step(lambda: tarn.save(xr.DataArray([day], dims='time'), 'job/today'), name=f'night-{day}'):
+    if tarn.step(lambda: tarn.save(xr.DataArray([day], dims='time'), 'job/today'), name=f'job/{day}'):
         tarn.open('job/series').append(tarn.open('job/today')[...])
         tarn.remove('job/today')
+        tarn.accept_job('job')
 print(tarn.open('job/series')[...].tolist())
 """
 BACKUPS, RIGHT = SCRATCH / "backups", "[0, 1, 2, 3, 4]"

@@ -1,4 +1,4 @@
-"""A new job runs all its steps, also if a group has lost the removal of the arrays that had their names."""
+"""A job that is forgotten runs all its steps, also if a group has lost the removal of the arrays that had their names."""
 
 import os
 
@@ -38,6 +38,9 @@ accept_arrays(cluster)
 settle(cluster)
 if cluster.tarn("ls").stdout:
     undecided("an array is left")
+if "tarn job forget" not in cluster.run(job, "early").stderr:
+    verdict(False, "a job whose arrays are gone was not refused")
+must(TARN, "job", "forget", *range(6), env=cluster.env)
 done = cluster.run(job, "tuesday")
 verdict(
     done.stdout.split() == ["24"] * 6,

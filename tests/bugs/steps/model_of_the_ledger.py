@@ -12,7 +12,7 @@ from rig import verdict
 
 DEPTH = int(os.environ.get("DEPTH", 4))
 WRITES = "aba"
-VOID = 0
+VOID, VACANT = 0, -1
 RULES = "ids", "all gone", "decision checks", "loss", "lost ledger", "bring", "keep names"
 
 
@@ -26,7 +26,8 @@ class State(NamedTuple):
     arrays: tuple = ()  # Of (name, ID, the steps that it holds).
     ledger: Ledger | None = None
     unaccounted: frozenset = frozenset()
-    begun: tuple | None = None  # A step that is prepared: its number, and the ID and values that it read.
+    # A step that is prepared: its number, and the ID and values that it read.
+    begun: tuple | None = None
     backup: tuple | None = None
     file: tuple | None = None
 
@@ -49,6 +50,13 @@ def put(state: State, name: str, held: tuple, array: int | None = None) -> State
         known = [one[1] for one in (*state.arrays, *(state.ledger or Ledger()).listed)]
         array = 1 + max([0, *known, *state.unaccounted, state.begun[1] if state.begun else 0])
     return state._replace(arrays=tuple(sorted((*drop(state, name).arrays, (name, array, held)))))
+
+
+def create(state: State, name: str) -> State:
+    if ledger := state.ledger:
+        listed = tuple(one for one in ledger.listed if one != (name, VACANT))
+        state = state._replace(ledger=ledger._replace(listed=listed))
+    return put(state, name, ())
 
 
 def drop(state: State, name: str) -> State:
@@ -86,7 +94,7 @@ class Model:
         self.check_arrays(state, steps)
         if steps < len(WRITES):
             if WRITES[steps] not in arrays and steps == WRITES.index(WRITES[steps]):
-                state = put(state, WRITES[steps], ())
+                state = create(state, WRITES[steps])
             if read := by_name(state).get(WRITES[steps]):
                 yield state._replace(begun=(steps, *read))
 
@@ -106,7 +114,9 @@ class Model:
         self.check_arrays(state, step)
         state = put(state, name, (*held, step), None if self.replaces else array)
         listed = dict(ledger.listed) | {name: by_name(state)[name][0]}
-        yield state._replace(ledger=ledger._replace(steps=step + 1, listed=tuple(sorted(listed.items()))))
+        yield state._replace(
+            ledger=ledger._replace(steps=step + 1, listed=tuple(sorted(listed.items())))
+        )
 
     def change_arrays(self, state: State):
         for name, array, held in state.arrays:
@@ -118,7 +128,7 @@ class Model:
                     yield put(drop(state, name), other, held, array)
                 yield self.arrive(state, other, held)
         for name in "ab":
-            yield put(state, name, ())
+            yield create(state, name)
         if state.file:
             yield self.arrive(state, WRITES[state.file[0]], state.file)
 
@@ -138,7 +148,9 @@ class Model:
             lost = state._replace(unaccounted=frozenset(one[1] for one in state.arrays), file=None)
             yield lost._replace(ledger=None)
             if state.ledger.steps > 1:
-                yield suspect(lost._replace(ledger=state.ledger._replace(steps=state.ledger.steps - 1)))
+                yield suspect(
+                    lost._replace(ledger=state.ledger._replace(steps=state.ledger.steps - 1))
+                )
 
     def name_the_job(self, state: State):
         if not (ledger := state.ledger) or state.begun:
@@ -146,7 +158,10 @@ class Model:
         new_data = tuple((name, array, ()) for name, array, _ in state.arrays)
         yield state._replace(arrays=new_data, ledger=None, unaccounted=frozenset(), file=None)
         arrays = by_name(state)
-        if all(arrays.get(name, (0, None))[1] == expected(name, ledger.steps) for name, _ in ledger.listed):
+        if all(
+            arrays.get(name, (0, None))[1] == expected(name, ledger.steps)
+            for name, _ in ledger.listed
+        ):
             listed = tuple((name, arrays[name][0]) for name, _ in ledger.listed)
             taken = state.unaccounted - {own for _, own in listed}
             yield state._replace(ledger=Ledger(ledger.steps, listed), unaccounted=taken)
@@ -156,10 +171,16 @@ class Model:
         saved_ids, new = {own for _, own in (saved or Ledger()).listed}, {}
         for name, array, held in arrays:
             if name in names:
-                is_jobs = array in saved_ids or array in unaccounted or name in dict((saved or Ledger()).listed)
+                is_jobs = (
+                    array in saved_ids
+                    or array in unaccounted
+                    or name in dict((saved or Ledger()).listed)
+                )
                 state = put(state, name, held) if is_jobs else self.arrive(state, name, held)
                 new[array] = by_name(state)[name][0]
-        state = state._replace(unaccounted=state.unaccounted | {new[k] for k in new.keys() & unaccounted})
+        state = state._replace(
+            unaccounted=state.unaccounted | {new[k] for k in new.keys() & unaccounted}
+        )
         ledger = saved or Ledger()
         if not takes_back and not any(own in new or name in names for name, own in ledger.listed):
             return state
@@ -167,13 +188,15 @@ class Model:
             return suspect(state)
         if not takes_back and not self.has("bring"):
             return state
-        listed = {name: new.get(own, VOID) for name, own in ledger.listed}
+        listed = {name: new.get(own, min(own, VOID)) for name, own in ledger.listed}
         if state.ledger and self.has("keep names"):
             for name, _ in state.ledger.listed:
-                listed.setdefault(name, by_name(state)[name][0] if name in names else VOID)
+                listed.setdefault(name, by_name(state)[name][0] if name in names else VACANT)
         is_part = any(array in saved_ids and array not in new for _, array, _ in arrays)
         is_suspect = ledger.is_suspect or is_part
-        return state._replace(ledger=Ledger(ledger.steps, tuple(sorted(listed.items())), is_suspect))
+        return state._replace(
+            ledger=Ledger(ledger.steps, tuple(sorted(listed.items())), is_suspect)
+        )
 
     def after(self, state: State):
         yield from self.decide(state) if state.begun else self.begin(state)

@@ -1,7 +1,5 @@
 """Named steps are not saved again in values that went through NumPy, a file, an assignment or an append."""
 
-# Open bug: expected to fail.
-
 from _job import run_job, tarn
 from _user_script import script
 from rig import SCRATCH, Cluster, verdict
@@ -24,4 +22,5 @@ for way, text in WAYS.items():
     )
     totals[way] = run_job(cluster, 2)[1]
     tarn(cluster, "rm", "total")
+    tarn(cluster, "job", "forget", "job")
 verdict(set(totals.values()) == {2}, f"two days total {totals}")

@@ -1,4 +1,4 @@
-"""A job runs all its steps on an array that a named Python step has reset."""
+"""A job skips no step on an array that a named Python step has reset."""
 
 import os
 
@@ -40,5 +40,9 @@ seen = []
 for night in 1, 2:
     name = None if CONTROL else f"initialise-{night}"
     python(f"tarn.step(lambda: tarn.save(zeros, 'hour', mode='w'), name={name!r})")
+    if night > 1:
+        if (said := job("hour", 2)) != "refused refused 0":
+            verdict(False, f"before it was forgotten, the job gave {said}")
+        python("tarn.forget_job('hour0'), tarn.forget_job('hour1')")
     seen.append(job("hour", 2))
 verdict(all(s.endswith(" 2") for s in seen), f"two nights from zeros gave {seen}")

@@ -16,6 +16,7 @@ except tarn.Error:
 cluster = Cluster()
 script(cluster, JOB)
 if "CONTROL" not in os.environ:
-    must(TARN, "rm", "total", "steps/init", env=cluster.env)
+    must(TARN, "rm", "total", env=cluster.env)
+    must(TARN, "job", "forget", "init", env=cluster.env)
 total = script(cluster, JOB)["total"]
 verdict(total in (3, "refused"), f"three days total {total}")

@@ -10,9 +10,9 @@ JOB = """
 try:
     for k in range(3):
         tmp = f"tmp{k}" if CONTROL else "tmp"
-        tarn.step(lambda: tarn.save(xr.DataArray([k]), tmp), name=f"prepare-{k}")
+        tarn.step(lambda: tarn.save(xr.DataArray([k]), tmp), name=f"job/prepare-{k}")
         if k == STOP: break
-        if tarn.step(lambda: tarn.save(tarn.open_dataarray(tmp) + 1, f"out/{k}"), name=f"use-{k}"): tarn.remove(tmp)
+        if tarn.step(lambda: tarn.save(tarn.open_dataarray(tmp) + 1, f"out/{k}"), name=f"job/use-{k}"): tarn.remove(tmp)
     say(out=tarn.names("out/"))
 except tarn.Error as error: say(out=str(error))
 """

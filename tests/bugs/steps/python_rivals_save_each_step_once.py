@@ -15,7 +15,7 @@ def count(): return sorted(set(tarn.open("total")[...].tolist()))
 for k in itertools.count():
     while True:
         try:
-            ran = tarn.step(night, name=f"night-{k}")
+            ran = tarn.step(night, name=f"nights/{k}")
             break
         except tarn.Conflict:
             pass
@@ -55,6 +55,6 @@ open("last", "w").close()
 resume(cluster)
 for turn in range(3):
     tarn(cluster, "rm", "total")
-    tarn(cluster, "restore", f"backup-{turn}", "total")
+    tarn(cluster, "restore", f"backup-{turn}", "--job", "nights")
     resume(cluster)
 verdict(True, "the total was the number of steps, also after each restore")

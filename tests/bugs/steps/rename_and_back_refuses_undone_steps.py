@@ -1,7 +1,5 @@
 """A job that has resumed from a backup still goes on after its array is renamed, and renamed back."""
 
-# Open bug: expected to fail.
-
 from _drawn_jobs import CPP_JOB
 from rig import TARN, Cluster, must, undecided, verdict
 
@@ -19,7 +17,7 @@ def resumed(job: str, renames: bool) -> str:
     must(TARN, "backup", job, env=cluster.env)
     must(CPP_JOB, f"{job}/", 6, env=cluster.env)
     python(f"tarn.rename('{name}', '{job}-aside')")
-    must(TARN, "restore", job, name, env=cluster.env)
+    must(TARN, "restore", job, name, "--job", job, env=cluster.env)
     must(CPP_JOB, f"{job}/", 4, env=cluster.env)
     if renames:
         python(f"tarn.rename('{name}', 'spare'); tarn.rename('spare', '{name}')")

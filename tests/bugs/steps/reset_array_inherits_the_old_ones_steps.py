@@ -1,4 +1,4 @@
-"""A job runs all its steps on an array that was reset by the step or save that archived it."""
+"""A job skips no step on an array that was reset by the step or save that archived it."""
 
 import os
 
@@ -42,5 +42,8 @@ job("a", 3), job("d/now", 3)
 python(f"def f(): tarn.save(old('a'), 'archive'); tarn.save(zeros, 'a', mode='w')\n{step}")
 last = "zeros" if CONTROL else "old('d/now')"
 python(f"tarn.save(xr.Dataset(dict(now=zeros, last={last})), 'd/', mode='w')")
+if (seen := {job("a", 3), job("d/now", 3)}) != {"refused refused refused 0"}:
+    verdict(False, f"before they were forgotten, the jobs gave {seen}")
+python("for job in 'a0', 'a1', 'a2', 'd': tarn.forget_job(job)")
 seen = [job("a", 3), job("d/now", 3)]
 verdict(all(s.endswith(" 3") for s in seen), f"three days on fresh zeros gave {seen}")

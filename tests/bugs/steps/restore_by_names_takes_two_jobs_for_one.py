@@ -1,7 +1,5 @@
 """Restoring one job's array by name repeats no step of another that begins with the same step."""
 
-# Open bug: expected to fail.
-
 from _deliveries import deliver, member
 from _job import tarn
 from rig import Cluster, verdict

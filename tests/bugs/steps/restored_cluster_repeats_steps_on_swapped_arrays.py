@@ -18,6 +18,7 @@ int main(int, char** words) try {
     tarn::rename(p + "now", p + "spare");
     tarn::rename(p + "next", p + "now");
     tarn::rename(p + "spare", p + "next");
+    tarn::accept_job(p.substr(0, p.size() - 1));
   }
   std::printf("%ld\n", +tarn::open<long, 1>(p + "now")(0));
 } catch (const tarn::Error&) { std::puts("refused"); }
@@ -41,6 +42,6 @@ if "CONTROL" not in os.environ:
 job("after/", 3)
 seen = [job("before/", 4), job("after/", 4)]
 verdict(
-    set(seen) <= {"4", "refused"},
+    set(seen) == {"4"},
     f"4 steps count to {seen[0]} if 3 were saved before the backup, and to {seen[1]} if 3 were saved after the restore",
 )

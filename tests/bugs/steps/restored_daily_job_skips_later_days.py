@@ -17,7 +17,7 @@ def job(p: str, days: int) -> list[str]:
         cluster,
         f"""
 try:
-    for k in range({days}): tarn.step(lambda: tarn.save(xr.DataArray([k]), f"{p}/{{k}}"), name=f"{p}-{{k}}")
+    for k in range({days}): tarn.step(lambda: tarn.save(xr.DataArray([k]), f"{p}/{{k}}"), name=f"{p}/{{k}}")
     say(names=tarn.names("{p}/"))
 except tarn.Error: say(names=["refused"])
 """,
@@ -38,7 +38,7 @@ for p in (
         script(cluster, f"for n in {names}: tarn.rename(n, 'bad/' + n)\nsay()")
     else:
         tarn("rm", *names)
-    tarn("restore", "backups", *(kept if p == "named" and not CONTROL else [p + "/"]))
+    tarn("restore", "backups", *(kept if p == "named" and not CONTROL else [p + "/"]), "--job", p)
     seen[p] = job(p, 3)
 verdict(
     all(f"{p}/1" in names for p, names in seen.items()), f"three days left {list(seen.values())}"

@@ -5,7 +5,7 @@ from _user_script import script
 from rig import Cluster, verdict
 
 JOB = """
-for month in %r: tarn.step(lambda: tarn.save(xr.DataArray([1]), f"run/{month}"), name=month)
+for month in %r: tarn.step(lambda: tarn.save(xr.DataArray([1]), f"run/{month}"), name="run/" + month)
 say(names=tarn.names("run/"))
 """
 cluster = Cluster()
@@ -13,6 +13,6 @@ script(cluster, JOB % ["april"])
 tarn(cluster, "backup", "backups")
 both = script(cluster, JOB % ["april", "may"])["names"]
 tarn(cluster, "rm", *both)
-tarn(cluster, "restore", "backups", "run/april")
+tarn(cluster, "restore", "backups", "run/april", "--job", "run")
 names = script(cluster, JOB % ["april", "may"])["names"]
 verdict(names == both, f"the resumed job left {names}")

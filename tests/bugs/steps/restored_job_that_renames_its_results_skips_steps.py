@@ -22,7 +22,7 @@ JOB = """
 import tarn, xarray as xr
 if not tarn.names("total"): tarn.save(xr.DataArray([0]), "total")
 for k in range(%d):
-    tarn.step(lambda: tarn.save(tarn.open_dataarray("total") + 1, "draft"), name=f"night{k}")
+    tarn.step(lambda: tarn.save(tarn.open_dataarray("total") + 1, "draft"), name=f"job/{k}")
     if tarn.names("draft"):
         tarn.remove("total")
         tarn.rename("draft", "total")
@@ -34,5 +34,9 @@ job(4)
 if not CONTROL:
     tarn("rm", "total")
     tarn("restore", "backups", "total")
+    if (total := job(5)) != "refused":
+        verdict(False, f"with no --job, five nights total {total}")
+    tarn("rm", "total")
+    tarn("restore", "backups", "--job", "job")
 total = job(5)
 verdict(total == "5", f"five nights total {total}")

@@ -1,7 +1,5 @@
 """After its prefix is restored, a job repeats no step whose result another program has used up."""
 
-# Open bug: expected to fail.
-
 from _deliveries import deliver, member
 from _job import tarn
 from rig import Cluster, verdict

@@ -33,7 +33,7 @@ job(first, 1)
 must(TARN, "backup", BACKUPS, env=first.env)
 job(first, 2)
 must(TARN, "rm", "run/total", env=first.env)
-same = resumed(first, "run/")
+same = resumed(first, "run/", "--job", "run")
 if (control := resumed(Cluster())) != 2:
     undecided(f"after a restore of everything, the total is {control}")
 new = resumed(Cluster(), "run/")

@@ -1,4 +1,4 @@
-"""After a restore, a Python step whose result was used up runs, is skipped or throws, as the evidence goes."""
+"""After a restore, a Python step whose result was used up throws until a command names its job."""
 
 from _job import tarn
 from _user_script import script
@@ -17,9 +17,10 @@ def deliver(way: str, count: int) -> object:
         f"""
 import tarn, xarray as xr
 for day in ["mon", "tue", "wed"][:{count}]:
-    if tarn.step(lambda: tarn.save(xr.DataArray([1]), f"shared/{way}" + day), name="{way}" + day):
+    if tarn.step(lambda: tarn.save(xr.DataArray([1]), f"shared/{way}" + day), name="{way}/" + day):
         {WAYS[way]}
         tarn.remove(f"shared/{way}" + day)
+        tarn.accept_job("{way}")
 print(tarn.open("{way}")[...].sum())
 """
     )
@@ -48,14 +49,15 @@ tarn(cluster, "rm", "shared/second")
 
 restore("shared/first")
 seen["no tie"] = lone_step("second"), "refused"
-seen["another job's array"] = deliver("add", 2), "2"
+seen["another job's array"] = deliver("add", 2), "refused"
 restore("shared/", removed="shared/first")
 for way in WAYS:
     seen[f"another job's prefix, {way}"] = deliver(way, 3), "refused"
-restore("add", "append")
+tarn(cluster, "rm", "add", "append")
+tarn(cluster, "restore", "backups", "add", "append", "--job", "add", "--job", "append")
 for way in "add", "append":
     seen[f"its own array, {way}"] = deliver(way, 3), "3"
-tarn(cluster, "accept", "--resume-steps", "steps/savetue")
+tarn(cluster, "job", "accept", "save")
 seen["accepted"] = deliver("save", 3), "3"
 wrong = {case: got for case, (got, wanted) in seen.items() if got != wanted}
 verdict(not wrong, f"{len(wrong)} of {len(seen)} were wrong: {wrong}")

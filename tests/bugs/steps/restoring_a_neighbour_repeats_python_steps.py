@@ -23,9 +23,10 @@ import tarn, xarray as xr
 if not tarn.names("sum"):
     for name in ("sum", "inbox/grid"): tarn.save(xr.DataArray([0]), name)
 for k in range(%d):
-    if tarn.step(lambda: tarn.save(xr.DataArray([1]), f"inbox/{k}"), name=f"night{k}"):
+    if tarn.step(lambda: tarn.save(xr.DataArray([1]), f"inbox/{k}"), name=f"job/{k}"):
         tarn.open("sum").fetch_add(0, tarn.open(f"inbox/{k}")[0])
         tarn.remove(f"inbox/{k}")
+        tarn.accept_job("job")
 print(tarn.open("sum")[0])
 """
 job(1)
@@ -33,5 +34,7 @@ tarn("backup", "backups")
 job(4)
 tarn("rm", "inbox/grid")
 tarn(*(["undelete"] if CONTROL else ["restore", "backups"]), "inbox/grid")
-total = job(5)
+if (total := job(5)) == "refused":
+    tarn("job", "accept", "job")
+    total = job(5)
 verdict(total == "5", f"five nights total {total}")

@@ -1,4 +1,4 @@
-"""To restore an array that no step wrote doesn't bring back the removed marks of a job that has started afresh."""
+"""To restore an array that no step wrote doesn't bring back the steps of a job that has started afresh."""
 
 from rig import TARN, Cluster, must, undecided, verdict
 
@@ -21,20 +21,20 @@ def run_job(folder: str, days: int) -> str:
     return done.stdout.strip() or done.stderr[-300:]
 
 
-def restore(backup: str, name: str) -> None:
+def restore(backup: str, name: str, *more: str) -> None:
     must(TARN, "rm", name, env=cluster.env)
-    must(TARN, "restore", backup, name, env=cluster.env)
+    must(TARN, "restore", backup, name, *more, env=cluster.env)
 
 
 def count(job: str, restores: bool) -> str:
     run_job(f"{job}/", 2)
     must(TARN, "backup", f"{job}-early", env=cluster.env)
     run_job(f"{job}/", 4)
-    restore(f"{job}-early", f"{job}/total")
-    must(TARN, "backup", job, env=cluster.env)  # It has the marks of two undone steps.
+    restore(f"{job}-early", f"{job}/total", "--job", job)
+    must(TARN, "backup", job, env=cluster.env)
     run_job(f"{job}/", 4)
     afresh = f"""import tarn, xarray as xr
-for one in tarn.names('steps/{job}/'): tarn.remove(one)
+tarn.forget_job('{job}')
 tarn.step(lambda: tarn.save(xr.DataArray([0] * 4, dims='x'), '{job}/total', mode='w'), name='reset-{job}')"""
     cluster.python(afresh).check_returncode()
     run_job(f"{job}/", 1)
@@ -46,4 +46,4 @@ tarn.step(lambda: tarn.save(xr.DataArray([0] * 4, dims='x'), '{job}/total', mode
 if (control := count("a", False)) != "4":
     undecided(control)
 seen = count("b", True)
-verdict(seen == "4" or "saved before" in seen, f"four days of the fresh job count {seen}")
+verdict(seen == "4", f"four days of the fresh job count {seen}")

@@ -14,7 +14,7 @@ int main(int, char** words) {
   auto a = tarn::open<long, 1>(words[1]);
   for (int day = 0; day < std::stoi(words[2]); ++day) {
     try {
-      std::printf("%s ", tarn::step(tarn::named(words[1] + std::to_string(day)), [&] { a(0) += 1; }) ? "ran" : "skipped");
+      std::printf("%s ", tarn::step(tarn::named(words[1] + ("/" + std::to_string(day))), [&] { a(0) += 1; }) ? "ran" : "skipped");
     } catch (const tarn::Error&) { std::printf("refused "); }
   }
   std::printf("%ld", long(a(0)));
@@ -40,9 +40,12 @@ python("tarn.save(zeros, 'state')")
 job("state", 2)
 python("tarn.rename('state', 'run1')")
 must(TARN, "backup", "backups", env=cluster.env)
-python("tarn.remove('run1'); tarn.save(zeros, 'state')")
+python("tarn.remove('run1'); tarn.forget_job('state'); tarn.save(zeros, 'state')")
 job("state", 3)
 if not CONTROL:
     print(must(TARN, "restore", "backups", "run1", env=cluster.env))
+    if (seen := job("state", 4)) != "refused " * 4 + "3":
+        verdict(False, f"before it was accepted, the present run gave {seen}")
+    python("tarn.accept_job('state')")
 seen = job("state", 4)
 verdict(seen == "skipped skipped skipped ran 4", f"the present run resumed with: {seen}")

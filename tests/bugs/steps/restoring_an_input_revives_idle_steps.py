@@ -15,8 +15,8 @@ int main() try {
   }
   auto level = tarn::open<long, 1>("level"), limit = tarn::open<long, 1>("limit");
   for (int day = 0; day < 5; ++day) {
-    tarn::step(tarn::named("spill-" + std::to_string(day)), [&] { if (level(0) > limit(0)) level(0) -= 10; });
-    tarn::step(tarn::named("rain-" + std::to_string(day)), [&] { level(0) += 3; });
+    tarn::step(tarn::named("job/spill-" + std::to_string(day)), [&] { if (level(0) > limit(0)) level(0) -= 10; });
+    tarn::step(tarn::named("job/rain-" + std::to_string(day)), [&] { level(0) += 3; });
   }
   std::printf("%ld\n", +level(0));
 } catch (const tarn::Error& error) { std::puts(error.what()); }

@@ -23,6 +23,7 @@ if cluster.run(job, "monday").stdout.split()[-1] != "8":
     undecided("Monday's run failed")
 must(TARN, "backup", "backups", env=cluster.env)
 must(TARN, "rm", "monday", env=cluster.env)
+must(TARN, "job", "forget", "--prefix", "hour ", env=cluster.env)
 tuesday = cluster.start(job, "tuesday")
 tuesday.stdout.readline()
 restore = ["restore", "backups", "monday"]

@@ -1,4 +1,4 @@
-"""Names are each user's own, a Python step runs again if its mark is removed, and a restore takes no name for good."""
+"""Names are each user's own, a step runs again once its job is forgotten, and a job follows only the arrays that it is told to."""
 
 from _job import run_job, tarn
 from _user_script import script
@@ -13,15 +13,14 @@ def job():
         return "refused" if "saved before" in str(error) else str(error)
 tarn.save(xr.DataArray([0]), OWN)
 seen = [tarn.settle("night"), job(), job(), tarn.settle("night")]
-mark = tarn.names("steps/")[-1]
-tarn.remove(mark)
+tarn.forget_job("night")
 seen += [job(), job()]
 tarn.save(xr.DataArray([7]), OWN, mode="w")
-seen += [job(), tarn.remove(mark), job(), tarn.remove(OWN), tarn.step(night, name="night")]
-say(seen=seen, mark=mark)
+seen += [job(), tarn.forget_job("night"), job(), tarn.remove(OWN), tarn.settle("night")]
+say(seen=seen)
 """
 EXPECTED = [False, [True, 1], [False, 1], True, [True, 2], [False, 2]]
-EXPECTED += ["refused", True, [True, 8], True, False]
+EXPECTED += ["refused", True, [True, 8], True, True]
 cluster = Cluster()
 for user in "ann", "bob", "cy":
     tarn(cluster, "user", "key", user, "--to", user)
@@ -30,18 +29,16 @@ for user in "ann", "bob", "cy":
     said = script(cluster, f"OWN = {user!r}" + JOB, env=env)
     if said["seen"] != EXPECTED:
         verdict(False, f"{user} saw {said}")
-    if user == "ann":
-        tarn(cluster, "share", said["mark"], "bob")
 
 DAILY = """
-def day(k): tarn.step(lambda: tarn.save(xr.DataArray([k]), f"daily/{k}"), name=f"daily-{k}")
+def day(k): tarn.step(lambda: tarn.save(xr.DataArray([k]), f"daily/{k}"), name=f"daily/{k}")
 for k in range(DAYS): day(k)
 say(names=tarn.names("daily/"))
 """
 script(cluster, "DAYS = 1" + DAILY)
 tarn(cluster, "backup", "backups")
 tarn(cluster, "rm", *script(cluster, "DAYS = 2" + DAILY)["names"])
-tarn(cluster, "restore", "backups", "daily/")
+tarn(cluster, "restore", "backups", "--job", "daily")
 if len((said := script(cluster, "DAYS = 3" + DAILY))["names"]) != 3:
     verdict(False, f"a job that saves an array each day resumed with {said}")
 
@@ -54,9 +51,9 @@ run_job(cluster, 2)
 tarn(cluster, "backup", "backups")
 run_job(cluster, 4)
 rename("total", "aside")
-tarn(cluster, "restore", "backups", "total")
+tarn(cluster, "restore", "backups", "--job", "job")
 runs = [run_job(cluster, 3)]
 tarn(cluster, "rm", "total")
 rename("aside", "total")
-runs += [run_job(cluster, 5)]
-verdict(runs == [(1, 3, ""), (1, 5, "")], f"on the restored array, and then on the first: {runs}")
+runs += [run_job(cluster, 5)[:2]]
+verdict(runs == [(1, 3, ""), (0, 4)], f"on the restored array, and then on the first: {runs}")

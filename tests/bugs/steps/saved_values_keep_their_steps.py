@@ -1,4 +1,4 @@
-"""An array that Python saves refuses the C++ steps which its values hold, and takes all others."""
+"""An array that Python saves refuses its predecessor's C++ steps, whatever its values, until their job is forgotten."""
 
 from _user_script import script
 from rig import Cluster, program, verdict
@@ -42,8 +42,8 @@ put(xr.zeros_like(old()))
 put(xr.ones_like(old().load()))
 x = old().load(); put(start)
 x = tarn.open(name)[...]; tarn.remove(name); put(start)
-tarn.step(lambda: put(start), name=name)
-tarn.step(lambda: (tarn.save(old(), name + '-archive'), put(start)), name=name)
+tarn.step(lambda: put(start), name="reset-" + name)
+tarn.step(lambda: (tarn.save(old(), name + '-archive'), put(start)), name="reset-" + name)
 tarn.step(lambda: (old().load(), put(start * 0)))
 """
 SCRIPT = f"""
@@ -52,14 +52,14 @@ def old(): return tarn.open_dataarray(name)
 def put(values): tarn.save(values, name, mode="w")
 def job(): return subprocess.run([{str(JOB)!r}, name], capture_output=True, text=True).stdout
 start, wrong = like(np.arange(4)), []
-for wanted, changes in ("saved before", {HOLDING!r}), ("ran", {FRESH!r}):
+for wanted, changes in ("held", {HOLDING!r}), ("fresh", {FRESH!r}):
     for k, change in enumerate(changes.strip().splitlines()):
         name = f"{{wanted[0]}}{{k}}"
         put(start)
         before = old().load()
         assert job() == "ran\\n"
         exec(change)
-        if wanted not in job(): wrong.append(change)
+        if "saved before" not in job() or not tarn.forget_job(name) or job() != "ran\\n": wrong.append(change)
 say(wrong=wrong)
 """
 wrong = script(Cluster(), SCRIPT)["wrong"]

@@ -3,7 +3,7 @@
 from _job import run_job, tarn
 from rig import Cluster, undecided, verdict
 
-ASK = "import tarn\nprint(tarn.open('total')[0], end=' ', flush=True)\nprint(tarn.settle('day-3'))"
+ASK = "import tarn\nprint(tarn.open('total')[0], end=' ', flush=True)\nprint(tarn.settle('job/day-3'))"
 old, new = Cluster(3), Cluster(3)
 run_job(old, 5)
 tarn(old, "rm", "total")

@@ -40,7 +40,7 @@ for how in ("renamed", "undeleted"):
     tarn("restore", "backups", name)
     python(f"tarn.rename({name!r}, 'unwanted'); tarn.remove('unwanted')")
     python(f"tarn.rename('aside', {name!r})" if how == "renamed" else f"tarn.undelete({name!r})")
-    seen[how] = job(name, 6)
-verdict(
-    seen["renamed"] == "6" and seen["undeleted"] in ("6", "refused"), f"six nights total {seen}"
-)
+    seen[how] = [job(name, 6)]
+    tarn("job", "accept", "--prefix", how)
+    seen[how] += [job(name, 6)]
+verdict(all(one == ["refused", "6"] for one in seen.values()), f"six nights total {seen}")

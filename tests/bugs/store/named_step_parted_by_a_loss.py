@@ -50,6 +50,7 @@ if not until(
 ):
     undecided("the cluster did not resume")
 accept_arrays(cluster)
+must(TARN, "job", "accept", "--prefix", "early", env=cluster.env)
 early, late = run("early"), run("late")
 must(TARN, "backup", "backups", env=cluster.env)
 cluster = Cluster(3)

@@ -1,4 +1,4 @@
-"""A name that an earlier release saved without its arrays is skipped for those, but not for new ones."""
+"""A name that an earlier release saved without its arrays is skipped beside those, and runs on new ones once it is forgotten."""
 
 import shutil
 import tarfile
@@ -19,7 +19,9 @@ int main() {
   add_to(old);
   std::printf("%d ", closures);
   const auto fresh = tarn::create<int>("fresh", tarn::Domain{10});
-  add_to(old), add_to(fresh), add_to(fresh);
+  add_to(old);
+  tarn::forget_job("first");
+  add_to(fresh), add_to(fresh);
   std::printf("%d %d\n", +old(0), +fresh(0));
 }
 """

@@ -60,9 +60,8 @@ using Messages = AnyOf<
     blocks::Element, blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate, blocks::Stage,
     blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve, blocks::Forget,
     blocks::Lock, blocks::ExpectWriter, blocks::Unlock, blocks::Settle, blocks::WasApplied,
-    blocks::HasWrites, blocks::FindReceipts, blocks::ReadReceipts, blocks::AddReceipts,
-    blocks::ResumeSteps, blocks::DropArray, blocks::Renew, blocks::FreeSpace, blocks::Abandon,
-    node::GetStatus, node::GetKnownMap, node::CancelProgram, node::WorkerSetup,
+    catalog::AskStep, catalog::ListJobs, blocks::DropArray, blocks::Renew, blocks::FreeSpace,
+    blocks::Abandon, node::GetStatus, node::GetKnownMap, node::CancelProgram, node::WorkerSetup,
     node::GetStatus::Reply, catalog::ClusterMap, catalog::ArrayInfo, Status>;
 
 }  // namespace

@@ -19,13 +19,13 @@ TEST(Steps, FollowTheirArraysThroughAnotherProgramsRenames) {
   EXPECT_FALSE(job());
   for (const char* name : {"follow/state", "follow/moved"}) {
     create<Index>(name, Domain{4});
-    EXPECT_THAT(error_from(job), AllOf(HasSubstr(name), HasSubstr("has since been renamed")));
+    EXPECT_THAT(error_from(job), AllOf(HasSubstr(name), HasSubstr("another array is now")));
     tarn::remove(name);
   }
   EXPECT_EQ(Index(a(0)), 1);
 }
 
-TEST(Steps, ThatWroteNothingRunAgainOnlyForNewArrays) {
+TEST(Steps, ThatWroteNothingAreSkippedOnlyBesideTheSameArrays) {
   for (const bool overlaps : {false, true}) {
     const std::string name = overlaps ? "idle and overlapped" : "idle";
     fresh<Index>("scratch", Domain{4});
@@ -40,29 +40,32 @@ TEST(Steps, ThatWroteNothingRunAgainOnlyForNewArrays) {
     };
     EXPECT_TRUE(job(0));
     EXPECT_FALSE(job(1));
-    EXPECT_EQ(runs, 1);
-
-    // A job that resumes may make its scratch arrays anew.
     tarn::remove("scratch");
     EXPECT_FALSE(job(1));
-    EXPECT_EQ(Index(output(0)), 0);
 
     tarn::remove("idle output");
     tarn::rename("output", "idle output");
     output = create<Index>("output", Domain{4});
+    EXPECT_THAT(error_from([&] { job(5); }), HasSubstr("tarn job forget '" + name + "'"));
+    EXPECT_EQ(runs, 1);
+    EXPECT_TRUE(forget_job(name));
     EXPECT_TRUE(job(5));
     EXPECT_FALSE(job(7));
     EXPECT_EQ(Index(output(0)), 5);
   }
 }
 
-TEST(Steps, ThatWroteNothingFailIfTheyNowWriteOldAndNewArrays) {
-  const Line kept = fresh<Index>("kept", Domain{4});
-  fresh<Index>("anew", Domain{4});
-  EXPECT_TRUE(step(named("old and new"), [] {}));
-  const Line anew = fresh<Index>("anew", Domain{4});
-  EXPECT_THAT(error_from([&] { step(named("old and new"), [&] { kept(0) = anew(0) = 1; }); }),
-              HasSubstr("Remove the others"));
+TEST(Steps, OfOneJobMayRunAtOnce) {
+  const Line a = fresh<Index>("members", Domain{4});
+  const Line b = fresh<Index>("more members", Domain{4});
+  EXPECT_TRUE(step(named("members/0"), [&] {
+    a(0) = Index(a(0)) + 1;
+    from_outside([&] { EXPECT_TRUE(step(named("members/1"), [&] { b(0) = Index(b(0)) + 1; })); });
+    EXPECT_THAT(error_from([] { forget_job("members"); }), HasSubstr("inside a step"));
+  }));
+  EXPECT_TRUE(settle("members/0") && settle("members/1"));
+  EXPECT_TRUE(forget_job("members"));
+  EXPECT_FALSE(forget_job("members") || accept_job("members") || settle("members/0"));
 }
 
 TEST(Steps, MayRunAfterTheirNameWasSettledAsNotApplied) {

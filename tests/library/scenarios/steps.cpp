@@ -206,20 +206,26 @@ TEST(Steps, OfOneNameAreSavedOnce) {
   EXPECT_THAT(a.get(), Each(2));
 }
 
-TEST(Steps, LoseTheirNamesWithTheirArrays) {
+TEST(Steps, RunAgainOnlyOnceTheirJobIsForgotten) {
   const std::string name = new_name();
   for (int run = 0; run < 3; ++run) {
     const Line a = fresh<Index>("a", spread(kSize));
     const Line one_block = fresh<Index>("one block", Domain{1});
+    if (run > 0) {
+      EXPECT_THAT(error_from([&] { step(named(name + "/a"), [] {}); }), HasSubstr("job forget"));
+      EXPECT_TRUE(forget_job(name));
+    }
     for (const bool first : {true, false}) {
-      EXPECT_EQ(step(named(name), [&] { add_to_all(a, 1); }), first);
-      EXPECT_EQ(step_async(named(name + "+"), [&] { one_block(0) += 1; }).wait(), first);
+      EXPECT_EQ(step(named(name + "/a"), [&] { add_to_all(a, 1); }), first);
+      EXPECT_EQ(step_async(named(name + "/b"), [&] { one_block(0) += 1; }).wait(), first);
     }
     EXPECT_THAT(a.get(), Each(1));
     EXPECT_THAT(one_block.get(), Each(1));
   }
   tarn::remove("a");
-  EXPECT_TRUE(settle(name));
+  tarn::remove("one block");
+  EXPECT_THAT(error_from([&] { step(named(name + "/c"), [] {}); }), HasSubstr("are gone"));
+  EXPECT_TRUE(settle(name + "/a"));
 }
 
 TEST(Steps, FailIfOnlySomeOfWhatTheyWroteUnderTheirNameIsGone) {
@@ -230,7 +236,7 @@ TEST(Steps, FailIfOnlySomeOfWhatTheyWroteUnderTheirNameIsGone) {
     step(named(name), [&] { a(0) += 1, b(0) += 1; });
   };
   run();
-  EXPECT_THAT(error_from(run), AllOf(HasSubstr(name), HasSubstr("Remove the others")));
+  EXPECT_THAT(error_from(run), AllOf(HasSubstr(name), HasSubstr("another array is now")));
   EXPECT_EQ(Index(a(0)), 1);
 }
 
@@ -294,7 +300,7 @@ TEST(Steps, AreNotSkippedIfAnotherArrayHasTakenTheNameOfTheirs) {
   tarn::rename("output", "kept output");
   EXPECT_FALSE(job("kept output"));
   const auto second = create<int>("output", Domain{4});
-  EXPECT_THAT(error_from([&] { job("output"); }), HasSubstr("has since been renamed"));
+  EXPECT_THAT(error_from([&] { job("output"); }), HasSubstr("another array is now"));
   EXPECT_THAT(second.get(), Each(0));
 }
 

@@ -1,0 +1,17 @@
+// Jobs. A step named "JOB/STEP" belongs to the job JOB, and one with no slash is a job by itself.
+// Tarn remembers a job's saved steps, and the arrays that they wrote, until it is forgotten.
+#pragma once
+
+#include <string>
+
+namespace tarn {
+
+// Starts one of your jobs afresh, so that all its steps run again. It changes no array. Returns
+// false if there is no such job. It can't be used inside a step.
+bool forget_job(const std::string& job);
+
+// Says that the arrays now under the job's names hold just its saved steps, as after you have put a
+// copy in the place of one. The job then goes on with them. Otherwise it is like forget_job().
+bool accept_job(const std::string& job);
+
+}  // namespace tarn

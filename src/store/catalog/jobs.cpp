@@ -1,0 +1,58 @@
+#include "store/catalog/jobs.hpp"
+
+namespace tarn::catalog {
+
+StepName::StepName(std::string_view name) {
+  if (name.starts_with(kPythonsPrefix)) {
+    step = kPythonsPrefix;
+    name.remove_prefix(kPythonsPrefix.size());
+  }
+  const std::size_t slash = name.rfind('/');
+  is_alone = slash == 0 || slash == std::string_view::npos;
+  job = is_alone ? name : name.substr(0, slash);
+  step += name.substr(job.size());
+}
+
+void JobRecords::add(JobRecords part) {
+  unaccounted.merge(part.unaccounted);
+  jobs.merge(part.jobs);
+  for (auto& [key, rest] : part.jobs) {
+    Ledger& ledger = jobs.at(key);
+    ledger.steps.merge(rest.steps);
+    ledger.stranded.merge(rest.stranded);
+    ledger.arrays.merge(rest.arrays);
+  }
+}
+
+std::vector<JobRecords> JobRecords::in_parts(std::size_t bytes) const {
+  std::vector<JobRecords> parts(1);
+  std::size_t used = 0;
+  const auto part_for = [&](const auto& item) -> JobRecords& {
+    if (used > bytes) used = 0, parts.emplace_back();
+    used += size_of(wire::encode(item));
+    return parts.back();
+  };
+  for (const ArrayId array : unaccounted) part_for(array).unaccounted.insert(array);
+  for (const auto& [key, ledger] : jobs) {
+    const Ledger head{.suspicion = ledger.suspicion,
+                      .has_written = ledger.has_written,
+                      .is_accepted_bare = ledger.is_accepted_bare,
+                      .is_blind = ledger.is_blind};
+    const auto ledger_for = [&, &key = key](const auto& item) -> Ledger& {
+      return part_for(item).jobs.try_emplace(key, head).first->second;
+    };
+    ledger_for(key);
+    for (const auto& step : ledger.steps) ledger_for(step).steps.insert(step);
+    for (const auto& step : ledger.stranded) ledger_for(step).stranded.insert(step);
+    for (const auto& array : ledger.arrays) ledger_for(array).arrays.insert(array);
+  }
+  return parts;
+}
+
+std::string for_shell(std::string_view word) {
+  std::string quoted = word.starts_with('-') ? "-- '" : "'";
+  for (const char letter : word) quoted += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return quoted + "'";
+}
+
+}  // namespace tarn::catalog
