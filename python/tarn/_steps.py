@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from tarn import _native
 from tarn._errors import Conflict, Error, OutcomeUnknown
-from tarn._transactions import new_step, own_step
+from tarn._transactions import may_begin_step, new_step
 
 
 def _call(function: Callable[[], object]) -> None:
@@ -31,7 +31,7 @@ def step(function: Callable[[], object], name: str | None = None) -> bool:
     A step that has a name is saved at most once. If one of that name has been, this returns False.
     The name is "JOB/STEP", and lasts until `forget_job(JOB)`.
     """
-    if own_step():
+    if not may_begin_step():
         raise Error("a step can't be inside another")
     made = _native.Unpublished()
     if name is not None and not made.begin_step(name):

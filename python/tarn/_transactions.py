@@ -99,6 +99,8 @@ class Computation:
 _open_steps: set[Step] = set()
 _started_in = weakref.WeakKeyDictionary[threading.Thread, Step]()
 _step = ContextVar[Step | None]("tarn's step", default=None)
+# In work that a step has given to an earlier step's ThreadPool: the step that gave it.
+_borrower = ContextVar[Step | None]("tarn's borrowing step", default=None)
 _computation = ContextVar[Computation | None]("tarn's computation", default=None)
 # In a task that Dask runs in this process: the computation that the graph's chunks are read for.
 _graph = ContextVar[Computation | None]("tarn's graph", default=None)
@@ -120,6 +122,11 @@ def open_computation() -> Computation | None:
 def own_step() -> Step | None:
     step = _served_step() if _open_steps else None
     return step if step in _open_steps else None
+
+
+def may_begin_step() -> bool:
+    """Work for an older ThreadPool may, whether or not a step has made that pool."""
+    return own_step() in (None, _borrower.get())
 
 
 def _served_step() -> Step | None:
@@ -183,13 +190,14 @@ def _wrap_threads() -> None:
     setattr(ThreadPoolExecutor, "submit", submit_in_step)
 
 
-def _for_step(function: Any) -> Any:
+def _for_step(function: Any, pool: ThreadPool | None = None) -> Any:
     """It will work for the step that this thread serves, if any."""
     if function is None or (step := _served_step()) is None:
         return function
+    borrower = step if pool and pool not in step.pools else None
 
     def work(*arguments: Any, **options: Any) -> Any:
-        with _setting(_step, step):
+        with _setting(_step, step), _setting(_borrower, borrower):
             return function(*arguments, **options)
 
     return work
@@ -211,7 +219,7 @@ def _wrap_pools() -> None:
         @functools.wraps(method)
         def wrapper(pool: ThreadPool, func: Any, *arguments: Any, **options: Any) -> Any:
             return method(
-                pool, _for_step(func) if pool in of_steps else func, *arguments, **options
+                pool, _for_step(func, pool) if pool in of_steps else func, *arguments, **options
             )
 
         return wrapper
@@ -223,7 +231,7 @@ def _wrap_pools() -> None:
             if isinstance(pool, ThreadPool) and pool in of_steps and (step := own_step()):
                 step.jobs.append((pool, result._job))
                 for name in vars(result).keys() & {"_callback", "_error_callback"}:
-                    setattr(result, name, _for_step(getattr(result, name)))
+                    setattr(result, name, _for_step(getattr(result, name), pool))
 
         return wrapper
 

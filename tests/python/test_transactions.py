@@ -215,6 +215,28 @@ def test_a_thread_pool_serves_one_step_after_another(kind: str) -> None:
     pools[0].terminate()
 
 
+@pytest.mark.parametrize("maker", ["no step", "an earlier step", "this step"])
+def test_an_older_thread_pools_work_may_have_its_own_step(maker: str) -> None:
+    name, pools = new_name(), [ThreadPool(1)] if maker == "no step" else []
+
+    def own_work() -> None:
+        tarn.save(PLAIN, name)
+        with pytest.raises(tarn.Error, match="inside another"):
+            tarn.step(lambda: None)
+
+    def night() -> None:
+        pools[:] = pools or [ThreadPool(1)]
+        pools[0].apply(tarn.step, (own_work,))
+        raise KeyError
+
+    if maker == "an earlier step":
+        tarn.step(lambda: pools.append(ThreadPool(1)))
+    with pytest.raises(tarn.Error if maker == "this step" else KeyError):
+        tarn.step(night)
+    assert tarn.names(name) == ([] if maker == "this step" else [name])
+    pools[0].terminate()
+
+
 def test_a_process_pool_is_free_once_its_step_is_saved() -> None:
     name, pools = new_name(), list[Any]()
     tarn.step(lambda: pools.append(get_context("spawn").Pool(1)))
