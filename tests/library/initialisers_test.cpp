@@ -24,8 +24,10 @@ std::string output_in_parallel(const std::string& scenario) {
 }
 
 TEST(Initialisers, ReadOnTheSnapshotThatIsSaved) {
-  for (const char* form : {"read_in_forall", "read_in_call", "read_along"})
+  for (const char* form : {"read_in_forall", "read_along"})
     EXPECT_EQ(output_in_parallel(form), "conflict\n") << form;
+  // A lone call is not rehearsed, so nothing shows that it has only initialised a constant.
+  EXPECT_EQ(output_in_parallel("read_in_call"), "conflict, after changes\n");
 }
 
 TEST(Initialisers, MayChangeTheirIterationsVariablesInEveryFormOfLoop) {

@@ -6,6 +6,7 @@
 #include "caller/library/pause.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "caller/library/variable_watch.hpp"
 #include "store/blocks/receipts.hpp"
 #include "store/catalog/directory.hpp"
 #include "tarn/step.hpp"
@@ -91,7 +92,7 @@ void save_with(loops::Program& program, Change& change, const std::function<void
         closure();
       });
     });
-  } catch (const Error&) {
+  } catch (const std::runtime_error&) {  // An Error, or VariablesChanged.
     if (refusal) std::rethrow_exception(refusal);
     throw;
   }
@@ -138,7 +139,8 @@ Opened extend(const Record& record, Index count, const detail::Fill& fill,
   Record longer = longer_by(record, count);
   if (count > 0) longer.reservation = {};
   PrivateHandle handle(running.arrays, longer);
-  save_with(running, change, [&] { fill(handle_for(handle.array()), first); });
+  VariableWatch::over(
+      [&] { save_with(running, change, [&] { fill(handle_for(handle.array()), first); }); });
   longer.attributes = catalog::amended(change.record, change.amend).attributes;
   return {std::move(longer), handle.keep()};
 }

@@ -82,6 +82,14 @@ void test(const std::string&) {
   expect<Conflict>("its next try", false, [=] { tarn::step(tarn::named("day"), lose); });
   if (tarn::settle("day") || !tarn::step(tarn::named("day"), count) || !tarn::settle("day")) std::printf("settled wrongly; ");
 
+  tarn::create<long>("record", Domain{1}.growing());
+  expect<Conflict>("extend", true, [=] {
+    tarn::extend<long, 1>("record", 1, [=](const Array&, Index) {
+      count();
+      std::thread([] { tarn::extend<long, 1>("record", 1, [](const Array&, Index) {}); }).join();
+    });
+  });
+
   expect<Conflict>("a team", true, [=] {
     tarn::step([=] {
       in_team(count);

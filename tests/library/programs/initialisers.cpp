@@ -31,6 +31,12 @@ void read_in_step(Loop loop) {
     std::puts("saved");
   } catch (const tarn::Conflict&) {
     std::puts("conflict");
+  } catch (const tarn::VariablesChanged& error) {
+    try {
+      error.rethrow_nested();
+    } catch (const tarn::Conflict&) {
+      std::puts("conflict, after changes");
+    }
   }
 }
 
