@@ -11,8 +11,15 @@
 | **a plain copy and a warm copy for each graph, the second checked after each warming** | chosen. A graph costs each interpreter about 40 ms more, and imports and compiles anew |
 
 - The root imports a library of its list only once a graph has needed it, since `import dask.array` takes over a second.
-  It uses the paths and variables of the program's first graph, so it doesn't matter which graph starts an interpreter.
+  A plain bundle that comes to such an import starts again once the root has made it. Before that, the next graph paid for it a second time.
+  The root uses the paths and variables of the program's first graph, so it doesn't matter which graph starts an interpreter.
 - numba's `workqueue` leaves a thread, which would make each bundle of a parallel function compile for seconds. It starts that again after a fork, so it is not counted.
 - numbagg builds its loops without numba's event for compiling. Once it was no longer plain, each chunk would have compiled them, so the warm copy repeats that call too.
 - An import is not repeated if the task had changed its variables, paths or folder first. Other effects of an import, such as a patch to another package, still reach those bundles of the same graph that fork later.
 - conda-forge had no numba for Python 3.14 that took NumPy 2.5, so the newest packages' tests use Python 3.13.
+
+## Cost
+
+Tarn's side of `./run bench dask --scale 0.15`, old and new in turn for each job, once, on three cores of a machine with a load average near 75. Single jobs vary by a half.
+The geometric mean of the times was 0.92 of the old in a fresh program, and 1.18 in a running one. That was before a plain bundle left its imports to the root.
+The worst is `own_function` in a running program, 3.1 s against 0.6, as numba compiles again for each graph.

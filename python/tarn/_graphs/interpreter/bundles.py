@@ -26,7 +26,7 @@ MOST_CACHED_BYTES = 64 << 20
 
 
 class NotPlain(Exception):
-    """A bundle that seemed so has an input with other code in it."""
+    """A bundle that seemed so has an input with other code in it, or must wait for an import."""
 
 
 class NeedsReports(Exception):

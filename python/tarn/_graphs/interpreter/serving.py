@@ -40,7 +40,7 @@ class Outcome(NamedTuple):
     failure: bytes = b""
     is_declined: bool = False  # The bundle must run in another process.
     lessons: Lessons = [], []
-    loaded: list[str] = []  # Of PRELOADED.
+    needed: list[str] = []  # Of PRELOADED.
 
 
 def described(error: BaseException, running: list[Any]) -> bytes:
@@ -145,7 +145,7 @@ class Root:
             outcome = self._hand_over(code)
         except Exception as error:
             outcome = Outcome(described(error, []))
-        self._wanted.update(outcome.loaded)
+        self._wanted.update(outcome.needed)
         if outcome.failure:
             self._end_copies()
         return outcome.failure
@@ -159,12 +159,19 @@ class Root:
             self._warm = None
 
     def _hand_over(self, code: bytes) -> Outcome:
-        self._preload(code)
-        if not code[0]:
-            self._plain = self._plain or Copy(lambda code: self._serve_here(code, False))
+        while not code[0]:
+            if not self._plain:
+                self._preload(code)
+                self._plain = Copy(lambda code: self._serve_here(code, False))
             if not (outcome := self._plain.run(code)).is_declined:
                 return outcome
+            if not outcome.needed:
+                break
+            self._wanted.update(outcome.needed)
+            self._end_copies(is_warm_kept=True)
         self._end_copies(is_warm_kept=True)  # The plain one may hold much memory.
+        if not self._warm:
+            self._preload(code)
         if not self._is_cold:
             self._warm = self._warm or Copy(self._serve_warm, has_forks=True)
             if not (outcome := self._warm.run(code)).is_declined:
@@ -175,13 +182,7 @@ class Root:
 
     def _preload(self, code: bytes) -> None:
         """What a copy imports is lost with its graph."""
-        if self._warm:
-            return
-        named = [one for one in self._unloaded if one.encode() in code and one not in self._wanted]
-        if named:
-            self._end_copies()
-        self._wanted.update(named)
-        for name in [one for one in self._unloaded if one in self._wanted and not self._plain]:
+        for name in [one for one in self._unloaded if one in self._wanted or one.encode() in code]:
             self._unloaded.remove(name)
             # NumPy warns of disabling what this processor lacks. A copy will report any error.
             with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
@@ -200,18 +201,21 @@ class Root:
 
     def _serve_here(self, code: bytes, is_alone: bool) -> Outcome:
         running: list[Any] = []
+        imports.for_root = [] if is_alone else self._unloaded
         try:
             self._begin_graph()
             notes = Notes() if is_alone else None
             bundles.run(code, running, is_alone)
-        except bundles.NotPlain:
-            return Outcome(is_declined=True)
         except BaseException as error:
-            failure = described(error, running)
+            if isinstance(error, bundles.NotPlain) or imports.left_to_root:
+                return Outcome(is_declined=True, needed=imports.left_to_root)
+            imports.for_root = []
             confinement.note_failure(error)
-            return Outcome(failure)
-        loaded = [name for name in self._unloaded if name in sys.modules]
-        return Outcome(lessons=notes.lessons() if notes else ([], []), loaded=loaded)
+            return Outcome(described(error, running))
+        if not notes:  # A library may have caught the exception.
+            return Outcome(is_declined=bool(imports.left_to_root), needed=imports.left_to_root)
+        needed = [name for name in self._unloaded if name in sys.modules]
+        return Outcome(lessons=notes.lessons(), needed=needed)
 
     def _serve_warm(self, code: bytes) -> Outcome:
         try:

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from typing import Any
 
-from .bundles import functions_of, graph, part
+from .bundles import NotPlain, functions_of, graph, part
 from .chance import chance
 from .leftovers import leftovers
 
@@ -26,6 +26,8 @@ class Imports:
 
     def __init__(self) -> None:
         self.noted: list[str] = []
+        self.for_root: list[str] = []  # It should import these, so that later graphs have them too.
+        self.left_to_root: list[str] = []
         self._depth = 0
         self._usual: object = None
 
@@ -43,7 +45,9 @@ class Imports:
 
     def _surrounded(self, run_module: Callable[..., None]) -> Callable[..., None]:
         def wrapper(loader: Any, module: types.ModuleType) -> None:
-            name = module.__name__
+            if (name := module.__name__) in self.for_root:
+                self.left_to_root.append(name)
+                raise NotPlain
             is_repeatable = not self._depth and sys.modules.get(name) is module
             if is_repeatable and self._usual != self._surroundings():
                 is_repeatable, self._usual = False, None
