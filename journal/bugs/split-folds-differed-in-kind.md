@@ -14,6 +14,7 @@ terms, but a comparison or an overflow turns the last bit into a different kind 
 - Products are never split, and take their factors in NumPy's order.
 - Long sums are still split, as most users' means are such. A part whose finite terms come to 2^1000 gives a marker that no other part can
   cancel. Where the whole comes to that marker, the sum is made again in NumPy's order. Ordinary data pays one comparison for each part.
+- So is a long variance that comes to infinity. An independent test found that the last bit of a mean of 4.5e199 was enough for that.
 
 **Tests:** the case, and `tests/python/test_folds.py`, of which 12 tests in 14 fail without the fix.
 

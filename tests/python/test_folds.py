@@ -93,3 +93,9 @@ def test_long_sums_overflow_only_as_numpys_do(function: Any) -> None:
     rows = np.ones((200, 200))
     rows[:, 0], rows[:, 8] = 1e308, -1e308
     same(function(stored(rows)), function(rows))
+
+
+def test_a_long_spread_overflows_only_as_numpys_does() -> None:
+    levels = np.full((2, 20_000), 4.534978894806515e199)
+    levels[1, 0] = 0
+    same(np.std(stored(levels), 1), np.std(levels, 1))

@@ -100,8 +100,8 @@ struct Node {
   int operation = 0;
   int axis = 0;  // Of a scan or a join,
   Shape ends;    // and where each input of a join ends along it.
-  // A reduction's input has its own axes, and then those that it reduces. A long sum has a second
-  // input, which is the sum of its parts. Its terms are read only where that is kOverflowed.
+  // A reduction's input has its own axes, and then those that it reduces. A long sum or variance
+  // has a second, which is its value by parts. The terms are read only where that is kOverflowed.
   Folding folding;
   Rows rows;
   Rows dense_rows;  // For a variance's squares.

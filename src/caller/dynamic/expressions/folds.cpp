@@ -297,7 +297,7 @@ void fold(const Node& node, const Lanes& lanes, double* out) {
   }
 }
 
-[[gnu::noinline]] void sum_of_parts(const Node& node, const Lanes& lanes, double* out) {
+[[gnu::noinline]] void from_parts(const Node& node, const Lanes& lanes, double* out) {
   evaluate(*node.inputs.back(), lanes, out);
   for (int lane = 0; lane < lanes.size(); ++lane) {
     if (out[lane] != kOverflowed) continue;
@@ -309,7 +309,7 @@ void fold(const Node& node, const Lanes& lanes, double* out) {
 }  // namespace
 
 void evaluate_reduction(const Node& node, const Lanes& lanes, double* out) {
-  node.has_parts() ? sum_of_parts(node, lanes, out) : fold(node, lanes, out);
+  node.has_parts() ? from_parts(node, lanes, out) : fold(node, lanes, out);
   if (node.folding.is_part) mark_overflows(node, lanes, out);
   convert(node.type, {out, out + lanes.size()});
 }

@@ -48,7 +48,8 @@ class Parts {
       case Fold::kMean:
         return mean(count());
       case Fold::kVariance:
-        return variance();
+        // Infinite terms give NaN. Infinity may come from the last bit of a vast mean.
+        return with_inputs(node_, {terms_, compute("minimum", variance(), constant(kOverflowed))});
       case Fold::kQuantile:
         return quantile();
       case Fold::kSum:
