@@ -17,6 +17,10 @@
 namespace tarn::health {
 namespace {
 
+// Columns of /proc/stat.
+constexpr std::array<std::size_t, 3> kNiceIdleAndWaiting{2, 4, 5};
+constexpr std::size_t kStolen = 8;
+
 // Calls `take` with the words of each line.
 template <class Take>
 void read_lines(const std::string& path, Take take) {
@@ -30,6 +34,20 @@ std::uint64_t number_in(absl::string_view word) {
   std::uint64_t number = 0;
   return absl::SimpleAtoi(word, &number) ? number : 0;
 }
+
+// Calls `take` with the words of the kernel's account of each core that the calling thread may use.
+template <class Take>
+void read_own_cores(Take take) {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) return;
+  read_lines("/proc/stat", [&](const auto& words) {
+    if (words.size() > kStolen && absl::StartsWith(words[0], "cpu") && words[0] != "cpu" &&
+        CPU_ISSET(number_in(words[0].substr(3)), &allowed))
+      take(words);
+  });
+}
+
+Duration clock_tick() { return Duration(std::chrono::seconds(1)) / ::sysconf(_SC_CLK_TCK); }
 
 }  // namespace
 
@@ -60,19 +78,31 @@ CoreWaits core_waits() {
   for (; !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
     read_lines(thread->path() / "schedstat", [&](const auto& words) {
       const auto id = static_cast<pid_t>(number_in(thread->path().filename().string()));
-      if (words.size() > 1) waits[id] = number_in(words[1]);
+      if (words.size() > 1) waits.queued[id] = Duration(number_in(words[1]));
     });
   }
+  read_own_cores([&](const auto& words) {
+    waits.stolen.push_back(static_cast<Duration::rep>(number_in(words[kStolen])) * clock_tick());
+  });
   return waits;
 }
 
-std::chrono::nanoseconds longest_wait_since(const CoreWaits& before) {
-  std::uint64_t longest = 0;
-  for (const auto& [thread, total] : core_waits()) {
-    const std::uint64_t earlier = before.contains(thread) ? before.at(thread) : 0;
-    longest = std::max(longest, total - std::min(total, earlier));
+// A host that is short of cores also holds up its own part of each transfer, which no count here
+// shows. So what it takes from the usual core counts twice.
+Duration delay_between(const CoreWaits& before, const CoreWaits& after) {
+  Duration queued{};
+  for (const auto& [thread, total] : after.queued) {
+    const auto earlier = before.queued.find(thread);
+    queued = std::max(queued, earlier == before.queued.end() ? total : total - earlier->second);
   }
-  return std::chrono::nanoseconds(longest);
+  if (after.stolen.empty() || after.stolen.size() != before.stolen.size()) return queued;
+  Duration most{};
+  Duration all{};
+  for (std::size_t core = 0; core < after.stolen.size(); ++core) {
+    most = std::max(most, after.stolen[core] - before.stolen[core]);
+    all += after.stolen[core] - before.stolen[core];
+  }
+  return queued + std::max(most, 2 * all / std::ssize(after.stolen));
 }
 
 std::uint64_t device_of(const std::filesystem::path& folder) {
@@ -81,18 +111,11 @@ std::uint64_t device_of(const std::filesystem::path& folder) {
 }
 
 Cores own_cores() {
-  constexpr std::array<std::size_t, 3> kNiceIdleAndWaiting{2, 4, 5};
-  cpu_set_t allowed;
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) return {};
   std::string name;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> name;
   Cores cores;
   std::uint64_t ticks = 0;
-  read_lines("/proc/stat", [&](const auto& words) {
-    if (words.size() <= kNiceIdleAndWaiting.back() || !absl::StartsWith(words[0], "cpu") ||
-        words[0] == "cpu" || !CPU_ISSET(number_in(words[0].substr(3)), &allowed)) {
-      return;
-    }
+  read_own_cores([&](const auto& words) {
     name += std::string(words[0]);
     ++cores.count;
     for (const std::size_t column : kNiceIdleAndWaiting) ticks += number_in(words[column]);

@@ -3,12 +3,13 @@
 
 #include <sys/types.h>
 
-#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <map>
 #include <optional>
 #include <vector>
+
+#include "base/scheduler.hpp"
 
 namespace tarn::health {
 
@@ -18,11 +19,14 @@ std::vector<std::uint64_t> network_bytes();
 // What a process has read from disks and written to them.
 double disk_bytes(pid_t process);
 
-// How long each thread of this process has waited for a core, in nanoseconds.
-using CoreWaits = std::map<pid_t, std::uint64_t>;
+// What has kept this process from its cores.
+struct CoreWaits {
+  std::map<pid_t, Duration> queued;  // Each thread, behind other tasks.
+  std::vector<Duration> stolen;      // From each of the cores that it may use, by their host.
+};
 CoreWaits core_waits();
-// The most that one thread has waited since `before`.
-std::chrono::nanoseconds longest_wait_since(const CoreWaits& before);
+// How long that may have held up one transfer, between the two.
+Duration delay_between(const CoreWaits& before, const CoreWaits& after);
 
 // The number of the device that holds a folder.
 std::uint64_t device_of(const std::filesystem::path& folder);
