@@ -30,7 +30,17 @@ def call(*command: str | Path) -> str:
 class Bed:
     """Hosts 0 to `nodes` - 1 run nodes, and one more runs programs. `stack` takes it all down."""
 
-    def __init__(self, nodes: int, stack: ExitStack) -> None:
+    def __init__(
+        self,
+        nodes: int,
+        stack: ExitStack,
+        bin: Path = BIN,
+        memory: str = "4G",
+        round_trips_us: tuple[int, int] = (NEAR_US, FAR_US),
+    ) -> None:
+        self.bin, self.memory, self.round_trips_us = bin, memory, round_trips_us
+        # Added to each packet to or from the host, once its rate has been set again.
+        self.delays_us = [0.0] * (nodes + 1)
         self.nodes = nodes
         self.stack = stack
         self.spaces = [f"tarn-bed-{os.getpid()}-{host}" for host in range(nodes + 1)]
@@ -58,7 +68,7 @@ class Bed:
 
     def connect(self) -> subprocess.Popen[str]:
         command: list[str | Path] = [*self.on(self.nodes), BIN / "bench-placement-switch"]
-        command += [str(NEAR_US), str(FAR_US)]
+        command += map(str, self.round_trips_us)
         for host, space in enumerate(self.spaces):
             call("ip", "netns", "add", space)
             self.stack.callback(call, "ip", "netns", "delete", space)
@@ -72,23 +82,39 @@ class Bed:
             call("ip", "-n", space, "link", "set", "bed", "mtu", "60000", "up")
             call("ip", "-n", space, "link", "set", "lo", "up")
             call(*self.on(host), "sysctl", "-w", *SETTINGS)
-            print(host, MBIT, file=switch.stdin, flush=True)
+            print(host, MBIT, 0, file=switch.stdin, flush=True)
         return switch
 
     def start_nodes(self) -> list[subprocess.Popen[str]]:
         hosts = [f"{address(node)}@rack{node // NODES_PER_RACK}" for node in range(self.nodes)]
-        call(BIN / "tarn", "init", "--dir", self.folder, "--threads", "1", "--memory", "4G", *hosts)
-        processes = []
-        for node in range(self.nodes):
-            command: list[str | Path] = [*self.on(node), BIN / "tarn", "node", "--id", str(node)]
-            command += ["--cluster", self.cluster_file, "--dir", self.folder / f"node-{node}"]
-            command += ["--log", self.folder / f"node-{node}.log"]
-            processes.append(self.start(command, self.stack))
+        sizes = ["--threads", "1", "--memory", self.memory]
+        call(self.bin / "tarn", "init", "--dir", self.folder, *sizes, *hosts)
+        processes = [self.start_node(node) for node in range(self.nodes)]
         time.sleep(3)
         return processes
 
+    def settings_of(self, node: int) -> dict[str, str]:
+        """What to add to the node's environment."""
+        return {}
+
+    def start_node(self, node: int) -> subprocess.Popen[str]:
+        command: list[str | Path] = [*self.on(node), "env"]
+        command += [f"{name}={value}" for name, value in self.settings_of(node).items()]
+        command += [self.bin / "tarn", "node", "--id", str(node), "--cluster", self.cluster_file]
+        command += [
+            "--dir",
+            self.folder / f"node-{node}",
+            "--log",
+            self.folder / f"node-{node}.log",
+        ]
+        return self.start(command, self.stack)
+
+    def pids(self, node: int) -> list[int]:
+        """Of the node and its workers, which are all that its namespace holds."""
+        return [int(pid) for pid in call("ip", "netns", "pids", self.spaces[node]).split()]
+
     def set_rate(self, node: int, mbit: float) -> None:
-        print(node, mbit, file=self.switch.stdin, flush=True)
+        print(node, mbit, self.delays_us[node], file=self.switch.stdin, flush=True)
 
     def set_rates(self, mbit: float) -> None:
         for node in range(self.nodes):
@@ -100,10 +126,8 @@ class Bed:
 
     @contextmanager
     def paused(self, node: int) -> Iterator[None]:
-        """Stops the node and its workers, which are all that its namespace holds."""
-        pids = [int(pid) for pid in call("ip", "netns", "pids", self.spaces[node]).split()]
         with ExitStack() as stack:
-            for pid in pids:
+            for pid in self.pids(node):
                 os.kill(pid, signal.SIGSTOP)
                 stack.callback(os.kill, pid, signal.SIGCONT)
             yield

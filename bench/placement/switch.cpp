@@ -2,7 +2,8 @@
 // each pair and a rate for each host's link. It needs no more of the kernel than tun devices.
 //
 // Host K has the address 198.18.0.0 + K + 1, on the device "bed" that this makes in its namespace.
-// A line "K MBIT" on standard input sets a link's rate, and the end of input ends the program.
+// A line "K MBIT US" on standard input sets a link's rate and a further delay on it, and the end of
+// input ends the program.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/if_tun.h>
@@ -38,6 +39,7 @@ struct Host {
   int device = -1;
   int rack = 0;
   std::atomic<double> ns_per_byte = 0;
+  std::atomic<std::int64_t> delay_ns = 0;
   std::atomic<std::int64_t> out_free_at = 0;
   std::atomic<std::int64_t> in_free_at = 0;
 
@@ -49,7 +51,7 @@ struct Host {
     do {
       end = std::max(start, now_ns()) + takes;
     } while (!free_at.compare_exchange_weak(start, end));
-    return end;
+    return end + delay_ns;
   }
 };
 
@@ -145,6 +147,9 @@ int main(int count, char** arguments) {
     std::thread([&, sender = &host] { Carrier(hosts, *sender, near_ns, far_ns).run(); }).detach();
   std::cout << "ready" << std::endl;
   std::size_t host = 0;
-  for (double mbit = 0; std::cin >> host >> mbit;) hosts.at(host).ns_per_byte = 8000 / mbit;
+  for (double mbit = 0, delay_us = 0; std::cin >> host >> mbit >> delay_us;) {
+    hosts.at(host).ns_per_byte = 8000 / mbit;
+    hosts.at(host).delay_ns = static_cast<std::int64_t>(1000 * delay_us);
+  }
   std::_Exit(0);
 }
