@@ -21,6 +21,7 @@ inline constexpr Method kLinkProbe = 7;  // A node sends its bytes back.
 inline constexpr Method kShortcutTraffic = 8;
 inline constexpr Method kDoubtRelay = 9;
 inline constexpr Method kCallBack = 10;  // From a node that could not open a bulk connection.
+inline constexpr Method kHasHeard = 11;
 
 // A ping's reply repeats this much of it, which is more than one Ethernet packet holds. So a link
 // that loses only large packets loses a full ping, in either direction.

@@ -3,6 +3,7 @@
 
 #include "net/grid.hpp"
 #include "net/handover.hpp"
+#include "net/has_heard.hpp"
 #include "net/intake.hpp"
 #include "net/listener.hpp"
 #include "net/routing_endpoint.hpp"
@@ -61,6 +62,10 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       if (grid_.has_relays() && is_neighbour(doubt.node)) check_relay(doubt.node);
       if (grid_.has_relays() && caller.role != Caller::Role::kNode) warn_neighbours_of(doubt.node);
       done(Nothing{});
+    });
+    net::serve<HasHeard>(*this, [this, &loop](const Caller&, HasHeard question, auto done) {
+      const auto heard = heard_at_.find(question.node);
+      done(heard != heard_at_.end() && loop.now() - heard->second < Duration(question.lately_ns));
     });
     serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
       if (is_cut_off()) return respond(fault(Code::kUnreachable, "it is cut off from its peers"));
@@ -198,6 +203,8 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
 
   void note_frame(const Link& link, const Header& header) override {
     RoutingEndpoint::note_frame(link, header);
+    if (link.peer().caller.role == Caller::Role::kNode)
+      heard_at_[link.peer().caller.address.node] = loop().now();
     note_carried(link.peer(), header.method, sizeof header + header.payload_bytes);
   }
 
@@ -365,6 +372,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   Intake intake_;
   Traffic sent_;
   std::uint64_t bytes_carried_ = 0;
+  absl::flat_hash_map<NodeId, Time> heard_at_;
   Grid grid_{0};
   bool is_giving_up_relay_ = false;
   absl::flat_hash_map<std::pair<std::string, std::uint64_t>, int> client_links_;

@@ -77,8 +77,6 @@ bool Health::is_unfit(NodeId node) const {
   return Slowness{.speed = speed_of(node)}.is_set_aside();
 }
 
-bool Health::hardly_works(NodeId node) const { return speed_of(node) < kLeastUsefulSpeed; }
-
 std::vector<NodeId> Health::unfit() const {
   std::vector<NodeId> nodes = set_aside();
   std::erase_if(nodes, [this](NodeId node) { return !is_unfit(node); });

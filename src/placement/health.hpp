@@ -84,7 +84,6 @@ struct Health {
   // For loops, which a slow disk need not hold up. A node that is unfit for them is set aside too.
   double speed_of(NodeId node) const;
   bool is_unfit(NodeId node) const;
-  bool hardly_works(NodeId node) const;
   std::vector<NodeId> unfit() const;
 };
 

@@ -73,6 +73,29 @@ void Nemesis::run_bad_link() {
   status_ = rig_.await_health();
 }
 
+bool Nemesis::run_slow_spell() {
+  constexpr std::array kBytesPerSecond{250e3, 1e6, 4e6};
+  constexpr auto kLongestSpell = 10s;
+  const int node = draw_carried_node();
+  count("slow a link for a spell", std::to_string(node));
+  rig_.proxy().set_rate(Party::node(node), kBytesPerSecond.at(below(kBytesPerSecond.size())));
+  const auto until = std::chrono::steady_clock::now() + kLongestSpell;
+  bool is_aside = false;
+  while (!is_aside && std::chrono::steady_clock::now() < until) {
+    std::this_thread::sleep_for(200ms);
+    is_aside = rig_.status().at("nodes").at(node).value("/slow/set_aside"_json_pointer, false);
+  }
+  run_lesser_faults(500ms, 2s);
+  rig_.proxy().set_rate({}, 0);
+  // A host may also stop a whole machine for a moment.
+  const int paused = draw_node();
+  count("pause a node for a moment", std::to_string(paused));
+  rig_.signal_node(paused, SIGSTOP);
+  std::this_thread::sleep_for(1ms * below(600));
+  rig_.signal_node(paused, SIGCONT);
+  return is_aside;
+}
+
 void Nemesis::run_and_recover(Fault fault) {
   (this->*fault)();
   status_ = rig_.await_health();

@@ -37,6 +37,10 @@ class Nemesis {
   // all bad_links().
   void run_bad_link();
 
+  // One node's link crawls until the node is set aside, and a moment longer. The next spell may
+  // begin while it still is. Gives whether it was.
+  bool run_slow_spell();
+
   // Cuts every node off from every other for longer than the callers' deadline.
   void outlast_deadline();
 

@@ -74,10 +74,10 @@ TEST_F(Judged, ALinkThatIsSetAsideIsJudgedAgainOnlyIfItHardlyWorks) {
     run_for(2s);
   }
   EXPECT_EQ(changes(), 1);
-  EXPECT_FALSE(judge.health().hardly_works(kVictim));
+  EXPECT_GT(judge.health().speed_of(kVictim), 0.05);
   set_link(kVictim, 0.01);
   run_for(1s);
-  EXPECT_TRUE(judge.health().hardly_works(kVictim));
+  EXPECT_LT(judge.health().speed_of(kVictim), 0.05);
 }
 
 TEST_F(Judged, AHungDiskIsSetAsideThoughNoDiskIsInUseUnlessMostHang) {

@@ -64,6 +64,19 @@ TEST_F(Decisions, LapsedLocksAreTakenAnewAndTheWaitForThemIsNoDeadlock) {
   EXPECT_EQ(after_conflict(30s, false), Next::kTryWithLocks);
 }
 
+TEST_F(Decisions, SilencesAreAwaitedLongerOnlyOnceTheyHaveProvedToBePauses) {
+  const auto least_after_silence = [&](std::uint32_t node, bool is_same_worker) {
+    nodes.note_silence(NodeId{node}, now);
+    EXPECT_EQ(after(Cause::kNodeSilent, 20s, node).next, Next::kTry);
+    is_same_worker ? nodes.note_false_alarm(NodeId{node}) : nodes.note_answer(NodeId{node});
+    return lessons.forbearance.least_silence;
+  };
+  for (std::uint32_t node = 0; node < 5; ++node) EXPECT_EQ(least_after_silence(node, false), 0s);
+  std::uint32_t turn = 0;
+  for (const Duration least : {0ms, 500ms, 1000ms, 2000ms, 4000ms, 8000ms, 16000ms, 16000ms})
+    EXPECT_EQ(least_after_silence(turn++ % 6, true), least);
+}
+
 TEST_F(Decisions, FullDisksAreLeftOutTogetherUnlessTheyAreHalfOfAll) {
   start(10);
   std::set full{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}};

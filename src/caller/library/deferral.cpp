@@ -208,6 +208,7 @@ bool Deferral::run_together(loops::Operation convoy) {
   for (std::size_t k = 0; k < members.size(); ++k) keep_outcome(members[k], outcomes[k]);
   const std::string what = convoy.what;
   blocks::BlockSets dependencies = step_.dependencies();
+  const std::uint64_t setbacks_before = loops::setbacks_so_far();
   const Time start = program_.connection->loop().now();
   const Result<worker::Outcome> result = [&] {
     const ShownLoop shown(program_, what);
@@ -227,7 +228,8 @@ bool Deferral::run_together(loops::Operation convoy) {
     const Entry& entry = entries_.front();
     program_.past_uses.note(entry.key, loops::Uses::in(outcome));
     program_.past_uses.note_run(*entry.kernel);
-    note_loop(entry.loop->what, taken, outcome, outcomes.size());
+    note_loop(entry.loop->what, taken, outcome, outcomes.size(),
+              loops::setbacks_so_far() - setbacks_before);
     if (outcome.math_error.number != 0) error_number_ = outcome.math_error.number;
     outcome.made_time.repeat();
     if (!entry.state->statics.empty()) ambient::note_parallel_loop(outcome.raised_flags);

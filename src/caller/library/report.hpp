@@ -11,7 +11,7 @@ namespace tarn::library {
 // Any thread may call these. `loop` is a verb and a source line.
 // Loops that have run `together` share that time.
 void note_loop(const std::string& loop, Duration taken, const worker::Outcome& outcome,
-               std::size_t together = 1, std::uint64_t setbacks = 0);
+               std::size_t together, std::uint64_t setbacks);
 // `loop` is empty between loops.
 node::Activity describe_activity(const std::string& loop);
 // TARN_REPORT: 1 asks for the totals at exit, and 2 also for a line as each loop ends.

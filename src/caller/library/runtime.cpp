@@ -125,6 +125,7 @@ loops::Program* connect() {
   auto* connected = new loops::Program(checked(kWhat, loops::Connection::open(file, wait, asked)),
                                        policy, has_own_executable);
   if (runs_bodies_itself()) connected->serial_kernels.add_all();
+  if (report_level() == 2) connected->recovery.report_replays();
   halt_at_exit.loop = &connected->connection->loop();
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {

@@ -194,7 +194,7 @@ Status Chain::save(Step& step) {
   } else if (runner_.workspace()) {
     runner_.workspace()->transactions().take(step);  // It has uploaded nothing.
   }
-  if (!status.ok()) runner_.doom_from(step, status);
+  status.ok() ? runner_.note_saved_step() : runner_.doom_from(step, status);
   if (const CallId committed = std::exchange(saving_, {}); status.ok() && committed != CallId{})
     footing_.basis().own.push_back(committed);
   TARN_CHECK(steps_.all.front().get() == &step);

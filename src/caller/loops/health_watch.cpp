@@ -26,22 +26,9 @@ std::shared_ptr<const placement::Health> HealthWatch::view() const {
   return view_;
 }
 
-Duration HealthWatch::last_spell() const {
-  const std::lock_guard lock(mutex_);
-  return last_spell_;
-}
-
 void HealthWatch::take(const placement::Health& news) {
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<placement::Health>(news);
-  const Time now = connection_.loop().now();
-  for (const NodeId node : news.unfit())
-    if (!news.slow.at(node).is_stopping) unfit_since_.try_emplace(node, now);
-  std::erase_if(unfit_since_, [&](const auto& entry) {
-    if (news.is_unfit(entry.first)) return false;
-    last_spell_ = now - entry.second;
-    return true;
-  });
 }
 
 void HealthWatch::await_news(std::size_t replica) {

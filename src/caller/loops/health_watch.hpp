@@ -1,7 +1,6 @@
 // Keeps a program's copy of the cluster's view of slow nodes.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <mutex>
 
@@ -17,8 +16,6 @@ class HealthWatch {
   HealthWatch(Connection& connection, std::function<void(const placement::Health&)> on_change);
 
   std::shared_ptr<const placement::Health> view() const;
-  // How long the last node to recover had been unfit, or zero.
-  Duration last_spell() const;
 
  private:
   void take(const placement::Health& news);
@@ -28,8 +25,6 @@ class HealthWatch {
   std::function<void(const placement::Health&)> on_change_;
   mutable std::mutex mutex_;
   std::shared_ptr<const placement::Health> view_ = std::make_shared<placement::Health>();
-  std::map<NodeId, Time> unfit_since_;
-  Duration last_spell_{};
 };
 
 }  // namespace tarn::loops

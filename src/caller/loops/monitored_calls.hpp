@@ -1,4 +1,4 @@
-// Waits for many calls for as long as the nodes that they depend on are alive, however slow.
+// Waits for many calls, until a node that they depend on is silent or holds all the others up.
 #pragma once
 
 #include <atomic>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "caller/loops/connection.hpp"
+#include "caller/loops/hold_up_watch.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 
 namespace tarn::loops {
@@ -19,22 +20,26 @@ class MonitoredCalls {
     // How long a silent node is worth waiting for, given its silence so far. The waiting thread
     // asks this again when that time is up, until the answer is no more than the silence.
     std::function<Duration(NodeId, Duration)> grace;
-    Duration patience{};        // For each call, as patience() gives it.
-    Time chosen = Time::max();  // A node that has been set aside since then counts as silent.
+    Duration patience{};  // For each call, as patience() gives it.
+    HoldUpWatch::Work work;
+  };
+  struct Overdue {
+    NodeId node{};
+    std::optional<Duration> held_up_for;  // Or else it is silent.
   };
   using Take = std::function<bool(std::size_t, Result<Buffer>)>;
 
   explicit MonitoredCalls(Connection& connection);
 
-  // Gives each reply to `take` on the loop, until that returns false, all are in, or a node has
-  // been silent beyond its grace. Returns that node.
-  std::optional<NodeId> call_each(std::vector<net::Request> requests, const Terms& terms,
-                                  const Take& take);
+  // Gives each reply to `take` on the loop, until that returns false, all are in, or a node is to
+  // be given up. Returns that node.
+  std::optional<Overdue> call_each(std::vector<net::Request> requests, const Terms& terms,
+                                   const Take& take);
 
   // Only on the loop. See FailureDetector::set_useless.
   void set_useless(NodeId node, bool useless) { detector_.set_useless(node, useless); }
   void relax_until(Time time) { detector_.relax_until(time); }
-  void set_slow(const std::vector<NodeId>& set_aside) { detector_.set_slow(set_aside); }
+  void set_unfit(std::vector<NodeId> nodes) { hold_ups_.set_unfit(std::move(nodes)); }
   // Those that leave a ping unanswered for longer than load explains.
   std::vector<NodeId> silent_among(const std::vector<NodeId>& nodes);
   // The other nodes of a silent node's machine that don't answer either.
@@ -47,11 +52,14 @@ class MonitoredCalls {
  private:
   struct Wait;
 
+  void watch(std::uint64_t name, const std::shared_ptr<Wait>& wait, const Terms& terms);
+  bool is_heard_by_peers(NodeId node, Duration silence);
   void warn_of(NodeId silent, NodeId prompt);
   void follow_members();
 
   Connection& connection_;
   failure_detector::FailureDetector detector_;
+  HoldUpWatch hold_ups_;
   std::uint64_t map_version_ = 0;  // Of the failure detector's machines.
   std::atomic<Duration> limit_{};  // The failure detector's, when the last wait ended.
   std::atomic<std::uint64_t> waits_ = 0;

@@ -30,7 +30,7 @@ struct Program {
         policy(chosen),
         calls(*connection),
         workers(*connection, calls, recovery, own_executable),
-        health(*connection, [this](const auto& view) { calls.set_slow(view.unfit()); }) {}
+        health(*connection, [this](const auto& view) { calls.set_unfit(view.unfit()); }) {}
 
   // What one step may keep in the caller: half of this machine's memory, and no more than all the
   // workers have together.

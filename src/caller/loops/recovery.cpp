@@ -11,8 +11,13 @@ constinit thread_local std::uint64_t threads_setbacks = 0;
 
 bool is_of_node_or_worker(recovery::Cause cause) {
   using enum recovery::Cause;
-  return cause == kNodeSilent || cause == kWorkerKilled || cause == kWorkerVanished ||
-         cause == kBusy;
+  return cause == kNodeSilent || cause == kHeldUp || cause == kWorkerKilled ||
+         cause == kWorkerVanished || cause == kBusy;
+}
+
+std::string describe(std::string_view cause, const Status& fault) {
+  const std::string why = fault.message.substr(0, fault.message.find_first_of('\n'));
+  return fmt::format("tarn: again={}{}{}\n", cause, why.empty() ? "" : " ", why);
 }
 
 bool is_interrupted() { return interruption != nullptr && *interruption; }
@@ -36,9 +41,11 @@ recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
 
 recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event event,
                                   const std::function<Status()>& find_obstacle) {
+  std::string report;
   if (auto* setback = std::get_if<recovery::Setback>(&event)) {
+    complete(*setback);
     if (is_of_node_or_worker(setback->cause)) ++threads_setbacks;
-    setback->has_caller_waited = connection_.wait().has_run_out_since(setback->began);
+    if (reports_) report = describe(name_of(setback->cause), setback->status);
   }
   const bool may_fail = std::holds_alternative<recovery::Setback>(event);
   while (true) {
@@ -65,9 +72,23 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
     } else if (action.next == recovery::Next::kPurge) {
       event = recovery::Purged{make_room()};
     } else {
-      if (action.next == recovery::Next::kUseStandIn) ++threads_setbacks;
+      if (action.next != recovery::Next::kFail && !report.empty()) print_unlocked(report);
       return action;
     }
+  }
+}
+
+void Recovery::note_stand_in(const Status& fault) const {
+  ++threads_setbacks;
+  if (reports_) print_unlocked(describe("stand-in", fault));
+}
+
+void Recovery::complete(recovery::Setback& setback) {
+  setback.has_caller_waited = connection_.wait().has_run_out_since(setback.began);
+  if (setback.cause != recovery::Cause::kNodeSilent || !setback.suspect) return;
+  if (const auto waited = nodes()->hold_up_since(*setback.suspect, setback.began)) {
+    setback.cause = recovery::Cause::kHeldUp;
+    setback.held_up_for = *waited;
   }
 }
 

@@ -9,7 +9,7 @@
 
 namespace tarn::loops {
 
-// How often a silent node or a lost worker has made this thread run some work again.
+// How often a silent or slow node or a lost worker has made this thread run some work again.
 std::uint64_t setbacks_so_far();
 
 class Recovery {
@@ -21,6 +21,10 @@ class Recovery {
   // Gives an action that is no question, once its pause is over. Not on the loop.
   recovery::Action decide(recovery::Machine& machine, recovery::Event event,
                           const std::function<Status()>& find_obstacle = {});
+  // Call it when a node has been given a stand-in, for that fault.
+  void note_stand_in(const Status& fault) const;
+  // From now on, it prints why any work is done again. Call it before the first loop.
+  void report_replays() { reports_ = true; }
   // Call it before choosing homes.
   void recheck_suspects();
 
@@ -34,12 +38,15 @@ class Recovery {
   LockedNodes nodes() const { return {std::lock_guard(mutex_), nodes_}; }
 
  private:
+  // With what only the program as a whole knows.
+  void complete(recovery::Setback& setback);
   // Gives whether deleted arrays have now given up room on the disks.
   bool make_room();
   recovery::Action tell(recovery::Machine& machine, const recovery::Event& event);
 
   Connection& connection_;
   MonitoredCalls& calls_;
+  bool reports_ = false;
   mutable std::mutex mutex_;
   mutable recovery::NodeTable nodes_;
   std::shared_ptr<const catalog::ClusterMap> map_;  // That the table has its members from.

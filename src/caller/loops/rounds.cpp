@@ -114,6 +114,7 @@ class Rounds {
         return outcome;
       }
       if (next == recovery::Next::kUseStandIn) {
+        program_.recovery.note_stand_in(outcome.status);
         workers_.find_stand_in(*outcome.suspect, message_);
         planner_->lose(*outcome.suspect);
       }
@@ -145,12 +146,12 @@ class Rounds {
 
   Outcome poll_loop(placement::Planner& planner, recovery::Round& round) {
     std::optional<NodeId> spared;  // Is given up at once, so the answer is still good below.
-    // A node whose link is full answers pings late, but the others go on hearing from it.
+    // What fills its link may be workers' shortcuts, of which nodes hear nothing.
     const auto grace_for = [&](NodeId node, Duration silence) {
       const auto [can_spare, heard] = ask_about(workers_, node, silence / 2, message_);
-      if (heard && !program_.health.view()->is_unfit(node)) return silence + silence / 2;
+      if (heard) return silence + silence / 2;
       if (can_spare) spared = node;
-      return can_spare ? Duration{} : workers_.grace(node, began_);
+      return can_spare ? Duration{} : workers_.grace();
     };
     const double asked_ns = now_ns(program_);
     Outcome outcome =

@@ -122,7 +122,7 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
 
 Outcome Runner::try_once(Lock& lock, Attempt attempt, Turns::Lease turn, recovery::Setback& times) {
   const std::shared_ptr<WorkerGroup> workspace = workspace_;
-  workspace->set_stake(steps_.stake());
+  const WorkerGroup::Try trying(*workspace, steps_.stake(), lessons_.forbearance);
   ++trying_;
   lock.unlock();
   times.began = program_.connection->loop().now();
@@ -207,6 +207,7 @@ Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Lease& turn) {
         basis.leaders.empty() ? present_leaders(program_) : std::exchange(basis.leaders, {}),
         lessons_.least_patience);
   });
+  const WorkerGroup::Try replaying(*workspace, {}, lessons_.forbearance);
   for (const std::shared_ptr<Step>& step : std::vector(steps_.all.begin(), steps_.all.end())) {
     if (!step->fate.ok()) break;
     if (std::optional<Outcome> ended = replay(lock, *step, *workspace)) {

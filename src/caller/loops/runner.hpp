@@ -46,6 +46,7 @@ class Runner {
   // Null when the next try must replay the steps.
   const std::shared_ptr<WorkerGroup>& workspace() const { return workspace_; }
   void drop_workspace() { workspace_ = nullptr; }
+  void note_saved_step() { lessons_.forbearance = {}; }
   // Whether snapshots should outlast the program's being suspended.
   void set_lasting(bool lasting) { is_lasting_ = lasting; }
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/exact/own_arithmetic.hpp"
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/same_files.hpp"
 #include "caller/recovery/grace.hpp"
@@ -35,11 +34,24 @@ workspace::WorkspaceSpec spec_for(const Arrays::Census& arrays, const store::Sna
 
 }  // namespace
 
+WorkerGroup::Try::Try(WorkerGroup& workers, Duration stake,
+                      const recovery::Lessons::Forbearance& forbearance)
+    : workers_(workers) {
+  const std::lock_guard lock(workers.mutex_);
+  workers.stake_ = stake;
+  workers.forbearance_ = forbearance;
+  began_ = workers.tries_.insert(workers.program_.connection->loop().now());
+}
+
+WorkerGroup::Try::~Try() {
+  const std::lock_guard lock(workers_.mutex_);
+  workers_.tries_.erase(began_);
+}
+
 WorkerGroup::WorkerGroup(Program& program, const Arrays::Census& arrays,
                          const store::Snapshot& snapshot, const std::vector<NodeId>& leaders,
                          Duration least_patience)
     : program_(program),
-      chosen_(program.connection->loop().now()),
       map_(program.connection->map()),
       first_homes_(choose_homes(program, *map_, leaders, arrays, snapshot)),
       snapshot_(spec_for(arrays, snapshot), first_homes_.table),
@@ -84,17 +96,22 @@ bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders) const {
 }
 
 Duration WorkerGroup::patience() const {
-  return std::max({least_patience_, program_.calls.patience(),
+  const Duration usual = program_.calls.patience();
+  const std::lock_guard lock(mutex_);
+  return std::max({least_patience_, usual + forbearance_.least_silence,
                    std::min(stake_.load(), recovery::kLongestSilence)});
 }
 
-Duration WorkerGroup::grace(NodeId node, Time began) const {
-  const Duration spent = stake_.load() + (program_.connection->loop().now() - began);
-  const auto health = program_.health.view();
-  if (!health->is_unfit(node)) return recovery::grace_if_silent(spent);
-  if (health->hardly_works(node)) return recovery::grace_if_crawling(spent);
-  const exact::OwnArithmetic own_arithmetic;
-  return recovery::grace_if_slow(spent, health->speed_of(node), program_.health.last_spell());
+Duration WorkerGroup::grace() const {
+  const Duration spent = program_.connection->loop().now() - work().began;
+  const std::lock_guard lock(mutex_);
+  return std::max(recovery::grace_if_silent(spent), forbearance_.least_silence);
+}
+
+HoldUpWatch::Work WorkerGroup::work() const {
+  const std::lock_guard lock(mutex_);
+  const Time began = tries_.empty() ? program_.connection->loop().now() : *tries_.begin();
+  return {ledger_, incarnations_.program, began - stake_.load(), forbearance_.least_hold_up};
 }
 
 std::optional<worker::SavePlan> WorkerGroup::plan_save(const catalog::LayoutSpec& loop,
@@ -219,21 +236,18 @@ Outcome WorkerGroup::call_for_bytes(std::vector<net::Request> requests, const Ta
   for (const net::Request& request : requests) nodes.push_back(request.to.node);
   Outcome outcome;
   if (terms.nodes.empty()) terms.nodes = nodes;
-  if (!terms.grace)
-    terms.grace = [this, began = program_.connection->loop().now()](NodeId node, Duration) {
-      return grace(node, began);
-    };
+  if (!terms.grace) terms.grace = [this](NodeId, Duration) { return grace(); };
   terms.patience = patience();
-  terms.chosen = chosen_;
+  terms.work = work();
   program_.workers.meter().begin_work(stake_);
   const absl::Cleanup at_end = [&] { program_.workers.meter().end_work(); };
-  const std::optional<NodeId> silent = program_.calls.call_each(
+  const auto overdue = program_.calls.call_each(
       std::move(requests), terms, [&](std::size_t position, Result<Buffer> bytes) {
         if (Status status = take(position, std::move(bytes), outcome); !status.ok())
           outcome.add({.status = std::move(status), .suspect = nodes[position]});
         return outcome.status.ok();
       });
-  if (silent) return program_.workers.note_silence(*silent);
+  if (overdue) return program_.workers.give_up(*overdue);
   if (outcome.suspect && !program_.workers.were_stopped(incarnations()))
     program_.workers.note_fault(outcome.status, *outcome.suspect);
   // Workers that were stopped after another thread's crash are no sign of a fault in this one.

@@ -21,6 +21,19 @@ namespace tarn::loops {
 // be called while another thread uses the rest.
 class WorkerGroup {
  public:
+  // While it lives, the time that passes would be lost with the workspace.
+  class Try {
+   public:
+    // `stake` is how long the finished operations took that would have to be replayed.
+    Try(WorkerGroup& workers, Duration stake, const recovery::Lessons::Forbearance& forbearance);
+    Try(const Try&) = delete;
+    ~Try();
+
+   private:
+    WorkerGroup& workers_;
+    std::multiset<Time>::iterator began_;
+  };
+
   // Picks a home for each group of the snapshot. `leaders` are all the groups', by number.
   WorkerGroup(Program& program, const Arrays::Census& arrays, const store::Snapshot& snapshot,
               const std::vector<NodeId>& leaders, Duration least_patience);
@@ -40,12 +53,10 @@ class WorkerGroup {
 
   // Whether a new worker group would spread the groups better.
   bool is_short_of(const std::vector<NodeId>& leaders) const;
-  // How long the operations took that would have to be replayed if this workspace were lost.
-  void set_stake(Duration stake) { stake_ = stake; }
   Duration stake() const { return stake_; }
   Duration patience() const;
-  // How long to wait for a silent node, in something that began then.
-  Duration grace(NodeId node, Time began) const;
+  // How long to wait for a silent node.
+  Duration grace() const;
 
   Program& program() const { return program_; }
   const catalog::ClusterMap& map() const { return *map_; }
@@ -92,12 +103,12 @@ class WorkerGroup {
  private:
   using TakeBytes = std::function<Status(std::size_t, Result<Buffer>, worker::Outcome&)>;
 
+  HoldUpWatch::Work work() const;
   worker::Outcome compare_files(const ambient::UsedFiles& used);
   worker::Outcome call_for_bytes(std::vector<net::Request> requests, const TakeBytes& take,
                                  MonitoredCalls::Terms terms);
 
   Program& program_;
-  const Time chosen_;  // When its homes were.
   const std::shared_ptr<const catalog::ClusterMap> map_;
   const ChosenHomes first_homes_;
   workspace::Snapshot snapshot_;
@@ -106,6 +117,8 @@ class WorkerGroup {
   const std::uint64_t most_blocks_;
   const Duration least_patience_;
   EarlyTransactions transactions_;
+  const std::shared_ptr<HoldUpWatch::Ledger> ledger_ =
+      std::make_shared<HoldUpWatch::Ledger>(snapshot_.spec().id);
   const Time made_ = program_.connection->loop().now();
   bool has_failed_ = false;  // In a launch, whose bodies may still be running.
   std::atomic<Duration> stake_{};
@@ -118,6 +131,8 @@ class WorkerGroup {
 
   mutable std::mutex mutex_;
   Incarnations incarnations_;
+  std::multiset<Time> tries_;  // When each began.
+  recovery::Lessons::Forbearance forbearance_;
 };
 
 }  // namespace tarn::loops

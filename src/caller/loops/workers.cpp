@@ -86,27 +86,28 @@ worker::Outcome Workers::start(const std::vector<NodeId>& nodes) {
   message.demand = meter_.demand();
   for (std::vector<NodeId> asked = nodes; !asked.empty(); message.executable = executable_) {
     std::vector<NodeId> lacking;
-    const std::optional<NodeId> silent =
-        calls_.call_each(requests_for(asked, {}, message),
-                         {asked, [](NodeId, Duration) { return kGraceToStart; }, calls_.patience()},
-                         [&](std::size_t position, const Result<Buffer>& reply) {
-                           const NodeId node = asked[position];
-                           if (reply.ok()) {
-                             const std::lock_guard lock(mutex_);
-                             running_[node] = ++starts_;
-                             recovery_.nodes()->set_unable(node, false);
-                           } else if (lacks_executable(message, reply.code())) {
-                             lacking.push_back(node);
-                           } else {
-                             note_fault(reply.status(), node);
-                             if (reply.status().reason == Reason::kCannotStart)
-                               note_failed_start(node);
-                             outcome.add({.status = reply.status(), .suspect = node});
-                           }
-                           return true;
-                         });
-    if (silent) outcome.add(note_silence(*silent));
-    asked = silent ? std::vector<NodeId>() : std::move(lacking);
+    const HoldUpWatch::Work work{std::make_shared<HoldUpWatch::Ledger>(0), id(),
+                                 connection_.loop().now(), kGraceToStart};
+    const auto overdue = calls_.call_each(
+        requests_for(asked, {}, message),
+        {asked, [](NodeId, Duration) { return kGraceToStart; }, calls_.patience(), work},
+        [&](std::size_t position, const Result<Buffer>& reply) {
+          const NodeId node = asked[position];
+          if (reply.ok()) {
+            const std::lock_guard lock(mutex_);
+            running_[node] = ++starts_;
+            recovery_.nodes()->set_unable(node, false);
+          } else if (lacks_executable(message, reply.code())) {
+            lacking.push_back(node);
+          } else {
+            note_fault(reply.status(), node);
+            if (reply.status().reason == Reason::kCannotStart) note_failed_start(node);
+            outcome.add({.status = reply.status(), .suspect = node});
+          }
+          return true;
+        });
+    if (overdue) outcome.add(give_up(*overdue));
+    asked = overdue ? std::vector<NodeId>() : std::move(lacking);
   }
   return outcome;
 }
@@ -209,7 +210,15 @@ void Workers::note_if_cancelled(const Status& status) {
     cancellation_ = {Code::kDenied, status.message, status.reason};
 }
 
-worker::Outcome Workers::note_silence(NodeId node) {
+worker::Outcome Workers::give_up(const MonitoredCalls::Overdue& overdue) {
+  const NodeId node = overdue.node;
+  if (overdue.held_up_for) {
+    recovery_.nodes()->note_hold_up(node, *overdue.held_up_for, connection_.loop().now());
+    return {.status = fault(
+                Code::kUnreachable, "node {} is slow, and has held up all the others for {:.1f} s",
+                number(node), std::chrono::duration<double>(*overdue.held_up_for).count()),
+            .suspect = node};
+  }
   std::vector<NodeId> silent = calls_.silent_mates_of(node);
   silent.push_back(node);
   for (const NodeId lost : silent) recovery_.nodes()->note_silence(lost, connection_.loop().now());
@@ -324,6 +333,7 @@ void Workers::probe_suspects() {
     // No workspace has number 0. Any reply will do, even that there is no such worker.
     net::call(connection_.transport(), {node, program_}, worker::CloseWorkspace{},
               {.timeout = 2 * kKeepEvery}, [this, node](const Result<Nothing>& reply) {
+                if (reply.ok()) return recovery_.nodes()->note_false_alarm(node);
                 if (reply.code() != Code::kUnreachable) recovery_.nodes()->note_answer(node);
               });
   }

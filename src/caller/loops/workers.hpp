@@ -46,9 +46,8 @@ class Workers {
 
   // Learns from a failed call.
   void note_fault(const Status& status, NodeId node);
-  // Passes over a node that was given up as silent, and any that fell with it, until they answer
-  // again.
-  worker::Outcome note_silence(NodeId node);
+  // Passes over the node, and any that fell silent with it, until they answer again.
+  worker::Outcome give_up(const MonitoredCalls::Overdue& overdue);
   // A launch has spilled, or failed to, so the next may need the disks as well.
   void note_spill() { has_spilled_ = true; }
   // If one has since the last call, it passes over the few nodes whose disks are full. Finding them

@@ -45,4 +45,38 @@ Cause cause_of(const Status& fault) {
   }
 }
 
+const char* name_of(Cause cause) {
+  // clang-format off
+  switch (cause) {
+    case Cause::kFinal: return "error";
+    case Cause::kNodeSilent: return "silent-node";
+    case Cause::kHeldUp: return "slow-node";
+    case Cause::kCannotStart: return "no-worker";
+    case Cause::kWorkerKilled: return "worker-killed";
+    case Cause::kWorkerFailed: return "worker-failed";
+    case Cause::kWorkerVanished: return "worker-vanished";
+    case Cause::kWorkersReplaced: return "workers-replaced";
+    case Cause::kBusy: return "worker-busy";
+    case Cause::kSnapshotLost: return "snapshot-lost";
+    case Cause::kOutage: return "outage";
+    case Cause::kConflict: return "conflict";
+    case Cause::kStrayed: return "more-groups";
+    case Cause::kTooLarge: return "memory-full";
+    case Cause::kCannotSpill: return "cannot-spill";
+    case Cause::kNoSpace: return "disk-full";
+    case Cause::kNeedsSerial: return "serial";
+    case Cause::kNeedsCaller: return "runs-in-program";
+    case Cause::kOtherTables: return "tables";
+    case Cause::kNeedsLibraries: return "libraries";
+    case Cause::kUsedCallersMemory: return "callers-memory";
+    case Cause::kCutShort: return "cut-short";
+    case Cause::kOverrun: return "long-iteration";
+    case Cause::kInitialises: return "initialiser";
+    case Cause::kRehearsed: return "rehearsal";
+    case Cause::kStaticsChanged: return "statics-changed";
+  }
+  // clang-format on
+  return "";
+}
+
 }  // namespace tarn::recovery

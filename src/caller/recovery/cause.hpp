@@ -10,6 +10,7 @@ enum class Cause : std::uint8_t {
 
   // Faults of the cluster.
   kNodeSilent,
+  kHeldUp,           // By a node that answers.
   kCannotStart,      // A worker.
   kWorkerKilled,     // Or its node has restarted, or lost the program's connection.
   kWorkerFailed,     // By its own doing.
@@ -40,5 +41,7 @@ enum class Cause : std::uint8_t {
 };
 
 Cause cause_of(const Status& fault);
+// One word for scripts, as TARN_REPORT shows it.
+const char* name_of(Cause cause);
 
 }  // namespace tarn::recovery

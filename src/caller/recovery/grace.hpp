@@ -1,6 +1,7 @@
-// How long a node that holds a step up is worth waiting for, before the step is replayed without
-// it.
+// How long a silent node is worth waiting for, before the step is replayed without it.
 #pragma once
+
+#include <algorithm>
 
 #include "base/scheduler.hpp"
 
@@ -9,11 +10,9 @@ namespace tarn::recovery {
 inline constexpr Duration kLongestSilence = std::chrono::seconds(10);
 
 // `spent` is what a replay would repeat, and grows during the wait.
-Duration grace_if_silent(Duration spent);
-Duration grace_if_crawling(Duration spent);
-
-// For one that has been set aside at this fraction of the usual speed. `last_spell` is how long the
-// last node to recover had been so.
-Duration grace_if_slow(Duration spent, double speed, Duration last_spell);
+//
+// Nothing tells a short pause from a long one. Waiting for half as long as a replay would take
+// costs little more than the replay if the node is gone, and saves it if not.
+inline Duration grace_if_silent(Duration spent) { return std::min(spent / 2, kLongestSilence); }
 
 }  // namespace tarn::recovery

@@ -18,6 +18,7 @@ constexpr int kMostWidenings = 4;
 constexpr int kMostSearchesForSpace = 8;
 constexpr int kMostPurges = 16;  // Each frees about half of what deleted arrays take.
 constexpr Duration kLongestPatience = 16s;
+constexpr Duration kSilenceAfterFalseAlarm = 500ms;
 constexpr Duration kLeastWaitAfterFailure = 2s;
 
 // After this many faults, tries begin no closer together than this.
@@ -68,6 +69,8 @@ Action Machine::handle(const Setback& setback) {
       break;
     case Cause::kNodeSilent:
       return after_silence();
+    case Cause::kHeldUp:
+      return after_hold_up();
     case Cause::kCannotStart:
       return after_failed_start();
     case Cause::kWorkerKilled:
@@ -189,6 +192,7 @@ void Machine::note_fault() {
 
 Action Machine::after_silence() {
   note_fault();
+  learn_from_false_alarms();
   const std::optional<NodeId> suspect = last_.suspect;
   // A new suspect is passed over. One that comes up again may be merely slow. But more patience
   // makes every later fault take longer to find, and can't help a try that didn't use up its own.
@@ -199,6 +203,23 @@ Action Machine::after_silence() {
   // Asking takes a moment, and a first fault has nothing to be forgiven.
   if (!suspect || tries_.faults == 0) return after_fault(false);
   return {.next = Next::kPing, .nodes = {*suspect}};
+}
+
+// Among hundreds of shared machines, one or another is always pausing. A node that is silent for
+// longer than the longest patience has really failed.
+void Machine::learn_from_false_alarms() {
+  auto& [least_hold_up, least, seen] = lessons_.forbearance;
+  const std::uint64_t count = nodes_.false_alarms_;
+  if (std::exchange(seen, count).value_or(count) != count && last_.ended - last_.began >= least)
+    least = std::clamp(2 * least, kSilenceAfterFalseAlarm, kLongestPatience);
+}
+
+// However slow its nodes are, a step ends once this outlasts it.
+Action Machine::after_hold_up() {
+  note_fault();
+  Duration& least = lessons_.forbearance.least_hold_up;
+  least = std::max(least, 2 * last_.held_up_for);
+  return after_fault(true);
 }
 
 // The table already passes the node over. It is used again only if every other is suspect too.

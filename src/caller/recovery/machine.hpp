@@ -31,6 +31,7 @@ struct Setback {
   bool has_lapsed_locks = false;   // Known only after an exclusive step's conflict.
   bool has_brief_locks = false;    // A reader's, which may have run out.
   bool has_caller_waited = false;  // In an outage. Or else only a worker has.
+  Duration held_up_for{};          // For kHeldUp.
 };
 // A launch's workers have all replied, or one has failed to.
 struct Round {
@@ -109,7 +110,16 @@ struct Action {
 
 // What outlasts an operation, in a chain of steps.
 struct Lessons {
+  // Each false start makes the next less likely, so that they can't go on for ever. These last
+  // until a step is saved.
+  struct Forbearance {
+    Duration least_hold_up{};                   // For a node that answers.
+    Duration least_silence{};                   // For one that doesn't.
+    std::optional<std::uint64_t> false_alarms;  // The table's, at the last silence.
+  };
+
   Duration least_patience{};  // For calls.
+  Forbearance forbearance;
   int widenings = 0;
   int brief_losses = 0;
 };
@@ -172,6 +182,8 @@ class Machine {
   void note_progress(const Setback& setback);
   void note_fault();
   Action after_silence();
+  void learn_from_false_alarms();
+  Action after_hold_up();
   Action after_failed_start();
   Action after_lost_worker();
   Action after_fault(bool is_explained);

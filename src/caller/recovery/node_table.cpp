@@ -24,6 +24,17 @@ void NodeTable::note_failed_call(NodeId node, Time now) {
   states_[node].probe_from = now + kSuspectFor;
 }
 
+void NodeTable::note_false_alarm(NodeId node) {
+  if (states_[node].probe_from) ++false_alarms_;
+  note_answer(node);
+}
+
+void NodeTable::note_hold_up(NodeId node, Duration waited, Time now) {
+  note_failed_call(node, now);
+  states_[node].held_up_until = now;
+  states_[node].held_up_for = waited;
+}
+
 bool NodeTable::set_useless(NodeId node, bool useless) {
   return std::exchange(states_[node].is_useless, useless) != useless;
 }
@@ -45,6 +56,12 @@ bool NodeTable::is_suspect(NodeId node, Time now) const {
   if (found == states_.end()) return false;
   const State& state = found->second;
   return state.probe_from || state.is_unable || state.is_useless || now < state.passed_over_until;
+}
+
+std::optional<Duration> NodeTable::hold_up_since(NodeId node, Time since) const {
+  const auto found = states_.find(node);
+  if (found == states_.end() || found->second.held_up_until < since) return std::nullopt;
+  return found->second.held_up_for;
 }
 
 std::vector<NodeId> NodeTable::useless() const {

@@ -21,6 +21,10 @@ class NodeTable {
   void note_silence(NodeId node, Time now);
   void note_failed_call(NodeId node, Time now);
   void note_answer(NodeId node) { states_[node].probe_from.reset(); }
+  // Instead, if it is the same worker that answers, which so had never failed.
+  void note_false_alarm(NodeId node);
+  // It has been given up by the rule of hold_ups.hpp, and is suspect as after a failed call.
+  void note_hold_up(NodeId node, Duration waited, Time now);
   // And from a failure to start the program's worker until it has started one.
   void set_unable(NodeId node, bool unable) { states_[node].is_unable = unable; }
   // What it says of the program's worker. The first returns whether that is news.
@@ -32,6 +36,8 @@ class NodeTable {
   void note_room(NodeId node);
 
   bool is_suspect(NodeId node, Time now) const;
+  // How long it had held others up, if it has been given up for that since then.
+  std::optional<Duration> hold_up_since(NodeId node, Time since) const;
   std::vector<NodeId> useless() const;
   std::vector<NodeId> unable() const;
   // The unanswering nodes that it is time to ask whether they are back.
@@ -46,6 +52,8 @@ class NodeTable {
   struct State {
     std::optional<Time> probe_from;  // Set while it doesn't answer.
     Time passed_over_until = Time::min();
+    Time held_up_until = Time::min();
+    Duration held_up_for{};
     Disk disk = Disk::kUnknown;
     bool is_unable = false;
     bool is_useless = false;
@@ -63,6 +71,7 @@ class NodeTable {
 
   std::map<NodeId, std::string> members_;
   std::map<NodeId, State> states_;
+  std::uint64_t false_alarms_ = 0;
 };
 
 }  // namespace tarn::recovery

@@ -15,7 +15,6 @@ constexpr Duration kLongestWatch = 500ms;
 constexpr Duration kRelaxedTick = 10 * kTick;
 constexpr int kTicksNamed = 8;
 constexpr Duration kTimeToLearnOfNoUse = 1s;
-constexpr Duration kTimeToLearnOfSlowness = 2s;
 
 template <class Watches, class NodesOf>
 std::vector<NodeId> all_nodes(const Watches& watches, NodesOf nodes_of) {
@@ -52,10 +51,9 @@ void Deputy::tick() {
   if (!watches_.empty()) loop_.after(kTick, lifetime_.guard([this] { tick(); }));
 }
 
-void FailureDetector::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm,
-                            Time since) {
+void FailureDetector::watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm) {
   std::ranges::sort(nodes);
-  watches_[name] = {std::move(nodes), std::move(alarm), since};
+  watches_[name] = {std::move(nodes), std::move(alarm)};
   if (!std::exchange(ticking_, true))
     transport_.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
 }
@@ -86,8 +84,6 @@ void FailureDetector::tick() {
     if (silence >= pings_.limit()) raise_alarm(node, silence);
   }
   for (auto& [node, silence] : useless_) raise_alarm(node, silence += kTick);
-  for (const auto& [node, known] : slow_)
-    raise_alarm(node, transport_.scheduler().now() - known + kTimeToLearnOfSlowness, known);
 }
 
 void FailureDetector::voice_doubt(NodeId node, std::span<const NodeId> pinged) const {
@@ -98,12 +94,6 @@ void FailureDetector::voice_doubt(NodeId node, std::span<const NodeId> pinged) c
          }));
 }
 
-void FailureDetector::set_slow(const std::vector<NodeId>& set_aside) {
-  std::erase_if(slow_,
-                [&](const auto& entry) { return std::ranges::count(set_aside, entry.first) == 0; });
-  for (const NodeId node : set_aside) slow_.try_emplace(node, transport_.scheduler().now());
-}
-
 void FailureDetector::set_useless(NodeId node, bool useless) {
   if (useless) {
     useless_.try_emplace(node, kTimeToLearnOfNoUse);
@@ -112,10 +102,9 @@ void FailureDetector::set_useless(NodeId node, bool useless) {
   }
 }
 
-void FailureDetector::raise_alarm(NodeId node, Duration silence, Time known) const {
+void FailureDetector::raise_alarm(NodeId node, Duration silence) const {
   for (const auto& [name, watch] : watches_)
-    if (known >= watch.since && std::ranges::binary_search(watch.nodes, node))
-      watch.alarm(node, silence);
+    if (std::ranges::binary_search(watch.nodes, node)) watch.alarm(node, silence);
 }
 
 // A machine's nodes fall silent together, which must not pass for load.

@@ -56,13 +56,12 @@ class FailureDetector {
       : transport_(transport), doubt_(std::move(doubt)), pings_(transport) {}
 
   // `name` is any number that no other watch has. A watch that ends within a tick costs nothing.
-  // A node that was set aside after `since` counts as silent too.
-  void watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm, Time since = Time::max());
+  void watch(std::uint64_t name, std::vector<NodeId> nodes, Alarm alarm);
   void end(std::uint64_t name) { watches_.erase(name); }
 
   // A node that answers, but says that it is of no use, counts as silent.
   void set_useless(NodeId node, bool useless);
-  void set_slow(const std::vector<NodeId>& set_aside);
+  bool is_useless(NodeId node) const { return useless_.contains(node); }
   // A number for the machine of each node, or nothing if there is only one machine.
   void set_machines(std::map<NodeId, std::size_t> machines) { machines_ = std::move(machines); }
 
@@ -76,7 +75,6 @@ class FailureDetector {
   struct Watch {
     std::vector<NodeId> nodes;  // In order.
     Alarm alarm;
-    Time since;
   };
 
   void tick();
@@ -85,7 +83,7 @@ class FailureDetector {
   void voice_doubt(NodeId node, std::span<const NodeId> pinged) const;
   void ask(NodeId deputy, std::span<const NodeId> nodes);
   std::vector<NodeId> jury_among(std::vector<NodeId> nodes) const;
-  void raise_alarm(NodeId node, Duration silence, Time known = Time::max()) const;
+  void raise_alarm(NodeId node, Duration silence) const;
 
   net::Transport& transport_;
   Doubt doubt_;
@@ -95,7 +93,6 @@ class FailureDetector {
   std::set<NodeId> doubted_;
   std::map<NodeId, int> named_;         // For how many more ticks, unless it stays silent.
   std::map<NodeId, Duration> useless_;  // With how long they have been so.
-  std::map<NodeId, Time> slow_;         // With when they were set aside.
   std::map<NodeId, std::size_t> machines_;
   bool ticking_ = false;
   Time relaxed_until_{};

@@ -124,6 +124,7 @@ void Executor::work() {
       const auto convoy = rest.first(convoy_size(rest));
       rest = rest.subspan(convoy.size());
       const Launch& launch = convoy.front()->launch();
+      workspace_.store(launch.ref().workspace, std::memory_order_relaxed);
       const bool must_wait = std::ranges::any_of(convoy, &ThreadScheduler::has_loop_to_run) &&
                              ++loops > launch.pager().affordable_loops();
       busy |= !must_wait && launch.host().pace.is_held() ? advance_while_held(convoy, leeway)

@@ -35,6 +35,9 @@ class Executor {
   void wake();
   // If not, it will run no body of a launch that is over now.
   bool is_working() const { return is_working_; }
+  bool is_working_in(std::uint64_t workspace) const {
+    return is_working_ && workspace_.load(std::memory_order_relaxed) == workspace;
+  }
 
   // On the loop's thread.
   std::optional<Overrun> find_overrun(const Launch& launch);
@@ -60,6 +63,7 @@ class Executor {
   std::vector<Task> tasks_;
   std::atomic<bool> has_tasks_ = false;
   std::atomic<bool> is_working_ = false;
+  std::atomic<std::uint64_t> workspace_ = 0;  // Of the launch that it turned to last.
 
   Fibers* fibers_ = nullptr;
   std::optional<Whereabouts> whereabouts_;

@@ -14,10 +14,11 @@ void Peers::call(Call call) {
   NodeId& node = call.request.to.node;
   if (const auto found = stand_ins_.find(node); found != stand_ins_.end()) node = found->second;
   Host& host = launch_.host();
+  call.sent = host.loop.now();
   host.transport.call(call.request,
                       {.patience = std::chrono::milliseconds(launch_.message().patience_ms)},
                       [this, launch = launch_.shared_from_this(), ticket = ++tickets_,
-                       sent = host.loop.now()](Result<Buffer> reply) {
+                       sent = call.sent](Result<Buffer> reply) {
                         answered(ticket, std::move(reply), launch->host().loop.now() - sent);
                       });
   calls_.emplace(tickets_, std::move(call));
@@ -49,6 +50,12 @@ bool Peers::admit(NodeId sender, bool is_pure) {
   heard_at_[sender] = launch_.host().loop.now();
   if (!is_pure) entangled_.insert(sender);
   return true;
+}
+
+const Peers::Call* Peers::oldest_call() const {
+  const auto oldest =
+      std::ranges::min_element(calls_, {}, [](const auto& entry) { return entry.first; });
+  return oldest == calls_.end() ? nullptr : &oldest->second;
 }
 
 void Peers::replace(const StandIn& stand_in) {

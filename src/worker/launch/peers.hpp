@@ -29,6 +29,7 @@ class Peers {
     net::Request request;
     bool is_pure = false;
     std::function<Status(Buffer, Duration)> done;  // After a fault, the launch is given up instead.
+    Time sent{};
   };
 
   explicit Peers(Launch& launch) : launch_(launch) {}
@@ -42,6 +43,8 @@ class Peers {
     const auto found = heard_at_.find(node);
     return found == heard_at_.end() ? Time::min() : found->second;
   }
+  // The one that has been unanswered for longest, or null.
+  const Call* oldest_call() const;
   bool is_replaced(NodeId node) const { return stand_ins_.contains(node); }
   bool has_stand_ins() const { return !stand_ins_.empty(); }
   void replace(const StandIn& stand_in);

@@ -1,6 +1,7 @@
-// What the caller asks and tells workers about one that has fallen silent.
+// What the caller asks and tells workers about one that has fallen silent, or may be in the way.
 #pragma once
 
+#include "placement/stance.hpp"
 #include "worker/protocol/launch_ref.hpp"
 
 namespace tarn::worker {
@@ -18,6 +19,15 @@ struct AskAbout {
     bool heard = false;      // A request or a reply has come from it lately.
     TARN_FIELDS(can_spare, heard)
   };
+};
+
+// For a caller that would know whether all are waiting for one node.
+struct TellStance {
+  static constexpr net::Method kMethod = 644;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  std::uint64_t workspace = 0;
+  TARN_FIELDS(workspace)
+  using Reply = placement::Stance;
 };
 
 // A worker that is home to a silent one's groups from now on, and runs its pieces. See peers.hpp.

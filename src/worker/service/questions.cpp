@@ -17,6 +17,25 @@ AskAbout::Reply tell_about(Service& service, const AskAbout& request) {
           launch->peers().heard_at(request.node) > lately};
 }
 
+placement::Stance stance_in(Service& service, std::uint64_t workspace) {
+  placement::Stance stance{
+      .has_work = service.has_transfer(workspace),
+      .processor_ns = static_cast<std::int64_t>(service.host().idle_poll.working_cpu_ns())};
+  for (const auto& executor : service.executors())
+    stance.running += executor->is_working_in(workspace) ? 1 : 0;
+  const auto open = service.workspaces().all().find(workspace);
+  if (open == service.workspaces().all().end()) return stance;
+  Time earliest = Time::max();
+  for (const auto& launch : open->second.launches) {
+    stance.has_work |= !launch->is_over() && !launch->is_idle();
+    const Peers::Call* call = launch->peers().oldest_call();
+    if (call == nullptr || call->sent >= earliest) continue;
+    earliest = call->sent;
+    stance.awaited = call->request.to.node;
+  }
+  return stance;
+}
+
 }  // namespace
 
 void serve_questions(Service& service) {
@@ -30,6 +49,8 @@ void serve_questions(Service& service) {
   });
   service.serve<AskAbout>(
       [&service](const AskAbout& request, auto done) { done(tell_about(service, request)); });
+  service.serve<TellStance>(
+      [&service](TellStance request, auto done) { done(stance_in(service, request.workspace)); });
   service.serve<WhoAnswers>(std::bind_front(find_who_answers, std::ref(host.transport)));
   service.serve<StampFiles>([&host](StampFiles request, auto done) {
     const auto files = std::make_shared<StampFiles::Reply>();

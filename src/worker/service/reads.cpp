@@ -8,6 +8,7 @@ namespace tarn::worker {
 namespace {
 
 void read_for_caller(Service& service, ReadBoxes request, Done<ReadBoxes::Reply> done) {
+  done = service.begin_transfer(request.after, std::move(done));
   std::shared_ptr<const workspace::Snapshot> snapshot;
   std::unique_ptr<workspace::BlockSource> source;
   if (request.spec) {

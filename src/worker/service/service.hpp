@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "worker/execute/executor.hpp"
@@ -17,6 +18,17 @@ class Service {
   Host& host() const { return host_; }
   const std::vector<std::unique_ptr<Executor>>& executors() const { return executors_; }
   OpenWorkspaces& workspaces() { return workspaces_; }
+
+  // For a save or a read. Its workspace is busy with it until the result is called.
+  template <class Reply>
+  Done<Reply> begin_transfer(LaunchRef after, Done<Reply> done) {
+    return [this, entry = transfers_.insert(after.workspace),
+            done = std::move(done)](Result<Reply> reply) {
+      transfers_.erase(entry);
+      done(std::move(reply));
+    };
+  }
+  bool has_transfer(std::uint64_t workspace) const { return transfers_.contains(workspace); }
 
   // Each serves a message with `handler(message, done)`. This one does so at once,
   template <class Message, class Handler>
@@ -61,6 +73,7 @@ class Service {
   Host& host_;
   std::vector<std::unique_ptr<Executor>> executors_;
   OpenWorkspaces workspaces_{host_};
+  std::multiset<std::uint64_t> transfers_;
   std::optional<Status> connection_;  // Set once the store's client has tried to connect.
   std::vector<std::function<void(const Status&)>> awaiting_connection_;
 };

@@ -12,7 +12,9 @@ void serve_writes(Service& service) {
     OpenWorkspace* const open = service.workspaces().find(request.after);
     if (open == nullptr) return done(no_longer_here());
     done = open->saves.admit(request.step, std::move(done));
-    if (done) save_step(service.host(), open->workspace, request, std::move(done));
+    if (!done) return;
+    save_step(service.host(), open->workspace, request,
+              service.begin_transfer(request.after, std::move(done)));
   });
   service.serve<CloseWorkspace>([&service](const CloseWorkspace& request, Done<> done) {
     service.workspaces().close(request.workspace, std::move(done));

@@ -74,6 +74,21 @@ TEST_F(Faults, OfEveryKindInLittleMemoryBreakNoPromise) {
   EXPECT_GT(count("model read back", Outcome::kDone), 0);
 }
 
+// Steps go on beside nodes that have been set aside, and some give them up.
+TEST_F(Faults, ThatSlowOneNodeAfterAnotherBreakNoPromise) {
+  rig.emplace(RigOptions{
+      .folder = scratch.path() / "rig", .memory_bytes = 16 << 20, .scale = 3, .machines = 5});
+  Nemesis nemesis(*rig, print);
+  int verdicts = 0;
+  const std::ptrdiff_t before = count("model read back", Outcome::kDone);
+  const auto has_got_on = [&] { return count("model read back", Outcome::kDone) > before + 2; };
+  for (int spell = 0; spell < 30 && (verdicts < 5 || !has_got_on()); ++spell)
+    verdicts += nemesis.run_slow_spell() ? 1 : 0;
+  EXPECT_GE(verdicts, 5);
+  EXPECT_TRUE(has_got_on());
+  expect_no_violation();
+}
+
 // Callers of all three classes pace each other, and queue for memory or lose it.
 TEST_F(Faults, OfEveryKindAmongClassesBreakNoPromise) {
   rig.emplace(RigOptions{.folder = scratch.path() / "rig",
