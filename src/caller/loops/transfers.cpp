@@ -1,6 +1,7 @@
 #include "caller/loops/transfers.hpp"
 
 #include "caller/loops/sums.hpp"
+#include "worker/protocol/writes.hpp"
 
 namespace tarn::loops {
 namespace {
