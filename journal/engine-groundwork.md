@@ -65,7 +65,7 @@ The first plan checked the home of every write as it arrived. That is wrong: a s
 Messages and their handlers have a file for each kind. `Outcome` and `Launch` were split into base classes rather than members, so that `outcome.read` and `launch.give_up()`
 stay as they are wherever they are used. The price is that a designated initialiser can't name a base's field. The splits add lines, as each file has its own head.
 
-About 30 types shared a name with another, and were renamed. Only the nested `Reply` and `Kind` still do, on purpose.
+About 30 types shared a name with another, and were renamed. The nested `Reply` and `Kind` share theirs on purpose. No test keeps names apart.
 
 ## Fetching
 
