@@ -9,7 +9,7 @@
 
 namespace tarn::node {
 
-// In a worker: a pipe with the filter for trap_refused_calls(). An unconfined one has none.
+// In a worker: a pipe with the filter for trap_refused_calls(). An unconfined one's is empty.
 inline constexpr int kTrapFilter = 61;
 
 // In a worker, once it has that handler. It binds this thread and those that it starts. Until then

@@ -10,6 +10,7 @@ dependencies:
   - flox=0.11.2
   - h5netcdf=1.8.1
   - h5py=3.16.0
+  - matplotlib-base=3.11.2
   - netcdf4=1.7.4
   - numba=0.68.0
   - numbagg=0.9.4

@@ -13,7 +13,9 @@ import sys
 import tempfile
 import threading
 import uuid
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import dask
 import numpy as np
@@ -22,23 +24,23 @@ import tarn
 from conftest import run
 
 
-def on_a_node(function):
+def on_a_node(function: Callable[[], Any]) -> Any:
     return dask.delayed(function)().compute(scheduler=tarn.scheduler)
 
 
-def ignoring_errors(function):
-    def task():
+def ignoring_errors(function: Callable[[], Any]) -> Callable[[], Any]:
+    def task() -> Any:
         with contextlib.suppress(OSError):
             function()
 
     return task
 
 
-def in_c(name, *arguments):
+def in_c(name: str, *arguments: object) -> Any:
     return ctypes.CDLL(None)[name](*arguments)
 
 
-def test_the_network_is_refused_by_name():
+def test_the_network_is_refused_by_name() -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = listener.getsockname()
         for task in lambda: socket.socket().connect(address), lambda: socket.socket().bind(address):
@@ -50,10 +52,10 @@ def test_the_network_is_refused_by_name():
             listener.accept()
 
 
-REFUSED = {
+REFUSED: dict[str, tuple[Callable[[], Any], str]] = {
     "system": (lambda: os.system("true"), "start a program"),
     "subprocess": (lambda: subprocess.run("true"), "start a program"),
-    "spawn": (lambda: os.posix_spawn("/bin/true", ["true"], {}), "start a program"),
+    "spawn": (lambda: os.posix_spawn("/bin/true", ["true"], os.environ), "start a program"),
     "popen": (lambda: in_c("popen", b"true", b"r"), "start a program"),
     "fork": (lambda: os.fork() or os._exit(0), "confinement refuses"),
     "mode": (lambda: os.fchmod(tempfile.mkstemp()[0], 0o400), "fchmod"),
@@ -65,23 +67,23 @@ REFUSED = {
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_a_refusal_that_is_ignored_fails_the_computation(name):
+def test_a_refusal_that_is_ignored_fails_the_computation(name: str) -> None:
     attempt, words = REFUSED[name]
     with pytest.raises((PermissionError, RuntimeError), match=words):
         on_a_node(ignoring_errors(attempt))
     assert on_a_node(lambda: 7) == 7
 
 
-def test_a_write_that_c_code_is_refused_fails_the_computation(tmp_path):
+def test_a_write_that_c_code_is_refused_fails_the_computation(tmp_path: Path) -> None:
     with pytest.raises(PermissionError, match=f"{tmp_path}/log.*confinement"):
         on_a_node(lambda: in_c("fopen", f"{tmp_path}/log".encode(), b"a"))
 
 
-def test_a_file_may_be_read_after_a_try_to_write_it_too(tmp_path):
+def test_a_file_may_be_read_after_a_try_to_write_it_too(tmp_path: Path) -> None:
     """As Fortran's OPEN does."""
     (file := tmp_path / "table").write_text("1")
 
-    def task():
+    def task() -> Any:
         with contextlib.suppress(PermissionError):
             os.open(file, os.O_RDWR | os.O_CREAT)
         return file.read_text()
@@ -89,9 +91,9 @@ def test_a_file_may_be_read_after_a_try_to_write_it_too(tmp_path):
     assert on_a_node(task) == "1"
 
 
-def test_a_task_gets_its_own_signals():
-    def task():
-        got = []
+def test_a_task_gets_its_own_signals() -> None:
+    def task() -> Any:
+        got: list[object] = []
         signal.signal(signal.SIGUSR1, lambda *_: got.append("handled"))
         signal.raise_signal(signal.SIGUSR1)
         os.kill(os.getpid(), signal.SIGUSR1)
@@ -99,7 +101,7 @@ def test_a_task_gets_its_own_signals():
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
         other = threading.Thread(target=lambda: got.append(signal.sigwait([signal.SIGUSR2])))
         other.start()
-        signal.pthread_kill(other.ident, signal.SIGUSR2)
+        signal.pthread_kill(other.ident or 0, signal.SIGUSR2)
         other.join()
         return got
 
@@ -108,8 +110,8 @@ def test_a_task_gets_its_own_signals():
         on_a_node(lambda: os.abort())
 
 
-def test_a_task_may_use_its_own_descriptors_and_settings():
-    def task():
+def test_a_task_may_use_its_own_descriptors_and_settings() -> None:
+    def task() -> Any:
         os.umask(0o027)
         with tempfile.TemporaryDirectory() as folder:
             Path(folder, "a").write_text("text")
@@ -120,11 +122,11 @@ def test_a_task_may_use_its_own_descriptors_and_settings():
     assert on_a_node(task) == (0o027, "text", True)
 
 
-def test_common_libraries_import_and_work(tmp_path):
+def test_common_libraries_import_and_work(tmp_path: Path) -> None:
     wanted = "scipy.stats scipy.signal pandas netCDF4 h5py zarr matplotlib.pyplot numba"
     names = [one for one in wanted.split() if importlib.util.find_spec(one.split(".")[0])]
 
-    def task():
+    def task() -> Any:
         import ctypes.util
         import getpass
         import platform
@@ -150,7 +152,7 @@ def test_common_libraries_import_and_work(tmp_path):
     assert on_a_node(task)[0] == 3
 
 
-LOOKS = {
+LOOKS: dict[str, Callable[[str], Any]] = {
     "exists": lambda folder: os.path.exists(f"{folder}/only_here"),
     "only on the nodes": lambda folder: os.path.exists(f"{folder}/only_there"),
     "size": lambda folder: os.stat(f"{folder}/both").st_size,
@@ -164,7 +166,7 @@ LOOKS = {
 }
 
 
-def test_a_file_that_differs_on_the_nodes_fails_the_computation(tmp_path):
+def test_a_file_that_differs_on_the_nodes_fails_the_computation(tmp_path: Path) -> None:
     """The program has another folder at one path, as it has on a local disk."""
     for name, only, both in ("local", "only_there", "1"), ("own", "only_here", "10"):
         (folder := tmp_path / name).mkdir()
@@ -186,7 +188,9 @@ print(on_a_node(lambda: open("copy").read()), on_a_node(lambda: os.path.exists("
     assert run(*unshare, sys.executable, "-Bc", script) == "alike False\n"
 
 
-def test_a_file_of_the_programs_home_is_not_taken_for_absent(tmp_path, monkeypatch):
+def test_a_file_of_the_programs_home_is_not_taken_for_absent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setenv("HOME", str(tmp_path))
     (tmp_path / "mask").touch()
     (tmp_path / ".settings").touch()
@@ -197,7 +201,7 @@ def test_a_file_of_the_programs_home_is_not_taken_for_absent(tmp_path, monkeypat
         assert not on_a_node(lambda: Path(name).expanduser().exists())
 
 
-def test_a_graph_is_not_blamed_for_the_files_of_an_earlier_one(tmp_path):
+def test_a_graph_is_not_blamed_for_the_files_of_an_earlier_one(tmp_path: Path) -> None:
     np.save(file := tmp_path / "a.npy", 1)
     loads = [dask.delayed(np.load)(str(file)) for _ in range(12)]
     assert sum(dask.compute(*loads, scheduler=tarn.scheduler)) == 12

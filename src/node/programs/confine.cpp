@@ -15,6 +15,7 @@
 #include "node/keeper.hpp"
 #include "node/lender.hpp"
 #include "node/lent_files.hpp"
+#include "node/refusals.hpp"
 
 namespace tarn::node {
 namespace {
@@ -101,6 +102,7 @@ int run(int argc, char** argv) {
   if (status.ok()) status = borrow(executable, kLenderSocket);
   if (status.ok() && !prefix.empty()) status = start_keeper(!unconfined, prefix, wall_in_keeper);
   if (status.ok()) status = wall_in();
+  if (unconfined) ::dup2(STDIN_FILENO, kTrapFilter);      // It is empty.
   if (unconfined) static_cast<void>(mark_own_signals());  // The kernel may lack filters too.
   if (status.ok() && !unconfined) status = restrict_system_calls(Confined::kWorker);
   if (status.ok()) status = os::become({executable});
