@@ -46,6 +46,7 @@ def python_as(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Python]:
         run("env", key, sys.executable, "-c", PRELUDE + code)
 
     try:
+        run(TARN, "restore", "--adopt", "--with-shares", "--dir", old)
         subprocess.run([TARN, "up", "--dir", old], check=True)
         for user in ("ann", "bob"):
             run(TARN, "user", "key", user, "--to", folder / user, "--dir", old)
