@@ -133,6 +133,7 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
             except NeedsReports:
                 originals.are_results_drawn_from = True
         undo.push(draws.pop_all())
+    assert values is not None
     return values
 
 
