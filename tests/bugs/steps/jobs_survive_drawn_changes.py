@@ -1,31 +1,37 @@
 """Between drawn changes to its arrays, each run of a counting job ends with the right count.
 
 It may be refused only if an array is no longer its own, or after a restore that doesn't name it, or a loss. It must then
-go on once it is accepted, restored or forgotten. SEED=N draws other changes, for fewer jobs.
+go on once it is accepted, restored or forgotten. SEED=N draws other changes, for fewer jobs, and SEED=N,M,... tries each.
 """
 
 import ast
 import os
 import random
+import shutil
 from typing import NamedTuple
 
 from _drawn_jobs import CPP_JOB, SERVER
 from _nodes import accept_arrays, kill, lose_disk, settle, start, status, until
 from rig import TARN, Cluster, must, undecided, verdict
 
-SEED = int(os.environ.get("SEED", 4))
+SEEDS = os.environ.get("SEED", "4")
 IS_ONE_PROGRAM = __name__ == "one program"
-draw = random.Random(SEED)
+draw = random.Random()
+servers = {}
 numbers = iter(range(1 << 30))
 
 
 def use(new: Cluster) -> None:
-    global cluster, servers
-    cluster, servers = new, [new.start("/usr/bin/python3", "-c", SERVER) for _ in range(2)]
+    global cluster
+    cluster = new
+    while servers:
+        servers.popitem()[1].kill()
 
 
 def ask(function: str, *arguments: object) -> str:
-    server = servers[function == "daily" and not IS_ONE_PROGRAM]
+    if (which := function == "daily" and not IS_ONE_PROGRAM) not in servers:
+        servers[which] = cluster.start("/usr/bin/python3", "-c", SERVER)
+    server = servers[which]
     print(f"{function}(*{arguments!r})", file=server.stdin, flush=True)
     return server.stdout.readline().strip() or undecided(server.stderr.read()[-300:])
 
@@ -73,7 +79,7 @@ class Job:
     def check(self, holds: bool, said: str) -> None:
         if not holds:
             print(self.story)
-            verdict(False, f"seed {SEED}, {self.kind}, after {self.story[-5:]}: {said}")
+            verdict(False, f"seed {seed}, {self.kind}, after {self.story[-5:]}: {said}")
 
     def count_to(self, days: int) -> str:
         self.story.append(f"run {days}")
@@ -284,6 +290,7 @@ def go_through(changes: list, most_after_each: int = 0) -> None:
 def move_to_a_new_cluster(nodes: int, *selection: str) -> None:
     tarn("backup", backup := spare())
     cluster.down()
+    shutil.rmtree(cluster.dir)
     use(Cluster(nodes))
     tarn("restore", backup, *selection)
     for job in jobs:
@@ -321,17 +328,22 @@ def lose_the_next_runs() -> None:
         job.state = State(job.state.saved, -1, False)
 
 
-use(Cluster(3))
-kinds = ["total", "lone", "daily", "moving"]
-if "SEED" in os.environ:
-    kinds = ["total", "daily"] if IS_ONE_PROGRAM else [kinds[SEED % len(kinds)]]
-jobs = [Job(kind) for kind in ("cpp", *kinds)]
-go_through([*HARMLESS, *OF_ONE_ARRAY, *HARMFUL])
-go_through([*HARMLESS, *OF_ONE_ARRAY, *HARMFUL], 2)
-move_to_a_new_cluster(3, *(job.folder + "0" * (job.kind == "daily") for job in jobs))
-move_to_a_new_cluster(6)
-go_through(draw.sample(HARMLESS, 2))
-lose_the_next_runs()
-go_through([draw.choice([Job.rename_and_back, Job.undelete])])
-go_through([Job.replace_by_itself])
-verdict(True, f"seed {SEED}: every run gave the right count, or was refused where it may be")
+for seed in map(int, SEEDS.split(",")):
+    draw.seed(seed)
+    use(Cluster(3))
+    kinds = ["total", "lone", "daily", "moving"]
+    if "SEED" in os.environ:
+        kinds = ["total", "daily"] if IS_ONE_PROGRAM else [kinds[seed % len(kinds)]]
+    jobs = [Job(kind) for kind in ("cpp", *kinds)]
+    go_through([*HARMLESS, *OF_ONE_ARRAY, *HARMFUL])
+    go_through([*HARMLESS, *OF_ONE_ARRAY, *HARMFUL], 2)
+    move_to_a_new_cluster(3, *(job.folder + "0" * (job.kind == "daily") for job in jobs))
+    move_to_a_new_cluster(6)
+    go_through(draw.sample(HARMLESS, 2))
+    lose_the_next_runs()
+    go_through([draw.choice([Job.rename_and_back, Job.undelete])])
+    go_through([Job.replace_by_itself])
+    cluster.down()
+    shutil.rmtree(cluster.dir)
+    print(f"seed {seed} passed", flush=True)
+verdict(True, f"seed {SEEDS}: every run gave the right count, or was refused where it may be")
