@@ -182,17 +182,27 @@ class Job:
             self.change(change)
         self.remove_and_restore(clears_all=False)
 
-    def restore_one(self, name: str | None = None) -> None:
+    def restore_one(self) -> None:
         (backup, arrays), state = self.some(self.backups, self.back_up)
-        call("remove", name := name or draw.choice(arrays))
+        call("remove", name := draw.choice(arrays))
         tarn("restore", backup, name)
         self.note_copy_of(state if self.has_one_array else State(held=-1))
 
-    def restore_the_renamed_result(self) -> None:
+    def take_the_renamed_result_back(self) -> None:
         if self.kind == "moving":
-            for change in Job.start_afresh, Job.run, Job.back_up, Job.run:
+            for change in Job.run, Job.copy, Job.run:
                 self.change(change)
-            self.restore_one(self.name)
+            self.adopt(self.copies[-1][0], State(held=-1))
+
+    def restore_an_earlier_runs_later_array(self) -> None:
+        if self.kind == "moving":
+            for change in Job.run, Job.run, Job.run, Job.run, Job.back_up:
+                self.change(change)
+            (backup, _), _ = self.backups[-1]
+            for change in Job.start_afresh, Job.run:
+                self.change(change)
+            tarn("restore", backup, self.folder + "late")
+            self.note_copy_of(State(held=-1))
 
     def forget_and_restore_one(self) -> None:
         if not self.state.must_resume:
@@ -236,6 +246,15 @@ class Job:
         call("copy", source, other := spare())
         self.adopt(other, state)
 
+    def set_aside_for_an_older_copy(self) -> None:
+        self.run()
+        self.copy()
+        self.run()
+        self.set_aside(self.name)
+        source, state = self.copies[-1]
+        call("copy", source, self.name)
+        self.note_copy_of(state)
+
     def adopt_a_restored(self) -> None:
         (backup, _), state = self.some(self.backups, self.back_up)
         tarn("restore", backup, self.name, "--as", other := spare())
@@ -270,12 +289,13 @@ HARMLESS += [Job.remove_and_restore, Job.rename_and_restore, Job.restore_twice]
 HARMFUL = [Job.undelete, Job.remove_all, Job.restore_without_the_job, Job.restore_one]
 HARMFUL += [
     Job.restore_beside_later_arrays,
-    Job.restore_the_renamed_result,
+    Job.take_the_renamed_result_back,
+    Job.restore_an_earlier_runs_later_array,
     Job.forget_and_restore_one,
 ]
 OF_ONE_ARRAY = [Job.copy, Job.tag, Job.adopt_a_copy, Job.adopt_a_restored, Job.adopt_a_saved]
 OF_ONE_ARRAY += [Job.replace_by_itself, Job.replace_by_its_loaded_values, Job.replace_by_a_copy]
-OF_ONE_ARRAY += [Job.reset_in_a_named_step]
+OF_ONE_ARRAY += [Job.reset_in_a_named_step, Job.set_aside_for_an_older_copy]
 
 
 def go_through(changes: list, most_after_each: int = 0) -> None:
