@@ -52,6 +52,20 @@ earlier one, and tries every order of four more operations: runs, crashes betwee
 backups, restores and a new cluster. None of 130,773 states is wrong, and it fails without each of seven rules. It lacks the names that renames add, and steps with no slash.
 It can't show the need for two rules, that a restore makes a job in use suspect, and one that is restored in part. The seeded test does.
 
+## Measured
+
+On a machine that was busy with other work:
+
+| what | result |
+|---|---|
+| nodes' memory after 1,500 Python steps | 42 MiB, where it was 304 |
+| the catalog's processor time for a step, over the first 2,000 and after 40,000 | 13 and 10 µs with a slash, 12 and 15 with none, and 35 and 28 with a new array each. Whole steps were timed only up to 8,000 |
+| stored ledgers, for 42,000 steps | 14 bytes a step with a slash, and 112 with none |
+| a nightly run that 0.5.0 saved 5 of 16 steps of | ran the other 11 and printed the same lines, after an upgrade and after a restore by prefix |
+
+The seeded test of a counting job fails without each of eleven rules: IDs, all gone, suspicion after a loss, unaccounted arrays, bringing a ledger, a ledger in use, one restored in part,
+taking one back, keeping its later names, following renames, and succession. It needed three new kinds of change for that, as the other rules hid a missing check of IDs, of renames or of a ledger in use.
+
 ## What is lost
 
 - An export that is imported into another cluster is new data there.
