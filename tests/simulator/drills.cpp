@@ -255,6 +255,8 @@ bool Drills::flood_with_uploads() {
   Process& process = world_.start_client("greedy");
   store::Client& client = cluster_.make_client(process, {.user = "greedy"});
   Status status = world_.await([&](auto done) { client.connect(done); }).status();
+  // Simulated nodes check no keys, so one may have answered that has yet to hear of this user.
+  if (status.ok()) status = world_.await([&](auto done) { client.refresh_map(done); }).status();
   if (!status.ok()) ledger_.violate("with no faults left: {}", status.message);
   if (ledger_.violation()) return false;
   const GroupId group{client.map().last_tier().first};
