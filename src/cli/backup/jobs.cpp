@@ -8,13 +8,11 @@ namespace {
 
 // A receipt that has no record is of a step that a loss had parted, or whose arrays had long gone.
 std::set<ArrayId> with_unrecorded_steps(const backup::Contents& contents) {
-  using Kind = blocks::ReceiptKey::Kind;
   std::set<std::uint64_t> recorded;
   for (const auto& [name, step] : contents.old_steps)
     recorded.insert(blocks::Receipts::key_of(name).value_or(blocks::ReceiptKey{}).checksum);
   const auto is_unrecorded = [&](const blocks::ReceiptKey& key) {
-    return key.exact.kind != Kind::kExtension && key.exact.kind != Kind::kJob &&
-           !recorded.contains(key.checksum);
+    return key.is_of_step() && !recorded.contains(key.checksum);
   };
   std::set<ArrayId> arrays;
   for (const auto& [array, keys] : contents.old_receipts)

@@ -59,11 +59,13 @@ struct ListNames {
   static constexpr net::Lane kLane = net::Lane::kBulk;
   struct Reply {
     std::map<std::string, NameRecord> applied;
-    std::set<ArrayId> accepted;  // They have Receipts::kAcceptedLoss.
-    TARN_FIELDS(applied, accepted)
+    std::set<std::uint64_t> receipts;  // The checksums of all that the group holds for steps.
+    std::set<ArrayId> holders;         // Of those that are sought.
+    TARN_FIELDS(applied, receipts, holders)
   };
   GroupId group{};
-  TARN_FIELDS(group)
+  std::set<std::uint64_t> sought;
+  TARN_FIELDS(group, sought)
 };
 
 // Makes arrays refuse writes for good, as tags do. kSplit, kNotFound.

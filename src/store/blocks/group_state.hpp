@@ -58,7 +58,7 @@ class GroupState {
   // In naming.cpp.
   NameUse use_of(const std::string& name) const;
   NameRecord record_of(const std::string& name) const;
-  Result<ListNames::Reply> saved_names() const;
+  Result<ListNames::Reply> saved_names(const std::set<std::uint64_t>& sought) const;
 
   // The first birth that the entry would give after `place`, even if the group has retired.
   Result<replication::Birth> birth_by(LogIndex place, const Split& entry) const;

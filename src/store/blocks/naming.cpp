@@ -106,10 +106,15 @@ NameRecord GroupState::record_of(const std::string& name) const {
   return record;
 }
 
-Result<ListNames::Reply> GroupState::saved_names() const {
+Result<ListNames::Reply> GroupState::saved_names(const std::set<std::uint64_t>& sought) const {
   for (const auto& [id, prepared] : transactions_.prepared())
     if (!prepared.reservation.name.empty()) return being_saved();
-  ListNames::Reply names{.accepted = receipts_.holders_of(Receipts::kAcceptedLoss)};
+  ListNames::Reply names;
+  receipts_.for_each([&](ArrayId array, const Receipts::Key& key) {
+    if (!key.is_of_step()) return;
+    names.receipts.insert(key.checksum);
+    if (sought.contains(key.checksum)) names.holders.insert(array);
+  });
   for (const std::string& name : calls_.applied_names())
     names.applied.emplace_hint(names.applied.end(), name, record_of(name));
   return names;

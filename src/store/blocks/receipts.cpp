@@ -39,11 +39,4 @@ bool Receipts::has(ArrayId array, Key name) const {
          (own->second.contains(name) || own->second.contains({name.checksum}));
 }
 
-std::set<ArrayId> Receipts::holders_of(Key name) const {
-  std::set<ArrayId> holders;
-  for (const auto& [array, receipts] : arrays_)
-    if (receipts.contains(name)) holders.insert(array);
-  return holders;
-}
-
 }  // namespace tarn::blocks

@@ -32,6 +32,8 @@ struct ReceiptKey {
   } exact;
   TARN_FIELDS(checksum, exact)
 
+  // Receipts::kAcceptedLoss counts too, as it stands for steps whose records are gone.
+  bool is_of_step() const { return exact.kind != Kind::kExtension && exact.kind != Kind::kJob; }
   auto operator<=>(const ReceiptKey&) const = default;
 };
 
@@ -59,7 +61,11 @@ class Receipts {
   }
 
   bool has(ArrayId array, Key name) const;
-  std::set<ArrayId> holders_of(Key name) const;
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [array, receipts] : arrays_)
+      for (const auto& [key, unused] : receipts) visit(array, key);
+  }
 
   TARN_FIELDS(arrays_)
 

@@ -23,8 +23,10 @@ void answer(Replica& replica, WasApplied request, Done<NameRecord> done) {
   reply_with(replica, std::move(done), look);
 }
 
-void answer(Replica& replica, ListNames /*request*/, Done<ListNames::Reply> done) {
-  reply_with(replica, std::move(done), [&replica] { return replica.state().saved_names(); });
+void answer(Replica& replica, ListNames request, Done<ListNames::Reply> done) {
+  reply_with(replica, std::move(done), [&replica, request = std::move(request)] {
+    return replica.state().saved_names(request.sought);
+  });
 }
 
 }  // namespace tarn::blocks

@@ -164,8 +164,9 @@ Status Ledgers::check(const std::string& user, const NamedStep& step, const Name
     if (!unaccounted_.contains(array)) continue;
     return fault(
         Code::kInvalid,
-        "\"{}\" may hold steps that no job lists, as a loss was accepted for it, or it is from an "
-        "old backup. Nothing was written. Check it, and then run `tarn accept --resume-steps {}`",
+        "\"{}\" may hold steps that no job lists, as a loss was accepted for it, or an earlier "
+        "release imported or copied it. Nothing was written. Check it, and then run `tarn accept "
+        "--resume-steps {}`",
         array_name, for_shell(array_name));
   }
   if (step.begun != token_of(user, step.name))

@@ -1,5 +1,6 @@
 #include "store/catalog/old_steps.hpp"
 
+#include "store/blocks/receipts.hpp"
 #include "store/catalog/gather.hpp"
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/placement.hpp"
@@ -86,8 +87,7 @@ JobRecords records_from(const State& state, blocks::ListNames::Reply found) {
     steps[name] = {std::move(step.wrote), step.is_idle};
   }
   if (has_had_loss) lost.insert("");
-  return {jobs_of_old_steps(steps, state.directory().all_arrays(), lost),
-          std::move(found.accepted)};
+  return {jobs_of_old_steps(steps, state.directory().all_arrays(), lost), std::move(found.holders)};
 }
 
 void log_parts(Replica& replica, const std::shared_ptr<std::vector<JobRecords>>& parts,
@@ -96,6 +96,38 @@ void log_parts(Replica& replica, const std::shared_ptr<std::vector<JobRecords>>&
   parts->pop_back();
   replica.propose(entry, [&replica, parts, then](const Result<Outcome>& logged) {
     logged.ok() && !parts->empty() ? log_parts(replica, parts, then) : then();
+  });
+}
+
+// An import, or a copy that has long outlived its original, holds receipts of steps that have no
+// record. If there are any, a second reading seeks their arrays, which become unaccounted.
+void read_records(Replica& replica, blocks::Router& router, const std::set<std::uint64_t>& sought,
+                  const Task& then) {
+  constexpr std::size_t kBytesInEntry = std::size_t{1} << 20;
+  std::vector<std::pair<GroupId, net::Request>> requests;
+  for (const GroupId group : all_groups(replica.state().map()))
+    if (group != kCatalogGroup)
+      requests.emplace_back(group, net::request({}, blocks::ListNames{group, sought}));
+  const auto all = std::make_shared<blocks::ListNames::Reply>();
+  const auto one_done = gather(requests.size(), [&replica, &router, all, is_first = sought.empty(),
+                                                 then](const Status& heard) {
+    if (!heard.ok() || !replica.leading()) return then();
+    for (const auto& [name, step] : all->applied)
+      if (const auto key = blocks::Receipts::key_of(name)) all->receipts.erase(key->checksum);
+    if (is_first && !all->receipts.empty())
+      return read_records(replica, router, all->receipts, then);
+    const JobRecords records = records_from(replica.state(), std::move(*all));
+    log_parts(replica, std::make_shared<std::vector<JobRecords>>(records.in_parts(kBytesInEntry)),
+              then);
+  });
+  router.call_each(std::move(requests), [all, one_done](std::size_t, Result<Buffer> reply) {
+    auto part = net::parse<blocks::ListNames::Reply>(std::move(reply));
+    if (part.ok()) {
+      all->applied.merge(part->applied);
+      all->receipts.merge(part->receipts);
+      all->holders.merge(part->holders);
+    }
+    one_done(part.status());
   });
 }
 
@@ -113,26 +145,7 @@ Jobs jobs_of_old_steps(const blocks::SavedNames& steps, const std::vector<const 
 }
 
 void take_in_old_steps(Replica& replica, blocks::Router& router, const Task& then) {
-  constexpr std::size_t kBytesInEntry = std::size_t{1} << 20;
-  std::vector<std::pair<GroupId, net::Request>> requests;
-  for (const GroupId group : all_groups(replica.state().map()))
-    if (group != kCatalogGroup)
-      requests.emplace_back(group, net::request({}, blocks::ListNames{group}));
-  const auto all = std::make_shared<blocks::ListNames::Reply>();
-  const auto one_done = gather(requests.size(), [&replica, all, then](const Status& heard) {
-    if (!heard.ok() || !replica.leading()) return then();
-    const JobRecords records = records_from(replica.state(), std::move(*all));
-    log_parts(replica, std::make_shared<std::vector<JobRecords>>(records.in_parts(kBytesInEntry)),
-              then);
-  });
-  router.call_each(std::move(requests), [all, one_done](std::size_t, Result<Buffer> reply) {
-    auto part = net::parse<blocks::ListNames::Reply>(std::move(reply));
-    if (part.ok()) {
-      all->applied.merge(part->applied);
-      all->accepted.merge(part->accepted);
-    }
-    one_done(part.status());
-  });
+  read_records(replica, router, {}, then);
 }
 
 }  // namespace tarn::catalog
