@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import socket
+import sqlite3
 import subprocess
 import sys
 import tempfile
@@ -59,6 +60,7 @@ REFUSED: dict[str, tuple[Callable[[], Any], str]] = {
     "popen": (lambda: in_c("popen", b"true", b"r"), "start a program"),
     "fork": (lambda: os.fork() or os._exit(0), "confinement refuses"),
     "mode": (lambda: os.fchmod(tempfile.mkstemp()[0], 0o400), "fchmod"),
+    "times": (lambda: os.utime(tempfile.mkstemp()[1], (1, 1)), "utimensat"),
     "link": (lambda: os.symlink("a", f"{tempfile.mkdtemp()}/b"), "symlink"),
     "memory file": (lambda: in_c("memfd_create", b"a", 0), "memfd_create"),
     "move": (lambda: os.rename(tempfile.mkstemp()[1], f"{tempfile.mkdtemp()}/a"), "another folder"),
@@ -120,6 +122,17 @@ def test_a_task_may_use_its_own_descriptors_and_settings() -> None:
             return os.umask(0), Path(folder, "b").read_text(), has_file
 
     assert on_a_node(task) == (0o027, "text", True)
+
+
+def test_a_task_may_touch_a_file_and_use_sqlite() -> None:
+    def task() -> Any:
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "done").touch()
+            with contextlib.closing(sqlite3.connect(f"{folder}/stations")) as database:
+                database.execute("create table stations(name)")
+            return sorted(os.listdir(folder))
+
+    assert on_a_node(task) == ["done", "stations"]
 
 
 def test_common_libraries_import_and_work(tmp_path: Path) -> None:

@@ -56,8 +56,10 @@ def test_what_a_plain_task_sets_ends_with_its_graph() -> None:
         "import mmap\nm = mmap.mmap(-1, 1)\ndef answer():\n m[0] += 1\n return m[0] == 1",
         "import concurrent.futures as f\n(pool := f.ThreadPoolExecutor(1)).submit(int).result()\n"
         "def answer(): return pool.submit(bool, 1).result(30)",
+        "import signal as s\ns.alarm(3600)\ndef answer(): return s.alarm(0) > 0",
+        "import signal as s\ns.signal(s.SIGCHLD, s.SIG_IGN)\ndef answer(): return True",
     ],
-    ids=["descriptor", "mapping", "thread"],
+    ids=["descriptor", "mapping", "thread", "timer", "children"],
 )
 def test_forks_share_nothing_that_an_import_has_made(install: Any, text: str) -> None:
     package = install(text)
@@ -138,3 +140,48 @@ def test_numbagg_gives_the_programs_answer_and_is_not_compiled_for_each_chunk() 
         return cache.cache_info().misses == before
 
     assert results(was_warm).count(False) <= 2 * 6
+
+
+KERNELS = """import numba, numpy as np
+from . import constants
+GAINS = np.zeros(3)
+def set_up():
+    global GAINS
+    GAINS = np.arange(3.0)
+@numba.njit
+def gained(x): return x * GAINS.sum()
+@numba.njit
+def offset(x): return gained(x) + constants.OFFSET
+@numba.njit
+def factorial(n): return constants.ONE if n < 2 else n * factorial(n - 1)
+@numba.vectorize(["f8(f8)"])
+def doubled(x): return 2 * x * constants.ONE
+"""
+
+
+@pytest.fixture(params=["own", "site-packages"])
+def kernels(request: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Any:
+    pytest.importorskip("numba")
+    (package := tmp_path / request.param / f"p{uuid.uuid4().hex}").mkdir(parents=True)
+    (package / "__init__.py").touch()
+    (package / "constants.py").write_text("OFFSET, ONE = 0, 1")
+    (package / "kernels.py").write_text(KERNELS)
+    monkeypatch.syspath_prepend(package.parent)
+    return importlib.import_module(f"{package.name}.kernels")
+
+
+def test_numba_compiles_with_the_globals_that_its_task_has_set(kernels: Any) -> None:
+    def task() -> Any:
+        kernels.set_up()
+        kernels.constants.OFFSET = 10
+        return kernels.offset(1.0), kernels.factorial(4), kernels.doubled(1.0)
+
+    assert set(results(task, 9)) == {(13, 24, 2)}
+
+
+def test_functions_that_share_one_of_numbas_never_miss_their_globals(kernels: Any) -> None:
+    tasks = [dask.delayed(lambda: kernels.set_up() or kernels.gained(1.0))() for _ in range(9)]
+    try:
+        assert set(dask.compute(*tasks, scheduler=tarn.scheduler)) == {3}
+    except RuntimeError as error:
+        assert "Set the global in your program" in str(error) and "/own/" in kernels.__file__

@@ -15,10 +15,11 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from tarn._graphs.interpreter import pickling
+from tarn._graphs.interpreter import constants, pickling
 from tarn._graphs.interpreter.modules import Library, Modules, compiled_module
 
 MODULES_FACTS = "__package__", "__path__", "__file__"
+NUMBAS_PARTS = "numba.core.serialize", "_CustomPickled"
 
 # cloudpickle has one registry for all threads. These count those that need each module there.
 _by_value = collections.Counter[types.ModuleType]()
@@ -153,6 +154,10 @@ class OwnCode:
             return operator.getitem, ([blank], 0), contents
         if type(value) is types.ModuleType and value.__name__ in self._compiled:
             return compiled_module, (value.__name__, self._compiled[value.__name__])
+        if (type(value).__module__, type(value).__name__) == NUMBAS_PARTS:
+            # numba would use a pickler of its own, to which no module travels.
+            in_program = constants.of_function(value.states.get("py_func"))
+            return constants.numbas_parts, (type(value), value.ctor, value.states, in_program)
         home = str(getattr(value, "__module__", None)) if callable(value) else ""
         if home in self._compiled and hasattr(value, "__name__"):
             if getattr(sys.modules[home], value.__name__, None) is value:

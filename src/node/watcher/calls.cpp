@@ -45,7 +45,10 @@ long answer(int number, const RefusedCall& call) {
     if (std::ranges::count(kOutsidersSignals, signal) == 0)
       return signal_self(number == SYS_kill ? 0 : argument(1), signal);
   }
-  if (number != SYS_socket || !is_harmless_probe()) tell(Note::Kind::kRefusedCall, {}, number);
+  // Python's Path.touch goes on to open its file, and SQLite's fchown would change nothing.
+  const bool is_harmless = (number == SYS_utimensat && call.argument(2) == 0) ||
+                           number == SYS_fchown || (number == SYS_socket && is_harmless_probe());
+  if (!is_harmless) tell(Note::Kind::kRefusedCall, {}, number);
   return -EPERM;
 }
 

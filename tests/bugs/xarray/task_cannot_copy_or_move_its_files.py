@@ -13,10 +13,12 @@ import dask, shutil, tempfile
 def attempt(change):
     with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
         open(one + "/a", "w").close()
-        try: change(one + "/a", other + "/a")
-        except OSError as error: return error.strerror
+        change(one + "/a", other + "/a")
         return os.listdir(other)
-say(**{f.__name__: attempt(f).compute(scheduler=tarn.scheduler) for f in (shutil.copyfile, shutil.copy, os.rename)})
+def outcome(change):
+    try: return attempt(change).compute(scheduler=tarn.scheduler)
+    except PermissionError: return "refused"
+say(**{f.__name__: outcome(f) for f in (shutil.copyfile, shutil.copy, os.rename)})
 """,
 )
 verdict(all(one == ["a"] for one in seen.values()), str(seen))

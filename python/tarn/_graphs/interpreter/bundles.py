@@ -16,6 +16,7 @@ import warnings
 from collections.abc import Callable
 from typing import Any
 
+from . import constants
 from .chance import chance
 from .channel import worker
 from .leftovers import leftovers
@@ -59,6 +60,7 @@ def part(number: int) -> Any:
     memory = graph.arrays.get(number) or worker.take(-1 - number).tobytes()
     with _unpickling(memory[0]):
         value = unpack(memoryview(bytearray(memory)))
+    graph.unused[number], constants.unused = constants.unused, []
     if callable(value) or inspect.ismodule(value):
         graph.functions[number] = value
     elif sum(map(len, graph.arrays.values())) + len(memory) < MOST_CACHED_BYTES:
@@ -91,6 +93,7 @@ class Graph:
 
     def __init__(self) -> None:
         self.functions, self.arrays = dict[int, Any](), dict[int, bytes]()
+        self.unused: dict[int, list[constants.Sent]] = {}  # By part.
         self.settings: Any = None  # As in settings.py,
         self.generators: Any = None  # generators.py,
         self.modules: Any = None  # and modules.py.
@@ -183,6 +186,7 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
     report = graph.generators.report()
     if is_alone:
         running.clear()  # Nothing tells which task it was.
+        constants.check([one for k in set(functions_of(code)) for one in graph.unused[k]])
         leftovers.check(graph.generators.forget_made())
     if place := int.from_bytes(code[-8:]):
         keep(place, report)

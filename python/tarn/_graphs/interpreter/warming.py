@@ -5,6 +5,7 @@ import gc
 import importlib
 import os
 import pickle
+import signal
 import sys
 import threading
 import traceback
@@ -13,11 +14,13 @@ from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, SourceFileLoader
 from typing import Any
 
+from . import constants
 from .bundles import NotPlain, functions_of, graph, part
 from .chance import chance
 from .leftovers import leftovers
 
-Compiled = tuple[int, str, bytes]  # A function's address and type, and the call that compiles it.
+# A function's address and type, and its constants with the call that compiles it.
+Compiled = tuple[int, str, bytes]
 Lessons = tuple[list[str], list[Compiled]]
 
 
@@ -30,6 +33,8 @@ class Imports:
         self.left_to_root: list[str] = []
         self._depth = 0
         self._usual: object = None
+        self._packages: dict[str, dict[str, object]] = {}  # As their last imports left them.
+        self._entered: set[str] = set()  # By the import that is under way.
 
     def take_over(self) -> None:
         for loader in SourceFileLoader, ExtensionFileLoader:
@@ -43,6 +48,19 @@ class Imports:
         """A task may change these for the sake of an import."""
         return dict(os.environ), list(sys.path), os.stat(".").st_ino
 
+    def _enter(self, name: str) -> None:
+        """A task may set a package's options before it imports the part that reads them."""
+        if (package := name.partition(".")[0]) not in self._entered:
+            self._entered.add(package)
+            for module, left in self._packages.get(package, {}).items():
+                if constants.of_module(module) != left:
+                    self._usual = None
+
+    def _leave(self) -> None:
+        while self._entered and not self._depth:
+            package = self._entered.pop()
+            self._packages[package] = constants.of_package(package)
+
     def _surrounded(self, run_module: Callable[..., None]) -> Callable[..., None]:
         def wrapper(loader: Any, module: types.ModuleType) -> None:
             if (name := module.__name__) in self.for_root:
@@ -51,18 +69,20 @@ class Imports:
             is_repeatable = not self._depth and sys.modules.get(name) is module
             if is_repeatable and self._usual != self._surroundings():
                 is_repeatable, self._usual = False, None
+            self._enter(name)
             with chance.importing(module), leftovers.loading(f"the import of {name}"):
                 self._depth += 1
                 try:
                     run_module(loader, module)
                 finally:
                     self._depth -= 1
+                    self._leave()
                 if name == "multiprocessing.context":
                     # A ThreadPool needs one. Its own kind is a file that no task may make.
                     module.BaseContext.Lock = lambda _: threading.Lock()
                 if graph.settings:
                     graph.settings.apply_to(name)
-            if is_repeatable:
+            if is_repeatable and self._usual:
                 self.noted.append(name)
                 self._usual = self._surroundings()
 
@@ -99,21 +119,23 @@ class Notes:
             self._note(function, "gufunc", given, {"target": frame.f_locals["target"]})
 
     def _note(self, function: Any, *call: object) -> None:
-        self._compiled[id(function), type(function).__name__, pickle.dumps(call)] = None
+        text = pickle.dumps((constants.of_function(function), *call))
+        self._compiled[id(function), type(function).__name__, text] = None
 
     def lessons(self) -> Lessons:
         return imports.noted, list(self._compiled)
 
 
 def _compile(compiled: list[Compiled]) -> None:
-    """Functions that the fork made by itself are not found."""
+    """Functions that the fork made by itself are not found. Its task may have set their globals."""
     wanted = {(address, kind) for address, kind, _ in compiled}
     gc.unfreeze()
     found = {id(one): one for one in gc.get_objects() if (id(one), type(one).__name__) in wanted}
     for address, _, call in compiled:
         with contextlib.suppress(Exception):
-            method, arguments, keywords = pickle.loads(call)
-            getattr(found[address], method)(*arguments, **keywords)
+            in_fork, method, arguments, keywords = pickle.loads(call)
+            if constants.of_function(found[address]) == in_fork:
+                getattr(found[address], method)(*arguments, **keywords)
 
 
 def _threads() -> int:
@@ -125,14 +147,17 @@ def _threads() -> int:
 
 
 def _unfit_for_forks() -> object:
-    """A fork loses threads, and shares descriptors and shared memory with the next. Modes of
-    arithmetic would reach bundles that have not asked for them.
+    """A fork loses threads and timers, and shares descriptors and shared memory with the next. Modes
+    of arithmetic would reach bundles that have not asked for them. Its parent must see it end.
     """
     with open("/proc/self/maps", "rb") as maps:
         shared = [line for line in maps if line.split()[1] in (b"rw-s", b"rwxs")]
     one, nudge = 1.0, 0.75 * sys.float_info.epsilon
     rounded = pickle.dumps((5e-324 * one, one + nudge, -one - nudge))
-    return _threads(), os.listdir("/proc/self/fd"), shared, rounded, sys.modules["numpy"].geterr()
+    kinds = signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF
+    signals = [signal.getitimer(kind) for kind in kinds], signal.getsignal(signal.SIGCHLD)
+    errors = sys.modules["numpy"].geterr()
+    return _threads(), signals, os.listdir("/proc/self/fd"), shared, rounded, errors
 
 
 class Warmth:

@@ -1,0 +1,109 @@
+"""Describes the globals that an import, or numba's compiling, may turn into constants."""
+
+import enum
+import sys
+import types
+import zlib
+from collections.abc import Iterator
+from typing import Any
+
+from .pickling import STATELESS, may_keep_state
+
+SCALARS = bool, int, float, complex, str, bytes
+Sent = tuple[types.FunctionType, object]  # A function of numba's, and its constants in the program.
+
+# Each of a graph's functions has its own copy of a module. numba uses only the first copy of a
+# function of its own, and so the first module's globals.
+_firsts: dict[str, object] = {}
+unused: list[Sent] = []  # The later copies, in the latest pickle.
+
+
+def _is_name(key: object) -> bool:
+    return type(key) in SCALARS and not str(key).startswith("__")
+
+
+def _described(value: Any, depth: int) -> object:
+    """Only numbers, text and arrays count, also within containers and objects down to `depth`."""
+    kind, numpy = type(value), sys.modules.get("numpy")
+    if numpy and hasattr(numpy, "generic") and issubclass(kind, (numpy.ndarray, numpy.generic)):
+        if getattr(value, "_mmap", None) is not None:  # It may be far too large to read.
+            return str(value.filename), value.offset, value.shape
+        array = numpy.ascontiguousarray(value)
+        return array.shape, array.dtype.hasobject or zlib.crc32(array.ravel().view("u1"))
+    if kind in SCALARS:
+        return value if value == value else "nan"
+    if issubclass(kind, enum.Enum):
+        return value.name
+    if issubclass(kind, tuple):
+        return [_described(one, depth) for one in value]
+    if not depth or kind in (types.ModuleType, types.FunctionType):
+        return None
+    if kind is list:
+        return [_described(one, depth - 1) for one in value]
+    try:
+        items = list(
+            (value if kind is dict else object.__getattribute__(value, "__dict__")).items()
+        )
+    except (AttributeError, TypeError):
+        return None
+    found = ((key, _described(one, depth - 1)) for key, one in items if _is_name(key))
+    return {key: one for key, one in found if one is not None}
+
+
+def of_module(name: str) -> object:
+    return _described(getattr(sys.modules.get(name), "__dict__", None), 3)
+
+
+def of_package(name: str) -> dict[str, object]:
+    """For each of its modules that has been imported."""
+    if name in STATELESS or name in sys.stdlib_module_names or name in ("numba", "llvmlite"):
+        return {}
+    return {one: of_module(one) for one in list(sys.modules) if one.partition(".")[0] == name}
+
+
+def _names_in(code: types.CodeType) -> list[str]:
+    inner = (one for one in code.co_consts if isinstance(one, types.CodeType))
+    return [*code.co_names, *(name for one in inner for name in _names_in(one))]
+
+
+def _reached(value: Any, names: list[str], seen: set[object]) -> Iterator[object]:
+    """numba follows a function's names into modules and other functions."""
+    if type(value).__module__.startswith("numba."):
+        value = getattr(getattr(value, "_dispatcher", value), "py_func", None)
+    if isinstance(value, types.FunctionType):
+        names, space = _names_in(value.__code__), value.__globals__
+        place: object = value
+    elif isinstance(value, types.ModuleType):
+        space, place = vars(value), (value, *names)
+    else:
+        yield _described(value, 0)
+        return
+    is_numbas = str(space.get("__name__")).partition(".")[0] == "numba"
+    if place not in seen and may_keep_state(value) and not is_numbas:
+        seen.add(place)
+        for name in names:
+            yield from _reached(space.get(name), names, seen)
+
+
+def of_function(function: Any) -> object:
+    return [one for one in _reached(function, [], set()) if one is not None]
+
+
+def numbas_parts(kind: Any, maker: Any, states: dict[str, Any], in_program: object) -> Any:
+    """Unpickles what numba makes one of its functions from."""
+    if "uuid" in states and (function := states.get("py_func")):
+        if function.__module__ not in sys.modules:
+            function.__module__ = None  # numba could not link its calls of itself.
+        if _firsts.setdefault(states["uuid"], function) is not function:
+            unused.append((function, in_program))
+    return kind(maker, states)
+
+
+def check(functions: list[Sent]) -> None:
+    for function, in_program in functions:
+        if of_function(function) != in_program:
+            raise RuntimeError(
+                f"a task changed a global that the numba function {function.__name__} uses, and "
+                f"shares that function with others. Set the global in your program, or pass it as "
+                f"an argument"
+            )
