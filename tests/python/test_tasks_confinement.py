@@ -214,6 +214,33 @@ def test_a_file_of_the_programs_home_is_not_taken_for_absent(
         assert not on_a_node(lambda: Path(name).expanduser().exists())
 
 
+@pytest.mark.parametrize("is_by_variable", [True, False])
+def test_a_temporary_file_of_the_programs_is_not_taken_for_absent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_by_variable: bool
+) -> None:
+    monkeypatch.setattr(tempfile, "tempdir", None if is_by_variable else str(tmp_path))
+    if is_by_variable:
+        monkeypatch.setenv("TMPDIR", str(tmp_path))
+    for name in "only_here", "both":
+        (tmp_path / name).write_text("1")
+
+    def in_subfolder(folder: str) -> Any:
+        os.makedirs(f"{folder}/masks", exist_ok=True)
+        return os.listdir(f"{folder}/masks")
+
+    (tmp_path / "masks").mkdir()
+    looks = [LOOKS[name] for name in ("exists", "access", "glob", "from a folder", "c")]
+    for look in *looks, in_subfolder, lambda folder: open(f"{folder}/both", "a").tell():
+        with pytest.raises(PermissionError, match="though its program can"):
+            on_a_node(lambda: look(tempfile.gettempdir()))
+
+    def replace() -> Any:
+        (file := Path(tempfile.gettempdir(), "both")).write_text("2")
+        return file.read_text(), file.with_name("nowhere").exists()
+
+    assert on_a_node(replace) == ("2", False)
+
+
 def test_a_graph_is_not_blamed_for_the_files_of_an_earlier_one(tmp_path: Path) -> None:
     np.save(file := tmp_path / "a.npy", 1)
     loads = [dask.delayed(np.load)(str(file)) for _ in range(12)]

@@ -7,6 +7,7 @@ import io
 import os
 import pickle
 import sys
+import tempfile
 import uuid
 import warnings
 from collections.abc import Callable
@@ -115,14 +116,23 @@ def _start() -> tuple[list[str], dict[str, str]]:
     return [path for path in search_paths() if path in known], variables
 
 
+def _temporary_folders() -> set[str]:
+    """Python's and C's. To call `tempfile.gettempdir` would fix its choice for the program."""
+    named = [os.environ.get(name, "") for name in ("TMPDIR", "TEMP", "TMP")]
+    usable = [one for one in named if os.path.isdir(one)]
+    pythons = tempfile.tempdir or [*usable, "/tmp"][0]
+    return {os.path.abspath(os.fsdecode(one)) for one in (pythons, named[0] or "/tmp")}
+
+
 def common(seed: int, originals: generators.Originals, own: OwnCode) -> bytes:
     """As `interpreter.serving.Root` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = own.installed
     filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
     expected = packages.packages(installed)
     state = settings.Settings(_own_variables()), originals.begin_run(), own.description()
+    folders = os.path.expanduser("~"), _temporary_folders()
     with pickled_by_value([settings, generators]):
-        rest = cloudpickle.dumps((state, filters, packages.kernels(), os.path.expanduser("~")))
+        rest = cloudpickle.dumps((state, filters, packages.kernels(), folders))
     description = pickle.dumps((search_paths(), installed, expected, os.getcwd(), seed, rest))
     return pickle.dumps((uuid.uuid4().bytes, *_start(), description))
 

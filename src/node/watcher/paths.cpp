@@ -26,6 +26,7 @@ struct Graph {
   const char* programs_home;
   const char* lost_folder;       // The program's working folder if "/" stands for it, or null.
   const char* const* installed;  // Python's folders of packages, and then null.
+  const char* const* programs_temporary;  // Likewise.
 };
 
 constinit const Graph* graph = nullptr;
@@ -33,7 +34,7 @@ constinit pid_t graphs_process = 0;
 constinit dl_find_object python{};
 void* (*python_thread)() = nullptr;
 
-enum class Use : char { kAsks, kReads, kLists, kWrites };
+enum class Use : char { kAsks, kReads, kLists, kWrites, kAppends };
 using PathText = std::array<char, PATH_MAX>;
 
 bool is_within(std::string_view folder, std::string_view path) {
@@ -72,16 +73,29 @@ bool find_path(int folder, const char* path, Use use, PathText& whole) {
   return true;
 }
 
+void tell_missed(const char* folder, std::string_view rest) {
+  PathText meant;
+  std::snprintf(meant.data(), meant.size(), "%s%s", folder, rest.data());
+  tell(Note::Kind::kMissed, meant.data());
+}
+
 // A task's `~` is empty, so what it lacks there it has missed of the program's. Libraries keep
 // their settings and caches under names with a dot.
 void note_home(std::string_view path, Use use, int error) {
-  if (!is_within(graph->own_home, path)) return;
   path.remove_prefix(std::strlen(graph->own_home));
   const bool is_hidden = path.starts_with("/.") && !path.ends_with("/.");
   if (is_hidden || (error != ENOENT && (use != Use::kLists || path.size() > 3))) return;
-  PathText meant;
-  std::snprintf(meant.data(), meant.size(), "%s%s", graph->programs_home, path.data());
-  tell(Note::Kind::kMissed, meant.data());
+  tell_missed(graph->programs_home, path);
+}
+
+// Its temporary folder stands for the program's too. What it replaces there, or reads once it has
+// made it, doesn't depend on the program's files.
+void note_temporary(std::string_view path, Use use, int error, bool is_pythons) {
+  if (error != ENOENT && (use == Use::kReads || use == Use::kWrites)) return;
+  if (is_pythons && is_harmless_probe()) return;
+  path.remove_prefix(std::strlen(graph->own_folder));
+  for (const char* const* folder = graph->programs_temporary; *folder != nullptr; ++folder)
+    tell_missed(*folder, path);
 }
 
 void note(const void* caller, int folder, const char* given, Use use, int error) {
@@ -95,9 +109,11 @@ void note(const void* caller, int folder, const char* given, Use use, int error)
   if (is_within({"/proc", "/sys", "/dev"}, path) || is_within(path, graph->own_folder)) return;
   if (is_installed(path) && !(is_pythons && error == EACCES)) return;
   const bool is_own = is_within(graph->own_folder, path);
-  if (is_own && error != EXDEV) return note_home(path, use, error);
+  if (is_own && error != EXDEV)
+    return is_within(graph->own_home, path) ? note_home(path, use, error)
+                                            : note_temporary(path, use, error, is_pythons);
   if (is_pythons && is_harmless_probe()) return;
-  if (use == Use::kWrites && error != EEXIST && error != ENOENT)
+  if ((use == Use::kWrites || use == Use::kAppends) && error != EEXIST && error != ENOENT)
     return tell(Note::Kind::kRefusedWrite, path);
   // A file that is only absent may yet appear, so the caller compares the machines itself.
   const bool is_lost = graph->lost_folder != nullptr && is_within(graph->lost_folder, path);
@@ -107,12 +123,14 @@ void note(const void* caller, int folder, const char* given, Use use, int error)
 
 // Fortran's OPEN asks for both ways, and then makes do with reading.
 Use use_by_flags(long flags) {
-  if ((flags & O_ACCMODE) == O_WRONLY || (flags & O_TRUNC) != 0) return Use::kWrites;
+  if ((flags & O_TRUNC) != 0) return Use::kWrites;
+  if ((flags & O_ACCMODE) == O_WRONLY) return Use::kAppends;
   return (flags & O_ACCMODE) == O_RDWR ? Use::kAsks : Use::kReads;
 }
 
 Use use_by_mode(long mode) {
   const std::string_view text = reinterpret_cast<const char*>(mode);
+  if (text.starts_with('w')) return Use::kWrites;
   return use_by_flags(!text.starts_with('r') ? O_WRONLY : text.ends_with('+') ? O_RDWR : O_RDONLY);
 }
 

@@ -1,7 +1,5 @@
 """A task that looks for a file in `tempfile.gettempdir()` finds the one that its program put there, or raises."""
 
-# Open bug: expected to fail.
-
 from _tasks import check
 
 check(

@@ -107,8 +107,8 @@ class Graph:
                 f"{sorted(found - expected)}. Use an environment that is on a shared file system, "
                 f"and that the nodes may read (`tarn node --allow-read`)"
             )
-        state, filters, wanted, home = Unpickler(io.BytesIO(rest)).load()
-        enter(folder, home, installed)
+        state, filters, wanted, folders = Unpickler(io.BytesIO(rest)).load()
+        enter(folder, *folders, installed)
         self.settings, self.generators, modules = state
         if (own := kernels()) != wanted:
             raise RuntimeError(

@@ -73,6 +73,8 @@ def _is_harmless_probe() -> bool:
     for frame, _ in traceback.walk_stack(sys._getframe()):
         if f"{frame.f_globals.get('__name__')}.".startswith(PROBING):
             return True
+        if frame.f_code is Disk._was_used.__code__:
+            return True
         if frame.f_code.co_name == "<module>":
             break
     return False
@@ -91,7 +93,13 @@ class Watched(ctypes.Structure):
         ("is_harmless_probe", ctypes.CFUNCTYPE(ctypes.c_int)),
         *((name, ctypes.c_char_p) for name in ("own", "own_home", "programs_home", "lost_folder")),
         ("installed", ctypes.POINTER(ctypes.c_char_p)),
+        ("programs_temporary", ctypes.POINTER(ctypes.c_char_p)),
     ]
+
+
+def _folders_in_c(folders: Iterable[str]) -> Any:
+    paths = [os.fsencode(os.path.abspath(one)) for one in folders]
+    return (ctypes.c_char_p * (len(paths) + 1))(*paths)
 
 
 def _forbid_forks() -> None:
@@ -118,19 +126,21 @@ class Confinement:
         """In the root, once the copies that served it have ended."""
         ctypes.CDLL(None).tarn_end_graph()
 
-    def begin_graph(self, folder: str, home: str, installed: Iterable[str]) -> None:
+    def begin_graph(
+        self, folder: str, home: str, temporary: Iterable[str], installed: Iterable[str]
+    ) -> None:
         """In each copy that serves it. The folders are the program's."""
         os.chdir("/")  # In its own folder, a write to a relative path would silently be lost.
         lost: bytes | None = os.fsencode(folder)
         with contextlib.suppress(OSError):
             os.chdir(folder)
             lost = None
-        left_out = [os.fsencode(os.path.abspath(one)) for one in installed]
         watched = Watched(
             ctypes.CFUNCTYPE(ctypes.c_int)(_is_harmless_probe),
             *map(os.fsencode, (self._disk.folder, self._home, home)),
             lost,
-            (ctypes.c_char_p * (len(left_out) + 1))(*left_out),
+            _folders_in_c(installed),
+            _folders_in_c(temporary),
         )
         ctypes.CDLL(None).tarn_watch_graph(ctypes.byref(watched))
         self._watched = watched
