@@ -142,6 +142,64 @@ def test_a_packages_generator_can_be_passed_to_tasks(package: Any) -> None:
     assert len(set(results(*[lambda: generator.random()] * 4))) == 4
 
 
+KEEPING = """import collections, functools, logging, threading, warnings
+import numpy as np, pandas as pd, xarray as xr
+listed, queue, local, array = [], collections.deque(), threading.local(), np.zeros(1)
+frame, labelled = pd.DataFrame({"w": [0.0]}), xr.DataArray([0.0])
+class Model:
+    def __init__(self): self.size = 1
+model = Model()
+@functools.cache
+def cached(rng): return rng.random()
+@functools.lru_cache(4)
+def table(k): return k
+table(1), table(2)
+def closure():
+    kept = None
+    def keep(rng):
+        nonlocal kept
+        kept = rng.random()
+    return keep
+WAYS = [
+    lambda rng: listed.append(rng.random()),
+    lambda rng: queue.append(rng.random()),
+    lambda rng: globals().update(weight=rng.random()),
+    lambda rng: setattr(local, "weight", rng.random()),
+    lambda rng: setattr(model, "weight", rng.random()),
+    lambda rng: setattr(Model, "weight", rng.random()),
+    lambda rng: setattr(closure, "weight", rng.random()),
+    lambda rng, kept={}: kept.setdefault(0, rng.random()),
+    lambda rng: array.fill(rng.random()),
+    lambda rng: labelled.values.fill(rng.random()),
+    lambda rng: frame.iat.__setitem__((0, 0), rng.random()),
+    lambda rng: (listed.append(rng.random()), __import__("wave")),
+    cached,
+    closure(),
+]
+def keep(way, rng): WAYS[way](rng)
+def only_draw(rng):
+    import colorsys, copy, scipy.stats
+    warnings.warn("noted"), logging.getLogger(__name__).debug("drawing"), copy.copy(model)
+    table(1), vars(model), frame["w"].sum(), labelled.sum(), isinstance(model, collections.abc.Sized)
+    return scipy.stats.norm.rvs(random_state=rng)
+"""
+
+
+@pytest.mark.filterwarnings("ignore:noted")
+def test_a_package_may_not_keep_a_draw_from_a_shared_generator(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (site := tmp_path / "site-packages").mkdir()
+    (site / f"{(name := 'model' + uuid.uuid4().hex)}.py").write_text(KEEPING)
+    monkeypatch.syspath_prepend(site)
+    model, rng = importlib.import_module(name), np.random.default_rng(1)
+    tasks: list[Any] = [lambda way=way: model.keep(way, rng) for way in range(len(model.WAYS))]
+    for task in *tasks, lambda: importlib.import_module(name).keep(0, rng):
+        with pytest.raises(RuntimeError, match=f"share a generator.*what {name} holds"):
+            results(task, task)
+    assert len(set(results(*[lambda: model.only_draw(rng)] * 4))) == 4
+
+
 def test_dasks_random_arrays_keep_their_numbers() -> None:
     def drawn(scheduler: Any) -> Any:
         source = getattr(dask.array.random, "default_rng", dask.array.random.RandomState)(1)

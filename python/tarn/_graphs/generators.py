@@ -16,7 +16,7 @@ import pickle
 import random
 import threading
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import cloudpickle
@@ -207,6 +207,10 @@ class Copies:
         _seed(generator, number, seed)
         self._streams.append((generator, state_of(generator)))
 
+    @property
+    def has_streams(self) -> bool:
+        return bool(self._streams)
+
     def _watch_if_needed(self) -> None:
         if self._streams and self._code is not None:
             self._watched.append((self._code, _contents_of(self._code)))
@@ -241,13 +245,16 @@ class Copies:
         self._in_results = {}
         return self._received + [generator for generator, _ in self._known.values()]
 
-    def report(self) -> Report:
+    def report(self, changed_module: Callable[[], str | None]) -> Report:
+        """That tells of the installed packages."""
         if any(state_of(one) != start for one, start in self._streams):
-            if any(not first or _contents_of(value) != first for value, first in self._watched):
+            module = changed_module()
+            if module or any(not old or _contents_of(one) != old for one, old in self._watched):
+                what = f"what {module} holds" if module else "a global, a cache or an argument"
                 raise RuntimeError(
-                    "tasks share a generator of random numbers, and one has also changed a global, a "
-                    "cache or an argument, which the others can't see. Draw what they all need in "
-                    "your program, or give each task a generator of its own"
+                    f"tasks share a generator of random numbers, and one has also changed {what}, "
+                    f"which the others can't see. Draw what they all need in your program, or give "
+                    f"each task a generator of its own"
                 )
         ends = {number: state_of(self._known[number][0]) for number in self._starts}
         drawn = {number: end for number, end in ends.items() if end != self._starts[number]}

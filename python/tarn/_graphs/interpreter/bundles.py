@@ -22,6 +22,7 @@ from .channel import worker
 from .leftovers import leftovers
 from .packages import kernels, packages
 from .pickling import Unpickler, reference_to, unpack
+from .traces import traces
 
 MOST_CACHED_BYTES = 64 << 20
 
@@ -100,6 +101,7 @@ class Graph:
 
     def begin(self, description: bytes, enter: Callable[..., None]) -> None:
         """`enter` is for the program's folders."""
+        traces.begin_graph()
         sys.path[:], installed, expected, folder, self.seed, rest = pickle.loads(description)
         if (found := packages(installed)) != expected:
             raise ImportError(
@@ -176,6 +178,8 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
                 objects += [values[one]] if memory[0] else []
                 del memory
                 graph.generators.receive(number, one, found, values[one])
+        if is_alone and graph.generators.has_streams:
+            traces.watch()
         values[task] = function({key: values[one] for key, one in inputs.items()})
         if is_kept:
             keep(task, values[task])
@@ -183,7 +187,8 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
-    report = graph.generators.report()
+    report = graph.generators.report(traces.changed_module)
+    traces.end()
     if is_alone:
         running.clear()  # Nothing tells which task it was.
         constants.check([one for k in set(functions_of(code)) for one in graph.unused[k]])

@@ -18,6 +18,7 @@ from . import constants
 from .bundles import NotPlain, functions_of, graph, part
 from .chance import chance
 from .leftovers import leftovers
+from .traces import traces
 
 # A function's address and type, and its constants with the call that compiles it.
 Compiled = tuple[int, str, bytes]
@@ -70,7 +71,8 @@ class Imports:
             if is_repeatable and self._usual != self._surroundings():
                 is_repeatable, self._usual = False, None
             self._enter(name)
-            with chance.importing(module), leftovers.loading(f"the import of {name}"):
+            loading = leftovers.loading(f"the import of {name}")
+            with traces.importing(), chance.importing(module), loading:
                 self._depth += 1
                 try:
                     run_module(loader, module)
