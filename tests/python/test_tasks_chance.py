@@ -209,6 +209,22 @@ def test_dasks_random_arrays_keep_their_numbers() -> None:
     assert drawn(tarn.scheduler) == drawn("sync")
 
 
+def test_dasks_global_generator_is_seeded_for_each_bundle() -> None:
+    def draw() -> Any:
+        return float(dask.array.random.random(1).compute(scheduler="sync")[0])
+
+    def seeded() -> Any:
+        dask.array.random.seed(1)
+        return draw()
+
+    def drawn() -> list[Any]:
+        random.seed(1)
+        return results(*[draw] * 8)
+
+    assert len(set(numbers := drawn())) == 8 and drawn() == numbers
+    assert results(seeded, seeded) == [seeded()] * 2
+
+
 def test_a_modules_generator_gives_no_number_twice(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,5 +1,6 @@
 """A task on the cluster has its program's settings and modules."""
 
+import copy
 import decimal
 import importlib
 import os
@@ -217,6 +218,13 @@ def test_an_import_of_the_programs_module_is_refused_even_if_it_is_caught(model:
         with pytest.raises(RuntimeError, match=r"imports (lab|unloaded).*Move the import"):
             answer_of(name)
     assert answer_of("no_such_module") == "a default"
+
+
+def test_a_refused_pickle_names_what_works(model: Any) -> None:
+    with pytest.raises(RuntimeError, match="`pickle` imports it too.*cloudpickle.*deepcopy"):
+        on_cluster(lambda: pickle.dumps(model.Tuning()))
+    assert on_cluster(lambda: cloudpickle.loads(cloudpickle.dumps(model.Tuning())).gain) == 1
+    assert on_cluster(lambda: copy.deepcopy(model.Tuning()).gain) == 1
 
 
 def test_a_module_and_its_cached_function_have_the_programs_values(model: Any) -> None:

@@ -13,6 +13,12 @@ from typing import Any
 from .pickling import may_keep_state
 
 
+def dasks_generators() -> dict[str, Any]:
+    """The global ones of `dask.array.random`, which makes them at first use, with no seed."""
+    space = getattr(sys.modules.get("dask.array.random"), "__dict__", {})
+    return space.get("_cached_states", space.get("_cached_random_states", {}))
+
+
 class Chance:
     """All that a task can draw. It depends on the task alone, and not on what was imported when."""
 
@@ -46,6 +52,7 @@ class Chance:
         self.text, self.count = text, 0
         random.seed(self.bits(128))
         numpy.random.seed([self.bits(32) for _ in range(4)])
+        dasks_generators().clear()
 
     def seed_numba(self) -> None:
         if helper := sys.modules.get("numba._helperlib"):
@@ -61,6 +68,8 @@ class Chance:
             if numpys and hasattr(numpys, "seed") and may_keep_state(module):
                 stack.callback(random.setstate, random.getstate())
                 stack.callback(numpys.set_state, numpys.get_state())
+                stack.callback(dasks_generators().update, dict(dasks_generators()))
+                stack.callback(lambda: dasks_generators().clear())
                 self.seed(module.__name__)
             self.text, self.count = module.__name__, 0
             yield

@@ -13,7 +13,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from .chance import chance
+from .chance import chance, dasks_generators
 
 
 def _unfrozen() -> dict[int, Any]:
@@ -69,6 +69,7 @@ class Leftovers:
 
     def check(self, allowed: list[Any]) -> None:
         """In a fork whose tasks have ended. Their results must be gone."""
+        dasks_generators().clear()
         draws = random.random, sys.modules["numpy.random"].normal
         others = _ids_within(
             [*allowed, *chance.for_names, *(getattr(one, "__self__") for one in draws)]

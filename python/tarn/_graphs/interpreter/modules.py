@@ -86,12 +86,13 @@ class Modules:
             self._refused = name
         raise ImportError(self._refusal(name))
 
-    @staticmethod
-    def _refusal(name: str) -> str:
+    def _refusal(self, name: str) -> str:
+        # `pickle` imports an object's module from C, so nothing tells it from another import.
+        also = ". `pickle` imports it too: for its objects, use `cloudpickle` or `copy.deepcopy`"
         return (
             f"a task imports {name}, which is not installed, and so could differ from your "
             f"program's. Move the import to the top of its file, or install the package"
-        )
+        ) + (also if name in self._loaded else "")
 
     def check(self) -> None:
         """After a bundle, whose tasks may have caught a refusal."""
