@@ -66,6 +66,8 @@ void Actor::settle(const std::string& call) {
       applied = tarn::settle(call);
     } catch (const OutcomeUnknown& unknown) {
       throw Error(unknown.what());  // Asking again is how to settle that.
+    } catch (const VariablesChanged&) {
+      applied = false;  // Each serial loop sets its variables anew.
     }
     recorder_.add(Settled{call, {now(), applied}});
   });

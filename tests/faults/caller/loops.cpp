@@ -213,7 +213,16 @@ void run_serial_loops(Actor& actor, const Tables& tables, const Table& table) {
     };
     rows_visited = 0;
     actor.perform(attempt, [&] {
-      in_step ? void(step(exclusive(table.grid, tables.receipts), loop_and_read)) : loop();
+      try {
+        in_step ? void(step(exclusive(table.grid, tables.receipts), loop_and_read)) : loop();
+      } catch (const VariablesChanged& failure) {
+        failure.rethrow_nested();
+      } catch (const OutcomeUnknown&) {
+        throw;
+      } catch (const Error&) {
+        if (rows_visited != 0) attempt.wrong = "a serial loop's Error left its variables changed";
+        throw;
+      }
       note_reads(attempt, before);
       std::ranges::copy(after, std::back_inserter(attempt.operation.accesses));
     });
