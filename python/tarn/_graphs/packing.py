@@ -27,7 +27,7 @@ from tarn._graphs.own_code import OwnCode, installed_paths, pickled_by_value, se
 from tarn._lazy import LazyArray, times
 
 LEAST_PART_BYTES = 4096
-STORING = [one for name, one in vars(dask.array.core).items() if name.endswith("store_chunk")]
+STORING = {id(one) for name, one in vars(dask.array.core).items() if name.endswith("store_chunk")}
 SETTINGS = {
     "PYTHONHASHSEED": 0,
     "PYTHONFAULTHANDLER": 1,
@@ -178,6 +178,10 @@ def _refuse_handle(value: object) -> None:
         )
 
 
+def _is_code(value: object) -> bool:
+    return inspect.ismodule(value) or (callable(value) and not isinstance(value, type))
+
+
 class StoresInProgram(Exception):
     """The graph is one of `dask.array.store`, whose targets would only be copied."""
 
@@ -208,13 +212,12 @@ class BundlePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
                 else (channel.write, value.target)
             )
             return functools.partial, (verb, array, values.dtype, value.extents, boxes)
-        if any(value is function for function in STORING):
+        if id(value) in STORING:
             raise StoresInProgram
         reference = self._references(value)
         is_stateful = pickling.may_keep_state(value)
         is_large = type(value) is np.ndarray and value.nbytes >= LEAST_PART_BYTES
-        is_code = inspect.ismodule(value) or (callable(value) and not isinstance(value, type))
-        if is_large or (is_stateful and is_code):
+        if is_large or (is_stateful and _is_code(value)):
             self.parts.append(number := self._all_parts.number_of(value))
             self._functions += [] if is_large else [number]
             self._is_stateful |= is_stateful or self._all_parts.packed[number][0] != 0
