@@ -81,3 +81,26 @@ All runs printed the same lines. The difference is within the noise.
 |---|---|---|
 | 0.5.0 | 13.1, 10.9, 9.5, 10.5, 8.8 | 10.5 |
 | with this work | 12.3, 11.8, 8.8, 9.6, 9.6 | 9.6 |
+
+Later, 0.5.0 ran in turn with 0d5305bf, which also has the work on slow spells, ledgers and confinement, on an idle machine of 32 cores.
+That was `./run bench nightly medium tarn`, on 16 nodes. The first comparison looked like a loss, but its seeds differed, and it had few runs. The second shows none.
+
+| `seconds=` | 0.5.0: median (range) | later: median (range) |
+|---|---|---|
+| 4 rounds of 2 runs, each with a new seed (119a2e57, which used 9% more processor time) | 2.81 (2.34 to 3.17) | 3.35 (2.54 to 3.72) |
+| 6 rounds of 5 runs, all with seed 4242: the median of the rounds' medians, and the range of the 30 runs | 3.17 (2.93 to 3.46) | 3.12 (2.83 to 3.36) |
+
+The smallest loops have lost up to a tenth, or 0.04 to 0.2 ms each. These are milliseconds from `./run bench kernels`, as medians (and ranges) of the same six rounds.
+
+| case | nodes | 0.5.0 | 0d5305bf | without its check of libraries |
+|---|---|---|---|---|
+| `tiny-read` | 1 | 0.63 (0.53 to 0.72) | 0.69 (0.60 to 0.86) | 0.60 (0.51 to 0.70) |
+| `tiny-read` | 16 | 1.89 (1.67 to 2.34) | 2.07 (1.98 to 2.29) | 1.92 (1.73 to 2.07) |
+| `tiny-step` | 1 | 0.39 (0.31 to 0.40) | 0.43 (0.36 to 0.46) | 0.36 (0.33 to 0.44) |
+| `tiny-step` | 16 | 1.04 (0.85 to 1.21) | 1.11 (1.09 to 1.24) | 1.01 (0.92 to 1.13) |
+| `tiny-saved` | 1 | 1.91 (1.66 to 2.11) | 1.92 (1.73 to 2.06) | 1.81 (1.66 to 2.09) |
+| `tiny-saved` | 16 | 10.9 (9.7 to 12.2) | 10.6 (9.9 to 11.6) | 10.7 (9.6 to 11.0) |
+
+The ranges overlap, and the last column always ran after the one before it. But the likely cause is `exit_if_libraries_changed`, which calls `stat` for each library
+before each answer of a worker. It stays, as a check made less often would let an overwritten library give an answer. Descriptors that are held open, or inotify, might
+be cheaper. Neither was tried.
