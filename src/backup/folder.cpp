@@ -189,7 +189,8 @@ Result<FileId> Folder::write(const order::Attempt& attempt, GroupId group,
                              const Blobs& blobs) const {
   if (Status begun = check_begun(attempt); !begun.ok()) return begun;
   const Payload contents = encode_file(blobs);
-  const FileId file{attempt.number, group, new_token(), size_of(contents), digest_of(blobs)};
+  const FileId file{attempt.number, group, new_token(), size_of(contents),
+                    digest_of(blobs, kFormatVersion)};
   const os::Path path = path_of(file);
   Status status = tree_.make_folder(path.parent_path());
   if (status.ok()) status = tree_.write_new_file(path, contents);
@@ -221,7 +222,7 @@ Result<File> Folder::read_file(const FileId& file) const {
   const Result<Buffer> bytes = opened.ok() ? opened->read_all() : opened.status();
   if (!bytes.ok()) return bytes.status();
   Result<File> decoded = decode_file(*bytes);
-  if (decoded.ok() && digest_of(decoded->blobs) == file.digest) return decoded;
+  if (decoded.ok() && digest_of(decoded->blobs, decoded->version) == file.digest) return decoded;
   return naming<File>(opened->name(), damaged());
 }
 

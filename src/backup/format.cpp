@@ -70,8 +70,10 @@ Payload encode_file(const Blobs& blobs) {
   return file;
 }
 
-std::uint64_t digest_of(const Blobs& blobs) {
+std::uint64_t digest_of(const Blobs& blobs, std::uint32_t version) {
   std::vector<std::uint64_t> checksums;
+  // One changed bit could otherwise turn a file into a valid one of another format.
+  if (version >= 3) checksums.push_back(version);
   for (const storage::Blob& blob : blobs) checksums.push_back(blob.checksum);
   return storage::checksum_of(wire::encode_flat(checksums).bytes());
 }

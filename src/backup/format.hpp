@@ -139,7 +139,7 @@ struct Manifest {
 };
 
 Payload encode_file(const Blobs& blobs);
-std::uint64_t digest_of(const Blobs& blobs);
+std::uint64_t digest_of(const Blobs& blobs, std::uint32_t version);
 
 template <class T>
 Blobs as_blobs(const T& value) {

@@ -32,7 +32,7 @@ Result<Pack::Places> Pack::find_places() const {
     checksums.push_back({checksum});
     offset += bytes;
   }
-  if (offset != file_.size() || digest_of(checksums) != id_.digest) return damage();
+  if (offset != file_.size() || digest_of(checksums, header->first) != id_.digest) return damage();
   return places;
 }
 
