@@ -9,7 +9,7 @@ double described(T) { return sizeof(T) + 0.5 * std::is_same_v<T, float>; }
 
 void test() {
   const auto a = fresh<float>("a", Domain(3000));
-  everywhere("an element", 3000, [=](Index k) { return described(a(k)); }, [&](Index) { return sizeof a(0); });
+  everywhere("an element", 3000, [=](Index k) { return described(a(k)); }, [&](Index) { return sizeof(decltype(a(0))); });
   everywhere("its value", 3000, [=](Index k) { return described(+a(k)); }, [](Index) { return 4.5; });
 }
 """
