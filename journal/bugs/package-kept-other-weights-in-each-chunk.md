@@ -7,4 +7,4 @@
 - **Not chosen:** refusing every shared generator, or every one that meets a package. Both would stop programs that only draw noise.
 - **Tests:** `xarray/package_keeps_other_weights_in_each_chunk`, `python.test_tasks_chance`.
 - **Cost:** two walks for each bundle with a stream. A package that fills a harmless cache in such a bundle is refused too.
-- **Left:** the walk doesn't see a draw that is kept in the memory of C or Fortran.
+- **Left:** the walk doesn't see a draw that is kept in the memory of C or Fortran. That is open: `xarray/compiled_code_keeps_other_weights_in_each_chunk`. No check can see it, so the cure is to give no shared generator a stream.
