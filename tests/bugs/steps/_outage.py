@@ -12,8 +12,9 @@ from rig import SCRATCH, Cluster, must, verdict
 #include <time.h>
 #include <unistd.h>
 static atomic_long left, until, total;
-int messages_sent(void) { return total; }
-void cut_after(int messages) { left = messages; }
+static atomic_int program;
+int messages_sent(void) { return program = getpid(), total; }
+void cut_after(int messages) { program = getpid(), left = messages; }
 int reconnect(void) { left = 0; return atomic_exchange(&until, 0) != 0; }
 static int is_cut(int socket) {
   if (time(0) >= until) return 0;
@@ -24,6 +25,7 @@ long recvmsg(int socket, void* message, int flags) { return is_cut(socket) ? -1 
 long sendmsg(int socket, const void* message, int flags) {
   if (is_cut(socket)) return -1;
   const long sent = syscall(SYS_sendmsg, socket, message, flags);
+  if (getpid() != program) return sent;  // In a worker, a write to these makes its loop serial.
   ++total;
   if (--left == 0) until = time(0) + 4;
   return sent;
