@@ -1,7 +1,7 @@
 # An independent check of the cures
 
 Somebody who wrote none of the code recorded what callers sent and got while nodes failed, and checked the records against
-[the promises](../tests/promises.md). No run showed a wrong answer or a lost write. One broke a limit on waiting.
+the promises (`tests/promises.md`). No run showed a wrong answer or a lost write. One broke a limit on waiting.
 
 ## The runs
 
