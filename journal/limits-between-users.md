@@ -18,7 +18,7 @@ Each wall was tried on Debian's Python under a filter or limit of its own, and n
 Control groups would bound memory, threads and processor time exactly, and a mount namespace would hide paths. A node needs neither root nor
 [namespaces](worker-confinement.md), so it has neither. Processor time is shared by [paces and priorities](../docs/operate/classes.md), and `tarn cancel` ends a program.
 
-**A client that bypasses the library could exceed its quota without bound.** Two checks were first built into the nodes' gate,
+**A client that bypasses the library can exceed its quota.** `Rights.NoBlockIsStoredOutsideItsArray` shows one way, and is expected to fail. Two checks were built into the nodes' gate,
 and run on three nodes with two users. Each refused a program that is right.
 
 | what was tried | what happened |
@@ -26,19 +26,12 @@ and run on three nodes with two users. Each refused a program that is right.
 | refusing a block beyond its array's layout | A user's `append` failed. It [writes the new blocks](../docs/internals/layout.md#extending-an-array) before the catalog hears of the new length |
 | holding a call's uploads to its user's quota | A user with 1 MiB could not write another's shared array of 16 MiB. An upload names no array, so it can't be charged to the owner |
 
-The first is now made at the commit, which comes after the claim. But checking descriptions never ends. By the code, a client could also send oversized blobs,
-fill a block's padding, write a block in every group, commit under a claim that then lapses, or never commit. So each node measures the bytes instead, and allows four times what
-the user may write. `store.Floods` tries five ways, and each is stopped near that.
+A third design was built in 823bba32, and taken out again. Leaders refused blocks beyond an array's end at the commit, and each node measured a user's bytes, and
+gave credit for up to four times what they may write. It stopped five ways of flooding a node. But eight honest programs that overwrote one array at a full quota
+then waited for each other's credit, and in one of about five runs on a busy machine a step failed with "has far more on a node than their quota". The cause
+was not looked for. That commit has the case, `users/full_quota_stops_no_overwrite`, and its check of blocks at the commit may be worth keeping by itself.
 
-| option that lost | why |
-|---|---|
-| counting blobs by who wrote them | They outlast a share, and the nodes themselves write those that come of patches |
-| refusing commits too while a measurement is awaited | A commit is not tried again, so a program within its quota failed |
-| one limit for all of a user's calls | By reasoning, many saves at once would each stop halfway. The call that has sent most now has a limit of its own |
-| a sum over the cluster | It needs every node's measurement for each grant of credit. Within its quota, a client can already put all its bytes on three disks, and one full disk discards deleted arrays |
-
-So the bound is for each node, and a large cluster can hold many quotas of such a client's bytes. Receipts, locks and sessions are not measured. A loop that spills can still fill a disk, and so cost
-others their deleted arrays.
+Such a client, like a loop that spills, can fill a disk, and so cost others their deleted arrays. It can't touch their live ones.
 
 ## Only reasoned about
 

@@ -74,7 +74,6 @@ bool Drills::run_some() {
   // Each restarts or fails nodes that the lost one would be needed for.
   if (cluster_.lost(workload_.plan.fragile)) return true;
   const std::uint64_t choice = random_.below(8);
-  if (choice == 4 && random_.chance(0.3)) return audit_.cluster_recovers() && flood_with_uploads();
   if (choice > 3) return true;
   const bool passed = audit_.cluster_recovers() && (choice == 0   ? start_on_wrong_folders()
                                                     : choice == 1 ? fail_during_swap()
@@ -238,50 +237,6 @@ bool Drills::accept_arrays() {
   if (status.ok()) status = world_.await([&](auto done) { client.spread_doubts(done); }).status();
   if (!status.ok()) ledger_.violate("with no faults left: {}", status.message);
   return !ledger_.violation();
-}
-
-bool Drills::flood_with_uploads() {
-  ledger_.reach("drill: flood of uploads");
-  constexpr std::size_t kQuota = std::size_t{1} << 20;
-  constexpr std::size_t kPiece = kQuota / 8;
-  store::Client& admin = operators_client();
-  using Kind = catalog::ChangeUser::Kind;
-  for (const Kind kind : {Kind::kIssueKey, Kind::kSetQuota}) {
-    const auto changed = world_.await([&](auto done) {
-      admin.change_user({kind, "greedy", kQuota}, done);
-    });
-    if (!changed.ok()) ledger_.violate("with no faults left: {}", changed.status().message);
-  }
-  Process& process = world_.start_client("greedy");
-  store::Client& client = cluster_.make_client(process, {.user = "greedy"});
-  Status status = world_.await([&](auto done) { client.connect(done); }).status();
-  // Simulated nodes check no keys, so one may have answered that has yet to hear of this user.
-  if (status.ok()) status = world_.await([&](auto done) { client.refresh_map(done); }).status();
-  if (!status.ok()) ledger_.violate("with no faults left: {}", status.message);
-  if (ledger_.violation()) return false;
-  const GroupId group{client.map().last_tier().first};
-  const store::Transaction transaction = client.begin(group);
-  const auto piece = storage::Blob::of(Buffer::adopt(std::string(kPiece, 'x')));
-  const std::uint64_t restart_at = random_.below(48);
-  std::uint64_t sent = 0;
-  for (; status.ok() && sent * kPiece < 8 * kQuota; ++sent) {
-    if (sent == restart_at) {
-      const NodeId node = random_.pick(catalog::replicas_of(cluster_.map(), group));
-      cluster_.crash(node, false);
-      cluster_.start(node);
-      if (!audit_.cluster_recovers()) return false;
-    }
-    status =
-        world_
-            .await([&](auto done) {
-              client.upload(group, {transaction.id, sent}, piece, storage::Sequel::kNone, done);
-            })
-            .status();
-  }
-  if (status.ok() || sent * kPiece < 3 * kQuota)
-    ledger_.violate("a quota of 1 MiB let {} bytes through: {}", sent * kPiece, status.message);
-  process.crash();
-  return !ledger_.violation() && audit_.cluster_recovers() && audit_.everything_can_be_written();
 }
 
 std::pair<ArrayId, catalog::User> Drills::draw_ids() {

@@ -30,8 +30,6 @@ class Drills {
   // The catalog forgets a drain, an array and a key.
   bool take_catalog_back();
   bool accept_arrays();
-  // A user uploads far more than their quota, saves none of it, and a node restarts meanwhile.
-  bool flood_with_uploads();
   // The groups split for the first time, and a disk or a rack is lost at some step, or two disks
   // are full.
   bool fail_during_split();

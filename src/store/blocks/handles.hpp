@@ -16,14 +16,11 @@ struct Handles {
     CallId transaction;
   };
   std::optional<Claim> claim;  // Of an extension.
-  BlockSets written;           // By a user, whose quota counts only the blocks that an array has.
-
-  bool empty() const { return lengths.empty() && !claim && written.empty(); }
 };
 
 // Calls back, on the spot if it can. kDenied if a length is one that its array has never had in
-// this history. kConflict if the claim has ended or was forgotten. kInvalid for a block beyond its
-// array. kBusy, and kNoMajority if the catalog doesn't answer.
+// this history. kConflict if the claim has ended or was forgotten. kBusy, and kNoMajority if the
+// catalog doesn't answer.
 using CheckHandles = std::function<void(Handles, std::function<void(const Status&)>)>;
 
 }  // namespace tarn::blocks

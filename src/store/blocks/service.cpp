@@ -63,16 +63,13 @@ struct Member {
 void make_private(std::string& name, const std::string& user) { name = private_name(name, user); }
 
 // A request that is repeated is only told its outcome, and needs no check.
-Handles handles_of(const GroupState& state, const Element& request, bool is_users) {
-  const bool writes = request.op.kind != ElementOp::Kind::kRead;
-  if (writes && state.is_closed(request.call)) return {};
-  Handles handles{{{request.op.array, request.op.handle.length}}};
-  if (writes && is_users) handles.written[request.op.array].add(request.op.block);
-  return handles;
+Handles handles_of(const GroupState& state, const Element& request) {
+  if (request.op.kind != ElementOp::Kind::kRead && state.is_closed(request.call)) return {};
+  return {{{request.op.array, request.op.handle.length}}};
 }
 
 template <class Message>
-Handles handles_of(const GroupState& state, const Message& request, bool is_users) {
+Handles handles_of(const GroupState& state, const Message& request) {
   Handles handles;
   if constexpr (requires { request.lengths; }) {
     for (std::size_t k = 0; k < std::min(request.arrays.size(), request.lengths.size()); ++k)
@@ -81,7 +78,6 @@ Handles handles_of(const GroupState& state, const Message& request, bool is_user
     const Part& part = request.part;
     if (state.is_closed(part.transaction) || state.transactions().is_prepared(part.transaction))
       return {};
-    if (is_users) handles.written = state.transactions().blocks_written_by(part);
     for (const auto& [array, blocks] : state.transactions().footprint_of(part).writes) {
       if (const auto found = part.handles.lengths.find(array); found != part.handles.lengths.end())
         handles.lengths.insert(*found);
@@ -132,10 +128,8 @@ struct Service::Parts {
       for (const BlockWanted& wanted : request.wanted) hot.count(request.array, wanted.block);
     }
     const std::shared_ptr<Replica>& replica = member->second.replica;
-    Handles handles = replica->leading()
-                          ? handles_of(replica->state(), request, !caller.user.empty())
-                          : Handles{};
-    if (handles.empty() || !check_handles)
+    Handles handles = replica->leading() ? handles_of(replica->state(), request) : Handles{};
+    if ((handles.lengths.empty() && !handles.claim) || !check_handles)
       return answer(*replica, std::move(request), std::move(done));
     const std::optional<Handles::Claim> claim = handles.claim;
     check_handles(std::move(handles), [replica, claim, rights = node.options.rights_version(),
@@ -167,7 +161,7 @@ struct Service::Parts {
     const auto leader = std::ranges::find_if(replicas, &Replica::leading);
     if (leader == replicas.end() || !check_handles)
       return answer(replicas, request, std::move(done));
-    check_handles(handles_of((*leader)->state(), request, false),
+    check_handles(handles_of((*leader)->state(), request),
                   [this, request, done = std::move(done)](const Status& fits) {
                     fits.ok() ? answer(replicas_in(request.groups), request, done) : done(fits);
                   });
@@ -422,29 +416,6 @@ Leftovers Service::leftovers(const std::set<ArrayId>& arrays) const {
     }
   }
   return left;
-}
-
-Holding Service::held_by(UserNumber user, const Writable& writable) const {
-  const blobs::Service& blobs = parts_->node.blobs;
-  const auto is_own = [&](ArrayId array) { return writable.own.contains(array); };
-  Holding held;
-  for (const auto& [group, member] : parts_->members) {
-    const Transactions& open = member.replica->state().transactions();
-    const auto add = [&](const CallId& call, std::uint64_t bytes) {
-      if (user_of(call) == user)
-        (open.is_prepared(call) ? held.saved : held.unsaved[call]) += bytes;
-    };
-    const auto size = [&, group = group](const BlobId& blob) {
-      return std::max<std::uint64_t>(blobs.size_of(group, blob), storage::kPageSize);
-    };
-    for (const BlobId& blob : blobs.unreferenced(group)) add(blob.call, size(blob));
-    for (const BlobId& blob : open.blobs()) add(blob.call, size(blob));
-    for (const auto& [call, staged] : open.writes()) add(call, staged.bytes);
-    for (const auto& [blob, arrays] : member.replica->state().versions().blobs_of(writable.arrays))
-      if (user_of(blob.call) == user || std::ranges::any_of(arrays, is_own))
-        held.saved += size(blob);
-  }
-  return held;
 }
 
 std::map<GroupId, Estate> Service::estates() const {

@@ -57,7 +57,6 @@ class Service {
   std::vector<Reader> readers() const;
   // Takes time for each block of these arrays, and each old version.
   Leftovers leftovers(const std::set<ArrayId>& arrays) const;
-  Holding held_by(UserNumber user, const Writable& writable) const;
   std::map<GroupId, Estate> estates() const;
   // Begins a group that no disk has a log of with the blocks that a forebear's replica holds here.
   // It may fail, and can be repeated.

@@ -60,18 +60,16 @@ bool Transactions::is_complete(const Part& part) const {
          std::ranges::all_of(batches, follows_on);
 }
 
-BlockSets Transactions::blocks_written_by(const Part& part) const {
-  BlockSets written;
-  add_written_blocks(part.writes, written);
-  if (const auto staged = state_.writes.find(part.transaction); staged != state_.writes.end())
-    for (const auto& [batch, writes] : staged->second.batches) add_written_blocks(writes, written);
-  return written;
-}
-
 Footprint Transactions::footprint_of(const Part& part) const {
-  Footprint footprint{.reads = part.reads.blocks, .writes = blocks_written_by(part)};
+  Footprint footprint{.reads = part.reads.blocks};
+  add_written_blocks(part.writes, footprint.writes);
   for (const ArrayId array : part.publication.arrays)
     footprint.writes[array].add(0, std::numeric_limits<BlockNumber>::max());
+  if (const auto staged = state_.writes.find(part.transaction); staged != state_.writes.end()) {
+    for (const auto& [batch, writes] : staged->second.batches) {
+      add_written_blocks(writes, footprint.writes);
+    }
+  }
   return footprint;
 }
 

@@ -56,8 +56,7 @@ class Transactions {
   Status stage(const CallId& id, std::uint32_t batch, std::vector<ArrayWrites> writes);
   // Whether the batches that have been staged are exactly those that `part` counts.
   bool is_complete(const Part& part) const;
-  // What `part` would write, and hold, with its staged writes.
-  BlockSets blocks_written_by(const Part& part) const;
+  // What `part` would hold, with its staged writes.
   Footprint footprint_of(const Part& part) const;
   // `part` must be complete.
   void prepare(Part part, Footprint footprint);

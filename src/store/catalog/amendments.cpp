@@ -1,5 +1,4 @@
 // The part of Directory that lengthens arrays and replaces their coordinates.
-#include "base/layout/layout.hpp"
 #include "store/catalog/directory.hpp"
 #include "store/catalog/limits.hpp"
 #include "store/catalog/selection.hpp"
@@ -53,11 +52,6 @@ std::map<ArrayId, ReadLengths::Array> Directory::lengths_of(const std::set<Array
     found.settled = {layout.length(), layout.block[kMaxRank - layout.rank]};
     if (const Claim* claim = claim_on(entry.array.id))
       found.growth = {claim->amend.new_length, *claim->amend.decider, claim->user};
-    const Index most = std::max(
-        {layout.length(), entry.array.reservation.end, found.growth ? found.growth->length : 0});
-    if (const LayoutSpec longest = entry.array.with_length(most).layout;
-        layout::reaching(longest, 0))
-      found.settled.blocks = layout::Layout(longest).block_count();
   }
   return lengths;
 }

@@ -145,7 +145,6 @@ class Directory {
   // `more` are new ones that come with it.
   Status check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota,
                      std::span<const ArrayInfo> more = {}) const;
-  blocks::Writable writable_by(const std::string& user, std::uint64_t quota) const;
   // Removes the owner's coordinates that removed arrays have left, unless some array, or `wanted`,
   // has them.
   void remove_left_coordinates(const ArrayInfo& wanted);

@@ -17,10 +17,6 @@ bool suits(Index handle, const ReadLengths::Axis& axis) {
   return handle == axis.length || (handle < axis.length && handle % axis.block == 0);
 }
 
-bool has_all(const RangeSet& blocks, const ReadLengths::Axis& axis) {
-  return !blocks.intersects(axis.blocks, UINT64_MAX);
-}
-
 Status stale() {
   return fault(Code::kDenied,
                "the array has lost an extension since it was opened, as the cluster was restored "
@@ -43,12 +39,8 @@ void Lengths::check(blocks::Handles handles, Then then) {
     const auto found = known_.find(array);
     return found != known_.end() && (!found->second || suits(length, *found->second));
   });
-  std::erase_if(handles.written, [this](const auto& item) {
-    const auto found = known_.find(item.first);
-    return found != known_.end() && (!found->second || has_all(item.second, *found->second));
-  });
   if (handles.claim && new_ids_.contains(number(handles.claim->array))) handles.claim.reset();
-  if (handles.empty()) return then({});
+  if (handles.lengths.empty() && !handles.claim) return then({});
   if (waiting_.size() >= kMaxLengthsWaiting)
     return then(fault(Code::kBusy, "too many requests are waiting for the catalog"));
   waiting_.emplace_back(std::move(handles), std::move(then));
@@ -68,7 +60,6 @@ void Lengths::ask_catalog() {
   ReadLengths request;
   for (const auto& [handles, then] : waiting_) {
     for (const auto& [array, length] : handles.lengths) request.arrays.insert(array);
-    for (const auto& [array, blocks] : handles.written) request.arrays.insert(array);
     if (handles.claim) request.arrays.insert(handles.claim->array);
   }
   router_.call(request, [this, arrays = request.arrays, questions = std::exchange(waiting_, {})](
@@ -102,10 +93,6 @@ void Lengths::judge(const blocks::Handles& handles, const ReadLengths::Reply& re
     if (suits(length, settled)) continue;
     if (!growth || !suits(length, {growth->length, settled.block})) return then(stale());
     needed.push_back(*growth);
-  }
-  for (const auto& [array, blocks] : handles.written) {
-    if (reply.arrays.contains(array) && !has_all(blocks, reply.arrays.at(array).settled))
-      return then(fault(Code::kInvalid, "a write lies outside its array. Nothing was written"));
   }
   const auto one_done = gather(needed.size() + 1, then);
   for (const auto& [length, decider, user] : needed) {

@@ -11,7 +11,6 @@
 
 #include "base/range_set.hpp"
 #include "net/transport.hpp"
-#include "store/blocks/leftovers.hpp"
 #include "store/catalog/absences.hpp"
 #include "store/catalog/grant.hpp"
 #include "store/catalog/jobs.hpp"
@@ -619,15 +618,6 @@ struct ReadGrants {
   TARN_FIELDS(known, arrays)
 };
 
-struct ReadWritable {
-  static constexpr net::Method kMethod = 432;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = blocks::Writable;
-  static constexpr GroupId group = kCatalogGroup;
-  std::string user;
-  TARN_FIELDS(user)
-};
-
 // Linearizable. Gives the lengths of those of the arrays that exist.
 struct ReadLengths {
   static constexpr net::Method kMethod = 431;
@@ -635,8 +625,7 @@ struct ReadLengths {
   struct Axis {
     Index length = 0;
     Index block = 1;
-    BlockNumber blocks = 0;  // With those that a claim or a reservation covers.
-    TARN_FIELDS(length, block, blocks)
+    TARN_FIELDS(length, block)
   };
   // A claim, whose step may have committed.
   struct Growth {

@@ -87,22 +87,6 @@ Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64
       wanted.name, wanted.owner, own_weight >> 20, kMaxCatalogBytes >> 20);
 }
 
-blocks::Writable Directory::writable_by(const std::string& user, std::uint64_t quota) const {
-  blocks::Writable writable;
-  Usage own;
-  Usage shared;
-  for (const auto& [name, entry] : entries_) {
-    const ArrayInfo& array = entry.array;
-    if (grants_.at(array.id).right_of(user) != Right::write) continue;
-    writable.arrays.insert(array.id);
-    if (array.owner == user) writable.own.insert(array.id);
-    (array.owner == user ? own : shared).add(array);
-  }
-  writable.bytes = std::max(quota, own.bytes());
-  writable.bytes += std::min(shared.bytes(), UINT64_MAX - writable.bytes);
-  return writable;
-}
-
 Status Directory::make_room_for(std::span<const ArrayInfo> added, const QuotaOf& quota_of) {
   ArrayInfo first = added.front();
   first.id = {};

@@ -4,7 +4,6 @@
 
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/split.hpp"
-#include "store/catalog/allowances.hpp"
 #include "store/catalog/belonging.hpp"
 #include "store/catalog/broadcast.hpp"
 #include "store/catalog/freezer.hpp"
@@ -139,7 +138,6 @@ struct Service::Parts {
                   [this](std::uint64_t sign) { report_rollback(sign); }),
         rights(transport, cache, host),
         lengths(transport, cache),
-        allowances(transport, cache, options.held_by),
         replica(host, transport, cache, options, [this] { on_leadership(); }),
         arbiter(transport.scheduler(), replica, router, [this] { janitor.take_up(); }),
         pauses(transport.scheduler()),
@@ -416,11 +414,6 @@ struct Service::Parts {
             confirmed.ok() ? done(read_grants(replica, request)) : done(confirmed.status());
           });
         });
-    serve_to_nodes<ReadWritable>([this](const ReadWritable& asked, const auto& done) {
-      if (!replica.leading()) return done(replica.not_leader());
-      const State& state = replica.state();
-      done(state.directory().writable_by(asked.user, state.quota_of(asked.user).value_or(0)));
-    });
     serve_to_nodes<ReadLengths>(
         [this](const ReadLengths& request, const Done<ReadLengths::Reply>& done) {
           replica.confirm([=, this](const Result<Nothing>& confirmed) {
@@ -491,7 +484,6 @@ struct Service::Parts {
   Belonging belonging;
   Rights rights;
   Lengths lengths;
-  Allowances allowances;
   Replica replica;
   Arbiter arbiter;
   Pauses pauses;
@@ -542,8 +534,6 @@ void Service::report_rollback(std::uint64_t sign) {
 Belonging& Service::belonging() { return parts_->belonging; }
 
 void Service::tidy() { parts_->janitor.note_idleness(); }
-
-Allowances& Service::allowances() { return parts_->allowances; }
 
 Rights& Service::rights() { return parts_->rights; }
 

@@ -18,7 +18,6 @@ class StateMachine;
 
 namespace tarn::catalog {
 
-class Allowances;
 class Belonging;
 class Lengths;
 class Rights;
@@ -57,7 +56,6 @@ struct ServiceOptions {
   std::function<blocks::Leftovers(const std::set<ArrayId>&)> leftovers = [](const auto&) {
     return blocks::Leftovers{};
   };
-  std::function<blocks::Holding(UserNumber, const blocks::Writable&)> held_by;
   // As blocks::RoomGuard's admit_entry() and count().
   std::function<Status(bool stays_tiny)> check_room = [](bool) { return Status{}; };
   std::function<void(std::size_t)> on_logged = [](std::size_t) {};
@@ -91,7 +89,6 @@ class Service {
   Belonging& belonging();
   Rights& rights();
   Lengths& lengths();
-  Allowances& allowances();
   // See server::Server::tidy.
   void tidy();
   // Asks the group's leader whether the group has committed to going on without `node`.

@@ -200,7 +200,6 @@ class State {
   bool must_take_stock() const { return directory_.stock_epoch() < epoch(); }
   const Directory& directory() const { return directory_; }
   const Outcomes& outcomes() const { return outcomes_; }
-  std::optional<std::uint64_t> quota_of(const std::string& user) const;
 
   Outcome apply(const Entry& entry);
   std::vector<std::string> take_discards() { return directory_.take_discards(); }
@@ -233,6 +232,7 @@ class State {
   Outcome on(const entry::Purge& purge);
   Outcome on(const entry::OldSteps& old);
 
+  std::optional<std::uint64_t> quota_of(const std::string& user) const;
   Status make_room_for(const Edit& edit, const std::string& user);
   Status check_quota_as_format_3(const Edit& edit, const std::string& user) const;
   Outcome edit(const Create& create, const Origin& origin);

@@ -6,9 +6,7 @@
 #include "store/blocks/protocol.hpp"
 #include "store/blocks/readers.hpp"
 #include "store/blocks/steps.hpp"
-#include "store/blocks/transactions.hpp"
 #include "store/blocks/waiters.hpp"
-#include "store/catalog/allowances.hpp"
 #include "store/catalog/belonging.hpp"
 #include "store/catalog/rights.hpp"
 
@@ -19,8 +17,6 @@ namespace {
 struct Demand {
   catalog::Needs needs;
   std::vector<CallId> calls;  // Those that it speaks for, which must be its user's own.
-  std::uint64_t bytes = 0;    // About how much the first of those would add to the node.
-  bool commits = false;
 
   void need(ArrayId array, Right right) {
     Right& needed = needs.arrays[array];
@@ -31,13 +27,11 @@ struct Demand {
   }
   void add(const std::vector<blocks::ArrayWrites>& writes) {
     for (const blocks::ArrayWrites& written : writes) need(written.array, Right::write);
-    bytes += blocks::bytes_of(writes);
   }
   void add(const blocks::Claim& claim) {
     for (const auto& [array, blocks] : claim.blocks) need(array, Right::read);
   }
   void add(const blocks::Part& part) {
-    commits = true;
     add(part.reads);
     add(part.writes);
     for (const ArrayId array : part.publication.arrays) need(array, Right::write);
@@ -48,9 +42,7 @@ struct Demand {
   void add(const blocks::Element& request) {
     const bool writes = request.op.kind != blocks::ElementOp::Kind::kRead;
     need(request.op.array, writes ? Right::write : Right::read);
-    if (!writes) return;
-    calls.push_back(request.call);
-    bytes = sizeof request.op;
+    if (writes) calls.push_back(request.call);
   }
   void add(const blocks::Read& request) {
     need(request.array, Right::read);
@@ -91,10 +83,7 @@ struct Demand {
   void add(const blocks::Unlock& request) { calls.push_back(request.id); }
   void add(const blocks::Renew& request) { calls = request.calls; }
   // Others can read a blob only through an array, and only its own transaction can put it in one.
-  void add(const blobs::Upload& request) {
-    calls.push_back(request.key.id.call);
-    bytes = std::max<std::uint64_t>(request.blob.bytes.size(), storage::kPageSize);
-  }
+  void add(const blobs::Upload& request) { calls.push_back(request.key.id.call); }
   void add(const blobs::ReadBack& request) { calls.push_back(request.key.id.call); }
   void add(const catalog::Change& request) { calls.push_back(request.call); }
   void add(const catalog::Settle& request) { calls.push_back(request.call); }
@@ -207,14 +196,11 @@ void Gate::serve(net::Method method, net::Handler handler) {
         // A node that has just started knows no users, and is still sent their requests by other
         // nodes.
         demand->needs.newest_map = !check_calls(catalog_().map(), caller.user, demand->calls).ok();
-        const auto pass = [=, this, rights = rights_version(), added = demand->bytes,
-                           commits = demand->commits,
+        const auto pass = [=, this, rights = rights_version(),
                            calls = std::move(demand->calls)](const Status& allowed) {
           Status status = allowed;
           if (status.ok() && rights != rights_version()) status = blocks::rights_have_changed();
           if (status.ok()) status = check_calls(catalog_().map(), caller.user, calls);
-          if (status.ok() && added > 0)
-            status = catalog_().allowances().admit(caller.user, calls.front(), added, commits);
           status.ok() ? handler(caller, bytes, respond) : respond(status);
         };
         catalog_().rights().check(caller.user, std::move(demand->needs), pass);

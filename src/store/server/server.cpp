@@ -82,7 +82,6 @@ struct Server::Parts {
     options.leftovers = [this](const std::set<ArrayId>& arrays) {
       return started ? blocks.leftovers(arrays) : blocks::Leftovers{};
     };
-    options.held_by = std::bind_front(&blocks::Service::held_by, &blocks);
     options.check_room = [this](bool stays_tiny) {
       return blocks.room().admit_entry(kCatalogGroup, stays_tiny);
     };

@@ -58,14 +58,14 @@ using Messages =
           catalog::HasLeft, catalog::HasSplit, catalog::GetMap, catalog::ReadMap, catalog::Open,
           catalog::List, catalog::NamesOf, catalog::Pause, catalog::Change, catalog::Settle,
           catalog::FinishRemoval, catalog::Probe, blocks::AskDoubts, blocks::ReviewDoubts,
-          catalog::ReadGrants, catalog::ReadLengths, catalog::ReadWritable, catalog::Reshape,
-          catalog::CheckReplica, blocks::Element, blocks::Observe, blocks::Poll, blocks::Read,
-          blocks::Validate, blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone,
-          blocks::Resolve, blocks::Forget, blocks::Lock, blocks::ExpectWriter, blocks::Unlock,
-          blocks::Settle, blocks::WasApplied, catalog::AskStep, catalog::ListJobs,
-          blocks::DropArray, blocks::Renew, blocks::FreeSpace, blocks::Abandon, node::GetStatus,
-          node::GetKnownMap, node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply,
-          catalog::ClusterMap, catalog::ArrayInfo, Status>;
+          catalog::ReadGrants, catalog::ReadLengths, catalog::Reshape, catalog::CheckReplica,
+          blocks::Element, blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate,
+          blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve,
+          blocks::Forget, blocks::Lock, blocks::ExpectWriter, blocks::Unlock, blocks::Settle,
+          blocks::WasApplied, catalog::AskStep, catalog::ListJobs, blocks::DropArray, blocks::Renew,
+          blocks::FreeSpace, blocks::Abandon, node::GetStatus, node::GetKnownMap,
+          node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap,
+          catalog::ArrayInfo, Status>;
 
 }  // namespace
 
