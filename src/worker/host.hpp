@@ -13,6 +13,7 @@
 #include "worker/launch/loaded_state.hpp"
 #include "worker/launch/prefetch.hpp"
 #include "worker/pace.hpp"
+#include "worker/timesheet/sampler.hpp"
 #include "worker/workspace/block_cache.hpp"
 
 namespace tarn::worker {
@@ -28,6 +29,7 @@ struct Host {
   store::Client& store;
   workspace::BlockCache& cache;
   IdlePoll idle_poll{threads};
+  Sampler sampler{loop, idle_poll};
   Task wake_threads;  // Makes those that run bodies look at their launches again.
   Pace pace{loop, self.program, [this](bool is_held) {
               cache.pager().set_held(is_held);

@@ -30,6 +30,7 @@ void Outcome::add(Outcome other) {
   std::move(other.partials.begin(), other.partials.end(), std::back_inserter(partials));
   for (const auto& [source, report] : other.sites) sites[source].add(report);
   traffic.add(other.traffic);
+  std::ranges::move(other.parts, std::back_inserter(parts));
   load_report.add(std::move(other.load_report));
 }
 

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "history/part.hpp"
 #include "worker/array_effects.hpp"
 #include "worker/job.hpp"
 #include "worker/process_effects.hpp"
@@ -33,10 +34,11 @@ struct Outcome : ArrayEffects, ProcessEffects {
   std::vector<Partial> partials;            // For a single call, its result.
   std::map<std::string, SiteReport> sites;  // By file, line and size class.
   Traffic traffic;
+  std::vector<history::Part> parts;  // One for each worker, until the caller has recorded them.
   // Unless this shows that the launch has ended, the rest is incomplete.
   placement::LoadReport load_report;
   TARN_FIELDS(arrays(), process(), status, suspect, needed, needs_new_workers, has_spilled, failure,
-              is_cut_short, overrun, partials, sites, traffic, load_report)
+              is_cut_short, overrun, partials, sites, traffic, parts, load_report)
 
   ArrayEffects& arrays() { return *this; }
   const ArrayEffects& arrays() const { return *this; }

@@ -8,6 +8,7 @@
 
 #include "store/blocks/protocol.hpp"
 #include "worker/core_sharing.hpp"
+#include "worker/timesheet/timesheet.hpp"
 
 namespace tarn::worker {
 namespace {
@@ -63,6 +64,7 @@ class Save : public std::enable_shared_from_this<Save> {
 
   // The node holds replicas of the groups that its worker is home to, unless it stands in.
   void begin() {
+    timesheet_->begin_save();
     if (keys_.size() <= kBlocksWithoutAsking) return advance();
     net::call(host_.transport, {.node = host_.self.node}, blocks::GetPatchRoom{}, {},
               [self = shared_from_this()](Result<blocks::GetPatchRoom::Reply> room) {
@@ -89,7 +91,10 @@ class Save : public std::enable_shared_from_this<Save> {
     if (!done_ || encoding_ > 0) return;
     for (const auto& [group, blob] : std::exchange(newest_, {})) upload(group, blob, Sequel::kNone);
     if (next_ < keys_.size() || calls_ > 0) return;
-    if (writes_.empty()) return std::exchange(done_, nullptr)(std::move(reply_));
+    if (writes_.empty()) {
+      reply_.parts = {timesheet_->part_in_save(bytes_)};
+      return std::exchange(done_, nullptr)(std::move(reply_));
+    }
     for (auto& [group, arrays] : std::exchange(writes_, {})) stage(group, std::move(arrays));
   }
 
@@ -120,6 +125,7 @@ class Save : public std::enable_shared_from_this<Save> {
         [self = shared_from_this(), batch, encoder] {
           thread_local Courtesy courtesy(self->is_in_background() ? Courtesy::Share::kGivenUp
                                                                   : Courtesy::Share::kKept);
+          const Timesheet::Encoding timed(*self->timesheet_);
           for (Encoded& block : *batch) {
             self->encode(block, *encoder);
             courtesy.offer_core();
@@ -236,6 +242,7 @@ class Save : public std::enable_shared_from_this<Save> {
       self->bytes_uploading_ -= size + store::kBytesOfUploadState;
       self->answered(result.status());
     };
+    timesheet_->note_call(blob.bytes.size(), 0);
     host_.store.upload(group, blob.id, {blob.checksum, blob.bytes}, sequel, std::move(done));
   }
 
@@ -270,6 +277,7 @@ class Save : public std::enable_shared_from_this<Save> {
   }
 
   Host& host_;
+  const std::shared_ptr<Timesheet> timesheet_ = std::make_shared<Timesheet>(host_);
   const std::shared_ptr<workspace::Workspace> workspace_;
   const placement::HomeTable& homes_ = workspace_->homes();
   const SaveStep request_;

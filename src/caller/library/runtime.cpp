@@ -11,6 +11,7 @@
 #include "base/os/process.hpp"
 #include "base/os/signals.hpp"
 #include "base/version/version.hpp"
+#include "caller/history/recorder.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/report.hpp"
@@ -125,7 +126,7 @@ loops::Program* connect() {
   auto* connected = new loops::Program(checked(kWhat, loops::Connection::open(file, wait, asked)),
                                        policy, has_own_executable);
   if (runs_bodies_itself()) connected->serial_kernels.add_all();
-  if (report_level() == 2) connected->recovery.report_replays();
+  history::begin_recording(report_level() == 2 ? loops::print_unlocked : nullptr);
   halt_at_exit.loop = &connected->connection->loop();
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {

@@ -1,5 +1,9 @@
 #include "caller/loops/commit.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "caller/history/recorder.hpp"
+
 namespace tarn::loops {
 
 worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis& basis,
@@ -13,6 +17,7 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
   groups.erase(groups.begin(), groups.lower_bound(GroupId{basis.arrays.tier.first}));
   if (groups.empty() && step.name.empty()) return {.status = basis.validate(program, effects.read)};
 
+  const Time began = connection.loop().now();
   const GroupId home =
       groups.empty() ? GroupId{}
                      : *std::next(groups.begin(),
@@ -27,6 +32,9 @@ worker::Outcome commit(Program& program, WorkerGroup& worker_group, const Basis&
   worker::SaveStep::Reply saved{.depends_on = effects.read};
   worker::Outcome outcome =
       worker_group.save({{0, after}, step.number, transaction.id, step.overlapped}, groups, saved);
+  const absl::Cleanup record = [&] {
+    history::note_save(step.name, began, saved.parts, !outcome.status.ok());
+  };
   // With only its name to save, a step has its place at its snapshot. Nobody can have been told
   // since that the name is free, as settle() would have made it fail.
   if (step.log.empty() && !step.has_read_unsaved() && !step.before_commit) saved.depends_on.clear();

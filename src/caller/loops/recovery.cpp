@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "caller/history/recorder.hpp"
 #include "caller/loops/interruption.hpp"
 
 namespace tarn::loops {
@@ -13,11 +14,6 @@ bool is_of_node_or_worker(recovery::Cause cause) {
   using enum recovery::Cause;
   return cause == kNodeSilent || cause == kHeldUp || cause == kWorkerKilled ||
          cause == kWorkerVanished || cause == kBusy;
-}
-
-std::string describe(std::string_view cause, const Status& fault) {
-  const std::string why = fault.message.substr(0, fault.message.find_first_of('\n'));
-  return fmt::format("tarn: again={}{}{}\n", cause, why.empty() ? "" : " ", why);
 }
 
 bool is_interrupted() { return interruption != nullptr && *interruption; }
@@ -41,11 +37,11 @@ recovery::Machine Recovery::machine_for(recovery::Lessons& lessons) {
 
 recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event event,
                                   const std::function<Status()>& find_obstacle) {
-  std::string report;
+  std::optional<recovery::Setback> noted;
   if (auto* setback = std::get_if<recovery::Setback>(&event)) {
     complete(*setback);
     if (is_of_node_or_worker(setback->cause)) ++threads_setbacks;
-    if (reports_) report = describe(name_of(setback->cause), setback->status);
+    noted = *setback;
   }
   const bool may_fail = std::holds_alternative<recovery::Setback>(event);
   while (true) {
@@ -72,15 +68,18 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
     } else if (action.next == recovery::Next::kPurge) {
       event = recovery::Purged{make_room()};
     } else {
-      if (action.next != recovery::Next::kFail && !report.empty()) print_unlocked(report);
+      if (action.next != recovery::Next::kFail && noted) {
+        history::note_setback(name_of(noted->cause), noted->status, noted->suspect,
+                              connection_.loop().now() - noted->began);
+      }
       return action;
     }
   }
 }
 
-void Recovery::note_stand_in(const Status& fault) const {
+void Recovery::note_stand_in(const Status& fault, NodeId node) const {
   ++threads_setbacks;
-  if (reports_) print_unlocked(describe("stand-in", fault));
+  history::note_setback("stand-in", fault, node, {});
 }
 
 void Recovery::complete(recovery::Setback& setback) {

@@ -22,9 +22,7 @@ class Recovery {
   recovery::Action decide(recovery::Machine& machine, recovery::Event event,
                           const std::function<Status()>& find_obstacle = {});
   // Call it when a node has been given a stand-in, for that fault.
-  void note_stand_in(const Status& fault) const;
-  // From now on, it prints why any work is done again. Call it before the first loop.
-  void report_replays() { reports_ = true; }
+  void note_stand_in(const Status& fault, NodeId node) const;
   // Call it before choosing homes.
   void recheck_suspects();
 
@@ -46,7 +44,6 @@ class Recovery {
 
   Connection& connection_;
   MonitoredCalls& calls_;
-  bool reports_ = false;
   mutable std::mutex mutex_;
   mutable recovery::NodeTable nodes_;
   std::shared_ptr<const catalog::ClusterMap> map_;  // That the table has its members from.

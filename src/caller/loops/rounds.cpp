@@ -114,7 +114,7 @@ class Rounds {
         return outcome;
       }
       if (next == recovery::Next::kUseStandIn) {
-        program_.recovery.note_stand_in(outcome.status);
+        program_.recovery.note_stand_in(outcome.status, *outcome.suspect);
         workers_.find_stand_in(*outcome.suspect, message_);
         planner_->lose(*outcome.suspect);
       }

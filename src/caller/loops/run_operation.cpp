@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/exact/own_arithmetic.hpp"
+#include "caller/history/recorder.hpp"
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/homes.hpp"
 #include "caller/loops/rounds.hpp"
@@ -95,6 +96,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
 
 Outcome run_job(WorkerGroup& workers, const Operation& operation, std::uint32_t step, bool serial,
                 bool in_segments) {
+  const history::Subject subject(operation.what, operation.is_replay);
   const Turns::Lease turn = workers.program().turns.wait(operation.job, serial);
   Outcome outcome = run_in_turn(workers, operation, step, serial, in_segments);
   if (!serial) outcome.add({.failure = operation.job.known_failure});

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "caller/history/recorder.hpp"
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/same_files.hpp"
 #include "caller/recovery/grace.hpp"
@@ -143,6 +144,7 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
 
 Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t step,
                                absl::FunctionRef<Outcome(worker::StartLaunch)> run) {
+  const Time began = program_.connection->loop().now();
   std::set<NodeId> nodes = runners;
   for (const auto& [group, index] : snapshot_.spec().indices) homes().add_nodes_of(group, nodes);
   if (Outcome started = enrol(nodes); !started.status.ok()) return started;
@@ -162,6 +164,7 @@ Outcome WorkerGroup::take_turn(const std::set<NodeId>& runners, std::uint32_t st
   const auto closings = program_.closings.take(incarnations().program, message.nodes);
   for (const Closings::Closing& closing : closings) message.closes.push_back(closing.workspace);
   Outcome outcome = run(std::move(message));
+  history::note_launch(began, std::exchange(outcome.parts, {}), !outcome.status.ok());
   if (outcome.has_spilled || outcome.status.code == Code::kCannotSpill)
     program_.workers.note_spill();
   if (outcome.status.ok() && !outcome.failure && !outcome.files.empty())
@@ -218,14 +221,15 @@ Outcome WorkerGroup::save(worker::SaveStep request, const std::set<GroupId>& gro
   for (const GroupId group : groups) table.add_nodes_of(group, nodes);
   request.after.workspace = snapshot_.spec().id;
   request.after.epoch = table.epoch;
-  return call_each<worker::SaveStep::Reply>(requests_for(nodes, incarnations().program, request),
-                                            [&](std::size_t, auto reply, Outcome&) {
-                                              for (auto& [group, staged] : reply.staged) {
-                                                TARN_CHECK(groups.contains(group));
-                                                gathered.staged[group].add(std::move(staged));
-                                              }
-                                              worker::add_to(gathered.depends_on, reply.depends_on);
-                                            });
+  return call_each<worker::SaveStep::Reply>(
+      requests_for(nodes, incarnations().program, request), [&](std::size_t, auto reply, Outcome&) {
+        for (auto& [group, staged] : reply.staged) {
+          TARN_CHECK(groups.contains(group));
+          gathered.staged[group].add(std::move(staged));
+        }
+        worker::add_to(gathered.depends_on, reply.depends_on);
+        std::ranges::move(reply.parts, std::back_inserter(gathered.parts));
+      });
 }
 
 Outcome WorkerGroup::call_for_bytes(std::vector<net::Request> requests, const TakeBytes& take,

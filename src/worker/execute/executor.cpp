@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/os/cpu_time.hpp"
+#include "history/use.hpp"
 #include "worker/core_sharing.hpp"
 #include "worker/execute/guard_page.hpp"
 #include "worker/execute/thread_scheduler.hpp"
@@ -59,8 +60,11 @@ bool advance_while_held(Convoy convoy, Leeway& leeway) {
 
 }  // namespace
 
-Executor::Executor(IdlePoll& idle_poll) : idle_poll_(idle_poll) {
-  std::thread([this] { work(); }).detach();
+Executor::Executor(IdlePoll& idle_poll, Sampler& sampler) : idle_poll_(idle_poll) {
+  std::thread([this, &sampler] {
+    sampler.enrol_thread();
+    work();
+  }).detach();
 }
 
 void Executor::start(std::shared_ptr<Launch> launch, bool first) {
@@ -138,6 +142,7 @@ void Executor::run_tasks(bool wait, std::optional<Duration> at_most) {
   if (wait && !has_tasks_ && idle_poll_.own_cores() > 1) placed.emplace(PinnedBlocks::seat());
   std::unique_lock lock(mutex_);
   if (wait) {
+    const history::Waiting waiting(history::Use::kNothing);
     is_working_ = false;
     const auto has_any = [this] { return !tasks_.empty(); };
     if (at_most) {

@@ -26,7 +26,7 @@ class ThreadScheduler;
 // It lasts as long as the process.
 class Executor {
  public:
-  explicit Executor(IdlePoll& idle_poll);
+  Executor(IdlePoll& idle_poll, Sampler& sampler);
 
   // Any thread may call these. `task` is given this thread's part of the launch, unless that is
   // over.

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "history/use.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
@@ -214,6 +215,7 @@ Bits Reads::fetch_alone(const View& view, layout::Place place) {
       [value](Gather::Reply reply, Duration) { value->set_value(std::move(reply.values)); });
   ++thread_.moved(view).elements_fetched;
   thread_.meter().note_wait();
+  const history::Waiting waiting(history::Use::kPeers);
   while (coming.wait_for(kLookForFaults) != std::future_status::ready) {
     if (launch.is_over()) thread_.fibers().quit();
   }

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <thread>
 
+#include "history/use.hpp"
 #include "placement/holding.hpp"
 #include "tarn/detail/records.hpp"
 #include "worker/launch/launch.hpp"
@@ -208,6 +209,7 @@ void Exchange::flush() {
 void Exchange::wait_while_overdrawn() {
   while (unarrived_bytes_ / 2 > credit_bytes_ && !launch_.is_over()) {
     flush();
+    const history::Waiting waiting(history::Use::kCredit);
     std::this_thread::sleep_for(std::chrono::microseconds(200));
   }
 }

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "history/use.hpp"
 #include "worker/launch/launch.hpp"
 #include "worker/stray.hpp"
 
@@ -111,6 +112,7 @@ Result<Buffer> LaunchBlocks::await_copy(const BlockKey& key) {
   const auto copy = std::make_shared<std::promise<Buffer>>();
   std::future<Buffer> coming = copy->get_future();
   fetch_copy(key, std::nullopt, [copy](Buffer contents) { copy->set_value(std::move(contents)); });
+  const history::Waiting waiting(history::Use::kPeers);
   Buffer contents = coming.get();
   if (contents.empty()) return fault(Code::kUnreachable, "the loop was given up");
   return contents;

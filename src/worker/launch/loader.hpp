@@ -36,6 +36,7 @@ class Loader {
   // Seeks each copy that has not come from its home, which may now be this worker.
   void ask_homes_again();
   void fail_all(const Status& status);
+  bool is_reading() const { return reads_ > 0; }
 
  private:
   void start_reads();

@@ -35,6 +35,7 @@ void Peers::answered(std::uint64_t ticket, Result<Buffer> reply, Duration taken)
   if (!found) return;
   const Call& call = found.mapped();
   heard_at_[call.request.to.node] = launch_.host().loop.now();
+  launch_.loop_side().reporter.timesheet().note_call(size_of(call.request.payload), reply->size());
   if (!call.is_pure) entangled_.insert(call.request.to.node);
   if (Status status = call.done(std::move(*reply), taken); !status.ok())
     launch_.give_up(std::move(status), call.request.to.node);

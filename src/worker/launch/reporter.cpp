@@ -16,6 +16,7 @@ constexpr double kShortestTimedNs = 1e6;
 
 Reporter::Reporter(Launch& launch)
     : launch_(launch),
+      timesheet_(std::make_shared<Timesheet>(launch.host())),
       spills_before_(launch.host().cache.pager().spills()),
       start_{.cpu_ns = cpu_ns()} {}
 
@@ -43,6 +44,7 @@ void Reporter::answer_after(Duration delay, bool may_put_off) {
 }
 
 void Reporter::review() {
+  timesheet_->review(launch_);
   if (!askers_.empty() &&
       (launch_.is_over() || launch_.is_idle() || launch_.exchange().has_forecast()))
     answer();
@@ -61,6 +63,7 @@ void Reporter::answer() {
              awaits_sweep()) {
     outcome.load_report = {{load(!is_idle)}, launch_.exchange().take_forecast()};
   }
+  outcome.parts = {timesheet_->part_in(launch_)};
   outcome.has_spilled = launch_.pager().spills() > spills_before_;
   // An idle worker may be running others' calls.
   if (!launch_.is_over() && launch_.message().job.watched_after)

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "worker/outcome.hpp"
+#include "worker/timesheet/timesheet.hpp"
 
 namespace tarn::worker {
 
@@ -23,6 +24,7 @@ class Reporter {
   }
   // For whenever the worker may have become idle.
   void review();
+  Timesheet& timesheet() const { return *timesheet_; }
 
  private:
   // What had been done when a rate was last worked out.
@@ -42,6 +44,7 @@ class Reporter {
   void time_records();
 
   Launch& launch_;
+  const std::shared_ptr<Timesheet> timesheet_;
   std::vector<Done<Outcome>> askers_;
   Time asked_at_;
   std::uint64_t answers_ = 0;

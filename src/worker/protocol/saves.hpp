@@ -1,6 +1,7 @@
 // How the caller has a step's writes saved, and a workspace freed.
 #pragma once
 
+#include "history/part.hpp"
 #include "store/client/client.hpp"
 #include "worker/protocol/launch_ref.hpp"
 
@@ -25,7 +26,8 @@ struct SaveStep {
   struct Reply {
     std::map<GroupId, store::Staged> staged;
     blocks::BlockSets depends_on;
-    TARN_FIELDS(staged, depends_on)
+    std::vector<history::Part> parts;
+    TARN_FIELDS(staged, depends_on, parts)
   };
 };
 

@@ -4,7 +4,7 @@ namespace tarn::worker {
 
 Service::Service(Host& host) : host_(host) {
   for (std::uint32_t k = 0; k < host.threads; ++k)
-    executors_.push_back(std::make_unique<Executor>(host.idle_poll));
+    executors_.push_back(std::make_unique<Executor>(host.idle_poll, host.sampler));
   host.find_overrun = [this](const Launch& launch) {
     Outcome all;
     for (const auto& executor : executors_) all.add({.overrun = executor->find_overrun(launch)});

@@ -1,6 +1,7 @@
 #include "worker/workspace/block_cache.hpp"
 
 #include "base/await.hpp"
+#include "history/use.hpp"
 
 namespace tarn::workspace {
 namespace {
@@ -48,8 +49,10 @@ Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIn
 
   const auto wanted = held.empty() ? blocks::BlockWanted{block}
                                    : blocks::BlockWanted{block, known->stamp, known->losses};
+  std::optional<history::Waiting> waiting(history::Use::kStore);
   const auto stored = await<std::vector<blocks::BlockContents>>(
       loop_, [&](auto done) { store_.read_in(array.layout, at, array.spec.id, wanted, done); });
+  waiting.reset();
   if (!stored.ok()) return stored.status();
   const blocks::BlockContents& contents = stored->front();
   last_losses_ = contents.losses;

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/os/process.hpp"
+#include "history/use.hpp"
 #include "worker/workspace/uploads.hpp"
 
 namespace tarn::workspace {
@@ -122,7 +123,10 @@ Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
   if (!frame.memory && frame.has_copy() && !frame.moving) {
     if (Status status = make_room(lock, frame.size); !status.ok()) return status;
   }
-  progressed_.wait(lock, [&] { return !frame.moving || (frame.memory && !to_write); });
+  while (frame.moving && (!frame.memory || to_write)) {
+    const history::Waiting waiting(history::Use::kDisk);
+    progressed_.wait(lock);
+  }
   if (!frame.memory) {
     if (!frame.has_copy()) return fault(Code::kNotFound, "a block has left memory");
     frame.moving = true;
@@ -207,6 +211,7 @@ Status Pager::make_room(Lock& lock, std::size_t bytes) {
   };
   while (!fits() && (leaving_bytes_ > 0 || can_evict())) {
     stir();
+    const history::Waiting waiting(history::Use::kDisk);
     progressed_.wait_for(lock, kUpkeepInterval);  // Memory is also freed without the pager's help.
   }
   wanted_bytes_ -= bytes;

@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "base/buffer_pool.hpp"
+#include "history/use.hpp"
 #include "store/storage/checksum.hpp"
 
 namespace tarn::workspace {
@@ -61,6 +62,7 @@ std::size_t size_in_place(Bytes bytes) {
 
 template <class Call>
 int SpillFile::transfer(Call call, Extent extent, std::span<const Bytes> pieces) {
+  const history::Waiting waiting(history::Use::kDisk);
   note_transfer(1, 0);
   int error = 0;
   for (std::uint64_t done = 0; done < extent.size && error == 0;) {
@@ -229,6 +231,7 @@ Status SpillFile::open() {
 }
 
 Status SpillFile::grow_to(std::uint64_t size, SpillForecast* forecast) {
+  const history::Waiting waiting(history::Use::kDisk);
   if (most_bytes_ != 0 && size > most_bytes_) return no_space(limit_of(most_bytes_));
   size = std::max(size, file_bytes_ + kGrowthBytes);
   if (most_bytes_ != 0) size = std::min(size, most_bytes_);

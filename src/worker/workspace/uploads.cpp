@@ -1,6 +1,7 @@
 #include "worker/workspace/uploads.hpp"
 
 #include "base/await.hpp"
+#include "history/use.hpp"
 
 namespace tarn::workspace {
 namespace {
@@ -16,6 +17,7 @@ bool Uploader::wait_for_turn(std::size_t window) {
   while (bytes_held_ > window) {
     const Time until = last_progress_ + kUploadsStuckAfter;
     if (std::chrono::steady_clock::now() >= until) return false;
+    const history::Waiting waiting(history::Use::kUploading);
     answered_.wait_until(lock, until);
   }
   return true;
@@ -66,6 +68,7 @@ bool Upload::is_durable() {
 
 Result<Buffer> Upload::read() {
   if (const std::lock_guard lock(uploader_.mutex_); !undurable_.empty()) return undurable_;
+  const history::Waiting waiting(history::Use::kStore);
   Result<Buffer> encoded = await<Buffer>(uploader_.loop_, [this](auto done) {
     uploader_.store_.read_back(key_, checksum_, std::move(done));
   });

@@ -1,0 +1,1 @@
+tarn_part(recorder tarn_runs)

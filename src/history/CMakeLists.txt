@@ -1,0 +1,1 @@
+tarn_part(runs tarn_base absl::strings)
