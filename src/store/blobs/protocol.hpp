@@ -40,15 +40,15 @@ struct Upload {
   TARN_FIELDS(key, blob, sequel, yields)
 };
 
-// Gives an upload back, from any replica of the group. Only its own user may ask, and the checksum
-// shows that the sender has had the bytes. kNotFound if it is another, or the blob is deleted.
+// Gives an upload back, from any replica of the group. Only its own user may ask. kNotFound if it
+// has another checksum than one that is given, or the blob is deleted.
 struct ReadBack {
   static constexpr net::Method kMethod = 203;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   using Reply = Buffer;
 
   BlobKey key;
-  std::uint64_t checksum = 0;
+  std::optional<std::uint64_t> checksum;
   TARN_FIELDS(key, checksum)
 };
 

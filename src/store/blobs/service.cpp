@@ -86,7 +86,8 @@ void Service::Parts::serve_peers() {
 void Service::Parts::read_back(const ReadBack& request, Done<Buffer> done) {
   if (Status status = replica.check_member(request.key.group); !status.ok()) return done(status);
   reads.get(request.key, [request, done = std::move(done)](const Result<Blob>& blob) {
-    if (blob.ok() && blob->checksum == request.checksum) return done(blob->bytes);
+    if (blob.ok() && blob->checksum == request.checksum.value_or(blob->checksum))
+      return done(blob->bytes);
     if (!blob.ok() && blob.code() != Code::kNotFound) return done(blob.status());
     done(fault(Code::kNotFound, "group {} has no such upload", number(request.key.group)));
   });

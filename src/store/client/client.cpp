@@ -354,7 +354,8 @@ void Client::upload(GroupId group, BlobId id, storage::Blob blob, storage::Seque
   parts_->replicas.upload({group, id}, std::move(blob), sequel, std::move(done));
 }
 
-void Client::read_back(const storage::BlobKey& key, std::uint64_t checksum, Done<Buffer> done) {
+void Client::read_back(const storage::BlobKey& key, std::optional<std::uint64_t> checksum,
+                       Done<Buffer> done) {
   parts_->replicas.read_back({key, checksum}, std::move(done));
 }
 

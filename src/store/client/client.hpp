@@ -231,7 +231,8 @@ class Client {
   // its own groups. kNoSpace if two replicas can't hold it.
   void upload(GroupId group, BlobId id, storage::Blob blob, storage::Sequel sequel, Done<> done);
   // Gives back what upload() was given, which has this checksum. kNotFound once it is deleted.
-  void read_back(const storage::BlobKey& key, std::uint64_t checksum, Done<Buffer> done);
+  void read_back(const storage::BlobKey& key, std::optional<std::uint64_t> checksum,
+                 Done<Buffer> done);
   void stage(CallId transaction, GroupId group, std::vector<blocks::ArrayWrites> writes,
              Done<Staged> done) {
     stage_as(transaction, group, 0, std::move(writes), std::move(done));

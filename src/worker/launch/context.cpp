@@ -13,6 +13,7 @@ LaunchContext::LaunchContext(Host& host, std::shared_ptr<workspace::Workspace> w
   const auto* loop = std::get_if<LaunchedLoop>(&message_.kind);
   if (loop == nullptr) return;
   if (loop->lone_runner) lone_ = placement::HomeTable{.main = {*loop->lone_runner}};
+  if (const workspace::LotSpace* lot = workspace_->lot()) lone_ = lot->starts();
   state_ = host.states.load(*kernel_, message_.job.packed);
 }
 
@@ -31,8 +32,8 @@ std::size_t LaunchContext::working_bytes() const {
 
 bool LaunchContext::is_on_disk(Slot slot) const {
   const workspace::OpenArray& open = array(slot);
-  const std::uint64_t homes =
-      std::min<std::uint64_t>(open.spec.layout.owners(), message_.nodes.size());
+  std::uint64_t homes = open.spec.layout.owners();
+  if (workspace_->lot() == nullptr) homes = std::min<std::uint64_t>(homes, message_.nodes.size());
   return open.layout.block_count() * open.shape.bytes() / std::max<std::uint64_t>(homes, 1) >
          pager_.allowance() / 2;
 }

@@ -50,7 +50,7 @@ class LaunchContext {
   const std::shared_ptr<workspace::Workspace> workspace_;
   const StartLaunch message_;
   const placement::HomeTable& first_homes_ = workspace_->homes();
-  std::optional<placement::HomeTable> lone_;  // For a loop that one worker runs.
+  std::optional<placement::HomeTable> lone_;  // For a lot, or a loop that one worker runs.
   const detail::Kernel* kernel_;
   std::shared_ptr<const LoadedState> state_;
   workspace::Pager& pager_ = host_.cache.pager();

@@ -25,11 +25,13 @@ std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
 void Launch::begin() {
   for (const StandIn& stand_in : message().stand_ins) move_homes(stand_in);
   blocks_.begin();
-  writes_.forecast();
+  const bool is_lot = workspace().lot() != nullptr;
+  if (!is_lot) writes_.forecast();
   const auto* loop = std::get_if<LaunchedLoop>(&message().kind);
   if (loop != nullptr && loop->save) writes_.expect(*loop->save);
   if (loop == nullptr) return;
   if (!loop->stencil) {
+    if (is_lot) return;
     if (!host().plans) host().plans = std::make_shared<LoopPlans>();
     if (std::shared_ptr<LoopPlan> plan = host().plans->find(*this))
       planned_ = std::make_shared<PlannedLaunch>(*this, std::move(plan));

@@ -113,6 +113,9 @@ Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
 
 void Sweeps::fetch_halos() {
   if (launch_.is_over()) return;
+  // A lot begins while the threads finish the one before.
+  for (std::size_t k = 0; asked_ == 0 && k < most_threads_ && launch_.workspace().lot(); ++k)
+    ask_ahead(k);
   const std::size_t room = launch_.all_working_bytes() / 2;
   for (; asked_ < tiles_.size() && bytes_asked_.back() - bytes_asked_[started_] <= room; ++asked_) {
     std::size_t bytes = bytes_asked_.back();
@@ -159,7 +162,10 @@ const Tile* Sweeps::next_tile() {
   if (asked_ < tiles_.size())
     launch_.host().loop.post([this, launch = launch_.shared_from_this()] { fetch_halos(); });
   // Threads that found no tile ready must hear that none is left.
-  if (next + 1 == tiles_.size()) launch_.host().wake_threads();
+  if (next + 1 == tiles_.size()) {
+    launch_.host().wake_threads();
+    if (workspace::LotSpace* lot = launch_.workspace().lot()) lot->note_all_started();
+  }
   ask_ahead(next + most_threads_);
   return &tiles_[next];
 }

@@ -128,6 +128,13 @@ Status Draft::put(const BoxWrite& box) {
   return {};
 }
 
+void Draft::adopt(Page whole) {
+  const std::lock_guard lock(mutex_);
+  TARN_CHECK(values_.empty() && whole.size() == array_.shape.bytes());
+  values_ = std::move(whole);
+  written_ = size_;
+}
+
 void Draft::finish() {
   const std::lock_guard lock(mutex_);
   allow_upload();

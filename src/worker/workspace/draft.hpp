@@ -55,6 +55,8 @@ class Draft : public std::enable_shared_from_this<Draft> {
   // draft is used before they cover it.
   Result<BlockMemory> open_unmarked();
   void note_filled(const detail::Lattice& box);
+  // In place of all writers: a finished block, which nobody may write.
+  void adopt(Page whole);
   // Says that the elements without marks have been given their values too.
   void finish();
 

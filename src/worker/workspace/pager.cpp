@@ -75,6 +75,16 @@ Pager::Fresh Pager::take(BlockMemory memory, const std::optional<codec::BlockSha
   return {{share(frame, &Frame::keepers), size}, held(frame)};
 }
 
+Page Pager::stored(const codec::BlockShape& shape, std::shared_ptr<Upload> upload) {
+  const Lock lock(mutex_);
+  Frame& frame = others_.emplace_back(Frame{this, shape.bytes(), shape});
+  frame.upload = std::move(upload);
+  frame.is_uploaded = true;
+  frame.list = &others_;
+  frame.position = std::prev(others_.end());
+  return {share(frame, &Frame::keepers), frame.size};
+}
+
 Status Pager::make_room(std::size_t bytes) {
   Lock lock(mutex_);
   return make_room(lock, bytes);

@@ -43,6 +43,8 @@ class Pager {
   Fresh allocate(const codec::BlockShape& shape);
   // For contents that will never change, such as those of a message.
   Fresh adopt(const Buffer& contents);
+  // A block that is so far only in the store.
+  Page stored(const codec::BlockShape& shape, std::shared_ptr<Upload> upload);
 
   // Waits until this much more fits, or until all that is left in memory is held. It fails if the
   // disk does. Not for the loop's thread.

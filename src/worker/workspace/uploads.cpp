@@ -31,6 +31,7 @@ Upload::~Upload() {
 
 void Upload::send(Buffer encoded, std::size_t window) {
   checksum_ = storage::checksum_of(encoded.bytes());
+  is_sent_ = true;
   std::unique_lock lock(uploader_.mutex_);
   if (uploader_.bytes_held_ == 0) uploader_.last_progress_ = std::chrono::steady_clock::now();
   uploader_.bytes_held_ += held_for(encoded);
@@ -44,7 +45,7 @@ void Upload::send(Buffer encoded, std::size_t window) {
   lock.unlock();
   uploader_.loop_.post([self = shared_from_this(), encoded = std::move(encoded), sequel] {
     self->uploader_.store_.upload(
-        self->key_.group, self->key_.id, {self->checksum_, encoded}, sequel,
+        self->key_.group, self->key_.id, {*self->checksum_, encoded}, sequel,
         [self](const Result<Nothing>& stored) { self->on_answered(stored.ok()); });
   });
 }

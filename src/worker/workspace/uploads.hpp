@@ -39,13 +39,14 @@ class Upload : public std::enable_shared_from_this<Upload> {
   // It is yet to be sent.
   Upload(Uploader& uploader, const storage::BlobKey& key) : uploader_(uploader), key_(key) {}
   // Somebody else has made it durable.
-  Upload(Uploader& uploader, const storage::BlobKey& key, std::uint64_t checksum)
-      : uploader_(uploader), key_(key), checksum_(checksum) {}
+  Upload(Uploader& uploader, const storage::BlobKey& key, std::optional<std::uint64_t> checksum)
+      : uploader_(uploader), key_(key), checksum_(checksum), is_sent_(true) {}
   Upload(const Upload&) = delete;
   ~Upload();
 
   Uploader& uploader() const { return uploader_; }
   const BlobId& id() const { return key_.id; }
+  bool is_sent() const { return is_sent_; }
 
   // Once, before the rest are called. The bytes stay in memory unless and until they are durable.
   void send(Buffer encoded, std::size_t window);
@@ -60,7 +61,8 @@ class Upload : public std::enable_shared_from_this<Upload> {
 
   Uploader& uploader_;
   const storage::BlobKey key_;
-  std::uint64_t checksum_ = 0;
+  std::optional<std::uint64_t> checksum_;
+  std::atomic<bool> is_sent_ = false;
   // Under the uploader's mutex.
   Buffer undurable_;
   bool is_on_its_way_ = false;

@@ -64,6 +64,15 @@ using Overlays = std::vector<Overlay>;
 
 }  // namespace
 
+Workspace::Workspace(WorkspaceSpec spec, HomeTable homes, BlockCache& cache,
+                     std::shared_ptr<LotSpace> lot)
+    : Snapshot(std::move(spec), std::move(homes)),
+      cache_(cache),
+      pager_(cache.pager()),
+      lot_(std::move(lot)) {
+  if (!lot_) sharer_.emplace(pager_);
+}
+
 std::size_t Workspace::most_own_writes() const {
   const std::size_t memory = cache_.memory_bytes();
   return memory == 0 ? kMostOwnWrites : std::min(kMostOwnWrites, memory / kMemoryPerOwnWrite);
@@ -93,7 +102,7 @@ Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
       return {};
     return beneath_at_once(key, *held);
   }
-  return stored_.read_at_once(key);
+  return beneath_.read_at_once(key);
 }
 
 Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn,
@@ -204,7 +213,7 @@ Result<Edit> Workspace::take_change(const BlockKey& key, std::uint32_t step, std
     edit = {.whole = *contents, .uses_old = edit.uses_old};
   }
   // A version that a later step has replaced would only take up memory.
-  if (held.unsaved.empty())
+  if (held.unsaved.empty() && !lot_)
     cache_.remember(array(key.first)->spec.id, key.second, stamp, edit.whole);
   return edit;
 }
@@ -296,6 +305,7 @@ WriteSet& Workspace::write_set(const BlockKey& key, Block& block, Turn turn,
 std::shared_ptr<Upload> Workspace::plan_upload(const BlockKey& key, Block& block,
                                                std::uint32_t step,
                                                const std::optional<ExpectedSave>& save) {
+  if (lot_) return lot_->upload_of(key);
   if (WritingHabit* earlier = std::exchange(block.last_writer, nullptr))
     block.last_step == step ? earlier->note_rewritten() : earlier->note_kept();
   if (!save) return nullptr;
@@ -337,12 +347,12 @@ Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t 
 
 Result<Buffer> Workspace::beneath_overlay(const BlockKey& key, const Block& block) {
   if (!block.contents.empty()) return hold_contents(block.contents);
-  return stored_.read(key);
+  return beneath_.read(key);
 }
 
 Buffer Workspace::beneath_at_once(const BlockKey& key, const Block& block) {
   if (!block.contents.empty()) return block.contents.hold_at_once();
-  return stored_.read_at_once(key);
+  return beneath_.read_at_once(key);
 }
 
 // A whole block leaves memory more readily than an overlay does.
@@ -412,7 +422,7 @@ Status Workspace::apply(const BlockKey& key, Block& block, std::uint32_t step, W
     block.is_private = false;
     block.overlay = Overlay();
     patches_.resize(step, group, std::exchange(unsaved.overlay, {}).size(), 0);
-    cache_.forget(open.spec.id, key.second);
+    if (!lot_) cache_.forget(open.spec.id, key.second);  // Other lots still read that version.
   }
   return status;
 }

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "worker/workspace/block_source.hpp"
+#include "worker/workspace/lot_space.hpp"
 #include "worker/workspace/write_set.hpp"
 
 namespace tarn::workspace {
@@ -45,8 +46,11 @@ struct ExpectedSave {
 // node's memory.
 class Workspace : public Snapshot {
  public:
-  Workspace(WorkspaceSpec spec, HomeTable homes, BlockCache& cache)
-      : Snapshot(std::move(spec), std::move(homes)), cache_(cache), pager_(cache.pager()) {}
+  Workspace(WorkspaceSpec spec, HomeTable homes, BlockCache& cache,
+            std::shared_ptr<LotSpace> lot = nullptr);
+
+  // Null unless it serves one try of one lot.
+  LotSpace* lot() const { return lot_.get(); }
 
   // Bounds the writes of one iteration, which are kept apart until it ends.
   std::size_t most_own_writes() const;
@@ -154,8 +158,10 @@ class Workspace : public Snapshot {
 
   BlockCache& cache_;
   Pager& pager_;
+  const std::shared_ptr<LotSpace> lot_;
   StoredBlocks stored_{*this, cache_};
-  const Pager::Sharer sharer_{pager_};
+  BlockSource& beneath_ = lot_ ? static_cast<BlockSource&>(*lot_) : stored_;
+  std::optional<Pager::Sharer> sharer_;  // A lot uses the share of its loop's workspace.
   std::atomic<std::size_t> record_bytes_ = 0;   // What can't leave memory.
   std::atomic<std::size_t> overlay_bytes_ = 0;  // Not yet packed.
   std::atomic<std::size_t> listed_bytes_ = 0;   // In write sets, and not yet packed.
