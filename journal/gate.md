@@ -15,8 +15,8 @@ These were measured on a few cores of a busy machine, at loads of 16 to 60. The 
 | plain tests | 222 reserved, about 130 used | the schedule, with half a second for each test that it doesn't list |
 | the engine's tests under the thread sanitizer | 58 reserved, about 40 used | the same |
 
-What is used comes to 490 core-minutes, or 17 minutes if the cores are 90% busy. With what the tests reserve it is 600, or 19 minutes. So expect **17 to 19 minutes,
-which is a sum, and not a timed run.** Installing packages on a new machine comes on top. At a load of 60, the sanitizer's tests took up to twice their tables' seconds.
+What is used comes to 490 core-minutes, or 17 minutes if the cores are 90% busy. With what the tests reserve it is 600, or 19 minutes. A timed run in a clean clone took 18:31:
+the build to 4:25, the tests to 13:26, the sanitizer's to 16:43, and lint to the end. On a new machine, with its packages to install, the gate took 21:39. At a load of 60, the sanitizer's tests took up to twice their tables' seconds.
 
 The plain build, the plain tests and the sanitizer's tests run in turn, for about 5, 7.5 and 2 minutes. The sanitizer's build and then lint fill their gaps at
 idle priority, and lint ends last. While tests run, those two keep to five cores in eight, as they did before.
@@ -37,7 +37,7 @@ every system header too. The dearest, of names, has 17%.
 | option | result |
 |---|---|
 | huge pages for `malloc` | up to 8% less for clang-tidy, and 2% for g++, in six pairs side by side. One pair in turn gave 16%. Not worth a setting |
-| Debian's clang-tidy 22, with the same hundred checks | 9.7 s against 19.8 in one pair, and a third to two thirds of version 14's times in seven other jobs, at another load. **This is the next cut,** of about 2.5 minutes. It had three new findings in eight jobs, so it needs a sweep of all code |
+| Debian's clang-tidy 22, with the same hundred checks | 9.7 s against 19.8 in one pair, and a third to two thirds of version 14's times in seven other jobs, at another load. **Taken.** One pass over all code then took 45 core-minutes. It keeps the hundred checks, whose 26 new findings were mended, and has those of its 46 new ones that found nothing |
 | batching, for lint alone, the 107 files of the four largest targets that are compiled singly | not tried. It would save 20 core-minutes at most, and their local names may clash |
 
 Lowering the plain tests' limit from 20 s to 15 would move 50 cases out, and save 19 reserved core-minutes. At 10 s it is 142 cases and 42.

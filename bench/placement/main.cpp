@@ -67,9 +67,11 @@ void plain(Workload& workload, Index rounds) {
 void single(Workload& workload, Index callers) {
   constexpr Index kCalls = 150;
   std::vector<std::future<std::vector<double>>> threads;
+  threads.reserve(callers);
   for (Index caller = 0; caller < callers; ++caller) {
     threads.push_back(std::async(std::launch::async, [&workload, caller] {
       std::vector<double> times;
+      times.reserve(kCalls);
       for (Index k = 0; k < kCalls; ++k)
         times.push_back(workload.single_call(
             caller * kCalls + k,

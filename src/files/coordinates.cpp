@@ -17,6 +17,7 @@ labels::Label& label_in(labels::Field& field, const std::string& array, const st
   const auto found = field.labels.find(name);
   if (found != field.labels.end()) return found->second;
   std::vector<std::string> names;
+  names.reserve(field.labels.size());
   for (const auto& [other, label] : field.labels) names.push_back(other);
   fail(R"("{}" has no coordinate "{}". It has: {})", array, name,
        names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", ")));

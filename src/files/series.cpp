@@ -78,6 +78,7 @@ class Joiner {
     }
     sort();
     std::vector<const Field*> fields;
+    fields.reserve(parts_.size());
     for (const Part& part : parts_) fields.push_back(&part.field);
     refine_times(parts_.front().field, {fields.begin() + 1, fields.end()}, time_);
     Field field = parts_.front().field;

@@ -14,6 +14,7 @@ namespace {
 struct Cluster {
   Cluster(std::uint32_t count, std::size_t window_bytes) : taken(count), neighbours(count) {
     std::vector<NodeId> nodes;
+    nodes.reserve(count);
     for (std::uint32_t node = 0; node < count; ++node) nodes.push_back(NodeId{node});
     for (std::uint32_t self = 0; self < count; ++self) {
       const auto transmit = [this, self](NodeId node, const Bundle& bundle, const Task& arrived) {

@@ -210,7 +210,7 @@ class Proxy::Connection {
     if (echoed_.erase({to, header.call}) > 0) bytes.clear();
     const auto found = std::ranges::find(trapped_, std::pair(to, header.call), &Trapped::call);
     if (found == trapped_.end()) return true;
-    const std::shared_ptr<Trapped> trapped = *found;
+    const std::shared_ptr<Trapped> trapped = std::move(*found);
     trapped_.erase(found);
     if (trapped->trap.moment == Moment::kBeforeReply) spring(lock, *trapped);
     return !severed_ && trapped->trap.fate != Fate::kLoseReply;

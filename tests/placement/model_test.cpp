@@ -248,6 +248,7 @@ TEST(Model, RequestsForCopiesLeadToTheOwner) {
 
 TEST(Holding, OneHolderAsksTheOwnerAndTheRestFormATree) {
   std::vector<NodeId> nodes;
+  nodes.reserve(100);
   for (std::uint32_t node = 0; node < 100; ++node) nodes.push_back(NodeId{node});
   const std::span holders = std::span(nodes).subspan(10, 30);
   for (std::uint64_t block = 0; block < 20; ++block) {

@@ -225,6 +225,7 @@ TEST_F(Planning, IterationsThatDoLittleWithMuchDataAreNotLent) {
 
 TEST(Probe, ShipsScatteredReadsOfLargeArraysAndCopiesSmallOnes) {
   std::vector<std::uint32_t> scattered;
+  scattered.reserve(kProbedIterations);
   for (std::uint32_t k = 0; k < kProbedIterations; ++k) scattered.push_back(k * 7 % 64);
   const std::vector<std::uint32_t> dense(kProbedIterations, 3);
   Probe probe{.missed = scattered,

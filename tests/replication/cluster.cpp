@@ -86,6 +86,7 @@ void Cluster::start(std::uint32_t node) {
   for (std::uint32_t group = 0; group < plan_.groups; ++group) {
     if (founded_.contains({node, GroupId{group}})) continue;
     std::vector<NodeId> voters;
+    voters.reserve(plan_.voters);
     for (std::uint32_t i = 0; i < plan_.voters; ++i) {
       voters.push_back(NodeId{(group + i) % plan_.nodes});
     }

@@ -565,6 +565,7 @@ TEST_F(Founding, AnEmptyClusterStopsAsSoonAsOneRealFolderIsBack) {
     ASSERT_THAT(add(connect(""), array, GroupId{group}, 7), IsOk());
   world.run_for(1s);
   std::vector<NodeId> all;
+  all.reserve(first.members.size());
   for (const catalog::Member& member : first.members) all.push_back(member.id);
   ordered.reset();
   const Images real = restart_on(empty(all));

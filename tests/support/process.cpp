@@ -17,6 +17,7 @@ namespace {
 
 std::vector<std::string> environment_for(const Command& command) {
   std::vector<std::string> entries;
+  entries.reserve(command.environment.size());
   for (const auto& [name, value] : command.environment) {
     entries.push_back(fmt::format("{}={}", name, value));
   }

@@ -38,6 +38,7 @@ class LoadedSweep {
     const auto copies = static_cast<std::size_t>(sweep_.pass.copies());
     std::vector<Bits> space(copies * words);
     std::vector<SweptRows> rows;
+    rows.reserve(copies);
     for (std::size_t k = 0; k < copies; ++k)
       rows.push_back({reinterpret_cast<std::byte*>(&space[k * words + kLargestRadius]),
                       {&places_[0][kLargestRadius], &places_[1][kLargestRadius],

@@ -114,7 +114,7 @@ bool Origin::can_be_checked() const {
 }
 
 void Origin::renew(const Origin& now) {
-  next.reset(
+  next.reset(  // NOLINT(modernize-make-shared): it takes no braces.
       new Origin{array, now.claims, outset, first_claims, ended, now.ended, now.state.load()});
   is_waived = true;
 }

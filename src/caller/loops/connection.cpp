@@ -84,6 +84,7 @@ void Connection::find_seeds(Done<std::vector<NodeId>> done) {
 
 void Connection::list_members(const catalog::ClusterMap& map) {
   std::vector<config::Node> nodes;
+  nodes.reserve(map.members.size());
   for (const catalog::Member& member : map.members)
     nodes.push_back({member.id, member.host, member.port, member.machine, member.rack});
   transport_->set_nodes(config::with_listed_addresses(file_, std::move(nodes)));

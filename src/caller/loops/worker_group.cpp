@@ -68,6 +68,7 @@ WorkerGroup::~WorkerGroup() {
   program_.workers.meter().close();
   if (launches_ == 0) return;
   std::vector<NodeId> nodes;
+  nodes.reserve(incarnations_.starts.size());
   for (const auto& [node, start] : incarnations_.starts) nodes.push_back(node);
   nodes.insert(nodes.end(), replaced_.begin(), replaced_.end());
   std::ranges::sort(nodes);
@@ -86,6 +87,7 @@ WorkerGroup::~WorkerGroup() {
 void WorkerGroup::close() {
   const Incarnations enrolled = incarnations();
   std::vector<NodeId> nodes;
+  nodes.reserve(enrolled.starts.size());
   for (const auto& [node, start] : enrolled.starts) nodes.push_back(node);
   call_each<Nothing>(
       requests_for(nodes, enrolled.program, worker::CloseWorkspace{snapshot_.spec().id}),

@@ -16,6 +16,7 @@ Result<std::set<std::string>> Inspection::find_damage(const Shelf& shelf, backup
   const Shelf::Backup& one = shelf.backups().at(number);
   if (!one.damage.ok()) return std::set{one.damage.message};
   std::vector<backup::order::ListPacks> indices;
+  indices.reserve(one.manifest.indices.size());
   for (const auto& [group, index] : one.manifest.indices) indices.push_back({index});
   const auto listed = crew_.run_all(indices);
   if (!listed.ok()) return listed.status();

@@ -104,6 +104,7 @@ Result<backup::Manifest> read_manifest(Crew& crew, backup::Number number) {
   backup::Manifest manifest = std::move(read->manifest);
   if (manifest.later.parts.empty()) return manifest;
   std::vector<backup::order::ReadPart> orders;
+  orders.reserve(manifest.later.parts.size());
   for (const backup::FileId& part : manifest.later.parts) orders.push_back({part});
   const auto parts = crew.run_all(orders);
   if (!parts.ok()) return parts.status();

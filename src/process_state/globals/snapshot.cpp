@@ -76,6 +76,7 @@ Snapshot::Snapshot(const std::vector<Area>& areas) {
 
 std::vector<Area> Snapshot::areas() const {
   std::vector<Area> areas;
+  areas.reserve(parts_.size());
   for (const Part& part : parts_) areas.push_back(part.live);
   return areas;
 }

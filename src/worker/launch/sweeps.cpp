@@ -180,6 +180,7 @@ void Sweeps::ask_ahead(std::size_t tile) const {
 Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   const Halos halos = std::move(halos_[&tile - tiles_.data()]);
   std::vector<HeldBlocks> held;
+  held.reserve(pass_.arrays.size());
   for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.blocks().view(slot)->array);
   for_each_input(tile, [&](std::size_t k, const BlockKey& key, const layout::Region&) {
     if (launch_.is_over()) return;

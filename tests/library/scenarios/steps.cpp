@@ -336,6 +336,7 @@ TEST(Steps, SettledAsNotAppliedNeverAre) {
 TEST(OverlappedSteps, EachBuildOnTheOneBefore) {
   const Line a = fresh<Index>("a", spread(kSize));
   std::vector<Saving> saves;
+  saves.reserve(80);
   for (Index round = 0; round < 80; ++round) {
     saves.push_back(step_async([&] {
       EXPECT_EQ(Index(a(kSize - 1)), round);

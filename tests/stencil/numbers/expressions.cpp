@@ -101,6 +101,7 @@ TEST(Numbers, DoNotDependOnWhichArgumentsTheCompilerKnows) {
   const auto expect_alike = [&](auto formula) {
     forall(a.domain(), [=](Index i) { out(i) = formula(a(i), 1); });
     std::vector<double> expected;
+    expected.reserve(in.values.size());
     for (const double x : in.values) expected.push_back(formula(x, one));
     EXPECT_TRUE(same_bits(out.get(), expected));
   };

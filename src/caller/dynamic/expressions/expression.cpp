@@ -299,6 +299,7 @@ std::vector<Expression> nodes_of(const Expression& root) {
 
 std::string key_of(const Node& node) {
   std::vector<std::uintptr_t> inputs;
+  inputs.reserve(node.inputs.size());
   for (const Expression& input : node.inputs)
     inputs.push_back(reinterpret_cast<std::uintptr_t>(input.get()));
   const auto bytes = detail::packed(plain_fields(node), node.array.slot(), inputs, maps_of(node));
