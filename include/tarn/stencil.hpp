@@ -289,6 +289,7 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
     const Body& shared = static_cast<const Sweep*>(box.state)->body;
     RegisterSweeper<Bytes, Rank, Body, T...> sweeper(shared, box);
     box.in_registers = sweeper.run(box.upcoming);
+    box.has_any_nan = sweeper.leaves_any_nan();
     expect_unchanged(sweeper.body(), &shared);
   }
 

@@ -55,6 +55,8 @@ std::vector<Setting> settings() {
                            {"scenarios", "FailingStencils", 4, 2},
                            {"scenarios", "CoupledStencils", 4, 2},
                            {"middle", "VectorStencils", 4, 2},
+                           {"middle", "UnguardedSweeps", 3, 1},
+                           {"numbers", "UnguardedSweeps", 3, 2},
                            {"numbers", "Numbers", 3, 2, "ship"},
                            {"native", "Numbers", 3, 2, "fetch"},
                            {"scenarios", "Axes", 3, 1},

@@ -76,6 +76,13 @@ class RegisterSweeper {
     return !varies_;
   }
 
+  // Whether the plugin has left the results unguarded, so that a NaN among them may be any.
+  static bool leaves_any_nan() {
+    bool verdict = false;
+    if constexpr (kIsMarked) asm("# tarn: verdict" : "+r"(verdict));
+    return verdict;
+  }
+
  private:
   using Vector = typename VectorOf<T, Bytes>::Type;
   // NOLINTNEXTLINE(modernize-use-using): an alias would drop the attributes.
@@ -83,6 +90,24 @@ class RegisterSweeper {
   static constexpr bool kShifts = Bytes == kWidestRegisterBytes;
   static constexpr int kLanes = Bytes / sizeof(T);
   static constexpr int kLayers = Gathered<T, Rank>::kLayers;
+
+  // The plugin must see the whole sweep in one function: see compiler_plugin/gcc/sweep_marks.hpp.
+#ifdef TARN_BOUNDED_INLINING
+  static constexpr bool kIsMarked = false;
+#else
+  static constexpr bool kIsMarked = std::is_floating_point_v<T>;
+#endif
+
+  [[TARN_MIDDLE_TARGET]] static void mark_neighbour(const Vector& from, Vector& to) {
+    Vector value = from;
+    if constexpr (kIsMarked) asm("# tarn: neighbour" : "+v"(value));
+    to = value;
+  }
+  [[TARN_MIDDLE_TARGET]] static void mark_result(const Vector& from, Vector& to) {
+    Vector value = from;
+    if constexpr (kIsMarked) asm("# tarn: result" : "+v"(value));
+    to = value;
+  }
 
   // A loop that is gone before the compiler decides what stays in registers.
   template <int kCount, class Function>
@@ -120,7 +145,7 @@ class RegisterSweeper {
                                                     {centre + lane, kLanes, &varies_})),
                       std::index_sequence<0>{}, result[lane]);
       }
-      results[row] = *reinterpret_cast<const Vector*>(result);
+      mark_result(*reinterpret_cast<const Vector*>(result), results[row]);
     });
   }
 
@@ -139,7 +164,8 @@ class RegisterSweeper {
           reinterpret_cast<T*>(output_.values) + output_.places[1][j] + output_.places[2][k + row];
     });
     const auto load = [&](int n, Index x, Vector& vector) {
-      vector = *reinterpret_cast<const Unaligned*>(from[n] + x);
+      const Vector loaded = *reinterpret_cast<const Unaligned*>(from[n] + x);
+      mark_neighbour(loaded, vector);
     };
     const auto put = [&](Index x, const Vector* results) {
       each<kRows>([&](int row) { *reinterpret_cast<Unaligned*>(to[row] + x) = results[row]; });

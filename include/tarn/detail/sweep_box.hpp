@@ -46,7 +46,8 @@ struct SweepBox {
   // Asks for the RegisterSweeper. A kernel that has none clears this, even given no elements. So
   // does one that has swept the box with it, but slowly.
   bool in_registers = false;
-  Point4 reach{};  // The kernel sets these to the largest offsets that the body used.
+  bool has_any_nan = false;  // The kernel sets this if a NaN that it gave may not be the standard.
+  Point4 reach{};            // The kernel sets these to the largest offsets that the body used.
 };
 
 [[noreturn, gnu::cold]] void refuse_reach();

@@ -1,5 +1,7 @@
 #include "compiler_plugin/gcc/exposure.hpp"
 
+#include "compiler_plugin/gcc/sweep_marks.hpp"
+
 namespace tarn::plugin {
 namespace {
 
@@ -54,11 +56,11 @@ class Search {
         return !is_as_stored && may_read(read, store);
       });
     }
-    while (!pending_.empty()) {
-      const Use use = pending_.back();
-      pending_.pop_back();
-      follow(use);
-    }
+    found_.spares_results = computes_all_results(code);
+    follow_pending();
+    if (found_.spares_results) return;
+    pending_ = std::move(spared_);
+    follow_pending();
   }
 
   const Exposure& found() const { return found_; }
@@ -68,6 +70,29 @@ class Search {
     Use use;
     ao_ref target{};
   };
+
+  bool computes_all_results(function* code) const {
+    bool has_verdict = false, has_neighbours = false;
+    for (gimple* statement : statements_of(code)) {
+      const Mark mark = mark_of(statement);
+      if (mark == Mark::kNone) continue;
+      const Use use = operands_of(statement).front();
+      if (TREE_CODE(result_of(statement)) != SSA_NAME ||
+          (mark == Mark::kResult && (origins_.may_be_given(use) || origins_.may_signal(use))))
+        return false;
+      has_verdict |= mark == Mark::kVerdict;
+      has_neighbours |= mark == Mark::kNeighbour;
+    }
+    return has_verdict && has_neighbours;
+  }
+
+  void follow_pending() {
+    while (!pending_.empty()) {
+      const Use use = pending_.back();
+      pending_.pop_back();
+      follow(use);
+    }
+  }
 
   void note_store(const Use& stored) {
     gimple* const statement = stored.statement;
@@ -100,6 +125,9 @@ class Search {
   void follow(const Use& use) {
     tree value = use.value();
     if (TREE_CODE(value) != SSA_NAME || !is_real(value)) return;
+    const Mark mark = mark_of(SSA_NAME_DEF_STMT(value));
+    if (mark == Mark::kNeighbour) found_.spares_results = false;
+    if (mark == Mark::kResult && found_.spares_results) return spared_.push_back(use);
     if (!origins_.may_be_given(use)) {
       if (origins_.may_be_computed(use)) found_.uses.emplace_back(use, origins_.may_signal(use));
       return;
@@ -116,6 +144,7 @@ class Search {
   std::vector<bool> is_seen_;  // By name.
   std::vector<Store> hidden_;  // Stores whose bits nothing is known to see, so far.
   std::vector<Use> pending_;
+  std::vector<Use> spared_;  // Unless a neighbour's bits turn out to be seen.
   Exposure found_;
 };
 

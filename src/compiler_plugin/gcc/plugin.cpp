@@ -7,6 +7,7 @@
 #include "compiler_plugin/gcc/element_sizes.hpp"
 #include "compiler_plugin/gcc/exposure.hpp"
 #include "compiler_plugin/gcc/folding.hpp"
+#include "compiler_plugin/gcc/sweep_marks.hpp"
 
 // It needs g++'s other headers.
 #include <plugin-version.h>
@@ -123,6 +124,7 @@ class OneNan : public gimple_opt_pass {
     for (const auto& [use, may_signal] : exposure.uses) standardise(use, may_signal);
     for (gimple* arithmetic : exposure.masked) standardise_masked(arithmetic);
     gsi_commit_edge_inserts();
+    remove_marks(code, exposure.spares_results);
     free_dominance_info(CDI_DOMINATORS);
     return 0;
   }

@@ -1,6 +1,8 @@
 #include "worker/stencil/copy_out.hpp"
 
+#include <algorithm>
 #include <cstring>
+#include <limits>
 
 #include "base/simd/dispatch.hpp"
 
@@ -28,6 +30,17 @@ void copy_out(std::byte* block, const std::byte* ring, std::size_t bytes, bool b
   }
 }
 
+template <class Real>
+void mend_nans(std::byte* row, std::size_t count) {
+  const hn::CappedTag<Real, 64 / sizeof(Real)> d;
+  for (std::size_t k = 0; k < count; k += hn::Lanes(d)) {
+    Real* const at = reinterpret_cast<Real*>(row) + std::min(k, count - hn::Lanes(d));
+    const auto values = hn::LoadU(d, at);
+    const auto standard = hn::Set(d, std::numeric_limits<Real>::quiet_NaN());
+    hn::StoreU(hn::IfThenElse(hn::IsNaN(values), standard, values), d, at);
+  }
+}
+
 }  // namespace tarn::stencil_form::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -35,6 +48,11 @@ HWY_AFTER_NAMESPACE();
 namespace tarn::stencil_form {
 
 CopyOut widest_copy_out() { return TARN_DISPATCH(copy_out); }
+
+MendNans widest_mend_nans(std::size_t element_size) {
+  return element_size == sizeof(float) ? TARN_DISPATCH(mend_nans<float>)
+                                       : TARN_DISPATCH(mend_nans<double>);
+}
 
 void finish_copies() { hwy::FlushStream(); }
 

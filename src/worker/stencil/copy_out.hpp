@@ -13,4 +13,8 @@ using CopyOut = void (*)(std::byte* to, const std::byte* from, std::size_t bytes
 CopyOut widest_copy_out();
 void finish_copies();
 
+// Makes every NaN the standard one, in a row of floats or doubles that has at least 64 bytes.
+using MendNans = void (*)(std::byte* row, std::size_t count);
+MendNans widest_mend_nans(std::size_t element_size);
+
 }  // namespace tarn::stencil_form

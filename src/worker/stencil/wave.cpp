@@ -340,7 +340,15 @@ class Wave {
     sweep_box_(job);
     is_unsuited_ |= asked && !job.in_registers;
     upcoming_ = job.upcoming;
+    if (job.has_any_nan && sweep == pass_.depth) mend_nans(ring_after(sweep, 0), box);
     return job.reach;
+  }
+
+  void mend_nans(const Ring& ring, const Region& box) const {
+    const MendNans mend = widest_mend_nans(ring.element_size);
+    for_each_row(ring, box, [&](Index place, auto...) {
+      mend(ring.values + place * ring.element_size, box.extents[kLastAxis]);
+    });
   }
 
   // Some element of the box has set errno. To sweep a part of it again changes nothing, so the last
