@@ -43,13 +43,14 @@ void BlockTargets::drop_terms(const Point4& first, Index count) const {
                 detail::Mark::kUnwritten);
 }
 
-// A small loop is cut finely, in case its iterations are long. If they prove short, each piece
-// would cost more than they do.
+// A loop is cut finely, in case its iterations are long. If they prove short, each piece would cost
+// more than they do.
 Index Cursor::next_scale() {
   constexpr auto kQuick = std::chrono::microseconds(25);
   constexpr Index kGrowth = 4, kLargestScale = 16;
   const Time now = launch_.host().loop.now();
-  const Duration taken = now - std::exchange(last_taken_, now);
+  const Duration taken = (last_left_ > last_taken_ ? last_left_ : now) - last_taken_;
+  last_taken_ = now;
   if (taken < kQuick) scale_ = std::min(scale_ * kGrowth, kLargestScale);
   if (taken > 2 * kGrowth * kQuick) scale_ = 1;
   return scale_;
@@ -70,7 +71,7 @@ std::optional<Piece> Cursor::next_piece(Index most) {
   if (!piece && !exhausted_ && launch_.pieces() != nullptr && launch_.sweeps() == nullptr)
     piece = launch_.pieces()->next(next_scale());
   exhausted_ = !piece;
-  if (piece) cut(*piece, most);
+  if (piece) cut(*piece, std::min(most, kPieceIterations * scale_));
   return piece;
 }
 

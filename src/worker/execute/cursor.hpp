@@ -81,7 +81,10 @@ class Cursor {
     const Index first = launch_.pieces()->layout().position_of(detail::context.index);
     return std::clamp<Index>((launch_.lowest_failure() - first - 1) / row_.step + 1, 1, row_.count);
   }
-  void leave_piece() { release(*std::exchange(piece_, nullptr)); }
+  void leave_piece() {
+    last_left_ = launch_.host().loop.now();
+    release(*std::exchange(piece_, nullptr));
+  }
 
   void release(OpenPiece& piece) {
     if (--piece.holders == 0) ended_.push_back(&piece);
@@ -96,7 +99,7 @@ class Cursor {
   std::size_t bytes_left_behind() const;
 
  private:
-  std::optional<Piece> next_piece(Index most = kPieceIterations);
+  std::optional<Piece> next_piece(Index most = kLargestPiece);
   void cut(Piece& piece, Index count);
   OpenPiece& open(const Piece& piece);
   Index next_scale();
@@ -116,6 +119,7 @@ class Cursor {
   std::optional<Piece> rest_;  // Of a piece that was cut short.
   Time last_taken_{};          // When the last piece was,
   Index scale_ = 1;            // and its size, in the launch's usual pieces.
+  Time last_left_{};           // Other loops may have had the thread since.
   Index started_ = 0;
   bool exhausted_ = false;
 

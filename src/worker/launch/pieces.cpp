@@ -150,7 +150,7 @@ BlockNumber Pieces::next_block() {
 
 std::optional<Piece> Pieces::next_in_blocks(Index scale) {
   if (!find_rest()) return std::nullopt;
-  return cut_from_rest(std::min(piece_iterations_ * scale, kPieceIterations));
+  return cut_from_rest(std::min(piece_iterations_ * scale, kLargestPiece));
 }
 
 bool Pieces::find_rest() {

@@ -13,9 +13,10 @@
 
 namespace tarn::worker {
 
-// The most in a piece. Few enough that a reduction's values stay in cache, and that threads end
-// together.
+// The most in a piece, so that threads end together, until pieces have proved quick.
 inline constexpr Index kPieceIterations = 2048;
+// The most in any. A reduction's values still stay in cache.
+inline constexpr Index kLargestPiece = 16384;
 
 struct Piece {
   detail::Stretch iterations;
