@@ -102,15 +102,55 @@ library::Deferral* deferral_of_caller() {
                                                                    : library::Deferral::open();
 }
 
-}  // namespace
-
-Bits read(Slot slot, Index i, Index j, Index k, Index l) {
+[[gnu::noinline]] Bits read_in_runtime(Slot slot, Index i, Index j, Index k, Index l) {
   if (library::Deferral* deferral = deferral_of_caller()) deferral->run_all();
   const worker::InRuntime in_runtime;
   if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
     return local->read(slot, {i, j, k, l});
   return context.in_body ? worker::ThreadScheduler::current().reads().read(slot, {i, j, k, l})
                          : read_in_caller(slot, i, j, k, l);
+}
+
+[[gnu::noinline]] void assign_in_runtime(Slot slot, Index i, Index j, Index k, Index l,
+                                         Bits value) {
+  if (library::Deferral* deferral = deferral_of_caller()) deferral->make_room();
+  const worker::InRuntime in_runtime;
+  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
+    return local->assign(slot, {i, j, k, l}, value);
+  if (context.in_body)
+    return worker::ThreadScheduler::current().writes().assign(slot, {i, j, k, l}, value);
+  in_caller("a write", slot, {i, j, k, l}, {.kind = Kind::kWrite, .operand = value}, false);
+}
+
+// Where a body finds an element of an array that it has written in runs. Null if that takes the
+// runtime.
+[[gnu::always_inline]] inline const std::byte* find_at_hand(workspace::OwnRuns& runs,
+                                                            const Point4& index) {
+  const workspace::OpenArray& array = runs.array();
+  std::uint64_t block = 0;
+  std::uint64_t place = 0;
+  const auto add = [&](int a) {
+    const Axis& axis = array.layout.axes()[a];
+    block += axis.block_extent.divide(index[a]) * (a == kMaxRank - 1 ? 1 : axis.block_stride);
+    place += static_cast<std::uint64_t>(index[a]) * (a == kMaxRank - 1 ? 1 : axis.element_stride);
+    return static_cast<std::uint64_t>(index[a]) < axis.limit;
+  };
+  if (!add(3) || !add(2) || ((index[0] | index[1]) != 0 && (!add(1) || !add(0))) ||
+      !runs.can_find(index))
+    return nullptr;
+  if (const std::byte* written = runs.find(index)) return written;
+  const std::uintptr_t base = context.tables[runs.slot()][block];
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): as in Element.
+  return base == 0 ? nullptr : reinterpret_cast<std::byte*>(base + place * array.element_size);
+}
+
+}  // namespace
+
+Bits read(Slot slot, Index i, Index j, Index k, Index l) {
+  if (workspace::OwnRuns* runs = worker::IterationWrites::runs_at_hand(slot))
+    if (const std::byte* value = find_at_hand(*runs, {i, j, k, l}))
+      return runs->array().load(value, 0);
+  return read_in_runtime(slot, i, j, k, l);
 }
 
 Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
@@ -130,13 +170,9 @@ Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
 }
 
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
-  if (library::Deferral* deferral = deferral_of_caller()) deferral->make_room();
-  const worker::InRuntime in_runtime;
-  if (library::LocalLoop* local = library::LocalLoop::current) [[unlikely]]
-    return local->assign(slot, {i, j, k, l}, value);
-  if (context.in_body)
-    return worker::ThreadScheduler::current().writes().assign(slot, {i, j, k, l}, value);
-  in_caller("a write", slot, {i, j, k, l}, {.kind = Kind::kWrite, .operand = value}, false);
+  workspace::OwnRuns* runs = worker::IterationWrites::runs_at_hand(slot);
+  if (runs == nullptr || !runs->extend({i, j, k, l}, value))
+    assign_in_runtime(slot, i, j, k, l, value);
 }
 
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {

@@ -5,9 +5,9 @@
 #include "process_state/globals/allocate.hpp"
 #include "worker/execute/cursor.hpp"
 #include "worker/execute/fiber.hpp"
+#include "worker/execute/held_writes.hpp"
 #include "worker/execute/suspended_memory.hpp"
 #include "worker/execute/team.hpp"
-#include "worker/workspace/own_writes.hpp"
 
 namespace tarn::worker {
 
@@ -41,15 +41,6 @@ class InRuntime {
 
 // From a handler: the cause of a failure.
 std::string describe_current_exception();
-
-// An iteration's writes that are neither in place nor in the shared log.
-struct HeldWrites : workspace::OwnWrites {
-  std::vector<detail::Write> set_aside;  // From the log, and not looked at. They are the latest.
-
-  std::size_t bytes() const {
-    return OwnWrites::bytes() + set_aside.capacity() * sizeof(detail::Write);
-  }
-};
 
 // What a fiber is doing. With detail::Context, it is saved while the fiber is suspended.
 struct FiberState {

@@ -26,19 +26,52 @@ IterationWrites::IterationWrites(ThreadScheduler& thread)
 
 void IterationWrites::assign(Slot slot, const Point4& index, Bits value) {
   const View& view = thread_.fibers().checked_view(slot, index);
-  const Place place = view.array->layout.place_of(index);
-  if (index[kMaxRank - 1] != context.index[kMaxRank - 1] || index != context.index)
-    return own_writes(slot).assign(slot, place, value);
+  // The top of a column has the index of the iteration that writes it, but is not its own element.
+  const bool is_own = index[kMaxRank - 1] == context.index[kMaxRank - 1] &&
+                      index == context.index && launch_.pieces() != nullptr &&
+                      view.array->spec.layout.rank == launch_.pieces()->layout().spec().rank;
   const bool is_first = (context.written & bit_of(slot)) == 0;
+  if (workspace::OwnRuns* runs = is_own && is_first ? nullptr : runs_for(view))
+    return runs->assign(index, value);
+  const Place place = view.array->layout.place_of(index);
+  if (!is_own) return own_writes(slot).assign(slot, place, value);
   if (is_first && own_element(view, place, true).value == nullptr &&
       context.targets[slot].is_logged && log(*view.array, place, Write::Kind::kAssignment, value))
     return;
   assign(view, place, value);
 }
 
+workspace::OwnRuns* IterationWrites::runs_of(Slot slot) {
+  if (fiber_.writes == nullptr || fiber_.writes->all_runs().empty()) return nullptr;
+  take_back_logged();
+  if (Team::member() == nullptr) at_hand = fiber_.writes;
+  return fiber_.writes->runs_of(slot);
+}
+
+// Null if the array's assignments must be kept element by element.
+workspace::OwnRuns* IterationWrites::runs_for(const View& view) {
+  thread_.fibers().check_may_wait();
+  const Slot slot = view.array->spec.slot;
+  if ((context.written & bit_of(slot)) == 0) {
+    context.written |= bit_of(slot);
+    held_writes().begin_runs(*view.array);
+  }
+  workspace::OwnRuns* runs = runs_of(slot);
+  if (runs == nullptr || (!runs->are_scattered() && fiber_.writes->count() <= most_own_writes_))
+    return runs;
+  fiber_.writes->dissolve(*runs);
+  return nullptr;
+}
+
+void IterationWrites::dissolve_runs() {
+  while (fiber_.writes != nullptr && !fiber_.writes->all_runs().empty())
+    fiber_.writes->dissolve(fiber_.writes->all_runs().back());
+}
+
 void IterationWrites::assign(const View& view, Place place, Bits value) {
   const Slot slot = view.array->spec.slot;
   take_back_logged();
+  if (workspace::OwnRuns* runs = runs_of(slot)) fiber_.writes->dissolve(*runs);
   const OwnElement own = is_listed(slot, place) ? OwnElement{} : own_element(view, place, true);
   if (own.value == nullptr) return own_writes(slot).assign(slot, place, value);
   view.array->store(own.value, 0, value);
@@ -72,10 +105,17 @@ bool IterationWrites::log(const workspace::OpenArray& array, Place place, Write:
   return true;
 }
 
-Bits IterationWrites::read(const View& view, Place place) {
+Bits IterationWrites::read(const View& view, const Point4& index, Place place) {
   thread_.fibers().check_may_wait();
   if (fiber_.sample != nullptr) ++fiber_.sample->reads;
   take_back_logged();
+  if (workspace::OwnRuns* runs = runs_of(view.array->spec.slot)) {
+    if (runs->can_find(index)) {
+      const std::byte* value = runs->find(index);
+      return value != nullptr ? view.array->load(value, 0) : thread_.reads().read(view, place);
+    }
+    fiber_.writes->dissolve(*runs);
+  }
   const auto beneath = [&] {
     const OwnElement own = own_element(view, place, false);
     return own.is_assigned() ? view.array->load(own.value, 0) : thread_.reads().read(view, place);
@@ -84,7 +124,7 @@ Bits IterationWrites::read(const View& view, Place place) {
 }
 
 bool IterationWrites::has_written() {
-  take_back_logged();
+  take_back_all();
   for (Slot slot = 0; slot < launch_.message().slots; ++slot) {
     const View* view = launch_.blocks().view(slot);
     if (view != nullptr && view->array->layout.contains(context.index) &&
@@ -105,6 +145,7 @@ void IterationWrites::close_log() {
   context.log.own = 0;
   if (context.log.next != log_.data()) drain_log();
   context.log = {};
+  at_hand = nullptr;
 }
 
 // All but the running iteration's.
@@ -165,7 +206,8 @@ workspace::OwnWrites& IterationWrites::own_writes(Slot slot) {
   thread_.fibers().check_may_wait();
   take_back_logged();
   context.written |= bit_of(slot);
-  if (held_writes().entries().size() > most_own_writes_) [[unlikely]] {
+  if (workspace::OwnRuns* runs = held_writes().runs_of(slot)) fiber_.writes->dissolve(*runs);
+  if (fiber_.writes->entries().size() > most_own_writes_) [[unlikely]] {
     if (thread_.launch().is_serial())
       thread_.launch().ask_for_caller("one iteration writes very many elements");
     thread_.fibers().refuse(
@@ -194,7 +236,7 @@ IterationWrites::OwnElement IterationWrites::own_element(const View& view, Place
 }
 
 void IterationWrites::export_to(CallRecords& records) {
-  take_back_logged();
+  take_back_all();
   if (context.written == 0) return;
   for (Slot slot = 0; fiber_.kind != Kind::kCall && slot < launch_.message().slots; ++slot) {
     const View* view =
@@ -250,8 +292,25 @@ void IterationWrites::pass_on(const workspace::OwnWrites::Entry& entry, Index it
   std::memcpy(record + 3, &iteration, sizeof iteration);
 }
 
+// Short runs go the way of single elements, which suits those that are scattered over many blocks.
+void IterationWrites::pass_on_runs(Index iteration) {
+  for (std::size_t k = fiber_.writes->all_runs().size(); k-- > 0;) {
+    workspace::OwnRuns& runs = fiber_.writes->all_runs()[k];
+    const workspace::OpenArray& array = runs.array();
+    if (!runs.are_long() && runs.count() > 1) {
+      fiber_.writes->dissolve(runs);
+      continue;
+    }
+    runs.drain([&](const workspace::Line& line, const std::byte* values) {
+      if (runs.count() > 1) return outbox_.add(array, line, values, iteration);
+      pass_on({runs.slot(), array.layout.place_of(line.first), array.load(values, 0)}, iteration);
+    });
+  }
+}
+
 void IterationWrites::pass_on(Index iteration) {
   if (fiber_.writes == nullptr) return;
+  pass_on_runs(iteration);
   for (const auto& entry : fiber_.writes->entries()) pass_on(entry, iteration);
   pass_on(fiber_.writes->set_aside);
   release_own_writes();
@@ -269,7 +328,7 @@ void IterationWrites::release_own_writes() {
   if (thread_.fibers().suspended() > 0 && fiber_.writes->bytes() > kMostPooledBytes)
     *fiber_.writes = {};
   fiber_.writes->clear();
-  fiber_.writes->set_aside.clear();
+  at_hand = nullptr;
   own_writes_.give(std::exchange(fiber_.writes, nullptr));
 }
 

@@ -3,7 +3,8 @@
 // An iteration assigns its own element of an array that is laid out like the loop in place, if this
 // is the block's home. If not, that assignment goes to a log that all iterations share, as their
 // increments do. It sets these aside if it is suspended or fills the log, and takes them back if it
-// looks at them. All its other writes wait in its OwnWrites until it ends.
+// looks at them. All its other writes wait in its HeldWrites until it ends: as runs for as long as it
+// only assigns lines of that array, and otherwise element by element.
 #pragma once
 
 #include "worker/execute/body_fibers.hpp"
@@ -21,22 +22,31 @@ class IterationWrites {
  public:
   explicit IterationWrites(ThreadScheduler& thread);
 
+  // From any thread, and with no InRuntime: the array's runs, if they are all that the running
+  // iteration has written to it and may be used just now. Otherwise null.
+  [[gnu::always_inline]] static workspace::OwnRuns* runs_at_hand(Slot slot) {
+    HeldWrites* const held = at_hand;
+    if (held == nullptr || detail::context.log.own > 0 || !held->set_aside.empty() ||
+        Team::member() != nullptr)
+      return nullptr;
+    return held->runs_of(slot);
+  }
+
   // From a fiber.
   void assign(Slot slot, const Point4& index, Bits value);
   void add(Slot slot, const Point4& index, detail::Write::Kind kind, Bits increment);
   // An element of an array that the iteration may have written.
-  Bits read(const View& view, layout::Place place);
+  Bits read(const View& view, const Point4& index, layout::Place place);
   // Whether the iteration has written that element, or any. Context::written may say so when it has
-  // not. The first leaves out what is in the log.
+  // not. The first leaves out what take_back_all() would bring.
   bool has_written(const View& view, layout::Place place) {
     return is_listed(view.array->spec.slot, place) || own_element(view, place, false).is_assigned();
   }
   bool has_written();
-  // Moves the iteration's from the log to its OwnWrites.
-  void take_back_logged() {
-    if (detail::context.log.own > 0 ||
-        (fiber_.writes != nullptr && !fiber_.writes->set_aside.empty()))
-      take_back();
+  // Turns the iteration's logged writes, and its runs, into entries of its HeldWrites.
+  void take_back_all() {
+    take_back_logged();
+    dissolve_runs();
   }
   // Only moves them out of the log.
   void set_logged_aside() {
@@ -84,6 +94,15 @@ class IterationWrites {
   bool is_listed(Slot slot, layout::Place place) const {
     return fiber_.writes != nullptr && fiber_.writes->find(slot, place) != nullptr;
   }
+  void take_back_logged() {
+    if (detail::context.log.own > 0 ||
+        (fiber_.writes != nullptr && !fiber_.writes->set_aside.empty()))
+      take_back();
+  }
+  workspace::OwnRuns* runs_of(Slot slot);
+  workspace::OwnRuns* runs_for(const View& view);
+  void dissolve_runs();
+  void pass_on_runs(Index iteration);
   void assign(const View& view, layout::Place place, Bits value);
   bool log(const workspace::OpenArray& array, layout::Place place, detail::Write::Kind kind,
            Bits bits);
@@ -96,6 +115,10 @@ class IterationWrites {
   workspace::OwnWrites& own_writes(Slot slot);
   void release_own_writes();
   OwnElement own_element(const View& view, layout::Place place, bool create);
+
+  // The running fiber's, or null.
+  [[gnu::tls_model("initial-exec")]] static constinit inline thread_local HeldWrites* at_hand =
+      nullptr;
 
   ThreadScheduler& thread_;
   Launch& launch_;

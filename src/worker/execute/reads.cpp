@@ -91,7 +91,7 @@ Bits Reads::read(Slot slot, const Point4& index) {
   if (const std::byte* value = read_from_part(view, index)) return view.array->load(value, 0);
   const layout::Place place = view.array->layout.place_of(index);
   return (detail::context.written & bit_of(slot)) == 0 ? read(view, place)
-                                                       : thread_.writes().read(view, place);
+                                                       : thread_.writes().read(view, index, place);
 }
 
 // Null unless the call fetches, and its part has the element as the iteration sees it.
@@ -99,7 +99,7 @@ const std::byte* Reads::read_from_part(const View& view, const Point4& index) {
   CallSample* call = thread_.fibers().state().sample;
   const Slot slot = view.array->spec.slot;
   if (call == nullptr || !call->part || call->part->slot != slot) return nullptr;
-  thread_.writes().take_back_logged();
+  thread_.writes().take_back_all();
   if (thread_.writes().has_written(view, view.array->layout.place_of(index))) return nullptr;
   return thread_.parts().read(*call->part, *call->site, view, index);
 }

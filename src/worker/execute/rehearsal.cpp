@@ -88,7 +88,7 @@ std::optional<Rehearsal::Effects> Rehearsal::try_once() {
   } catch (...) {
     return std::nullopt;
   }
-  thread_.writes().take_back_logged();
+  thread_.writes().take_back_all();
   if (const HeldWrites* writes = thread_.fibers().state().writes) {
     for (const auto& [slot, place, assigned, terms] : writes->entries()) {
       effects.insert(effects.end(), {slot, place.block, place.offset, Bits{assigned.has_value()},

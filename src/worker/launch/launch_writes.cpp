@@ -72,7 +72,7 @@ Result<workspace::DenseWrites> LaunchWrites::own_terms(const BlockKey& key) {
 
 Status LaunchWrites::keep(workspace::BlockWrites writes) {
   written_slots_ |= mark_of(writes.slot);
-  if (!writes.assignments.offsets.empty()) {
+  if (!writes.assignments.empty()) {
     const std::lock_guard lock(mutex_);
     assigned_.emplace(writes.slot, writes.block);
   }

@@ -10,7 +10,7 @@ constexpr std::size_t kDeliveryBytes = std::size_t{2} << 20;
 }  // namespace
 
 std::size_t bytes_in(const workspace::BlockWrites& writes) {
-  return 64 + 20 * writes.assignments.offsets.size() + 4 * writes.increments.offsets.size() +
+  return 64 + writes.assignments.bytes() + 4 * writes.increments.offsets.size() +
          8 * writes.increments.terms.size() + (writes.box ? writes.box->values.size() : 0);
 }
 

@@ -55,13 +55,6 @@ struct OpenArray {
   void store(std::byte* block, std::uint32_t offset, Bits bits) const {
     with_size([&](auto size) { std::memcpy(block + std::size_t{offset} * size, &bits, size); });
   }
-
-  ArraySpec spec;
-  layout::Layout layout;
-  codec::BlockShape shape;
-  std::size_t element_size;
-
- private:
   // A constant size turns a copy into one instruction.
   template <class Function>
   void with_size(Function function) const {
@@ -70,6 +63,11 @@ struct OpenArray {
     if (element_size == 2) return function(std::integral_constant<std::size_t, 2>{});
     function(std::integral_constant<std::size_t, 1>{});
   }
+
+  ArraySpec spec;
+  layout::Layout layout;
+  codec::BlockShape shape;
+  std::size_t element_size;
 };
 
 inline constexpr const char* kDeadHandle =

@@ -5,18 +5,6 @@
 namespace tarn::workspace {
 namespace {
 
-std::size_t count_marks(Bytes marks) {
-  if (std::memchr(marks.data(), 0, marks.size()) == nullptr) return marks.size();
-  // Marks are 0 or 1, so a multiplication sums a word of them into its top byte.
-  std::size_t count = 0;
-  std::size_t next = 0;
-  for (std::uint64_t word = 0; next + sizeof word <= marks.size(); next += sizeof word) {
-    std::memcpy(&word, &marks[next], sizeof word);
-    count += word * 0x0101010101010101 >> 56;
-  }
-  return count + std::ranges::count(marks.subspan(next), std::byte{1});
-}
-
 Index count_shared(const detail::Lattice& one, const detail::Lattice& other) {
   Index count = 1;
   for (int a = 0; a < kMaxRank; ++a) {
@@ -36,6 +24,18 @@ Result<BlockMemory> hold_or_make(Page& page, Pager& pager, const auto& form, boo
 }
 
 }  // namespace
+
+std::size_t count_marks(Bytes marks) {
+  if (std::memchr(marks.data(), 0, marks.size()) == nullptr) return marks.size();
+  // Marks are 0 or 1, so a multiplication sums a word of them into its top byte.
+  std::size_t count = 0;
+  std::size_t next = 0;
+  for (std::uint64_t word = 0; next + sizeof word <= marks.size(); next += sizeof word) {
+    std::memcpy(&word, &marks[next], sizeof word);
+    count += word * 0x0101010101010101 >> 56;
+  }
+  return count + std::ranges::count(marks.subspan(next), std::byte{1});
+}
 
 void DenseWrites::mark(const layout::Selection& box) const {
   layout::for_each_row(box, [&](Index offset) {

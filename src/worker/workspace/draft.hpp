@@ -19,6 +19,9 @@ struct BoxWrite {
   TARN_FIELDS(first, count, values)
 };
 
+// How many of them say that their element is written.
+std::size_t count_marks(Bytes marks);
+
 // A draft's values, and a mark for each that is written. They are in memory while a copy exists.
 class DenseWrites {
  public:

@@ -14,6 +14,18 @@ Outbox::Pending& Outbox::start(const OpenArray& array, BlockNumber block) {
   return pending_.back();
 }
 
+void Outbox::add(const OpenArray& array, const Line& line, const std::byte* values,
+                 Index iteration) {
+  for_each_part(array.layout, line, [&](Place place, std::uint32_t stride, std::uint32_t count) {
+    Assignments& batch = pending_for(array, place.block).assignments;
+    const Bytes part(values, count * array.element_size);
+    listed_bytes_ -= batch.bytes();
+    batch.add({place.offset, stride, count, 1, iteration}, part);
+    listed_bytes_ += batch.bytes();
+    values += part.size();
+  });
+}
+
 void Outbox::merge(Increments& increments) {
   listed_bytes_ -= increments.listed_bytes();
   increments.merge();

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "worker/workspace/line.hpp"
 #include "worker/workspace/own_writes.hpp"
 #include "worker/workspace/snapshot.hpp"
 #include "worker/workspace/write_set.hpp"
@@ -24,10 +25,13 @@ class Outbox {
       pending.assignments.offsets.push_back(entry.place.offset);
       pending.assignments.values.push_back(*entry.assigned);
       pending.assignments.iterations.push_back(iteration);
-      listed_bytes_ += kAssignmentBytes;
+      listed_bytes_ += Assignments::kSingleBytes;
     }
     for (const Bits term : entry.terms) add(pending, entry.place.offset, term);
   }
+
+  // Assigns a line. All of an iteration's lines in an array must be added before the next take().
+  void add(const OpenArray& array, const Line& line, const std::byte* values, Index iteration);
 
   // Whether to give it a write. Not if that block would be one too many for each to get a long list
   // within `most_bytes`.
@@ -56,7 +60,6 @@ class Outbox {
   std::vector<BlockWrites> take();
 
  private:
-  static constexpr std::size_t kAssignmentBytes = 20;
   static constexpr std::size_t kBytesPerBlock = 2048;
 
   static std::size_t most_listed_bytes(std::size_t most_bytes) {

@@ -8,14 +8,10 @@
 namespace tarn::workspace {
 
 bool BlockWrites::fit(const OpenArray& array) const {
-  const auto inside = [&](const std::vector<std::uint32_t>& offsets) {
-    return offsets.empty() ||
-           *std::max_element(offsets.begin(), offsets.end()) < array.shape.elements();
-  };
   const bool fits =
-      block < array.layout.block_count() && inside(assignments.offsets) &&
-      inside(increments.offsets) && assignments.values.size() == assignments.offsets.size() &&
-      assignments.iterations.size() == assignments.offsets.size() &&
+      block < array.layout.block_count() && assignments.fit(array) &&
+      (increments.offsets.empty() ||
+       std::ranges::max(increments.offsets) < array.shape.elements()) &&
       (increments.terms.size() == increments.offsets.size() || increments.terms.size() == 1);
   return fits && (!box || (array.has_box(box->first, box->count) &&
                            box->values.size() ==
@@ -40,17 +36,17 @@ WriteSet::Scattered& WriteSet::scattered() {
 }
 
 std::size_t WriteSet::listed_bytes() const {
-  constexpr std::size_t kAssignmentBytes = sizeof(std::uint32_t) + sizeof(Bits) + sizeof(Index);
-  constexpr std::size_t kBatchBytes = 160;
+  constexpr std::size_t kBatchBytes = 208;
   if (!scattered_) return 0;
-  return assignments().size() * kBatchBytes + scattered_->assignment_count * kAssignmentBytes +
+  return assignments().size() * kBatchBytes + scattered_->assignment_bytes +
          scattered_->increments.count() * 2 * sizeof(Bits);
 }
 
 void WriteSet::add(Assignments assignments, TermList increments) {
   Scattered& all = scattered();
-  all.assignment_count += assignments.offsets.size();
-  if (!assignments.offsets.empty()) all.assignments.push_back(std::move(assignments));
+  all.assignment_count += assignments.count(*array_);
+  all.assignment_bytes += assignments.bytes();
+  if (!assignments.empty()) all.assignments.push_back(std::move(assignments));
   if (all.assignment_count > 2 * array_->shape.elements()) keep_only_winners();
   all.increments.add(std::move(increments));
 }
@@ -59,10 +55,9 @@ void WriteSet::keep_only_winners() {
   constexpr Index kNone = std::numeric_limits<Index>::min();
   std::vector<std::pair<Index, Bits>> latest(array_->shape.elements(), {kNone, 0});
   for (const Assignments& batch : std::exchange(scattered().assignments, {})) {
-    for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
-      if (batch.iterations[k] >= latest[batch.offsets[k]].first)
-        latest[batch.offsets[k]] = {batch.iterations[k], batch.values[k]};
-    }
+    batch.for_each(*array_, [&](std::uint32_t offset, Bits value, Index iteration) {
+      if (iteration >= latest[offset].first) latest[offset] = {iteration, value};
+    });
   }
   Assignments& winners = scattered().assignments.emplace_back();
   for (std::uint32_t offset = 0; offset < latest.size(); ++offset) {
@@ -72,10 +67,11 @@ void WriteSet::keep_only_winners() {
     winners.values.push_back(latest[offset].second);
   }
   scattered().assignment_count = winners.offsets.size();
+  scattered().assignment_bytes = winners.bytes();
 }
 
 WriteSet::Lists WriteSet::take_lists() {
-  scattered().assignment_count = 0;
+  scattered().assignment_count = scattered().assignment_bytes = 0;
   return {std::exchange(scattered().assignments, {}), scattered().increments.take()};
 }
 
@@ -116,17 +112,13 @@ bool WriteSet::surely_covers_block() const {
 // A piece that ran on another worker sends as assignments what would have been dense writes here.
 bool WriteSet::covers_block(const DenseWrites* dense) const {
   const auto size = static_cast<std::size_t>(array_->layout.indices_of(block_).size());
-  std::size_t covered = dense != nullptr ? draft_->count_written() : 0;
-  if (covered == size || !scattered_ || covered + scattered_->assignment_count < size)
-    return covered == size;
-  std::vector<bool> seen(array_->shape.elements());
-  for (const Assignments& batch : assignments()) {
-    for (const std::uint32_t offset : batch.offsets) {
-      if (!seen[offset] && (dense == nullptr || !dense->is_marked(offset))) ++covered;
-      seen[offset] = true;
-    }
-  }
-  return covered == size;
+  const std::size_t covered = dense != nullptr ? draft_->count_written() : 0;
+  if (covered == size || (scattered_ && scattered_->is_covered)) return true;
+  if (!scattered_ || covered + scattered_->assignment_count < size) return false;
+  std::vector<detail::Mark> marks(array_->shape.elements());
+  if (dense != nullptr) std::copy_n(dense->marks(), marks.size(), marks.data());
+  for (const Assignments& batch : assignments()) batch.mark(marks.data());
+  return scattered_->is_covered = count_marks(std::as_bytes(std::span(marks))) == size;
 }
 
 Result<Edit> WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
@@ -159,15 +151,14 @@ template <class Latest, class Store>
 void WriteSet::play_assignments(const DenseWrites* dense, Latest& latest, Store store) const {
   const layout::Layout& layout = array_->layout;
   for (const Assignments& batch : assignments()) {
-    for (std::size_t k = 0; k < batch.offsets.size(); ++k) {
-      const std::uint32_t offset = batch.offsets[k];
+    batch.for_each(*array_, [&](std::uint32_t offset, Bits value, Index iteration) {
       Index& winner = latest[offset];
       if (winner == 0 && dense != nullptr && dense->is_marked(offset))
         winner = layout.position_of(layout.index_of({block_, offset}));
-      if (batch.iterations[k] < winner) continue;
-      winner = batch.iterations[k];
-      store(offset, batch.values[k]);
-    }
+      if (iteration < winner) return;
+      winner = iteration;
+      store(offset, value);
+    });
   }
 }
 
@@ -204,7 +195,11 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, const DenseWrites*
     dense != nullptr ? dense->fill_unmarked(array, old.data())
                      : void(std::copy_n(old.data(), old.size(), block));
   }
-  if (!assignments().empty()) {
+  if (dense == nullptr && std::ranges::all_of(assignments(), [](const Assignments& batch) {
+        return batch.offsets.empty();
+      })) {
+    store_sheets(array, assignments(), block);
+  } else if (!assignments().empty()) {
     const BlockMemory winners(array.shape.elements() * sizeof(Index));
     std::ranges::fill(winners.bytes(), std::byte{0});
     auto* latest = reinterpret_cast<Index*>(winners.data());

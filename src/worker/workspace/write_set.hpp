@@ -7,18 +7,11 @@
 #include <optional>
 #include <vector>
 
+#include "worker/workspace/assignments.hpp"
 #include "worker/workspace/draft.hpp"
 #include "worker/workspace/increments.hpp"
 
 namespace tarn::workspace {
-
-// Each with the row-major position of the iteration that made it.
-struct Assignments {
-  std::vector<std::uint32_t> offsets;
-  std::vector<Bits> values;
-  std::vector<Index> iterations;
-  TARN_FIELDS(offsets, values, iterations)
-};
 
 // Writes on their way to a block's home.
 struct BlockWrites {
@@ -95,6 +88,8 @@ class WriteSet {
     Increments increments;
     std::vector<Assignments> assignments;
     std::size_t assignment_count = 0;
+    std::size_t assignment_bytes = 0;
+    bool is_covered = false;  // Once covers_block() has found so.
     std::vector<Packed> packed;
   };
 

@@ -46,6 +46,8 @@ Inputs write_seeds() {
       inputs.push_back(static_cast<char>(type) + std::string(wire::encode_flat(writes).text()));
     };
     add();
+    writes.assignments.add({1, 20, 4, 1, 3}, std::vector<std::byte>(4 * size_of(type)));
+    add();
     writes.increments = {{7, 9}, {4, 5}};
     add();
     writes.box = {{0, 0, 1, 1}, {1, 1, 2, 3}, Buffer::adopt(std::string(6 * size_of(type), '\1'))};
