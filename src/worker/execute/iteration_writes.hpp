@@ -3,8 +3,8 @@
 // An iteration assigns its own element of an array that is laid out like the loop in place, if this
 // is the block's home. If not, that assignment goes to a log that all iterations share, as their
 // increments do. It sets these aside if it is suspended or fills the log, and takes them back if it
-// looks at them. All its other writes wait in its HeldWrites until it ends: as runs for as long as it
-// only assigns lines of that array, and otherwise element by element.
+// looks at them. All its other writes wait in its HeldWrites until it ends: as runs for as long as
+// it only assigns lines of that array, and otherwise element by element.
 #pragma once
 
 #include "worker/execute/body_fibers.hpp"

@@ -165,6 +165,7 @@ void Courier::move(const placement::Transfer& move) {
 }
 
 void Courier::lend(const placement::Transfer& loan) {
+  if (launch_.blocks().are_too_many_to_lend()) return;
   const std::vector<PieceRef> pieces = launch_.pieces()->lend(static_cast<Index>(loan.amount));
   if (pieces.empty()) return;
   Outcome outcome;

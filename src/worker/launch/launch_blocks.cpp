@@ -89,6 +89,14 @@ void LaunchBlocks::take(const BlockKey& key, Buffer contents) {
   hand.take(key, std::move(contents));
 }
 
+bool LaunchBlocks::are_too_many_to_lend() const {
+  constexpr std::uint64_t kLeastBytesInLine = 256;
+  const Pieces& pieces = *launch_.pieces();
+  const std::uint64_t each = bytes_scanned_ / std::max<Index>(pieces.started(), 1);
+  return pager_.is_paging() && each >= kLeastBytesInLine &&
+         each * pieces.layout().block_elements() > launch_.all_working_bytes() / 4;
+}
+
 bool LaunchBlocks::bring(const BlockKey& key) {
   if (view(key.first)->find(key.second) != nullptr) return true;
   Buffer contents = hold_at_once(key);

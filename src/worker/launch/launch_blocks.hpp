@@ -63,6 +63,9 @@ class LaunchBlocks {
   void show_to_all_threads(const workspace::BlockKey& key) { copies_.show(key); }
   // Of the blocks that iterations have gone through.
   std::uint64_t bytes_scanned() const { return bytes_scanned_; }
+  // Whether memory is short, and each piece of the loop goes through a large stack of blocks, as
+  // series do. A borrower's copies of those and its own stack would keep pushing each other out.
+  bool are_too_many_to_lend() const;
 
  private:
   Result<Buffer> await_copy(const workspace::BlockKey& key);

@@ -26,7 +26,8 @@ void for_each_line(const layout::Region& box, Visit visit) {
     for (Index j = 0; j < end[1]; ++j)
       for (Index k = 0; k < end[2]; ++k)
         if (end[3] > 0)
-          visit(Line{{first[0] + i, first[1] + j, first[2] + k, first[3]}, axis, box.extents[axis]});
+          visit(
+              Line{{first[0] + i, first[1] + j, first[2] + k, first[3]}, axis, box.extents[axis]});
 }
 
 // Calls `visit(place, stride, count)` for each part of the line that lies in one block, in order.
