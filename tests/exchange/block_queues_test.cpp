@@ -17,75 +17,105 @@ using ::testing::ElementsAre;
 
 class Queues : public ::testing::Test {
  protected:
-  static constexpr std::size_t kAllowance = 2 << 20;
-  static constexpr std::uint64_t kBlocks = 24;
+  static constexpr std::size_t kAllowance = 8 << 20;
+  static constexpr std::uint64_t kBlocks = 1000;
+
+  void give(const RecordSorter& sorter) {
+    if (queues.add(batch_of(sorter, kBlocks), kBlocks, false)) {
+      ASSERT_TRUE(queues.make_room().ok());
+    }
+  }
 
   void add_for(std::initializer_list<std::uint32_t> blocks, RecordType type = kReads) {
     RecordSorter sorter(type, blocks.size());
     for (const std::uint32_t block : blocks) add(sorter, block, 0);
-    queues.add(batch_of(sorter, kBlocks), false);
+    give(sorter);
   }
 
   // One record for each of so many blocks, with its block's number as its serial.
-  void add_singles(std::uint32_t first, std::uint32_t count) {
+  void add_one_each(std::uint32_t first, std::uint32_t count) {
     RecordSorter sorter(kReads, count);
     for (std::uint32_t block = first; block < first + count; ++block) add(sorter, block, block);
-    Batch batch = batch_of(sorter, first + count);
-    ASSERT_EQ(batch.singles.count, count);
-    queues.add(std::move(batch), false);
+    give(sorter);
   }
 
   std::vector<std::uint32_t> take(std::size_t slices = ~0U) {
     std::vector<std::uint32_t> blocks;
-    for (std::optional<Slice> slice; blocks.size() < slices && (slice = queues.take(100));)
+    for (std::optional<Slice> slice; blocks.size() < slices && (slice = *queues.take(100));)
       blocks.push_back(slice->key.block);
     return blocks;
   }
 
+  bool take_into(Contents& found, std::size_t most) {
+    const std::optional<Slice> slice = *queues.take(most);
+    if (!slice) return false;
+    for (const Buffer& run : slice->runs)
+      note(found, slice->key.type, slice->key.block, run.bytes());
+    return true;
+  }
+
+  // Half are for one block.
+  void add_drawn(std::minstd_rand& random, std::size_t count, Contents& given) {
+    RecordSorter sorter({.slot = 1, .carried = static_cast<std::uint16_t>(random() % 3 * 4)},
+                        count);
+    while (!sorter.is_full()) {
+      const auto block = static_cast<std::uint32_t>(random() % 2 == 0 ? 70 : random() % kBlocks);
+      add(sorter, block, *given[block].insert(random() % (1 << 21)));
+    }
+    give(sorter);
+  }
+
   testing::Scratch scratch;
   workspace::Pager pager{{kAllowance, scratch.path()}};
-  BlockQueues queues{pager};
+  BlockQueues queues{pager, kAllowance / 8};
 };
 
-TEST_F(Queues, HoldFourTimesTheAllowanceAndGiveEachRecordOnce) {
-  constexpr std::size_t kMostLoose = kAllowance / 8;
+TEST_F(Queues, HoldMoreThanFitsAndGiveEachRecordOnce) {
   std::minstd_rand random(1);
   Contents given;
   Contents found;
-  const auto take_one = [&] {
-    std::optional<Slice> slice = queues.take(1 + random() % 8000);
-    if (!slice || !slice->hold().ok()) return false;
-    for (const Buffer& run : slice->loose)
-      note(found, slice->key.type, slice->key.block, run.bytes());
-    return true;
-  };
-  Word serial = 0;
-  for (std::size_t bytes = 0; bytes < 4 * kAllowance;) {
-    RecordSorter sorter({.slot = 1, .carried = static_cast<std::uint16_t>(random() % 3 * 4)}, 1000);
-    while (!sorter.is_full()) {
-      const auto block = static_cast<std::uint32_t>(random() % 2 == 0 ? 7 : random() % kBlocks);
-      given[block].insert(serial);
-      add(sorter, block, serial++);
-    }
-    bytes += sorter.size() * sorter.type().bytes();
-    queues.add(batch_of(sorter, kBlocks), false);
-    ASSERT_TRUE(queues.pack(kMostLoose).ok());
-    EXPECT_LE(queues.loose_bytes(), kMostLoose);
-    if (random() % 32 == 0) take_one();
+  for (int batch = 0; batch < 60; ++batch) {
+    add_drawn(random, 10'000, given);
+    if (random() % 32 == 0) take_into(found, 1 + random() % 8000);
   }
-  EXPECT_LE(workspace::block_bytes_in_use(), 2 * kAllowance);
-  while (take_one()) {
-  }
+  do {
+    ASSERT_LE(workspace::block_bytes_in_use(), kAllowance);
+  } while (take_into(found, 1 + random() % 8000));
+  EXPECT_GT(pager.spills(), 0);
   EXPECT_TRUE(queues.empty());
   EXPECT_EQ(queues.iterations(), 0);
   EXPECT_TRUE(found == given);
 }
 
+TEST_F(Queues, RunAPileThatIsTooLargeToOpenInOneSweep) {
+  std::minstd_rand random(1);
+  Contents given;
+  Contents found;
+  queues.pace(2);
+  RecordSorter sorter(kReads, 10'000);
+  for (int batch = 0; batch < 60; ++batch, sorter.clear()) {
+    for (std::uint32_t block = 0; !sorter.is_full(); block = random() % 16)
+      add(sorter, 32 + block, *given[32 + block].insert(random() % (1 << 21)));
+    give(sorter);
+  }
+  queues.allow_sweeps(1);
+  const std::size_t packed_bytes = workspace::block_bytes_in_use();
+  while (take_into(found, 1000))
+    ASSERT_LE(workspace::block_bytes_in_use(), packed_bytes + kAllowance / 3);
+  EXPECT_TRUE(queues.empty());
+  EXPECT_TRUE(found == given);
+}
+
+TEST_F(Queues, RefuseARecordBeyondTheLastBlock) {
+  add_for({kBlocks});
+  EXPECT_EQ(queues.take(1).code(), Code::kInvalid);
+}
+
 TEST_F(Queues, GoRoundAndRoundInMemory) {
   add_for({5, 1, 9});
   EXPECT_THAT(take(2), ElementsAre(1, 5));
-  add_for({2, 7});
-  EXPECT_THAT(take(), ElementsAre(7, 9, 2));
+  add_for({2, 70});
+  EXPECT_THAT(take(), ElementsAre(9, 70, 2));
 }
 
 TEST_F(Queues, WhenPacedLetOnlyBlocksAheadOrInTheWindowJoinASweep) {
@@ -96,8 +126,9 @@ TEST_F(Queues, WhenPacedLetOnlyBlocksAheadOrInTheWindowJoinASweep) {
   EXPECT_TRUE(queues.allow_sweeps(1));
   EXPECT_THAT(take(3), ElementsAre(1, 3, 5));
   add_for({1, 3, 7});
+  EXPECT_THAT(take(1), ElementsAre(3));
   EXPECT_EQ(queues.look_ahead(1).at(0).block, 7);
-  EXPECT_THAT(take(), ElementsAre(3, 7, 9));
+  EXPECT_THAT(take(), ElementsAre(7, 9));
   EXPECT_FALSE(queues.allow_sweeps(1));
   EXPECT_THAT(take(), ElementsAre());
   queues.allow_sweeps(2);
@@ -106,16 +137,16 @@ TEST_F(Queues, WhenPacedLetOnlyBlocksAheadOrInTheWindowJoinASweep) {
   EXPECT_THAT(take(), ElementsAre(20));
 }
 
-TEST_F(Queues, SortSinglesInTimeForASweepAndLetLaterOnesJoinIt) {
+TEST_F(Queues, KeepLateRecordsThatTheSweepHasPassedForTheNext) {
   queues.pace(1);
-  add_singles(200, 100);
-  add_singles(100, 100);
+  add_one_each(200, 100);
+  add_one_each(100, 100);
   EXPECT_EQ(queues.iterations(), 200);
   EXPECT_THAT(take(), ElementsAre());
   queues.allow_sweeps(1);
   EXPECT_THAT(take(2), ElementsAre(100, 101));
-  add_singles(0, 100);
-  add_singles(300, 100);
+  add_one_each(0, 100);
+  add_one_each(300, 100);
   const std::vector<std::uint32_t> rest = take();
   EXPECT_EQ(rest.size(), 298);
   EXPECT_TRUE(std::ranges::is_sorted(rest));
@@ -125,40 +156,41 @@ TEST_F(Queues, SortSinglesInTimeForASweepAndLetLaterOnesJoinIt) {
   EXPECT_TRUE(queues.empty());
 }
 
-TEST_F(Queues, GiveEachSingleOnceToThreadsThatAddPackAndTake) {
-  constexpr std::uint32_t kSingles = 500;
-  constexpr int kRounds = 200;
+TEST_F(Queues, GiveEachRecordOnceToThreadsThatAddAndTakeInSweeps) {
   constexpr int kThreads = 4;
-  std::vector<std::atomic<int>> taken(kSingles);
-  const auto work = [&] {
-    for (int round = 1; round <= kRounds; ++round) {
-      add_singles(0, kSingles);
-      ASSERT_TRUE(queues.pack(kAllowance / 8).ok());
-      if (round % 50 != 0) continue;
-      while (std::optional<Slice> slice = queues.take(100)) {
-        ASSERT_TRUE(slice->hold().ok());
-        Contents found;
-        const std::uint32_t block = slice->key.block;
-        for (const Buffer& run : slice->loose) note(found, kReads, block, run.bytes());
-        taken[block] += static_cast<int>(found[block].count(block));
-      }
-    }
-  };
-  std::vector<std::jthread> threads(kThreads);
-  for (std::jthread& thread : threads) thread = std::jthread(work);
-  threads.clear();
-  EXPECT_TRUE(queues.empty());
-  EXPECT_EQ(std::ranges::count_if(taken, [](int count) { return count == kRounds * kThreads; }),
-            kSingles);
+  std::vector<Contents> given(kThreads);
+  std::vector<Contents> found(kThreads);
+  // The first rounds are not paced. Records keep coming in all but the last few.
+  for (std::uint32_t sweep = 1; sweep <= 8 || !queues.empty(); ++sweep) {
+    ASSERT_LT(sweep, 12);
+    if (sweep == 4) queues.pace(3);
+    queues.allow_sweeps(sweep);
+    std::vector<std::jthread> threads;
+    for (std::uint32_t k = 0; k < kThreads; ++k)
+      threads.emplace_back([&, k] {
+        std::minstd_rand random(sweep * kThreads + k);
+        for (int left = sweep <= 8 ? 20 : 0; left > 0; --left) {
+          add_drawn(random, 1 + random() % 600, given[k]);
+          for (int slices = random() % 40; slices > 0; --slices) take_into(found[k], 100);
+        }
+        while (take_into(found[k], 100)) {
+        }
+      });
+  }
+  for (std::vector<Contents>* all : {&given, &found})
+    for (Contents& more : std::span(*all).subspan(1))
+      for (auto& [block, serials] : more) all->front()[block].merge(serials);
+  EXPECT_TRUE(found.front() == given.front());
 }
 
 TEST_F(Queues, PutWritesLastAndGiveUpTheLongestToBeMoved) {
   add_for({0}, {.slot = 1, .kind = RecordType::Kind::kWrite});
-  add_for({3, 4, 4, 4});
-  EXPECT_EQ(queues.iterations(), 4);
-  EXPECT_EQ(queues.longest(1).at(0).first.block, 4);
-  EXPECT_EQ(queues.take_loose(kReads.block(4), 2).at(0).count, 2);
-  EXPECT_THAT(take(), ElementsAre(3, 4, 0));
+  add_for({3, 5, 400, 400, 400});
+  EXPECT_EQ(queues.iterations(), 5);
+  EXPECT_THAT(take(1), ElementsAre(3));
+  EXPECT_EQ(queues.longest(1).at(0).first.block, 400);
+  EXPECT_EQ(queues.take_for(kReads.block(400), 2).at(0).count, 2);
+  EXPECT_THAT(take(), ElementsAre(5, 400, 0));
 }
 
 }  // namespace

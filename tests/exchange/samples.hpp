@@ -28,13 +28,15 @@ inline void note(Contents& contents, RecordType type, std::uint32_t block, Bytes
   }
 }
 
-// One batch of all that the sorter holds.
-inline Batch batch_of(RecordSorter& sorter, std::uint64_t blocks) {
-  const RecordSorter::Sorted sorted = sorter.sort(blocks);
-  const auto batches = Routes().deal(
-      sorter.type(), sorted, [](std::uint32_t) { return Routes::Taker{}; }, 0,
-      Packing(sorter.type().words(), {.place_bits = 21}, sorted.records()));
-  return *Batch::parse(batches.at(0).second);
+inline UnpackedRecords all_in(const RecordSorter& sorter, std::uint64_t blocks) {
+  return {sorter.type(),
+          {.block_bits = range_bits(blocks), .place_bits = 21},
+          sorter.blocks(),
+          sorter.records()};
+}
+
+inline Batch batch_of(const RecordSorter& sorter, std::uint64_t blocks) {
+  return *Batch::parse(write_batch(all_in(sorter, blocks), Access::kAtHome));
 }
 
 }  // namespace tarn::exchange

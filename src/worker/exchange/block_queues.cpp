@@ -1,141 +1,45 @@
 #include "worker/exchange/block_queues.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tarn::exchange {
 namespace {
 
-// A sweep needs a page of each packing in memory at once.
-constexpr std::size_t kPagesPerPacking = 32;
-constexpr std::size_t kSmallestPage = std::size_t{32} << 10;
-constexpr std::size_t kLargestPage = std::size_t{1} << 20;
 constexpr std::size_t kMostWrites = std::size_t{1} << 18;
-// The piles are sorted at this part of the loose bytes, as that takes thrice their memory. In a
-// sweep they are also sorted at this part of the records, so that most can still join it.
-constexpr std::size_t kPiledShare = 8;
+// A thread opens this part of what may be open, so that several can share a large pile.
+constexpr std::size_t kOpeningShare = 8;
+constexpr std::size_t kMostOpeningBytes = std::size_t{4} << 20;
+// A paced sweep opens piles this many queues early, so that their blocks can be read ahead.
+constexpr int kQueuesAhead = 48;
+// Late records may keep coming, and must not keep a thread from those that are ready.
+constexpr int kMostLateOpenings = 4;
+
+QueueKey first_of(const Piles::Map::value_type& pile) {
+  return {pile.first.writes, pile.first.access, pile.first.slot, pile.second.first_block};
+}
 
 }  // namespace
 
-Status Slice::hold() {
-  for (const Extent& extent : packed) extent.page.ask_ahead();
-  for (const Extent& extent : std::exchange(packed, {})) {
-    const Result<Buffer> page = extent.page.hold();
-    if (!page.ok()) return page.status();
-    loose.push_back(page->slice(extent.offset, extent.size));
-  }
-  return {};
-}
+BlockQueues::BlockQueues(workspace::Pager& pager, std::size_t most_bytes)
+    : pager_(pager),
+      most_opened_bytes_(most_bytes),
+      opened_bytes_(std::make_shared<Ration<BlockQueues>>(pager, most_bytes)),
+      piles_(pager, most_bytes / 2),
+      put_back_(pager, most_bytes / 8) {}
 
-void BlockQueues::add(Batch batch, bool is_own) {
-  if (const std::size_t count = batch.singles.count; count > 0) {
-    const std::size_t bytes = batch.singles.records.size() + batch.singles.gaps.size();
-    const std::lock_guard lock(piles_mutex_);
-    Pile& pile = piles_[batch.type];
-    pile.singles.push_back(std::move(batch.singles));
-    pile.count += count;
-    pile.own += is_own ? count : 0;
-    piled_ += count;
-    piled_bytes_ += bytes;
-    count_in(batch.type, count);
-  }
-  if (batch.runs.empty()) return;
-  std::size_t bytes = 0;
-  for (const Run& run : batch.runs) bytes += run.records.size();
-  count_in(batch.type, bytes / batch.type.bytes());
-  enqueue(batch.type, std::move(batch.runs), is_own ? 1 : 0);
-}
-
-void BlockQueues::count_in(RecordType type, std::size_t count) {
-  count_ += count;
-  if (type.is_iteration()) iterations_ += count;
-}
-
-// A run keeps all of its batch in memory, so bytes count as loose until no run is.
-void BlockQueues::enqueue(RecordType type, std::vector<Run> runs, double own_share) {
+bool BlockQueues::add(const Batch& batch, std::uint64_t block_count, bool is_own) {
   const std::lock_guard lock(mutex_);
-  const auto own_among = [&](std::size_t count) {
-    return static_cast<std::size_t>(own_share * static_cast<double>(count));
-  };
-  std::size_t added = 0;
-  auto queue = queues_.begin();
-  for (Run& run : runs) {
-    const QueueKey key = QueueKey::of(type, run.block, run.access);
-    queue = queues_.try_emplace(queue, key, Slice{key});
-    const std::size_t count = run.records.size() / type.bytes();
-    queue->second.count += count;
-    queue->second.own += own_among(added + count) - own_among(added);
-    queue->second.loose.push_back(std::move(run.records));
-    added += count;
-    ++queue;
-  }
-  loose_runs_ += runs.size();
-  loose_bytes_ += added * type.bytes() + runs.size() * 2 * sizeof(Buffer);
+  count_ += batch.count;
+  if (batch.type.is_iteration()) iterations_ += batch.count;
+  paged_bytes_ += piles_.add(batch, block_count, is_own);
+  return paged_bytes_ > most_opened_bytes_ / kOpeningShare;
 }
 
-void BlockQueues::sort_piles_if(absl::FunctionRef<bool()> is_due) {
-  if (!is_due()) return;
-  const std::lock_guard sorting(sorting_);
-  if (!is_due()) return;
-  const std::uint32_t sweep = sweeps_;
-  std::unique_lock lock(piles_mutex_);
-  auto piles = std::exchange(piles_, {});
-  piled_bytes_ = 0;
-  lock.unlock();
-  for (auto& [type, pile] : piles) {
-    enqueue(type, join(type, std::move(pile.singles)),
-            static_cast<double>(pile.own) / static_cast<double>(pile.count));
-    piled_ -= pile.count;
-  }
-  sorted_for_sweep_ = sweep;
-}
-
-bool BlockQueues::should_pack(std::size_t most_bytes) const {
-  return loose_bytes() > most_bytes || piled_bytes_ > most_bytes / kPiledShare;
-}
-
-// Neighbours share a page, so a sweep reads each page once, as in merging the runs of a sort.
-Status BlockQueues::pack(std::size_t most_bytes) {
-  sort_piles_if([&] { return piled_bytes_ > most_bytes / kPiledShare; });
-  const std::lock_guard packing(packing_);
-  const std::size_t bytes = loose_bytes_;
-  if (bytes == 0 || loose_bytes() <= most_bytes) return {};
-  const std::size_t size =
-      std::clamp(std::bit_floor(most_bytes / kPagesPerPacking), kSmallestPage, kLargestPage);
-  QueueKey next;
-  for (bool more = true; more;) {
-    if (Status status = pager_.make_room(size); !status.ok()) return status;
-    more = pack_into(pager_.allocate(size), next);
-  }
-  const std::lock_guard lock(mutex_);
-  loose_bytes_ -= std::min(bytes, loose_bytes_.load());
-  return {};
-}
-
-bool BlockQueues::pack_into(const workspace::Pager::Fresh& page, QueueKey& next) {
-  const std::lock_guard lock(mutex_);
-  const std::size_t room = page.page.size();
-  std::size_t used = 0;
-  for (auto entry = queues_.lower_bound(next); entry != queues_.end(); ++entry) {
-    Slice& queue = entry->second;
-    next = entry->first;
-    const std::size_t first = used;
-    const std::size_t size = next.type.bytes();
-    while (!queue.loose.empty() && used + size <= room) {
-      Buffer& run = queue.loose.back();
-      const std::size_t fitting = std::min(run.size(), (room - used) / size * size);
-      std::memcpy(page.memory.data() + std::exchange(used, used + fitting), run.data(), fitting);
-      run = run.slice(fitting, run.size() - fitting);
-      if (!run.empty()) continue;
-      queue.loose.pop_back();
-      --loose_runs_;
-    }
-    if (used > first)
-      queue.packed.push_back(
-          {page.page, static_cast<std::uint32_t>(first), static_cast<std::uint32_t>(used - first)});
-    if (!queue.loose.empty()) return true;
-    queue.loose.shrink_to_fit();
-  }
-  return false;
+Status BlockQueues::make_room() {
+  Status status = pager_.make_room(most_opened_bytes_ / kOpeningShare);
+  paged_bytes_ = 0;
+  return status;
 }
 
 void BlockQueues::pace(std::size_t window_blocks) {
@@ -146,95 +50,173 @@ void BlockQueues::pace(std::size_t window_blocks) {
 
 bool BlockQueues::allow_sweeps(std::uint32_t count, bool has_iterations) {
   const std::lock_guard lock(mutex_);
-  if (sweeps_.exchange(count) == count) return false;
-  window_ = {QueueKey{}};
+  if (std::exchange(sweeps_, count) == count) return false;
+  piles_.add_all(put_back_);
   holds_writes_ = has_iterations;
+  begin_sweep();
   return is_paced_;
 }
 
-std::optional<Slice> BlockQueues::take(std::size_t most) {
-  sort_piles_if([&] { return sorted_for_sweep_ != sweeps_; });
-  while (true) {
-    // This is read first, as another thread may move them to the queues at any moment.
-    const bool had_piles = piled_ > 0;
-    if (std::optional<Slice> slice = take_sorted(most)) {
-      sort_piles_if([&] { return piled_bytes_ > count_ * slice->key.type.bytes() / kPiledShare; });
-      return slice;
-    }
-    if (is_paced_ || !had_piles) return std::nullopt;
-    sort_piles_if([&] { return piled_ > 0; });
-  }
+void BlockQueues::begin_sweep() {
+  window_ = {QueueKey{}};
+  unopened_ = unfinished_ = {};
 }
 
-std::optional<Slice> BlockQueues::take_sorted(std::size_t most) {
-  const std::lock_guard lock(mutex_);
-  if (window_.empty()) return std::nullopt;
-  auto queue = queues_.lower_bound(window_.front());
-  if (is_paced_) {
-    const bool ran_iterations = window_.back() != QueueKey{} && !window_.back().writes;
-    if (queue == queues_.end() || (queue->first.writes && (ran_iterations || holds_writes_))) {
+Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
+  Lock lock(mutex_);
+  for (int late_openings = 0; !window_.empty();) {
+    const auto queue = next_queue();
+    const bool is_ready = queue != queues_.end();
+    const auto none = piles_.all().end();
+    auto pile = !is_ready || late_openings < kMostLateOpenings ? late_pile(queue) : none;
+    late_openings += pile != none ? 1 : 0;
+    if (pile == none) pile = next_pile(queue);
+    if (pile != none) {
+      if (Status status = open(lock, pile); !status.ok()) return status;
+    } else if (!opening_.empty() && (!is_ready || *opening_.begin() <= queue->first)) {
+      has_opened_.wait(lock);
+    } else if (is_ready) {
+      QueueKey block = queue->first;
+      block.type = {};
+      if (block > window_.back()) window_.push_back(block);
+      while (window_.size() > window_blocks_) window_.pop_front();
+      holds_writes_ |= !block.writes;
+      return std::optional(cut(queue, block.writes ? kMostWrites : most));
+    } else if (is_paced_) {
       window_.clear();
-      return std::nullopt;
+    } else {
+      begin_sweep();
+      if (queues_.empty() && piles_.all().empty()) break;
     }
-  } else if (queue == queues_.end()) {
-    if (queues_.empty()) return std::nullopt;
-    queue = queues_.begin();
-    window_ = {QueueKey{}};
   }
-  QueueKey block = queue->first;
-  block.type = {};
-  if (block > window_.back()) window_.push_back(block);
-  if (window_.size() > window_blocks_) window_.pop_front();
-  return cut(queue, queue->first.writes ? kMostWrites : most);
+  return std::optional<Slice>();
 }
 
-std::vector<Slice> BlockQueues::take_loose(const placement::BlockRef& block, std::size_t most) {
+BlockQueues::Queues::iterator BlockQueues::next_queue() {
+  const auto queue = queues_.lower_bound(window_.front());
+  return queue == queues_.end() || may_run(queue->first) ? queue : queues_.end();
+}
+
+// What has come since its range was opened. In memory it can't join a range that has been entered,
+// as a trickle would be run a few records at a time.
+BlockQueues::PileAt BlockQueues::late_pile(Queues::iterator queue) const {
+  const auto none = piles_.all().end();
+  auto pile = piles_.all().lower_bound(window_.front());
+  while (pile != none && !is_paced_ && first_of(*pile) <= window_.back()) ++pile;
+  const bool is_due = pile != none && pile->first < unopened_ && may_run(pile->first) &&
+                      (queue == queues_.end() || first_of(*pile) <= queue->first);
+  return is_due && (queue == queues_.end() || !opened_bytes_->has_used()) ? pile : none;
+}
+
+// In memory all are opened early, so that the planner sees the longest queues.
+BlockQueues::PileAt BlockQueues::next_pile(Queues::iterator queue) {
+  const auto none = piles_.all().end();
+  const auto pile = piles_.all().lower_bound(std::max(unopened_, window_.front()));
+  if (pile == none || !may_run(pile->first)) return none;
+  const QueueKey first = first_of(*pile);
+  const bool is_ready = queue != queues_.end();
+  const bool is_next = (!is_ready || queue->first > pile->first) &&
+                       (opening_.empty() || *opening_.begin() > pile->first);
+  const bool is_reached = !is_ready || queue->first >= first;
+  if (!is_next && opened_bytes_->has_used(is_reached ? 1 : 2)) return none;
+  for (int ahead = 0; is_paced_ && queue != queues_.end() && queue->first < first; ++queue)
+    if (++ahead == kQueuesAhead || queue->first.writes != first.writes) return none;
+  if (pile->first == unfinished_ && window_.back() > first) window_ = {first};
+  unopened_ = unfinished_ = pile->first;
+  return pile;
+}
+
+// No thread passes the pile's first block meanwhile.
+Status BlockQueues::open(Lock& lock, PileAt pile) {
+  const QueueKey last = pile->first;
+  const QueueKey first = QueueKey::of(last.type, pile->second.first_block, last.access);
+  const std::size_t size = last.type.bytes();
+  const auto opening = opening_.insert(first_of(*pile));
+  const std::uint32_t least_block =
+      is_paced_ && window_.front() > *opening ? window_.front().block : 0;
+  holds_writes_ |= !last.writes;
+  const Piles::Pile taken =
+      piles_.take(pile, std::min(most_opened_bytes_ / kOpeningShare, kMostOpeningBytes) / size + 1);
+  if (last == unfinished_ && !piles_.all().contains(last))
+    unfinished_ = {}, ++unopened_.type.carried;
+  const std::size_t bytes = taken.count * size;
+  std::shared_ptr<void> charge(nullptr,
+                               [opened = opened_bytes_, bytes](void*) { opened->give_back(bytes); });
+  opened_bytes_->take(bytes);
+  lock.unlock();
+
+  for (const Piles::Sheet& sheet : taken.sheets)
+    if (!sheet.open) sheet.page.ask_ahead();
+  Status status = pager_.is_paging() ? pager_.make_room(bytes) : Status{};
+  std::vector<Buffer> pages;
+  for (std::size_t k = 0; k < taken.sheets.size() && status.ok(); ++k) {
+    Result<Buffer> page = taken.sheets[k].hold();
+    page.ok() ? pages.push_back(std::move(*page)) : void(status = page.status());
+  }
+  std::optional<SortedRecords> sorted;
+  if (status.ok()) sorted = SortedRecords::of(last.type, pages, taken.count);
+  if (sorted && first.block + sorted->runs.back().first >= taken.block_count)
+    status = fault(Code::kInvalid, "a worker was sent records that its loop doesn't have");
+  std::size_t run = 0;
+  while (status.ok() && run < sorted->runs.size() &&
+         first.block + sorted->runs[run].first < least_block)
+    ++run;
+  if (run > 0) put_back(first, *sorted, run, taken.block_count);
+
+  lock.lock();
+  opening_.erase(opening);
+  has_opened_.notify_all();
+  if (!status.ok()) return status;
+  const Buffer records(std::make_shared<std::pair<Buffer, decltype(charge)>>(
+                           sorted->memory.freeze(), std::move(charge)),
+                       sorted->memory.bytes());
+  for (auto queue = queues_.begin(); run < sorted->runs.size(); ++run, ++queue) {
+    const std::size_t begin = run == 0 ? 0 : sorted->runs[run - 1].second;
+    const auto [block, end] = sorted->runs[run];
+    const QueueKey key = QueueKey::of(last.type, first.block + block, last.access);
+    queue = queues_.try_emplace(queue, key, Slice{key});
+    queue->second.count += end - begin;
+    queue->second.own += taken.own * end / taken.count - taken.own * begin / taken.count;
+    queue->second.runs.push_back(records.slice(begin * size, (end - begin) * size));
+  }
+  return {};
+}
+
+void BlockQueues::put_back(const QueueKey& first, const SortedRecords& sorted, std::size_t runs,
+                           std::uint64_t block_count) {
+  std::vector<std::uint32_t> blocks;
+  for (const auto& [block, end] : std::span(sorted.runs).first(runs))
+    blocks.resize(end, first.block + block);
+  const Bytes records = sorted.memory.bytes().first(blocks.size() * first.type.bytes());
+  const Buffer batch = write_batch({first.type, sorted.head, blocks, records}, first.access);
+  const std::lock_guard lock(mutex_);
+  paged_bytes_ += put_back_.add(*Batch::parse(batch), block_count, false);
+}
+
+std::vector<Slice> BlockQueues::take_for(const placement::BlockRef& block, std::size_t most) {
   const std::lock_guard lock(mutex_);
   std::vector<Slice> slices;
   for (const Access access : {Access::kAtHome, Access::kOnCopy, Access::kFetching}) {
-    QueueKey key{false,
-                 access,
-                 block.slot,
-                 block.block,
-                 {block.slot, block.calls ? RecordType::Kind::kCall : RecordType::Kind::kRead}};
-    for (; key.type.carried <= kMostCarried && most > 0; ++key.type.carried) {
-      const auto queue = queues_.find(key);
-      if (queue == queues_.end()) continue;
-      std::size_t bytes = 0;
-      for (const Buffer& run : queue->second.loose) bytes += run.size();
-      if (bytes == 0) continue;
-      slices.push_back(cut(queue, std::min(most, bytes / key.type.bytes())));
-      most -= slices.back().count;
-    }
+    QueueKey key =
+        QueueKey::of({block.slot, block.calls ? RecordType::Kind::kCall : RecordType::Kind::kRead},
+                     block.block, access);
+    for (; key.type.carried <= kMostCarried && most > 0; ++key.type.carried)
+      if (const auto queue = queues_.find(key); queue != queues_.end())
+        most -= slices.emplace_back(cut(queue, most)).count;
   }
   return slices;
 }
 
-Slice BlockQueues::cut(absl::btree_map<QueueKey, Slice>::iterator queue, std::size_t most) {
+Slice BlockQueues::cut(Queues::iterator queue, std::size_t most) {
   Slice& rest = queue->second;
   Slice slice{rest.key, std::min(most, rest.count)};
   slice.own = rest.own * slice.count / rest.count;
-  std::size_t wanted = slice.count * rest.key.type.bytes();
-  while (wanted > 0 && !rest.loose.empty()) {
-    Buffer& run = rest.loose.back();
+  for (std::size_t wanted = slice.count * rest.key.type.bytes(); wanted > 0;) {
+    Buffer& run = rest.runs.back();
     const std::size_t size = std::min(wanted, run.size());
     wanted -= size;
-    if (size < run.size()) {
-      slice.loose.push_back(run.slice(0, size));
-      run = run.slice(size, run.size() - size);
-      break;
-    }
-    slice.loose.push_back(std::move(run));
-    rest.loose.pop_back();
-    if (--loose_runs_ == 0) loose_bytes_ = 0;
-  }
-  while (wanted > 0) {
-    Extent& extent = rest.packed.back();
-    const auto size = static_cast<std::uint32_t>(std::min<std::size_t>(wanted, extent.size));
-    wanted -= size;
-    extent.size -= size;
-    slice.packed.push_back({extent.page, extent.offset + extent.size, size});
-    if (extent.size == 0) rest.packed.pop_back();
+    slice.runs.push_back(run.slice(0, size));
+    size < run.size() ? void(run = run.slice(size, run.size() - size)) : rest.runs.pop_back();
   }
   count_ -= slice.count;
   if (!slice.key.writes) iterations_ -= slice.count;
@@ -244,10 +226,10 @@ Slice BlockQueues::cut(absl::btree_map<QueueKey, Slice>::iterator queue, std::si
   return slice;
 }
 
+// It also starts to read the next pile, if that is on disk.
 std::vector<QueueKey> BlockQueues::look_ahead(std::size_t count) {
   std::vector<QueueKey> keys;
-  std::vector<workspace::Page> pages;
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   if (window_.empty()) return keys;
   std::pair last(window_.back().slot, window_.back().block);
   for (auto queue = queues_.lower_bound(window_.back()); queue != queues_.end(); ++queue) {
@@ -256,11 +238,14 @@ std::vector<QueueKey> BlockQueues::look_ahead(std::size_t count) {
     if (std::exchange(last, block) == block) continue;
     if (keys.size() == count) break;
     keys.push_back(queue->first);
-    const std::vector<Extent>& packed = queue->second.packed;
-    if (keys.size() == 1 && !packed.empty()) pages.push_back(packed.back().page);
   }
-  lock.unlock();
-  for (const workspace::Page& page : pages) page.ask_ahead();
+  const auto pile = piles_.all().lower_bound(unopened_);
+  if (pile == piles_.all().end() || !may_run(pile->first) || !pager_.is_paging()) return keys;
+  std::size_t bytes = 0;
+  for (const Piles::Sheet& sheet : pile->second.sheets | std::views::reverse) {
+    if ((bytes += sheet.used) > most_opened_bytes_ / kOpeningShare) break;
+    if (!sheet.open) sheet.page.ask_ahead();
+  }
   return keys;
 }
 

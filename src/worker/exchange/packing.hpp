@@ -1,8 +1,9 @@
-// How a batch's records shrink for their journey: each field keeps just the bits in which the
-// batch's records differ. An iteration then takes a little over 4 bytes, and a double's write 9.
+// How records shrink for their journey and their wait: each field keeps just the bits in which the
+// records differ. An iteration then takes 5 or 6 bytes, and a double's write under 10.
 //
-// A record's first two words have two fields, of which the first is a place in a block. Each later
-// word is a field. It is turned so that a float's sign comes last, and its exponent first.
+// A packed record begins with the low bits of its block's number. Its first two words have two
+// fields, of which the first is a place in that block. Each later word is a field. It is turned so
+// that a float's sign comes last, and its exponent first.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -16,34 +17,38 @@ namespace tarn::exchange {
 
 class Packing {
  public:
-  // Of a record's first two words.
-  struct Head {
-    int split = 32;       // Where the second field begins.
-    int place_bits = 32;  // The rest of the first are dropped. No more than `split`.
-  };
-  // Packs records into a stream of bits.
-  struct Writer {
-    std::byte* next = nullptr;
-    std::uint64_t pending = 0;
-    unsigned bits = 0;  // That are pending.
-  };
+  // So many bytes after a stream may be read, and twice as many written with what they hold.
+  static constexpr std::size_t kSlackBytes = 8;
 
-  // Records stay as they are.
-  explicit Packing(std::size_t words) : words_(words) {}
+  struct Head {
+    std::uint8_t block_bits = 0;
+    std::uint8_t split = 32;       // Where the second field of the first two words begins.
+    std::uint8_t place_bits = 32;  // The rest of the first are dropped. No more than `split`.
+  };
+  // The address of a bit.
+  using Cursor = std::uint64_t;
+  static Cursor cursor_at(std::byte* start) { return reinterpret_cast<std::uintptr_t>(start) * 8; }
+
   // For these records, and any part of them.
   Packing(std::size_t words, Head head, Bytes records);
   // Reads what describe() wrote, and moves `in` past it. Nothing if it is no such thing.
   static std::optional<Packing> parse(std::size_t words, Bytes& in);
 
-  bool is_plain() const { return fields_.empty(); }
+  Head head() const { return head_; }
   std::size_t description_bytes() const;
   void describe(std::byte* out) const;
-  // Of a stream of so many records.
-  std::size_t bytes_for(std::size_t count) const;
+  std::size_t record_bits() const { return record_bits_; }
+  std::size_t bytes_for(std::size_t count) const { return (count * record_bits_ + 7) / 8; }
 
-  void pack(Bytes records, Writer& writer) const;
-  // Fills `records` with those of the stream from number `first` on.
-  void unpack(const std::byte* stream, std::size_t first, std::span<std::byte> records) const;
+  // Packs each record at the cursor that its key names, and moves that on. The streams must have
+  // been cleared, in memory that is aligned to eight bytes.
+  void pack(std::span<const std::uint32_t> blocks, Bytes records, const std::uint32_t* keys,
+            Cursor* cursors) const;
+  // The low bits of each record's block.
+  void unpack_blocks(const std::byte* stream, std::span<std::uint32_t> blocks) const;
+  // Each record goes to its place among `records`.
+  void unpack(const std::byte* stream, std::span<const std::uint32_t> places,
+              std::byte* records) const;
 
  private:
   struct Field {
@@ -51,12 +56,13 @@ class Packing {
     std::uint8_t width = 0;
   };
 
-  bool is_valid() const;
-  std::size_t record_bits() const;
+  Packing(std::size_t words, Head head) : words_(words), head_(head) {}
+  void count_bits();
 
   std::size_t words_;
-  std::uint8_t split_ = 0;
-  absl::InlinedVector<Field, 5> fields_;  // One for each word.
+  Head head_;
+  std::size_t record_bits_ = 0;
+  absl::InlinedVector<Field, 4> fields_;  // One for each word but the first.
 };
 
 }  // namespace tarn::exchange

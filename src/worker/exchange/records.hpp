@@ -7,13 +7,10 @@
 // Of a place or a hint, only the bits that tell a block's elements apart survive a journey.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <optional>
+#include <bit>
 #include <span>
 
 #include "placement/load_report.hpp"
-#include "worker/exchange/packing.hpp"
 #include "worker/workspace/array.hpp"
 #include "worker/workspace/memory.hpp"
 
@@ -52,80 +49,24 @@ struct RecordType {
   }
 };
 
-// Records of one type for one block.
-struct Run {
-  std::uint32_t block = 0;
-  Access access = Access::kAtHome;
-  Buffer records;
-};
-
-// Records for blocks at their home, too few for each block to be worth a run. Among hundreds of
-// workers, nearly all scattered records travel so.
-struct Singles {
-  std::size_t count = 0;
-  std::uint32_t highest_block = 0;
-  Buffer records;
-  Buffer gaps;  // From each record's block to the next one's.
-};
-
-// The bytes in which records of one type travel.
-class BatchWriter {
- public:
-  // Is told of all that a writer will be, and in the same order.
-  class Size {
-   public:
-    void add(Bytes records);
-    void add_singles(std::uint32_t block, std::size_t count);
-
-   private:
-    friend BatchWriter;
-    std::size_t run_bytes_ = 0;
-    std::uint32_t runs_ = 0;
-    std::uint32_t singles_ = 0;
-    std::uint32_t gap_bytes_ = 0;
-    std::uint32_t last_block_ = 0;
-  };
-
-  // The packing must outlive it.
-  BatchWriter(RecordType type, const Size& size, const Packing& packing);
-  void add(std::uint32_t block, Access access, Bytes records);
-  // They come after all runs, and take least room in order of block.
-  void add_singles(std::uint32_t block, Bytes records);
-  Buffer finish() const { return memory_.freeze(); }
-
- private:
-  std::size_t record_bytes_;
-  const Packing* packing_;
-  workspace::BlockMemory memory_;
-  Packing::Writer records_;
-  std::byte* next_run_;
-  std::byte* next_gap_;
-  std::uint32_t last_block_ = 0;
-};
-
-struct Batch {
-  // Nothing if the bytes are not a batch.
-  static std::optional<Batch> parse(const Buffer& bytes);
-  bool fits(std::uint64_t block_count) const;
-
-  RecordType type;
-  std::vector<Run> runs;
-  Singles singles;
-};
-
-// Sorts the singles of many batches into runs.
-std::vector<Run> join(RecordType type, std::vector<Singles> all);
-
-// Gathers records of one type as they come, and gives them back by block.
+// Gathers records of one type as they come, until they are sorted into batches.
 class RecordSorter {
  public:
-  RecordSorter(RecordType type, std::size_t capacity);
+  RecordSorter(RecordType type, std::size_t capacity)
+      : type_(type),
+        words_(type.words()),
+        capacity_(capacity),
+        memory_(capacity * (words_ + 1) * sizeof(Word)),
+        blocks_(reinterpret_cast<std::uint32_t*>(memory_.data())),
+        records_(blocks_ + capacity) {}
 
   RecordType type() const { return type_; }
   std::size_t size() const { return size_; }
   std::size_t room() const { return capacity_ - size_; }
   bool is_full() const { return size_ == capacity_; }
   std::span<const std::uint32_t> blocks() const { return {blocks_, size_}; }
+  Bytes records() const { return std::as_bytes(std::span(records_, size_ * words_)); }
+  void clear() { size_ = 0; }
 
   // It must not be full. Gives the space for the record.
   Word* add(std::uint32_t block) {
@@ -138,19 +79,6 @@ class RecordSorter {
     std::memcpy(blocks_ + size_, blocks.data(), blocks.size_bytes());
     return records_ + words_ * std::exchange(size_, size_ + blocks.size());
   }
-
-  struct Sorted {
-    workspace::BlockMemory memory;
-    std::vector<std::pair<std::uint32_t, Bytes>> runs;  // In order of block.
-
-    // They lie end to end.
-    Bytes records() const {
-      if (runs.empty()) return {};
-      return {runs.front().second.data(), std::to_address(runs.back().second.end())};
-    }
-  };
-  // Leaves it empty. Every block's number is below `block_count`.
-  Sorted sort(std::uint64_t block_count);
 
  private:
   RecordType type_;

@@ -3,21 +3,6 @@
 #include "placement/holding.hpp"
 
 namespace tarn::exchange {
-namespace {
-
-// To queue a run costs as much as to sort some dozens of records again. But a run's header takes
-// less room than the gaps of more singles than this.
-constexpr std::size_t kLongestShortRun = 4;
-constexpr std::size_t kFewestShortRuns = 64;
-
-bool has_mostly_short_runs(RecordType type, const RecordSorter::Sorted& sorted) {
-  const std::size_t count = std::ranges::count_if(sorted.runs, [&](const auto& run) {
-    return run.second.size() <= kLongestShortRun * type.bytes();
-  });
-  return count >= std::max(kFewestShortRuns, sorted.runs.size() / 2);
-}
-
-}  // namespace
 
 Routes::Routes(std::span<const placement::Transfer> routes,
                std::span<const placement::Handover> handovers) {
@@ -48,74 +33,81 @@ std::vector<NodeId> Routes::holders_of(const placement::BlockRef& block) const {
   return holders;
 }
 
-std::vector<std::pair<NodeId, Buffer>> Routes::deal(
-    RecordType type, const RecordSorter::Sorted& sorted,
-    absl::FunctionRef<Taker(std::uint32_t)> runner_for, double dither, const Packing& packing,
-    std::optional<NodeId> self) const {
-  const std::size_t record_bytes = type.bytes();
-  const std::size_t most_single_bytes =
-      has_mostly_short_runs(type, sorted) ? kLongestShortRun * record_bytes : 0;
-  const bool is_planned = type.is_iteration() && !shares_.empty();
+Directory::Directory(const Routes& routes, Options options) : options_(std::move(options)) {
+  const RecordType type = options_.type;
+  const auto applies = [&](std::uint32_t slot, bool calls) {
+    return type.is_iteration() && slot == type.slot && calls == type.block(0).calls;
+  };
+  for (const NodeId node : options_.nodes) takers_.push_back({node});
+  for (const auto& [block, shares] : routes.shares_)
+    for (const placement::Transfer& share : shares) takers_.push_back({share.to, share.access});
+  for (const auto& [group, handovers] : routes.handovers_)
+    for (const placement::Handover& one : handovers)
+      takers_.push_back({one.to, one.fetches ? Access::kFetching : Access::kAtHome});
+  std::ranges::sort(takers_);
+  takers_.erase(std::ranges::unique(takers_).begin(), takers_.end());
+  constexpr std::size_t kMostRows = std::numeric_limits<std::uint16_t>::max();
+  TARN_CHECK(takers_.size() < kMostRows);
+  rows_.resize(1 + takers_.size());
+  for (std::size_t k = 0; k < takers_.size(); ++k) rows_[1 + k].fill(k);
 
-  struct Destination {
-    BatchWriter::Size size;
-    std::optional<BatchWriter> batch;
-  };
-  struct Portion {
-    NodeId node;
-    std::uint32_t block;
-    Access access;
-    Bytes records;
-  };
-  std::vector<Destination> destinations;  // By number.
-  std::vector<Portion> parts;
-  std::vector<std::pair<NodeId, std::uint32_t>> singles;  // With their place among the runs.
-  const auto size_for = [&](NodeId node) -> BatchWriter::Size& {
-    if (number(node) >= destinations.size()) destinations.resize(number(node) + 1);
-    return destinations[number(node)].size;
-  };
-  const auto add = [&](const Portion& part) {
-    if (part.records.empty()) return;
-    size_for(part.node).add(part.records);
-    parts.push_back(part);
-  };
-  most_single_bytes > 0 ? singles.reserve(sorted.runs.size()) : parts.reserve(sorted.runs.size());
-
-  for (std::uint32_t place = 0; place < sorted.runs.size(); ++place) {
-    const auto& [block, records] = sorted.runs[place];
-    const std::size_t count = records.size() / record_bytes;
-    std::size_t dealt = 0;
-    const Taker runner = runner_for(block);
-    const placement::BlockRef ref = type.block(block);
-    if (const auto found = is_planned ? shares_.find(ref.fields()) : shares_.end();
-        found != shares_.end()) {
-      double due = dither;
-      for (const placement::Transfer& share : found->second) {
-        due += share.amount * static_cast<double>(count);
-        const std::size_t end = std::min(static_cast<std::size_t>(due), count) * record_bytes;
-        add({share.to, block, share.access, records.subspan(dealt, end - dealt)});
-        dealt = end;
-      }
-    } else if (records.size() <= most_single_bytes && runner.access == Access::kAtHome) {
-      size_for(singles.emplace_back(runner.node, place).first).add_singles(block, count);
+  for (const auto& [key, shares] : routes.shares_) {
+    const auto [slot, block, calls] = key;
+    if (!applies(slot, calls) || block >= options_.block_count || rows_.size() == kMostRows)
       continue;
+    Row row = rows_[row_for(block)];
+    auto* next = row.begin();
+    double due = options_.dither;
+    for (const placement::Transfer& share : shares) {
+      due = std::min<double>(due + share.amount * row.size(), row.size());
+      while (next < row.begin() + static_cast<int>(due))
+        *next++ = number_of({share.to, share.access});
     }
-    if (dealt < records.size()) add({runner.node, block, runner.access, records.subspan(dealt)});
+    shared_[block] = rows_.size();
+    rows_.push_back(row);
   }
+  if (options_.block_count * sizeof(std::uint16_t) <= options_.most_bytes)
+    known_ = workspace::BlockTable<std::uint16_t>(options_.block_count);
+}
 
-  const Packing plain(type.words());
-  const auto batch_for = [&](NodeId node) -> BatchWriter& {
-    Destination& to = destinations[number(node)];
-    return to.batch ? *to.batch : to.batch.emplace(type, to.size, node == self ? plain : packing);
-  };
-  for (const Portion& part : parts) batch_for(part.node).add(part.block, part.access, part.records);
-  for (const auto& [node, place] : singles)
-    batch_for(node).add_singles(sorted.runs[place].first, sorted.runs[place].second);
-  std::vector<std::pair<NodeId, Buffer>> batches;
-  for (std::size_t node = 0; node < destinations.size(); ++node)
-    if (destinations[node].batch)
-      batches.emplace_back(static_cast<NodeId>(node), destinations[node].batch->finish());
-  return batches;
+std::uint16_t Directory::number_of(Routes::Taker taker) const {
+  const auto found = std::ranges::lower_bound(takers_, taker);
+  TARN_CHECK(found != takers_.end() && *found == taker);
+  return found - takers_.begin();
+}
+
+std::uint16_t Directory::row_for(std::uint32_t block) const {
+  const auto found = shared_.find(block);
+  return found != shared_.end() ? found->second : 1 + number_of(options_.runner_for(block));
+}
+
+std::vector<std::pair<NodeId, Buffer>> Directory::deal(const UnpackedRecords& records,
+                                                       std::uint32_t turn) const {
+  constexpr std::uint32_t kGoldenStep = 0x9e3779b9;  // Of 2^32. No pattern keeps in step with it.
+  const workspace::BlockMemory memory(records.blocks.size_bytes());
+  auto* const keys = reinterpret_cast<std::uint32_t*>(memory.data());
+  std::uint32_t* key = keys;
+  std::uint16_t* const known = known_.data();
+  const Row* const rows = rows_.data();
+  const int bits = records.head.block_bits;
+  turn = static_cast<std::uint32_t>(placement::mix(turn + 1));
+  for (const std::uint32_t block : records.blocks) {
+    std::uint16_t row =
+        known != nullptr ? std::atomic_ref(known[block]).load(std::memory_order_relaxed) : 0;
+    if (row == 0) [[unlikely]] {
+      row = row_for(block);
+      if (known != nullptr) std::atomic_ref(known[block]).store(row, std::memory_order_relaxed);
+    }
+    turn += kGoldenStep;
+    *key++ = rows[row][turn >> (32 - kTurnBits)] * kMostRanges + (block >> bits);
+  }
+  std::vector<Access> accesses;
+  for (const Routes::Taker& taker : takers_) accesses.push_back(taker.access);
+  std::vector<std::pair<NodeId, Buffer>> dealt;
+  for (auto taker = takers_.begin(); Buffer & batch : write_batches(records, accesses, keys))
+    if (const NodeId node = (taker++)->node; !batch.empty())
+      dealt.emplace_back(node, std::move(batch));
+  return dealt;
 }
 
 }  // namespace tarn::exchange

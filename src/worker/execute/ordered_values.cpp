@@ -24,7 +24,7 @@ bool OrderedValues::send_if_partial(const OpenPiece& piece) {
 
 void OrderedValues::receive(const exchange::Slice& slice) {
   Launch& launch = thread_.launch();
-  const auto whole = launch.exchange().value_groups().add(slice.key.block, slice.loose);
+  const auto whole = launch.exchange().value_groups().add(slice.key.block, slice.runs);
   if (!whole.ok()) return launch.give_up(whole.status());
   for (const ValueGroups::Chunk& chunk : *whole)
     thread_.cursor().add_ended(launch.pieces()->chunk(chunk.number), chunk.values.data());

@@ -73,9 +73,7 @@ bool QueueScan::advance() {
   }
   if (!slice_->key.writes && slice_->key.access != Access::kFetching && !get_block()) return true;
   const workspace::OpenArray& array = *launch_.blocks().view(block().first)->array;
-  if (Status status = slice_->hold(); !status.ok()) {
-    launch_.give_up(std::move(status));
-  } else if (slice_->key.type.kind == RecordType::Kind::kValue) {
+  if (slice_->key.type.kind == RecordType::Kind::kValue) {
     thread_.ordered_values().receive(*slice_);
   } else if (slice_->key.type.is_listed()) {
     list_writes(array);
@@ -135,7 +133,7 @@ void QueueScan::write(const workspace::OpenArray& array) {
   const std::uint32_t shift = workspace::low_shift(array, block().second);
   bool fits = true;
   with_element_type(array.spec.type, [&](auto value) {
-    for (const Buffer& run : slice_->loose)
+    for (const Buffer& run : slice_->runs)
       fits &= store<decltype(value)>(run.bytes(), *dense, shift, exchange::offset_mask(array),
                                      array.shape.elements());
   });
@@ -148,7 +146,7 @@ void QueueScan::list_writes(const workspace::OpenArray& array) {
   const std::uint32_t mask = exchange::offset_mask(array);
   workspace::BlockWrites writes{.slot = block().first, .block = block().second};
   workspace::Increments increments(array.shape);
-  for (const Buffer& run : slice_->loose) {
+  for (const Buffer& run : slice_->runs) {
     for (const std::byte *at = run.data(), *end = at + run.size(); at != end;) {
       const std::uint32_t offset = (detail::unpack<Word>(at) - shift) & mask;
       const auto bits = detail::unpack<Bits>(at);
@@ -183,11 +181,11 @@ void QueueScan::sort(const workspace::OpenArray& array, std::size_t buckets, Buc
   std::uint32_t* const starts = starts_.data();
   exchange::with_words(type.words(), [&](auto words) {
     const std::size_t size = words * sizeof(Word);
-    for (const Buffer& run : slice_->loose)
+    for (const Buffer& run : slice_->runs)
       for (const std::byte *at = run.data(), *end = at + run.size(); at != end; at += size)
         ++starts[bucket(at)];
     std::exclusive_scan(starts, starts + buckets, starts, 0U);
-    for (const Buffer& run : slice_->loose)
+    for (const Buffer& run : slice_->runs)
       for (const std::byte *at = run.data(), *end = at + run.size(); at != end; at += size)
         std::memcpy(out + starts[bucket(at)]++ * words, at, words * sizeof(Word));
   });
@@ -206,7 +204,7 @@ void QueueScan::run(const workspace::OpenArray& array) {
     // A batch has many misses of the cache under way at once, so its order doesn't matter.
     auto* out =
         reinterpret_cast<std::byte*>(thread_.records().space_for(slice_->count * type.words()));
-    for (const Buffer& run : slice_->loose) out = std::copy_n(run.data(), run.size(), out);
+    for (const Buffer& run : slice_->runs) out = std::copy_n(run.data(), run.size(), out);
   } else if (type.kind == RecordType::Kind::kRead) {
     sort(array, (array.shape.elements() >> kPageBits) + 1,
          [](std::uint32_t offset) { return offset >> kPageBits; });

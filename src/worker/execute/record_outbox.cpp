@@ -8,9 +8,9 @@ namespace {
 using exchange::RecordSorter;
 using exchange::RecordType;
 
-// A sorter should fit the processor's cache, and yet give each block a run of some length.
+// A sorter should fit the processor's cache, and yet give each worker a parcel of some size.
 constexpr std::size_t kLeastBytes = std::size_t{512} << 10;
-constexpr std::size_t kBytesPerBlock = 256;
+constexpr std::size_t kBytesPerNode = std::size_t{96} << 10;
 constexpr std::size_t kMostBytes = std::size_t{16} << 20;
 constexpr std::size_t kFewestRecords = 64;
 constexpr std::size_t kLargeSorters = 3;  // Later ones are this many times smaller.
@@ -23,11 +23,11 @@ RecordSorter& RecordOutbox::with_room(RecordType type) {
     return found->second;
   }
   const InRuntime in_runtime;
-  const std::uint64_t blocks = launch_.workspace().array(type.slot)->layout.block_count();
+  const std::size_t nodes = launch_.message().nodes.size();
   const std::size_t room = launch_.working_bytes() / 8;
   const std::size_t bytes =
       sorters_.size() < kLargeSorters
-          ? std::min(std::clamp(blocks * kBytesPerBlock, kLeastBytes, kMostBytes), room)
+          ? std::min(std::clamp(nodes * kBytesPerNode, kLeastBytes, kMostBytes), room)
           : std::min(kLeastBytes, room / sorters_.size());
   const std::size_t capacity = bytes / (type.bytes() + sizeof(std::uint32_t));
   return sorters_.try_emplace(type, type, std::max(capacity, kFewestRecords)).first->second;

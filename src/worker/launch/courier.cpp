@@ -19,7 +19,7 @@ Status misfit(const char* what) {
 // What must be taken in off the loop's thread, as it may wait for the disk.
 struct Courier::Intake {
   std::vector<workspace::BlockWrites> writes;
-  bool packs = false;
+  bool needs_room = false;
 };
 
 exchange::Router& Courier::router() {
@@ -82,7 +82,7 @@ Status Courier::unpack(const Parcel& parcel, Intake& intake) {
   }
   std::optional<exchange::Batch> batch = exchange::Batch::parse(parcel.bytes);
   if (!batch || !batch->fits(launch_.exchange().block_count(batch->type))) return misfit("records");
-  intake.packs |= launch_.exchange().file(std::move(*batch), false);
+  intake.needs_room |= launch_.exchange().file(*batch, false);
   return {};
 }
 
@@ -101,12 +101,12 @@ Status Courier::admit(std::vector<workspace::BlockWrites> writes, Intake& intake
 
 // The reply waits too, which holds the sender back.
 void Courier::finish(Intake intake, Done<> done) {
-  if (intake.writes.empty() && !intake.packs) return done(Nothing{});
+  if (intake.writes.empty() && !intake.needs_room) return done(Nothing{});
   const auto status = std::make_shared<Status>();
   const std::shared_ptr<Launch> launch = launch_.shared_from_this();
   launch_.host().loop.offload(
       [launch, status, intake = std::move(intake)]() mutable {
-        if (intake.packs) *status = launch->exchange().pack();
+        if (intake.needs_room) *status = launch->exchange().make_room();
         for (std::size_t k = 0; k < intake.writes.size() && status->ok(); ++k)
           *status = launch->writes().keep(std::move(intake.writes[k]));
       },
@@ -146,19 +146,18 @@ void Courier::move(const placement::Transfer& move) {
   Outcome outcome;
   Moved& moved = outcome.traffic.arrays[launch_.workspace().array(move.block.slot)->spec.name];
   for (exchange::Slice& slice :
-       exchange.queues().take_loose(move.block, static_cast<std::size_t>(move.amount))) {
+       exchange.queues().take_for(move.block, static_cast<std::size_t>(move.amount))) {
     const exchange::RecordType type = slice.key.type;
     std::vector<std::byte> records;
-    for (const Buffer& run : slice.loose)
+    for (const Buffer& run : slice.runs)
       records.insert(records.end(), run.data(), run.data() + run.size());
-    exchange::BatchWriter::Size size;
-    size.add(records);
-    const exchange::Packing packing = exchange.packing_for(type, records);
-    exchange::BatchWriter batch(type, size, packing);
-    batch.add(move.block.block, move.access, records);
-    parcels.push_back({move.to, Parcel::Kind::kRecords, batch.finish()});
+    const std::vector<std::uint32_t> blocks(slice.count, move.block.block);
+    const Buffer whole =
+        exchange::write_batch({type, exchange.head_for(type), blocks, records}, move.access);
+    for (Buffer& batch : exchange::cut_batch(whole, exchange.bundle_bytes()))
+      parcels.push_back({move.to, Parcel::Kind::kRecords, std::move(batch)});
     moved.iterations += slice.count;
-    moved.iteration_bytes += parcels.back().bytes.size();
+    moved.iteration_bytes += whole.size();
   }
   exchange.post(std::move(parcels));
   launch_.report(std::move(outcome));

@@ -17,8 +17,14 @@ using exchange::Parcel;
 constexpr std::size_t kOpenChunksShare = 4;
 constexpr std::size_t kLooseShare = 8;
 constexpr std::size_t kCreditShare = 16;
+constexpr std::size_t kDirectoryShare = 64;
 constexpr std::size_t kMostLooseBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostCreditBytes = std::size_t{16} << 20;  // For each thread.
+
+// Each other worker may have a bundle on its way here.
+constexpr std::size_t kMostIncomingBytes = std::size_t{64} << 20;
+constexpr std::size_t kSmallestBundle = std::size_t{16} << 10;
+constexpr std::size_t kLargestBundle = std::size_t{512} << 10;
 
 // A message costs as much as some 50 KiB in it, mostly for the threads that it wakes.
 constexpr std::size_t kPostedPerNode = std::size_t{192} << 10;
@@ -35,13 +41,19 @@ constexpr std::size_t kLargestSample = 4096;
 
 Exchange::Exchange(Launch& launch)
     : launch_(launch),
-      queues_(launch.pager()),
-      listed_writes_(launch.pager()),
+      queues_(launch.pager(), most_loose_bytes()),
+      listed_writes_(launch.pager(), most_loose_bytes()),
       credit_bytes_(
           std::min(launch.share() / kCreditShare, kMostCreditBytes * launch.host().threads)) {}
 
 std::size_t Exchange::most_loose_bytes() const {
   return std::min(launch_.share() / kLooseShare, kMostLooseBytes);
+}
+
+std::size_t Exchange::bundle_bytes() const {
+  return std::clamp(std::min(launch_.share() / kCreditShare, kMostIncomingBytes) /
+                        std::max<std::size_t>(launch_.message().nodes.size(), 1),
+                    kSmallestBundle, kLargestBundle);
 }
 
 bool Exchange::has_many_listed_writes() const {
@@ -56,9 +68,14 @@ bool Exchange::has_long_queues() const {
 
 std::optional<exchange::Slice> Exchange::take(std::size_t most) {
   std::optional<exchange::Slice> slice;
-  if (has_many_listed_writes()) slice = listed_writes_.take(most);
-  if (!slice && !queues_.empty()) slice = queues_.take(most);
-  if (!slice && !listed_writes_.empty()) slice = listed_writes_.take(most);
+  const auto take_from = [&](exchange::BlockQueues& queues) {
+    if (slice || queues.empty()) return;
+    auto taken = launch_.or_give_up(queues.take(most));
+    if (taken.ok()) slice = std::move(*taken);
+  };
+  if (has_many_listed_writes()) take_from(listed_writes_);
+  take_from(queues_);
+  take_from(listed_writes_);
   if (slice && queues_.is_paced() && !slice->key.writes &&
       slice->key.access == placement::Access::kAtHome)
     place_ = slice->key.block;
@@ -71,9 +88,9 @@ bool Exchange::allow_sweeps(const placement::Plan& plan) {
   return true;
 }
 
-Status Exchange::pack() {
-  const Status status = queues_.pack(most_loose_bytes());
-  return status.ok() ? listed_writes_.pack(most_loose_bytes()) : status;
+Status Exchange::make_room() {
+  const Status status = queues_.make_room();
+  return status.ok() ? listed_writes_.make_room() : status;
 }
 
 // If there is none the launch has been given up, and it no longer matters where anything goes.
@@ -102,8 +119,8 @@ std::uint64_t Exchange::block_count(exchange::RecordType type) {
   return fits ? value_groups().count() : 0;
 }
 
-exchange::Packing Exchange::packing_for(exchange::RecordType type, Bytes records) const {
-  exchange::Packing::Head head;
+exchange::Packing::Head Exchange::head_for(exchange::RecordType type) {
+  exchange::Packing::Head head{exchange::range_bits(block_count(type))};
   if (type.kind != exchange::RecordType::Kind::kValue)
     head.place_bits = std::popcount(exchange::offset_mask(launch_.array(type.slot)));
   if (type.is_iteration()) {
@@ -112,46 +129,66 @@ exchange::Packing Exchange::packing_for(exchange::RecordType type, Bytes records
             .spare_bits;
     head.place_bits = std::min(head.place_bits, head.split);
   }
-  return {type.words(), head, records};
+  return head;
+}
+
+// One serves for as long as the routes and the homes stay as they are.
+std::shared_ptr<const exchange::Directory> Exchange::directory_for(exchange::RecordType type) {
+  using Kind = exchange::RecordType::Kind;
+  constexpr double kGoldenRatio = 0.6180339887498949;
+  const placement::HomeTable& homes = launch_.workspace().homes();
+  const std::shared_ptr<const exchange::Routes> routes = this->routes();
+  const std::lock_guard lock(directories_mutex_);
+  KnownDirectory& known = directories_[{type.slot, type.is_write() ? Kind::kWrite : type.kind}];
+  if (known.homes == &homes && (known.routes == routes || !type.is_iteration()))
+    return known.directory;
+
+  const NodeId self = launch_.host().self.node;
+  std::vector<NodeId> nodes = launch_.message().nodes;
+  nodes.push_back(self);
+  std::ranges::copy(homes.nodes(), std::back_inserter(nodes));
+  if (type.kind == Kind::kValue) std::ranges::copy(value_groups().runners(), back_inserter(nodes));
+  const auto runner_for = [this, type, routes, &homes](std::uint32_t block) {
+    using Taker = exchange::Routes::Taker;
+    if (type.kind == Kind::kValue) return Taker{value_groups().home_of(block)};
+    const layout::Layout& layout = launch_.array(type.slot).layout;
+    NodeId home = home_of(type.slot, block);
+    if (&launch_.workspace().homes() != &homes) home = homes.home_of(layout, block);
+    if (!type.is_iteration() || !routes->has_handovers()) return Taker{home};
+    return routes->runner_of({type.slot, layout.group_of(block), home, type.block(block).calls},
+                             block);
+  };
+  known = {
+      &homes, routes,
+      std::make_shared<exchange::Directory>(
+          *routes, exchange::Directory::Options{type, block_count(type), std::move(nodes),
+                                                std::fmod(kGoldenRatio * (number(self) + 1), 1),
+                                                launch_.share() / kDirectoryShare, runner_for})};
+  return known.directory;
 }
 
 void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
-  constexpr double kGoldenRatio = 0.6180339887498949;
   const exchange::RecordType type = records.type();
-  const workspace::OpenArray& array = *launch_.workspace().array(type.slot);
-  const double dither = std::fmod(kGoldenRatio * (number(launch_.host().self.node) + deals_++), 1);
-  Moved& moved = outcome.traffic.arrays[array.spec.name];
-  std::vector<Parcel> parcels;
-  std::optional<Buffer> own;
+  Moved& moved = outcome.traffic.arrays[launch_.array(type.slot).spec.name];
+  auto batches = directory_for(type)->deal(
+      {type, head_for(type), records.blocks(), records.records()}, deals_++);
   std::size_t count = records.size();
-  const std::shared_ptr<const exchange::Routes> routes = this->routes();
-  const bool may_be_handed_over = type.is_iteration() && routes->has_handovers();
-  const auto runner_for = [&](std::uint32_t block) -> exchange::Routes::Taker {
-    if (type.kind == exchange::RecordType::Kind::kValue) return {value_groups().home_of(block)};
-    const NodeId home = home_of(type.slot, block);
-    if (!may_be_handed_over) return {home};
-    return routes->runner_of(
-        {type.slot, array.layout.group_of(block), home, type.block(block).calls}, block);
-  };
-  const exchange::RecordSorter::Sorted sorted = records.sort(block_count(type));
-  for (auto& [node, bytes] :
-       routes->deal(type, sorted, runner_for, dither, packing_for(type, sorted.records()),
-                    launch_.host().self.node)) {
+  records.clear();
+  std::vector<Parcel> parcels;
+  std::vector<exchange::Batch> own;
+  for (auto& [node, bytes] : batches) {
     if (node == launch_.host().self.node) {
-      own = std::move(bytes);
+      count -= own.emplace_back(*exchange::Batch::parse(bytes)).count;
       continue;
     }
     (type.is_write() ? moved.write_bytes : moved.iteration_bytes) += bytes.size();
-    parcels.push_back({node, Parcel::Kind::kRecords, std::move(bytes)});
+    for (Buffer& batch : exchange::cut_batch(std::exchange(bytes, {}), bundle_bytes()))
+      parcels.push_back({node, Parcel::Kind::kRecords, std::move(batch)});
   }
   post(std::move(parcels));
-  if (own && !launch_.is_over()) {
-    exchange::Batch batch = *exchange::Batch::parse(*own);
-    count -= batch.singles.count;
-    for (const exchange::Run& run : batch.runs) count -= run.records.size() / type.bytes();
-    if (Status status = file(std::move(batch), true) ? pack() : Status{}; !status.ok())
-      launch_.give_up(status);
-  }
+  for (const exchange::Batch& batch : own)
+    if (!launch_.is_over() && file(batch, true))
+      if (Status status = make_room(); !status.ok()) launch_.give_up(status);
   if (type.is_iteration()) moved.iterations += count;
 }
 
@@ -214,16 +251,16 @@ void Exchange::wait_while_overdrawn() {
   }
 }
 
-bool Exchange::file(exchange::Batch batch, bool is_own) {
+bool Exchange::file(const exchange::Batch& batch, bool is_own) {
   using Kind = exchange::RecordType::Kind;
   const exchange::RecordType type = batch.type;
   if (!type.is_listed() && ((launch_.is_on_disk(type.slot) && (type.is_iteration() || !is_own)) ||
                             (type.kind == Kind::kValue && !values_fit())))
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   exchange::BlockQueues& queues = type.is_listed() ? listed_writes_ : queues_;
-  queues.add(std::move(batch), is_own);
+  const bool needs_room = queues.add(batch, block_count(type), is_own);
   launch_.add_work();
-  return queues.should_pack(most_loose_bytes());
+  return needs_room;
 }
 
 std::size_t Exchange::sample_size() const {

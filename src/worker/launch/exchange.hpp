@@ -41,7 +41,9 @@ class Exchange {
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
   void send(exchange::RecordSorter& records, Outcome& outcome);
   void send(std::vector<workspace::BlockWrites> writes, Outcome& outcome);
-  exchange::Packing packing_for(exchange::RecordType type, Bytes records) const;
+  exchange::Packing::Head head_for(exchange::RecordType type);
+  // What one message should hold.
+  std::size_t bundle_bytes() const;
   // Parcels wait until there are enough for large messages, or until flush().
   void post(std::vector<exchange::Parcel> parcels);
   void flush();
@@ -52,10 +54,10 @@ class Exchange {
   bool has_unarrived() const { return unarrived_bytes_ > 0; }
   std::uint64_t delivered() const { return delivered_; }
 
-  // Queues records that fit the launch, and wakes the threads. If it returns true, pack() is due,
-  // which may wait for the disk.
-  bool file(exchange::Batch batch, bool is_own);
-  Status pack();
+  // Queues records that fit the launch, and wakes the threads. If it returns true, make_room() is
+  // due, which may wait for the disk.
+  bool file(const exchange::Batch& batch, bool is_own);
+  Status make_room();
 
   // How many scouted iterations make a sample; none once a thread has given one.
   std::size_t sample_size() const;
@@ -80,7 +82,13 @@ class Exchange {
 
  private:
   enum class Forecast : std::uint8_t { kNone, kMade, kTaken, kAnswered };
+  struct KnownDirectory {
+    const placement::HomeTable* homes = nullptr;
+    std::shared_ptr<const exchange::Routes> routes;
+    std::shared_ptr<const exchange::Directory> directory;
+  };
 
+  std::shared_ptr<const exchange::Directory> directory_for(exchange::RecordType type);
   NodeId home_of(Slot slot, BlockNumber block) const;
   std::shared_ptr<const exchange::Routes> routes() const;
   std::size_t most_loose_bytes() const;
@@ -99,6 +107,9 @@ class Exchange {
 
   std::once_flag value_groups_made_;
   std::optional<ValueGroups> value_groups_;
+
+  std::mutex directories_mutex_;
+  std::map<exchange::RecordType, KnownDirectory> directories_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const exchange::Routes> routes_ = std::make_shared<exchange::Routes>();

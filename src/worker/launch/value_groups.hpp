@@ -31,6 +31,7 @@ class ValueGroups {
   exchange::RecordType record_type(detail::Slot slot) const;
   std::uint32_t count() const;
   std::size_t bytes_per_runner() const { return iterations_ * value_size_ / runners_.size(); }
+  const std::vector<NodeId>& runners() const { return runners_; }
   NodeId home_of(std::uint32_t group) const;
 
   std::uint32_t group_of(Index position) const { return position >> group_bits_; }
