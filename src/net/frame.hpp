@@ -22,6 +22,7 @@ inline constexpr Method kShortcutTraffic = 8;
 inline constexpr Method kDoubtRelay = 9;
 inline constexpr Method kCallBack = 10;  // From a node that could not open a bulk connection.
 inline constexpr Method kHasHeard = 11;
+inline constexpr Method kSendBundle = 650;  // Between workers. Its reply is empty.
 
 // A ping's reply repeats this much of it, which is more than one Ethernet packet holds. So a link
 // that loses only large packets loses a full ping, in either direction.

@@ -5,7 +5,7 @@
 namespace tarn::net {
 namespace {
 
-// With two lanes each, this leaves a quarter of 100 connections for replication and clients.
+// With two lanes each, a node has under 100 connections of its own.
 constexpr std::size_t kMaxNeighbours = 38;
 
 // The fewest dimensions, and so the shortest routes, that keep the neighbours within bounds.
@@ -21,12 +21,6 @@ std::size_t side_for(std::size_t nodes) {
 }  // namespace
 
 Grid::Grid(std::size_t nodes) : nodes_(nodes), side_(side_for(nodes)) {}
-
-std::size_t Grid::most_neighbours() const {
-  std::size_t neighbours = 0;
-  for (std::size_t place = 1; place < nodes_; place *= side_) neighbours += side_ - 1;
-  return neighbours;
-}
 
 std::vector<std::size_t> Grid::neighbours(std::size_t from) const {
   std::vector<std::size_t> neighbours;

@@ -31,7 +31,6 @@ class Grid {
   explicit Grid(std::size_t nodes);
 
   bool has_relays() const { return side_ < nodes_; }
-  std::size_t most_neighbours() const;
 
   std::vector<std::size_t> neighbours(std::size_t from) const;
 

@@ -1,4 +1,6 @@
 // A node serves its own requests, and forwards those of its workers and of its neighbours.
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "net/grid.hpp"
@@ -16,10 +18,18 @@ namespace {
 
 constexpr Duration kPatienceInDoubt = std::chrono::milliseconds(20);
 
-// For a node in a grid and all of its workers together. Some are kept for replication and clients.
-constexpr std::size_t kMaxConnections = 96;
-constexpr std::size_t kConnectionsOffTheGrid = 14;
-constexpr std::size_t kMaxShortcutsWithoutGrid = 1024;
+// For all of a node's workers together. A busy one's buffers take a quarter of this memory.
+constexpr std::size_t kMemoryPerShortcut = std::size_t{1} << 20;
+constexpr std::size_t kFewestShortcuts = 128;
+constexpr std::size_t kMostShortcuts = 8192;
+
+// A worker inherits its node's limit on descriptors, and needs some for other things.
+std::size_t most_shortcuts(std::uint64_t memory_bytes) {
+  const std::size_t fitting =
+      memory_bytes == 0 ? kMostShortcuts : memory_bytes / kMemoryPerShortcut;
+  return std::min<std::size_t>(std::clamp(fitting, kFewestShortcuts, kMostShortcuts),
+                               sysconf(_SC_OPEN_MAX) / 2);
+}
 
 class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
  public:
@@ -29,6 +39,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
         id_(credentials.self.address.node),
         workers_(loop, *this, id_),
         intake_(memory_bytes),
+        most_shortcuts_(most_shortcuts(memory_bytes)),
         listener_(loop, std::move(socket), credentials,
                   {[this](const std::string& user, std::uint32_t generation) {
                      return check_key_(user, generation);
@@ -130,10 +141,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   }
 
   bool has_room_for_shortcut() const {
-    const std::size_t shortcuts = workers_.shortcuts() + peers_.shortcuts_being_dialled();
-    if (!grid_.has_relays()) return shortcuts < kMaxShortcutsWithoutGrid;
-    const std::size_t foreseen = 2 * grid_.most_neighbours() + kConnectionsOffTheGrid;
-    return shortcuts + std::max(links().size(), foreseen) < kMaxConnections;
+    return workers_.shortcuts() + peers_.shortcuts_being_dialled() < most_shortcuts_;
   }
 
   void open_shortcut(const Caller& caller, OpenShortcut wanted, Done<> done) {
@@ -370,6 +378,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
   NodeId id_;
   Workers workers_;
   Intake intake_;
+  const std::size_t most_shortcuts_;
   Traffic sent_;
   std::uint64_t bytes_carried_ = 0;
   absl::flat_hash_map<NodeId, Time> heard_at_;

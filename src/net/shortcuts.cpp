@@ -9,8 +9,10 @@ namespace {
 constexpr std::size_t kPriceBytes = std::size_t{256} << 10;
 constexpr int kMostDoublings = 8;
 
-// A call's wake-ups, and on the bulk lane its reply, which is likely to be large.
+// A call's wake-ups, and on the bulk lane its reply, which is likely to be large. A few small
+// bundles between every two workers of a large cluster must not connect them all.
 std::size_t weight_of(const Request& request) {
+  if (request.method == kSendBundle) return size_of(request.payload) + kPriceBytes / 32;
   return size_of(request.payload) + (request.lane == Lane::kBulk ? kPriceBytes : kPriceBytes / 8);
 }
 

@@ -57,8 +57,7 @@ TEST(Grid, EveryRouteIsShortAndNeighboursAreFew) {
         int length = 0;
         for (std::size_t at = from; at != to; at = grid.steps(at, to).at(0)) ASSERT_LE(++length, 3);
       }
-      ASSERT_LE(neighbours.size(), grid.most_neighbours()) << nodes;
-      ASSERT_LE(grid.most_neighbours(), 38) << nodes;
+      ASSERT_LE(neighbours.size(), 38) << nodes;
       ASSERT_LT(*neighbours.rbegin(), nodes);
     }
   }

@@ -152,13 +152,16 @@ TEST_F(ShortcutPrice, DoublesWithEachRefusalAndFallsAgain) {
   }
 }
 
-TEST(Shortcuts, ANodeInAGridGivesFewAndTakesThemBackWhenIdle) {
-  constexpr std::ptrdiff_t kShortcuts = 50;  // Beside 32 connections to neighbours, and 14 kept.
-  TestCluster cluster(81);
+TEST(Shortcuts, ANodeGivesAsManyAsItsMemoryAllowsAndTakesThemBackWhenIdle) {
+  constexpr std::ptrdiff_t kShortcuts = 130;
+  TestCluster cluster(144);
+  cluster.nodes[0].reset();
+  cluster.config.memory_bytes = kShortcuts << 20;
+  cluster.start_node(0, cluster.loop);
   std::vector<std::unique_ptr<Transport>> workers;
-  for (std::size_t node = 0; node <= 60; ++node) workers.push_back(cluster.worker(node));
+  for (std::size_t node = 0; node <= 140; ++node) workers.push_back(cluster.worker(node));
   const auto call_all = [&](bool workers_too) {
-    for (std::size_t node = 1; node <= 60; ++node) {
+    for (std::size_t node = 1; node <= 140; ++node) {
       Request request = bulk_echo(node);
       if (!workers_too) request.to.program = {};
       ASSERT_TRUE(cluster.call(*workers[0], request).ok());

@@ -140,8 +140,8 @@ Status BlockQueues::open(Lock& lock, PileAt pile) {
   if (last == unfinished_ && !piles_.all().contains(last))
     unfinished_ = {}, ++unopened_.type.carried;
   const std::size_t bytes = taken.count * size;
-  std::shared_ptr<void> charge(nullptr,
-                               [opened = opened_bytes_, bytes](void*) { opened->give_back(bytes); });
+  std::shared_ptr<void> charge(
+      nullptr, [opened = opened_bytes_, bytes](void*) { opened->give_back(bytes); });
   opened_bytes_->take(bytes);
   lock.unlock();
 

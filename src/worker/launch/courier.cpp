@@ -22,42 +22,44 @@ struct Courier::Intake {
   bool needs_room = false;
 };
 
-exchange::Router& Courier::router() {
-  if (router_) return *router_;
-  const auto take_in = [this](const std::vector<Parcel>& parcels, Task taken) {
-    Intake intake;
-    for (const Parcel& parcel : parcels)
-      if (Status status = unpack(parcel, intake); !status.ok()) return launch_.give_up(status);
-    finish(std::move(intake), [this, taken = std::move(taken)](const Result<Nothing>& result) {
-      result.ok() ? taken() : launch_.give_up(result.status());
-    });
-  };
-  return router_.emplace(
-      launch_.host().self.node, launch_.message().nodes,
-      std::min(launch_.share() / kWindowShare, kLargestWindowBytes),
-      exchange::Router::Ports{std::bind_front(&Courier::transmit, this), take_in});
+void Courier::send(std::vector<Parcel> parcels) {
+  if (is_closed_) return;
+  if (!router_) {
+    const std::size_t window = std::min(launch_.share() / kWindowShare, kLargestWindowBytes);
+    router_.emplace(launch_.exchange().bundle_bytes(),
+                    window / std::max<std::size_t>(launch_.message().nodes.size(), 1),
+                    std::bind_front(&Courier::transmit, this));
+  }
+  router_->send(std::move(parcels));
 }
 
-void Courier::send(std::vector<Parcel> parcels, Task arrived) {
-  if (!is_closed_) router().send(std::move(parcels), std::move(arrived));
-}
-
+// Writes are applied as they arrive, and so wake nobody.
 void Courier::transmit(NodeId node, exchange::Bundle bundle, Task arrived) {
   Host& host = launch_.host();
-  std::size_t bytes = 0;
-  for (const Parcel& parcel : bundle.parcels) bytes += parcel.bytes.size();
+  const std::size_t bytes = bundle.bytes();
+  const bool wakes = std::ranges::any_of(
+      bundle.parcels, [](const Parcel& parcel) { return parcel.kind != Parcel::Kind::kWrites; });
   launch_.call<SendBundle>(node, {launch_.ref(), host.loop.random(), std::move(bundle)},
-                           [this, &host, bytes, mark = host.links.begin(node),
+                           [this, &host, bytes, wakes, mark = host.links.begin(node),
                             arrived = std::move(arrived)](Nothing, Duration taken) {
                              host.links.end(mark, {bytes, static_cast<double>(taken.count())});
-                             if (!is_closed_) arrived();
+                             if (is_closed_) return;
+                             arrived();
+                             launch_.exchange().note_arrival(bytes, wakes);
+                             launch_.loop_side().reporter.review();
                            });
 }
 
-void Courier::accept(SendBundle request, Done<> done) {
+void Courier::accept(const SendBundle& request, Done<> done) {
   if (is_closed_) return done(launch_.why_over().status);
   done = requests_.admit(request.id, std::move(done));
-  if (done) router().receive(std::move(request.bundle), [done] { done(Nothing{}); });
+  if (!done) return;
+  Intake intake;
+  for (const Parcel& parcel : request.bundle.parcels)
+    if (Status status = unpack(parcel, intake); !status.ok()) return launch_.give_up(status);
+  finish(std::move(intake), [this, done = std::move(done)](const Result<Nothing>& result) {
+    result.ok() ? done(Nothing{}) : launch_.give_up(result.status());
+  });
 }
 
 void Courier::accept(Deliver delivery, Done<> done) {
@@ -171,10 +173,6 @@ void Courier::lend(const placement::Transfer& loan) {
   for (const PieceRef& piece : pieces) outcome.traffic.iterations_lent += piece.count;
   launch_.report(std::move(outcome));
   launch_.exchange().post({{loan.to, Parcel::Kind::kPieces, wire::encode_flat(pieces)}});
-}
-
-void Courier::replace(const StandIn& stand_in) {
-  if (!is_closed_) router().replace(stand_in.silent, stand_in.node);
 }
 
 void Courier::close() {

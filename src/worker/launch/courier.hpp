@@ -18,20 +18,18 @@ class Courier {
  public:
   explicit Courier(Launch& launch) : launch_(launch) {}
 
-  // `arrived` is not called if the launch is given up.
-  void send(std::vector<exchange::Parcel> parcels, Task arrived);
-  void accept(SendBundle request, Done<> done);
+  // The exchange hears of each bundle's arrival, unless the launch is given up.
+  void send(std::vector<exchange::Parcel> parcels);
+  void accept(const SendBundle& request, Done<> done);
   void accept(Deliver delivery, Done<> done);
   // Carries out this worker's part of a plan.
   void follow(const placement::Plan& plan);
-  void replace(const StandIn& stand_in);
   // Refuses all that is under way.
   void close();
 
  private:
   struct Intake;
 
-  exchange::Router& router();
   void transmit(NodeId node, exchange::Bundle bundle, Task arrived);
   Status unpack(const exchange::Parcel& parcel, Intake& intake);
   Status admit(std::vector<workspace::BlockWrites> writes, Intake& intake);

@@ -225,22 +225,19 @@ void Exchange::post(std::vector<Parcel> parcels) {
     flush();
 }
 
-// Writes are applied as they arrive, and so wake nobody.
 void Exchange::flush() {
   if (posted_bytes_ == 0) return;
   const std::lock_guard lock(mutex_);
-  const std::size_t bytes = posted_bytes_.exchange(0);
-  const bool wakes = std::ranges::any_of(
-      posted_, [](const Parcel& parcel) { return parcel.kind != Parcel::Kind::kWrites; });
-  launch_.on_loop(
-      [this, parcels = std::exchange(posted_, {}), bytes, wakes](LaunchLoop& loop) mutable {
-        loop.courier.send(std::move(parcels), [this, &loop, bytes, wakes] {
-          delivered_ += wakes ? 1 : 0;
-          if (unarrived_bytes_.fetch_sub(bytes) >= credit_bytes_ && has_credit())
-            launch_.host().wake_threads();
-          loop.reporter.review();
-        });
-      });
+  posted_bytes_ = 0;
+  launch_.on_loop([parcels = std::exchange(posted_, {})](LaunchLoop& loop) mutable {
+    loop.courier.send(std::move(parcels));
+  });
+}
+
+void Exchange::note_arrival(std::size_t bytes, bool has_woken) {
+  delivered_ += has_woken ? 1 : 0;
+  if (unarrived_bytes_.fetch_sub(bytes) >= credit_bytes_ && has_credit())
+    launch_.host().wake_threads();
 }
 
 void Exchange::wait_while_overdrawn() {

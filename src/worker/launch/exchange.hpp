@@ -47,6 +47,7 @@ class Exchange {
   // Parcels wait until there are enough for large messages, or until flush().
   void post(std::vector<exchange::Parcel> parcels);
   void flush();
+  void note_arrival(std::size_t bytes, bool has_woken);
   // Without credit, a thread should start nothing that makes more. It is woken when there is some.
   bool has_credit() const { return unarrived_bytes_ < credit_bytes_; }
   // For a thread that makes more all the same. Parcels arrive without any such thread's help.

@@ -63,7 +63,6 @@ void Launch::accept(const StandIn& stand_in) {
     give_up(fault(Code::kUnreachable, "node {} has fallen silent", number(stand_in.silent)),
             stand_in.silent);
   move_homes(stand_in);
-  loop_side_.courier.replace(stand_in);
   peers_.replace(stand_in);
   // A copy that was to come by way of the silent worker might now wait for itself.
   blocks_.loader().ask_homes_again();

@@ -1,6 +1,7 @@
 // How a launch's workers send each other records, writes and pieces.
 #pragma once
 
+#include "net/frame.hpp"
 #include "worker/exchange/router.hpp"
 #include "worker/job.hpp"
 #include "worker/protocol/launch_ref.hpp"
@@ -15,9 +16,9 @@ struct PieceRef {
   TARN_FIELDS(block_or_chunk, begin, count)
 };
 
-// The reply comes once all its parcels have been taken in where they are going.
+// The reply comes once all its parcels have been taken in.
 struct SendBundle {
-  static constexpr net::Method kMethod = 650;
+  static constexpr net::Method kMethod = net::kSendBundle;
   static constexpr net::Lane kLane = net::Lane::kBulk;
   LaunchRef launch;
   std::uint64_t id = 0;  // Random, so that a duplicate is known.

@@ -41,9 +41,10 @@ void serve_shipped_work(Service& service) {
     Executor& executor = *service.executors()[(*next)++ % std::max(launch->threads(), 1U)];
     run_calls(executor, launch, std::move(calls), std::move(done));
   });
-  service.serve_in_launch<SendBundle>([](const auto& launch, SendBundle request, Done<> done) {
-    launch->loop_side().courier.accept(std::move(request), std::move(done));
-  });
+  service.serve_in_launch<SendBundle>(
+      [](const auto& launch, const SendBundle& request, Done<> done) {
+        launch->loop_side().courier.accept(request, std::move(done));
+      });
 }
 
 }  // namespace tarn::worker
