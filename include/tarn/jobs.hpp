@@ -14,4 +14,8 @@ bool forget_job(const std::string& job);
 // copy in the place of one. The job then goes on with them. Otherwise it is like forget_job().
 bool accept_job(const std::string& job);
 
+// Like remove(), for an array that your jobs have finished with. The steps that wrote it are still
+// skipped. After remove() they throw, as it may have been a result that you want made again.
+bool remove_intermediate(const std::string& name);
+
 }  // namespace tarn

@@ -372,7 +372,9 @@ void define_names(const Scope& module) {
   });
   module.def("remove", [](const std::string& name, bool now) {
     allow_change();
-    return call(kWrites, [=] { return labels::remove_with_field(name, now); });
+    return call(kWrites, [=] {
+      return labels::remove_with_field(name, now ? tarn::remove_now : tarn::remove);
+    });
   });
   module.def("selected", [](const std::string& prefix) {
     const catalog::Selection selection(prefix);
@@ -411,6 +413,10 @@ void define_names(const Scope& module) {
   module.def("accept_job", [](const std::string& job) {
     allow_change();
     return call(kWrites, [=] { return accept_job(job); });
+  });
+  module.def("remove_intermediate", [](const std::string& name) {
+    allow_change();
+    return call(kWrites, [=] { return labels::remove_with_field(name, remove_intermediate); });
   });
   module.def("settle",
              [](const CallName& id) { return call(kWrites, [=] { return settle(id); }); });

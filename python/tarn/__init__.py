@@ -57,6 +57,7 @@ __all__ = [
     "open_dataset",
     "prefix",
     "remove",
+    "remove_intermediate",
     "rename",
     "save",
     "scheduler",
@@ -74,6 +75,13 @@ def names(prefix: str = "") -> list[str]:
 def remove(name: str, *, now: bool = False) -> bool:
     """Deletes an array, and returns whether there was one. With `now`, none can be undeleted."""
     was_there = _native.remove(name, now)
+    waive_origins(name)
+    return was_there
+
+
+def remove_intermediate(name: str) -> bool:
+    """Removes an array that your jobs have finished with. The steps that saved it are still skipped."""
+    was_there = _native.remove_intermediate(name)
     waive_origins(name)
     return was_there
 

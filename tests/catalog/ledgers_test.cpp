@@ -59,10 +59,45 @@ TEST_F(JobLedgers, ALargeJobSeesEachChangeSinceItsLastCheck) {
   }
   for (int day = 39; day >= 0; --day) {
     EXPECT_EQ(save("job/0", {}), Code::kExists);
+    if (day % 2 == 0) change(ChangeJob::Kind::kRelease, std::to_string(day));
     edit(Remove{std::to_string(day)});
+    EXPECT_EQ(save(fmt::format("job/{}", day), {}),
+              day % 2 == 0 && day > 0 ? Code::kExists : Code::kInvalid);
   }
   EXPECT_EQ(save("job/0", {}), Code::kInvalid);
   EXPECT_EQ(save("job/40", make("another")), Code::kInvalid);
+}
+
+TEST_F(JobLedgers, AStepIsSkippedOnlyWhileWhatItWroteIsThereOrReleased) {
+  ASSERT_EQ(save("job/log", make("log")), Code::kOk);
+  for (const std::string day : {"0", "1", "2"}) {
+    ASSERT_EQ(save("job/" + day, make("next" + day)), Code::kOk);
+    edit(Rename{"next" + day, "day" + day});
+  }
+  EXPECT_EQ(change(ChangeJob::Kind::kRelease, "day0", "bob"), Code::kDenied);
+  EXPECT_EQ(change(ChangeJob::Kind::kRelease, "day1"), Code::kOk);
+  for (const char* name : {"day0", "day1"}) edit(Remove{name});
+  state = *State::load(flatten(state.save()));
+  EXPECT_EQ(save("job/0", {}), Code::kInvalid);
+  for (const char* step : {"job/log", "job/1", "job/2"}) EXPECT_EQ(save(step, {}), Code::kExists);
+  ASSERT_EQ(save("job/3", make("day3")), Code::kOk);
+  EXPECT_EQ(save("job/0", {}), Code::kInvalid);
+  EXPECT_EQ(change(ChangeJob::Kind::kAccept, "job"), Code::kOk);
+  EXPECT_EQ(save("job/0", {}), Code::kExists);
+  edit(Remove{"day2"});
+  EXPECT_EQ(save("job/2", {}), Code::kInvalid);
+}
+
+TEST_F(JobLedgers, AReplacementStandsForTheStepsBeforeIt) {
+  ASSERT_EQ(save("job/log", make("log")), Code::kOk);
+  ASSERT_EQ(save("job/0", make("a")), Code::kOk);
+  ASSERT_EQ(replace("job/1", true), Code::kOk);
+  edit(Rename{"a", "aside"});
+  edit(Rename{"aside", "a"});
+  ASSERT_EQ(replace("job/2", true), Code::kOk);
+  EXPECT_EQ(save("job/0", {}), Code::kExists);
+  edit(Remove{"a"});
+  EXPECT_EQ(save("job/0", {}), Code::kInvalid);
 }
 
 TEST_F(JobLedgers, OnlyLoneStepsThatReadAnArrayPassItOn) {

@@ -4,6 +4,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "store/client/call_text.hpp"
+#include "tarn/array.hpp"
 #include "tarn/jobs.hpp"
 
 namespace tarn {
@@ -59,6 +60,12 @@ bool forget_job(const std::string& job) {
 
 bool accept_job(const std::string& job) {
   return library::change_job("tarn::accept_job", catalog::ChangeJob::Kind::kAccept, job);
+}
+
+bool remove_intermediate(const std::string& name) {
+  return library::change_job("tarn::remove_intermediate", catalog::ChangeJob::Kind::kRelease,
+                             name) &&
+         remove(name);
 }
 
 }  // namespace tarn

@@ -257,9 +257,9 @@ std::vector<std::string> selected_by(const std::string& prefix) {
 
 void release_field(const Attributes& attributes) { release(reference_in(attributes)); }
 
-bool remove_with_field(const std::string& name, bool now) {
+bool remove_with_field(const std::string& name, bool (*removal)(const std::string&)) {
   const std::optional<Description> array = find(name);
-  const bool removed = now ? remove_now(name) : remove(name);
+  const bool removed = removal(name);
   if (array) release_field(array->attributes);
   return removed;
 }

@@ -103,8 +103,8 @@ std::vector<std::string> selected_by(const std::string& prefix);
 
 // Removes the array of coordinates that a removed array had, unless another array has that.
 void release_field(const Attributes& attributes);
-// tarn::remove, and then release_field().
-bool remove_with_field(const std::string& name, bool now = false);
+// `removal`, and then release_field().
+bool remove_with_field(const std::string& name, bool (*removal)(const std::string&) = remove);
 
 // Whether this is an array that holds a field.
 bool is_stored_field(const std::string& array_name);

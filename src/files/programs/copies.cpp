@@ -30,7 +30,7 @@ void remove_all(const Removal& removal) {
   }
   for (auto name = names.begin(); name != names.end(); ++name) {
     try {
-      labels::remove_with_field(*name, removal.is_now);
+      labels::remove_with_field(*name, removal.is_now ? tarn::remove_now : tarn::remove);
     } catch (const Error& error) {
       if (name == names.begin()) throw;
       labels::fail("only the arrays before \"{}\" are removed: {}", *name, error.what());

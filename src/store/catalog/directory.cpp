@@ -102,7 +102,7 @@ Outcome Directory::rename(const std::string& from, const std::string& to, const 
   if (entries_.contains(to)) return {taken(to)};
   ArrayInfo array = extract(from);
   const ArrayId id = array.id;
-  if (!is_hidden(to)) ledgers_.note_rename(id, from, to);
+  if (!is_hidden(from) && !is_hidden(to)) ledgers_.note_rename(id, from, to);
   array.name = to;
   insert(std::move(array), origin);
   return {.array = id};

@@ -32,10 +32,15 @@ struct Ledger {
     bool follows = false;   // It stands for whatever has succeeded it: see Ledgers::succeed().
     bool is_alias = false;  // No step wrote under this name, but a rename gave it to the array.
     std::uint64_t age = 0;  // How many steps the job had once it had written the array.
-    TARN_FIELDS(array, follows, is_alias, age)
+    // The steps from this age up to `age` may have written it, or what it has replaced.
+    std::uint64_t first_age = 0;
+    // They are skipped only while it exists. A rename passes that on to the new name.
+    bool is_needed = false;
+    TARN_FIELDS(array, follows, is_alias, age, first_age, is_needed)
   };
 
-  std::set<std::string> steps;
+  // With the job's age at each. That is 0 for those of earlier releases.
+  std::map<std::string, std::uint64_t> steps;
   // Those of earlier releases whose arrays were not in place, with those arrays' names.
   std::map<std::string, std::set<std::string>> stranded;
   std::map<std::string, Listed> arrays;  // By each name that they have had since.

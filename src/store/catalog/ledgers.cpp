@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fair_share.hpp"
+#include "store/catalog/hidden_names.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -19,7 +20,7 @@ std::uint64_t item_bytes(const std::string& name) { return kLedgerItemBytes + na
 
 std::uint64_t ledger_bytes(const JobKey& key, const Ledger& ledger) {
   std::uint64_t bytes = kJobBytes + key.second.size();
-  for (const std::string& step : ledger.steps) bytes += item_bytes(step);
+  for (const auto& [step, age] : ledger.steps) bytes += item_bytes(step);
   for (const auto& [step, names] : ledger.stranded) bytes += item_bytes(step);
   for (const auto& [name, listed] : ledger.arrays) bytes += item_bytes(name);
   return bytes;
@@ -95,9 +96,24 @@ ArrayId Ledgers::origin_of(ArrayId array) const {
   return origins_.contains(array) ? origins_.at(array) : array;
 }
 
-void Ledgers::list(const JobKey& key, const std::string& name, const Ledger::Listed& listed) {
-  if (jobs_.at(key).arrays.insert_or_assign(name, listed).second)
-    users_[key.first].bytes += item_bytes(name);
+std::set<JobKey> Ledgers::listers_of(ArrayId array) const {
+  std::set<JobKey> keys;
+  for (const ArrayId known_as : {array, origin_of(array)})
+    if (const auto found = listers_.find(known_as); found != listers_.end())
+      std::ranges::copy_if(found->second, std::inserter(keys, keys.end()),
+                           [&](const JobKey& key) { return jobs_.contains(key); });
+  return keys;
+}
+
+// The array stands for whichever had the name before.
+void Ledgers::list(const JobKey& key, const std::string& name, Ledger::Listed listed) {
+  const auto [entry, is_new] = jobs_.at(key).arrays.try_emplace(name);
+  if (is_new) users_[key.first].bytes += item_bytes(name);
+  if (entry->second.is_needed) {
+    listed.first_age = std::min(listed.first_age, entry->second.first_age);
+    listed.is_needed = true;
+  }
+  entry->second = listed;
   listers_[listed.array].insert(key);
 }
 
@@ -137,6 +153,31 @@ Status Ledgers::check_arrays(const JobKey& key, const Ledger& ledger,
   return {};
 }
 
+// Nothing tells a removed result from a used-up intermediate, and the step may be meant for an
+// array of another name by now.
+Status Ledgers::check_skip(const JobKey& key, const Ledger& ledger, std::uint64_t age,
+                           const Present& present) const {
+  const auto is_missing = [&](const Ledger::Listed& listed) {
+    return listed.is_needed && !present.exists(resolved(listed));
+  };
+  const auto [missing, is_new] = missing_.try_emplace(key);
+  if (is_new)
+    for (const auto& [name, listed] : ledger.arrays)
+      if (is_missing(listed)) missing->second.emplace(listed.age, name);
+  Status status{Code::kExists, "a step of this name was saved before. Nothing was written now"};
+  for (auto next = missing->second.lower_bound(age); next != missing->second.end(); ++next) {
+    const Ledger::Listed& listed = ledger.arrays.at(next->second);
+    if (listed.first_age > age || !is_missing(listed)) continue;
+    status = undecidable(key.second, fmt::format("the job \"{}\" has saved this step before, and "
+                                                 "\"{}\" is gone, which may have been its result",
+                                                 key.second, next->second));
+    status.message += ". A job may remove what it has finished with by remove_intermediate()";
+    break;
+  }
+  if (ledger.arrays.size() <= kArraysAlwaysChecked) missing_.erase(missing);
+  return status;
+}
+
 Status Ledgers::check_room(const std::string& user) const {
   std::uint64_t all = 0;
   for (const auto& [name, one] : users_) all += one.bytes;
@@ -157,8 +198,7 @@ Status Ledgers::check(const std::string& user, const NamedStep& step, const Name
     if (ledger.stranded.contains(name.step)) return stranded(name);
     if (is_saved || ledger.has_written)
       if (Status status = check_arrays(key, ledger, present); !status.ok()) return status;
-    if (is_saved)
-      return {Code::kExists, "a step of this name was saved before. Nothing was written now"};
+    if (is_saved) return check_skip(key, ledger, ledger.steps.at(name.step), present);
   }
   for (const auto& [array_name, array] : before) {
     if (!unaccounted_.contains(array)) continue;
@@ -186,13 +226,18 @@ void Ledgers::save(const std::string& user, const NamedStep& step, const Named& 
     put(key, std::move(ledger));
   }
   Ledger& ledger = jobs_.at(key);
-  ledger.steps.insert(name.step);
+  const std::uint64_t age = ledger.steps.size() + 1;
+  ledger.steps.emplace(name.step, age);
   users_[user].bytes += item_bytes(name.step);
   if (step.is_idle && ledger.has_written) return;
   ledger.is_accepted_bare &= step.is_idle;
   for (const auto& [array_name, array] : arrays) {
     list(key, array_name,
-         {name.is_alone ? origin_of(array) : array, name.is_alone, false, ledger.steps.size()});
+         {.array = name.is_alone ? origin_of(array) : array,
+          .follows = name.is_alone,
+          .age = age,
+          .first_age = age,
+          .is_needed = !step.is_idle && !is_hidden(array_name)});
     if (const auto checked = checked_.find(key); checked != checked_.end())
       checked->second.alive = array;
   }
@@ -241,6 +286,7 @@ std::vector<JobKey> Ledgers::selected(const JobKey& key, bool is_prefix) const {
 
 Ledger Ledgers::take(const JobKey& key) {
   checked_.erase(key);
+  missing_.erase(key);
   auto found = jobs_.extract(key);
   if (!found) return {};
   users_[key.first].bytes -= ledger_bytes(key, found.mapped());
@@ -280,9 +326,10 @@ Result<std::set<ArrayId>> Ledgers::accept(const JobKey& key, bool is_prefix,
   for (const JobKey& one : keys) {
     Ledger ledger = take(one);
     for (const auto& [step, names] : std::exchange(ledger.stranded, {})) {
-      ledger.steps.insert(step);
+      ledger.steps.emplace(step, 0);
+      const Ledger::Listed unmatched{.follows = step.find('/') == step.npos};
       for (const std::string& name : names)
-        ledger.arrays.try_emplace(name, Ledger::Listed{.follows = step.find('/') == step.npos});
+        ledger.arrays.try_emplace(name, unmatched).first->second.first_age = 0;
       ledger.has_written |= !names.empty();
     }
     ledger.suspicion = Suspicion::kNone;
@@ -297,7 +344,9 @@ Result<std::set<ArrayId>> Ledgers::accept(const JobKey& key, bool is_prefix,
     std::erase_if(ledger.arrays, [&](const auto& item) {
       return item.second.is_alias && displaced.contains(item.second.array);
     });
-    for (const auto& [name, listed] : ledger.arrays) {
+    for (auto& [name, listed] : ledger.arrays) {
+      listed.is_needed |= ledger.has_written && present.named(name) != ArrayId{};
+      listed.is_needed &= present.exists(resolved(listed));
       if (!present.exists(resolved(listed))) continue;
       ledger.is_accepted_bare = false;
       if (ledger.has_written) arrays.insert(resolved(listed));
@@ -305,6 +354,14 @@ Result<std::set<ArrayId>> Ledgers::accept(const JobKey& key, bool is_prefix,
     put(one, std::move(ledger));
   }
   return arrays;
+}
+
+void Ledgers::release(const std::string& user, const std::string& name, ArrayId array) {
+  for (const JobKey& key : listers_of(array)) {
+    auto& arrays = jobs_.at(key).arrays;
+    if (key.first == user && arrays.contains(name) && resolved(arrays.at(name)) == array)
+      arrays.at(name).is_needed = false;
+  }
 }
 
 void Ledgers::restore(RestoredJobs restored, const Named& arrays,
@@ -357,33 +414,34 @@ void Ledgers::note_creation(const std::string& name) {
     auto& arrays = job->second.arrays;
     if (!arrays.contains(name) || arrays.at(name).array != kVacant) continue;
     arrays.erase(name);
+    missing_.erase(key);
     users_[key.first].bytes -= item_bytes(name);
   }
 }
 
 // A job's newer result may take the name of an older one. The reverse would take steps back.
 void Ledgers::note_rename(ArrayId array, const std::string& from, const std::string& to) {
-  std::set<JobKey> keys;
-  for (const ArrayId known_as : {array, origin_of(array)})
-    if (listers_.contains(known_as))
-      keys.insert(listers_.at(known_as).begin(), listers_.at(known_as).end());
-  for (const JobKey& key : keys) {
-    const auto job = jobs_.find(key);
-    if (job == jobs_.end() || !job->second.has_written) continue;
-    const auto& arrays = job->second.arrays;
-    const auto own = arrays.find(from);
-    if (own == arrays.end() || resolved(own->second) != array) continue;
-    const auto older = arrays.find(to);
-    const bool is_new = older == arrays.end();
-    if (is_new ? check_room(key.first).ok() : older->second.age < own->second.age)
-      list(key, to,
-           {own->second.array, own->second.follows, is_new || older->second.is_alias,
-            own->second.age});
+  for (const JobKey& key : listers_of(array)) {
+    Ledger& ledger = jobs_.at(key);
+    const auto own = ledger.arrays.find(from);
+    if (!ledger.has_written || own == ledger.arrays.end() || resolved(own->second) != array)
+      continue;
+    const auto older = ledger.arrays.find(to);
+    const bool is_new = older == ledger.arrays.end();
+    if (is_new ? !check_room(key.first).ok()
+               : older->second.age >= own->second.age && resolved(older->second) != array)
+      continue;
+    Ledger::Listed renamed = own->second;
+    renamed.is_alias = is_new || older->second.is_alias;
+    if (!is_new) renamed.age = std::max(renamed.age, older->second.age);
+    own->second.is_needed = false;
+    list(key, to, renamed);
   }
 }
 
 void Ledgers::note_removal(ArrayId array) {
   unaccounted_.erase(array);
+  for (const JobKey& key : listers_of(array)) missing_.erase(key);
   if (!latest_.contains(array)) listers_.erase(array);
   if (const auto origin = origins_.extract(array)) {
     latest_.erase(origin.mapped());

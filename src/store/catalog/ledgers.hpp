@@ -50,6 +50,9 @@ class Ledgers {
   // Gives the arrays that those jobs then list.
   Result<std::set<ArrayId>> accept(const JobKey& key, bool is_prefix, const Present& present);
 
+  // The user's jobs no longer need the array that has this name.
+  void release(const std::string& user, const std::string& name, ArrayId array);
+
   // `arrays` have just got their names, and belong to `owners`.
   void restore(RestoredJobs restored, const Named& arrays, const std::set<std::string>& owners);
   // The operator gets everybody's.
@@ -81,12 +84,16 @@ class Ledgers {
     std::uint64_t names_given = 0;
     ArrayId alive{};
   };
+  using Missing = std::multimap<std::uint64_t, std::string>;  // Names, by their ages.
 
   Status check_arrays(const JobKey& key, const Ledger& ledger, const Present& present) const;
+  Status check_skip(const JobKey& key, const Ledger& ledger, std::uint64_t age,
+                    const Present& present) const;
   Status check_room(const std::string& user) const;
   ArrayId resolved(const Ledger::Listed& listed) const;
   ArrayId origin_of(ArrayId array) const;
-  void list(const JobKey& key, const std::string& name, const Ledger::Listed& listed);
+  std::set<JobKey> listers_of(ArrayId array) const;
+  void list(const JobKey& key, const std::string& name, Ledger::Listed listed);
   std::vector<JobKey> selected(const JobKey& key, bool is_prefix) const;
   Ledger take(const JobKey& key);
   void put(const JobKey& key, Ledger ledger);
@@ -103,6 +110,7 @@ class Ledgers {
   std::deque<std::string> last_names_given_;
   std::uint64_t names_given_ = 0;
   mutable std::map<JobKey, Checked> checked_;
+  mutable std::map<JobKey, Missing> missing_;  // Of large jobs. Some may have been written since.
 };
 
 }  // namespace tarn::catalog

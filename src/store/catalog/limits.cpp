@@ -84,7 +84,7 @@ Status check(const NamedStep& step) {
 Status check(const SaveStep& save) { return check(save.step); }
 
 Status check(const ChangeJob& change) {
-  if (change.kind <= ChangeJob::Kind::kResume) return check(NamedStep{change.subject});
+  if (change.kind <= ChangeJob::Kind::kRelease) return check(NamedStep{change.subject});
   return fault(Code::kInvalid, "a change to a job is malformed");
 }
 

@@ -79,10 +79,12 @@ Status Directory::change_job(const ChangeJob& change, const Origin& origin) {
   count_change();
   const JobKey key{origin.user, change.subject};
   if (change.kind == ChangeJob::Kind::kForget) return ledgers_.forget(key, change.is_prefix);
-  if (change.kind == ChangeJob::Kind::kResume) {
-    Status status = check_owned(change.subject, origin);
-    if (status.ok()) ledgers_.account_for(entries_.at(change.subject).array.id);
-    return status;
+  if (change.kind != ChangeJob::Kind::kAccept) {
+    if (Status status = check_owned(change.subject, origin); !status.ok()) return status;
+    const ArrayId array = entries_.at(change.subject).array.id;
+    change.kind == ChangeJob::Kind::kResume ? ledgers_.account_for(array)
+                                            : ledgers_.release(origin.user, change.subject, array);
+    return {};
   }
   const auto arrays = ledgers_.accept(key, change.is_prefix, present());
   if (!arrays.ok()) return arrays.status();

@@ -65,10 +65,11 @@ class OldSteps {
  private:
   static void note(Ledger& ledger, const StepName& name,
                    std::map<std::string, Ledger::Listed> arrays, bool are_stand_ins) {
-    ledger.steps.insert(name.step);
+    ledger.steps.emplace(name.step, 0);
     if (arrays.empty() || (are_stand_ins && ledger.has_written)) return;
     if (!are_stand_ins && !std::exchange(ledger.has_written, true)) ledger.arrays.clear();
-    for (const auto& [then, listed] : arrays) ledger.arrays.insert_or_assign(then, listed);
+    for (const auto& [then, listed] : arrays)
+      (ledger.arrays[then] = listed).is_needed = !are_stand_ins;
   }
 
   std::map<ArrayId, const ArrayInfo*> by_id_;

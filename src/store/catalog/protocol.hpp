@@ -324,8 +324,9 @@ struct ChangeJob {
   enum class Kind : std::uint8_t {
     kForget,
     kAccept,
-    kSettle,  // The subject is a step. kExists if it is saved. Otherwise no try that has begun is.
-    kResume,  // The subject is an array, which named steps may write again after a loss.
+    kSettle,   // The subject is a step. kExists if it is saved. Otherwise no try that has begun is.
+    kResume,   // The subject is an array, which named steps may write again after a loss.
+    kRelease,  // The subject is an array, without which the caller's steps may be skipped.
   };
   Kind kind = Kind::kForget;
   std::string subject;

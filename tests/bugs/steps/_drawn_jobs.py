@@ -51,12 +51,12 @@ def moving(folder, days):
     return count(folder + "total") if count(folder + "late") == max(days - 3, 0) else "another late count"
 
 def daily(folder, days):
-    "It ends with the next day's scratch array in place."
+    "After an odd number of days, it ends with the next day's scratch array in place."
     scratch = folder + "scratch"
-    for day in range(days + 1):
+    for day in range(days + days % 2):
         tarn.step(lambda: save(xr.DataArray([day]), scratch, mode="w"), name=f"{folder}prepare-{day}")
         if day < days and tarn.step(lambda: replace(f"{folder}{day}", scratch), name=f"{folder}{day}"):
-            remove(scratch)
+            tarn.remove_intermediate(scratch)
     return sum(name == f"{folder}{tarn.open(name)[0]}" for name in names(folder))
 
 for line in sys.stdin:

@@ -21,7 +21,7 @@ def total(p, days):
         def work():
             tarn.save(tarn.open_dataarray(p + 'total') + 1, p + 'total', mode='w')
             tarn.save(xr.DataArray([day], dims='x'), f'{p}map-{day}')
-        if tarn.step(work, name=f'total/{day}') and day: tarn.remove(f'{p}map-{day - 1}')
+        if tarn.step(work, name=f'total/{day}') and day: tarn.remove_intermediate(f'{p}map-{day - 1}')
     return tarn.open(p + 'total')[...].tolist()
 def run(user, days):
     for job in series, total:

@@ -1,7 +1,5 @@
 """A job whose result is removed skips no step on a result of another name, even if some other array of the job's is left."""
 
-# Open bug: expected to fail.
-
 from _bodies import program
 from rig import Cluster, verdict
 

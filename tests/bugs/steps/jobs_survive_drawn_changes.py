@@ -1,6 +1,6 @@
 """Between drawn changes to its arrays, each run of a counting job ends with the right count.
 
-It may be refused only if an array is no longer its own, or after a restore that doesn't name it, or a loss. It must then
+It may be refused only if an array is gone or no longer its own, or after a restore that doesn't name it, or a loss. It must then
 go on once it is accepted, restored or forgotten. SEED=N draws other changes, for fewer jobs, and SEED=N,M,... tries each.
 """
 
@@ -118,6 +118,12 @@ class Job:
         if self.has_one_array:
             call("create", self.name)
         self.note_copy_of(State())
+
+    def remove_one(self) -> None:
+        """The job's other arrays stay."""
+        if not self.has_one_array and (own := names(self.folder)):
+            call("remove", draw.choice([one for one in own if one != "moving/log"] or own))
+            self.note_copy_of(State(held=-1))
 
     def forget(self) -> None:
         if self.state.saved:
@@ -288,6 +294,7 @@ HARMLESS = [Job.rename_and_back, Job.back_up, Job.remove_the_old]
 HARMLESS += [Job.remove_and_restore, Job.rename_and_restore, Job.restore_twice]
 HARMFUL = [Job.undelete, Job.remove_all, Job.restore_without_the_job, Job.restore_one]
 HARMFUL += [
+    Job.remove_one,
     Job.restore_beside_later_arrays,
     Job.take_the_renamed_result_back,
     Job.restore_an_earlier_runs_later_array,

@@ -13,13 +13,14 @@ from rig import verdict
 DEPTH = int(os.environ.get("DEPTH", 4))
 WRITES = "aba"
 VOID, VACANT = 0, -1
-RULES = "ids", "all gone", "decision checks", "loss", "lost ledger", "bring", "keep names"
+RULES = "ids", "one gone", "decision checks", "loss", "lost ledger", "bring", "keep names"
 
 
 class Ledger(NamedTuple):
     steps: int = 0  # So many are saved.
     listed: tuple = ()  # Of (name, ID).
     is_suspect: bool = False
+    released: frozenset = frozenset()  # The names that it no longer needs.
 
 
 class State(NamedTuple):
@@ -77,7 +78,12 @@ class Model:
         arrays, live = by_name(state), {one[1] for one in state.arrays}
         differs = any(name in arrays and arrays[name][0] != own for name, own in ledger.listed)
         is_gone = ledger.steps > 0 and not any(own in live for _, own in ledger.listed)
-        return ledger.is_suspect or differs and self.has("ids") or is_gone and self.has("all gone")
+        return ledger.is_suspect or differs and self.has("ids") or is_gone
+
+    def refuses_skip(self, state: State) -> bool:
+        ledger, live = state.ledger or Ledger(), {VACANT, *(one[1] for one in state.arrays)}
+        needed = (own for name, own in ledger.listed if name not in ledger.released)
+        return self.has("one gone") and not live.issuperset(needed)
 
     def check_arrays(self, state: State, steps: int) -> None:
         for name, _, held in state.arrays:
@@ -86,11 +92,12 @@ class Model:
 
     def begin(self, state: State):
         """A program skips the saved steps, and prepares the next. It may crash at any time."""
-        if self.throws(state):
+        if self.throws(state) or self.refuses_skip(state):
             return
         steps, arrays = (state.ledger or Ledger()).steps, by_name(state)
-        if steps and not any(held for _, held in arrays.values()):
-            raise Wrong("skipped beside no values")
+        kept = {k for _, held in arrays.values() for k in held}
+        if any(k not in kept and WRITES[k] not in state.ledger.released for k in range(steps)):
+            raise Wrong("skipped a step whose result has been removed")
         self.check_arrays(state, steps)
         if steps < len(WRITES):
             if WRITES[steps] not in arrays and steps == WRITES.index(WRITES[steps]):
@@ -114,13 +121,17 @@ class Model:
         self.check_arrays(state, step)
         state = put(state, name, (*held, step), None if self.replaces else array)
         listed = dict(ledger.listed) | {name: by_name(state)[name][0]}
+        ledger = ledger._replace(listed=tuple(sorted(listed.items())))
         yield state._replace(
-            ledger=ledger._replace(steps=step + 1, listed=tuple(sorted(listed.items())))
+            ledger=ledger._replace(steps=step + 1, released=ledger.released - {name})
         )
 
     def change_arrays(self, state: State):
         for name, array, held in state.arrays:
             yield drop(state, name)
+            if (ledger := state.ledger) and (name, array) in ledger.listed:  # An intermediate.
+                ledger = ledger._replace(released=ledger.released | {name})
+                yield drop(state, name)._replace(ledger=ledger)
             yield state._replace(file=held)
             # Elsewhere the job's own arrays keep their parts, so only x takes a name of another's.
             for other in "x" if name != "x" else {WRITES[held[0]]} if held else "ab":
@@ -195,7 +206,7 @@ class Model:
         is_part = any(array in saved_ids and array not in new for _, array, _ in arrays)
         is_suspect = ledger.is_suspect or is_part
         return state._replace(
-            ledger=Ledger(ledger.steps, tuple(sorted(listed.items())), is_suspect)
+            ledger=Ledger(ledger.steps, tuple(sorted(listed.items())), is_suspect, ledger.released)
         )
 
     def after(self, state: State):

@@ -17,7 +17,7 @@ if not tarn.names("{F}sum"): tarn.save(xr.DataArray([0]), "{F}sum")
 for k in range(%d):
     if tarn.step(lambda: tarn.save(xr.DataArray([1]), f"{F}part{{k}}"), name=f"deliver/{{k}}"):
         tarn.open("{F}sum").fetch_add(0, int(tarn.open(f"{F}part{{k}}")[0]))
-        if k: tarn.remove(f"{F}part{{k - 1}}")
+        if k: tarn.remove_intermediate(f"{F}part{{k - 1}}")
 say(sum=int(tarn.open("{F}sum")[0]))
 """
 script(cluster, A), script(cluster, B % 2)

@@ -22,11 +22,11 @@ bool read_backup(std::string_view input) {
 Inputs backup_seeds() {
   const backup::BlockIndex index{{{}, {}}, {{{ArrayId{1}, 2}, {.pack = 1}}, {{ArrayId{1}, 3}, {}}}};
   backup::Manifest manifest{.indices = {{GroupId{1}, {}}}};
-  manifest.contents = {
-      .arrays = {{.name = "a", .attributes = {{"units", "K"}}}},
-      .users = {{"ann", {}}},
-      .old_steps = {{"3:ann:first", {{{ArrayId{1}, "a"}}}}},
-      .jobs = {catalog::JobRecords{{{{"ann", "job"}, {.steps = {"/1"}, .arrays = {{"a", {}}}}}}}}};
+  manifest.contents = {.arrays = {{.name = "a", .attributes = {{"units", "K"}}}},
+                       .users = {{"ann", {}}},
+                       .old_steps = {{"3:ann:first", {{{ArrayId{1}, "a"}}}}},
+                       .jobs = {catalog::JobRecords{
+                           {{{"ann", "job"}, {.steps = {{"/1", 1}}, .arrays = {{"a", {}}}}}}}}};
   const std::string file(flatten(backup::encode_file(backup::encode_index(index))).text());
   return {'\0' + file, '\1' + file, '\2' + std::string(wire::encode_flat(manifest).text()),
           '\3' + std::string(wire::encode_flat(manifest.contents).text())};
