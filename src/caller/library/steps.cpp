@@ -78,8 +78,9 @@ Status save(loops::Program& program, const Begun& ran) {
     set_left_changes(store::call_in(status), true);
   if (ran.has_changed_variables && status.ok()) set_left_changes(ran.step->name, false);
   if (status.code == Code::kConflict && is_saved_by_now(program, ran.step->name))
-    return {Code::kExists};
-  return status;
+    status = {Code::kExists};
+  if (status.code != Code::kExists || !ran.has_changed_variables) return status;
+  return {Code::kConflict, "a step of this name was saved first. Nothing was written now"};
 }
 
 void call(const std::function<void()>& closure, loops::Program& program, loops::OpenStep& step,
@@ -128,7 +129,9 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
     if (give_up() || (!begun.step->has_met_fault && may_rest_on_unsaved())) finish_saves();
     const bool is_own_conflict =
         dynamic_cast<const Conflict*>(&error) != nullptr && failures_told() == told_before;
-    if (is_own_conflict && is_saved_by_now(program, options.name)) return {};
+    if (is_own_conflict && !VariableWatch::has_seen_change() &&
+        is_saved_by_now(program, options.name))
+      return {};
     throw;
   } catch (...) {
     give_up();
