@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy  # noqa: F401
 
-from tarn import _native
+from tarn import _imported, _native  # noqa: F401
 from tarn._array import Array, create, open
 from tarn._errors import Conflict, Error, OutcomeUnknown
 from tarn._lazy import LazyArray

@@ -27,31 +27,26 @@ def results(*functions: Callable[[], Any]) -> list[Any]:
     return list(dask.compute(*(dask.delayed(one)() for one in functions), scheduler=tarn.scheduler))
 
 
+def refusal() -> Any:
+    return pytest.raises(RuntimeError, match="drew from one generator.*within the task")
+
+
 @KINDS
-def test_a_shared_generator_gives_no_number_twice(kind: Any) -> None:
-    def drawn(generator: Any) -> list[float]:
-        def first() -> Any:
-            return generator.random()
-
-        given = [dask.delayed(lambda one: one.random())(generator) for _ in range(2)]
-        chain = dask.delayed(lambda x: [x, generator.random()])(dask.delayed(first)())
-        return [
-            *results(first, first, lambda: generator.random(), generator.random),
-            *results(first, first),
-            *dask.compute(*given, scheduler=tarn.scheduler),
-            *chain.compute(scheduler=tarn.scheduler),
-            generator.random(),
-        ]
-
-    assert len(set(numbers := drawn(kind(1)))) == 11
-    assert drawn(kind(1)) == numbers
+def test_a_shared_generator_is_refused_and_keeps_its_state(kind: Any) -> None:
+    generator, other = kind(1), kind(2)
+    given = [dask.delayed(lambda one: one.random())(generator) for _ in range(2)]
+    with refusal():
+        dask.compute(*given, scheduler=tarn.scheduler)
+    with refusal():
+        results(other.random, lambda: generator.random(), lambda: generator.random())
+    assert [generator.random(), other.random()] == [kind(1).random(), kind(2).random()]
 
 
 @KINDS
 def test_a_generator_of_one_task_keeps_its_stream(kind: Any) -> None:
     def drawn(scheduler: Any) -> list[Any]:
-        own, shared = [kind(k) for k in range(3)], kind(9)
-        draw = dask.delayed(lambda k: own[k].random() + 0 * shared.random())
+        own = [kind(k) for k in range(3)]
+        draw = dask.delayed(lambda k: own[k].random())
         runs = [dask.compute(*map(draw, range(3)), scheduler=scheduler) for _ in range(2)]
         return [*runs, [one.random() for one in own]]
 
@@ -59,11 +54,13 @@ def test_a_generator_of_one_task_keeps_its_stream(kind: Any) -> None:
 
 
 @KINDS
-def test_a_generator_that_a_task_made_is_shared_or_keeps_its_stream(kind: Any) -> None:
+def test_a_generator_that_a_task_made_keeps_its_stream_unless_shared(kind: Any) -> None:
     draw = dask.delayed(lambda generators, k: generators[k].random())
     made = dask.delayed(lambda: [kind(1), kind(1), kind(2)])()
-    numbers = dask.compute(*(draw(made, k) for k in (0, 1, 2, 2, 2)), scheduler=tarn.scheduler)
-    assert numbers[:2] == (kind(1).random(),) * 2 and len(set(numbers)) == 4
+    numbers = dask.compute(*(draw(made, k) for k in (0, 1, 2)), scheduler=tarn.scheduler)
+    assert numbers == (kind(1).random(), kind(1).random(), kind(2).random())
+    with refusal():
+        dask.compute(*(draw(made, k) for k in (0, 1, 2, 2, 2)), scheduler=tarn.scheduler)
 
 
 @KINDS
@@ -72,7 +69,20 @@ def test_a_generator_that_tasks_pass_on_gives_no_number_twice(kind: Any, is_prog
     source = [kind(1)] if is_programs else dask.delayed(lambda: [kind(1)])()
     holders = [dask.delayed(lambda held: held[:])(source) for _ in range(4)]
     together = dask.delayed(lambda *each: [held[0].random() for held in each])(*holders)
-    assert len(set(together.compute(scheduler=tarn.scheduler))) == 4
+    with refusal():
+        together.compute(scheduler=tarn.scheduler)
+
+
+@KINDS
+def test_a_generator_that_goes_from_bundle_to_bundle_keeps_its_stream(kind: Any) -> None:
+    def drawn(scheduler: Any) -> list[Any]:
+        held, numbers = [(generator := kind(1)), 0], []
+        for _ in range(4):
+            held = dask.delayed(lambda held, *_: [held[0], held[0].random()])(held, *numbers)
+            numbers += [dask.delayed(lambda held: held[1])(held) for _ in range(3)]
+        return [*dask.compute(*numbers, scheduler=scheduler), generator.random()]
+
+    assert drawn(tarn.scheduler) == drawn("sync")
 
 
 LAZY = """import functools, random, threading
@@ -137,67 +147,9 @@ def test_generators_that_no_tasks_share_keep_their_numbers(package: Any) -> None
     assert results(*[task] * 12) == [task()] * 12
 
 
-def test_a_packages_generator_can_be_passed_to_tasks(package: Any) -> None:
+def test_a_packages_generator_can_be_passed_to_a_task(package: Any) -> None:
     generator = package().at_import
-    assert len(set(results(*[lambda: generator.random()] * 4))) == 4
-
-
-KEEPING = """import collections, functools, logging, threading, warnings
-import numpy as np, pandas as pd, xarray as xr
-listed, queue, local, array = [], collections.deque(), threading.local(), np.zeros(1)
-frame, labelled = pd.DataFrame({"w": [0.0]}), xr.DataArray([0.0])
-class Model:
-    def __init__(self): self.size = 1
-model = Model()
-@functools.cache
-def cached(rng): return rng.random()
-@functools.lru_cache(4)
-def table(k): return k
-table(1), table(2)
-def closure():
-    kept = None
-    def keep(rng):
-        nonlocal kept
-        kept = rng.random()
-    return keep
-WAYS = [
-    lambda rng: listed.append(rng.random()),
-    lambda rng: queue.append(rng.random()),
-    lambda rng: globals().update(weight=rng.random()),
-    lambda rng: setattr(local, "weight", rng.random()),
-    lambda rng: setattr(model, "weight", rng.random()),
-    lambda rng: setattr(Model, "weight", rng.random()),
-    lambda rng: setattr(closure, "weight", rng.random()),
-    lambda rng, kept={}: kept.setdefault(0, rng.random()),
-    lambda rng: array.fill(rng.random()),
-    lambda rng: labelled.values.fill(rng.random()),
-    lambda rng: frame.iat.__setitem__((0, 0), rng.random()),
-    lambda rng: (listed.append(rng.random()), __import__("wave")),
-    cached,
-    closure(),
-]
-def keep(way, rng): WAYS[way](rng)
-def only_draw(rng):
-    import colorsys, copy, scipy.stats
-    warnings.warn("noted"), logging.getLogger(__name__).debug("drawing"), copy.copy(model)
-    table(1), vars(model), frame["w"].sum(), labelled.sum(), isinstance(model, collections.abc.Sized)
-    return scipy.stats.norm.rvs(random_state=rng)
-"""
-
-
-@pytest.mark.filterwarnings("ignore:noted")
-def test_a_package_may_not_keep_a_draw_from_a_shared_generator(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    (site := tmp_path / "site-packages").mkdir()
-    (site / f"{(name := 'model' + uuid.uuid4().hex)}.py").write_text(KEEPING)
-    monkeypatch.syspath_prepend(site)
-    model, rng = importlib.import_module(name), np.random.default_rng(1)
-    tasks: list[Any] = [lambda way=way: model.keep(way, rng) for way in range(len(model.WAYS))]
-    for task in *tasks, lambda: importlib.import_module(name).keep(0, rng):
-        with pytest.raises(RuntimeError, match=f"share a generator.*what {name} holds"):
-            results(task, task)
-    assert len(set(results(*[lambda: model.only_draw(rng)] * 4))) == 4
+    assert len({results(lambda: generator.random())[0] for _ in range(3)}) == 3
 
 
 def test_dasks_random_arrays_keep_their_numbers() -> None:
@@ -233,7 +185,9 @@ def test_a_modules_generator_gives_no_number_twice(
     )
     monkeypatch.syspath_prepend(tmp_path)
     draw = importlib.import_module(name).draw
-    assert len({*results(draw, draw, draw), *results(draw), *results(draw), draw()}) == 6
+    assert len({*results(draw), *results(draw), draw()}) == 3
+    with refusal():
+        results(draw, draw, draw)
 
 
 def after_first_run(patch: pytest.MonkeyPatch, event: Callable[[], Any]) -> list[Any]:
@@ -254,7 +208,11 @@ def test_a_conflict_changes_no_random_number(monkeypatch: pytest.MonkeyPatch) ->
 
     def drawn() -> list[float]:
         own = np.random.default_rng(1)
-        noisy = stored.data.map_blocks(lambda x: x + random.random() + own.random(), dtype=float)
+
+        def noise(x: Any, block_id: Any = None) -> Any:
+            return x + random.random() + (own.random() if block_id == (0,) else 0)
+
+        noisy = stored.data.map_blocks(noise, meta=np.zeros(0))
         random.seed(1)
         saved = tarn.save(stored.copy(data=noisy), new_name())
         return [*saved.values, random.random(), own.random()]
@@ -262,4 +220,4 @@ def test_a_conflict_changes_no_random_number(monkeypatch: pytest.MonkeyPatch) ->
     undisturbed = drawn()
     write = f"import tarn; tarn.open({name!r})[0] = 0"
     runs = after_first_run(monkeypatch, lambda: run(sys.executable, "-c", write))
-    assert drawn() == undisturbed and len(runs) == 4
+    assert drawn() == undisturbed and len(runs) == 2

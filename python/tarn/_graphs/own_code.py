@@ -17,6 +17,7 @@ import numpy as np
 
 from tarn._graphs.interpreter import constants, pickling
 from tarn._graphs.interpreter.modules import Library, Modules, compiled_module
+from tarn._imported import imported
 
 MODULES_FACTS = "__package__", "__path__", "__file__"
 NUMBAS_PARTS = "numba.core.serialize", "_CustomPickled"
@@ -24,6 +25,8 @@ NUMBAS_PARTS = "numba.core.serialize", "_CustomPickled"
 # cloudpickle has one registry for all threads. These count those that need each module there.
 _by_value = collections.Counter[types.ModuleType]()
 _registry_lock = threading.Lock()
+# Installed modules whose files were not the program's when a computation last ended.
+_replaced: set[str] = set()
 
 
 def search_paths() -> list[str]:
@@ -98,6 +101,7 @@ class OwnCode:
 
     def __init__(self) -> None:
         self.installed = installed_paths()
+        self._replaced = _replaced and imported.replaced(self.installed)
         self.sources: list[types.ModuleType] = []
         self._compiled: dict[str, str] = {}  # Their paths, by name.
         for name, module in list(sys.modules.items()):
@@ -132,7 +136,14 @@ class OwnCode:
         libraries = _libraries(self.installed)
         for path in self._compiled.values():
             libraries[path] = libraries.get(os.path.realpath(path), Library())
-        return Modules(self.installed, self._loaded, self._listed(), self._compiled, libraries)
+        names = self._loaded, self._listed(), self._replaced
+        return Modules(self.installed, *names, self._compiled, libraries)
+
+    def is_outdated(self) -> bool:
+        """Whether tasks may have used a reinstalled module that they were not told of."""
+        global _replaced
+        _replaced = replaced = imported.replaced(self.installed)
+        return not replaced <= self._replaced
 
     def _listed(self) -> set[str]:
         """What the program could import, and a node may not see."""

@@ -124,12 +124,12 @@ def _temporary_folders() -> set[str]:
     return {os.path.abspath(os.fsdecode(one)) for one in (pythons, named[0] or "/tmp")}
 
 
-def common(seed: int, originals: generators.Originals, own: OwnCode) -> bytes:
+def common(seed: int, own: OwnCode) -> bytes:
     """As `interpreter.serving.Root` reads it. Interpreters tell jobs apart by it, so no two are equal."""
     installed = own.installed
     filters = [(*one[:2], _names_of(one[2]), *one[3:]) for one in warnings.filters]
     expected = packages.packages(installed)
-    state = settings.Settings(_own_variables()), originals.begin_run(), own.description()
+    state = settings.Settings(_own_variables()), generators.Copies(), own.description()
     folders = os.path.expanduser("~"), _temporary_folders()
     with pickled_by_value([settings, generators]):
         rest = cloudpickle.dumps((state, filters, packages.kernels(), folders))

@@ -18,7 +18,7 @@ from tarn import _native
 from tarn._errors import Error
 from tarn._graphs import packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
-from tarn._graphs.generators import Originals
+from tarn._graphs.generators import Originals, Report
 from tarn._graphs.interpreter import channel, pickling
 from tarn._graphs.interpreter.bundles import NeedsReports, call_with_inputs
 from tarn._graphs.own_code import OwnCode
@@ -124,29 +124,36 @@ def run(tasks: Sequence[Task], wanted: Sequence[int]) -> list[Any]:
     undo = computation.undo if computation else contextlib.ExitStack()
     spare = _spare_seeds.setdefault(computation, []) if computation else []
     undo.callback(spare.append, seed := spare.pop() if spare else random.getrandbits(64))
-    with contextlib.ExitStack() as draws:
-        originals = Originals(draws)
-        values = None
-        while values is None:
-            try:
-                values = _run_once(tasks, wanted, seed, originals)
-            except NeedsReports:
-                originals.are_results_drawn_from = True
-        undo.push(draws.pop_all())
-    assert values is not None
-    return values
+    has_reports = False
+    while True:
+        originals, own_code = Originals(), OwnCode()
+        try:
+            values, reports = _run_once(tasks, wanted, seed, originals, own_code, has_reports)
+        except NeedsReports:
+            has_reports = True
+            continue
+        except Exception:
+            if own_code.is_outdated():
+                continue
+            raise
+        if not own_code.is_outdated():
+            originals.accept(reports, undo)
+            return values
 
 
 def _run_once(
-    tasks: Sequence[Task], wanted: Sequence[int], seed: int, originals: Originals
-) -> list[Any] | None:
-    """None if its bundles drew the same random numbers."""
+    tasks: Sequence[Task],
+    wanted: Sequence[int],
+    seed: int,
+    originals: Originals,
+    own_code: OwnCode,
+    has_reports: bool,
+) -> tuple[list[Any], list[Report]]:
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
-    own_code = OwnCode()
     job = _native.GraphJob(
         f"the computation{_users_line()}",
         packing.command(),
-        packing.common(seed, originals, own_code),
+        packing.common(seed, own_code),
     )
     parts, distinct, work = packing.Parts(originals, own_code), list(dict.fromkeys(wanted)), []
     with _Arrays([task.function for task in tasks if task.is_read]) as arrays:
@@ -159,7 +166,7 @@ def _run_once(
                 ]
                 work.append((pickler.code_of(number, own), pickler.parts, pickler.boxes))
         is_lone_fork = len(work) == 1 and work[0][0][0]  # It need never run again for a report.
-        has_reports = originals.sent or originals.are_results_drawn_from or is_lone_fork
+        has_reports = bool(has_reports or originals.sent or is_lone_fork)
         reports = [len(tasks) + k for k in range(len(bundles)) if has_reports]
         for k, (bundle, (code, used, boxes)) in enumerate(zip(bundles, work)):
             report = reports[k : k + 1]
@@ -171,5 +178,4 @@ def _run_once(
         except Error as error:
             raise _as_raised(error) from None
     values = {k: pickling.unpack(memoryview(one))[0] for k, one in zip(distinct, packed)}
-    counts = originals.accept([values[k] for k in reports])
-    return [values[k] for k in wanted] if counts else None
+    return [values[k] for k in wanted], [values[k] for k in reports]

@@ -1,7 +1,5 @@
 """Compiled code that keeps its first draw from the program's generator has one value for all chunks, or is refused."""
 
-# Open bug: expected to fail.
-
 from _tasks import check
 
 check(

@@ -1,7 +1,7 @@
-"""Tasks draw their own numbers from a generator within an installed package's object, or one that several tasks have passed on."""
+"""Tasks draw their own numbers from a generator within an installed package's object, or one that several tasks have passed on, or are refused."""
 
 from _user_script import script
-from rig import SCRATCH, Cluster, undecided, verdict
+from rig import SCRATCH, Cluster, verdict
 
 (site := SCRATCH / "site-packages").mkdir()
 (site / "noise.py").write_text(
@@ -13,17 +13,15 @@ seen = script(
     + """
 import dask, noise
 def distinct(draws):
-    return [len(set(dask.compute(*draws, scheduler=one))) for one in ("sync", tarn.scheduler)]
+    return [or_refused(lambda: len(set(dask.compute(*draws, scheduler=one)))) for one in ("sync", tarn.scheduler)]
 rng, draw = np.random.default_rng(1), dask.delayed(lambda held, _: held[0].random())
 holders = [dask.delayed(lambda: [rng])() for _ in range(4)]
 count = dask.delayed(len)(holders)
-say(control=distinct([draw([rng], count) for _ in range(4)]), passed_on=distinct([draw(one, count) for one in holders]),
-    installed=or_refused(lambda: distinct([dask.delayed(noise.draw)() for _ in range(4)])))
+say(given=distinct([draw([rng], count) for _ in range(4)]), passed_on=distinct([draw(one, count) for one in holders]),
+    installed=distinct([dask.delayed(noise.draw)() for _ in range(4)]))
 """,
 )
-if seen["control"] != [4, 4]:
-    undecided(str(seen))
 verdict(
-    seen["passed_on"] == [4, 4] and seen["installed"] in ([4, 4], "refused"),
+    all(one in ([4, 4], [4, "refused"]) for one in seen.values()),
     f"distinct numbers of 4, [in the program, on the cluster]: {seen}",
 )

@@ -1,7 +1,7 @@
-"""Tasks draw different numbers from their package's generator, also if they are given one of its objects."""
+"""Tasks draw different numbers from their package's generator, also if they are given one of its objects, or are refused."""
 
 from _user_script import script
-from rig import SCRATCH, Cluster, undecided, verdict
+from rig import SCRATCH, Cluster, verdict
 
 (LAB := SCRATCH / "lab").mkdir()
 (LAB / "__init__.py").write_text("from .config import Config\nfrom .noise import perturb\n")
@@ -23,9 +23,7 @@ members = tarn.save(field(0, 8), "zero").chunk({"time": 1})
 def distinct(name, **options):
     made = xr.apply_ufunc(lab.perturb, members, kwargs=options, dask="parallelized", output_dtypes=[float])
     return len({one.tobytes() for one in tarn.save(made, name).values})
-say(control=distinct("a"), with_config=distinct("b", config=lab.Config()))
+say(plain=or_refused(lambda: distinct("a")), with_config=or_refused(lambda: distinct("b", config=lab.Config())))
 """,
 )
-if seen["control"] != 8:
-    undecided(str(seen))
-verdict(seen["with_config"] == 8, f"distinct members of 8: {seen}")
+verdict(set(seen.values()) <= {8, "refused"}, f"distinct members of 8: {seen}")

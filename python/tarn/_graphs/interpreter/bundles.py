@@ -22,7 +22,6 @@ from .channel import worker
 from .leftovers import leftovers
 from .packages import kernels, packages
 from .pickling import Unpickler, reference_to, unpack
-from .traces import traces
 
 MOST_CACHED_BYTES = 64 << 20
 
@@ -101,7 +100,6 @@ class Graph:
 
     def begin(self, description: bytes, enter: Callable[..., None]) -> None:
         """`enter` is for the program's folders."""
-        traces.begin_graph()
         sys.path[:], installed, expected, folder, self.seed, rest = pickle.loads(description)
         if (found := packages(installed)) != expected:
             raise ImportError(
@@ -160,9 +158,7 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
     pickle.load(file)
     with _unpickling(is_alone):
         number, tasks, generators = Unpickler(file).load()
-    graph.generators.begin_results()
-    if is_alone:
-        graph.generators.begin(number, generators, (tasks, graph.functions))
+    graph.generators.begin(generators)
     chance.seed(f"{graph.seed} {number}")
     chance.seed_numba()
     values, objects = dict[int, Any](), list[Any]()  # A task may leave a generator in the latter.
@@ -177,9 +173,7 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
                     values[one], found = unpack(memory)
                 objects += [values[one]] if memory[0] else []
                 del memory
-                graph.generators.receive(number, one, found, values[one])
-        if is_alone and graph.generators.has_streams:
-            traces.watch()
+                graph.generators.receive(found)
         values[task] = function({key: values[one] for key, one in inputs.items()})
         if is_kept:
             keep(task, values[task])
@@ -187,13 +181,12 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
         for one in task, *inputs.values():
             if uses[one] == 0:
                 values.pop(one, None)
-    report = graph.generators.report(traces.changed_module)
-    traces.end()
+    report = graph.generators.report()
     if is_alone:
         running.clear()  # Nothing tells which task it was.
         constants.check([one for k in set(functions_of(code)) for one in graph.unused[k]])
         leftovers.check(graph.generators.forget_made())
     if place := int.from_bytes(code[-8:]):
         keep(place, report)
-    elif any(report):
+    elif report:
         raise NeedsReports

@@ -4,12 +4,13 @@ import enum
 import sys
 import types
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from .pickling import STATELESS, may_keep_state
 
 SCALARS = bool, int, float, complex, str, bytes
+OPTIONS_OF_STATELESS = "dask.config", "pandas._config.config", "xarray.core.options"
 Sent = tuple[types.FunctionType, object]  # A function of numba's, and its constants in the program.
 
 # Each of a graph's functions has its own copy of a module. numba uses only the first copy of a
@@ -22,8 +23,10 @@ def _is_name(key: object) -> bool:
     return type(key) in SCALARS and not str(key).startswith("__")
 
 
-def _described(value: Any, depth: int) -> object:
-    """Only numbers, text and arrays count, also within containers and objects down to `depth`."""
+def _described(value: Any, depth: int, other: Callable[[Any], object] = lambda _: None) -> object:
+    """Numbers, text and arrays count, also within containers and objects down to `depth`. `other`
+    describes the rest.
+    """
     kind, numpy = type(value), sys.modules.get("numpy")
     if numpy and hasattr(numpy, "generic") and issubclass(kind, (numpy.ndarray, numpy.generic)):
         if getattr(value, "_mmap", None) is not None:  # It may be far too large to read.
@@ -35,30 +38,36 @@ def _described(value: Any, depth: int) -> object:
     if issubclass(kind, enum.Enum):
         return value.name
     if issubclass(kind, tuple):
-        return [_described(one, depth) for one in value]
+        return [_described(one, depth, other) for one in value]
     if not depth or kind in (types.ModuleType, types.FunctionType):
-        return None
-    if kind is list:
-        return [_described(one, depth - 1) for one in value]
+        return other(value)
+    if kind in (list, set):
+        return [_described(one, depth - 1, other) for one in value]
     try:
         items = list(
             (value if kind is dict else object.__getattribute__(value, "__dict__")).items()
         )
     except (AttributeError, TypeError):
-        return None
-    found = ((key, _described(one, depth - 1)) for key, one in items if _is_name(key))
+        return other(value)
+    found = ((key, _described(one, depth - 1, other)) for key, one in items if _is_name(key))
     return {key: one for key, one in found if one is not None}
 
 
-def of_module(name: str) -> object:
-    return _described(getattr(sys.modules.get(name), "__dict__", None), 3)
+def _identity(value: object) -> int | None:
+    """An import adds its module to its package afterwards."""
+    return None if issubclass(type(value), types.ModuleType) else id(value)
 
 
-def of_package(name: str) -> dict[str, object]:
-    """For each of its modules that has been imported."""
-    if name in STATELESS or name in sys.stdlib_module_names or name in ("numba", "llvmlite"):
-        return {}
-    return {one: of_module(one) for one in list(sys.modules) if one.partition(".")[0] == name}
+def of_packages(but: str = "") -> dict[str, object]:
+    """For each module that may hold an option. Only this process and its forks can compare it."""
+    plain = STATELESS | sys.stdlib_module_names | {"numba", "llvmlite", "__main__", __package__}
+    found = {
+        name: _described(object.__getattribute__(module, "__dict__"), 4, _identity)
+        for name, module in list(sys.modules.items())
+        if issubclass(type(module), types.ModuleType)
+        and (name.partition(".")[0] not in plain or name in OPTIONS_OF_STATELESS)
+    }
+    return {name: one for name, one in found.items() if one and name != but}
 
 
 def _names_in(code: types.CodeType) -> list[str]:

@@ -60,14 +60,18 @@ class Modules:
         installed: tuple[str, ...],
         loaded: set[str],
         listed: set[str],
+        replaced: set[str],
         compiled: dict[str, str],
         libraries: dict[str, Library],
     ) -> None:
         self._installed, self._loaded, self._listed = installed, loaded, listed
-        self._compiled, self._libraries = compiled, libraries
+        self._replaced, self._compiled, self._libraries = replaced, compiled, libraries
         self._refused: str | None = None
 
     def find_spec(self, name: str, *where: Any) -> Any:
+        if name in self._replaced:
+            self._refused = name
+            raise ImportError(self._refusal(name))
         if name in self._compiled:
             return importlib.util.spec_from_file_location(name, self._compiled[name])
         if name.partition(".")[0] in STATELESS:
@@ -87,6 +91,11 @@ class Modules:
         raise ImportError(self._refusal(name))
 
     def _refusal(self, name: str) -> str:
+        if name in self._replaced:
+            return (
+                f"a task uses {name}, whose file has changed since your program began to use it. "
+                f"If it has been reinstalled, start your program again"
+            )
         # `pickle` imports an object's module from C, so nothing tells it from another import.
         also = ". `pickle` imports it too: for its objects, use `cloudpickle` or `copy.deepcopy`"
         return (
@@ -96,8 +105,8 @@ class Modules:
 
     def check(self) -> None:
         """After a bundle, whose tasks may have caught a refusal."""
-        if self._refused:
-            raise RuntimeError(self._refusal(self._refused))
+        if name := min(self._replaced & sys.modules.keys(), default=self._refused):
+            raise RuntimeError(self._refusal(name))
         for path, library in self._libraries.items():
             find = ctypes.CDLL(None).dlopen
             find.restype = ctypes.c_void_p

@@ -18,7 +18,6 @@ from . import constants
 from .bundles import NotPlain, functions_of, graph, part
 from .chance import chance
 from .leftovers import leftovers
-from .traces import traces
 
 # A function's address and type, and its constants with the call that compiles it.
 Compiled = tuple[int, str, bytes]
@@ -34,33 +33,19 @@ class Imports:
         self.left_to_root: list[str] = []
         self._depth = 0
         self._usual: object = None
-        self._packages: dict[str, dict[str, object]] = {}  # As their last imports left them.
-        self._entered: set[str] = set()  # By the import that is under way.
+        self.options: object = None  # As warming, or the last import since, left them.
 
     def take_over(self) -> None:
         for loader in SourceFileLoader, ExtensionFileLoader:
             setattr(loader, "exec_module", self._surrounded(loader.exec_module))
 
     def begin_notes(self) -> None:
-        self.noted, self._usual = [], self._surroundings()
+        self.noted, self._usual = [], self.options is not None and self._surroundings()
 
     @staticmethod
     def _surroundings() -> object:
         """A task may change these for the sake of an import."""
         return dict(os.environ), list(sys.path), os.stat(".").st_ino
-
-    def _enter(self, name: str) -> None:
-        """A task may set a package's options before it imports the part that reads them."""
-        if (package := name.partition(".")[0]) not in self._entered:
-            self._entered.add(package)
-            for module, left in self._packages.get(package, {}).items():
-                if constants.of_module(module) != left:
-                    self._usual = None
-
-    def _leave(self) -> None:
-        while self._entered and not self._depth:
-            package = self._entered.pop()
-            self._packages[package] = constants.of_package(package)
 
     def _surrounded(self, run_module: Callable[..., None]) -> Callable[..., None]:
         def wrapper(loader: Any, module: types.ModuleType) -> None:
@@ -68,17 +53,18 @@ class Imports:
                 self.left_to_root.append(name)
                 raise NotPlain
             is_repeatable = not self._depth and sys.modules.get(name) is module
-            if is_repeatable and self._usual != self._surroundings():
-                is_repeatable, self._usual = False, None
-            self._enter(name)
+            if self._usual and not self._depth:
+                # A task may set any package's options before it imports what reads them.
+                now = self._surroundings(), constants.of_packages(but=name)
+                if now != (self._usual, self.options):
+                    self._usual = None
             loading = leftovers.loading(f"the import of {name}")
-            with traces.importing(), chance.importing(module), loading:
+            with chance.importing(module), loading:
                 self._depth += 1
                 try:
                     run_module(loader, module)
                 finally:
                     self._depth -= 1
-                    self._leave()
                 if name == "multiprocessing.context":
                     # A ThreadPool needs one. Its own kind is a file that no task may make.
                     module.BaseContext.Lock = lambda _: threading.Lock()
@@ -86,7 +72,7 @@ class Imports:
                     graph.settings.apply_to(name)
             if is_repeatable and self._usual:
                 self.noted.append(name)
-                self._usual = self._surroundings()
+                self._usual, self.options = self._surroundings(), constants.of_packages()
 
         return wrapper
 
@@ -179,5 +165,7 @@ class Warmth:
             part(number)
         if compiled:
             _compile(compiled)
+        if modules or functions or compiled or imports.options is None:
+            imports.options = constants.of_packages()
         gc.freeze()
         return not (modules or functions or compiled) or _unfit_for_forks() == self._at_first
