@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-tarn_part(commands tarn_backup tarn_os tarn_net tarn_placement tarn_server tarn_store CLI11::CLI11 absl::strings
+tarn_part(commands tarn_runs tarn_backup tarn_os tarn_net tarn_placement tarn_server tarn_store CLI11::CLI11 absl::strings
           nlohmann_json::nlohmann_json)
 file(GLOB backup_sources CONFIGURE_DEPENDS backup/*.cpp)
 target_sources(tarn_commands PRIVATE ${backup_sources})

@@ -26,6 +26,8 @@ constexpr std::array kCommands = {
     Command{"node", "Run one node in the foreground", define_node},
     Command{"status", "Show nodes, replicas and running programs", define_status},
     Command{"top", "Watch load, hot blocks and where programs' calls run", define_top},
+    Command{"history", "List the runs of programs", define_history},
+    Command{"explain", "Say where a run's time went, and which machine slowed it", define_explain},
     Command{"cancel", "Stop a running program", define_cancel},
     Command{"user", "Issue and revoke users' keys, and set their quotas", define_user},
     Command{"share", "Let other users read or write an array", define_share},

@@ -26,6 +26,8 @@ Action define_init(CLI::App& command);
 Action define_node(CLI::App& command);
 Action define_status(CLI::App& command);
 Action define_top(CLI::App& command);
+Action define_history(CLI::App& command);
+Action define_explain(CLI::App& command);
 Action define_cancel(CLI::App& command);
 Action define_user(CLI::App& command);
 Action define_share(CLI::App& command);

@@ -81,7 +81,7 @@ void Split::add(const Split& other, float weight) {
   for (std::size_t use = 0; use < kUses; ++use) seconds[use] += weight * other.seconds[use];
 }
 
-void Span::sum_up(std::span<const Part> parts, Time began_at) {
+std::vector<Machine> Span::sum_up(std::span<const Part> parts, Time began_at) {
   std::vector<Machine> all;
   std::map<NodeId, float> waits;
   for (const auto& [node, part] : join_members(parts)) {
@@ -91,7 +91,7 @@ void Span::sum_up(std::span<const Part> parts, Time began_at) {
     waits[part.awaited] += part.awaited_s;
   }
   machines = static_cast<std::uint32_t>(all.size());
-  if (all.empty()) return;
+  if (all.empty()) return all;
   done = marks_of(column(all, &Machine::done));
   busy = marks_of(column(all, &Machine::busy));
   for (const auto field : {&Machine::work, &Machine::speed, &Machine::traffic})
@@ -110,6 +110,7 @@ void Span::sum_up(std::span<const Part> parts, Time began_at) {
   last.assign(all.begin(), others);
   const auto most_awaited = std::ranges::max_element(all, {}, &Machine::awaited_by_others_s);
   if (most_awaited >= others && most_awaited->awaited_by_others_s > 0) awaited = *most_awaited;
+  return all;
 }
 
 }  // namespace tarn::history

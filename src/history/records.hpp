@@ -69,7 +69,8 @@ struct Span {
               bytes_sent, bytes_fetched, last, awaited)
 
   // Fills in all from `machines` on. A convoy has a part for each member on each machine.
-  void sum_up(std::span<const Part> parts, Time began_at);
+  // It gives every machine.
+  std::vector<Machine> sum_up(std::span<const Part> parts, Time began_at);
 };
 
 // Something that made work be done again.

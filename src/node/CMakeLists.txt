@@ -2,7 +2,7 @@ pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET libseccomp)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core cpp-httplib)
 find_package(CLI11 REQUIRED)
 
-tarn_part(node tarn_backup tarn_os tarn_net tarn_health tarn_failure_detector tarn_server tarn_storage OpenSSL::Crypto absl::strings
+tarn_part(node tarn_runs tarn_backup tarn_os tarn_net tarn_health tarn_failure_detector tarn_server tarn_storage OpenSSL::Crypto absl::strings
           PkgConfig::seccomp PkgConfig::prometheus)
 
 add_executable(tarn-node programs/node.cpp)

@@ -9,6 +9,7 @@
 namespace tarn::node {
 
 inline constexpr const char* kStoreFolder = "store";
+inline constexpr const char* kHistoryFolder = "history";
 inline constexpr const char* kWorkersFolder = "workers";
 // In the workers' folder. Each is followed by a number.
 inline constexpr std::string_view kExecutablePrefix = "program-";

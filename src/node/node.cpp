@@ -22,6 +22,7 @@
 #include "node/cores.hpp"
 #include "node/folder.hpp"
 #include "node/health/service.hpp"
+#include "node/history_service.hpp"
 #include "node/identity.hpp"
 #include "node/idle_exit.hpp"
 #include "node/members.hpp"
@@ -199,8 +200,10 @@ class Node {
     if (!transport.ok()) return transport.status();
     transport_ = std::move(*transport);
     deputy_.emplace(*transport_);
+    history_.emplace(*transport_, options_.folder / kHistoryFolder);
     transport_->on_client_closed([this](const net::Caller& client) {
       if (idle_exit_) idle_exit_->note_use();
+      history_->client_closed(client);
       supervisor_->client_closed(client);
     });
     net::serve<GetStatus>(*transport_, [this](const net::Caller& caller, GetStatus, auto done) {
@@ -388,6 +391,7 @@ class Node {
   asio::signal_set stop_signals_{loop_.context(), SIGTERM, SIGINT};
   std::unique_ptr<net::NodeTransport> transport_;
   std::optional<failure_detector::Deputy> deputy_;
+  std::optional<HistoryService> history_;
   std::optional<IdleExit> idle_exit_;
   std::optional<server::Server> server_;
   std::optional<Supervisor> supervisor_;

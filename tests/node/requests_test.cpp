@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/protocol.hpp"
+#include "history/protocol.hpp"
 #include "net/branch.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/frame.hpp"
@@ -64,6 +65,10 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {health::AwaitHealth::kMethod, "is public"},
     {failure_detector::WatchNodes::kMethod, "is public, and bounded"},
     {GetStatus::kMethod, "leaves out other users' activity"},
+    {history::KeepRun::kMethod, "is kept as the user's own, and bounded"},
+    {history::ListRuns::kMethod, "runs are private to their user"},
+    {history::GetRun::kMethod, "runs are private to their user"},
+    {history::AskAboutAbsence::kMethod, "is public"},
     {GetKnownMap::kMethod, "is public"},
     {server::GetStatus::kMethod, "is public"},
     {blobs::GetStatus::kMethod, "is public"},

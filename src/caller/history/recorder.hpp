@@ -9,9 +9,6 @@
 
 namespace tarn::history {
 
-// Starts the program's clock. Unless `print` is null, it is given each record as that is made.
-void begin_recording(void (*print)(const std::string&));
-
 // While it lives, the launches of this thread are recorded under that name.
 class Subject {
  public:
@@ -21,6 +18,7 @@ class Subject {
 
   const std::string& what;
   const bool is_replay;
+  const Time began = std::chrono::steady_clock::now();
 
  private:
   const Subject* const outer_;

@@ -11,7 +11,7 @@
 #include "base/os/process.hpp"
 #include "base/os/signals.hpp"
 #include "base/version/version.hpp"
-#include "caller/history/recorder.hpp"
+#include "caller/history/keeper.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/local_loop.hpp"
 #include "caller/library/report.hpp"
@@ -102,6 +102,7 @@ void end_now_if_stuck(int code) {
 
 void leave_cluster(loops::Program& ending) {
   ending.workers.stop();
+  history::end_recording();
   static_cast<void>(ending.connection->ask(
       [](store::Client& store, auto done) { store.drain(std::move(done)); }));
 }
@@ -126,7 +127,10 @@ loops::Program* connect() {
   auto* connected = new loops::Program(checked(kWhat, loops::Connection::open(file, wait, asked)),
                                        policy, has_own_executable);
   if (runs_bodies_itself()) connected->serial_kernels.add_all();
-  history::begin_recording(report_level() == 2 ? loops::print_unlocked : nullptr);
+  history::begin_recording({connected->connection->transport(),
+                            [=] { return connected->connection->map(); },
+                            [=] { return connected->health.view(); },
+                            report_level() == 2 ? loops::print_unlocked : nullptr});
   halt_at_exit.loop = &connected->connection->loop();
   pthread_atfork(nullptr, nullptr, [] { is_forked = true; });
   std::atexit([] {

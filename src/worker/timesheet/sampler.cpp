@@ -125,7 +125,7 @@ double Sampler::look_at_threads(Sample& sample) {
 void Sampler::look_at_machine(Sample& sample, double threads_cpu) {
   constexpr std::size_t kBytesPerLine = 160;
   // In a line's numbers, of which the first is the core's.
-  constexpr std::array<std::size_t, 5> kBusyColumns{1, 2, 3, 6, 7};
+  constexpr std::array<std::size_t, 4> kBusyColumns{1, 3, 6, 7};  // Low priority takes nothing.
   constexpr std::size_t kStolenColumn = 8;
   const std::vector<int> cores = os::allowed_cores();
   const auto tick = 1 / static_cast<double>(::sysconf(_SC_CLK_TCK));

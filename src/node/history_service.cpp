@@ -1,0 +1,99 @@
+#include "node/history_service.hpp"
+
+#include <cmath>
+
+namespace tarn::node {
+namespace {
+
+constexpr std::size_t kMostTurns = 256;
+constexpr Duration kBetweenSignsOfLife = std::chrono::milliseconds(500);
+
+bool is_reasonable(const history::KeepRun& message) {
+  const history::Summary& summary = message.summary;
+  return message.run.size() <= history::KeepRun::kMostBytes && std::isfinite(summary.began_unix) &&
+         std::isfinite(summary.seconds) &&
+         size_of(wire::encode(summary)) <= 4 * history::Run::kLongestText;
+}
+
+Status check_reader(const net::Caller& caller, const std::string& owner) {
+  if (caller.role == net::Caller::Role::kClient && (caller.user.empty() || caller.user == owner))
+    return {};
+  return fault(Code::kDenied, "only a run's own user and the operator may see it");
+}
+
+}  // namespace
+
+HistoryService::HistoryService(net::Transport& transport, os::Path folder)
+    : loop_(transport.scheduler()), archive_(std::move(folder)) {
+  using namespace history;
+  net::serve<KeepRun>(transport, std::bind_front(&HistoryService::keep, this));
+  net::serve<ListRuns>(transport, [this](const net::Caller& caller, ListRuns wanted, auto done) {
+    if (!caller.user.empty() && !wanted.user) wanted.user = caller.user;
+    if (Status may = check_reader(caller, wanted.user.value_or("")); !may.ok()) return done(may);
+    in_turn<ListRuns::Reply>([this, wanted] { return archive_.list(wanted); },
+                             [this, done](Result<ListRuns::Reply> runs) {
+                               if (!runs.ok()) return done(runs);
+                               for (KeptRun& run : *runs) mark_if_running(run);
+                               done(std::move(runs));
+                             });
+  });
+  net::serve<GetRun>(transport, [this](const net::Caller& caller, const GetRun& wanted, auto done) {
+    if (Status may = check_reader(caller, wanted.user); !may.ok()) return done(may);
+    in_turn<KeptRun>([this, wanted] { return archive_.get(wanted.user, wanted.id); }, done);
+  });
+  net::serve<AskAboutAbsence>(transport, [this](const net::Caller&, AskAboutAbsence, auto done) {
+    notice_stop();
+    done(absence_);
+  });
+  watch_for_stops();
+}
+
+void HistoryService::keep(const net::Caller& caller, history::KeepRun message, const Done<>& done) {
+  if (Status may = check_reader(caller, caller.user); !may.ok()) return done(may);
+  if (!is_reasonable(message)) return done(fault(Code::kLimit, "the run's record is too large"));
+  running_[caller.client] = {caller.user, message.summary.id};
+  const history::KeptRun run{caller.user, std::move(message.summary), false, message.run};
+  in_turn<Nothing>(
+      [this, run] {
+        const Status status = archive_.keep(run);
+        return status.ok() ? Result<Nothing>(Nothing{}) : status;
+      },
+      done);
+}
+
+template <class Reply>
+void HistoryService::in_turn(std::function<Result<Reply>()> work, Done<Reply> done) {
+  if (turns_.size() >= kMostTurns) return done(fault(Code::kBusy, "its disk is slow"));
+  turns_.emplace_back([this, work = std::move(work), done = std::move(done)] {
+    const auto result = std::make_shared<std::optional<Result<Reply>>>();
+    loop_.offload([work, result] { result->emplace(work()); },
+                  [this, result, done] {
+                    turns_.pop_front();
+                    if (!turns_.empty()) turns_.front()();
+                    done(std::move(**result));
+                  });
+  });
+  if (turns_.size() == 1) turns_.front()();
+}
+
+void HistoryService::mark_if_running(history::KeptRun& run) const {
+  run.is_running = !run.summary.has_ended && std::ranges::any_of(running_, [&](const auto& entry) {
+    return entry.second.second == run.summary.id && entry.second.first == run.user;
+  });
+}
+
+void HistoryService::notice_stop() {
+  const Time now = loop_.now();
+  if (now < expected_by_ + kBetweenSignsOfLife / 2) return;
+  absence_.resumed = {now};
+  const Duration late = now - std::exchange(expected_by_, now);
+  absence_.stopped_s = std::chrono::duration<float>(late + kBetweenSignsOfLife / 2).count();
+}
+
+void HistoryService::watch_for_stops() {
+  notice_stop();
+  expected_by_ = loop_.now() + kBetweenSignsOfLife;
+  loop_.after(kBetweenSignsOfLife, [this] { watch_for_stops(); });
+}
+
+}  // namespace tarn::node

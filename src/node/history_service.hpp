@@ -1,0 +1,34 @@
+// Serves the node's archive of runs, and says where the node was when it was silent.
+#pragma once
+
+#include <deque>
+
+#include "node/run_archive.hpp"
+
+namespace tarn::node {
+
+// It lives on the loop, for as long as the process.
+class HistoryService {
+ public:
+  HistoryService(net::Transport& transport, os::Path folder);
+
+  void client_closed(const net::Caller& client) { running_.erase(client.client); }
+
+ private:
+  void keep(const net::Caller& caller, history::KeepRun message, const Done<>& done);
+  // Off the loop and one at a time, so a slow disk holds one thread, and little memory.
+  template <class Reply>
+  void in_turn(std::function<Result<Reply>()> work, Done<Reply> done);
+  void mark_if_running(history::KeptRun& run) const;
+  void notice_stop();
+  void watch_for_stops();
+
+  Scheduler& loop_;
+  RunArchive archive_;
+  std::deque<Task> turns_;
+  std::map<std::uint64_t, std::pair<std::string, std::uint64_t>> running_;  // By client.
+  history::AskAboutAbsence::Reply absence_{{loop_.now()}};
+  Time expected_by_ = loop_.now();
+};
+
+}  // namespace tarn::node
