@@ -1,6 +1,7 @@
 // Frames, and every message to a node, whoever may send it.
 #include "store/replication/messages.hpp"
 #include "fuzz/targets/samples.hpp"
+#include "history/protocol.hpp"
 #include "net/failure_detector/failure_detector.hpp"
 #include "net/framing.hpp"
 #include "net/grid.hpp"
@@ -47,25 +48,24 @@ Inputs frame_seeds() {
   return {'\0' + stream, '\x7f' + stream};
 }
 
-using Messages =
-    AnyOf<replication::Bundle, blobs::Upload, blobs::ReadBack, blobs::GetStatus,
-          blobs::CountMissing, blobs::Copy, blobs::Fetch, blobs::ListUnreferenced,
-          node::StartWorker, node::KeepWorker, node::SetAllowance, node::StopWorker,
-          node::CheckCancelled, failure_detector::WatchNodes, health::Report, health::Announce,
-          health::AwaitHealth, net::DoubtRelay, net::HasHeard, net::OpenShortcut,
-          net::ShortcutClosed, net::CloseShortcuts, net::ShortcutTraffic, server::GetStatus,
-          server::ForceRecovery, server::Greet, server::CompareLogs, server::OrderFounding,
-          catalog::HasLeft, catalog::HasSplit, catalog::GetMap, catalog::ReadMap, catalog::Open,
-          catalog::List, catalog::NamesOf, catalog::Pause, catalog::Change, catalog::Settle,
-          catalog::FinishRemoval, catalog::Probe, blocks::AskDoubts, blocks::ReviewDoubts,
-          catalog::ReadGrants, catalog::ReadLengths, catalog::Reshape, catalog::CheckReplica,
-          blocks::Element, blocks::Observe, blocks::Poll, blocks::Read, blocks::Validate,
-          blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone, blocks::Resolve,
-          blocks::Forget, blocks::Lock, blocks::ExpectWriter, blocks::Unlock, blocks::Settle,
-          blocks::WasApplied, catalog::AskStep, catalog::ListJobs, blocks::DropArray, blocks::Renew,
-          blocks::FreeSpace, blocks::Abandon, node::GetStatus, node::GetKnownMap,
-          node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap,
-          catalog::ArrayInfo, Status>;
+using Messages = AnyOf<
+    replication::Bundle, blobs::Upload, blobs::ReadBack, blobs::GetStatus, blobs::CountMissing,
+    blobs::Copy, blobs::Fetch, blobs::ListUnreferenced, node::StartWorker, node::KeepWorker,
+    node::SetAllowance, node::StopWorker, node::CheckCancelled, failure_detector::WatchNodes,
+    health::Report, health::Announce, health::AwaitHealth, net::DoubtRelay, net::HasHeard,
+    net::OpenShortcut, net::ShortcutClosed, net::CloseShortcuts, net::ShortcutTraffic,
+    server::GetStatus, server::ForceRecovery, server::Greet, server::CompareLogs,
+    server::OrderFounding, catalog::HasLeft, catalog::HasSplit, catalog::GetMap, catalog::ReadMap,
+    catalog::Open, catalog::List, catalog::NamesOf, catalog::Pause, catalog::Change,
+    catalog::Settle, catalog::FinishRemoval, catalog::Probe, blocks::AskDoubts,
+    blocks::ReviewDoubts, catalog::ReadGrants, catalog::ReadLengths, catalog::Reshape,
+    catalog::CheckReplica, blocks::Element, blocks::Observe, blocks::Poll, blocks::Read,
+    blocks::Validate, blocks::Stage, blocks::Prepare, blocks::Decide, blocks::CommitAlone,
+    blocks::Resolve, blocks::Forget, blocks::Lock, blocks::ExpectWriter, blocks::Unlock,
+    blocks::Settle, blocks::WasApplied, catalog::AskStep, catalog::ListJobs, blocks::DropArray,
+    blocks::Renew, blocks::FreeSpace, blocks::Abandon, node::GetStatus, node::GetKnownMap,
+    node::CancelProgram, node::WorkerSetup, node::GetStatus::Reply, catalog::ClusterMap,
+    catalog::ArrayInfo, history::KeepRun, history::ListRuns, history::GetRun, history::Run, Status>;
 
 }  // namespace
 

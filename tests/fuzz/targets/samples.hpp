@@ -5,6 +5,7 @@
 #include "base/status.hpp"
 #include "base/wire.hpp"
 #include "fuzz/target.hpp"
+#include "history/part.hpp"
 #include "simworld/random.hpp"
 
 namespace tarn::fuzz {
@@ -48,6 +49,7 @@ class Sampler {
     auto fields = std::tie(value.code, value.message, value.reason, value.subject);
     fill(fields);
   }
+  void fill(history::Moment&) {}
   void fill(Buffer& value) { value = Buffer::adopt(std::string(8 * random_.below(3), '\1')); }
 
   template <class Item, class T>
