@@ -20,6 +20,7 @@ namespace tarn::worker {
 
 class Launch;
 class LoopPlans;
+struct SealedStore;
 
 struct Host {
   net::Address self;
@@ -38,7 +39,8 @@ struct Host {
   std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   Prefetches prefetches;
-  std::shared_ptr<LoopPlans> plans;  // Made for the first loop.
+  std::shared_ptr<LoopPlans> plans;     // Made for the first loop.
+  std::shared_ptr<SealedStore> sealed;  // Likewise.
   LoadedStates states;
   codec::Encoders encoders;  // For the loop's thread to hand out.
 

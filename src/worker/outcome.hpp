@@ -27,6 +27,7 @@ struct Outcome : ArrayEffects, ProcessEffects {
   std::optional<GroupId> needed;  // A group that was touched, and is not in the snapshot.
   bool needs_new_workers = false;
   bool has_spilled = false;
+  bool is_as_before = false;  // For the caller: a replay has surely made the very same writes.
 
   std::optional<Failure> failure;           // The lowest iteration's.
   bool is_cut_short = false;                // Unless so: lower iterations may not have ended.

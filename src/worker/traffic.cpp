@@ -31,6 +31,7 @@ void Traffic::add(const Traffic& other) {
   iterations_lent += other.iterations_lent;
   iterations_staged += other.iterations_staged;
   iterations_planned += other.iterations_planned;
+  iterations_resumed += other.iterations_resumed;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;

@@ -68,6 +68,7 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   const auto admit = [&] {
     operation.ends_step |= step.rerunnable && !operation.has_sequel;
     step.log.share_globals(operation);
+    runner_.make_resumable(operation);
     return check_room(step, operation.bytes());
   };
   if (Status status = admit(); !status.ok()) return status;

@@ -59,7 +59,7 @@ worker::AskAbout::Reply ask_about(WorkerGroup& workers, NodeId node, Duration la
   const std::vector<NodeId> others = without(message.nodes, node);
   if (others.empty() || others.size() == message.nodes.size()) return {};
   Reply all{.can_spare = message.members == 1 && !workers.needs(node) && !message.serial &&
-                         (loop == nullptr || !loop->stencil)};
+                         (loop == nullptr || (!loop->stencil && !loop->tried.resumes))};
   if (!all.can_spare && lately == Duration{}) return all;
   const worker::AskAbout question{message.ref(), node, lately.count()};
   const Outcome asked =

@@ -6,6 +6,7 @@
 #include "caller/history/recorder.hpp"
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/homes.hpp"
+#include "caller/loops/resumable.hpp"
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/serial_verdict.hpp"
 #include "caller/loops/transfers.hpp"
@@ -36,7 +37,13 @@ worker::LaunchedLoop place_serial(WorkerGroup& workers, const Operation::Loop& g
   return loop;
 }
 
-Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32_t step) {
+Outcome resuming(WorkerGroup& workers, const Operation& operation,
+                 absl::FunctionRef<Outcome(const placement::LoopTry&)> launch) {
+  return operation.resumable ? operation.resumable->run(workers, launch) : launch({});
+}
+
+Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
+                   const placement::LoopTry& tried) {
   const std::vector<Operation>& members = std::get<Operation::Convoy>(operation.kind).loops;
   std::set<NodeId> runners;
   std::vector<worker::LaunchedLoop> loops;
@@ -44,6 +51,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
     const auto& given = std::get<Operation::Loop>(member.kind);
     worker::LaunchedLoop& loop = loops.emplace_back(place(workers, given, runners));
     loop.scanned = given.scanned;
+    loop.tried = tried;
     loop.save = workers.plan_save(loop.layout, operation.ends_step);
   }
   return workers.take_turn(runners, step, [&](const worker::StartLaunch& common) {
@@ -63,7 +71,8 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
 Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
                     bool serial, bool in_segments) {
   if (std::holds_alternative<Operation::Convoy>(operation.kind))
-    return run_convoy(workers, operation, step);
+    return resuming(workers, operation,
+                    [&](const auto& tried) { return run_convoy(workers, operation, step, tried); });
   if (const auto* call = std::get_if<Operation::OnCall>(&operation.kind)) {
     const NodeId runner = runner_for(workers.program(), workers.map(),
                                      workers.homes().home_of(call->group, call->slice), *call,
@@ -82,7 +91,12 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   const std::optional<worker::SavePlan> save = workers.plan_save(loop.layout, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;
-    return workers.launch(std::move(loop), runners, operation.job, step, serial);
+    const auto launch = [&](const placement::LoopTry& tried) {
+      loop.tried = tried;
+      return workers.launch(std::move(loop), runners, operation.job, step, serial);
+    };
+    return serial || operation.job.known_failure ? launch({})
+                                                 : resuming(workers, operation, launch);
   }
   Outcome outcome;
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;

@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "caller/loops/checkpoint.hpp"
 #include "caller/loops/obstacles.hpp"
+#include "caller/loops/resumable.hpp"
 #include "caller/loops/run_operation.hpp"
 #include "process_state/globals/changes.hpp"
 #include "process_state/globals/more_tables.hpp"
@@ -75,6 +77,11 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
       continue;
     }
     if (!workspace_) outcome = rebuild(lock, machine.needs_workers_alone(), turn);
+    if (workspace_ && lost_) {
+      const std::shared_ptr<WorkerGroup> workspace = workspace_;
+      outcome = checkpoint(lock, step, *workspace, step.log.size(),
+                           step.log.spent_since_checkpoint() + std::exchange(*lost_, {}));
+    }
     setback.ended = clock.now();
     if (outcome.status.ok()) {
       if (!workspace_ || !step.fate.ok()) continue;
@@ -83,6 +90,8 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
     }
     turn = nullptr;
     workspace_ = nullptr;
+    if (outcome.status.code == Code::kNoWorker || outcome.status.code == Code::kUnreachable)
+      lost_ = setback.ended - setback.began;
 
     const recovery::Action action = decide(lock, machine, step, outcome, std::move(setback));
     if (action.needs_new_snapshot) footing_.mark_stale();
@@ -207,10 +216,11 @@ Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Lease& turn) {
         basis.leaders.empty() ? present_leaders(program_) : std::exchange(basis.leaders, {}),
         lessons_.least_patience);
   });
+  Resumables later = with_work();
   const WorkerGroup::Try replaying(*workspace, {}, lessons_.forbearance);
   for (const std::shared_ptr<Step>& step : std::vector(steps_.all.begin(), steps_.all.end())) {
     if (!step->fate.ok()) break;
-    if (std::optional<Outcome> ended = replay(lock, *step, *workspace)) {
+    if (std::optional<Outcome> ended = replay(lock, *step, *workspace, later)) {
       if (is_full(ended->status)) full_.push_back(workspace);
       return std::move(*ended);
     }
@@ -220,7 +230,10 @@ Outcome Runner::rebuild(Lock& lock, bool alone, Turns::Lease& turn) {
 }
 
 // Gives nothing if the workspace now holds the step.
-std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& workspace) {
+std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& workspace,
+                                      Resumables& later) {
+  const Scheduler& clock = program_.connection->loop();
+  Time since = clock.now();  // The last checkpoint.
   step.log.begin_replay();
   workspace.transactions().serve(step);
   for (std::size_t position = 0, size = step.log.size(); position < size;) {
@@ -245,9 +258,68 @@ std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& works
     if (!outcome.status.ok()) return outcome;
     // Only a body that reads a clock, or the like, can touch anything new.
     step.log.note(outcome);
+    // Such a body may also write other values, which must not mix with what came of the old ones.
+    std::erase(later, operation.resumable);
+    if (!std::holds_alternative<Operation::Writes>(operation.kind) && !outcome.is_as_before)
+      for (const auto& loop : later) loop->note_changed(outcome.arrays_written);
+    if (!lost_ || position == size) continue;
+    outcome = checkpoint(lock, step, workspace, position, clock.now() - since);
+    if (!outcome.status.ok()) return outcome;
+    if (!step.fate.ok() || step.log.size() != size) return Outcome{};
+    if (!step.log.is_beyond_checkpoint(position)) since = clock.now();
   }
   step.after = workspace.next_launch();
   return std::nullopt;
+}
+
+Outcome Runner::checkpoint(Lock& lock, Step& step, WorkerGroup& workspace, std::size_t operations,
+                           Duration stake) {
+  if (steps_.all.size() != 1 || trying_ > 0 || !step.log.is_beyond_checkpoint(operations))
+    return {};
+  const std::size_t size = step.log.size();
+  const worker::ArrayEffects effects = step.log.effects();  // It may be rolled back meanwhile.
+  std::optional<Operation::Writes> puts;
+  Outcome outcome =
+      recovering(lock, [&] { return take_checkpoint(workspace, effects, stake, puts); });
+  if (puts && step.log.size() == size) step.log.set_checkpoint(operations, std::move(*puts));
+  return outcome;
+}
+
+void Runner::make_resumable(Operation& operation) {
+  const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
+  if (loop != nullptr ? loop->stencil.has_value()
+                      : !std::holds_alternative<Operation::Convoy>(operation.kind))
+    return;
+  operation.resumable = std::make_shared<Resumable>(program_);
+  const std::lock_guard lock(resumables_mutex_);
+  if (resumables_.size() == resumables_.capacity())
+    std::erase_if(resumables_, [](const auto& known) { return known.expired(); });
+  resumables_.push_back(operation.resumable);
+}
+
+// No try is under way, so the others will start from nothing whatever changes.
+Runner::Resumables Runner::with_work() {
+  Resumables loops;
+  const std::lock_guard lock(resumables_mutex_);
+  for (const std::weak_ptr<Resumable>& known : resumables_)
+    if (auto loop = known.lock(); loop && loop->may_have_work()) loops.push_back(std::move(loop));
+  return loops;
+}
+
+// Only the workers know what their sealed iterations have read.
+void Runner::note_changed_arrays(Lock& lock) {
+  const Resumables loops = with_work();
+  if (loops.empty()) return;
+  StepLog all;
+  all.note_all_read(footing_.basis().arrays.live);
+  std::set<ArrayId> changed;
+  recovering(lock, [&] {
+    const Status status = footing_.basis().validate(program_, all.effects().read);
+    for (const auto& array : status.ok() ? blocks::BlockSets() : all.effects().read)
+      if (status.code != Code::kConflict || !footing_.basis().validate(program_, {array}).ok())
+        changed.insert(array.first);
+  });
+  for (const auto& loop : loops) loop->note_changed(changed);
 }
 
 Status Runner::renew_basis(Lock& lock) {
@@ -266,6 +338,7 @@ Status Runner::renew_basis(Lock& lock) {
         recovering(lock, [&] { return footing_.explain_conflict(program_, effects, only_reads); });
     if (step->fate.ok()) doom_from(*step, status);
   }
+  note_changed_arrays(lock);
   footing_.move_to(std::move(*next));
   workspace_ = nullptr;
   return {};

@@ -38,6 +38,8 @@ class Runner {
 
   // Tries until the outcome is good, or one that no further try could change.
   worker::Outcome run(Lock& lock, Step& step, Attempt attempt, const Revise& revise = {});
+  // For a loop that is new, or has been revised. It needs no lock.
+  void make_resumable(Operation& operation);
   // Dooms the steps whose reads no longer hold.
   Status renew_basis(Lock& lock);
   // Neither it nor a later step will be saved.
@@ -46,11 +48,16 @@ class Runner {
   // Null when the next try must replay the steps.
   const std::shared_ptr<WorkerGroup>& workspace() const { return workspace_; }
   void drop_workspace() { workspace_ = nullptr; }
-  void note_saved_step() { lessons_.forbearance = {}; }
+  void note_saved_step() {
+    lessons_.forbearance = {};
+    lost_.reset();
+  }
   // Whether snapshots should outlast the program's being suspended.
   void set_lasting(bool lasting) { is_lasting_ = lasting; }
 
  private:
+  using Resumables = std::vector<std::shared_ptr<Resumable>>;
+
   // Runs something that waits for the cluster. Only lock_to_drop() can be had meanwhile.
   template <class Work>
   auto recovering(Lock& lock, Work work);
@@ -62,7 +69,14 @@ class Runner {
   void note_failure(Step& step, const worker::Outcome& outcome);
   // If it ends well with no workspace, it must start again. Takes `turn` if it is to be `alone`.
   worker::Outcome rebuild(Lock& lock, bool alone, Turns::Lease& turn);
-  std::optional<worker::Outcome> replay(Lock& lock, Step& step, WorkerGroup& workspace);
+  // `later` are the loops that have not been replayed in this workspace.
+  std::optional<worker::Outcome> replay(Lock& lock, Step& step, WorkerGroup& workspace,
+                                        Resumables& later);
+  // Only once work has been lost. The workspace holds that many of the step's operations.
+  worker::Outcome checkpoint(Lock& lock, Step& step, WorkerGroup& workspace, std::size_t operations,
+                             Duration stake);
+  Resumables with_work();
+  void note_changed_arrays(Lock& lock);
   void close_full_workspaces(Lock& lock);
 
   Program& program_;
@@ -74,7 +88,10 @@ class Runner {
   int trying_ = 0;  // Threads.
   bool is_lasting_ = true;
   recovery::Lessons lessons_;
-  int table_refusals_ = 0;  // By the workers of a replay.
+  int table_refusals_ = 0;        // By the workers of a replay.
+  std::optional<Duration> lost_;  // With the latest try, if a fault has ended any since a save.
+  std::mutex resumables_mutex_;
+  std::vector<std::weak_ptr<Resumable>> resumables_;
   std::shared_ptr<WorkerGroup> workspace_;
   std::vector<std::shared_ptr<WorkerGroup>> full_;  // Given up for lack of room, and not closed.
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "caller/loops/resumable.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -41,6 +43,7 @@ void StepLog::append(Operation operation, const worker::Outcome& outcome, Durati
   operation.is_replay = operation.job.is_replay = true;
   operation.is_serial = outcome.thread.has_value();
   operation.files = outcome.files;
+  if (operation.resumable && !operation.resumable->may_have_work()) operation.resumable = nullptr;
   operations_.push_back(std::move(operation));
 }
 
@@ -60,7 +63,22 @@ void StepLog::note_all_read(const std::map<Slot, Arrays::Pointer>& arrays) {
       effects_.read[array->spec.id].add(0, array->layout.block_count());
 }
 
+// A checkpoint holds only while the step depends on the blocks in it.
+void StepLog::set_reads(blocks::BlockSets read) {
+  effects_.read = std::move(read);
+  checkpoint_ = {};
+}
+
+void StepLog::set_checkpoint(std::size_t operations, Operation::Writes puts) {
+  TARN_CHECK(operations <= size());
+  checkpoint_ = {operations, spent_, std::move(puts)};
+}
+
 Operation StepLog::next_replay(std::size_t& position) const {
+  if (position < checkpoint_.size) {
+    position = checkpoint_.size;
+    return {.kind = checkpoint_.puts, .is_replay = true};
+  }
   Operation joined = operations_.at(position++);
   joined.job.globals = joined.kept_globals.whole();
   if (own_writes_of(joined) == nullptr) return joined;
@@ -84,6 +102,7 @@ Savepoint StepLog::savepoint() const { return {size(), kept_bytes_, spent_, writ
 void StepLog::roll_back(Savepoint savepoint) {
   TARN_CHECK(size() >= savepoint.operations);
   while (size() > savepoint.operations) operations_.pop_back();
+  checkpoint_ = {};
   kept_bytes_ = savepoint.kept_bytes;
   spent_ = savepoint.spent;
   savepoint.written.read = std::move(effects_.read);

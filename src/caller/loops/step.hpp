@@ -32,7 +32,12 @@ class StepLog {
   // For an operation that is not appended.
   void note(const worker::ArrayEffects& more);
   void note_all_read(const std::map<Slot, Arrays::Pointer>& arrays);
-  void set_reads(blocks::BlockSets read) { effects_.read = std::move(read); }
+  void set_reads(blocks::BlockSets read);
+
+  // From now on a replay makes these puts in place of the first `operations`.
+  void set_checkpoint(std::size_t operations, Operation::Writes puts);
+  bool is_beyond_checkpoint(std::size_t operations) const { return operations > checkpoint_.size; }
+  Duration spent_since_checkpoint() const { return spent_ - checkpoint_.spent; }
 
   // Its outcomes are then noted again, in order.
   void begin_replay() { effects_.overwritten.clear(); }
@@ -45,7 +50,14 @@ class StepLog {
   void roll_back(Savepoint savepoint);
 
  private:
+  struct Checkpoint {
+    std::size_t size = 0;
+    Duration spent{};
+    Operation::Writes puts;
+  };
+
   std::vector<Operation> operations_;
+  Checkpoint checkpoint_;
   std::size_t kept_bytes_ = 0;
   Duration spent_{};
   worker::ArrayEffects effects_;

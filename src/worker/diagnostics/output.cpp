@@ -24,6 +24,7 @@ struct Capture {
   int to_node = -1;
   std::mutex mutex;
   Output output;
+  std::uint64_t taken_bytes = 0;
 };
 Capture* capture = nullptr;
 
@@ -62,6 +63,10 @@ void flush_stdout() {
   if (ftrylockfile(stdout) != 0) return;
   fflush_unlocked(stdout);
   funlockfile(stdout);
+}
+
+std::uint64_t bytes_in(const Output& output) {
+  return output.out.text.size() + output.out.dropped + output.err.text.size() + output.err.dropped;
 }
 
 void print(const Printed& printed, std::FILE* stream, std::string_view loop) {
@@ -117,11 +122,20 @@ void add_output(const Output& printed) {
   capture->output.add(printed);
 }
 
+std::uint64_t bytes_printed() {
+  if (capture == nullptr) return 0;
+  flush_stdout();
+  const std::lock_guard lock(capture->mutex);
+  drain();
+  return capture->taken_bytes + bytes_in(capture->output);
+}
+
 Output take_output() {
   if (capture == nullptr) return {};
   flush_stdout();
   const std::lock_guard lock(capture->mutex);
   drain();
+  capture->taken_bytes += bytes_in(capture->output);
   const Printed none{.may_be_long = capture->output.out.may_be_long};
   return std::exchange(capture->output, {none, none});
 }

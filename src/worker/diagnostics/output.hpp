@@ -35,6 +35,8 @@ void capture_output();
 void keep_long_output(bool does);
 // What has been printed since the last call. Any thread may ask.
 Output take_output();
+// In all, taken or not.
+std::uint64_t bytes_printed();
 // As if this worker had printed it just now.
 void add_output(const Output& printed);
 // For a worker that is about to die, so that its node has its last words. Async-signal-safe.

@@ -66,10 +66,26 @@ void Cursor::cut(Piece& piece, Index count) {
   piece.iterations.count = count;
 }
 
+// Returns whether any are left.
+bool Cursor::skip_finished(Piece& piece) const {
+  const placement::Finished& finished = launch_.resumption().finished();
+  if (finished.empty()) return true;
+  auto& [lattice, begin, count, listed] = piece.iterations;
+  const Index end = begin + count;
+  begin = finished.find(*piece.block, begin, end, false);
+  count = end - begin;
+  return count > 0;
+}
+
 std::optional<Piece> Cursor::next_piece(Index most) {
   std::optional<Piece> piece = std::exchange(rest_, std::nullopt);
-  if (!piece && !exhausted_ && launch_.pieces() != nullptr && launch_.sweeps() == nullptr)
-    piece = launch_.pieces()->next(next_scale());
+  if (piece && !skip_finished(*piece)) piece.reset();
+  if (!piece && !exhausted_ && launch_.pieces() != nullptr && launch_.sweeps() == nullptr &&
+      !launch_.resumption().is_held()) {
+    const Index scale = next_scale();
+    do piece = launch_.pieces()->next(scale);
+    while (piece && !skip_finished(*piece));
+  }
   exhausted_ = !piece;
   if (piece) cut(*piece, std::min(most, kPieceIterations * scale_));
   return piece;
@@ -105,8 +121,12 @@ void Cursor::add_ended(const Piece& piece, const std::byte* values) {
 }
 
 bool Cursor::open_next_piece() {
-  const std::optional<Piece> next = next_piece();
+  std::optional<Piece> next = next_piece();
   if (!next) return false;
+  if (const placement::Finished& finished = launch_.resumption().finished(); !finished.empty()) {
+    const Index first = next->iterations.begin;
+    cut(*next, finished.find(*next->block, first, first + next->iterations.count, true) - first);
+  }
   started_ += next->iterations.count;
 
   piece_ = &open(*next);
@@ -152,6 +172,7 @@ OpenPiece* Cursor::take_ended() {
   if (ended_.empty()) return nullptr;
   OpenPiece* piece = ended_.back();
   ended_.pop_back();
+  piece->has_targets = piece->targets && piece->targets->bytes > 0;
   piece->targets.reset();
   spare_.push_back(piece);
   return piece;

@@ -39,6 +39,7 @@ struct OpenPiece {
   std::shared_ptr<BlockTargets> targets;
   MutableBuffer results{0};  // A reduction's values.
   Index holders = 0;         // Its suspended iterations, and the cursor while it is there.
+  bool has_targets = false;  // Once it has ended: whether they may have written in place.
 };
 
 class Cursor {
@@ -51,7 +52,8 @@ class Cursor {
   bool is_exhausted() const { return exhausted_; }
   // For when the launch may have more pieces.
   void look_again() { exhausted_ = false; }
-  // Gives up to `most` of the next iterations, for someone else to run.
+  // Gives up to `most` of the next iterations, for someone else to run. An earlier try may have
+  // finished any but the first.
   std::optional<Piece> take(Index most);
   // Has it run this piece next. It must have no rest of another.
   void put_back(const Piece& piece) { rest_ = piece, exhausted_ = false; }
@@ -100,6 +102,7 @@ class Cursor {
 
  private:
   std::optional<Piece> next_piece(Index most = kLargestPiece);
+  bool skip_finished(Piece& piece) const;
   void cut(Piece& piece, Index count);
   OpenPiece& open(const Piece& piece);
   Index next_scale();

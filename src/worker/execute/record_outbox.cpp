@@ -53,10 +53,10 @@ void RecordOutbox::free_if_empty() {
   last_ = written_ = nullptr;
 }
 
-bool RecordOutbox::send_all(bool with_writes) {
+bool RecordOutbox::send_all(bool iterations, bool writes) {
   bool sent = false;
   for (auto& [type, sorter] : sorters_) {
-    if (sorter.size() == 0 || (!type.is_iteration() && !with_writes)) continue;
+    if (sorter.size() == 0 || !(type.is_iteration() ? iterations : writes)) continue;
     send(sorter);
     sent = true;
   }

@@ -43,13 +43,14 @@ class RecordOutbox {
   // The one with the most iterations, or null.
   const exchange::RecordSorter* fullest() const;
   // These return whether there were any.
-  bool send_all() { return send_all(true); }
-  bool send_iterations() { return send_all(false); }
+  bool send_all() { return send_all(true, true); }
+  bool send_iterations() { return send_all(true, false); }
+  bool send_writes() { return send_all(false, true); }
   void free_if_empty();
 
  private:
   exchange::RecordSorter& with_room(exchange::RecordType type);
-  bool send_all(bool with_writes);
+  bool send_all(bool iterations, bool writes);
   void send(exchange::RecordSorter& sorter);
 
   Launch& launch_;

@@ -54,6 +54,7 @@ void RecordRunner::prepare() {
   const Slot slots = launch_.message().slots;
   const layout::Layout& loop = launch_.pieces()->layout();
   targets_.resize(slots);
+  left_.resize(kMostInTurn);
   for (const workspace::ArraySpec& array : launch_.workspace().spec().arrays) {
     targets_[array.slot].is_logged = array.layout == loop.spec() && !loop.is_cyclic();
     is_beyond_memory_ |= launch_.is_on_disk(array.slot);
@@ -129,6 +130,8 @@ bool RecordRunner::run_some() {
   tables_ = launch_.blocks().tables();
   const bool is_blind = logs_ || list_.words > RecordType{}.words();
   list_.tables = is_blind ? empty_tables_.data() : tables_;
+  const Word* const first = list_.next;
+  left_end_ = left_.data();
   while (list_.next != list_.end && !launch_.is_over() && thread_.fibers().has_room() &&
          launch_.lowest_failure() == filtered_below_) {
     context.index = {};
@@ -136,9 +139,24 @@ bool RecordRunner::run_some() {
     scouted_from_ = nullptr;
     thread_.replies().resume_ready();
   }
+  if (thread_.sealer().is_noting()) note_finished(first);
   taken_ns_ += launch_.age_ns() - began_ns;
   if (list_.next == end_) end_list();
   return true;
+}
+
+// One that is suspended will have ended here by the time that it is sealed.
+void RecordRunner::note_finished(const Word* first) {
+  const Word* const* left = left_.data();
+  for (const Word* record = first; record != list_.next; record += list_.words) {
+    if (left != left_end_ && *left == record) {
+      ++left;
+    } else {
+      const std::uint64_t word = wide_at(record);
+      thread_.sealer().note_finished({&word, 1});
+    }
+  }
+  TARN_CHECK(left == left_end_);
 }
 
 void RecordRunner::end_list() {
@@ -215,6 +233,7 @@ bool RecordRunner::serve(const View& view, BlockNumber block, std::uint64_t plac
       return false;
     }
     if (++list_.reads == carried && !logs_) context.tables = tables_;
+    thread_.sealer().note_carried(slot);
     value = wide_at(entry + 1);
     return true;
   }
@@ -320,6 +339,7 @@ RecordRunner::CallPlace RecordRunner::place_call(const View& view, BlockNumber b
 }
 
 void RecordRunner::give_carried_result(std::vector<std::byte>& result) {
+  thread_.sealer().spoil();  // Nobody here knows what the call has read.
   const Word* entry = running() + 2 + 3 * list_.reads;
   const std::uint32_t count = values_for(entry[0] & kResultSizeMask);
   result.resize(std::max(result.size(), count * sizeof(Bits)));
@@ -411,6 +431,9 @@ void RecordRunner::leave_for(RecordType::Kind kind, Slot slot, BlockNumber block
   leave();
 }
 
-void RecordRunner::leave() { __builtin_longjmp(exit_.data(), 1); }
+void RecordRunner::leave() {
+  *left_end_++ = running();
+  __builtin_longjmp(exit_.data(), 1);
+}
 
 }  // namespace tarn::worker

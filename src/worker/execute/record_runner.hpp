@@ -138,6 +138,7 @@ class RecordRunner {
   }
   void prepare();
   void start_list(std::size_t count);
+  void note_finished(const exchange::Word* first);
   void end_list();
   void drop_after_failure();
   bool is_own_block(Slot slot, BlockNumber block) const {
@@ -179,7 +180,9 @@ class RecordRunner {
   double taken_ns_ = 0;
   Index filtered_below_ = 0;
   std::optional<workspace::BlockMemory> space_;
-  std::vector<exchange::Word> missed_;  // Records to run again with logging.
+  std::vector<exchange::Word> missed_;         // Records to run again with logging.
+  std::vector<const exchange::Word*> left_;    // The records of this turn that have been abandoned,
+  const exchange::Word** left_end_ = nullptr;  // up to here.
   bool is_rerun_ = false;
   std::array<bool, 3> misses_often_{};  // By the values carried.
   MutableBuffer values_{0};

@@ -72,7 +72,8 @@ bool Scout::list(bool probes, Index most) {
   const auto& [lattice, begin, count, listed] = piece->iterations;
   const detail::IndexCode& code = runner.code();
   constexpr int kLast = kMaxRank - 1;
-  auto* out = reinterpret_cast<std::byte*>(runner.space_for(count * RecordType{}.words()));
+  exchange::Word* const words = runner.space_for(count * RecordType{}.words());
+  auto* out = reinterpret_cast<std::byte*>(words);
   const std::uint64_t step = code.word_for({0, 0, 0, lattice.step[kLast]});
   for (Index position = begin; position < begin + count;) {
     const Index row =
@@ -83,9 +84,12 @@ bool Scout::list(bool probes, Index most) {
     position += row;
   }
   block_ = piece->block;
-  runner.begin({probes ? Purpose::kProbe : Purpose::kScout, target_, block_}, count);
-  listed_ += count;
-  timed_ = count;
+  timed_ = !block_ ? count
+                   : static_cast<Index>(launch_.resumption().finished().remove_from(
+                         *block_, begin, std::as_writable_bytes(std::span(words, 2 * count))));
+  runner.begin({probes ? Purpose::kProbe : Purpose::kScout, target_, block_}, timed_);
+  listed_ += timed_;
+  skipped_ += count - timed_;
   return true;
 }
 
@@ -135,7 +139,7 @@ void Scout::judge() {
   }
   target_ = {slot, calls ? RecordType::Kind::kCall : RecordType::Kind::kRead};
   listed_ = std::ssize(probed_);
-  shipped_ = 0;
+  shipped_ = skipped_ = 0;
   if (probed_.empty()) return;
   RecordRunner& runner = thread_.records();
   std::memcpy(runner.space_for(probed_.size() * RecordType{}.words()), probed_.data(),
@@ -156,7 +160,7 @@ bool Scout::scout() {
   const std::size_t wanted = exchange.sample_size();
   if (wanted > 0 && sample != nullptr && !is_futile &&
       (is_done || std::cmp_greater_equal(shipped_, wanted)))
-    exchange.forecast(*sample, listed_, shipped_);
+    exchange.forecast(*sample, listed_ + skipped_, shipped_);
   if (exchange.awaits_routes() &&
       (is_done || (sample != nullptr && sample->room() < kPieceIterations)))
     return false;

@@ -59,6 +59,7 @@ class Scout {
   std::optional<BlockNumber> block_;  // Of the loop, that the last list lay in.
   Index listed_ = 0;                  // Since the state began,
   Index shipped_ = 0;                 // and how many of those left.
+  Index skipped_ = 0;                 // As earlier tries have finished them.
   double calls_owed_ = 0;
 
   std::vector<std::uint64_t> probed_;

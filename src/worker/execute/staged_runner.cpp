@@ -347,6 +347,7 @@ StagedRunner::Progress StagedRunner::read_carried(int event) {
   const detail::RecordList& list = records_.list_;
   const BatchPlaces& found = space.events[event];
   if (space.reads++ != event) return Progress::kIsPutOff;
+  thread_.sealer().note_carried(found.slot);
   for (Index k = space.count - 1; k >= 0; --k) {
     const Word* entry = list.next + space.sources[k] * list.words + 2 + 3 * event;
     std::memcpy(&space.batch.known[event][k], entry + 1, sizeof(staged::Value));
@@ -435,6 +436,8 @@ StagedRunner::Progress StagedRunner::write(int count) {
     thread_.calls().note_staged(batch.site, {listing().type.slot, *listing().block}, space.count,
                                 records_.count_as_own(space.count),
                                 launch_.age_ns() - space.call_began_ns);
+  if (thread_.sealer().is_noting())
+    thread_.sealer().note_finished(std::span(space.words.data(), space.count));
   thread_.outcome().traffic.iterations_staged += space.count;
   return Progress::kHasEnded;
 }

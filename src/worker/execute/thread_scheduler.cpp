@@ -102,14 +102,23 @@ bool ThreadScheduler::has_room_to_wait() {
 bool ThreadScheduler::start_work() {
   if (!has_room_to_wait()) return false;
   if (records_.run_some()) return true;
+  if (!resender_.is_busy() && cursor_.piece() == nullptr && sealer_.is_due()) {
+    if (planned_.is_busy()) return start_rows();
+    if (cursor_.has_open_pieces() || records_.is_busy()) return false;
+    sealer_.seal();
+  }
   if (launch_->exchange().has_long_queues() && queue_scan_.advance()) return true;
+  if (resender_.is_busy()) return resender_.advance(), true;
   return (scout_.is_active() ? scout_.advance() : start_rows()) || queue_scan_.advance();
 }
 
 bool ThreadScheduler::start_rows() {
   if (cursor_.piece() == nullptr) {
     const PlannedRunner::Advance turn = planned_.advance();
-    if (turn != PlannedRunner::Advance::kNone) return turn == PlannedRunner::Advance::kWorked;
+    if (turn != PlannedRunner::Advance::kNone) {
+      sealer_.spoil();
+      return turn == PlannedRunner::Advance::kWorked;
+    }
   }
   if (cursor_.piece() == nullptr &&
       (cursor_.bytes_left_behind() > fibers_.room() || !cursor_.open_next_piece()))
@@ -135,6 +144,7 @@ bool ThreadScheduler::start_tile() {
 bool ThreadScheduler::fold_ended() {
   OpenPiece* piece = cursor_.take_ended();
   if (piece == nullptr) return false;
+  sealer_.note_finished(*piece);
   if (launch_->kernel().fold != nullptr && !launch_->has_failed() &&
       !ordered_values_.send_if_partial(*piece))
     fibers_.start({.kind = FiberState::Kind::kFold, .piece = piece});
@@ -145,7 +155,7 @@ bool ThreadScheduler::fold_ended() {
 bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
   if (rested_at_ == mark || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
       cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() ||
-      queue_scan_.is_busy() || planned_.is_busy())
+      queue_scan_.is_busy() || planned_.is_busy() || resender_.is_busy())
     return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   records_.fold();
@@ -159,7 +169,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
   planned_.note_rest();
   report_reads(outcome_);
   launch_->read_log().files()->look_again();
-  for (Partial& partial : partials_.take()) outcome_.partials.push_back(std::move(partial));
+  sealer_.rest(outcome_);
   calls_.report(outcome_);
   if (!std::exchange(rested_at_, mark))
     outcome_.traffic.add({.threads = 1,

@@ -18,7 +18,9 @@
 #include "worker/execute/record_runner.hpp"
 #include "worker/execute/rehearsal.hpp"
 #include "worker/execute/replies.hpp"
+#include "worker/execute/resender.hpp"
 #include "worker/execute/scout.hpp"
+#include "worker/execute/sealer.hpp"
 #include "worker/execute/served_calls.hpp"
 #include "worker/execute/staged_runner.hpp"
 #include "worker/execute/window_calls.hpp"
@@ -80,6 +82,7 @@ class ThreadScheduler {
   PlannedRunner& planned() { return planned_; }
   OrderedValues& ordered_values() { return ordered_values_; }
   Scout& scout() { return scout_; }
+  Sealer& sealer() { return sealer_; }
   Rehearsal& rehearsal() { return rehearsal_; }
 
  private:
@@ -126,6 +129,8 @@ class ThreadScheduler {
   QueueScan queue_scan_{*this};
   ServedCalls served_calls_{*this};
   Rehearsal rehearsal_{*this};
+  Resender resender_{*this};
+  Sealer sealer_{*this};
 };
 
 }  // namespace tarn::worker

@@ -76,6 +76,10 @@ Status Courier::unpack(const Parcel& parcel, Intake& intake) {
     return writes ? admit(std::move(*writes), intake) : misfit("writes");
   }
   if (launch_.pieces() == nullptr || launch_.sweeps() != nullptr) return misfit("iterations");
+  if (parcel.kind == Parcel::Kind::kFinished) {
+    const auto news = wire::decode<FinishedIterations>(parcel.bytes);
+    return news && launch_.resumption().note_finished(*news) ? Status{} : misfit("finished work");
+  }
   if (parcel.kind == Parcel::Kind::kPieces) {
     const auto pieces = wire::decode<std::vector<PieceRef>>(parcel.bytes);
     if (!pieces || !launch_.pieces()->borrow(*pieces)) return misfit("iterations");
@@ -115,8 +119,9 @@ void Courier::finish(Intake intake, Done<> done) {
       [launch, status, done = std::move(done)] { status->ok() ? done(Nothing{}) : done(*status); });
 }
 
-void Courier::follow(const placement::Plan& plan) {
+void Courier::follow(placement::Plan plan) {
   if (is_closed_ || launch_.pieces() == nullptr) return;
+  plan.sweep = launch_.resumption().count_sweeps(plan.sweep);
   Exchange& exchange = launch_.exchange();
   exchange.follow_routes(plan);
   const bool is_released = plan.sweep > 0 && launch_.pieces()->begin_sweep();
@@ -167,6 +172,8 @@ void Courier::move(const placement::Transfer& move) {
 
 void Courier::lend(const placement::Transfer& loan) {
   if (launch_.blocks().are_too_many_to_lend()) return;
+  // The borrower would not know which of them are finished.
+  if (launch_.resumption().is_held() || !launch_.resumption().finished().empty()) return;
   const std::vector<PieceRef> pieces = launch_.pieces()->lend(static_cast<Index>(loan.amount));
   if (pieces.empty()) return;
   Outcome outcome;

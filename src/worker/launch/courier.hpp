@@ -23,7 +23,7 @@ class Courier {
   void accept(const SendBundle& request, Done<> done);
   void accept(Deliver delivery, Done<> done);
   // Carries out this worker's part of a plan.
-  void follow(const placement::Plan& plan);
+  void follow(placement::Plan plan);
   // Refuses all that is under way.
   void close();
 

@@ -168,6 +168,7 @@ std::shared_ptr<const exchange::Directory> Exchange::directory_for(exchange::Rec
 }
 
 void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
+  if (Tape* tape = launch_.resumption().tape()) tape->add(records);
   const exchange::RecordType type = records.type();
   Moved& moved = outcome.traffic.arrays[launch_.array(type.slot).spec.name];
   auto batches = directory_for(type)->deal(
@@ -193,6 +194,7 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
 }
 
 void Exchange::send(std::vector<workspace::BlockWrites> writes, Outcome& outcome) {
+  if (Tape* tape = launch_.resumption().tape()) tape->encode(Tape::Kind::kWrites, writes);
   Outcome touched;
   auto messages = address_writes(std::move(writes), launch_.workspace(), launch_.ref(), touched);
   if (!touched.status.ok()) return launch_.report(std::move(touched));

@@ -30,6 +30,8 @@ void Launch::begin() {
   const auto* loop = std::get_if<LaunchedLoop>(&message().kind);
   if (loop != nullptr && loop->save) writes_.expect(*loop->save);
   if (loop == nullptr) return;
+  resumption_.begin();
+  if (resumption_.resumes()) return;  // A plan knows of no finished iterations.
   if (!loop->stencil) {
     if (is_lot) return;
     if (!host().plans) host().plans = std::make_shared<LoopPlans>();

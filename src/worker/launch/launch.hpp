@@ -14,6 +14,7 @@
 #include "worker/launch/pieces.hpp"
 #include "worker/launch/read_log.hpp"
 #include "worker/launch/reporter.hpp"
+#include "worker/launch/resumption.hpp"
 #include "worker/launch/state.hpp"
 #include "worker/launch/sweeps.hpp"
 
@@ -39,6 +40,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   LaunchBlocks& blocks() { return blocks_; }
   const LaunchBlocks& blocks() const { return blocks_; }
   LaunchWrites& writes() { return writes_; }
+  Resumption& resumption() { return resumption_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
   PlannedLaunch* planned() const { return planned_.get(); }  // Null if it can have no plan.
 
@@ -99,6 +101,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   LaunchBlocks blocks_{*this};
   LaunchWrites writes_{*this};
   Exchange exchange_{*this};
+  Resumption resumption_{*this};
   std::atomic<std::int64_t> turns_ns_ = 0;
   std::atomic<std::uint32_t> caller_count_ = 0;
 

@@ -73,7 +73,7 @@ void Reporter::answer() {
 }
 
 bool Reporter::awaits_sweep() const {
-  return !launch_.exchange().queues().empty() ||
+  return !launch_.exchange().queues().empty() || launch_.resumption().is_held() ||
          (launch_.pieces() != nullptr && launch_.pieces()->awaits_sweep());
 }
 

@@ -64,10 +64,11 @@ class LaunchState : public LaunchContext {
   // An iteration has failed in a way that leaves it to a rehearsal to find the lowest that does.
   void ask_for_rehearsal() { report({.status = {Code::kInitialises}, .needs_new_workers = true}); }
 
- protected:
-  bool do_all_rest();
   // Calls `use` with all that has been reported, while nothing more can be.
   void with_outcome(absl::FunctionRef<void(Outcome&)> use);
+
+ protected:
+  bool do_all_rest();
 
  private:
   // Both come with the mutex held, and so must only post.

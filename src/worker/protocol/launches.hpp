@@ -1,6 +1,7 @@
 // How the caller starts a launch, and takes it to its end.
 #pragma once
 
+#include "placement/tries.hpp"
 #include "worker/outcome.hpp"
 #include "worker/protocol/saves.hpp"
 #include "worker/protocol/silence.hpp"
@@ -22,7 +23,22 @@ struct LaunchedLoop {
   // In a convoy: an array with this layout, which it probably reads through. If that is on disk,
   // the loop waits for the others' first sweep, and goes along with it.
   Slot scanned = detail::kNoSlot;
-  TARN_FIELDS(layout, lone_runner, stencil, save, scanned)
+  placement::LoopTry tried;
+  TARN_FIELDS(layout, lone_runner, stencil, save, scanned, tried)
+};
+
+// Until a first try has lasted this long, its workers seal nothing.
+inline Duration least_sealed(const placement::Policy& policy) {
+  return std::chrono::milliseconds(policy.kind == placement::Policy::Kind::kRandom ? 0 : 60);
+}
+
+// The operation will not be tried again.
+struct ForgetSealed {
+  static constexpr net::Method kMethod = 656;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  std::uint64_t operation = 0;
+  TARN_FIELDS(operation)
+  using Reply = Nothing;
 };
 
 // `on` outside a body.

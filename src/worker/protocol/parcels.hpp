@@ -16,6 +16,13 @@ struct PieceRef {
   TARN_FIELDS(block_or_chunk, begin, count)
 };
 
+// For the worker where they start. See launch/resumption.hpp.
+struct FinishedIterations {
+  std::vector<PieceRef> pieces;
+  std::vector<std::uint64_t> singles;  // A block, and in the low half a position in it.
+  TARN_FIELDS(pieces, singles)
+};
+
 // The reply comes once all its parcels have been taken in.
 struct SendBundle {
   static constexpr net::Method kMethod = net::kSendBundle;

@@ -110,6 +110,13 @@ void serve_launches(Service& service) {
                  : done(message.status());
   });
   service.serve<RelayLaunch>(std::bind_front(relay, std::ref(service.host())));
+  service.serve<ForgetSealed>([&host = service.host()](ForgetSealed request, Done<> done) {
+    if (host.sealed) {
+      const std::lock_guard lock(host.sealed->mutex);
+      host.sealed->ledger.forget(request.operation);
+    }
+    done(Nothing{});
+  });
   service.serve_in_launch<FollowPlan>([](const auto& launch, const FollowPlan& request, auto done) {
     auto& [courier, reporter] = launch->loop_side();
     if (reporter.is_new(request.plan)) courier.follow(request.plan);

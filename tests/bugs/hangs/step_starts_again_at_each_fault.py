@@ -1,7 +1,5 @@
 """A step of ten loops, each of 0.3 s, ends though its workers are killed every 2 s."""
 
-# Open bug: expected to fail.
-
 import select
 import signal
 

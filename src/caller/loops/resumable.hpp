@@ -1,0 +1,35 @@
+// Lets a later try of a loop, or a replay, use the iterations that its workers have sealed.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "caller/loops/program.hpp"
+#include "placement/tries.hpp"
+
+namespace tarn::loops {
+
+class WorkerGroup;
+
+// All copies of an operation share one. The workers keep what they have sealed until it ends.
+class Resumable {
+ public:
+  explicit Resumable(Program& program);
+  Resumable(const Resumable&) = delete;
+  ~Resumable();
+
+  // `launch` makes at most one turn, and passes the try on to the workers.
+  worker::Outcome run(WorkerGroup& workers,
+                      absl::FunctionRef<worker::Outcome(const placement::LoopTry&)> launch);
+
+  bool may_have_work() const { return tries_.next().resumes; }
+  // A later try may not find these as the last one did.
+  void note_changed(const std::set<ArrayId>& arrays) { tries_.note_changed(arrays); }
+
+ private:
+  Program& program_;
+  placement::LoopTries tries_;
+  ProgramId holders_program_{};
+  std::set<NodeId> holders_;
+};
+
+}  // namespace tarn::loops
