@@ -221,7 +221,8 @@ for seed in seeds:
         printed = said.until("ended")[:-1]
         taken = time.monotonic() - began
         *expected, result = said.until("same", "WRONG")
-        if result != "same" or sorted(printed) != sorted(expected):
+        # The manual lets an iteration that is run again print again, but no line may be lost.
+        if result != "same" or set(printed) != set(expected):
             verdict(False, f"seed {seed}, kind {kind}: {result}; {printed} for {expected}")
         return taken
 
