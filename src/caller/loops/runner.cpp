@@ -16,6 +16,7 @@ using recovery::Cause;
 using recovery::Next;
 using worker::Outcome;
 
+constexpr Duration kLongestLossInOverlap = std::chrono::milliseconds(100);
 constexpr int kMostTableRefusals = static_cast<int>(globals::Tables::kNone);
 
 bool is_full(const Status& status) {
@@ -97,6 +98,9 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
     if (action.needs_new_snapshot) footing_.mark_stale();
     switch (action.next) {
       case Next::kTry:
+        // Until the earlier steps are saved, the next loss would undo this one's work with theirs.
+        if (lost_ > kLongestLossInOverlap)
+          wait(lock, [&] { return steps_.all.front().get() == &step || !step.fate.ok(); });
         continue;
       case Next::kTryAfterSaves:
         wait(lock, [&] { return steps_.all.front().get() == &step; });

@@ -241,9 +241,19 @@ Action Machine::after_failed_start() {
   return {Next::kTry, is_new ? Duration{} : kWaitForMoreNodes};
 }
 
+// In a long operation among many faults, some node is bound to be hit again by chance.
+bool Machine::keeps_losing_workers(NodeId node) {
+  std::vector<NodeId>& lost = tries_.lost_worker;
+  const bool is_in_a_row = !lost.empty() && lost.back() == node;
+  lost.push_back(node);
+  const std::size_t count = std::ranges::count(lost, node);
+  if (last_.cause != Cause::kWorkerKilled) return count > 1;
+  return is_in_a_row || (count > 2 && count * (nodes_.most_passed_over() + 1) > lost.size());
+}
+
 Action Machine::after_lost_worker() {
   note_fault();
-  if (last_.suspect && !tries_.lost_worker.insert(*last_.suspect).second &&
+  if (last_.suspect && keeps_losing_workers(*last_.suspect) &&
       tries_.passed_over.size() < nodes_.most_passed_over())
     tries_.passed_over.insert(*last_.suspect);
   if (last_.cause != Cause::kWorkerFailed) return after_fault(last_.cause == Cause::kWorkerKilled);

@@ -163,7 +163,7 @@ class Machine {
     std::optional<Time> first_conflict;
     std::set<NodeId> unable;                  // To start a worker.
     std::optional<Time> without_nodes_since;  // But for those.
-    std::set<NodeId> lost_worker;
+    std::vector<NodeId> lost_worker;  // In order.
     std::set<NodeId> fell_silent;
     std::set<NodeId> passed_over;
     std::set<NodeId> bad_disks;  // Since the last fault.
@@ -185,6 +185,7 @@ class Machine {
   void learn_from_false_alarms();
   Action after_hold_up();
   Action after_failed_start();
+  bool keeps_losing_workers(NodeId node);
   Action after_lost_worker();
   Action after_fault(bool is_explained);
   Action after_outage();

@@ -199,7 +199,7 @@ for seed in seeds:
     draw = random.Random(seed)
     memory = "16M" if seed % 2 else "256M"  # A node's part of the field is 8 MiB.
     cluster = Cluster(4, "--threads", 1 + (seed + 1) // 2 % 3, "--memory", memory)
-    settings = {"TARN_REPORT": "2", "TARN_POLICY": "adaptive" if seed % 4 == 3 else "random"}
+    settings = {"TARN_REPORT": "2", "TARN_POLICY": "adaptive" if seed % 4 in (1, 2) else "random"}
     child = cluster.start("sh", "-c", f"exec {built} {seed} 2>report", env=settings)
     said, calm = Lines(child.stdout.fileno()), 0.0
 
