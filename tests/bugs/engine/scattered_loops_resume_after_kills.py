@@ -105,7 +105,7 @@ void test(const std::string& seed) {
     u64 totals = 0, plain_totals = 0;
     bool is_right = true;
 
-    std::puts("begun");
+    if (kind != 6) std::puts("begun");
     if (kind == 0) {
       tarn::forall(domain, look_up(field, out, counts));
     } else if (kind == 1) {
@@ -130,22 +130,29 @@ void test(const std::string& seed) {
       is_right = error.find(expected) != std::string::npos;
     } else {
       // A replay of the first loop writes other values, or else another thread does.
-      const auto copy = [=](Index y, Index x) { const u64 k = mix(salt + y * width + x); out(y, x) = other(k % rows, k / rows % width); };
+      const auto copy = [=](Index y, Index x) {
+        const u64 k = mix(salt + y * width + x);
+        counts(read_at(field, k) % kBins) += 1;
+        out(y, x) = other(k % rows, k / rows % width);
+      };
       if (kind == 6) {
         tarn::step([&] {
           tarn::forall(domain, [=](Index y, Index x) { other(y, x) = std::chrono::steady_clock::now().time_since_epoch().count(); });
+          std::puts("begun");
           tarn::forall(domain, copy);
         });
         plain_other = other.get();
       } else {
-        std::thread writer([&] {
-          for (u64 k = 1; k <= 3; ++k) usleep(random() % 100'000), other.put(std::vector<u64>(rows * width, k));
-        });
+        std::thread writer([&] { usleep(random() % 50'000), other.put(std::vector<u64>(rows * width, 3)); });
         tarn::forall(domain, copy);
         writer.join();
         plain_other.assign(rows * width, out(0, 0));
       }
-      each([&](Index y, Index x) { const u64 k = mix(salt + y * width + x); p_out(y, x) = plain_other[k % rows * width + k / rows % width]; });
+      each([&](Index y, Index x) {
+        const u64 k = mix(salt + y * width + x);
+        p_counts(read_at(plain_field, k) % kBins) += 1;
+        p_out(y, x) = plain_other[k % rows * width + k / rows % width];
+      });
       if (kind == 7) plain_other.assign(rows * width, 3);
     }
     std::puts("ended");

@@ -19,7 +19,7 @@ using WorkerMessages =
                 worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
                 worker::RelayLaunch, worker::PackedLaunch, worker::ReadBoxes, worker::StampFiles,
-                worker::IsDiskFull, worker::TellStance>;
+                worker::IsDiskFull, worker::TellStance, worker::ForgetSealed>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.
