@@ -23,3 +23,9 @@
 Tarn's side of `./run bench dask --scale 0.15`, old and new in turn for each job, once, on three cores of a machine with a load average near 75. Single jobs vary by a half.
 The geometric mean of the times was 0.92 of the old in a fresh program, and 1.18 in a running one. That was before a plain bundle left its imports to the root.
 The worst is `own_function` in a running program, 3.1 s against 0.6, as numba compiles again for each graph.
+
+Most of that compiling is numba importing its own 200 modules, so the root now imports three that bring most of them, once a graph has needed them. On a busy machine,
+a small function's first call in a task of a later graph took 0.65 to 1.0 s of processor time without them, and 0.4 to 0.55 with them. The whole benchmark was not run again.
+
+- To have the root ready numba's contexts would save more, but that loads other packages' extensions.
+- To compare all packages' options around each of numba's own imports made that call take 2.7 s. They are now compared only once an import comes to a package that may have some.

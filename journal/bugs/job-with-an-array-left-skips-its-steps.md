@@ -24,6 +24,8 @@ a step that is skipped doesn't say what it would write.
 name keeps the first and last step that wrote it, and not each step its names, so a step takes 8 more bytes. New steps, and those outside that span, are not stopped. A
 replacement stands for what it replaced. A large job remembers its missing arrays until the next removal of one of its own.
 
+With a new array each day, and the last one released, the ledger alone took 3 µs for a step after 40,000 others, and 1 µs for a skip.
+
 **Cost:** a job that removes its intermediates with plain `remove` is refused when it resumes, unless a later step has saved that name again. The error names
 the call, and `tarn job accept` lets it go on.
 

@@ -76,7 +76,7 @@ def test_a_generator_that_tasks_pass_on_gives_no_number_twice(kind: Any, is_prog
 @KINDS
 def test_a_generator_that_goes_from_bundle_to_bundle_keeps_its_stream(kind: Any) -> None:
     def drawn(scheduler: Any) -> list[Any]:
-        held, numbers = [(generator := kind(1)), 0], []
+        held, numbers = [(generator := kind(1)), 0], list[Any]()
         for _ in range(4):
             held = dask.delayed(lambda held, *_: [held[0], held[0].random()])(held, *numbers)
             numbers += [dask.delayed(lambda held: held[1])(held) for _ in range(3)]

@@ -4,12 +4,13 @@ import enum
 import sys
 import types
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from .pickling import STATELESS, may_keep_state
 
 SCALARS = bool, int, float, complex, str, bytes
+WITHOUT_OPTIONS = {*STATELESS, *sys.stdlib_module_names, "numba", "llvmlite", __package__}
 OPTIONS_OF_STATELESS = "dask.config", "pandas._config.config", "xarray.core.options"
 Sent = tuple[types.FunctionType, object]  # A function of numba's, and its constants in the program.
 
@@ -58,16 +59,21 @@ def _identity(value: object) -> int | None:
     return None if issubclass(type(value), types.ModuleType) else id(value)
 
 
-def of_packages(but: str = "") -> dict[str, object]:
-    """For each module that may hold an option. Only this process and its forks can compare it."""
-    plain = STATELESS | sys.stdlib_module_names | {"numba", "llvmlite", "__main__", __package__}
-    found = {
+def has_options(module: str) -> bool:
+    return module.partition(".")[0] not in WITHOUT_OPTIONS
+
+
+def of_modules(names: Iterable[str]) -> dict[str, object]:
+    """Only this process and its forks can compare them."""
+    return {
         name: _described(object.__getattribute__(module, "__dict__"), 4, _identity)
-        for name, module in list(sys.modules.items())
-        if issubclass(type(module), types.ModuleType)
-        and (name.partition(".")[0] not in plain or name in OPTIONS_OF_STATELESS)
+        for name in names
+        if issubclass(type(module := sys.modules.get(name)), types.ModuleType)
     }
-    return {name: one for name, one in found.items() if one and name != but}
+
+
+def of_packages() -> dict[str, object]:
+    return of_modules(filter(has_options, list(sys.modules)))
 
 
 def _names_in(code: types.CodeType) -> list[str]:

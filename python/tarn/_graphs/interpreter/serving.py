@@ -30,7 +30,7 @@ from .warming import Lessons, Notes, Warmth, imports
 # The root imports the first two, and each of the others once a graph has needed it.
 PRELOADED = """numpy.random cloudpickle dask dask.array pandas xarray flox numba scipy.fft
     scipy.interpolate scipy.linalg scipy.ndimage scipy.optimize scipy.signal scipy.sparse
-    scipy.special scipy.stats""".split()
+    scipy.special scipy.stats numba.np.arraymath numba.np.npyimpl numba.typed""".split()
 ENDS_TO_PASS_ON = 128 + signal.SIGKILL, os.EX_IOERR  # The worker reads these exit codes.
 
 confinement: Confinement = None  # type: ignore[assignment]

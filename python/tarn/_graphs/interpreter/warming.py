@@ -32,8 +32,10 @@ class Imports:
         self.for_root: list[str] = []  # It should import these, so that later graphs have them too.
         self.left_to_root: list[str] = []
         self._depth = 0
+        self._has_compared = False  # The options, within the import that is under way.
         self._usual: object = None
-        self.options: object = None  # As warming, or the last import since, left them.
+        # As warming, or the last import since, left them.
+        self.options: dict[str, object] | None = None
 
     def take_over(self) -> None:
         for loader in SourceFileLoader, ExtensionFileLoader:
@@ -45,7 +47,8 @@ class Imports:
     @staticmethod
     def _surroundings() -> object:
         """A task may change these for the sake of an import."""
-        return dict(os.environ), list(sys.path), os.stat(".").st_ino
+        options = constants.of_modules(constants.OPTIONS_OF_STATELESS)
+        return dict(os.environ), list(sys.path), os.stat(".").st_ino, options
 
     def _surrounded(self, run_module: Callable[..., None]) -> Callable[..., None]:
         def wrapper(loader: Any, module: types.ModuleType) -> None:
@@ -53,10 +56,13 @@ class Imports:
                 self.left_to_root.append(name)
                 raise NotPlain
             is_repeatable = not self._depth and sys.modules.get(name) is module
-            if self._usual and not self._depth:
+            self._has_compared &= self._depth > 0
+            if self._usual and not self._depth and self._usual != self._surroundings():
+                self._usual = None
+            if self._usual and not self._has_compared and constants.has_options(name):
                 # A task may set any package's options before it imports what reads them.
-                now = self._surroundings(), constants.of_packages(but=name)
-                if now != (self._usual, self.options):
+                self._has_compared = True
+                if self.options != constants.of_modules(self.options or ()):
                     self._usual = None
             loading = leftovers.loading(f"the import of {name}")
             with chance.importing(module), loading:
@@ -72,7 +78,9 @@ class Imports:
                     graph.settings.apply_to(name)
             if is_repeatable and self._usual:
                 self.noted.append(name)
-                self._usual, self.options = self._surroundings(), constants.of_packages()
+                self._usual = self._surroundings()
+                if self._has_compared:
+                    self.options = constants.of_packages()
 
         return wrapper
 
