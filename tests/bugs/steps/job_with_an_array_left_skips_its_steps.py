@@ -26,9 +26,17 @@ void test(const std::string&) {
   two_days("run/", "first", &log);
   tarn::remove("first");
   std::puts(two_days("run/", "second", &log).c_str());
+
+  const auto prepare = [&] { tarn::create<long>("scratch", Domain{1})(0) = log(0) = 1; };
+  tarn::step(tarn::named("tidy/0"), prepare);
+  const bool is_removed = tarn::remove_intermediate("scratch") && !tarn::remove_intermediate("scratch");
+  std::puts(is_removed && !tarn::step(tarn::named("tidy/0"), prepare) ? "resumed" : "not");
 }
 """,
     "-O0",
 )
-totals = Cluster().run(built).stdout.split()
-verdict(len(totals) == 2 and set(totals) <= {"2", "refused"}, f"two days total {totals}")
+*totals, tidy = Cluster().run(built).stdout.split()
+verdict(
+    len(totals) == 2 and set(totals) <= {"2", "refused"} and tidy == "resumed",
+    f"two days total {totals}, and a job that removed an intermediate has {tidy}",
+)

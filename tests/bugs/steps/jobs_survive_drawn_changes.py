@@ -64,6 +64,7 @@ class Job:
     def __init__(self, kind: str) -> None:
         self.kind, self.folder, self.name = kind, f"{kind}/", f"{kind}/total"
         self.story, self.asides, self.state = [], [], State()
+        self.backups, self.copies = [], []  # They are changed in place, as `some` holds them.
         self.has_one_array = kind not in ("daily", "moving")
         self.start_afresh()
         self.run()
@@ -96,7 +97,7 @@ class Job:
             settled = ask("settle", f"{steps}{draw.randrange(self.days)}")
             return self.check(settled == "True", f"settle said {settled}")
         self.check("tarn job forget" in said and not self.state.must_resume, said)
-        self.backups = [one for one in self.backups if one[1].must_resume]
+        self.backups[:] = [one for one in self.backups if one[1].must_resume]
         if self.state.held == self.state.saved and draw.random() < 0.8:
             self.change(Job.accept)
         else:
@@ -132,7 +133,7 @@ class Job:
     def start_afresh(self) -> None:
         self.remove_all()
         self.forget()
-        self.state, self.backups, self.copies = State(), [], []
+        self.state, self.backups[:], self.copies[:] = State(), [], []
 
     def reset_in_a_named_step(self) -> None:
         call("reset", self.name, spare())
