@@ -27,6 +27,15 @@ def call(*command: str | Path) -> str:
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def reference_lines(*words: object) -> str:
+    """What the nightly run must print, for its --lat, --lon, --cycles and --sweeps."""
+    kept = BIN.parent / f"nightly-lines-{'-'.join(map(str, words))}"
+    reference = BIN / "nightly-reference"
+    if not kept.exists() or kept.stat().st_mtime < reference.stat().st_mtime:
+        kept.write_text(call(reference, *map(str, words)))
+    return kept.read_text()
+
+
 class Bed:
     """Hosts 0 to `nodes` - 1 run nodes, and one more runs programs. `stack` takes it all down."""
 
@@ -37,6 +46,7 @@ class Bed:
         bin: Path = BIN,
         memory: str = "4G",
         round_trips_us: tuple[int, int] = (NEAR_US, FAR_US),
+        data: Path = BIN.parent,
     ) -> None:
         self.bin, self.memory, self.round_trips_us = bin, memory, round_trips_us
         # Added to each packet to or from the host, once its rate has been set again.
@@ -49,7 +59,7 @@ class Bed:
         self.spare_cores = cores[nodes:] or cores
         if len(cores) <= nodes:
             print(f"With {len(cores)} cores, the nodes can't have one each to themselves.")
-        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=BIN.parent)))
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=data)))
         self.cluster_file = self.folder / "cluster.toml"
         self.switch = self.connect()
         self.processes = self.start_nodes()

@@ -65,7 +65,7 @@ class Save : public std::enable_shared_from_this<Save> {
   // The node holds replicas of the groups that its worker is home to, unless it stands in.
   void begin() {
     timesheet_->begin_save();
-    if (keys_.size() <= kBlocksWithoutAsking) return advance();
+    if (keys_.size() <= kBlocksWithoutAsking || lot_ != nullptr) return advance();
     net::call(host_.transport, {.node = host_.self.node}, blocks::GetPatchRoom{}, {},
               [self = shared_from_this()](Result<blocks::GetPatchRoom::Reply> room) {
                 if (room.ok()) self->host_.cache.patch_room().learn(std::move(*room));
@@ -75,6 +75,7 @@ class Save : public std::enable_shared_from_this<Save> {
 
  private:
   void advance() {
+    if (lot_ != nullptr && lot_->is_called_off()) fail({Code::kBusy});
     const std::size_t window = std::min({kBytesUploadingPerThread * host_.threads,
                                          kMostBytesUploading, host_.cache.capacity_bytes() / 16});
     const bool is_held =
@@ -91,7 +92,7 @@ class Save : public std::enable_shared_from_this<Save> {
     if (!done_ || encoding_ > 0) return;
     for (const auto& [group, blob] : std::exchange(newest_, {})) upload(group, blob, Sequel::kNone);
     if (next_ < keys_.size() || calls_ > 0) return;
-    if (writes_.empty()) {
+    if (writes_.empty() || lot_ != nullptr) {
       reply_.parts = {timesheet_->part_in_save(bytes_)};
       return std::exchange(done_, nullptr)(std::move(reply_));
     }
@@ -172,11 +173,15 @@ class Save : public std::enable_shared_from_this<Save> {
       block.patch.values.push_back(value);
     }
     if (change->whole.empty()) return;
-    if (const auto early = change->whole.claim_upload();
-        early && early->id().call == request_.transaction && early->is_durable()) {
+    const auto early = change->whole.claim_upload();
+    if (early && early->id().call == request_.transaction && early->is_durable())
       block.uploaded = early->id();
-      return;
+    if (lot_ != nullptr) {
+      // The block has one name, which other bytes may already have been given.
+      if (!block.uploaded && lot_->upload_of(block.key)->is_sent()) return;
+      lot_->keep(block.key, change->whole);
     }
+    if (block.uploaded) return;
     const Result<Buffer> whole =
         is_small_ ? change->whole.hold() : change->whole.encoded(array.shape, encoder);
     block.status = whole.status();
@@ -184,7 +189,7 @@ class Save : public std::enable_shared_from_this<Save> {
     if (!is_small_) {
       block.blob = *whole;
       block.checksum = storage::checksum_of(whole->bytes());
-      if (request_.overlapped && host_.cache.pager().is_paging())
+      if (lot_ != nullptr || (request_.overlapped && host_.cache.pager().is_paging()))
         block.page = change->whole.loose();
       return;
     }
@@ -222,7 +227,9 @@ class Save : public std::enable_shared_from_this<Save> {
       writes.patched.emplace_back(number, std::move(block.patch));
       return;
     }
-    const BlobId blob{request_.transaction, std::uint64_t{block.key.first} << 32 | number};
+    const BlobId blob = lot_ != nullptr ? lot_->upload_of(block.key)->id()
+                                        : BlobId{request_.transaction,
+                                                 std::uint64_t{block.key.first} << 32 | number};
     writes.replaced.emplace_back(number, blob);
     bytes_uploading_ += block.blob.size() + store::kBytesOfUploadState;
     const Unsent before = std::exchange(
@@ -280,10 +287,12 @@ class Save : public std::enable_shared_from_this<Save> {
   const std::shared_ptr<Timesheet> timesheet_ = std::make_shared<Timesheet>(host_);
   const std::shared_ptr<workspace::Workspace> workspace_;
   const placement::HomeTable& homes_ = workspace_->homes();
+  // A lot's blocks are only uploaded, each as a blob. Its loop's own save stages them.
+  workspace::LotSpace* const lot_ = workspace_->lot();
   const SaveStep request_;
   Done<SaveStep::Reply> done_;
   const std::vector<BlockKey> keys_;
-  const bool is_small_ = writes_few_elements();
+  const bool is_small_ = lot_ == nullptr && writes_few_elements();
   const std::size_t bytes_ = count_bytes();
   const std::size_t bytes_per_task_ =
       std::min(bytes_ / kLeastTasksPerThread / host_.threads, kMostBytesPerTask);

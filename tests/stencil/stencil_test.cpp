@@ -17,17 +17,19 @@ struct Setting {
   int nodes = 4;
   int threads = 1;
   const char* policy = "adaptive";
+  bool is_in_lots = false;
 };
 
 void PrintTo(const Setting& setting, std::ostream* stream) {
   *stream << fmt::format("{}_{}_{}x{}_{}", setting.suite, setting.program, setting.nodes,
-                         setting.threads, setting.policy);
+                         setting.threads, setting.is_in_lots ? "lots" : setting.policy);
 }
 
 Command command_for(const LocalCluster& cluster, const Setting& setting) {
   Command command = cluster.command(
       {PROGRAMS + std::string(setting.program), fmt::format("--gtest_filter={}.*", setting.suite)});
   command.environment["TARN_POLICY"] = setting.policy;
+  if (setting.is_in_lots) command.environment["TARN_LOTS"] = "always";
   if (setting.suite == std::string_view("DenseVersions")) command.environment["TARN_REPORT"] = "2";
   command.environment["FIRST_SEED"] = std::to_string(100'000 * setting.nodes);
   return command;
@@ -54,6 +56,9 @@ std::vector<Setting> settings() {
                            {"scenarios", "LargeStencils", 6, 4},
                            {"scenarios", "FailingStencils", 4, 2},
                            {"scenarios", "CoupledStencils", 4, 2},
+                           {"scenarios", "RandomStencils", 4, 2, "adaptive", true},
+                           {"scenarios", "FailingStencils", 4, 2, "adaptive", true},
+                           {"scenarios", "CoupledStencils", 4, 2, "adaptive", true},
                            {"middle", "VectorStencils", 4, 2},
                            {"middle", "UnguardedSweeps", 3, 1},
                            {"numbers", "UnguardedSweeps", 3, 2},

@@ -122,10 +122,14 @@ loops::Program* connect() {
   const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
   const auto asked = checked(kWhat, loops::parse_class(variable("TARN_CLASS")));
   const Duration wait = checked(kWhat, loops::parse_wait(variable("TARN_WAIT"), asked));
+  // TARN_LOTS is for tests and measurements. `never` gives up riding out slow and lost machines,
+  // and `always` stores the output of even the smallest loop. See journal/lots.md.
+  const auto lots = checked(kWhat, loops::LotPolicy::parse(variable("TARN_LOTS")));
   std::filesystem::path file = variable("TARN_CLUSTER");
   if (file.empty()) file = checked(kWhat, start_own_cluster());
   auto* connected = new loops::Program(checked(kWhat, loops::Connection::open(file, wait, asked)),
                                        policy, has_own_executable);
+  connected->lots.set_mode(lots);
   if (runs_bodies_itself()) connected->serial_kernels.add_all();
   history::begin_recording({connected->connection->transport(),
                             [=] { return connected->connection->map(); },

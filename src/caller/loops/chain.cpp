@@ -2,12 +2,21 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "caller/history/recorder.hpp"
 #include "caller/loops/commit.hpp"
 #include "caller/loops/run_operation.hpp"
 
 namespace tarn::loops {
 
 using worker::Outcome;
+
+namespace {
+
+// New homes cost the overlap of the saves that they wait for, and the blocks that were in memory.
+constexpr double kGainWorthNewHomes = 1.1;
+constexpr int kMostFreshStarts = 2;
+
+}  // namespace
 
 Chain::Chain(Program& program, Reach reach, std::set<ArrayId> exclusive, bool may_be_brief)
     : program_(program), footing_(std::move(reach), std::move(exclusive), may_be_brief) {}
@@ -48,7 +57,7 @@ Status Chain::check_is_current(Lock& lock) {
 // replay once the earlier steps are saved.
 void Chain::welcome_back(Lock& lock) {
   if (!runner_.workspace() || steps_.all.empty() ||
-      !runner_.workspace()->is_short_of(present_leaders(program_)))
+      !runner_.workspace()->is_short_of(present_leaders(program_), kGainWorthNewHomes))
     return;
   runner_.wait(lock, [&] { return steps_.all.empty(); });
   runner_.drop_workspace();
@@ -69,15 +78,26 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
     operation.ends_step |= step.rerunnable && !operation.has_sequel;
     step.log.share_globals(operation);
     runner_.make_resumable(operation);
+    if (std::holds_alternative<Operation::Loop>(operation.kind))
+      operation.lots = std::make_shared<std::shared_ptr<LotWork>>();
     return check_room(step, operation.bytes());
   };
   if (Status status = admit(); !status.ok()) return status;
   Duration spent{};
+  std::optional<FreshStart> fresh;
   const auto attempt = [&](WorkerGroup& worker_group) {
     const Time began = program_.connection->loop().now();
     worker_group.transactions().serve(step);
+    worker_group.fresh_start = fresh ? &*fresh : nullptr;
     Outcome ran = run_operation(worker_group, operation, step.number);
+    worker_group.fresh_start = nullptr;
     spent = program_.connection->loop().now() - began;
+    if (fresh && fresh->reason != nullptr) return Outcome{};
+    // The next try uses the lots that this one has finished, so the step depends on their reads.
+    if (!ran.status.ok() && operation.lots && *operation.lots) {
+      const Lock relock = runner_.lock_to_drop();
+      step.log.note({.read = (*operation.lots)->read()});
+    }
     if (operation.conclude && ran.status.ok() && !ran.failure) operation.conclude(ran);
     return ran;
   };
@@ -85,13 +105,29 @@ Result<Outcome> Chain::run(Step& step, Operation operation, const Revise& revise
   cover_new_arrays(step);
   ++uses_;
   const absl::Cleanup used = [this] { ++uses_ended_, --uses_; };
-  Outcome outcome = runner_.run(lock, step, attempt, [&](recovery::Next next, Outcome& failed) {
+  const auto try_revised = [&](recovery::Next next, Outcome& failed) {
     std::optional<Operation> revised = revise ? revise(next, failed) : std::nullopt;
     if (!revised) return false;
     operation = std::move(*revised);
     failed.status = admit();
     return failed.status.ok();
-  });
+  };
+  Outcome outcome;
+  for (int starts = 0;; ++starts) {
+    fresh.reset();
+    if (starts < kMostFreshStarts) {
+      fresh.emplace().is_step_empty = step.log.empty();
+      fresh->is_alone = steps_.all.size() == 1;
+    }
+    outcome = runner_.run(lock, step, attempt, try_revised);
+    if (!fresh || fresh->reason == nullptr) break;
+    if (fresh->awaits_saves) {
+      runner_.wait(lock, [&] { return steps_.all.front().get() == &step; });
+    } else {
+      history::note_setback("new-homes", {Code::kBusy, fresh->reason.load()}, std::nullopt, spent);
+    }
+    runner_.drop_workspace();
+  }
   step.has_met_fault = !outcome.status.ok() && outcome.status.code != Code::kBodyFailed;
   if (!outcome.status.ok()) return outcome.status;
   if (outcome.failure) return outcome;
@@ -196,6 +232,7 @@ Status Chain::save(Step& step) {
     runner_.workspace()->transactions().take(step);  // It has uploaded nothing.
   }
   status.ok() ? runner_.note_saved_step() : runner_.doom_from(step, status);
+  if (step.of_lots) status.ok() ? step.of_lots->note_saved() : step.of_lots->abandon();
   if (const CallId committed = std::exchange(saving_, {}); status.ok() && committed != CallId{})
     footing_.basis().own.push_back(committed);
   TARN_CHECK(steps_.all.front().get() == &step);

@@ -16,9 +16,10 @@ constexpr std::size_t kOtherHomes = 5;             // For a hot group, whose rep
 constexpr std::uint64_t kFewestBlocksToSlice = 2;  // For each group.
 
 placement::SpeedOf speeds_in(const Program& program) {
-  return [&program, now = program.connection->loop().now(),
-          health = program.health.view()](NodeId node) {
-    return program.recovery.nodes()->is_suspect(node, now) ? 0 : health->speed_of(node);
+  return [&program, now = program.connection->loop().now(), health = program.health.view(),
+          paces = program.lots.paces()](NodeId node) {
+    if (program.recovery.nodes()->is_suspect(node, now)) return 0.0;
+    return std::min(health->speed_of(node), paces.speed_of(node, now));
   };
 }
 
@@ -115,7 +116,7 @@ ChosenHomes choose_homes(Program& program, const catalog::ClusterMap& map,
 }
 
 bool can_improve_on(const ChosenHomes& present, Program& program, const catalog::ClusterMap& map,
-                    const std::vector<NodeId>& leaders) {
+                    const std::vector<NodeId>& leaders, double gain) {
   if (leaders.size() != present.table.main.size() || leaders.size() != map.groups.size())
     return false;
   const exact::OwnArithmetic own_arithmetic;
@@ -126,7 +127,17 @@ bool can_improve_on(const ChosenHomes& present, Program& program, const catalog:
     return placement::time_on(homes, std::span(map.groups).subspan(present.tier.first),
                               speeds_in(program), sizes_in(program));
   };
-  return next.nodes().size() > now.nodes().size() || time_on(next) < time_on(now);
+  return next.nodes().size() > now.nodes().size() || gain * time_on(next) < time_on(now);
+}
+
+std::vector<NodeId> fit_nodes(const Program& program, const catalog::ClusterMap& map) {
+  const auto health = program.health.view();
+  const Time now = program.connection->loop().now();
+  std::vector<NodeId> nodes;
+  for (const catalog::Member& member : map.members)
+    if (!health->is_unfit(member.id) && !program.recovery.nodes()->is_suspect(member.id, now))
+      nodes.push_back(member.id);
+  return nodes;
 }
 
 // A call that fetches runs on the caller's machine, where there is a node on it.

@@ -16,9 +16,12 @@ struct ChosenHomes {
 ChosenHomes choose_homes(Program& program, const catalog::ClusterMap& map,
                          const std::vector<NodeId>& leaders, const Arrays::Census& arrays,
                          const store::Snapshot& snapshot);
-// Whether a new choice would spread the groups better.
+// Whether a new choice would have more nodes, or be over `gain` times as quick.
 bool can_improve_on(const ChosenHomes& present, Program& program, const catalog::ClusterMap& map,
-                    const std::vector<NodeId>& leaders);
+                    const std::vector<NodeId>& leaders, double gain);
+
+// The members that are neither suspect nor set aside.
+std::vector<NodeId> fit_nodes(const Program& program, const catalog::ClusterMap& map);
 
 // `owner` is the home of the element that the call names.
 NodeId runner_for(const Program& program, const catalog::ClusterMap& map, NodeId owner,

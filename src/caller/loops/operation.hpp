@@ -16,6 +16,7 @@
 namespace tarn::loops {
 
 class Resumable;
+struct LotWork;
 
 struct Operation {
   struct Loop {
@@ -55,10 +56,11 @@ struct Operation {
   // Set if its iterations are not the body's, so that it can't be serial. If a worker asks for
   // that, it fails, and this kernel is marked as the one to run instead.
   std::optional<worker::CodeAddress> serial_substitute;
-  std::shared_ptr<Resumable> resumable;  // Null if every try starts from nothing.
-  std::string what;                      // Such as "forall at main.cpp:12".
-  KeptGlobals kept_globals;              // In place of the job's, while a step keeps it.
-  ambient::UsedFiles files;              // That its first run used, likewise.
+  std::shared_ptr<Resumable> resumable;            // Null if every try starts from nothing.
+  std::string what;                                // Such as "forall at main.cpp:12".
+  KeptGlobals kept_globals;                        // In place of the job's, while a step keeps it.
+  ambient::UsedFiles files;                        // That its first run used, likewise.
+  std::shared_ptr<std::shared_ptr<LotWork>> lots;  // A loop's, which all copies of it share.
   bool is_replay = false;
   bool is_serial = false;    // This time, though its kernel may not be.
   bool is_deferred = false;  // Then it fails where it would become serial.

@@ -9,6 +9,7 @@
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/footprints.hpp"
 #include "caller/loops/health_watch.hpp"
+#include "caller/loops/lot_policy.hpp"
 #include "caller/loops/serial_kernels.hpp"
 #include "caller/loops/turns.hpp"
 #include "caller/loops/workers.hpp"
@@ -53,6 +54,7 @@ struct Program {
   HealthWatch health;
   placement::Queues queues;
   SerialKernels serial_kernels;
+  LotPolicy lots;
   Footprints footprints;
   PastUses past_uses;
   Closings closings{*connection};

@@ -107,6 +107,10 @@ class Rounds {
         return {.status = fault(Code::kDenied, "it was interrupted")};
       if (next == recovery::Next::kCutShort)
         return cut_short(std::move(outcome), round.has_failure);
+      if (!outcome.load_report.forecast.empty()) program_.lots.rule_out(message_.job.kernel);
+      if (auto ended =
+              look_for_fresh_start(workers_, message_, outcome, round.spent - workers_.stake()))
+        return std::move(*ended);
       if (convoy_ != nullptr && plan_->sweep > std::exchange(sweeps_, plan_->sweep))
         convoy_->gate.await_others();
       if (convoy_ != nullptr && (outcome.failure || convoy_->gate.has_failed())) {

@@ -6,6 +6,7 @@
 #include "caller/history/recorder.hpp"
 #include "caller/loops/convoy.hpp"
 #include "caller/loops/homes.hpp"
+#include "caller/loops/lots.hpp"
 #include "caller/loops/resumable.hpp"
 #include "caller/loops/rounds.hpp"
 #include "caller/loops/serial_verdict.hpp"
@@ -16,12 +17,17 @@ namespace {
 
 using worker::Outcome;
 
-// Adds the nodes on which its iterations start to the set.
-worker::LaunchedLoop place(WorkerGroup& workers, const Operation::Loop& given,
+// Adds the nodes on which its iterations start to the set, and any that are only to borrow them.
+worker::LaunchedLoop place(WorkerGroup& workers, const Operation& operation,
                            std::set<NodeId>& runners) {
+  const auto& given = std::get<Operation::Loop>(operation.kind);
   worker::LaunchedLoop loop{.layout = workers.in_tier(given.layout), .stencil = given.stencil};
   for (const GroupId group : layout::Layout(loop.layout).groups())
     workers.homes().add_nodes_of(group, runners);
+  if (!workers.program().lots.is_wide(operation.job.kernel)) return loop;
+  const Index iterations = detail::Lattice{.count = loop.layout.extents}.size();
+  for (const NodeId node : fit_nodes(workers.program(), workers.map()))
+    if (std::ssize(runners) < iterations) runners.insert(node);
   return loop;
 }
 
@@ -49,7 +55,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
   std::vector<worker::LaunchedLoop> loops;
   for (const Operation& member : members) {
     const auto& given = std::get<Operation::Loop>(member.kind);
-    worker::LaunchedLoop& loop = loops.emplace_back(place(workers, given, runners));
+    worker::LaunchedLoop& loop = loops.emplace_back(place(workers, member, runners));
     loop.scanned = given.scanned;
     loop.tried = tried;
     loop.save = workers.plan_save(loop.layout, operation.ends_step);
@@ -86,8 +92,14 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
   }
   const auto& given = std::get<Operation::Loop>(operation.kind);
   std::set<NodeId> runners;
-  worker::LaunchedLoop loop =
-      serial ? place_serial(workers, given, in_segments, runners) : place(workers, given, runners);
+  worker::LaunchedLoop loop = serial ? place_serial(workers, given, in_segments, runners)
+                                     : place(workers, operation, runners);
+  LoopInLots lots(workers, operation, loop, runners, step, serial);
+  if (lots.needs_new_workspace()) {
+    workers.fresh_start->awaits_saves = true;
+    return workers.fresh_start->ask("");
+  }
+  if (lots.is_chosen()) return lots.run();
   const std::optional<worker::SavePlan> save = workers.plan_save(loop.layout, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;
@@ -112,7 +124,10 @@ Outcome run_job(WorkerGroup& workers, const Operation& operation, std::uint32_t 
                 bool in_segments) {
   const history::Subject subject(operation.what, operation.is_replay);
   const Turns::Lease turn = workers.program().turns.wait(operation.job, serial);
+  const Scheduler& clock = workers.program().connection->loop();
+  const Time began = clock.now();
   Outcome outcome = run_in_turn(workers, operation, step, serial, in_segments);
+  workers.program().lots.note_run(operation, outcome, clock.now() - began, workers.stake());
   if (!serial) outcome.add({.failure = operation.job.known_failure});
   // They can't be trusted any more, and must be gone before the next launch has its turn.
   if ((outcome.failure && outcome.failure->crashed) || outcome.needs_new_workers ||

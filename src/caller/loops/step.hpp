@@ -7,6 +7,8 @@
 
 namespace tarn::loops {
 
+class EarlyTransaction;
+
 // What a step had written at some moment.
 struct Savepoint {
   std::size_t operations = 0;
@@ -78,8 +80,9 @@ struct Step {
   std::set<ArrayId> unsaved_beneath;  // Written by earlier steps that were unsaved as it began.
   bool has_met_fault = false;         // Its latest operation failed, and no body was to blame.
   StepLog log;
-  std::uint32_t after = 0;  // Above its launches, in the present workspace.
-  Status fate;              // Why it can't be saved.
+  std::shared_ptr<EarlyTransaction> of_lots;  // Under which its layers are uploaded.
+  std::uint32_t after = 0;                    // Above its launches, in the present workspace.
+  Status fate;                                // Why it can't be saved.
 
   bool has_read_unsaved() const;
 };

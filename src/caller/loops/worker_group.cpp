@@ -94,8 +94,8 @@ void WorkerGroup::close() {
       [](std::size_t, Nothing, Outcome&) {});
 }
 
-bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders) const {
-  return !replaced_.empty() || can_improve_on(first_homes_, program_, *map_, leaders);
+bool WorkerGroup::is_short_of(const std::vector<NodeId>& leaders, double gain) const {
+  return !replaced_.empty() || can_improve_on(first_homes_, program_, *map_, leaders, gain);
 }
 
 Duration WorkerGroup::patience() const {
@@ -140,7 +140,12 @@ Outcome WorkerGroup::launch(decltype(worker::StartLaunch::kind) kind,
     message.job = job;
     message.serial = serial;
     if (serial && program_.serial_kernels.has(job.kernel)) message.job.is_rehearsal = false;
-    return run_rounds(*this, std::move(message));
+    const auto* loop = std::get_if<worker::LaunchedLoop>(&message.kind);
+    const bool is_stencil = loop != nullptr && loop->stencil;
+    Outcome outcome = run_rounds(*this, std::move(message));
+    // Only a stencil's iterations are all alike.
+    if (is_stencil && outcome.status.ok() && !outcome.failure) note_paces(*this, outcome.parts);
+    return outcome;
   });
 }
 
@@ -211,8 +216,10 @@ void WorkerGroup::find_stand_in(NodeId silent, worker::StartLaunch& message) {
   incarnations_.starts.erase(silent);
 }
 
-void WorkerGroup::note_writes(const Outcome& outcome) {
+void WorkerGroup::note_writes(const Outcome& outcome,
+                              const std::shared_ptr<const StoredLayer>& layer) {
   written_ = outcome.arrays_written;
+  for (const ArrayId array : written_) versions_[array] = layer;
   for (const GroupId group : outcome.groups_written) homes().add_nodes_of(group, needed_);
 }
 

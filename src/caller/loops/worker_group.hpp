@@ -10,7 +10,9 @@
 #include <set>
 
 #include "caller/loops/early_transactions.hpp"
+#include "caller/loops/fresh_start.hpp"
 #include "caller/loops/homes.hpp"
+#include "caller/loops/lot_work.hpp"
 #include "caller/loops/operation.hpp"
 #include "caller/loops/program.hpp"
 #include "worker/protocol/launches.hpp"
@@ -51,8 +53,8 @@ class WorkerGroup {
     return {.workspace = snapshot_.spec().id, .number = launch, .epoch = homes().epoch};
   }
 
-  // Whether a new worker group would spread the groups better.
-  bool is_short_of(const std::vector<NodeId>& leaders) const;
+  // Whether a new worker group would have more nodes, or be over so many times as quick.
+  bool is_short_of(const std::vector<NodeId>& leaders, double gain) const;
   Duration stake() const { return stake_; }
   Duration patience() const;
   // How long to wait for a silent node.
@@ -73,7 +75,11 @@ class WorkerGroup {
   // Whether it holds something that a stand-in would lack.
   bool needs(NodeId node) const { return needed_.contains(node); }
   void find_stand_in(NodeId silent, worker::StartLaunch& message);
-  void note_writes(const worker::Outcome& outcome);
+  // `layer` is given if that is all that was written.
+  void note_writes(const worker::Outcome& outcome,
+                   const std::shared_ptr<const StoredLayer>& layer = nullptr);
+  const Versions& versions() const { return versions_; }
+  void note_failure() { has_failed_ = true; }
 
   // Starts the workers that aren't running.
   worker::Outcome enrol(const std::set<NodeId>& nodes);
@@ -100,6 +106,8 @@ class WorkerGroup {
   worker::Outcome save(worker::SaveStep request, const std::set<GroupId>& groups,
                        worker::SaveStep::Reply& gathered);
 
+  FreshStart* fresh_start = nullptr;  // For the thread that runs operations.
+
  private:
   using TakeBytes = std::function<Status(std::size_t, Result<Buffer>, worker::Outcome&)>;
 
@@ -124,6 +132,7 @@ class WorkerGroup {
   std::atomic<Duration> stake_{};
   std::atomic<std::uint32_t> launches_ = 0;
   placement::Holders holders_;
+  Versions versions_;
   std::set<ArrayId> written_;     // By the last launch.
   std::set<NodeId> needed_;       // Homes that have been written to, and stand-ins.
   std::set<NodeId> briefed_;      // They have the snapshot, and the present homes.

@@ -78,6 +78,27 @@ worker::Outcome Workers::enrol(const std::set<NodeId>& nodes, Incarnations& inca
   return {.status = are_still(incarnations) ? Status{} : loss_of(incarnations)};
 }
 
+bool Workers::restart(NodeId node, const Incarnations& set) {
+  const std::lock_guard starting(starting_);
+  {
+    const std::lock_guard lock(mutex_);
+    if (set.program != program_ || !cancellation_.ok()) return false;
+    if (running_.erase(node) > 0) note_lost_worker();
+  }
+  return start({node}).status.ok();
+}
+
+// A loop, a save and the calls that keep workers alive may each find the same loss.
+void Workers::note_loss() {
+  const Time now = connection_.loop().now();
+  if (now > last_loss_.load() + 2 * kKeepEvery) loss_before_ = last_loss_.exchange(now);
+}
+
+void Workers::note_lost_worker() {
+  meter_.note_lost_worker();
+  note_loss();
+}
+
 worker::Outcome Workers::start(const std::vector<NodeId>& nodes) {
   worker::Outcome outcome;
   if (nodes.empty() || !(outcome.status = read_executable()).ok()) return outcome;
@@ -160,10 +181,11 @@ void Workers::note_fault(const Status& status, NodeId node) {
   // Workers often end together, so all are started again. That does nothing to one that lives.
   if (status.code == Code::kNoWorker) {
     running_.clear();
-    meter_.note_lost_worker();
+    note_lost_worker();
   }
-  if (status.code == Code::kUnreachable)
-    recovery_.nodes()->note_failed_call(node, connection_.loop().now());
+  if (status.code != Code::kUnreachable) return;
+  note_loss();
+  recovery_.nodes()->note_failed_call(node, connection_.loop().now());
 }
 
 // A node that was away at the time doesn't know, but one in any majority of the catalog's does.
@@ -212,6 +234,7 @@ void Workers::note_if_cancelled(const Status& status) {
 
 worker::Outcome Workers::give_up(const MonitoredCalls::Overdue& overdue) {
   const NodeId node = overdue.node;
+  note_loss();
   if (overdue.held_up_for) {
     recovery_.nodes()->note_hold_up(node, *overdue.held_up_for, connection_.loop().now());
     return {.status = fault(
@@ -307,7 +330,7 @@ void Workers::keep_alive() {
         const bool gone = reply.code() == Code::kNoWorker || reply.code() == Code::kDenied;
         if (gone && found != running_.end() && found->second <= asked_at) {
           running_.erase(found);
-          meter_.note_lost_worker();
+          note_lost_worker();
         }
         const auto kept = net::parse<node::KeepWorker::Reply>(reply);
         if (kept.ok()) hear(nodes[position], *kept);

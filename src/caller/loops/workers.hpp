@@ -30,6 +30,10 @@ class Workers {
 
   // Starts the workers that aren't running, and adds them all to `incarnations`.
   worker::Outcome enrol(const std::set<NodeId>& nodes, Incarnations& incarnations);
+  // For a node that has said that it has no worker. False if it still has none in that set.
+  bool restart(NodeId node, const Incarnations& set);
+  // When a worker or its node was last found to be gone, and the time before that.
+  std::array<Time, 2> last_losses() const { return {last_loss_, loss_before_}; }
   // Whether the latest start failed because most of the catalog's nodes did not answer.
   bool awaits_catalog() const { return awaits_catalog_; }
   // Whether none has been started again since, which would have lost its state.
@@ -69,6 +73,8 @@ class Workers {
   };
 
   worker::Outcome start(const std::vector<NodeId>& nodes);
+  void note_loss();
+  void note_lost_worker();
   void note_failed_start(NodeId node);
   Status read_executable();
   Status ask_if_cancelled();
@@ -88,6 +94,8 @@ class Workers {
   DemandMeter meter_{connection_.loop(), connection_.program_class()};
   std::atomic<bool> has_spilled_ = false;
   std::atomic<bool> awaits_catalog_ = false;
+  std::atomic<Time> last_loss_ = Time{} - std::chrono::years(1);
+  std::atomic<Time> loss_before_ = Time{} - std::chrono::years(2);
 
   std::mutex starting_;  // Held while workers start.
   // Once a worker has been asked for, these change only under both mutexes.

@@ -68,6 +68,8 @@ void begin_launch(Service& service, OpenWorkspace& open, StartLaunch message,
   launch->reply_to(std::move(done));
 }
 
+}  // namespace
+
 void start_launch(Service& service, StartLaunch message, Done<Outcome> done) {
   const LaunchRef ref = message.ref();
   OpenWorkspaces& workspaces = service.workspaces();
@@ -99,8 +101,6 @@ void start_launch(Service& service, StartLaunch message, Done<Outcome> done) {
   begin_launch(service, *open, std::move(message), *kernel, std::move(done));
   workspaces.release_early(ref);
 }
-
-}  // namespace
 
 void serve_launches(Service& service) {
   service.serve_when_connected<StartLaunch>(std::bind_front(start_launch, std::ref(service)));

@@ -1,6 +1,7 @@
 // Answers what the caller and the node ask about this worker. None of it changes anything.
 #include "node/worker_protocol.hpp"
 #include "worker/reach.hpp"
+#include "worker/service/lots.hpp"
 #include "worker/service/service.hpp"
 #include "worker/stamp_files.hpp"
 
@@ -21,8 +22,13 @@ placement::Stance stance_in(Service& service, std::uint64_t workspace) {
   placement::Stance stance{
       .has_work = service.has_transfer(workspace),
       .processor_ns = static_cast<std::int64_t>(service.host().idle_poll.working_cpu_ns())};
-  for (const auto& executor : service.executors())
-    stance.running += executor->is_working_in(workspace) ? 1 : 0;
+  std::vector<std::uint64_t> all = service.lots().workspaces_under(workspace, stance.awaited);
+  stance.has_work |= !all.empty();
+  all.push_back(workspace);
+  for (const auto& executor : service.executors()) {
+    const auto is_working_in = [&](std::uint64_t one) { return executor->is_working_in(one); };
+    stance.running += std::ranges::any_of(all, is_working_in) ? 1 : 0;
+  }
   const auto open = service.workspaces().all().find(workspace);
   if (open == service.workspaces().all().end()) return stance;
   Time earliest = Time::max();
@@ -41,9 +47,11 @@ placement::Stance stance_in(Service& service, std::uint64_t workspace) {
 void serve_questions(Service& service) {
   Host& host = service.host();
   const auto& open = service.workspaces().all();
-  service.serve<node::HasWork>([&open](node::HasWork, auto done) { done(!open.empty()); });
+  service.serve<node::HasWork>(
+      [&](node::HasWork, auto done) { done(!open.empty() || service.lots().has_work()); });
   service.serve<GetProgress>([&open](GetProgress, auto done) {
-    if (open.empty() || open.rbegin()->second.launches.empty())
+    if (open.empty() || open.rbegin()->second.launches.empty() ||
+        open.rbegin()->second.workspace->lot() != nullptr)
       return done(std::optional<double>());
     done(open.rbegin()->second.launches.back()->progress());
   });

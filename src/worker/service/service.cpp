@@ -1,5 +1,7 @@
 #include "worker/service/service.hpp"
 
+#include "worker/service/lots.hpp"
+
 namespace tarn::worker {
 
 Service::Service(Host& host) : host_(host) {
@@ -18,8 +20,11 @@ Service::Service(Host& host) : host_(host) {
   serve_shipped_work(*this);
   serve_writes(*this);
   serve_questions(*this);
+  lots_ = std::make_unique<LotService>(*this);
   connect();
 }
+
+Service::~Service() = default;
 
 void Service::connect() {
   connection_.reset();

@@ -10,14 +10,18 @@
 
 namespace tarn::worker {
 
+class LotService;
+
 // It lives on the loop's thread, for as long as the process.
 class Service {
  public:
   explicit Service(Host& host);
+  ~Service();
 
   Host& host() const { return host_; }
   const std::vector<std::unique_ptr<Executor>>& executors() const { return executors_; }
   OpenWorkspaces& workspaces() { return workspaces_; }
+  const LotService& lots() const { return *lots_; }
 
   // For a save or a read. Its workspace is busy with it until the result is called.
   template <class Reply>
@@ -73,11 +77,13 @@ class Service {
   Host& host_;
   std::vector<std::unique_ptr<Executor>> executors_;
   OpenWorkspaces workspaces_{host_};
+  std::unique_ptr<LotService> lots_;
   std::multiset<std::uint64_t> transfers_;
   std::optional<Status> connection_;  // Set once the store's client has tried to connect.
   std::vector<std::function<void(const Status&)>> awaiting_connection_;
 };
 
+void start_launch(Service& service, StartLaunch message, Done<Outcome> done);
 void serve_launches(Service& service);
 void serve_reads(Service& service);
 void serve_shipped_work(Service& service);

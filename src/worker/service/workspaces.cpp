@@ -62,18 +62,19 @@ void OpenWorkspaces::release_early(LaunchRef ref) {
 }
 
 // Launches and saves share it, and the last of them may end on any thread.
-std::shared_ptr<workspace::Workspace> OpenWorkspaces::make_workspace(Briefing briefing) {
+std::shared_ptr<workspace::Workspace> OpenWorkspaces::make_workspace(
+    Briefing briefing, std::shared_ptr<workspace::LotSpace> lot) {
   const std::uint64_t id = briefing.spec.id;
   unfreed_.try_emplace(id);
-  return {
-      new workspace::Workspace(std::move(briefing.spec), std::move(briefing.homes), host_.cache),
-      [this, id](const workspace::Workspace* unused) {
-        delete unused;
-        host_.loop.post([this, id] {
-          const auto freed = unfreed_.extract(id);
-          for (const Done<>& done : freed.mapped()) done(Nothing{});
-        });
-      }};
+  return {new workspace::Workspace(std::move(briefing.spec), std::move(briefing.homes), host_.cache,
+                                   std::move(lot)),
+          [this, id](const workspace::Workspace* unused) {
+            delete unused;
+            host_.loop.post([this, id] {
+              const auto freed = unfreed_.extract(id);
+              for (const Done<>& done : freed.mapped()) done(Nothing{});
+            });
+          }};
 }
 
 void OpenWorkspaces::close(std::uint64_t workspace, Done<> done) {

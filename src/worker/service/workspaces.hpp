@@ -40,6 +40,8 @@ class OpenWorkspaces {
   const std::map<std::uint64_t, OpenWorkspace>& all() const { return open_; }
   // Null if it has been closed.
   OpenWorkspace* open(std::uint64_t workspace);
+  std::shared_ptr<workspace::Workspace> make_workspace(
+      Briefing briefing, std::shared_ptr<workspace::LotSpace> lot = nullptr);
   // Takes the message's briefing. False unless the workspace then has the homes of its epoch.
   bool brief(OpenWorkspace& open, StartLaunch& message);
   // Null unless it has been briefed, and the request is not stale.
@@ -53,7 +55,6 @@ class OpenWorkspaces {
   void close(std::uint64_t workspace, Done<> done);
 
  private:
-  std::shared_ptr<workspace::Workspace> make_workspace(Briefing briefing);
   void watch_for_spinning(std::weak_ptr<Launch> given_up);
 
   Host& host_;

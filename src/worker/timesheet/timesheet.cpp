@@ -133,6 +133,16 @@ void Timesheet::begin_save() {
   stopped_before_ = host_.sampler.recent_stop();
 }
 
+// A thread that has no lot waits for earlier ones' uploads, which hold the next order back.
+history::Part Timesheet::part_in_lots(std::uint64_t iterations) const {
+  Sample sum = sum_;
+  entry_for(sum.seen, Use::kUploading) += std::exchange(entry_for(sum.seen, Use::kNothing), 0);
+  history::Part part = common_part(host_.loop.now(), sum);
+  part.split = split_of(sum, host_.threads, part.seconds);
+  part.work = iterations;
+  return part;
+}
+
 // A thread that has no task is taken to wait for uploads, which are what holds tasks back.
 history::Part Timesheet::part_in_save(std::size_t bytes) {
   host_.sampler.catch_up();

@@ -38,6 +38,9 @@ class Timesheet : public std::enable_shared_from_this<Timesheet> {
   };
   void begin_save();
   history::Part part_in_save(std::size_t bytes);
+  // A pass in lots begins as a save does. This is its part so far.
+  history::Part part_in_lots(std::uint64_t iterations) const;
+  void end_lots() { is_save_ = false; }
 
   // From the sampler. Returns whether the worker has work.
   bool take(const Sample& sample);

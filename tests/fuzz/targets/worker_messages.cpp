@@ -3,6 +3,7 @@
 #include "process_state/globals/changes.hpp"
 #include "worker/packed_launch.hpp"
 #include "worker/protocol/calls.hpp"
+#include "worker/protocol/lots.hpp"
 #include "worker/protocol/parcels.hpp"
 #include "worker/protocol/writes.hpp"
 #include "worker/read_boxes.hpp"
@@ -19,7 +20,8 @@ using WorkerMessages =
                 worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
                 worker::RelayLaunch, worker::PackedLaunch, worker::ReadBoxes, worker::StampFiles,
-                worker::IsDiskFull, worker::TellStance, worker::ForgetSealed>;
+                worker::IsDiskFull, worker::TellStance, worker::ForgetSealed, worker::JoinLots,
+                worker::RunLot, worker::AwaitLots, worker::EndLots, worker::AdoptLayer>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.

@@ -1,0 +1,111 @@
+#include "caller/loops/fresh_start.hpp"
+
+#include <algorithm>
+
+#include "caller/loops/basis.hpp"
+#include "caller/loops/worker_group.hpp"
+#include "history/use.hpp"
+#include "store/catalog/placement.hpp"
+
+namespace tarn::loops {
+namespace {
+
+constexpr double kLeastTellingSeconds = 0.08;
+constexpr double kLongestFalseStartSeconds = 0.5;
+// A node of the usual speed has this many iterations in a loop that is worth a false start.
+constexpr Index kFewestIterationsOfLongLoop = Index{1} << 23;
+constexpr double kGainWorthFalseStart = 1.4;
+constexpr double kSecondsToStartWorkers = 0.3;
+constexpr double kLeastSpreadIterationSeconds = 5e-6;
+
+double seconds_in(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+float median_seconds(std::span<const history::Part> parts) {
+  std::vector<float> all(parts.size());
+  std::ranges::transform(parts, all.begin(), &history::Part::seconds);
+  std::ranges::sort(all);
+  return all.empty() ? 0 : all[all.size() / 2];
+}
+
+// A small loop starts on the few homes of its blocks, and can lend only to workers of its launch.
+bool would_gain_by_more_nodes(const WorkerGroup& workers, const worker::StartLaunch& launch,
+                              const worker::Outcome& round, Duration spent) {
+  const auto nodes = static_cast<double>(launch.nodes.size());
+  const auto members = static_cast<double>(workers.map().members.size());
+  if (2 * nodes > members) return false;
+  const Result<const detail::Kernel*> kernel = worker::kernel_at(launch.job.kernel);
+  if (!kernel.ok() || (*kernel)->ordered) return false;
+  double longest = 0;
+  double takers = 0;
+  for (const placement::WorkerLoad& load : round.load_report.workers) {
+    const auto part = std::ranges::find(round.parts, load.node, &history::Part::node);
+    if (part == round.parts.end() || part->work == 0) continue;
+    const double each = part->seconds / static_cast<double>(part->work);
+    if (each * load.threads < kLeastSpreadIterationSeconds) continue;
+    longest = std::max(longest, each * static_cast<double>(load.iterations_left));
+    takers += static_cast<double>(load.iterations_left) / load.threads;
+  }
+  return longest * (1 - nodes / std::min(members, nodes + takers)) >
+         2 * seconds_in(spent + workers.stake()) + kSecondsToStartWorkers;
+}
+
+}  // namespace
+
+worker::Outcome FreshStart::ask(const char* why) {
+  reason = why;
+  return {.status = {Code::kBusy, why}};
+}
+
+std::optional<worker::Outcome> look_for_fresh_start(WorkerGroup& workers,
+                                                    const worker::StartLaunch& launch,
+                                                    const worker::Outcome& round, Duration spent) {
+  FreshStart* const fresh = workers.fresh_start;
+  const auto* loop = std::get_if<worker::LaunchedLoop>(&launch.kind);
+  if (fresh == nullptr || loop == nullptr || loop->stencil || launch.serial || round.failure ||
+      !round.status.ok() || launch.job.known_failure ||
+      launch.policy.kind != placement::Policy::Kind::kAdaptive)
+    return std::nullopt;
+  Program& program = workers.program();
+  if (would_gain_by_more_nodes(workers, launch, round, spent) &&
+      program.lots.note_wide(launch.job.kernel)) {
+    worker::Outcome outcome = fresh->ask("its few iterations are worth more nodes");
+    outcome.needs_new_workers = true;  // A long iteration would keep its thread.
+    return outcome;
+  }
+  // Nothing else is known of the nodes yet, and what this loop writes will tie the step to its
+  // homes.
+  const Index iterations = detail::Lattice{.count = loop->layout.extents}.size();
+  if (!fresh->is_alone || !fresh->is_step_empty || launch.members > 1 ||
+      seconds_in(spent) > kLongestFalseStartSeconds ||
+      iterations < kFewestIterationsOfLongLoop * std::ssize(launch.nodes) ||
+      program.lots.paces().knows_any(program.connection->loop().now()))
+    return std::nullopt;
+  note_paces(workers, round.parts);
+  if (!program.lots.paces().knows_any(program.connection->loop().now()) ||
+      !workers.is_short_of(present_leaders(program), kGainWorthFalseStart))
+    return std::nullopt;
+  return fresh->ask("some of its nodes are slow");
+}
+
+// Nodes that share a machine's cores only take turns at being slow.
+void note_paces(WorkerGroup& workers, std::span<const history::Part> parts) {
+  const float usual = median_seconds(parts);
+  if (usual < kLeastTellingSeconds || catalog::on_one_machine(workers.map())) return;
+  Program& program = workers.program();
+  const auto health = program.health.view();
+  std::map<NodeId, double> rates;
+  for (const history::Part& part : parts) {
+    if (part.split.empty() || part.work == 0) continue;
+    double seconds = part.seconds;
+    for (const history::Use use :
+         {history::Use::kPeers, history::Use::kCredit, history::Use::kRecords, history::Use::kTurn})
+      seconds -= part.split[static_cast<std::size_t>(use)] / static_cast<float>(part.threads);
+    rates[part.node] = static_cast<double>(part.work) /
+                       std::max<double>(seconds, part.seconds / 8) / health->size_of(part.node);
+  }
+  program.lots.note_work(rates, true,
+                         std::chrono::duration_cast<Duration>(std::chrono::duration<float>(usual)),
+                         program.connection->loop().now());
+}
+
+}  // namespace tarn::loops

@@ -1,0 +1,66 @@
+// Which loops run in lots, and what lots have shown of the nodes.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "caller/loops/operation.hpp"
+#include "placement/paces.hpp"
+#include "worker/workspace/layer.hpp"
+
+namespace tarn::loops {
+
+// A lot's output is on its replicas before the loop ends. That is free for a pass whose output is
+// saved anyway and does not fit in memory. If it fits, the save no longer overlaps the next step,
+// which pays once nodes have been slow or lost. Any other pass is worth storing only while workers
+// keep being lost. Any thread may call it.
+class LotPolicy {
+ public:
+  enum class Mode : std::uint8_t { kUsual, kNever, kAlways };
+  static Result<Mode> parse(std::string_view text);
+  // Call it before the first loop.
+  void set_mode(Mode mode) { mode_ = mode; }
+
+  struct Choice {
+    workspace::LotCut cut;
+    bool stores_every_pass = false;  // Or else a stencil of several stays at its homes.
+  };
+  struct Setting {
+    std::size_t element_bytes = 0;  // That an iteration writes.
+    std::size_t nodes = 0;
+    std::size_t node_memory = 0;      // Or 0 for no limit.
+    std::array<Time, 2> last_losses;  // The latest first.
+    Time now;
+  };
+  // Nothing for a loop that is to run at its homes.
+  std::optional<Choice> choose(const Operation& operation, const catalog::LayoutSpec& spec,
+                               const Setting& setting) const;
+  bool is_forced() const { return mode_ == Mode::kAlways; }
+
+  // Its loops have done what no lot may.
+  void rule_out(const worker::CodeAddress& kernel);
+  // For a try of a loop, even one that failed. `stake` is what the unsaved work before it took.
+  void note_run(const Operation& operation, const worker::Outcome& outcome, Duration taken,
+                Duration stake);
+
+  // Its loops get more nodes than their homes. The first gives whether that is news.
+  bool note_wide(const worker::CodeAddress& kernel);
+  bool is_wide(const worker::CodeAddress& kernel) const;
+
+  // As Paces::note.
+  void note_work(const std::map<NodeId, double>& work, bool is_at_homes, Duration taken, Time now);
+  placement::Paces paces() const;
+
+ private:
+  Mode mode_ = Mode::kUsual;
+  mutable std::mutex mutex_;
+  std::set<worker::CodeAddress> ruled_out_;
+  std::set<worker::CodeAddress> wide_;
+  // Dense loops that have lately been long, each with whether it was seen to keep to its blocks.
+  std::map<worker::CodeAddress, bool> long_;
+  placement::Paces paces_;
+  Duration last_lost_{};  // The work that the latest fault undid.
+};
+
+}  // namespace tarn::loops
