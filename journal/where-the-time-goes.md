@@ -5,3 +5,71 @@
 The nightly has never run on the lab's 400 machines, and on 128 it did not finish beyond memory. Before the engine is redesigned: does it finish now that a
 slow spell restarts nothing? How far is it from the hardware's limit, and is the rest busy machines, the last few, or waiting? One machine can't say, as
 it has neither 1,600 cores nor uneven disks and links. Four machines first try the scripts, so that 400 never wait for a mistake in them.
+
+## The run
+
+This is commit 33ae967a, before lots, resumed loops, packed ranges and direct links. It ran on 400 virtual machines of four cores, each with one node of two threads,
+1,600 MiB of field and `--memory 400M`, for two cycles (`--lat 40960 --lon 64000`).
+
+**That is the lab's number of machines and its ratio to memory, but 0.67 TB and not 30.** These machines have 32 GiB of disk, and a share of 30 TB needs about 100.
+The budget for borrowing them also ruled out a longer run. So fixed costs weigh more here than at the lab.
+
+Their traffic goes through tunnels on their own cores, which cost 7.5 core-seconds for each GB sent and received. With all sending at once, links carried 38 to 558 MB/s,
+with a median of 255. Disks wrote 0.8 to 5.1 GB/s, with a median of 2.4. Hosts stole 5% of the mean machine's time, and over half of a few machines' for tens of seconds.
+
+| | seconds | over the limit |
+|---|---|---|
+| **400 machines**, two runs, with no replay | **162.2, 162.5** | **10.7** |
+| the median of 50 sets of 8 of the same machines, side by side | 44.6 (34.5 to 78.4, and one unfinished at 95) | 3.0 |
+| the limit | 15.1 | |
+
+So weak scaling is 27%. The first run's build lacked the records, by our mistake, and the tables are of the second. Both printed the lines that the reference gives in 400 parts.
+
+**The limit** is the longest of three, each for a machine's 3.36 GB-cycles, with floors of 1.15 GB of link, 4.1 core-seconds and 1.7 GB of disk for each. Those are the encoded replicas and packed records, each kernel and the codec timed alone, and one pass over the disk. The median
+link needs 15.1 s. The cores need 11.3 s, for 13.8 core-seconds of work and 29 of tunnels on the 3.79 cores that are not stolen. The median disk needs 2.4 s.
+
+### Each phase
+
+Times count from the phase's start. The shares are of the bodies' threads on all machines, up to the 90% mark. *No core* is time in the run queue, stolen, or in page faults and locks.
+`bench/nightly/machines/table.py` prints these. Phases under 2 s are left out.
+
+| phase | began | half | 90% | last | computing | no core | disk or store | sending | waiting for others | already done | why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| fill | 0.1 | 1.5 | 1.8 | 4.2 | 50% | 8% | 2% | 0% | 24%, for workers to start | 16% | slower machines: 2.2 cores stolen; a slow disk |
+| stencil | 4.3 | 7.7 | 10.9 | **21.6** | 15% | 30% | 21% | 0% | 7%, for halos | 28% | slower machines, with equal work: 2.4 cores stolen; a slow disk |
+| its save | 25.9 | 0.9 | 1.8 | 2.4 | 3% | 4% | 0% | 24% | 28% | 41% | the same machine, and two whose replies came with its own |
+| lookups, calls and the field's sum | 28.4 | 45.0 | 45.2 | 46.3 | 18% | 12% | 2% | **30%**, for credit | **36%**, for leave to sweep | 2% | all end together, and all waited for a few with 1 to 2 cores stolen |
+| sum of `hits` | 74.8 | 1.0 | 2.1 | 2.5 | 2% | 4% | 2% | 0% | 50%, for blocks | 42% | waiting: lent iterations read from a slow machine |
+| the calls' save, beside the next stencil | 78.0 | 2.9 | 6.6 | 12.4 | 1% | 3% | 2% | 21% | 29% | 43% | three neighbours whose replies came together |
+| stencil | 78.4 | 8.9 | 13.7 | **30.7** | 12% | 28% | 13% | 0% | 17%, for halos | 31% | slower machines, which waited for their own starved nodes; then their neighbours |
+| its save | 109.2 | 1.0 | 2.5 | 5.3 | 2% | 2% | 1% | 12% | 33% | 49% | neighbours whose replies came together |
+| lookups, calls and the field's sum | 114.6 | 39.7 | 40.2 | 42.4 | 20% | 14% | 3% | **27%** | **33%** | 3% | as before |
+
+Over the whole run the mean machine's cores were **63% idle**. Its disk was 11% busy, and its link carried 42 MB/s, or a sixth of what it can.
+
+The scattered step has no tail by these marks, since no machine is done until all are. The machines' own samples show one. In the first cycle:
+
+| seconds into the step | what the mean machine does | idle cores | MB/s sent |
+|---|---|---|---|
+| 0 to 12 | scouts, and sends records | 1.6 | 38 |
+| 12 to 31 | sweeps its blocks, and sends results. It starts at 200 MB/s of reads, and falls to 50 once its credit is used up | 1.5 | 41 |
+| 31 to 41 | waits for the slowest machine to end that sweep | 3.5 | 6 |
+| 41 to 46 | two more sweeps, for records that moved on | 3.3 | 6 |
+
+That step also costs each machine three times what it does among 8, for the same number of lookups:
+
+| second cycle, for each machine | bodies | worker's loop | node's loop | decoding | tunnels and the kernel's workers | all core-seconds | MB sent | MB read |
+|---|---|---|---|---|---|---|---|---|
+| scattered step, among 8 | 7.8 | 2.9 | 1.4 | 2.4 | 6.3 | 21.4 | 750 | 1,310 |
+| among 400 | 16.1 | 11.5 | 9.6 | 5.0 | 24.7 | 66.7 | 1,380 | 1,840 |
+| stencil, among 8 | 3.3 | 1.0 | 3.7 | 2.9 | 10.3 | 22.4 | 1,530 | 1,220 |
+| among 400 | 3.3 | 1.3 | 5.0 | 3.7 | 13.4 | 28.9 | 1,670 | 1,380 |
+
+### What follows from it
+
+| where | seconds | kind | cure |
+|---|---|---|---|
+| the scattered steps | 89 | waiting, and three times the work | send straight to the recipient, let no slow recipient use up a sender's credit, and let no sweep wait for the last machine |
+| the stencils, from 90% to the last | 28 | tail | lots, which read from any replica |
+| the stencils, up to 90% | 25 | busy, mostly with replicas' traffic | fewer bytes and messages |
+| saves and small sums that the next loop waits for | 16 | tail | homes that follow the work done |
