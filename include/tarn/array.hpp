@@ -89,7 +89,7 @@ class Array {
   const Domain<Rank>& domain() const { return domain_; }
 
   // Copy a box out or in, in row-major order. A get sees one snapshot, and a put is saved all or
-  // nothing. Both may be part of a step, but not of a body.
+  // nothing. Both may be part of a step. In a body they are reads and assignments of the elements.
   void get(const Box<Rank>& box, std::span<T> values) const {
     detail::get(slot_, widened(box), std::as_writable_bytes(values));
   }

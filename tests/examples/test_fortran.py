@@ -48,6 +48,17 @@ def test_stop_gives_its_text_and_iteration(vapour: Path) -> None:
     assert "at index (50, 0), the body reached STOP 'temperature outside the table'" in done.stderr
 
 
+def test_column_physics(tmp_path: Path) -> None:
+    sources = [EXAMPLE / "column.f90", EXAMPLE / "convection.cpp"]
+    subprocess.run([TARN, "c++", *sources, "-o", "convection"], cwd=tmp_path, check=True)
+    theta = np.arange(40.0)
+    theta[0] += 45
+    # A level is mixed if it is colder than the mean of those beneath it.
+    depth = 1 + np.sum(theta[1:] < np.cumsum(theta)[:-1] / np.arange(1, 40))
+    said = run(tmp_path / "convection")
+    assert said == f"0 levels mix at the pole, and {depth} at the equator\n"
+
+
 def test_cmake_inlines_nothing_at_link_time(tmp_path: Path) -> None:
     (tmp_path / "CMakeLists.txt").write_text(PROJECT)
     options = [f"-DCMAKE_PREFIX_PATH={BUILD}", "-DCMAKE_INTERPROCEDURAL_OPTIMIZATION=ON"]

@@ -83,6 +83,12 @@ INSTANTIATE_TEST_SUITE_P(
          "one for each axis"},
         {"LanesWithCsRoot", "tarn::lanes([](auto x) -> decltype(x) { return sqrt(x) * x; }, 2.F);",
          "Pack<float"},
+        {"UndeclaredLines", "tarn::for_lines(tarn::axis(0), a, [](std::span<double>) {});",
+         "give each array as tarn::in(a)"},
+        {"WritingAnInput", "tarn::for_lines(tarn::axis(0), in(a), [](std::span<double>) {});",
+         "has const elements"},
+        {"TilesOfOtherRank", "tarn::for_tiles(tarn::tiles({2, 2}), in(a), [](auto) {});",
+         "a side for each axis"},
         {"FractionalIndex", "a(0.5) = 1;", "an index must be an integer"},
         {"FiveAxes", "tarn::Domain big{1, 2, 3, 4, 5};", "from 1 to 4 axes"},
     }));

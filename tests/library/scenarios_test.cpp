@@ -55,6 +55,8 @@ std::vector<Setting> settings() {
       {"Elements"},
       {"Growing"},
       {"Output", 3, "ship"},
+      {"Portions", 4, "random"},
+      {"Portions", 3, "adaptive", 1, "16M"},
       {"ProcessState"},
       {"ScratchSpace", 4},
       {"Reductions", 3, "adaptive", 1},
@@ -103,10 +105,10 @@ std::vector<Setting> settings() {
       all.push_back({suite, 4, policy});
   for (const char* policy : {"adaptive", "ship", "fetch", "random"})
     all.push_back({"BeyondMemory", 3, policy, 2, "16M"});
-  for (const char* suite : {"Serial", "Random", "Reductions", "Calls"})
+  for (const char* suite : {"Serial", "Random", "Reductions", "Calls", "Portions"})
     all.push_back({.suite = suite, .nodes = 4, .policy = "random", .variable = "TARN_SERIAL"});
   all.push_back({.suite = "Serial", .memory = "16M", .variable = "TARN_SERIAL"});
-  for (const char* suite : {"Serial", "Random", "Reductions", "Calls"})
+  for (const char* suite : {"Serial", "Random", "Reductions", "Calls", "Portions"})
     all.push_back({.suite = suite, .variable = "TARN_DEBUG"});
   for (Setting setting : std::vector<Setting>{{"LostNode", 7, "ship", 1},
                                               {"Random", 6, "random", 2},

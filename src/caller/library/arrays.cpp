@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "caller/library/boxes_in_bodies.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
 #include "caller/library/own_locks.hpp"
@@ -23,10 +24,7 @@ std::pair<loops::Arrays::Pointer, loops::Reach> reach_of(const char* what, detai
                                                          const layout::Region& box,
                                                          std::size_t bytes) {
   const loops::Arrays::Pointer array = library::array_in(library::program(what), slot);
-  const std::size_t count = detail::count_in(slot, box);
-  if (bytes != count * array->element_size)
-    throw Error(fmt::format("{} on \"{}\" was given {} values for a box of {}", what,
-                            array->spec.name, bytes / array->element_size, count));
+  if (const auto misfit = library::misfit_of(*array, box, what, bytes)) throw Error(*misfit);
   std::set<GroupId> groups;
   const loops::Arrays::Pointer placed = library::program(what).in_last_tier(array);
   for (const BlockNumber block : array->layout.blocks_in(box))
@@ -70,17 +68,13 @@ int owner_of(const AnyDomain& domain, const Point4& index) {
 
 std::size_t count_in(Slot slot, const Box<kMaxRank>& box) {
   const loops::Arrays::Pointer array = library::array_in(library::program("Array::get"), slot);
-  const layout::Layout& layout = array->layout;
-  if (!layout.contains(box)) {
-    throw Error(
-        fmt::format("the box at {} of extents {} is out of bounds for \"{}\", whose extents are {}",
-                    layout.text_of(box.first), layout.text_of(box.extents), array->spec.name,
-                    layout.text_of(layout.spec().extents)));
-  }
+  if (const auto misfit = library::misfit_of(*array, box, "Array::get", std::nullopt))
+    throw Error(*misfit);
   return Lattice{.count = box.extents}.size();
 }
 
 std::size_t count_to_hold(Slot slot, const Box<kMaxRank>& box) {
+  if (context.in_body) return library::count_in_body(slot, box);
   const std::size_t count = count_in(slot, box);
   const loops::Arrays::Pointer array = library::array_in(library::program("Array::get"), slot);
   if (count * array->element_size > loops::machine_memory_bytes())
@@ -93,6 +87,7 @@ std::size_t count_to_hold(Slot slot, const Box<kMaxRank>& box) {
 }
 
 void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values) {
+  if (context.in_body) return library::get_in_body(slot, box, values);
   const auto reach = reach_of("Array::get", slot, box, values.size());
   if (values.empty()) return;
   const std::string what = fmt::format("reading from \"{}\"", reach.first->spec.name);
@@ -102,6 +97,7 @@ void get(Slot slot, const Box<kMaxRank>& box, std::span<std::byte> values) {
 }
 
 void put(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> values) {
+  if (context.in_body) return library::put_in_body(slot, box, values, false);
   const auto reach = reach_of("Array::put", slot, box, values.size());
   if (values.empty()) return;
   const library::Crew::StepLock turn;

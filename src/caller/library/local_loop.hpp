@@ -33,6 +33,7 @@ class LocalLoop {
   void assign(detail::Slot slot, const detail::Point4& index, detail::Bits value);
   void add(detail::Slot slot, const detail::Point4& index, detail::Write::Kind kind,
            detail::Bits increment);
+  const loops::KnownArray& array_in(detail::Slot slot);
   void end_iteration();
   void place_call(const detail::Anchor& anchor);
   std::byte* result_space(std::size_t size);
@@ -52,7 +53,6 @@ class LocalLoop {
   auto in_turn(Access access) -> decltype(access());
   void pass_on_writes();
   void fail(std::string cause);
-  const loops::KnownArray& array_in(detail::Slot slot);
   layout::Place locate(detail::Slot slot, const detail::Point4& index);
   detail::Bits read(const loops::KnownArray& array, layout::Place place);
   void pin(const loops::KnownArray& array, BlockNumber block);

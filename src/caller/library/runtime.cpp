@@ -177,7 +177,7 @@ void before_main(const char* built_with) {
 loops::Program& program(std::string_view what) {
   if (detail::context.in_body) {
     std::string cause = fmt::format(
-        "{} can't be used inside a body. A body may read, assign and += elements, and call "
+        "{} can't be used inside a body. A body may use elements, get and put boxes, and call "
         "tarn::on",
         what);
     if (LocalLoop* local = LocalLoop::current) local->refuse(std::move(cause));

@@ -22,6 +22,7 @@ struct Begun {
   std::shared_ptr<loops::Chain> chain;  // Null if there is nothing to save.
   std::shared_ptr<loops::Step> step;
   bool has_changed_variables = false;
+  bool had_temporaries = false;  // Then its workspace still has them, and no step may follow it.
 };
 
 // These have no destructors, as steps may still run after those of a thread's objects.
@@ -113,6 +114,9 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   const absl::Cleanup note_changes = [&] {
     if (!options.name.empty()) set_left_changes(options.name, VariableWatch::has_seen_change());
   };
+  const absl::Cleanup end_temporaries = [&] {
+    if (program.arrays.end_temporaries() && !has_stepping_thread_ended) this_thread.chain.reset();
+  };
   const Crew::OpenMark mark;
   current_step = &open;
   current_begun = &begun;
@@ -141,6 +145,7 @@ Begun run_closure(loops::Program& program, const StepOptions& options, bool over
   current_step = nullptr;
   if (named) begun.step->named = std::move(*named);
   begun.has_changed_variables = VariableWatch::has_seen_change();
+  begun.had_temporaries = program.arrays.end_temporaries();
   return begun;
 }
 
@@ -277,7 +282,8 @@ Saving step_async(const StepOptions& options, const std::function<void()>& closu
   library::Begun ran = library::VariableWatch::over(
       [&] { return library::run_closure(program, options, true, closure); });
   if (!ran.chain) return library::skipped_save();
-  const bool may_grow = options.locked.empty() && ran.step->number + 1 < library::kLongestChain;
+  const bool may_grow = options.locked.empty() && !ran.had_temporaries &&
+                        ran.step->number + 1 < library::kLongestChain;
   if (!library::has_stepping_thread_ended)
     library::this_thread.chain = may_grow ? ran.chain : nullptr;
   // Its failure may be told by any later call.

@@ -37,10 +37,14 @@ Index share_of(detail::Slot slot, const detail::Point4& index) {
          running.connection->map()->groups_per_share;
 }
 
-TransientArray::TransientArray(Index shares, Index blocks_in_share, Index block_words) {
+ArrayId new_transient_id() {
   static std::atomic<std::uint64_t> next_id = workspace::kFirstTransientId;
+  return ArrayId{next_id++};
+}
+
+TransientArray::TransientArray(Index shares, Index blocks_in_share, Index block_words) {
   const catalog::ArrayInfo info{
-      .id = ArrayId{next_id++},
+      .id = new_transient_id(),
       .name = "values between tasks",
       .type = ElementType::uint64,
       .layout = line_of(Distribution::block, shares, blocks_in_share, block_words)};

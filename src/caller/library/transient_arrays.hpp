@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "tarn/detail/kernel.hpp"
 
 namespace tarn::library {
@@ -14,6 +15,8 @@ namespace tarn::library {
 // may be more later, but never fewer.
 Index share_count();
 Index share_of(detail::Slot slot, const detail::Point4& index);
+
+ArrayId new_transient_id();
 
 // Zeros of uint64, which the catalog never hears of, and whose writes are never saved. Share s has
 // the s-th equal part. Only this thread may use it, in a step that begins later.

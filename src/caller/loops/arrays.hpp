@@ -78,6 +78,16 @@ class Arrays {
     return live_[array->spec.slot] = std::make_shared<KnownArray>(array->spec);
   }
 
+  // Ends the handles of the calling thread's temporaries, and says whether it had any.
+  bool end_temporaries() {
+    const std::lock_guard lock(mutex_);
+    const auto is_temporary = [](const auto& entry) { return entry.second->spec.is_temporary(); };
+    std::erase_if(in_last_tier_, is_temporary);
+    return std::erase_if(private_, [&](const auto& entry) {
+             return entry.first.first == viewer() && is_temporary(entry);
+           }) > 0;
+  }
+
   void forget(ArrayId id) {
     const std::lock_guard lock(mutex_);
     const auto is_it = [&](const auto& entry) { return entry.second->spec.id == id; };

@@ -152,6 +152,7 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
   while (true) {
     Basis basis{.arrays = program.arrays.census(), .locks = locks};
     if (!reach.fixed.empty()) basis.arrays.live = reach.fixed;
+    basis.arrays.live.insert(reach.temporaries.begin(), reach.temporaries.end());
     std::erase_if(basis.arrays.live, [&](const auto& entry) {
       return (reach.array && entry.first != *reach.array) ||
              (reach.groups && entry.second->spec.is_transient()) ||

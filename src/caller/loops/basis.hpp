@@ -16,6 +16,8 @@ struct Reach {
   std::optional<std::set<GroupId>> groups;
   Task when_wrong;  // Set if `groups` is a guess, which is then dropped and not widened.
   std::map<Slot, Arrays::Pointer> fixed;  // If there are any, they stand in for the program's.
+  // Those of earlier bases. A replay needs them, though their handles may have ended.
+  std::map<Slot, Arrays::Pointer> temporaries;
 };
 
 struct HeldLocks {

@@ -63,6 +63,8 @@ Result<Basis> Footing::take_next(Program& program, bool lasting) {
 
 void Footing::move_to(Basis next) {
   basis_ = std::move(next);
+  for (const auto& [slot, array] : basis_.arrays.live)
+    if (array->spec.is_temporary()) reach_.temporaries.emplace(slot, array);
   ++number_;
   is_lost_ = is_stale_ = false;
 }

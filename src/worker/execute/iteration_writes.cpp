@@ -31,7 +31,7 @@ void IterationWrites::assign(Slot slot, const Point4& index, Bits value) {
                       index == context.index && launch_.pieces() != nullptr &&
                       view.array->spec.layout.rank == launch_.pieces()->layout().spec().rank;
   const bool is_first = (context.written & bit_of(slot)) == 0;
-  if (workspace::OwnRuns* runs = is_own && is_first ? nullptr : runs_for(view))
+  if (workspace::OwnRuns* runs = is_own && is_first ? nullptr : runs_for(view, 0))
     return runs->assign(index, value);
   const Place place = view.array->layout.place_of(index);
   if (!is_own) return own_writes(slot).assign(slot, place, value);
@@ -48,8 +48,20 @@ workspace::OwnRuns* IterationWrites::runs_of(Slot slot) {
   return fiber_.writes->runs_of(slot);
 }
 
-// Null if the array's assignments must be kept element by element.
-workspace::OwnRuns* IterationWrites::runs_for(const View& view) {
+bool IterationWrites::put(const View& view, const layout::Region& box, const std::byte* values,
+                          bool is_last) {
+  workspace::OwnRuns* runs = runs_for(
+      view, is_last ? std::nullopt : std::optional(detail::Lattice{.count = box.extents}.size()));
+  if (runs == nullptr) return false;
+  workspace::for_each_line(box, [&](const workspace::Line& line) {
+    runs->assign(line, std::exchange(values, values + line.count * view.array->element_size));
+  });
+  return true;
+}
+
+// Null if the array's assignments must be kept element by element. If there are to be `more`, that
+// is also so once they would be too scattered or too many.
+workspace::OwnRuns* IterationWrites::runs_for(const View& view, std::optional<std::size_t> more) {
   thread_.fibers().check_may_wait();
   const Slot slot = view.array->spec.slot;
   if ((context.written & bit_of(slot)) == 0) {
@@ -57,7 +69,8 @@ workspace::OwnRuns* IterationWrites::runs_for(const View& view) {
     held_writes().begin_runs(*view.array);
   }
   workspace::OwnRuns* runs = runs_of(slot);
-  if (runs == nullptr || (!runs->are_scattered() && fiber_.writes->count() <= most_own_writes_))
+  if (runs == nullptr || !more ||
+      (!runs->are_scattered() && fiber_.writes->count() + *more <= most_own_writes_))
     return runs;
   fiber_.writes->dissolve(*runs);
   return nullptr;

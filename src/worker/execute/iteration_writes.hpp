@@ -34,6 +34,9 @@ class IterationWrites {
 
   // From a fiber.
   void assign(Slot slot, const Point4& index, Bits value);
+  // Assigns a box. False if that must be done element by element. If it `is_last` of the
+  // iteration's uses of the array, the box may be of any size.
+  bool put(const View& view, const layout::Region& box, const std::byte* values, bool is_last);
   void add(Slot slot, const Point4& index, detail::Write::Kind kind, Bits increment);
   // An element of an array that the iteration may have written.
   Bits read(const View& view, const Point4& index, layout::Place place);
@@ -100,7 +103,7 @@ class IterationWrites {
       take_back();
   }
   workspace::OwnRuns* runs_of(Slot slot);
-  workspace::OwnRuns* runs_for(const View& view);
+  workspace::OwnRuns* runs_for(const View& view, std::optional<std::size_t> more);
   void dissolve_runs();
   void pass_on_runs(Index iteration);
   void assign(const View& view, layout::Place place, Bits value);

@@ -281,6 +281,61 @@ void Reads::copy(const View& view, BlockNumber block) {
       static_cast<float>(-kCopyOverFetches * thread_.model().copy_ns(view.array->shape.bytes()));
 }
 
+void Reads::get(const View& view, const layout::Region& box, std::byte* values) {
+  constexpr std::size_t kManyBlocks = 4;
+  const workspace::OpenArray& array = *view.array;
+  std::unique_ptr<Strip>& strip = arrays_[array.spec.slot].strip;
+  if (strip && strip->get(array, box, values)) return;
+  if (strip && array.layout.blocks_in(box).size() >= kManyBlocks) {
+    std::byte* space = strip->surround(array, box, thread_.launch().working_bytes() / 4);
+    get_from_blocks(view, strip->box(), space);
+    strip->get(array, box, values);
+  } else if (get_from_blocks(view, box, values) >= kManyBlocks && !array.layout.is_cyclic()) {
+    strip = std::make_unique<Strip>();
+  }
+}
+
+// Returns how many of them this thread had held before, and had to load again.
+std::size_t Reads::get_from_blocks(const View& view, const layout::Region& box, std::byte* values) {
+  const workspace::OpenArray& array = *view.array;
+  bool has_asked = false;
+  std::size_t reloaded = 0;
+  const auto bring = [&](BlockNumber block) {
+    const workspace::BlockKey key{array.spec.slot, block};
+    Route& known = route(view, block);
+    note(known, key, true);
+    const bool was_held = std::exchange(known.loaded, true);
+    if (thread_.launch().blocks().bring(key)) return;
+    reloaded += was_held ? 1 : 0;
+    if (!std::exchange(has_asked, true)) ask_ahead(view, box);
+    thread_.meter().note_wait();
+    if (!thread_.launch().blocks().load(key).ok()) thread_.fibers().quit();
+  };
+  workspace::for_each_line(box, [&](const workspace::Line& line) {
+    workspace::for_each_part(array.layout, line, [&](layout::Place place, auto stride, auto count) {
+      if (view.find(place.block) == nullptr) bring(place.block);
+      workspace::copy_elements(array, view.find(place.block) + place.offset * array.element_size,
+                               stride, values, 1, count);
+      values += count * array.element_size;
+    });
+  });
+  return reloaded;
+}
+
+// So that a box's blocks come together, as far as they would stay in memory.
+void Reads::ask_ahead(const View& view, const layout::Region& box) {
+  LaunchBlocks& blocks = thread_.launch().blocks();
+  std::size_t bytes = 0;
+  for (const BlockNumber block : view.array->layout.blocks_in(box)) {
+    const workspace::BlockKey key{view.array->spec.slot, block};
+    if (view.find(block) != nullptr || !blocks.hold_at_once(key).empty()) continue;
+    if ((bytes += view.array->shape.bytes()) > thread_.launch().all_working_bytes()) return;
+    const NodeId home = route(view, block).home;
+    blocks.is_home_of(key) ? blocks.ask_ahead(key)
+                           : blocks.fetch_copy(key, home, [](const Buffer&) {});
+  }
+}
+
 std::optional<NodeId> Reads::source_of_part(const View& view, BlockNumber block) {
   const Slot slot = view.array->spec.slot;
   Route& known = route(view, block);

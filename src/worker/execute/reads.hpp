@@ -8,6 +8,7 @@
 
 #include "placement/model.hpp"
 #include "worker/execute/fiber.hpp"
+#include "worker/execute/strip.hpp"
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
@@ -54,6 +55,8 @@ class Reads {
     ReadBatch* batch = batch_for(view, place.block, route(view, place.block));
     return batch != nullptr ? await(*batch, place) : read_whole(view, place);
   }
+  // A box as the snapshot has it, in row-major order. Its blocks are copied, and the thread waits.
+  void get(const View& view, const layout::Region& box, std::byte* values);
   // Counts a miss of another home's block, and says whether those have cost as much as a copy.
   bool has_earned_copy(const View& view, BlockNumber block) {
     return batch_for(view, block, route(view, block)) == nullptr;
@@ -109,6 +112,7 @@ class Reads {
     std::shared_ptr<Prefetch> prefetch;
     std::size_t hits = 0;  // These two are not yet passed on to it.
     std::vector<std::uint64_t> misses;
+    std::unique_ptr<Strip> strip;  // Once a box has found that many of its blocks had left memory.
   };
 
   // Null if the block is at hand, or should be brought there. `is_near` the block's last miss.
@@ -116,6 +120,8 @@ class Reads {
   std::optional<Bits> find_prefetched(const View& view, layout::Place place);
   void attend_prefetches();
   void copy(const View& view, BlockNumber block);
+  std::size_t get_from_blocks(const View& view, const layout::Region& box, std::byte* values);
+  void ask_ahead(const View& view, const layout::Region& box);
   Bits read_whole(const View& view, layout::Place place);
   bool is_cheaper_alone(const View& view, BlockNumber block);
   Bits fetch_alone(const View& view, layout::Place place);

@@ -16,6 +16,8 @@ using layout::Place;
 
 // An array with such an ID exists only in a workspace. It starts as zeros, and is never saved.
 inline constexpr std::uint64_t kFirstTransientId = std::uint64_t{1} << 63;
+// What messages call one that tarn::temporary has made.
+inline constexpr const char* kNameOfTemporaries = "(temporary)";
 
 struct ArraySpec {
   Slot slot = detail::kNoSlot;
@@ -26,6 +28,7 @@ struct ArraySpec {
   TARN_FIELDS(slot, id, name, type, layout)
 
   bool is_transient() const { return number(id) >= kFirstTransientId; }
+  bool is_temporary() const { return is_transient() && name == kNameOfTemporaries; }
 };
 
 struct OpenArray {
@@ -72,7 +75,7 @@ struct OpenArray {
 
 inline constexpr const char* kDeadHandle =
     "an array's handle was used after the array was removed, or extended and opened anew, or it "
-    "was never opened";
+    "was never opened, or it was a temporary of another step or thread";
 inline Status dead_handle() { return {Code::kInvalid, kDeadHandle, Reason::kDeadHandle}; }
 
 }  // namespace tarn::workspace

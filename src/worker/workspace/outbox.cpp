@@ -35,7 +35,10 @@ void Outbox::merge(Increments& increments) {
 
 // Merged sums don't grow, so they are kept for as long as there is room.
 bool Outbox::is_full(std::size_t most_bytes) const {
-  return listed_bytes_ >= most_listed_bytes(most_bytes) || merged_bytes_ >= most_bytes / 2;
+  // A line may cross more blocks than admits() would take, and each should still get a long list.
+  return listed_bytes_ >= std::clamp(pending_.size() * kBytesPerBlock,
+                                     most_listed_bytes(most_bytes), most_bytes) ||
+         merged_bytes_ >= most_bytes / 2;
 }
 
 std::vector<BlockWrites> Outbox::take() {

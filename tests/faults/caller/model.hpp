@@ -100,6 +100,7 @@ struct Place {
 Place place_of(Shape shape, Value salt, Index k);
 
 std::span<const Stage> dense_stages();
+std::span<const Stage> line_stages();
 std::span<const Stage> scattered_stages();
 std::span<const Stage> stepping_stages();
 

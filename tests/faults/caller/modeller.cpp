@@ -12,7 +12,8 @@ namespace {
 constexpr Index kRecentModels = 3;
 
 const Stage& draw_stage(Actor& actor) {
-  const auto choices = actor.below(2) == 0 ? dense_stages() : scattered_stages();
+  const Index kind = actor.below(5);
+  const auto choices = kind < 2 ? dense_stages() : kind < 4 ? scattered_stages() : line_stages();
   return choices[actor.below(std::ssize(choices))];
 }
 

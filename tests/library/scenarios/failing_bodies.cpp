@@ -150,7 +150,6 @@ TEST(FailingBodies, UseWhatIsOnlyForTheCaller) {
         a(0).compare_exchange(expected, 1);
       },
       "compare_exchange " + refusal);
-  expect_failure([](Line a) { a.get(); }, refusal);
   expect_failure([](Line) { create<int>("inner", Domain{1}); }, refusal);
 }
 

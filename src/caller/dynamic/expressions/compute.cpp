@@ -86,16 +86,21 @@ class Plan {
 
   Array staged(const Expression& ready, const std::string& name) {
     require_exact(*ready);
-    const Expression values = ready->kind == kScan ? ready : storable(ready);
-    const std::optional<Array> model = model_for(values, values->extents);
+    const bool is_scan = ready->kind == kScan;
+    const Expression values = storable(is_scan ? ready->inputs.front() : ready);
+    std::optional<Array> model = model_for(values, values->extents);
+    // Each of its lines would cross every block.
+    if (is_scan && model && model->block()[ready->axis] == 1) model.reset();
     const Array target = model ? Array::create(name, ready->type, values->extents, {},
                                                model->distribution(), model->block())
                                : Array::create(name, ready->type, values->extents);
     has_loop_ |= ready->values.size() <= 1;
     stages_.emplace_back([=, this, cost = weights_.at(ready).cost] {
       if (ready->values.size() > 1) return put(*ready, target);
-      if (ready->kind == kScan) return run_scan(*with_sharing(values), target, checkpoint_);
       run_loop(with_sharing(values), cost, target);
+      if (!is_scan) return;
+      checkpoint_();
+      run_scan(*ready, target);
     });
     return target;
   }

@@ -1,12 +1,11 @@
-// Running sums and products. Each line is taken term after term, so the results have NumPy's bits
-// on any cluster. Lines run side by side, but a single line uses one thread.
+// Running sums and products, by tarn::scan. They have NumPy's bits on any cluster.
 #pragma once
 
-#include "caller/dynamic/expressions/compute.hpp"
+#include "caller/dynamic/expressions/expression.hpp"
 
 namespace tarn::dynamic {
 
-// Stores the scan's values in an array of its extents and type. Call it within a step.
-void run_scan(const Node& scan, const Array& target, const Checkpoint& checkpoint);
+// Replaces the scan's terms, which are in an array of its extents and type, with its values.
+void run_scan(const Node& scan, const Array& terms);
 
 }  // namespace tarn::dynamic
