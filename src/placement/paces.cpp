@@ -28,6 +28,7 @@ void Paces::note(const std::map<NodeId, double>& work, bool is_at_homes, Duratio
   std::ranges::sort(all);
   if (all.empty() || all[all.size() / 2] <= 0) return;
   until_ = now + std::max(kPassesThatSpeedsLast * taken, kLeastThatSpeedsLast);
+  if (all.size() > 2 && all[1] < kSlowestByChance * all[all.size() / 2]) several_until_ = until_;
   for (const auto& [node, amount] : work) {
     const double seen = amount / all[all.size() / 2];
     const bool lags = seen < kSlowestByChance;

@@ -18,6 +18,8 @@ class Paces {
   bool knows_any(Time now) const { return now < until_; }
   // Whether any has lately been well behind, if only in a spell.
   bool has_seen_laggard(Time now) const { return now < uneven_until_; }
+  // Then there is likely to be another in each pass, whatever the homes.
+  bool has_seen_several_at_once(Time now) const { return now < several_until_; }
 
  private:
   struct Pace {
@@ -28,6 +30,7 @@ class Paces {
   std::map<NodeId, Pace> paces_;
   Time until_ = Time::min();
   Time uneven_until_ = Time::min();
+  Time several_until_ = Time::min();
 };
 
 }  // namespace tarn::placement

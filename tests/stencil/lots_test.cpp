@@ -101,6 +101,16 @@ TEST_F(Lots, OutliveAllWorkersOnceAccepted) {
   expect_passed(std::to_string(now));
 }
 
+TEST_F(Lots, AreRunAgainIfTheirLeaseLapses) {
+  start("SuspendedLots.*");
+  ASSERT_TRUE(eventually([&] { return program_->out().find("swept") != std::string::npos; }));
+  program_->signal(SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return blobs() <= 3 * kBlocksInSheet; })) << blobs();
+  for (int node = 0; node < cluster_.size(); ++node) signal_worker(node, SIGKILL);
+  program_->signal(SIGCONT);
+  expect_passed();
+}
+
 TEST_F(Lots, LeaveNoBlobsOfLosersOrOfEarlierPasses) {
   start("IdleAfterLots.*");
   ASSERT_TRUE(eventually([&] { return program_->out().find("saved") != std::string::npos; }));

@@ -38,7 +38,7 @@ EarlyTransaction::EarlyTransaction(Program& program, store::Transaction transact
 
 bool EarlyTransaction::is_open() const {
   const std::lock_guard lock(mutex_);
-  return transaction_.has_value();
+  return transaction_ && (layers_ == 0 || doubts_ == program_.lots.doubts());
 }
 
 std::uint8_t EarlyTransaction::add_layer(const std::vector<GroupId>& groups) {
@@ -115,7 +115,9 @@ std::optional<EarlyTransactions::Taken> EarlyTransactions::take(const Step& step
   const std::lock_guard lock(mutex_);
   begun_.erase(begun_.begin(), begun_.lower_bound(step.number));
   const auto found = begun_.extract(step.number);
-  EarlyTransaction* const begun = found ? found.mapped().get() : step.of_lots.get();
+  EarlyTransaction* const begun = found                      ? found.mapped().get()
+                                  : has_lasting_layers(step) ? step.of_lots.get()
+                                                             : nullptr;
   bool is_fresh = false;
   std::optional<store::Transaction> transaction =
       begun != nullptr ? begun->take(is_fresh) : std::nullopt;

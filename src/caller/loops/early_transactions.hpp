@@ -39,6 +39,7 @@ class EarlyTransaction {
   Program& program_;
   const CallId id_;
   const Time began_ = program_.connection->loop().now();
+  const std::uint64_t doubts_ = program_.lots.doubts();
   std::atomic<std::uint8_t> layers_ = 0;
   std::atomic<bool> lasts_ = false;
   std::atomic<bool> is_saved_ = false;

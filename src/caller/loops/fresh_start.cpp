@@ -75,8 +75,10 @@ std::optional<worker::Outcome> look_for_fresh_start(WorkerGroup& workers,
   // Nothing else is known of the nodes yet, and what this loop writes will tie the step to its
   // homes.
   const Index iterations = detail::Lattice{.count = loop->layout.extents}.size();
-  if (!fresh->is_alone || !fresh->is_step_empty || launch.members > 1 ||
-      seconds_in(spent) > kLongestFalseStartSeconds ||
+  Index left = 0;
+  for (const placement::WorkerLoad& load : round.load_report.workers) left += load.iterations_left;
+  const bool is_early = seconds_in(spent) < kLongestFalseStartSeconds || 3 * left > 2 * iterations;
+  if (!fresh->has_nothing_unsaved() || launch.members > 1 || !is_early ||
       iterations < kFewestIterationsOfLongLoop * std::ssize(launch.nodes) ||
       program.lots.paces().knows_any(program.connection->loop().now()))
     return std::nullopt;

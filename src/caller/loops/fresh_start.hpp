@@ -17,6 +17,7 @@ struct FreshStart {
   std::atomic<const char*> reason = nullptr;
   std::atomic<bool> awaits_saves = false;
 
+  bool has_nothing_unsaved() const { return is_step_empty && is_alone; }
   worker::Outcome ask(const char* why);
 };
 

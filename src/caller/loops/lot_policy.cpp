@@ -47,8 +47,10 @@ std::optional<LotPolicy::Choice> LotPolicy::choose(const Operation& operation,
   const bool is_wary = is_forced() || (has_lost && latest - before < memory);
   const bool outgrows_memory =
       setting.node_memory != 0 && bytes > setting.node_memory * setting.nodes;
-  const bool is_cheap = outgrows_memory || has_lost || paces_.has_seen_laggard(setting.now);
-  if (mode_ == Mode::kNever || !(is_wary || (is_cheap && operation.ends_step)) ||
+  const bool stores_every_pass =
+      is_wary || (outgrows_memory && paces_.has_seen_several_at_once(setting.now));
+  const bool stores_last = outgrows_memory || has_lost || paces_.has_seen_laggard(setting.now);
+  if (mode_ == Mode::kNever || !(stores_every_pass || (stores_last && operation.ends_step)) ||
       job.is_rehearsal || job.known_failure || bytes == 0)
     return std::nullopt;
 
@@ -61,12 +63,14 @@ std::optional<LotPolicy::Choice> LotPolicy::choose(const Operation& operation,
   const workspace::LotCut cut{static_cast<std::uint32_t>(
       std::bit_floor(std::clamp<std::uint64_t>(lots / spec.group_count(), 1, layout::kSlices)))};
   const bool is_worth_it = setting.nodes > 1 && cut.lots_per_group >= kFewestLotsPerGroup;
-  const bool is_seen_to_fit = known != long_.end() && known->second;
+  // A dense loop may turn out not to be one, and then costs a replay.
+  const bool is_worth_a_try = is_wary || (known != long_.end() && known->second) ||
+                              (stores_every_pass && setting.has_nothing_unsaved);
   if (ruled_out_.contains(job.kernel) || layout.is_cyclic() ||
       layout.block_count() > workspace::Layer::kMostBlocks || !(is_forced() || is_worth_it) ||
-      !(is_stencil || ((is_wary || is_seen_to_fit) && is_dense_loop(operation))))
+      !(is_stencil || (is_worth_a_try && is_dense_loop(operation))))
     return std::nullopt;
-  return Choice{cut, is_wary};
+  return Choice{cut, stores_every_pass};
 }
 
 bool LotPolicy::note_wide(const worker::CodeAddress& kernel) {

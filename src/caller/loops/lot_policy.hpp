@@ -1,6 +1,7 @@
 // Which loops run in lots, and what lots have shown of the nodes.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -14,7 +15,7 @@ namespace tarn::loops {
 // A lot's output is on its replicas before the loop ends. That is free for a pass whose output is
 // saved anyway and does not fit in memory. If it fits, the save no longer overlaps the next step,
 // which pays once nodes have been slow or lost. Any other pass is worth storing only while workers
-// keep being lost. Any thread may call it.
+// keep being lost, or beyond memory while several are slow. Any thread may call it.
 class LotPolicy {
  public:
   enum class Mode : std::uint8_t { kUsual, kNever, kAlways };
@@ -32,6 +33,7 @@ class LotPolicy {
     std::size_t node_memory = 0;      // Or 0 for no limit.
     std::array<Time, 2> last_losses;  // The latest first.
     Time now;
+    bool has_nothing_unsaved = false;  // So lots that turn out unfit cost no replay.
   };
   // Nothing for a loop that is to run at its homes.
   std::optional<Choice> choose(const Operation& operation, const catalog::LayoutSpec& spec,
@@ -48,12 +50,17 @@ class LotPolicy {
   bool note_wide(const worker::CodeAddress& kernel);
   bool is_wide(const worker::CodeAddress& kernel) const;
 
+  // A worker has missed a version, so the nodes may have let any layer's lease lapse.
+  void doubt_layers() { ++doubts_; }
+  std::uint64_t doubts() const { return doubts_; }
+
   // As Paces::note.
   void note_work(const std::map<NodeId, double>& work, bool is_at_homes, Duration taken, Time now);
   placement::Paces paces() const;
 
  private:
   Mode mode_ = Mode::kUsual;
+  std::atomic<std::uint64_t> doubts_ = 0;
   mutable std::mutex mutex_;
   std::set<worker::CodeAddress> ruled_out_;
   std::set<worker::CodeAddress> wide_;

@@ -60,7 +60,8 @@ LoopInLots::LoopInLots(WorkerGroup& workers, const Operation& operation,
   choice_ = program_.lots.choose(
       operation, loop.layout,
       {element_bytes, runners.size(), program_.connection->worker_memory_bytes(),
-       program_.workers.last_losses(), now_in(program_)});
+       program_.workers.last_losses(), now_in(program_),
+ workers.fresh_start != nullptr && workers.fresh_start->has_nothing_unsaved()});
   if (choice_ && (workers.transactions().layers() >= kMostLayersInStep ||
                   program_.arrays.slots() > workspace::Layer::kMostSlots))
     choice_.reset();
@@ -148,7 +149,7 @@ Outcome LoopInLots::run_passes(worker::LotPass pass, Index left) {
     if (!outcome.status.ok() || (!loss.status.ok() && !work.lasts())) {
       if (outcome.status.ok()) outcome = std::move(loss);
       if (outcome.suspect) program_.workers.note_fault(outcome.status, *outcome.suspect);
-      if (outcome.status.code == Code::kSnapshotLost) *operation_.lots = nullptr;
+      if (outcome.status.code == Code::kSnapshotLost) program_.lots.doubt_layers();
       return std::move(outcome);
     }
     if (is_whole && loop.stencil) finished = std::move(dealt.work);

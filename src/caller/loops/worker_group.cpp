@@ -260,6 +260,7 @@ Outcome WorkerGroup::call_for_bytes(std::vector<net::Request> requests, const Ta
           outcome.add({.status = std::move(status), .suspect = nodes[position]});
         return outcome.status.ok();
       });
+  if (outcome.status.code == Code::kSnapshotLost) program_.lots.doubt_layers();
   if (overdue) return program_.workers.give_up(*overdue);
   if (outcome.suspect && !program_.workers.were_stopped(incarnations()))
     program_.workers.note_fault(outcome.status, *outcome.suspect);

@@ -122,6 +122,18 @@ TEST(KilledLots, AreNotRunAgainOnceAccepted) {
             kRows * kColumns / 4);
 }
 
+// The program is suspended after the line, and the nodes free its uploads.
+TEST(SuspendedLots, AreRunAgainIfTheirBlobsAreGone) {
+  Twin<Word, 2> twin("twin", sheet());
+  step([&] {
+    twin.sweep({1, {Edge::wrap, Edge::wrap}, 1}, kCross);
+    say("swept");
+    await_stop_file();
+    twin.sweep({1, {Edge::wrap, Edge::wrap}, 1}, kCross);
+  });
+  EXPECT_TRUE(twin.agrees());
+}
+
 // Idle workers repeat the lot that sleeps, and the sweeps take several passes.
 TEST(IdleAfterLots, LeaveOneArray) {
   const auto array = fresh<Word>("array", sheet());
