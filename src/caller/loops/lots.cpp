@@ -61,7 +61,7 @@ LoopInLots::LoopInLots(WorkerGroup& workers, const Operation& operation,
       operation, loop.layout,
       {element_bytes, runners.size(), program_.connection->worker_memory_bytes(),
        program_.workers.last_losses(), now_in(program_),
- workers.fresh_start != nullptr && workers.fresh_start->has_nothing_unsaved()});
+       workers.fresh_start != nullptr && workers.fresh_start->has_nothing_unsaved()});
   if (choice_ && (workers.transactions().layers() >= kMostLayersInStep ||
                   program_.arrays.slots() > workspace::Layer::kMostSlots))
     choice_.reset();
