@@ -17,5 +17,4 @@ quick faults it stood at 16 s, and the next fault that only patience finds took 
 likeness to the waits above proves nothing about that run. Patience now grows only after a try that lasted as long. The pause of 100 ms after each fault
 beyond the eighth now counts from the try's start.
 
-The replay is still whole. To redo only the lost worker's part, the others would have to keep what they sent it until the save.
-`hangs/step_starts_again_at_each_fault` shows that, and is expected to fail.
+The replay was still whole. [Loops now resume](../repeating-scattered-loops.md), and `hangs/step_starts_again_at_each_fault` passes.

@@ -33,6 +33,13 @@ struct Demand {
 
 using Demands = std::map<BlockRef, Demand>;
 
+// So far in a launch. The time is the threads', without their waits.
+struct TimedWork {
+  double count = 0;
+  double ns = 0;
+  TARN_FIELDS(count, ns)
+};
+
 // Times are by the clock, and for the worker as a whole. Each is 0 until it has been measured.
 struct WorkerLoad {
   NodeId node{};
@@ -52,9 +59,11 @@ struct WorkerLoad {
   float part_bytes = 0;  // What a call reads.
   float ns_per_byte = 0;
   Demands longest_queues;
+  TimedWork scouted;
+  TimedWork run;  // Records.
   TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
               iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, records, record_ns,
-              part_bytes, ns_per_byte, longest_queues)
+              part_bytes, ns_per_byte, longest_queues, scouted, run)
 };
 
 struct LoadReport {

@@ -33,6 +33,16 @@ struct ReadBoxes {
   using Reply = std::vector<Buffer>;  // Each box's elements, packed; or empty for zeros.
 };
 
+// Gives a sum of hashes of an array's blocks at this home, as the next launch would see them.
+struct DigestArray {
+  static constexpr net::Method kMethod = 657;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  LaunchRef after;
+  Slot slot = 0;
+  TARN_FIELDS(after, slot)
+  using Reply = std::uint64_t;
+};
+
 // `source` may refer to the snapshot.
 void read_boxes(Scheduler& loop, std::shared_ptr<const workspace::Snapshot> snapshot,
                 std::unique_ptr<workspace::BlockSource> source, ReadBoxes request,

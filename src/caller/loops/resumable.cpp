@@ -1,9 +1,12 @@
 #include "caller/loops/resumable.hpp"
 
 #include "caller/loops/worker_group.hpp"
+#include "worker/read_boxes.hpp"
 
 namespace tarn::loops {
 namespace {
+
+constexpr std::uint64_t kLeastTriedNsPerDigestedByte = 2;  // At each home.
 
 std::atomic<std::uint64_t> resumable_operations = 0;
 
@@ -17,16 +20,57 @@ Resumable::~Resumable() {
       requests_for(holders_, holders_program_, worker::ForgetSealed{tries_.next().operation}));
 }
 
+void Resumable::note_rewritten(const std::set<ArrayId>& arrays, std::uint32_t step) {
+  step == step_ ? rewritten_.insert(arrays.begin(), arrays.end()) : note_changed(arrays);
+}
+
+// A calm run takes no digests, so the first loss costs the work on such arrays, and no later one.
+worker::Outcome Resumable::digest_rewritten(WorkerGroup& workers, Digests& digests) {
+  for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays) {
+    if (!rewritten_.contains(spec.id)) continue;
+    const workspace::OpenArray& array = *workers.snapshot().array(spec.slot);
+    std::set<NodeId> homes;
+    for (const GroupId group : array.layout.groups())
+      if (workers.snapshot().index_of(group)) workers.homes().add_nodes_of(group, homes);
+    if (spec.is_transient() ||
+        std::cmp_greater(array.layout.size() * array.element_size * kLeastTriedNsPerDigestedByte,
+                         tried_for_.count() * homes.size())) {
+      note_changed({spec.id});
+      continue;
+    }
+    std::uint64_t& digest = digests[spec.id];
+    const worker::DigestArray request{workers.ref_to(workers.next_launch()), spec.slot};
+    worker::Outcome asked = workers.call_each<std::uint64_t>(
+        requests_for(homes, workers.incarnations().program, request),
+        [&](std::size_t, std::uint64_t part, worker::Outcome&) { digest += part; });
+    if (!asked.status.ok()) return asked;
+  }
+  for (const ArrayId array : rewritten_)
+    if (!digests.contains(array) || !digests_.contains(array) || digests[array] != digests_[array])
+      note_changed({array});
+  return {};
+}
+
 worker::Outcome Resumable::run(
-    WorkerGroup& workers, absl::FunctionRef<worker::Outcome(const placement::LoopTry&)> launch) {
+    WorkerGroup& workers, std::uint32_t step,
+    absl::FunctionRef<worker::Outcome(const placement::LoopTry&)> launch) {
+  step_ = step;
+  Digests digests;
+  if (!rewritten_.empty()) {
+    if (worker::Outcome asked = digest_rewritten(workers, digests); !asked.status.ok())
+      return asked;
+  }
   const Time began = program_.connection->loop().now();
   const std::uint32_t turn = workers.next_launch();
   const std::uint32_t epoch = workers.homes().epoch;
   worker::Outcome outcome = launch(tries_.next());
   if (workers.next_launch() == turn) return outcome;
   const bool is_first = tries_.next().number == 1;
-  tries_.note_tried(program_.connection->loop().now() - began >
-                    worker::least_sealed(program_.policy));
+  const Duration taken = program_.connection->loop().now() - began;
+  tries_.note_tried(taken > worker::least_sealed(program_.policy));
+  tried_for_ += taken;
+  digests_ = std::move(digests);
+  rewritten_.clear();
   if (may_have_work() || !is_first) {
     const Incarnations enrolled = workers.incarnations();
     holders_program_ = enrolled.program;

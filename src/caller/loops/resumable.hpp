@@ -18,16 +18,28 @@ class Resumable {
   ~Resumable();
 
   // `launch` makes at most one turn, and passes the try on to the workers.
-  worker::Outcome run(WorkerGroup& workers,
+  worker::Outcome run(WorkerGroup& workers, std::uint32_t step,
                       absl::FunctionRef<worker::Outcome(const placement::LoopTry&)> launch);
 
   bool may_have_work() const { return tries_.next().resumes; }
   // A later try may not find these as the last one did.
   void note_changed(const std::set<ArrayId>& arrays) { tries_.note_changed(arrays); }
 
+  // A replay of that step has written them again. A body that reads a clock writes other values,
+  // which must not mix with what came of the old ones.
+  void note_rewritten(const std::set<ArrayId>& arrays, std::uint32_t step);
+
  private:
+  using Digests = std::map<ArrayId, std::uint64_t>;
+
+  worker::Outcome digest_rewritten(WorkerGroup& workers, Digests& digests);
+
   Program& program_;
   placement::LoopTries tries_;
+  std::uint32_t step_ = 0;
+  std::set<ArrayId> rewritten_;  // By its own step, and so at every fault.
+  Digests digests_;              // As the last try began.
+  Duration tried_for_{};
   ProgramId holders_program_{};
   std::set<NodeId> holders_;
 };

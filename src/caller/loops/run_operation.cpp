@@ -43,9 +43,9 @@ worker::LaunchedLoop place_serial(WorkerGroup& workers, const Operation::Loop& g
   return loop;
 }
 
-Outcome resuming(WorkerGroup& workers, const Operation& operation,
+Outcome resuming(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
                  absl::FunctionRef<Outcome(const placement::LoopTry&)> launch) {
-  return operation.resumable ? operation.resumable->run(workers, launch) : launch({});
+  return operation.resumable ? operation.resumable->run(workers, step, launch) : launch({});
 }
 
 Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
@@ -77,7 +77,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
 Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint32_t step,
                     bool serial, bool in_segments) {
   if (std::holds_alternative<Operation::Convoy>(operation.kind))
-    return resuming(workers, operation,
+    return resuming(workers, operation, step,
                     [&](const auto& tried) { return run_convoy(workers, operation, step, tried); });
   if (const auto* call = std::get_if<Operation::OnCall>(&operation.kind)) {
     const NodeId runner = runner_for(workers.program(), workers.map(),
@@ -108,7 +108,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
       return workers.launch(std::move(loop), runners, operation.job, step, serial);
     };
     return serial || operation.job.known_failure ? launch({})
-                                                 : resuming(workers, operation, launch);
+                                                 : resuming(workers, operation, step, launch);
   }
   Outcome outcome;
   for (Index left = given.sweeps; left > 0 && outcome.status.ok() && !outcome.failure;

@@ -262,10 +262,9 @@ std::optional<Outcome> Runner::replay(Lock& lock, Step& step, WorkerGroup& works
     if (!outcome.status.ok()) return outcome;
     // Only a body that reads a clock, or the like, can touch anything new.
     step.log.note(outcome);
-    // Such a body may also write other values, which must not mix with what came of the old ones.
     std::erase(later, operation.resumable);
     if (!std::holds_alternative<Operation::Writes>(operation.kind) && !outcome.is_as_before)
-      for (const auto& loop : later) loop->note_changed(outcome.arrays_written);
+      for (const auto& loop : later) loop->note_rewritten(outcome.arrays_written, step.number);
     if (!lost_ || position == size) continue;
     outcome = checkpoint(lock, step, workspace, position, clock.now() - since);
     if (!outcome.status.ok()) return outcome;

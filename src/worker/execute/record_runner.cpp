@@ -1,5 +1,6 @@
 #include "worker/execute/record_runner.hpp"
 
+#include "history/use.hpp"
 #include "worker/execute/frames.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 #include "worker/execute/value_space.hpp"
@@ -82,6 +83,7 @@ void RecordRunner::begin(Listing listing, std::size_t count) {
   count_ = count;
   shipped_ = 0;
   taken_ns_ = 0;
+  slept_ = {};
   is_rerun_ = false;
   const bool is_queued = listing_.purpose == Purpose::kQueued;
   logs_ = listing_.purpose == Purpose::kScout ||
@@ -114,6 +116,7 @@ void RecordRunner::start_list(std::size_t count) {
 bool RecordRunner::run_some() {
   if (!has_list_) return false;
   const double began_ns = launch_.age_ns();
+  const Duration slept_before = history::Waiting::total;
   std::size_t most = listing_.purpose == Purpose::kScout ? kMostInTurn
                      : record_ns_.measured()
                          ? static_cast<std::size_t>(kTurnNs / record_ns_.value()) + 1
@@ -141,6 +144,7 @@ bool RecordRunner::run_some() {
   }
   if (thread_.sealer().is_noting()) note_finished(first);
   taken_ns_ += launch_.age_ns() - began_ns;
+  slept_ += history::Waiting::total - slept_before;
   if (list_.next == end_) end_list();
   return true;
 }
@@ -161,6 +165,11 @@ void RecordRunner::note_finished(const Word* first) {
 
 void RecordRunner::end_list() {
   has_list_ = false;
+  const std::int64_t awake_ns = static_cast<std::int64_t>(taken_ns_) - slept_.count();
+  if (listing_.purpose == Purpose::kScout) {
+    launch_.exchange().scouted += static_cast<std::int64_t>(count_);
+    launch_.exchange().scouting_awake_ns += awake_ns;
+  }
   if (listing_.purpose != Purpose::kQueued) return;
   const std::size_t missed = missed_.size() / list_.words;
   if (!is_rerun_ && count_ >= kFewestJudged)
@@ -176,6 +185,7 @@ void RecordRunner::end_list() {
   record_ns_.add_time(taken_ns_ / static_cast<double>(count_), kMostRecordGrowth);
   launch_.exchange().records_run += static_cast<std::int64_t>(count_);
   launch_.exchange().records_ns += static_cast<std::int64_t>(taken_ns_);
+  launch_.exchange().records_awake_ns += awake_ns;
 }
 
 void RecordRunner::drop_after_failure() {

@@ -178,6 +178,7 @@ class RecordRunner {
   std::size_t shipped_ = 0;
   std::size_t detached_ = 0;
   double taken_ns_ = 0;
+  Duration slept_{};  // Of that.
   Index filtered_below_ = 0;
   std::optional<workspace::BlockMemory> space_;
   std::vector<exchange::Word> missed_;         // Records to run again with logging.

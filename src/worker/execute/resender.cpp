@@ -25,7 +25,7 @@ void Resender::advance() {
 
 Status Resender::resend(Tape::Kind kind, const Buffer& entry) {
   using enum Tape::Kind;
-  if (kind == kRecords) return resend_records(entry.bytes());
+  if (kind == kRecords) return resend_records(exchange::Batch::parse(entry).value());
   if (kind == kWrites) {
     auto writes = wire::decode<std::vector<workspace::BlockWrites>>(entry).value();
     for (const workspace::BlockWrites& block : writes)
@@ -46,17 +46,25 @@ Status Resender::resend(Tape::Kind kind, const Buffer& entry) {
   return {};
 }
 
-Status Resender::resend_records(Bytes entry) {
-  const std::byte* blocks = entry.data();
-  const auto type = detail::unpack<exchange::RecordType>(blocks);
+// It was packed for one of the earlier homes, whose blocks may now be at several.
+Status Resender::resend_records(const exchange::Batch& batch) {
+  const exchange::RecordType type = batch.type;
   if (launch_.workspace().array(type.slot) == nullptr) return workspace::dead_handle();
-  const std::size_t count = (entry.size() - sizeof type) / (sizeof(std::uint32_t) + type.bytes());
-  const std::byte* record = blocks + count * sizeof(std::uint32_t);
   RecordOutbox& outbox = thread_.record_outbox();
-  exchange::with_words(type.words(), [&](auto words) {
-    const std::size_t size = words * sizeof(exchange::Word);
-    for (std::size_t k = 0; k < count; ++k, record += size)
-      std::memcpy(outbox.add(type, detail::unpack<std::uint32_t>(blocks)), record, size);
+  std::vector<std::uint32_t> blocks, places;
+  std::vector<exchange::Word> records;
+  exchange::for_each_part(type, batch.parts.bytes(), [&](const exchange::Part& part) {
+    while (places.size() < part.count) places.push_back(places.size());
+    blocks.resize(part.count);
+    records.resize(part.count * type.words());
+    part.packing.unpack_blocks(part.stream, blocks);
+    part.packing.unpack(part.stream, std::span(places).first(part.count),
+                        reinterpret_cast<std::byte*>(records.data()));
+    exchange::with_words(type.words(), [&](auto words) {
+      for (std::size_t k = 0; k < part.count; ++k)
+        std::memcpy(outbox.add(type, part.range << batch.range_bits | blocks[k]),
+                    &records[k * words], words * sizeof(exchange::Word));
+    });
   });
   return {};
 }

@@ -17,7 +17,7 @@ class Resender {
 
  private:
   Status resend(Tape::Kind kind, const Buffer& entry);
-  Status resend_records(Bytes entry);
+  Status resend_records(const exchange::Batch& batch);
   void tell_of_word(std::uint64_t word);
   void send_news();
 

@@ -168,7 +168,6 @@ std::shared_ptr<const exchange::Directory> Exchange::directory_for(exchange::Rec
 }
 
 void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
-  if (Tape* tape = launch_.resumption().tape()) tape->add(records);
   const exchange::RecordType type = records.type();
   Moved& moved = outcome.traffic.arrays[launch_.array(type.slot).spec.name];
   auto batches = directory_for(type)->deal(
@@ -177,7 +176,9 @@ void Exchange::send(exchange::RecordSorter& records, Outcome& outcome) {
   records.clear();
   std::vector<Parcel> parcels;
   std::vector<exchange::Batch> own;
+  Tape* const tape = type.is_write() ? launch_.resumption().tape() : nullptr;
   for (auto& [node, bytes] : batches) {
+    if (tape != nullptr) tape->add(Tape::Kind::kRecords, bytes.bytes());
     if (node == launch_.host().self.node) {
       count -= own.emplace_back(*exchange::Batch::parse(bytes)).count;
       continue;

@@ -101,6 +101,10 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .record_ns = measured != host.record_ns.end() ? measured->second : 0,
       .part_bytes = exchange.part_bytes,
       .ns_per_byte = static_cast<float>(host.links.ns_per_byte())};
+  load.scouted = {static_cast<double>(exchange.scouted),
+                  static_cast<double>(exchange.scouting_awake_ns)};
+  load.run = {static_cast<double>(exchange.records_run),
+              static_cast<double>(exchange.records_awake_ns)};
   if (load.is_paced || load.records == 0) return load;
   for (const auto& [key, count] : queues.longest(kQueuesReported)) {
     const placement::BlockRef block = key.type.block(key.block);

@@ -1,5 +1,7 @@
 #include "worker/launch/tape.hpp"
 
+#include <cstring>
+
 namespace tarn::worker {
 namespace {
 
@@ -18,22 +20,9 @@ void Tape::turn_off() {
   page_.reset();
 }
 
-void Tape::add(const exchange::RecordSorter& records) {
-  const exchange::RecordType type = records.type();
-  if (!type.is_write()) return;
-  const std::size_t most = page_bytes_ / 8 / (type.bytes() + sizeof(std::uint32_t));
-  for (std::size_t first = 0; is_on_ && first < records.size(); first += most) {
-    const std::size_t count = std::min(most, records.size() - first);
-    add(Kind::kRecords, std::as_bytes(std::span(&type, 1)),
-        std::as_bytes(records.blocks().subspan(first, count)),
-        records.records().subspan(first * type.bytes(), count * type.bytes()));
-  }
-}
-
-void Tape::add(Kind kind, Bytes first, Bytes second, Bytes third) {
-  const std::size_t size = first.size() + second.size() + third.size();
-  if (!is_on_ || size > UINT32_MAX) return turn_off();
-  const TapeHeader header{kind, static_cast<std::uint32_t>(size)};
+void Tape::add(Kind kind, Bytes entry) {
+  if (!is_on_ || entry.size() > UINT32_MAX) return turn_off();
+  const TapeHeader header{kind, static_cast<std::uint32_t>(entry.size())};
   if (!page_ || used_ + header.entry_bytes() > page_->page.size()) {
     const std::size_t bytes = (header.entry_bytes() + page_bytes_ - 1) / page_bytes_ * page_bytes_;
     page_.reset();
@@ -42,9 +31,9 @@ void Tape::add(Kind kind, Bytes first, Bytes second, Bytes third) {
     page_->page = page_->page.expendable();  // A full disk must fail no step for its sake.
     used_ = 0;
   }
-  std::byte* out = page_->memory.data() + used_;
-  for (const Bytes bytes : {Bytes(std::as_bytes(std::span(&header, 1))), first, second, third})
-    out = std::ranges::copy(bytes, out).out;
+  std::byte* const out = page_->memory.data() + used_;
+  std::memcpy(out, &header, sizeof header);
+  std::memcpy(out + sizeof header, entry.data(), entry.size());
   if (parts_.empty() || used_ == 0) parts_.push_back({page_->page, used_});
   parts_.back().size += header.entry_bytes();
   used_ += header.entry_bytes();

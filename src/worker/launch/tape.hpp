@@ -1,16 +1,17 @@
 // One thread's copy of what its finished iterations have done, in pages that may spill.
 #pragma once
 
-#include "worker/exchange/records.hpp"
+#include <absl/functional/function_ref.h>
+
+#include "base/wire.hpp"
 #include "worker/workspace/pager.hpp"
-#include "worker/workspace/write_set.hpp"
 
 namespace tarn::worker {
 
 class Tape {
  public:
   enum class Kind : std::uint32_t {
-    kRecords,      // Their type, their blocks, and then the records.
+    kRecords,      // A batch of writes, packed.
     kWrites,       // A list of BlockWrites.
     kPartial,      // Of a reduction.
     kPieces,       // A list of PieceRef, all of whose iterations are finished.
@@ -35,8 +36,7 @@ class Tape {
   bool is_empty() const { return parts_.empty(); }
 
   // These may wait for the disk. It turns itself off if that fails.
-  void add(const exchange::RecordSorter& records);
-  void add(Kind kind, Bytes first, Bytes second = {}, Bytes third = {});
+  void add(Kind kind, Bytes entry);
   template <class Value>
   void encode(Kind kind, const Value& value) {
     if (is_on_) add(kind, wire::encode_flat(value).bytes());

@@ -18,6 +18,7 @@ built = program(
     r"""
 #include <atomic>
 #include <chrono>
+#include <functional>
 #include <random>
 #include <thread>
 using u64 = std::uint64_t;
@@ -104,8 +105,9 @@ void test(const std::string& seed) {
     const Plain<double> p_sums{&plain_sums};
     u64 totals = 0, plain_totals = 0;
     bool is_right = true;
+    std::function<void(Index, Index)> afterwards;
 
-    if (kind != 6) std::puts("begun");
+    if (kind != 6 && kind != 8) std::puts("begun");
     if (kind == 0) {
       tarn::forall(domain, look_up(field, out, counts));
     } else if (kind == 1) {
@@ -128,6 +130,20 @@ void test(const std::string& seed) {
       try { tarn::forall(domain, awkward(field, counts, 0, 10)); } catch (const std::exception& thrown) { error = thrown.what(); }
       if (expected != "none") plain_counts.assign(kBins, 0);
       is_right = error.find(expected) != std::string::npos;
+    } else if (kind == 8) {
+      const auto gather = [=](auto out, auto other, auto counts) {
+        return [=](Index y, Index x) {
+          const u64 k = mix(salt + y * width + x), value = out(k % rows, k / rows % width);
+          other(y, x) = value + out(value % rows, x);
+          counts(value % kBins) += 5;
+        };
+      };
+      tarn::step([&] {
+        tarn::forall(domain, look_up(field, out, counts));
+        std::puts("begun");
+        tarn::forall(domain, gather(out, other, counts));
+      });
+      afterwards = gather(p_out, Plain<u64>{&plain_other, width}, p_counts);
     } else {
       // A replay of the first loop writes other values, or else another thread does.
       const auto copy = [=](Index y, Index x) {
@@ -157,7 +173,8 @@ void test(const std::string& seed) {
     }
     std::puts("ended");
 
-    if (kind == 0 || kind == 2) each(look_up(plain_field, p_out, p_counts));
+    if (kind == 0 || kind == 2 || kind == 8) each(look_up(plain_field, p_out, p_counts));
+    if (afterwards) each(afterwards);
     if (kind == 1 || kind == 2) each(scatter(plain_field, p_sums, p_latest));
     if (kind == 1) each([&, body = term(plain_field)](Index y, Index x) { plain_totals += body(y, x); });
     if (kind == 2) each(plain_call);
@@ -172,7 +189,7 @@ void test(const std::string& seed) {
 """,
     "-w",
 )
-KINDS, RESUMABLE, MOST_ROUNDS = range(8), {0, 1, 2, 3}, 40
+KINDS, RESUMABLE, MOST_ROUNDS = range(9), {0, 1, 2, 3, 8}, 40
 
 
 class Lines:
@@ -238,7 +255,7 @@ for seed in seeds:
         run(kind, draw.randint(1, 4))
     for _ in range(MOST_ROUNDS if seed == seeds[-1] else 0):
         for kind in RESUMABLE - resumed - resumed_kinds():
-            run(kind, 2)
+            run(kind, 4 if kind == 8 else 2)
     resumed |= resumed_kinds()
     if os.environ.get("VERBOSE"):
         print((SCRATCH / "report").read_text())

@@ -21,7 +21,8 @@ using WorkerMessages =
                 worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
                 worker::RelayLaunch, worker::PackedLaunch, worker::ReadBoxes, worker::StampFiles,
                 worker::IsDiskFull, worker::TellStance, worker::ForgetSealed, worker::JoinLots,
-                worker::RunLot, worker::AwaitLots, worker::EndLots, worker::AdoptLayer>;
+                worker::RunLot, worker::AwaitLots, worker::EndLots, worker::AdoptLayer,
+                worker::DigestArray>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.
