@@ -32,8 +32,14 @@ double usual_ns(const std::vector<WorkerLoad>& loads, TimedWork WorkerLoad::*kin
 }  // namespace
 
 void Laggards::note(std::uint8_t member, const LoadReport& report) {
-  std::vector<WorkerLoad>& loads = members_[member] = report.workers;
-  for (WorkerLoad& load : loads) load.longest_queues.clear();
+  std::vector<WorkerLoad>& loads = members_[member] = {};
+  for (const WorkerLoad& load : report.workers)
+    loads.push_back({.node = load.node,
+                     .threads = load.threads,
+                     .iterations_left = load.iterations_left,
+                     .records = load.records,
+                     .scouted = load.scouted,
+                     .run = load.run});
 }
 
 std::map<NodeId, Laggards::Work> Laggards::work() const {
@@ -59,8 +65,7 @@ std::map<NodeId, Laggards::Work> Laggards::work() const {
 Laggards::Speeds Laggards::speeds() const {
   Speeds speeds;
   for (const auto& [node, done] : work()) speeds[node] = done.speed();
-  const auto lags = [](const auto& entry) { return entry.second < kFastestLaggard; };
-  return std::ranges::any_of(speeds, lags) ? speeds : Speeds();
+  return speeds;
 }
 
 // A laggard has been busy all along, which gives the time that goes with each measured nanosecond.

@@ -18,9 +18,8 @@ class Laggards {
 
   void note(std::uint8_t member, const LoadReport& report);
 
-  // Empty unless some node has been far slower than the rest.
   Speeds speeds() const;
-  // Whether one lags so far behind, and has so much left. `stake_ns` would have to be replayed.
+  // Whether a node has lost that much, and has enough left. `stake_ns` would have to be replayed.
   bool are_worth_resuming(double elapsed_ns, double stake_ns) const;
 
  private:

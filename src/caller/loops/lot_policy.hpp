@@ -38,6 +38,7 @@ class LotPolicy {
   // Nothing for a loop that is to run at its homes.
   std::optional<Choice> choose(const Operation& operation, const catalog::LayoutSpec& spec,
                                const Setting& setting) const;
+  bool is_off() const { return mode_ == Mode::kNever; }  // Then no loop is resumed either.
   bool is_forced() const { return mode_ == Mode::kAlways; }
 
   // Its loops have done what no lot may.

@@ -289,6 +289,7 @@ Outcome Runner::checkpoint(Lock& lock, Step& step, WorkerGroup& workspace, std::
 }
 
 void Runner::make_resumable(Operation& operation) {
+  if (program_.lots.is_off()) return;
   const auto* loop = std::get_if<Operation::Loop>(&operation.kind);
   if (loop != nullptr ? loop->stencil.has_value()
                       : !std::holds_alternative<Operation::Convoy>(operation.kind))

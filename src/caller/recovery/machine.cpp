@@ -248,6 +248,10 @@ bool Machine::keeps_losing_workers(NodeId node) {
   lost.push_back(node);
   const std::size_t count = std::ranges::count(lost, node);
   if (last_.cause != Cause::kWorkerKilled) return count > 1;
+  // Earlier operations may have passed some over.
+  const std::size_t others = std::ranges::count_if(
+      nodes_.states_, [this](const auto& entry) { return now_ < entry.second.passed_over_until; });
+  if (others >= nodes_.most_passed_over()) return false;
   return is_in_a_row || (count > 2 && count * (nodes_.most_passed_over() + 1) > lost.size());
 }
 

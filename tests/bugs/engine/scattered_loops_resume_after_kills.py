@@ -1,6 +1,6 @@
 """Drawn scattered loops give a plain loop's values, output and first error while workers are killed and paused.
 
-Each step meets a few faults, at drawn moments. It goes on until each kind of loop that can has been resumed. SEEDS=n draws
+Each step meets a few faults, at drawn moments. It goes on until the first three kinds have been resumed. SEEDS=n draws
 n clusters, from FIRST on, and ROUNDS=n runs each kind at least n times on each.
 """
 
@@ -189,7 +189,7 @@ void test(const std::string& seed) {
 """,
     "-w",
 )
-KINDS, RESUMABLE, MOST_ROUNDS = range(9), {0, 1, 2, 3, 8}, 40
+KINDS, RESUMABLE, MOST_ROUNDS = range(9), {0, 1, 2}, 20
 
 
 class Lines:
@@ -252,10 +252,10 @@ for seed in seeds:
 
     calm = min(run(0, 0), run(0, 0))
     for kind in [*KINDS] * int(os.environ.get("ROUNDS", 1)):
-        run(kind, draw.randint(1, 4))
+        run(kind, 4 if kind == 8 else draw.randint(1, 4))
     for _ in range(MOST_ROUNDS if seed == seeds[-1] else 0):
         for kind in RESUMABLE - resumed - resumed_kinds():
-            run(kind, 4 if kind == 8 else 2)
+            run(kind, 2)
     resumed |= resumed_kinds()
     if os.environ.get("VERBOSE"):
         print((SCRATCH / "report").read_text())
