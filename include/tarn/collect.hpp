@@ -60,14 +60,21 @@ struct Collection {
   static void fold(const void* state, const void* values, const Stretch& stretch,
                    std::vector<std::byte>& out) {
     const Point4& extents = static_cast<const Collection*>(state)->extents;
-    out.clear();
+    const bool is_in_order = stretch.listed == nullptr && stretch.lattice.count == extents;
+    const auto position_of = [&](Index k) {
+      if (is_in_order) return stretch.begin + k;
+      const Point4 index = stretch.at(k);
+      return ((index[0] * extents[1] + index[1]) * extents[2] + index[2]) * extents[3] + index[3];
+    };
+    const std::span all(static_cast<const Value*>(values), stretch.count);
+    std::size_t count = 0;
+    for (const Value& value : all) Items<Value>::each(value, [&](const Item&) { ++count; });
+    out.resize(count * sizeof(Entry));
+    std::byte* next = out.data();
     for (Index k = 0; k < stretch.count; ++k) {
-      Items<Value>::each(static_cast<const Value*>(values)[k], [&](const Item& item) {
-        const Point4 index = stretch.at(k);
-        Entry entry{0, item};
-        for (int axis = 0; axis < kMaxRank; ++axis)
-          entry.position = entry.position * extents[axis] + index[axis];
-        merge(state, out, std::as_bytes(std::span(&entry, 1)));
+      Items<Value>::each(all[k], [&](const Item& item) {
+        const Entry entry{position_of(k), item};
+        std::memcpy(std::exchange(next, next + sizeof entry), &entry, sizeof entry);
       });
     }
   }
@@ -85,7 +92,8 @@ struct Collection {
       std::ranges::copy(bytes.first(sizeof(Entry)), reinterpret_cast<std::byte*>(&entry));
       entries.push_back(std::bit_cast<Entry>(entry));
     }
-    std::ranges::stable_sort(entries, {}, &Entry::position);
+    if (!std::ranges::is_sorted(entries, {}, &Entry::position))
+      std::ranges::stable_sort(entries, {}, &Entry::position);
     std::vector<Item> items;
     items.reserve(entries.size());
     for (const Entry& entry : entries) items.push_back(entry.item);
@@ -97,6 +105,7 @@ struct Collection {
                                   .run_row = run_row<Rank, Collection, Value>,
                                   .run_records = run_records<Rank, Collection, Value>,
                                   .run_dense_row = dense::run_row<Rank, Collection, Value>,
+                                  .flat = flat::kRowsOf<Rank, Collection, Value>,
                                   .is_read_only = true,
                                   .value_size = sizeof(Value),
                                   .fold = fold,

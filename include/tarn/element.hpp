@@ -9,6 +9,7 @@
 #include "tarn/detail/compiler.hpp"
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/dense.hpp"
+#include "tarn/detail/flat.hpp"
 #include "tarn/detail/mixed_math.hpp"
 #include "tarn/detail/staged.hpp"
 
@@ -93,6 +94,7 @@ class Element : detail::mixed_math::Operand {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     return base == 0 ? nullptr : reinterpret_cast<const T*>(base + place_ * sizeof(T));
   }
+  bool is_inside() const { return inside_; }  // Never, in a cyclic array.
   detail::Slot slot() const { return slot_; }
   const detail::Point4& index() const { return index_; }
 
@@ -109,14 +111,25 @@ class Element : detail::mixed_math::Operand {
     inside_ = inside_ && static_cast<std::uint64_t>(at) < axis.limit;
     block_ += axis.block_extent.divide(at) * (kIsLast ? 1 : axis.block_stride);
     place_ += static_cast<std::uint64_t>(at) * (kIsLast ? 1 : axis.element_stride);
+    is_within_ &= static_cast<std::uint64_t>(at) < axis.limit;
+    position_ = position_ * axis.limit + static_cast<std::uint64_t>(at);
   }
 
+  [[gnu::always_inline]] detail::flat::Access flat() const {
+    return {slot_, is_within_, position_, block_, index_[0], index_[1], index_[2], index_[3]};
+  }
+
+  [[gnu::always_inline]] static bool is_in_body() {
+    return is_in(Version::kFlat) || is_in(Version::kDense) || is_in(Version::kStaged) ||
+           detail::context.in_body;
+  }
   static std::uint64_t all_if(bool condition) { return -static_cast<std::uint64_t>(condition); }
   [[gnu::always_inline]] std::uint64_t bit() const { return std::uint64_t{1} << (slot_ % 64); }
 
   // NOLINTBEGIN(performance-no-int-to-ptr): a shifted address is not a valid pointer until it is
   // indexed.
   [[gnu::always_inline]] T read() const {
+    if (is_in(Version::kFlat)) return flat().template read<T>();
     if (is_in(Version::kDense)) return detail::dense::read<T>(row_, last_axis_, index_[3]);
     if (is_in(Version::kStaged)) return detail::staged::read<T, Rank>(slot_, index_, place_);
     const detail::Context& context = detail::context;
@@ -160,6 +173,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] T assign(T value) const {
+    if (is_in(Version::kFlat)) return flat().assign(value), value;
     if (is_in(Version::kDense)) {
       detail::dense::assign(row_, index_, value);
       return value;
@@ -194,6 +208,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] void add(T increment) const {
+    if (is_in(Version::kFlat)) return flat().template add<T>(increment);
     if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
     if (is_in(Version::kStaged)) return stage<detail::staged::Kind::kAdd>(increment);
     if (may_log_increment()) [[likely]] {
@@ -204,6 +219,7 @@ class Element : detail::mixed_math::Operand {
   }
 
   [[gnu::always_inline]] void add_wide(double increment) const {
+    if (is_in(Version::kFlat)) return flat().template add<T>(increment);
     if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
     if (is_in(Version::kStaged)) return stage<detail::staged::Kind::kAddWide>(increment);
     if (may_log_increment()) [[likely]] {
@@ -238,7 +254,7 @@ class Element : detail::mixed_math::Operand {
                   "an integer element can't take a floating-point increment, as the sum would "
                   "depend on the order. Convert the increment, or write a(i) = a(i) + x");
     if constexpr (std::is_floating_point_v<T> && !std::is_same_v<Number, T>) {
-      if (is_in(Version::kDense) || is_in(Version::kStaged) || detail::context.in_body) {
+      if (is_in_body()) {
         auto part = static_cast<double>(number);
         add_wide(part);
         if constexpr (!std::is_same_v<Number, double>) {
@@ -281,7 +297,7 @@ class Element : detail::mixed_math::Operand {
   template <class Function>
   [[gnu::always_inline]] void update(Function function) const {
     T value = read();
-    if (is_in(Version::kDense) || is_in(Version::kStaged) || detail::context.in_body) {
+    if (is_in_body()) {
       assign(function(value));
       return;
     }
@@ -291,8 +307,10 @@ class Element : detail::mixed_math::Operand {
 
   detail::Slot slot_;
   bool inside_ = true;
+  bool is_within_ = true;  // The same, found without branches.
   std::uint64_t block_ = 0;
   std::uint64_t place_ = 0;
+  std::uint64_t position_ = 0;  // In the whole array, in row-major order.
   detail::Point4 index_{};
   detail::dense::RowOfArray row_;
   detail::Axis last_axis_;

@@ -21,6 +21,7 @@ inline constexpr Kernel kLoopKernel{.load = load<State>,
                                     .run_records = run_records<Rank, State, void>,
                                     .run_dense_row = dense::run_row<Rank, State, void>,
                                     .stages = staged::kStagesOf<Rank, State, void>,
+                                    .flat = flat::kRowsOf<Rank, State, void>,
                                     .is_read_only = true};
 
 template <int Rank, class Body, class... Arguments>
@@ -199,6 +200,10 @@ auto on(const detail::Anchor& element, Body body, const Arguments&... arguments)
   detail::check_captures<Body>();
   using Result = decltype(detail::value_of(body, arguments...));
   detail::check_result<Result>();
+  if (is_in(detail::Version::kFlat)) {
+    detail::flat::expect_anchor(element.slot, element.is_inside);
+    return detail::value_of(body, arguments...);
+  }
   if (is_in(detail::Version::kStaged))
     return detail::call_in_stage<Result>(element, body, arguments...);
   const detail::Kernel& kernel = detail::kCallKernel<Body, Arguments...>;

@@ -58,6 +58,13 @@ struct Reduction {
     std::memcpy(into.data(), &partial, sizeof partial);
   }
 
+  // Nothing shows that a user's operator is pure.
+  static constexpr const flat::Rows* kFlat = [] {
+    if constexpr (AnyReducer::kOrdered)
+      return nullptr;
+    else
+      return flat::kRowsOf<Rank, Reduction, Value>;
+  }();
   static constexpr Kernel kKernel{.load = load<Reduction>,
                                   .unload = unload<Reduction>,
                                   .run_row = run_row<Rank, Reduction, Value>,
@@ -65,6 +72,7 @@ struct Reduction {
                                   .run_dense_row = dense::run_row<Rank, Reduction, Value>,
                                   .run_wide_row = dense::run_wide_row<Rank, Reduction, Value>,
                                   .stages = staged::kStagesOf<Rank, Reduction, Value>,
+                                  .flat = kFlat,
                                   .is_read_only = true,
                                   .value_size = sizeof(Value),
                                   .ordered = AnyReducer::kOrdered,

@@ -293,9 +293,30 @@ struct Sweep<Rank, Body, std::tuple<T...>, Inputs...> {
     expect_unchanged(sweeper.body(), &shared);
   }
 
+  // The plugin examines this copy of the body, and then removes it.
+  [[TARN_INLINES_ALL]] static bool is_pure(const SweepBox* box) {
+    if constexpr (flat::kIsCompiled) {
+      if (tarn_flat_never()) examine(*box, std::index_sequence_for<T...>{});
+    }
+    return flat::kIsCompiled && tarn_flat_is_pure();
+  }
+  template <std::size_t... I>
+  static void examine(const SweepBox& box, std::index_sequence<I...> outputs) {
+    Point4 reach{};
+    auto input = [next = box.inputs]() mutable -> auto& { return *next++; };
+    const std::tuple around{Neighbourhood<T, Rank>(box, input(), box.count, reach)...,
+                            Neighbourhood<Inputs, Rank>(box, input(), box.count, reach)...};
+    const auto call = [&](const auto&... each) {
+      return static_cast<const Sweep*>(box.state)->body(
+          std::remove_cvref_t<decltype(each)>(each)...);
+    };
+    store_results(std::apply(call, around), outputs, *static_cast<T*>(tarn_flat_place(I))...);
+  }
+
   static constexpr Kernel kKernel{.load = load<Sweep>,
                                   .unload = unload<Sweep>,
-                                  .sweep = Versions<Sweep, SweepBox&>::kAll.data()};
+                                  .sweep = Versions<Sweep, SweepBox&>::kAll.data(),
+                                  .has_pure_sweep = is_pure};
   static constexpr Kernel kByElements{
       .load = load_element_sweep, .unload = unload_element_sweep, .run_row = sweep_elements};
 };

@@ -12,6 +12,9 @@ struct Policy {
   enum class Kind : std::uint8_t { kAdaptive, kFraction, kRandom };
   Kind kind = Kind::kAdaptive;
   double shipped = 0;  // For kFraction: 1 is `ship`, and 0 is `fetch`.
+  // Of a step's loops, where they could run in the program. Workers are not told.
+  enum class Place : std::uint8_t { kAdaptive, kWorkers, kProgram, kRandom };
+  Place place = Place::kAdaptive;
   TARN_FIELDS(kind, shipped)
 };
 

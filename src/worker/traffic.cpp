@@ -30,6 +30,7 @@ void Traffic::add(const Traffic& other) {
   decisions.add(other.decisions);
   iterations_lent += other.iterations_lent;
   iterations_staged += other.iterations_staged;
+  iterations_resident += other.iterations_resident;
   iterations_planned += other.iterations_planned;
   iterations_resumed += other.iterations_resumed;
   threads += other.threads;

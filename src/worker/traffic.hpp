@@ -51,6 +51,7 @@ struct Traffic {
   std::uint64_t iterations_staged = 0;  // That ended in a staged version.
   std::uint64_t iterations_planned = 0;
   std::uint64_t iterations_resumed = 0;  // That earlier tries had finished.
+  std::uint64_t iterations_resident = 0;  // That the program ran itself, so it is never sent.
   std::uint64_t threads = 0;
   double round_trip_ns = 0;  // The estimates at the end, summed over the threads.
   double ns_per_byte = 0;

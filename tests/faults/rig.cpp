@@ -12,6 +12,7 @@
 #include "base/program_class.hpp"
 #include "faults/record/require.hpp"
 #include "net/config/keys.hpp"
+#include "support/local_cluster.hpp"
 #include "support/scrape.hpp"
 #include "support/scratch.hpp"
 
@@ -262,13 +263,15 @@ testing::Command Rig::command(std::vector<std::string> arguments, int caller) co
 }
 
 int Rig::start_caller(const std::string& role, const std::string& policy) {
+  constexpr std::array kPlaces{"random", "program", "random", "adaptive"};
   const int caller = ++last_caller_;
   testing::Command start =
       command({built("fault-caller"), role, record_folder(), std::to_string(caller), "--seed",
                std::to_string(seed()), "--scale", std::to_string(options_.scale)},
               caller);
-  start.environment["TARN_POLICY"] = policy;
-  if (role == "forecast") start.environment["TARN_REPORT"] = "2";
+  start.environment["TARN_POLICY"] =
+      options_.resident ? kPlaces.at(caller % kPlaces.size()) : testing::on_workers(policy);
+  if (role == "forecast" || options_.resident) start.environment["TARN_REPORT"] = "2";
   if (options_.classes) {
     start.environment["TARN_CLASS"] = kClassNames[caller % kClassNames.size()];
     start.environment["TARN_WAIT"] = "30";

@@ -25,6 +25,7 @@ struct RigOptions {
   bool classes = false;  // Whether callers take each class in turn.
   // Whether each node has its own installation, and is not root, whom no limit or mode would bind.
   bool installed = false;
+  bool resident = false;  // Steps often run in their programs.
 };
 
 // For one thread, which must outlive it. Members throw std::runtime_error if a process that should

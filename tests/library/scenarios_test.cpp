@@ -36,9 +36,13 @@ TEST_P(Scenarios, Pass) {
   if (setting.lacks_a_node) cluster.kill(1);
   Command command =
       cluster.command({SCENARIOS, "--gtest_filter=" + std::string(setting.suite) + ".*"});
-  command.environment["TARN_POLICY"] = setting.policy;
+  command.environment["TARN_POLICY"] = on_workers(setting.policy);
   if (setting.variable != nullptr) command.environment[setting.variable] = "1";
-  if (setting.suite == std::string_view("DeferredSteps")) command.environment["TARN_REPORT"] = "2";
+  if (setting.suite == std::string_view("DeferredSteps") ||
+      std::string_view(setting.suite).starts_with("Resident"))
+    command.environment["TARN_REPORT"] = "2";
+  if (setting.suite == std::string_view("ResidentByChoice"))
+    command.environment["TARN_POLICY"] = "adaptive";
   command.environment["FIRST_SEED"] = std::to_string(1000 * setting.nodes + 100 * setting.threads);
   const Outcome outcome = run(command);
   EXPECT_EQ(outcome.exit_code, 0) << outcome;
@@ -95,6 +99,10 @@ std::vector<Setting> settings() {
       {"Random", 16, "random", 1},
   };
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+  for (const char* suite : {"Random", "Steps", "OverlappedSteps", "SmallOperations", "Resident"})
+    all.push_back({suite, 3, "program"});
+  all.push_back({"Resident", 3, "workers"});
+  all.push_back({"ResidentByChoice"});
   all.push_back({"CorruptHeaps"});
   all.push_back({"VastArrays", 3, "adaptive", 2, "256M"});
   // It writes 1.7 GiB, which takes too long under a sanitizer.

@@ -28,8 +28,8 @@ void PrintTo(const Setting& setting, std::ostream* stream) {
 Command command_for(const LocalCluster& cluster, const Setting& setting) {
   Command command = cluster.command(
       {PROGRAMS + std::string(setting.program), fmt::format("--gtest_filter={}.*", setting.suite)});
-  command.environment["TARN_POLICY"] = setting.policy;
   if (setting.is_in_lots) command.environment["TARN_LOTS"] = "always";
+  command.environment["TARN_POLICY"] = on_workers(setting.policy);
   if (setting.suite == std::string_view("DenseVersions")) command.environment["TARN_REPORT"] = "2";
   command.environment["FIRST_SEED"] = std::to_string(100'000 * setting.nodes);
   return command;

@@ -48,4 +48,9 @@ class LocalCluster {
   int size_;
 };
 
+// The value of TARN_POLICY that is the same, but keeps small steps from running in the program.
+inline std::string on_workers(const std::string& policy) {
+  return policy == "adaptive" ? "workers" : policy;
+}
+
 }  // namespace tarn::testing

@@ -21,6 +21,8 @@ std::vector<std::string> environment_for(const Command& command) {
   for (const auto& [name, value] : command.environment) {
     entries.push_back(fmt::format("{}={}", name, value));
   }
+  // Most tests mean to exercise the workers, and their arrays are small enough to be fetched.
+  if (!command.environment.contains("TARN_POLICY")) entries.emplace_back("TARN_POLICY=workers");
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string text = *entry;
     const std::string name = text.substr(0, text.find('='));

@@ -87,6 +87,7 @@ struct Kernel {
   // As dense::run_wide_row. May be null.
   void (*run_wide_row)(const void* state, Index count, void* results) = nullptr;
   const staged::Stages* stages = nullptr;  // May be null.
+  const flat::Rows* flat = nullptr;        // May be null.
   // The state is kept in read-only memory, so a body that writes it through a cast fails.
   bool is_read_only = false;
   // Each iteration reads on and on, so few share the wait for a read.
@@ -109,6 +110,7 @@ struct Kernel {
 
   // For stencils, by vector level.
   void (*const* sweep)(SweepBox& box) = nullptr;
+  bool (*has_pure_sweep)(const SweepBox* never_used) = nullptr;  // May be null.
 };
 
 // Runs a loop, and returns a reduction's packed partial result: none for an empty domain.
@@ -121,11 +123,15 @@ struct Anchor {
   // NOLINTNEXTLINE(google-explicit-constructor): the conversion is what notes the line.
   Anchor(Element<T, Rank>&& element, const char* file = __builtin_FILE(),
          int line = __builtin_LINE())
-      : slot(element.slot()), index(element.index()), source{file, line} {}
+      : slot(element.slot()),
+        index(element.index()),
+        source{file, line},
+        is_inside(element.is_inside()) {}
 
   Slot slot;
   Point4 index;
   SourceLine source;
+  bool is_inside;
 };
 
 // `on` outside a body. Returns the packed result.

@@ -48,7 +48,9 @@ class LentArguments {
 
 template <std::size_t kPlace, class Argument>
 [[gnu::always_inline]] inline const Argument& lent_or(const Argument& copy) {
-  if (is_in(Version::kDense) || is_in(Version::kStaged) || lent_arguments == nullptr) return copy;
+  if (is_in(Version::kFlat) || is_in(Version::kDense) || is_in(Version::kStaged) ||
+      lent_arguments == nullptr)
+    return copy;
   return *static_cast<const Argument*>(lent_arguments[kPlace]);
 }
 

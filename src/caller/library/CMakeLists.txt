@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(tarn SHARED ${sources})
 target_include_directories(tarn PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                        $<INSTALL_INTERFACE:include>)
-target_link_libraries(tarn PRIVATE tarn_interposed tarn_loops $<TARGET_OBJECTS:tarn_exact> ${CMAKE_DL_LIBS})
+target_link_libraries(tarn PRIVATE tarn_interposed tarn_resident $<TARGET_OBJECTS:tarn_exact> ${CMAKE_DL_LIBS})
 target_link_options(tarn PRIVATE LINKER:--no-undefined LINKER:--build-id)
 tarn_runs_on_fibers(tarn PRIVATE)
 set_source_files_properties(extremes.cpp missing.cpp PROPERTIES COMPILE_OPTIONS -O3)

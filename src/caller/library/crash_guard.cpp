@@ -11,6 +11,7 @@
 
 #include "base/os/signals.hpp"
 #include "caller/library/crew.hpp"
+#include "caller/resident/hands.hpp"
 #include "process_state/ambient/threads.hpp"
 #include "worker/execute/body_fibers.hpp"
 
@@ -20,6 +21,21 @@ namespace {
 constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::string_view last_words;
+
+constinit std::mutex handlers_mutex;
+constinit int handlers_users = 0;
+
+using Handler = void (*)(int, siginfo_t*, void*);  // Null for SIG_DFL.
+
+void replace_handlers(Handler from, Handler to) {
+  for (const int signal : kCrashSignals) {
+    struct sigaction action {};
+    if (sigaction(signal, nullptr, &action) != 0 || action.sa_sigaction != from) continue;
+    action.sa_sigaction = to;
+    action.sa_flags = to != nullptr ? SA_SIGINFO | SA_ONSTACK | SA_NODEFER : 0;
+    sigaction(signal, &action, nullptr);
+  }
+}
 
 // For a handler to run on once the thread's own stack has overflowed.
 class SpareStack {
@@ -57,52 +73,39 @@ struct CrashGuard::Landing {
   bool is_within_reach() const { return getpid() == process && Crew::member() == member; }
 };
 
-// They are installed while any lives.
-class CrashGuard::Handlers {
- public:
-  Handlers() {
-    const std::lock_guard lock(mutex);
-    if (users++ == 0) replace(nullptr, on_signal);
-  }
-  Handlers(const Handlers&) = delete;
-  ~Handlers() {
-    const std::lock_guard lock(mutex);
-    if (--users == 0) replace(on_signal, nullptr);
-  }
+CrashGuard::Handlers::Handlers() {
+  const std::lock_guard lock(handlers_mutex);
+  if (handlers_users++ == 0) replace_handlers(nullptr, on_signal);
+}
 
- private:
-  using Handler = void (*)(int, siginfo_t*, void*);  // Null for SIG_DFL.
+CrashGuard::Handlers::~Handlers() {
+  const std::lock_guard lock(handlers_mutex);
+  if (--handlers_users == 0) replace_handlers(on_signal, nullptr);
+}
 
-  static void replace(Handler from, Handler to) {
-    for (const int signal : kCrashSignals) {
-      struct sigaction action {};
-      if (sigaction(signal, nullptr, &action) != 0 || action.sa_sigaction != from) continue;
-      action.sa_sigaction = to;
-      action.sa_flags = to != nullptr ? SA_SIGINFO | SA_ONSTACK | SA_NODEFER : 0;
-      sigaction(signal, &action, nullptr);
+bool CrashGuard::Handlers::has(int signal) {
+  struct sigaction action {};
+  return sigaction(signal, nullptr, &action) == 0 && action.sa_sigaction == on_signal &&
+         (action.sa_flags & SA_NODEFER) != 0 && (action.sa_flags & SA_SIGINFO) != 0;
+}
+
+void CrashGuard::on_signal(int signal, siginfo_t* info, void* context) {
+  if (resident::Hands::heed_signal(signal, *info, *static_cast<ucontext_t*>(context))) return;
+  Landing* const own = landing;
+  const bool is_from_outside = info->si_code <= 0 && info->si_pid != getpid();
+  if (own == nullptr || !own->is_within_reach() || is_from_outside) {
+    if (!last_words.empty() && !is_from_outside) {
+      std::ignore = ::write(STDERR_FILENO, last_words.data(), last_words.size());
+      std::_Exit(EXIT_FAILURE);
     }
+    std::signal(signal, SIG_DFL);
+    std::raise(signal);
+    return;
   }
-
-  static void on_signal(int signal, siginfo_t* info, void* /*context*/) {
-    Landing* const own = landing;
-    const bool is_from_outside = info->si_code <= 0 && info->si_pid != getpid();
-    if (own == nullptr || !own->is_within_reach() || is_from_outside) {
-      if (!last_words.empty() && !is_from_outside) {
-        std::ignore = ::write(STDERR_FILENO, last_words.data(), last_words.size());
-        std::_Exit(EXIT_FAILURE);
-      }
-      std::signal(signal, SIG_DFL);
-      std::raise(signal);
-      return;
-    }
-    // Tracing a damaged stack crashes again, and the frames up to there must do.
-    if (std::exchange(own->signal, signal) == 0) own->backtrace.record();
-    siglongjmp(own->place, 1);
-  }
-
-  static constinit inline std::mutex mutex;
-  static constinit inline int users = 0;
-};
+  // Tracing a damaged stack crashes again, and the frames up to there must do.
+  if (std::exchange(own->signal, signal) == 0) own->backtrace.record();
+  siglongjmp(own->place, 1);
+}
 
 std::optional<std::string> CrashGuard::run(absl::FunctionRef<void()> body) {
   const Handlers handlers;

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <csignal>
 #include <optional>
 #include <string>
 
@@ -32,8 +33,18 @@ class CrashGuard {
     Landing* const earlier_ = landing;
   };
 
+  // They are installed while any lives, for the signals that the program leaves alone.
+  class Handlers {
+   public:
+    Handlers();
+    Handlers(const Handlers&) = delete;
+    ~Handlers();
+
+    static bool has(int signal);
+  };
+
  private:
-  class Handlers;
+  static void on_signal(int signal, siginfo_t* info, void* context);
 
   [[gnu::tls_model(
       "initial-exec")]] static constinit inline thread_local Landing* volatile landing = nullptr;

@@ -7,6 +7,7 @@
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "caller/loops/sums.hpp"
+#include "caller/resident/hands.hpp"
 #include "tarn/error.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
@@ -188,6 +189,7 @@ void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment) {
 }
 
 void refuse_body(const char* cause) {
+  resident::Hands::leave_body({resident::Need::kWorkers});
   if (library::LocalLoop* local = library::LocalLoop::current) local->refuse(cause);
   const worker::Team::RuntimeLock turn;
   worker::ThreadScheduler::current().fibers().refuse(cause);

@@ -2,6 +2,7 @@
 #include "caller/library/deferral.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
+#include "caller/library/resident_loops.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "process_state/globals/heap.hpp"
@@ -44,17 +45,9 @@ std::string name_of_loop(const char* verb, SourceLine source) {
   return fmt::format("{} at {}:{}", verb, source.file, source.line);
 }
 
-// In a deferred step, `take` may be called after this has returned, unless it `is_awaited`.
-void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const AnyDomain& domain,
-                std::vector<std::byte> packed, bool is_awaited,
-                std::function<void(std::vector<std::byte>)> take) {
-  const std::string what = name_of_loop(verb, source);
-  loops::Program& program = library::program(what);
-  library::finish_saves_unless_in_step();
-  const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
-  if (layout.size() == 0) return take({});
-  loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
-  operation.what = name_of_loop(verb, source);
+void launch_loop(const std::string& what, loops::Program& program, const layout::Layout& layout,
+                 loops::Operation operation, bool at_once,
+                 std::function<void(std::vector<std::byte>)> take) {
   auto take_first = [take = std::move(take)](std::vector<worker::Partial> partials) {
     take(first_of(std::move(partials)));
   };
@@ -64,12 +57,31 @@ void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const
                           ? run(what, program, {}, {operation})
                           : run_alone(what, program, operation, layout));
   }
-  // A user's operator runs in the program too, and must find the state of this call there.
   deferral->add_loop({.kernel = operation.job.kernel,
                       .bytes = operation.job.packed.size(),
                       .loop = std::move(operation),
                       .take = std::move(take_first)},
-                     is_awaited || kernel.ordered);
+                     at_once);
+}
+
+// In a deferred step, `take` may be called after this has returned, unless it `is_awaited`.
+void start_loop(const char* verb, SourceLine source, const Kernel& kernel, const AnyDomain& domain,
+                std::vector<std::byte> packed, bool is_awaited,
+                std::function<void(std::vector<std::byte>)> take) {
+  const std::string what = name_of_loop(verb, source);
+  loops::Program& program = library::program(what);
+  library::finish_saves_unless_in_step();
+  const layout::Layout layout(checked(what, loops::layout_for(program, domain)));
+  if (layout.size() == 0) return take({});
+  const auto launch = [&] {
+    loops::Operation operation = library::loop_over(layout.spec(), kernel, std::move(packed));
+    operation.what = name_of_loop(verb, source);
+    // A user's operator runs in the program too, and must find the state of this call there.
+    launch_loop(what, program, layout, std::move(operation), is_awaited || kernel.ordered,
+                std::move(take));
+  };
+  if (auto partial = library::run_here_or(program, {what, kernel, domain.extents, packed}, launch))
+    take(std::move(*partial));
 }
 
 }  // namespace

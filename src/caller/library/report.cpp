@@ -61,6 +61,8 @@ void print_traffic(const worker::Traffic& traffic) {
         name, moved.iterations, moved.iteration_bytes, moved.elements_fetched, moved.bytes_copied,
         moved.write_bytes);
   }
+  if (traffic.iterations_resident > 0)
+    fmt::print(stderr, "tarn:   {} iterations ran in the program\n", traffic.iterations_resident);
   if (traffic.iterations_staged > 0)
     fmt::print(stderr, "tarn:   {} iterations ran in stages\n", traffic.iterations_staged);
   if (traffic.iterations_planned > 0)
@@ -90,11 +92,12 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   fmt::print(stderr,
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
-             "to_copy={} copied={} {}{}{}{}{}\n",
+             "to_copy={} copied={} {}{}{}{}{}{}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
              calls.shipped_to_copy, copied, planned > 0 ? fmt::format("planned={} ", planned) : "",
              resumed > 0 ? fmt::format("resumed={} ", resumed) : "",
+             outcome.traffic.iterations_resident > 0 ? "resident=1 " : "",
              together > 1 ? fmt::format("together={} ", together) : "",
              setbacks > 0 ? fmt::format("setbacks={} ", setbacks) : "", loop);
 }

@@ -4,6 +4,7 @@
 #include "caller/library/element_sweep.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
+#include "caller/library/resident_loops.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
 #include "worker/execute/thread_scheduler.hpp"
@@ -144,9 +145,12 @@ void run_stencil(SourceLine source, const Kernel& by_tiles, const Kernel& by_ele
          .kernel = worker::address_of(by_tiles),
          .bytes = packed.size()});
 
-  const Sweeps sweeps{program, by_tiles, by_elements, stencil, packed, *swept};
-  library::run_as_one(what, program, {},
-                      [&](library::LoopTry& loop) { return sweeps.sweep_all(loop); });
+  library::run_here_or(
+      program, {what, by_tiles, swept->spec.layout.extents, packed, &stencil}, [&] {
+        const Sweeps sweeps{program, by_tiles, by_elements, stencil, packed, *swept};
+        library::run_as_one(what, program, {},
+                            [&](library::LoopTry& loop) { return sweeps.sweep_all(loop); });
+      });
 }
 
 void refuse_reach() { refuse_body(stencil_form::kBeyondRadius); }

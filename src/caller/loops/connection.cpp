@@ -51,6 +51,7 @@ Status Connection::connect() {
 Connection::Connection(const std::filesystem::path& cluster_file, const config::Cluster& cluster,
                        const config::ClientKey& key, Duration deadline)
     : path_(std::filesystem::absolute(cluster_file)),
+      first_file_(cluster),
       file_(cluster),
       worker_memory_bytes_(cluster.memory_bytes),
       user_(key.user),

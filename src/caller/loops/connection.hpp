@@ -10,6 +10,7 @@
 #include "base/os/process.hpp"
 #include "caller/loops/driver.hpp"
 #include "caller/loops/wait.hpp"
+#include "net/config/program_limits.hpp"
 #include "net/sockets.hpp"
 #include "store/client/client.hpp"
 
@@ -29,6 +30,7 @@ class Connection {
   const std::string& user() const { return user_; }  // Empty for the operator.
   ProgramClass program_class() const { return class_; }
   std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
+  config::ProgramLimits own_limits() const { return config::program_limits(first_file_); }
 
   // Runs `start(store, done)` on the loop.
   template <class T = Nothing, class Start>
@@ -56,6 +58,7 @@ class Connection {
   void find_seeds(Done<std::vector<NodeId>> done);
 
   const std::filesystem::path path_;
+  const config::Cluster first_file_;
   config::Cluster file_;  // As it was last read. Used on the loop.
   const std::size_t worker_memory_bytes_;
   const std::string user_;

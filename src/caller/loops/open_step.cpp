@@ -21,6 +21,12 @@ constexpr std::size_t kReadAheadBytes = std::size_t{4} << 20;
 
 Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
   Status status;
+  if (holds(array)) {
+    Bits value = 0;
+    status = get(array, {array.layout.index_of(place), {1, 1, 1, 1}},
+                 std::as_writable_bytes(std::span(&value, 1)).first(array.element_size));
+    return status.ok() ? Result<Bits>(value) : status;
+  }
   const Bits value = writes_.read(array, place, [&]() -> Bits {
     for (; status.ok(); status = fetch(array, place)) {
       if (const std::optional<Bits> known = read_cached(array, place)) return *known;
@@ -39,7 +45,7 @@ Result<Bits> OpenStep::read(const KnownArray& array, layout::Place place) {
 Buffer OpenStep::cached_block(const KnownArray& array, BlockNumber block) const {
   const auto found = cache_.find({array.spec.id, block});
   const bool is_whole =
-      found != cache_.end() && found->second.is_read && !found->second.only_offset;
+      !holds(array) && found != cache_.end() && found->second.is_read && !found->second.only_offset;
   return is_whole ? found->second.values : Buffer();
 }
 
@@ -88,6 +94,9 @@ void OpenStep::forget_reads() {
 }
 
 Status OpenStep::assign(const Arrays::Pointer& array, layout::Place place, Bits value) {
+  if (holds(*array))
+    return put(*array, {array->layout.index_of(place), {1, 1, 1, 1}},
+               std::as_bytes(std::span(&value, 1)).first(array->element_size));
   if (Status status = make_room(array); !status.ok()) return status;
   if (!later_terms_.empty()) later_terms_.erase({array->spec.slot, place.block, place.offset});
   writes_.assign(array->spec.slot, place, value);
@@ -95,6 +104,13 @@ Status OpenStep::assign(const Arrays::Pointer& array, layout::Place place, Bits 
 }
 
 Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits increment) {
+  if (holds(*array)) {
+    if (exact::current_modes() == exact::Modes::kDefault &&
+        held_->add(array->spec.slot, array->layout.index_of(place),
+                   workspace::term_of(array->spec.type, increment)))
+      return {};
+    if (Status status = held_->release(array->spec.slot); !status.ok()) return status;
+  }
   if (Status status = make_room(array); !status.ok()) return status;
   // Terms are added later and elsewhere, rounding to nearest. In other modes it takes the value.
   if (workspace::is_float(array->spec.type) && exact::current_modes() != exact::Modes::kDefault) {
@@ -124,6 +140,7 @@ Status OpenStep::add(const Arrays::Pointer& array, layout::Place place, Bits inc
 
 bool OpenStep::put_off(const Arrays::Pointer& array, layout::Place place, TermInTurn term) {
   if (later_terms_made_ == kMostLaterTerms) return false;
+  if (holds(*array) && !held_->release(array->spec.slot).ok()) return false;
   ++later_terms_made_;
   written_.try_emplace(array->spec.slot, array);
   term.modes = exact::without_traps(exact::current_modes());
@@ -134,12 +151,16 @@ bool OpenStep::put_off(const Arrays::Pointer& array, layout::Place place, TermIn
 // This comes before a write is buffered, so that one that fails has not been made.
 Status OpenStep::make_room(const Arrays::Pointer& array) {
   written_.try_emplace(array->spec.slot, array);
-  return writes_.entries().size() < kMostBufferedWrites ? Status{} : flush();
+  return writes_.entries().size() < kMostBufferedWrites ? Status{} : flush_buffered();
 }
 
 Status OpenStep::get(const KnownArray& array, const layout::Region& region,
                      std::span<std::byte> values) {
-  if (Status status = flush(); !status.ok()) return status;
+  if (holds(array)) {
+    if (held_->get(array.spec.slot, region, values)) return {};
+    if (Status status = held_->release(array.spec.slot); !status.ok()) return status;
+  }
+  if (Status status = flush_buffered(); !status.ok()) return status;
   Boxes boxes;
   for (const BlockNumber block : array.layout.blocks_in(region)) {
     const detail::Lattice box = layout::overlap_of(array.layout, block, region).in_block;
@@ -153,7 +174,9 @@ Status OpenStep::get(const KnownArray& array, const layout::Region& region,
 }
 
 Status OpenStep::put(const KnownArray& array, const layout::Region& region, Bytes values) {
+  if (holds(array)) return held_->put(array.spec.slot, region, values), Status{};
   if (Status status = chain_.check_room(step_, values.size()); !status.ok()) return status;
+  if (Status status = flush_buffered(); !status.ok()) return status;
   Operation::Writes writes;
   for (const BlockNumber block : array.layout.blocks_in(region)) {
     const layout::Overlap overlap = layout::overlap_of(array.layout, block, region);
@@ -165,7 +188,7 @@ Status OpenStep::put(const KnownArray& array, const layout::Region& region, Byte
                              .box = workspace::BoxWrite{overlap.in_block.first,
                                                         overlap.in_block.count, packed.freeze()}});
   }
-  return run({std::move(writes)}).status();
+  return run_now({std::move(writes)}).status();
 }
 
 Result<worker::Outcome> OpenStep::run(Operation operation, const Revise& revise) {
@@ -174,6 +197,11 @@ Result<worker::Outcome> OpenStep::run(Operation operation, const Revise& revise)
 }
 
 Status OpenStep::flush() {
+  const Status status = held_ ? held_->flush() : Status{};
+  return status.ok() ? flush_buffered() : status;
+}
+
+Status OpenStep::flush_buffered() {
   if (Status status = flush_writes(); !status.ok()) return status;
   while (!later_terms_.empty()) {
     Operation::Sums sums{std::get<0>(later_terms_.begin()->first)};
@@ -190,6 +218,7 @@ Status OpenStep::flush() {
 
 // A few buffered writes are cheaper to copy than to pass on.
 Result<OpenStep::Mark> OpenStep::mark() {
+  if (Status status = held_ ? held_->flush() : Status{}; !status.ok()) return status;
   std::size_t buffered = writes_.entries().size();
   for (const auto& [element, terms] : later_terms_) buffered += terms.size();
   if (buffered > kMostMarkedWrites) {
@@ -199,6 +228,7 @@ Result<OpenStep::Mark> OpenStep::mark() {
 }
 
 void OpenStep::roll_back(Mark mark) {
+  if (held_) held_->drop_all();
   writes_ = std::move(mark.writes);
   later_terms_ = std::move(mark.later_terms);
   if (chain_.roll_back(step_, std::move(mark.savepoint))) forget_reads();
@@ -216,6 +246,7 @@ Status OpenStep::flush_writes() {
 Result<worker::Outcome> OpenStep::run_now(Operation operation, const Revise& revise) {
   Result<worker::Outcome> outcome = chain_.run(step_, std::move(operation), revise);
   if (!outcome.ok()) return outcome;
+  if (held_) held_->note_run(*outcome);
   absl::erase_if(cache_, [&](const auto& entry) {
     const bool stale = outcome->arrays_written.contains(entry.first.first);
     if (stale) cached_bytes_ -= entry.second.values.size();

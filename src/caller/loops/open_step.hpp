@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "caller/loops/chain.hpp"
+#include "caller/loops/held_arrays.hpp"
 #include "worker/workspace/own_writes.hpp"
 
 namespace tarn::loops {
@@ -15,7 +16,10 @@ class OpenStep {
 
   OpenStep(Chain& chain, Step& step) : chain_(chain), step_(step) {}
 
-  const Chain& chain() const { return chain_; }
+  Chain& chain() const { return chain_; }
+  Step& step() const { return step_; }
+  HeldArrays* held() const { return held_.get(); }  // May be null.
+  void hold(std::unique_ptr<HeldArrays> held) { held_ = std::move(held); }
 
   Result<detail::Bits> read(const KnownArray& array, layout::Place place);
   // After a read() of it: a block without the buffered writes. Empty unless it came whole.
@@ -30,8 +34,11 @@ class OpenStep {
   Status put(const KnownArray& array, const layout::Region& region, Bytes values);
 
   Result<worker::Outcome> run(Operation operation, const Revise& revise = {});
-  // Passes the buffered writes to the chain.
+  // The same, before what has not been flushed. That must be to other arrays.
+  Result<worker::Outcome> run_now(Operation operation, const Revise& revise = {});
+  // Passes the buffered writes to the chain. The first also does the changes to held arrays.
   Status flush();
+  Status flush_buffered();
 
   // Later hooks are called first.
   void before_commit(std::function<Status(store::Commit&)> hook) {
@@ -58,6 +65,7 @@ class OpenStep {
   // Whoever hides one from the program, to try another way, takes that back.
   blocks::BlockSets dependencies() { return chain_.dependencies(step_); }
   void restore_dependencies(blocks::BlockSets earlier) {
+    if (held_) worker::add_to(earlier, held_->reads());
     chain_.restore_dependencies(step_, std::move(earlier));
   }
 
@@ -79,7 +87,7 @@ class OpenStep {
   Status fetch(const KnownArray& array, layout::Place place);
   void forget_reads();
   Status flush_writes();
-  Result<worker::Outcome> run_now(Operation operation, const Revise& revise = {});
+  bool holds(const KnownArray& array) const { return held_ && held_->holds(array.spec.slot); }
   Status make_room(const Arrays::Pointer& array);
 
   Chain& chain_;
@@ -91,6 +99,7 @@ class OpenStep {
   absl::flat_hash_map<Slot, Arrays::Pointer> written_;
   absl::flat_hash_map<std::pair<ArrayId, BlockNumber>, Cached> cache_;
   std::size_t cached_bytes_ = 0;
+  std::unique_ptr<HeldArrays> held_;
 };
 
 }  // namespace tarn::loops

@@ -4,6 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -25,4 +28,12 @@
 #include <gimple-iterator.h>
 #include <internal-fn.h>
 #include <tree-cfg.h>
+#include <cfganal.h>
+#include <cfgloop.h>
+#include <gimple-fold.h>
+#include <gimple-pretty-print.h>
+#include <gimplify.h>
+#include <tree-dfa.h>
+#include <tree-eh.h>
+#include <tree-into-ssa.h>
 // clang-format on

@@ -6,6 +6,7 @@
 #include "compiler_plugin/gcc/constants.hpp"
 #include "compiler_plugin/gcc/element_sizes.hpp"
 #include "compiler_plugin/gcc/exposure.hpp"
+#include "compiler_plugin/gcc/flat_pass.hpp"
 #include "compiler_plugin/gcc/folding.hpp"
 #include "compiler_plugin/gcc/sweep_marks.hpp"
 
@@ -158,6 +159,7 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
       },
       nullptr);
   add(new tarn::plugin::HideNans, PASS_POS_INSERT_AFTER, "cfg");
+  add(tarn::plugin::make_flat_pass(), PASS_POS_INSERT_BEFORE, "ifcombine");
   add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower2");
   add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower");  // Without optimisation.
   return 0;

@@ -127,7 +127,8 @@ Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
   TomlReader reader(file, text, kFormat);
   const toml::table& root = reader.root();
   reader.allow_only(root, {"format", "id", "threads", "memory", "disk", "node_key", "client_key",
-                           "repair_after_s", "keep_deleted_s", "node", "founder"});
+                           "repair_after_s", "keep_deleted_s", "program_threads", "program_memory",
+                           "node", "founder"});
   const auto read_path = [&](std::string_view key, const fs::path& otherwise) {
     return (folder_of(file) / reader.text(root, key, otherwise.string())).lexically_normal();
   };
@@ -142,6 +143,14 @@ Result<Cluster> parse_cluster(const fs::path& file, std::string_view text) {
       reader.integer(root, "repair_after_s", 1, kMaxRepairAfterSeconds, cluster.repair_after_s);
   cluster.keep_deleted_s =
       reader.integer(root, "keep_deleted_s", 0, kMaxKeepDeletedSeconds, cluster.keep_deleted_s);
+  if (root.contains("program_threads"))
+    cluster.program_threads = reader.integer(root, "program_threads", 0, kMaxThreads);
+  if (root.contains("program_memory")) {
+    const auto size = parse_size(reader.text(root, "program_memory"));
+    if (size.ok()) cluster.program_memory_bytes = *size;
+    if (!size.ok() && reader.status().ok())
+      reader.refuse(*root.get("program_memory"), size.status().message);
+  }
   cluster.nodes = read_nodes(reader, "node");
   if (root.contains("founder")) cluster.founders = read_nodes(reader, "founder");
   if (!reader.status().ok()) return reader.status();
@@ -172,7 +181,7 @@ std::string format_nodes(std::string_view section, const std::vector<Node>& node
 }
 
 std::string format_cluster(const fs::path& file, const Cluster& cluster) {
-  const std::string text = fmt::format(
+  std::string text = fmt::format(
       "# A Tarn cluster. Point TARN_CLUSTER at this file.\n"
       "format = {}\n"
       "id = \"{:016x}\"\n"
@@ -186,6 +195,10 @@ std::string format_cluster(const fs::path& file, const Cluster& cluster) {
       kFormat, cluster.id, cluster.threads, format_size(cluster.memory_bytes),
       format_size(cluster.disk_bytes), format_path(file, cluster.node_key),
       format_path(file, cluster.client_key), cluster.repair_after_s, cluster.keep_deleted_s);
+  if (cluster.program_threads)
+    text += fmt::format("program_threads = {}\n", *cluster.program_threads);
+  if (cluster.program_memory_bytes)
+    text += fmt::format("program_memory = \"{}\"\n", format_size(*cluster.program_memory_bytes));
   return text + format_nodes("node", cluster.nodes) + format_nodes("founder", cluster.founders);
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,9 @@ struct Cluster {
   std::vector<Node> founders;  // The nodes with which it began, or empty if those are `nodes`.
   std::uint32_t repair_after_s = 600;  // How long a node may be away before it is replaced.
   std::uint32_t keep_deleted_s = 7 * 24 * 3600;  // How long a removed array can be brought back.
+  // What a program may use for its resident steps. See net/config/program_limits.hpp.
+  std::optional<std::uint32_t> program_threads;
+  std::optional<std::uint64_t> program_memory_bytes;
 
   // Not in the file. If that lies in the folder of a cluster that `tarn up` runs, this tells the
   // folder from its copies, and stays when it is renamed. Otherwise it is 0.

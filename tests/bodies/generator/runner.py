@@ -16,7 +16,7 @@ from .case import Case, program
 from .results import Record, records_by_case, verdict
 
 HARNESS = Path(__file__).parents[1] / "harness"
-POLICIES = ["adaptive", "ship", "fetch", "random", "0.3"]
+POLICIES = ["workers", "program", "ship", "fetch", "random", "0.3"]
 CLUSTERS = {
     "roomy": ["--nodes", "5", "--threads", "3", "--memory", "1G"],
     "cramped": ["--nodes", "3", "--threads", "2", "--memory", "48M"],
@@ -31,7 +31,7 @@ PATHS = {
     "lent iterations": r" [1-9]\d* lent iterations",
     "ran in stages": r" iterations ran in stages",
     "ran by a plan": r" iterations ran with remembered addresses",
-    "ran in streams": r" runs were in streams",
+    "ran in the program": r" iterations ran in the program",
     "ran serially": r"serially",
     "shipped calls": r" [1-9]\d* shipped to the owner",
 }

@@ -18,6 +18,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <functional>
 #include <iostream>
 #include <map>
 #include <memory>
@@ -216,12 +217,14 @@ inline void record_errors() {
 #endif
 }
 
+inline void (*around_attempt)(const std::function<void()>&) = [](const auto& call) { call(); };
+
 // Records how a loop or step ended: as nothing, or as its error.
 template <class Function>
 void attempt(Function function) {
   std::string error;
   try {
-    function();
+    around_attempt(function);
   } catch (const std::exception& thrown) {
     error = thrown.what();
   }

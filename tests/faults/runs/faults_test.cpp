@@ -110,6 +110,16 @@ TEST_F(Faults, OfEveryKindAmongClassesBreakNoPromise) {
   EXPECT_GT(count("model read back", Outcome::kDone), 0);
 }
 
+TEST_F(Faults, OfEveryKindChangeNoStepThatRunsInItsProgram) {
+  rig.emplace(RigOptions{.folder = scratch.path() / "rig", .nodes = 4, .resident = true});
+  Nemesis nemesis(*rig, print, {"forecast", "model", "model", "mix"});
+  EXPECT_TRUE(!detail::staged::kHasStages ||
+              testing::eventually([&] { return rig->has_caller_said(" resident="); }));
+  for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
+  EXPECT_TRUE(succeeds_again("model read back", 2));
+  expect_no_violation();
+}
+
 bool plans_are_used(const Rig& rig) {
   return !detail::staged::kHasStages ||
          testing::eventually([&] { return rig.has_caller_said(" planned="); });

@@ -29,6 +29,10 @@ void check_vector_width() {
 
 // With "--tidy" first, it removes the cases' arrays as it goes.
 int run_cases(int count, char** arguments, const std::map<std::string, void (*)()>& cases) {
+  // Only a step's loops can run in the program.
+  if (const char* policy = std::getenv("TARN_POLICY");
+      policy != nullptr && std::string(policy) == "program")
+    around_attempt = [](const std::function<void()>& call) { tarn::step(call); };
   const bool tidy = std::string(arguments[1]) == "--tidy";
   for (const std::string name : std::span(arguments, count).subspan(tidy ? 2 : 1)) {
     alarm(kSecondsForACase);

@@ -1,0 +1,80 @@
+# Resident steps
+
+## Problem
+
+Twelve of the 21 programs in `bench/programs` were slower on eight cores than plain C++ on one. A launch costs 0.3 to 4 ms, and their loops hold
+microseconds of work. The cost model chose between shipping and fetching for each call, but never for a whole loop.
+
+| option | evidence | verdict |
+|---|---|---|
+| Cheaper launches, by rings in shared memory | Bare sockets are 24 µs of a launch's 370. | No. It does nothing between machines. |
+| [Streams](streams.md) of launches | They gained under 15%, and saved wrong values once. | Deleted earlier. |
+| Blocks mapped into one range, fetched by page faults | A fault takes 4.3 µs, and blocks are not pages of a row-major array. | No. |
+| Fetch whole arrays, and run a checked version of the body | In a trial `shallow_water forall` went from 2.1 s to 4.3, and `cg` from 1.1 to 1.6. | Not by itself. |
+| The same, with a compiler pass that cuts each row into a plain interior and checked ends | 0.99 and 0.19 s in that trial. | Built. |
+
+**A resident loop either completes, or is dropped with nothing changed and launched as before.** So it reports no error and recovers from nothing.
+
+## Conflicts and merging
+
+The trial read each array whole and wrote it back whole, so steps conflicted that would not have on the workers.
+
+| option | verdict |
+|---|---|
+| Lock what is fetched | Others would wait where they now merge, and a step that waits for another thread's write would hang. |
+| Log the loops, and run them on the workers in a replay | Exact by construction. But each loop would capture the globals, and a fault would cost thousands of launches. |
+| Note the blocks that are really read, and send back only what is really written | Chosen. |
+
+Fetching counts as no read. A block becomes *known* when a body reads it, which adds it to the step's reads, or once the step has assigned all of it.
+Nobody can change a known block without a conflict, so its values go back as they are. Of any other block, only the assigned elements go back, and
+integers' increments go back as increments. No block that was left alone is written, so others conflict no more than before.
+
+The checked version notes each read's block. The interior notes nothing, so it runs only once every block of the arrays that it reads is known.
+
+If the step moves to a new snapshot, after a fault or because an array was opened, the copies' unknown blocks may be stale. The first read of one is then refused,
+the loop is dropped, and the copies go. What was sent back is an ordinary write of the step, so a replay needs nothing new.
+
+There is one difference, and it is towards fewer conflicts: a block that several loops have together assigned in full counts as overwritten.
+
+**Floats.** Their sum is rounded after each loop, so no increment can stand for those of several loops. Sending the difference would merge, but a race would then
+give bits that no serial order gives. So a loop that adds to a float in an unknown block is dropped.
+
+## Crashes, and bodies that never end
+
+A pure body holds no lock and owns no memory, so it can be abandoned at any instruction. A crash jumps out of it and drops the loop, and the workers then give the usual error.
+Each loop first checks that the four signals are unblocked and have Tarn's handler. A program that handles one itself keeps its loops on the workers.
+
+A wild store could harm the program before it crashed. So a pure body stores only to its own locals, by name, and the pass puts a test before each variable index.
+
+One more thread watches the clock. Once any iteration has failed, or the loop has taken four times its launch and 0.1 s more, it signals the threads that are still in a body.
+Polling in each of a body's own loops was rejected, as those could then not be vectorised.
+
+A step that stays resident asks a worker for one element each second. So it learns that it has been cancelled or doomed.
+
+## No answer rests on a guess
+
+Purity is a list of what is allowed, and anything else is impure: a call of other than mathematics, a store through a pointer, a thread-local variable, volatile, assembly, or over 32 KiB of locals.
+The trial told Tarn's own stores by their file's name. Now their addresses must come from a marker. A user's operator is not examined, so its reduction stays on the workers.
+
+The interior pass guesses which way each test usually goes, from sample values. For each guess it emits the exact condition, and the row is cut to where all of them hold. Bases are first
+tested to be under 2^59, so nothing there overflows. Reading the trial's pass again found one wrong answer: a huge unsigned divisor was taken for 1.
+
+Whether an element is the iteration's own is proved by the compiler, or else its write is logged. If one array gets two kinds of write in a loop, or an iteration reads what it has logged, the loop is dropped.
+So is one that sets `errno`. None is tried in other rounding modes, or while the program watches floating-point flags.
+
+## The choice
+
+It is rent or buy. A launch is timed, and earns that time less an estimate for running here. Arrays are fetched once half their price has been earned. The price comes from timed
+transfers, and before the first large one from a probe of 1 MiB. A step that opens with the same loop as one that paid starts with credit.
+
+A step that ends just after buying loses up to twice what it had spent on launches. No rule that can't see ahead avoids that. So a purchase that doesn't pay makes the next wait four times as long,
+and a step that has lost three times its first price gives its copies up.
+
+`TARN_POLICY=program` and `workers` force the place, and `random` draws it for each loop. `ship`, `fetch` and fractions keep to the workers. The tests have `workers` unless they ask otherwise, as their
+small arrays would else stop exercising the workers.
+
+## The program's machine
+
+`program_threads` and `program_memory` in `cluster.toml` cap it. Without them a program has 2 threads and 512 MiB where no node runs. Beside nodes it has as many threads as they do, and up to 4 GiB.
+An array counts at its worst: two copies, and 13 bytes an element to keep track of writes. What was sent back counts too, as the step keeps it for a replay. One step of a program is resident at a time.
+The caps are in a file that a user could copy and edit, so they guard against accidents only.

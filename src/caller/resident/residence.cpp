@@ -1,0 +1,288 @@
+#include "caller/resident/residence.hpp"
+
+#include "base/exact/own_arithmetic.hpp"
+#include "base/layout/overlap.hpp"
+
+namespace tarn::resident {
+namespace {
+
+constexpr Seconds kLongestSilence = 1;
+constexpr std::size_t kProbeBytes = std::size_t{1} << 20;
+constexpr std::size_t kHugePage = std::size_t{2} << 20;
+
+std::size_t bytes_in(const loops::KnownArray& array) {
+  return array.layout.size() * array.element_size;
+}
+
+void ignore(const worker::BlockBox& /*box*/, Bytes /*values*/) {}
+
+}  // namespace
+
+Copy* Residence::find(Slot slot) const {
+  Copy* const copy = copies_[slot % flat::kWindows].get();
+  return copy != nullptr && copy->array->spec.slot == slot ? copy : nullptr;
+}
+
+bool Residence::holds_id(ArrayId array) const {
+  return std::ranges::any_of(held_,
+                             [=](const Copy* copy) { return copy->array->spec.id == array; });
+}
+
+Account::Wants Residence::wants_of(const LoopRecord& loop) const {
+  Account::Wants wants{.has_copies = !held_.empty()};
+  std::size_t memory = 0;
+  for (const auto& [id, is_written] : loop.arrays) {
+    if (holds_id(id)) continue;
+    const loops::Arrays::Pointer array = program_.arrays.find(id);
+    if (!array) continue;
+    wants.fetched += bytes_in(*array);
+    wants.sent += is_written ? bytes_in(*array) : 0;
+    wants.fits &= Copy::can_hold(*array);
+    memory += Copy::most_bytes(*array);
+  }
+  wants.fits &= has_room_for(memory);
+  return wants;
+}
+
+// All that is held may have to be sent back, and the step must then still have room of its own.
+bool Residence::has_room_for(std::size_t bytes) const {
+  for (const Copy* copy : held_) bytes += Copy::most_bytes(*copy->array);
+  return bytes + sent_bytes_ <= premises_.memory_bytes &&
+         step_.chain().check_room(step_.step(), 2 * bytes + sent_bytes_).ok();
+}
+
+Result<bool> Residence::run(Attempt& attempt, LoopRecord& loop, Index size,
+                            const sigset_t& blocked) {
+  Account& account = premises_.account;
+  if (Status status = keep_in_touch(); !status.ok()) return status;
+  while (true) {
+    const Seconds began = seconds_now();
+    Hands& hands = *premises_.hands;
+    const bool in_parallel = account.is_worth_sharing(loop, size);
+    const Exit exit = hands.watch(account.patience_with(loop, size), blocked,
+                                  [&] { attempt.run(copies_, hands, in_parallel); });
+    if (exit.need == Need::kNothing && note_reads()) {
+      attempt.apply(copies_, hands);
+      has_changes_ = true;
+      account.note_resident(loop, size, seconds_now() - began, in_parallel);
+      return true;
+    }
+    forget_reads();
+    if (exit.need == Need::kNothing) {  // The copies are from a snapshot that has been replaced.
+      const Status status = give_up();
+      return status.ok() ? Result<bool>(false) : status;
+    }
+    Result<bool> has_more = exit.need == Need::kArray ? fetch(exit.slot, loop) : false;
+    if (!has_more.ok()) return has_more;
+    if (*has_more) continue;
+    account.note_dropped(loop, size, seconds_now() - began, exit.need == Need::kArray);
+    return false;
+  }
+}
+
+// So a cancelled program ends, and a step hears of its fate, as soon as with launches.
+Status Residence::keep_in_touch() {
+  if (held_.empty() || seconds_now() < in_touch_at_ + kLongestSilence) return {};
+  const auto answer = step_.chain().read_ahead(step_.step(), held_.front()->array->spec.slot,
+                                               {{0, {}, {1, 1, 1, 1}}}, ignore);
+  in_touch_at_ = seconds_now();
+  return answer.status();
+}
+
+Status Residence::measure_link(const loops::KnownArray& array) {
+  loops::Boxes boxes;
+  std::size_t bytes = 0;
+  const std::uint64_t count = array.layout.block_count();
+  const std::uint64_t wanted =
+      std::clamp<std::uint64_t>(kProbeBytes / array.shape.bytes(), 1, count);
+  for (std::uint64_t k = 0; k < wanted; ++k, bytes += array.shape.bytes())
+    boxes.push_back(worker::BlockBox::whole(array, k * count / wanted));
+  const Seconds began = seconds_now();
+  const auto answer = step_.chain().read_ahead(step_.step(), array.spec.slot, boxes, ignore);
+  if (answer.ok()) premises_.account.note_probe(bytes, seconds_now() - began);
+  return answer.status();
+}
+
+Result<bool> Residence::fetch(Slot slot, const LoopRecord& loop) {
+  Account& account = premises_.account;
+  const loops::Arrays::Pointer array = program_.arrays.find(slot);
+  if (!array || copies_[slot % flat::kWindows] || holds_id(array->spec.id) ||
+      !Copy::can_hold(*array) || !has_room_for(Copy::most_bytes(*array)))
+    return false;
+  Account::Wants wants = wants_of(loop);
+  if (!loop.arrays.contains(array->spec.id)) wants.fetched += bytes_in(*array);
+  // Another block than the loop needs may be unreadable. But an outage would be waited for twice.
+  const auto unless_outage = [](const Status& status) {
+    return status.code == Code::kNoMajority ? status : Result<bool>(false);
+  };
+  if (!account.can_afford(wants)) return false;
+  if (Status status = step_.flush_buffered(); !status.ok()) return status;
+  if (account.needs_probe() && wants.fetched > 2 * kProbeBytes) {
+    if (Status status = measure_link(*array); !status.ok()) return unless_outage(status);
+    if (!account.can_afford(wants)) return false;
+  }
+
+  const Seconds began = seconds_now();
+  std::unique_ptr<Copy> copy;
+  try {
+    copy = std::make_unique<Copy>(array);
+  } catch (const std::bad_alloc&) {
+    return false;
+  }
+  premises_.hands->share_out(static_cast<Index>(copy->bytes() / kHugePage), true,
+                             [&](Index page) { copy->values.data()[page * kHugePage] = {}; });
+  loops::Boxes boxes;
+  for (BlockNumber block = 0; block < copy->states.size(); ++block)
+    boxes.push_back({block, {}, array->layout.indices_of(block).count});
+  const Result<std::uint64_t> snapshot = step_.chain().read_ahead(
+      step_.step(), slot, boxes, [&](const worker::BlockBox& box, Bytes values) {
+        layout::copy(values.data(), layout::Selection::packed(box.count), copy->values.data(),
+                     {copy->extents, array->layout.indices_of(box.block)}, array->element_size);
+      });
+  if (!snapshot.ok()) return unless_outage(snapshot.status());
+  copy->snapshot = *snapshot;
+  for (const blocks::BlockSets& known :
+       {step_.dependencies(), step_.chain().savepoint(step_.step()).written.overwritten}) {
+    const auto found = known.find(array->spec.id);
+    for (BlockNumber block = 0; found != known.end() && block < copy->states.size(); ++block)
+      if (found->second.contains(block)) copy->states[block] = BlockState::kKnown;
+  }
+  copy->is_all_known = std::ranges::count(copy->states, BlockState::kUnknown) == 0;
+  in_touch_at_ = seconds_now();
+  account.note_fetch(copy->bytes(), in_touch_at_ - began);
+  held_.push_back((copies_[slot % flat::kWindows] = std::move(copy)).get());
+  return true;
+}
+
+bool Residence::note_read(Copy& copy, BlockNumber block) {
+  if (copy.states[block] == BlockState::kKnown) return true;
+  if (!step_.chain().note_read(step_.step(), copy.snapshot, copy.array->spec.id, block))
+    return false;
+  reads_[copy.array->spec.id].add(block);
+  copy.states[block] = BlockState::kKnown;
+  return true;
+}
+
+bool Residence::note_reads() {
+  for (Copy* copy : held_) {
+    if (copy->is_all_known) continue;
+    const auto find_next = [&](std::size_t from, BlockState state) {
+      const auto* found = static_cast<const BlockState*>(std::memchr(
+          copy->states.data() + from, static_cast<int>(state), copy->states.size() - from));
+      return found != nullptr ? std::optional<BlockNumber>(found - copy->states.data())
+                              : std::nullopt;
+    };
+    for (auto block = find_next(0, BlockState::kJustRead); block;
+         block = find_next(*block, BlockState::kJustRead))
+      if (!note_read(*copy, *block)) return false;
+    copy->is_all_known = !find_next(0, BlockState::kUnknown);
+  }
+  return true;
+}
+
+void Residence::forget_reads() {
+  for (Copy* copy : held_)
+    std::ranges::replace(copy->states, BlockState::kJustRead, BlockState::kUnknown);
+}
+
+bool Residence::get(Slot slot, const layout::Region& region, std::span<std::byte> values) {
+  Copy& copy = *find(slot);
+  if (!copy.is_all_known &&
+      !std::ranges::all_of(copy.array->layout.blocks_in(region),
+                           [&](BlockNumber block) { return note_read(copy, block); }))
+    return false;
+  layout::copy(copy.values.data(), {copy.extents, {region.first, region.extents}}, values.data(),
+               layout::Selection::packed(region.extents), copy.array->element_size);
+  return true;
+}
+
+void Residence::put(Slot slot, const layout::Region& region, Bytes values) {
+  Copy& copy = *find(slot);
+  const layout::Selection selection{copy.extents, {region.first, region.extents}};
+  std::vector<Touch> touches;
+  layout::for_each_row(selection, [&](Index position) {
+    copy.cut(position, region.extents[3], [&](const Touch& touch) { touches.push_back(touch); });
+  });
+  copy.note(touches);
+  layout::copy(values.data(), layout::Selection::packed(region.extents), copy.values.data(),
+               selection, copy.array->element_size);
+  has_changes_ = true;
+}
+
+bool Residence::add(Slot slot, const Point4& index, Bits term) {
+  Copy& copy = *find(slot);
+  const loops::KnownArray& array = *copy.array;
+  const BlockNumber block = array.layout.place_of(index).block;
+  const Index position = array.layout.position_of(index);
+  if (!copy.may_add(block, position)) return false;
+  copy.note(block, position, true);
+  array.store(copy.at(position), 0,
+              workspace::add_terms(array.spec.type, array.load(copy.at(position), 0), {&term, 1}));
+  return has_changes_ = true;
+}
+
+Status Residence::flush() {
+  if (!has_changes_) return {};
+  const exact::OwnArithmetic own_arithmetic;
+  const Seconds began = seconds_now();
+  loops::Operation operation{loops::Operation::Writes{}};
+  auto& writes = std::get<loops::Operation::Writes>(operation.kind).blocks;
+  for (const Copy* copy : held_) {
+    const std::vector<BlockNumber> blocks = copy->changed_blocks();
+    const std::size_t earlier = writes.size();
+    writes.resize(earlier + blocks.size());
+    premises_.hands->share_out(std::ssize(blocks), true,
+                               [&](Index k) { writes[earlier + k] = copy->writes_to(blocks[k]); });
+  }
+  if (!writes.empty()) {
+    const std::size_t bytes = operation.bytes();
+    is_sending_ = true;
+    const Status status = step_.run_now(std::move(operation)).status();
+    is_sending_ = false;
+    if (!status.ok()) return status;
+    sent_bytes_ += bytes;
+    premises_.account.note_send(bytes, seconds_now() - began);
+  }
+  for (Copy* copy : held_) copy->forget_changes();
+  has_changes_ = false;
+  return {};
+}
+
+Status Residence::release(Slot slot) {
+  if (Status status = flush(); !status.ok()) return status;
+  drop(find(slot)->array->spec.id);
+  return {};
+}
+
+Status Residence::give_up() {
+  if (Status status = flush(); !status.ok()) return status;
+  drop_all();
+  return {};
+}
+
+void Residence::note_run(const worker::Outcome& outcome) {
+  if (is_sending_) return;
+  launched_.threads = outcome.traffic.threads;
+  for (const auto& [id, blocks] : outcome.read) launched_.arrays.try_emplace(id, false);
+  for (const ArrayId id : outcome.arrays_written) {
+    launched_.arrays[id] = true;
+    drop(id);
+  }
+}
+
+void Residence::drop(ArrayId array) {
+  std::erase_if(held_, [&](const Copy* copy) {
+    if (copy->array->spec.id != array) return false;
+    TARN_CHECK(!has_changes_);
+    copies_[copy->array->spec.slot % flat::kWindows] = nullptr;
+    return true;
+  });
+}
+
+void Residence::drop_all() {
+  held_.clear();
+  copies_ = {};
+  has_changes_ = false;
+}
+
+}  // namespace tarn::resident

@@ -1,0 +1,75 @@
+// The arrays that one step holds in the program, and how they come and go.
+#pragma once
+
+#include "caller/loops/open_step.hpp"
+#include "caller/resident/account.hpp"
+#include "caller/resident/attempt.hpp"
+
+namespace tarn::resident {
+
+// What a program's resident steps share. One of them at a time has it.
+struct Premises {
+  const std::size_t memory_bytes;  // For copies.
+  Account account;
+  std::unique_ptr<Hands> hands;  // Null until an array is fetched.
+};
+
+class Residence : public loops::HeldArrays {
+ public:
+  // `keepsake` lives as long as it does.
+  Residence(loops::Program& program, loops::OpenStep& step, Premises& premises,
+            std::shared_ptr<void> keepsake)
+      : program_(program), step_(step), premises_(premises), keepsake_(std::move(keepsake)) {}
+  ~Residence() override { premises_.account.end_step(); }
+
+  // What running the loop here would take, by the arrays that it has used before.
+  Account::Wants wants_of(const LoopRecord& loop) const;
+  // Runs it, and fetches what it needs if that is worth while. False if it has done nothing, and
+  // must be launched. `blocked` are the thread's signals.
+  Result<bool> run(Attempt& attempt, LoopRecord& loop, Index size, const sigset_t& blocked);
+  // Sends back all changes, and holds no more.
+  Status give_up();
+  // What the workers have used since the last call.
+  struct Launched {
+    std::map<ArrayId, bool> arrays;  // Whether each was written.
+    std::uint64_t threads = 0;
+  };
+  Launched take_launched() { return std::exchange(launched_, {}); }
+
+  bool holds(Slot slot) const override { return find(slot) != nullptr; }
+  bool get(Slot slot, const layout::Region& region, std::span<std::byte> values) override;
+  void put(Slot slot, const layout::Region& region, Bytes values) override;
+  bool add(Slot slot, const Point4& index, Bits term) override;
+  Status flush() override;
+  Status release(Slot slot) override;
+  void note_run(const worker::Outcome& outcome) override;
+  void drop_all() override;
+  const blocks::BlockSets& reads() const override { return reads_; }
+
+ private:
+  Copy* find(Slot slot) const;
+  bool holds_id(ArrayId array) const;
+  Result<bool> fetch(Slot slot, const LoopRecord& loop);
+  Status measure_link(const loops::KnownArray& array);
+  bool has_room_for(std::size_t bytes) const;
+  bool note_read(Copy& copy, BlockNumber block);
+  bool note_reads();
+  void forget_reads();
+  Status keep_in_touch();
+  void drop(ArrayId array);
+
+  loops::Program& program_;
+  loops::OpenStep& step_;
+  Premises& premises_;
+  const std::shared_ptr<void> keepsake_;
+  Copies copies_;
+  std::vector<Copy*> held_;
+  bool has_changes_ = false;
+  bool is_sending_ = false;
+  std::size_t sent_bytes_ = 0;  // The step keeps them for a replay.
+  blocks::BlockSets reads_;
+  Launched launched_;
+  Seconds in_touch_at_ = 0;
+};
+
+}  // namespace tarn::resident
