@@ -11,6 +11,7 @@ namespace {
 constexpr unsigned kWidestTake = 56;  // It lies within any eight bytes that hold its start.
 // So that a few bytes can't claim to be countless records.
 constexpr std::size_t kLeastBitsPerWord = 4;
+constexpr std::ptrdiff_t kAhead = 32;  // Thousands of streams don't stay in the cache.
 constexpr std::size_t kMostWords = RecordType{.carried = kMostCarried}.words();
 
 template <class T>
@@ -118,7 +119,9 @@ void Packing::pack(std::span<const std::uint32_t> blocks, Bytes records, const s
     const unsigned lead = head.block_bits + head.place_bits;
     const bool is_narrow = lead + fields[1].width <= 64;
     const std::byte* record = records.data();
-    for (const std::uint32_t block : blocks) {
+    for (const std::uint32_t* const end = keys + blocks.size(); const std::uint32_t block : blocks) {
+      if (end - keys > kAhead)  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+        __builtin_prefetch(reinterpret_cast<void*>(cursors[keys[kAhead]] / 8 + 8), 1);
       Cursor at = std::exchange(cursors[*keys], cursors[*keys] + bits);
       const auto both = load_from<std::uint64_t>(record);
       const std::uint64_t first = (block & block_mask) | (both & place_mask) << head.block_bits;

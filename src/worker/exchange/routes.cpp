@@ -84,6 +84,7 @@ std::uint16_t Directory::row_for(std::uint32_t block) const {
 std::vector<std::pair<NodeId, Buffer>> Directory::deal(const UnpackedRecords& records,
                                                        std::uint32_t turn) const {
   constexpr std::uint32_t kGoldenStep = 0x9e3779b9;  // Of 2^32. No pattern keeps in step with it.
+  constexpr std::ptrdiff_t kAhead = 48;
   const workspace::BlockMemory memory(records.blocks.size_bytes());
   auto* const keys = reinterpret_cast<std::uint32_t*>(memory.data());
   std::uint32_t* key = keys;
@@ -91,7 +92,9 @@ std::vector<std::pair<NodeId, Buffer>> Directory::deal(const UnpackedRecords& re
   const Row* const rows = rows_.data();
   const int bits = records.head.block_bits;
   turn = static_cast<std::uint32_t>(placement::mix(turn + 1));
-  for (const std::uint32_t block : records.blocks) {
+  const std::uint32_t* const end = std::to_address(records.blocks.end());
+  for (const std::uint32_t& block : records.blocks) {
+    if (known != nullptr && end - &block > kAhead) __builtin_prefetch(known + (&block)[kAhead]);
     std::uint16_t row =
         known != nullptr ? std::atomic_ref(known[block]).load(std::memory_order_relaxed) : 0;
     if (row == 0) [[unlikely]] {
