@@ -117,12 +117,14 @@ struct Plan {
   std::uint32_t sweep = 0;          // How many sweeps of the disk a worker may have begun.
   bool has_iterations = false;      // Some worker's queues still hold iterations.
   std::int64_t budget_ns = 0;       // A worker that is still busy answers after this long.
+  std::int64_t left_ns = 0;         // Of the work that the busiest worker has in hand.
   bool has_routes = false;          // If so, they replace the earlier ones.
   std::vector<Transfer> routes;     // Of records to come. An amount is a fraction of the block's.
   std::vector<Transfer> moves;      // Of that many records that wait.
   std::vector<Transfer> loans;      // Of that many iterations that have not started.
   std::vector<Handover> handovers;  // Go with the routes, and apply to blocks that have none.
-  TARN_FIELDS(wave, sweep, has_iterations, budget_ns, has_routes, routes, moves, loans, handovers)
+  TARN_FIELDS(wave, sweep, has_iterations, budget_ns, left_ns, has_routes, routes, moves, loans,
+              handovers)
 };
 
 }  // namespace tarn::placement

@@ -110,6 +110,8 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
   }
   if (!any(&WorkerLoad::is_scouting)) plan.loans = loans(loads);
   plan.budget_ns = static_cast<std::int64_t>(budget_ns(loads));
+  for (const WorkerLoad& load : loads)
+    plan.left_ns = std::max(plan.left_ns, static_cast<std::int64_t>(ns_left(load)));
   return plan;
 }
 

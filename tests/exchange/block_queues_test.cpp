@@ -118,6 +118,20 @@ TEST_F(Queues, GoRoundAndRoundInMemory) {
   EXPECT_THAT(take(), ElementsAre(9, 70, 2));
 }
 
+TEST_F(Queues, BeginOnlyTheRoundsThatAreAllowed) {
+  queues.allow_rounds(0);
+  add_for({100, 200});
+  EXPECT_THAT(take(), ElementsAre());
+  EXPECT_TRUE(queues.awaits_round());
+  queues.allow_rounds(1);
+  EXPECT_THAT(take(1), ElementsAre(100));
+  add_for({1});
+  EXPECT_THAT(take(), ElementsAre(200));
+  queues.allow_rounds(BlockQueues::kAnyRounds);
+  EXPECT_FALSE(queues.awaits_round());
+  EXPECT_THAT(take(), ElementsAre(1));
+}
+
 TEST_F(Queues, WhenPacedLetOnlyBlocksAheadOrInTheWindowJoinASweep) {
   queues.pace(2);
   add_for({5, 1, 3, 9});

@@ -65,6 +65,12 @@ void BlockQueues::begin_sweep() {
 Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
   Lock lock(mutex_);
   for (int late_openings = 0; !window_.empty();) {
+    if (!is_paced_ && is_between_rounds_) {
+      std::size_t left = rounds_left_;
+      if (left == 0 || (queues_.empty() && piles_.all().empty())) break;
+      if (left != kAnyRounds) rounds_left_.compare_exchange_strong(left, left - 1);
+      is_between_rounds_ = false;
+    }
     const auto queue = next_queue();
     const bool is_ready = queue != queues_.end();
     const auto none = piles_.all().end();
@@ -86,7 +92,7 @@ Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
       window_.clear();
     } else {
       begin_sweep();
-      if (queues_.empty() && piles_.all().empty()) break;
+      is_between_rounds_ = true;
     }
   }
   return std::optional<Slice>();

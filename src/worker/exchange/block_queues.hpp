@@ -44,6 +44,11 @@ class BlockQueues {
   // reduction's chunks would otherwise all stay open for those iterations' values.
   bool allow_sweeps(std::uint32_t count, bool has_iterations = false);
 
+  // While it is not paced, it begins only so many more rounds.
+  static constexpr std::size_t kAnyRounds = ~std::size_t{0};
+  void allow_rounds(std::size_t count) { rounds_left_ = count; }
+  bool awaits_round() const { return rounds_left_ == 0 && !is_paced_ && !empty(); }
+
   // Up to `most` iterations, or all of a block's writes, from the next queue of the sweep. It may
   // wait for the disk. After a fault, records are missing.
   Result<std::optional<Slice>> take(std::size_t most);
@@ -82,6 +87,7 @@ class BlockQueues {
   std::atomic<std::size_t> count_ = 0;  // Of records, opened or not.
   std::atomic<std::size_t> iterations_ = 0;
   std::atomic<std::size_t> paged_bytes_ = 0;  // Since room was last made.
+  std::atomic<std::size_t> rounds_left_ = kAnyRounds;
   std::atomic<bool> is_paced_ = false;
   // Slices may outlive the queues.
   const std::shared_ptr<Ration<BlockQueues>> opened_bytes_;
@@ -98,6 +104,7 @@ class BlockQueues {
   std::size_t window_blocks_ = 1;
   std::uint32_t sweeps_ = 0;
   bool holds_writes_ = false;
+  bool is_between_rounds_ = true;
 };
 
 }  // namespace tarn::exchange

@@ -30,6 +30,10 @@ constexpr std::size_t kLargestBundle = std::size_t{512} << 10;
 constexpr std::size_t kPostedPerNode = std::size_t{192} << 10;
 constexpr std::size_t kMostPostedBytes = std::size_t{8} << 20;
 
+constexpr int kRoundsInTimeLeft = 8;
+constexpr Duration kShortestBetweenRounds = std::chrono::milliseconds(2);
+constexpr Duration kLongestBetweenRounds = std::chrono::milliseconds(200);
+
 constexpr std::size_t kWindowPerThread = 2;  // In blocks.
 
 // Of all workers together, and of each.
@@ -86,6 +90,26 @@ bool Exchange::allow_sweeps(const placement::Plan& plan) {
   if (!queues_.allow_sweeps(plan.sweep, plan.has_iterations)) return false;
   place_ = 0;
   return true;
+}
+
+void Exchange::space_rounds(Duration left) {
+  between_rounds_ = std::min(left / kRoundsInTimeLeft, kLongestBetweenRounds);
+  spaced_until_ = launch_.host().loop.now() + left / 2;
+  if (is_spacing_ || between_rounds_ >= kShortestBetweenRounds) allow_round();
+}
+
+void Exchange::allow_round() {
+  Scheduler& loop = launch_.host().loop;
+  is_spacing_ = between_rounds_ >= kShortestBetweenRounds && loop.now() < spaced_until_;
+  for (exchange::BlockQueues* queues : {&queues_, &listed_writes_})
+    queues->allow_rounds(is_spacing_ ? 1 : exchange::BlockQueues::kAnyRounds);
+  launch_.add_work();  // Even if there is none: a resting thread may just have taken it.
+  const std::uint64_t round = ++rounds_;
+  if (!is_spacing_) return;
+  loop.after(between_rounds_, [this, round, launch = launch_.weak_from_this()] {
+    if (const auto alive = launch.lock(); alive && !alive->is_over() && round == rounds_)
+      allow_round();
+  });
 }
 
 Status Exchange::make_room() {
@@ -259,6 +283,7 @@ bool Exchange::file(const exchange::Batch& batch, bool is_own) {
     queues_.pace(kWindowPerThread * (launch_.threads() + 1));
   exchange::BlockQueues& queues = type.is_listed() ? listed_writes_ : queues_;
   const bool needs_room = queues.add(batch, block_count(type), is_own);
+  if (queues.awaits_round() && has_long_queues()) queues.allow_rounds(1);
   launch_.add_work();
   return needs_room;
 }

@@ -36,6 +36,10 @@ class Exchange {
   std::optional<exchange::Slice> take(std::size_t most);
   // As BlockQueues::allow_sweeps().
   bool allow_sweeps(const placement::Plan& plan);
+  // While any worker has that much left to do, it spaces out the rounds of a sweep in memory. An
+  // idle thread would otherwise run each parcel as it came, and send every worker a few results.
+  void space_rounds(Duration left);  // On the loop's thread.
+  bool awaits_round() const { return queues_.awaits_round() || listed_writes_.awaits_round(); }
   BlockNumber place() const { return place_; }  // As Launch::place().
 
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
@@ -93,6 +97,7 @@ class Exchange {
   };
 
   std::shared_ptr<const exchange::Directory> directory_for(exchange::RecordType type);
+  void allow_round();
   NodeId home_of(Slot slot, BlockNumber block) const;
   std::shared_ptr<const exchange::Routes> routes() const;
   std::size_t most_loose_bytes() const;
@@ -108,6 +113,12 @@ class Exchange {
   std::atomic<std::uint32_t> deals_ = 0;
   std::atomic<BlockNumber> place_ = 0;
   std::atomic<Forecast> forecast_state_ = Forecast::kNone;
+
+  // For the loop's thread.
+  Duration between_rounds_{};
+  Time spaced_until_{};
+  std::uint64_t rounds_ = 0;
+  bool is_spacing_ = false;
 
   std::once_flag value_groups_made_;
   std::optional<ValueGroups> value_groups_;

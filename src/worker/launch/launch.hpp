@@ -77,7 +77,9 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   void reply_to(Done<Outcome> done);
 
   // Whether all its threads rest, and all that they sent has arrived.
-  bool is_idle() { return do_all_rest() && !exchange_.has_unarrived(); }
+  bool is_idle() {
+    return do_all_rest() && !exchange_.has_unarrived() && !exchange_.awaits_round();
+  }
   // All that has been reported.
   Outcome outcome();
   // While it is busy: any failure, with what has been read and printed.
