@@ -126,6 +126,15 @@ struct SetAllowance {
   using Reply = Nothing;
 };
 
+// From a worker to its node: the nanoseconds that a byte takes on its share of the machine's link,
+// or 0 if that has not been measured.
+struct GetLinkRate {
+  static constexpr net::Method kMethod = 573;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  TARN_FIELDS()
+  using Reply = double;
+};
+
 // From a node to its worker: whether a loop or a step is open there, which its end would undo.
 struct HasWork {
   static constexpr net::Method kMethod = 519;

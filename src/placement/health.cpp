@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFreshFor = 3s;
 constexpr std::size_t kFewestToCompare = 3;
+constexpr Duration kReportOverdue = 700ms;
+constexpr std::size_t kFewestWitnesses = 2;
 // With the time to measure, a node is back within 10 s.
 constexpr Duration kHoldFor = 7500ms;
 // A node flaps if its last spells, good and bad, were both brief.
@@ -171,6 +173,28 @@ std::vector<NodeId> Judge::weigh_hung_disks(std::size_t members, Time now) {
   return hung;
 }
 
+void Judge::weigh_full_links(Time now) {
+  std::map<NodeId, std::map<std::string_view, double>> seen;  // By the machine that saw it.
+  for (const auto& [witness, report] : reports_)
+    for (const auto& [node, rate] : report.measurements.full_links)
+      if (now - report.heard < kReportOverdue) seen[node][report.measurements.machine] = rate;
+  for (const auto& [node, rates] : seen) {
+    const auto own = reports_.find(node);
+    if (rates.size() < kFewestWitnesses || own == reports_.end() || usual_.link <= 0 ||
+        now - own->second.heard < kReportOverdue)
+      continue;
+    double rate = 0;
+    for (const auto& [machine, part] : rates) rate += part;
+    const double speed = std::max(rate / usual_.link, kLeastSpeed);
+    if (speed >= kLeastUsefulSpeed) continue;
+    own->second.measurements.link_bytes_per_s = rate;
+    own->second.measurements.link_in_doubt = false;
+    Case& link = cases_[{node, Resource::kLink}];
+    link.weigh(Resource::kLink, speed, now);
+    if (link.worse_since) link.publish(speed);  // The witnesses have watched it for long enough.
+  }
+}
+
 // Workers that are moved away stop using the disk, which must not bring them back.
 void Judge::note_needed_disks() {
   for (auto& [subject, verdict] : cases_) {
@@ -221,6 +245,7 @@ void Judge::review(const std::vector<NodeId>& members, Time now) {
   std::erase_if(reports_, [&](const auto& entry) { return has_left(entry.first); });
   std::erase_if(cases_, [&](const auto& entry) { return has_left(entry.first.first); });
   const std::vector<NodeId> hung = weigh_hung_disks(members.size(), now);
+  weigh_full_links(now);
   for (const Resource resource : kResources) {
     const Rates rates = fresh_rates(resource, now);
     const double median = usual_of(rates, members.size());

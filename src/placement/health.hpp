@@ -49,9 +49,12 @@ struct Measurements {
   bool workers_use_disk = false;
   std::uint32_t threads = 1;
   bool lacks_descriptors = false;
+  // Peers that it goes on hearing from, but whose echoes are long overdue, with the most that
+  // their links can be carrying, in bytes a second.
+  std::vector<std::pair<NodeId, double>> full_links;
   TARN_FIELDS(link_bytes_per_s, disk_bytes_per_s, processors, machine, device, disk_hangs,
               link_in_doubt, disk_in_doubt, is_stopping, workers_use_disk, threads,
-              lacks_descriptors)
+              lacks_descriptors, full_links)
 };
 
 struct Slowness {
@@ -144,6 +147,8 @@ class Judge {
   // Needs no usual rate, of which an idle cluster has none. Gives the nodes whose disks hang.
   std::vector<NodeId> weigh_hung_disks(std::size_t members, Time now);
   Rates fresh_processors(Time now) const;
+  // A link may be too full to carry its own node's reports.
+  void weigh_full_links(Time now);
   void note_needed_disks();
   std::map<NodeId, Slowness> verdicts() const;
   std::map<NodeId, double> sizes(const std::vector<NodeId>& members) const;

@@ -389,9 +389,7 @@ void Model::answered(const RoundTrip& exchange, const Answer& answer) {
   all_.backlog_ns += backlog_ns - std::exchange(known.backlog_ns, backlog_ns);
   all_.delay_ns += answer.waited_ns - std::exchange(known.delay_ns, answer.waited_ns);
   utilisation_.expect_callers(answer.callers);
-  links_.end(exchange.mark, {answer.bytes, answer.waited_ns, answer.held_ns,
-                             utilisation_.is_hot(node) ? utilisation_.callers() : 1});
-  if (answer.ns_per_byte > 0) links_.hear_of(answer.ns_per_byte);
+  links_.end(exchange.mark, answer.bytes, answer.waited_ns);
 }
 
 std::uint64_t Model::draw() { return mix(++random_); }

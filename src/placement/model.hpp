@@ -123,8 +123,6 @@ class Model {
     double waited_ns = 0;   // Not counting the time that the node held the request.
     double backlog_ns = 0;
     std::uint32_t callers = 0;  // How many nodes have shipped calls to it.
-    double held_ns = 0;
-    double ns_per_byte = 0;  // As the node has measured it, if it has.
   };
   RoundTrip sent(NodeId node, double work_ns, std::size_t bytes);
   void answered(const RoundTrip& exchange, const Answer& answer);

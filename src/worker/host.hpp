@@ -6,12 +6,12 @@
 
 #include "base/codec/encoders.hpp"
 #include "net/transport.hpp"
-#include "placement/links.hpp"
 #include "store/client/client.hpp"
 #include "worker/idle_poll.hpp"
 #include "worker/job.hpp"
 #include "worker/launch/loaded_state.hpp"
 #include "worker/launch/prefetch.hpp"
+#include "worker/link_rate.hpp"
 #include "worker/pace.hpp"
 #include "worker/timesheet/sampler.hpp"
 #include "worker/workspace/block_cache.hpp"
@@ -38,6 +38,7 @@ struct Host {
             }};
   std::function<std::optional<Overrun>(const Launch&)> find_overrun;  // On the loop's thread.
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
+  LinkRate link{transport, self.node};
   Prefetches prefetches;
   std::shared_ptr<LoopPlans> plans;     // Made for the first loop.
   std::shared_ptr<SealedStore> sealed;  // Likewise.
@@ -45,7 +46,6 @@ struct Host {
   codec::Encoders encoders;  // For the loop's thread to hand out.
 
   // What the loop's thread has measured in earlier launches.
-  placement::Links links;
   std::map<const detail::Kernel*, float> record_ns;
   std::map<const detail::Kernel*, workspace::WritingHabit> habits;
 };

@@ -80,6 +80,7 @@ void keep_program_in_memory() {
         host.pace.set(message.pace);
         done(Nothing{});
       });
+  host.link.refresh();
   Service service(host);
   loop.run();
   std::_Exit(EXIT_SUCCESS);

@@ -76,6 +76,17 @@ TEST_F(LinkMeterTest, BlamesItsOwnNodeForNoSlowOrDeadPeerWhileOneIsSound) {
   }
 }
 
+TEST_F(LinkMeterTest, NamesALatePeerOnlyWhileItsOwnLinkIsSound) {
+  least_in(2s);
+  links.peers[2] = 2e3;
+  least_in(2s);
+  ASSERT_EQ(meter.late_peers().size(), 1);
+  EXPECT_EQ(meter.late_peers()[0].first, NodeId{2});
+  links.own = 2e3;
+  least_in(2s);
+  EXPECT_TRUE(meter.late_peers().empty());
+}
+
 TEST_F(LinkMeterTest, ReportsNothingWhenAllPeersAreDown) {
   links.peers.assign(4, kDown);
   EXPECT_EQ(least_in(10s), 1);

@@ -17,45 +17,15 @@ TEST(Average, ShrugsOffAnInterruptionButFollowsAChange) {
   EXPECT_NEAR(time.value(), 1e5, 2e3);
 }
 
-TEST(Links, KeepsRoundTripAndRateApart) {
+TEST(Links, TimesTheRoundTripOnlyOnSmallExchangesThatNoLargeOneHeldUp) {
   Links links;
   for (int k = 0; k < 200; ++k) {
-    links.end(links.begin(NodeId{1}), {100, 1e6});
-    links.end(links.begin(NodeId{1}), {1 << 20, 1e6 + 3.2 * (1 << 20)});
+    links.end(links.begin(NodeId{1}), 100, 1e6);
+    const Links::UnderWay behind = links.begin(NodeId{1});
+    links.end(links.begin(NodeId{1}), 1 << 20, 4e6);
+    links.end(behind, 100, 4e6);
   }
   EXPECT_NEAR(links.round_trip_ns(), 1e6, 1e4);
-  EXPECT_NEAR(links.ns_per_byte(), 3.2, 0.1);
-}
-
-TEST(Links, LearnsOfASlowLinkAtOnceAndShrugsOffAnInterruption) {
-  Links links;
-  const auto time = [&](double ns_per_byte) {
-    links.end(links.begin(NodeId{1}), {1 << 20, ns_per_byte * (1 << 20)});
-    return links.ns_per_byte();
-  };
-  EXPECT_NEAR(time(32), 32, 0.5);
-  for (int k = 0; k < 9; ++k) time(3.2);
-  EXPECT_NEAR(time(100), 3.2, 0.5);
-  for (int k = 0; k < 5; ++k) time(32);
-  EXPECT_NEAR(links.ns_per_byte(), 32, 0.5);
-}
-
-TEST(Links, DoesNotMistakeAHotNodesQueueForASlowLink) {
-  Links links;
-  links.end(links.begin(NodeId{1}), {1 << 20, 15 * 3.2 * (1 << 20), 0, 15});
-  EXPECT_NEAR(links.ns_per_byte(), 3.2, 0.1);
-}
-
-TEST(Links, DoesNotMistakeItsOwnQueueForASlowLink) {
-  Links links;
-  for (int round = 0; round < 20; ++round) {
-    std::array<Links::UnderWay, 30> marks;
-    for (Links::UnderWay& mark : marks) mark = links.begin(NodeId{1});
-    double waited_ns = links.round_trip_ns();
-    for (const Links::UnderWay& mark : marks)
-      links.end(mark, {1 << 20, waited_ns += 3.2 * (1 << 20)});
-  }
-  EXPECT_NEAR(links.ns_per_byte(), 3.2, 0.1);
 }
 
 TEST(RecentReach, HoldsRecentCallsAndForgetsAnOutlier) {

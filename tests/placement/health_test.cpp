@@ -57,6 +57,23 @@ TEST_F(Judged, ASlowLinkIsSetAsideAtOnceAndTakenBackWithinTenSecondsEachTime) {
   }
 }
 
+TEST_F(Judged, TwoPeersSetALinkAsideIfItsOwnReportsDoNotCome) {
+  run_for(1s);
+  const auto witness = [&](std::uint32_t k) {
+    nodes[NodeId{(number(kVictim) + k) % 8}].full_links = {{kVictim, kRate / 1000}};
+  };
+  witness(1), witness(2);
+  run_for(5s);
+  EXPECT_THAT(aside(), IsEmpty());
+  nodes[NodeId{(number(kVictim) + 2) % 8}].full_links.clear();
+  nodes.erase(kVictim);
+  run_for(1s);
+  EXPECT_THAT(aside(), IsEmpty());
+  witness(2);
+  run_for(250ms);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+}
+
 TEST_F(Judged, ANodeWithMoreThreadsKeepsItsSizeUnderANewJudge) {
   nodes[kVictim].threads = 2;
   run_for(1s);

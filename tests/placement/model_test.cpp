@@ -27,7 +27,7 @@ Site site_with(double body_ns, double reads) {
 
 Links links_at(double ns_per_byte) {
   Links links;
-  links.hear_of(ns_per_byte);
+  links.set_rate(ns_per_byte);
   return links;
 }
 
@@ -149,8 +149,8 @@ TEST(Model, SpreadsAHotSpotAmongHundredsOfLoadedNodes) {
   std::set<std::pair<std::uint64_t, NodeId>> copies;
   for (const NodeId self : nodes) {
     Links links;
-    for (int k = 0; k < 400; ++k) links.end(links.begin(NodeId{1}), {100, k == 0 ? 3e5 : 3e7});
-    links.hear_of(1.2);
+    for (int k = 0; k < 400; ++k) links.end(links.begin(NodeId{1}), 100, k == 0 ? 3e5 : 3e7);
+    links.set_rate(1.2);
     Model model({{}, self, nodes}, links, random());
     Site site = site_with(3000, 8192);
     std::vector<BlockUse> uses(kBlocks);

@@ -50,7 +50,7 @@ class SimulatedLoop {
 
   void run_share(NodeId self, Policy policy) {
     Links links;
-    links.hear_of(scenario_.ns_per_byte);
+    links.set_rate(scenario_.ns_per_byte);
     Model model({policy, self, nodes_}, links, random_());
     Site site{Average(scenario_.body_ns), Average(scenario_.reads)};
     site.bytes_per_read.add(8);

@@ -47,6 +47,9 @@ class LinkMeter {
   bool is_at_rest(std::uint64_t carried) const;
   std::optional<double> rate() const { return gauge_.rate(usual_); }
   bool is_in_doubt() const { return gauge_.is_in_doubt(); }
+  // Those whose echoes are long overdue though this end is sound, with the most that they can
+  // carry.
+  std::vector<std::pair<NodeId, double>> late_peers() const;
 
  private:
   struct Probe {
@@ -72,7 +75,8 @@ class LinkMeter {
   net::Transport& transport_;
   placement::Gauge gauge_;
   std::vector<NodeId> peers_;
-  std::set<NodeId> unanswered_;
+  std::map<NodeId, std::pair<Time, std::size_t>>
+      unanswered_;  // When each piece left, and its size.
   std::optional<Probe> probe_;
   std::uint64_t probes_ = 0;
   double usual_ = 0;

@@ -4,6 +4,9 @@
 
 #include "base/os/process.hpp"
 #include "net/grid.hpp"
+#include "net/has_heard.hpp"
+#include "node/worker_protocol.hpp"
+#include "placement/links.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/placement.hpp"
 #include "store/catalog/topology.hpp"
@@ -26,6 +29,7 @@ constexpr net::CallOptions kCallsToBusyJudge{.patience = 2s};
 constexpr int kPausesPerReport = 8;  // Times as long as it took.
 constexpr Duration kLongestReportPause = 2s;
 constexpr Duration kLongestWait = 5s;
+constexpr Duration kHeardLately = 600ms;  // Less than a late peer's echo has been awaited.
 constexpr Duration kLackLasts = 3s;
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kPeers = 4;
@@ -78,7 +82,19 @@ Service::Service(NodeId self, net::NodeTransport& transport, const server::Serve
       return done(fault(Code::kLimit, "node {} will tell no more of its view", number(self_)));
     waiting_.emplace_back(transport_.scheduler().now() + kLongestWait, std::move(done));
   });
+  net::serve<node::GetLinkRate>(transport, [this](const net::Caller&, auto /*request*/, auto done) {
+    done(link_ns_per_byte());
+  });
   transport.scheduler().after(kTick, lifetime_.guard([this] { tick(); }));
+}
+
+// A probe that waited for a core shows only the least that the link can do.
+double Service::link_ns_per_byte() const {
+  if (is_on_one_machine_) return placement::kCpuNsPerByte;
+  double rate = link_.rate().value_or(usual_.link);
+  if (link_.is_in_doubt()) rate = std::max(rate, usual_.link);
+  if (rate <= 0) return 0;
+  return std::max(1e9 * static_cast<double>(nodes_here_) / rate, placement::kCpuNsPerByte);
 }
 
 placement::Measurements Service::measurements() const {
@@ -93,7 +109,8 @@ placement::Measurements Service::measurements() const {
           is_stopping_,
           disk_.is_used_by_workers(),
           is_on_one_machine_ ? 1 : processors_.threads(),
-          lacks_descriptors()};
+          lacks_descriptors(),
+          {full_links_.begin(), full_links_.end()}};
 }
 
 bool Service::lacks_descriptors() const {
@@ -142,8 +159,22 @@ void Service::measure() {
   } else {
     link_.stop();
   }
+  watch_peers();
   disk_.tick(nodes_here_, is_slow(placement::Resource::kDisk), usual_.disk);
   processors_.tick(transport_.scheduler().now());
+}
+
+// A peer that is paused or lost sends no echo either, but then it sends nothing else.
+void Service::watch_peers() {
+  full_links_.clear();
+  for (const auto& late : link_.late_peers()) {
+    net::call(transport_, {self_}, net::HasHeard{late.first, kHeardLately.count()}, {},
+              lifetime_.guard([this, late](const Result<bool>& has_heard) {
+                if (!has_heard.ok() || !*has_heard) return;
+                full_links_.insert(late);
+                transport_.scheduler().post(lifetime_.guard([this] { report(); }));
+              }));
+  }
 }
 
 bool Service::is_falling_behind() const {
@@ -171,7 +202,7 @@ void Service::follow_map() {
 }
 
 bool Service::has_sure_news() const {
-  return is_stopping_ || disk_.hangs() ||
+  return is_stopping_ || disk_.hangs() || !full_links_.empty() ||
          (is_falling_behind() && !link_.is_in_doubt() && !disk_.is_in_doubt());
 }
 

@@ -67,15 +67,12 @@ bool Incoming::end(std::uint32_t position) {
   return ++ended_ == offsets_.size();
 }
 
-void Incoming::reply(const placement::Site& site, const placement::Links& links,
-                     const ambient::MadeTime& made_time) {
+void Incoming::reply(const placement::Site& site, const ambient::MadeTime& made_time) {
   const auto known = [](const placement::Average& average) {
     return average.measured() ? static_cast<float>(average.value()) : -1;
   };
   launch_->host().backlog_ns -= std::exchange(expected_ns_, 0);
-  Load load = launch_->load_since(arrived_);
-  if (links.is_timed()) load.ns_per_byte = static_cast<float>(links.ns_per_byte());
-  std::exchange(reply_, nullptr)({.load = load,
+  std::exchange(reply_, nullptr)({.load = launch_->load_since(arrived_),
                                   .body_ns = known(site.body_ns),
                                   .reads = known(site.reads),
                                   .offsets = offsets_,

@@ -44,8 +44,7 @@ class Incoming {
   }
   // Returns whether it was the last.
   bool end(std::uint32_t position);
-  void reply(const placement::Site& site, const placement::Links& links,
-             const ambient::MadeTime& made_time);
+  void reply(const placement::Site& site, const ambient::MadeTime& made_time);
 
  private:
   const std::shared_ptr<Launch> launch_;

@@ -28,10 +28,9 @@ std::uint64_t Replies::await(NodeId node, Awaiting awaiting) {
 void Replies::answered(std::uint64_t ticket, Load load, Duration taken, Answers answers) {
   Awaiting awaiting = std::move(awaiting_.extract(ticket).mapped());
   bytes_awaited_ -= awaiting.bytes + awaiting.reply_bytes;
-  thread_.model().answered(
-      awaiting.exchange,
-      {awaiting.bytes + answers.values.size(), static_cast<double>(taken.count()) - load.held_ns,
-       load.backlog_ns, load.callers, load.held_ns, load.ns_per_byte});
+  thread_.model().answered(awaiting.exchange, {awaiting.bytes + answers.values.size(),
+                                               static_cast<double>(taken.count()) - load.held_ns,
+                                               load.backlog_ns, load.callers});
   ++answers_;
   wake(std::move(awaiting.fibers), std::move(answers));
 }

@@ -91,7 +91,7 @@ void ServedCalls::end(Incoming& batch, std::uint32_t position) {
   if (batches_.empty() && !thread_.launch().is_serial() && !thread_.cursor().has_open_pieces() &&
       thread_.ambient().may_share_files()) [[unlikely]]
     return thread_.launch().ask_for_serial(ambient::kSharesFile);  // The batch tells its sender.
-  ended->reply(site_of(*ended), thread_.model().links(), thread_.calls().made_time());
+  ended->reply(site_of(*ended), thread_.calls().made_time());
 }
 
 }  // namespace tarn::worker

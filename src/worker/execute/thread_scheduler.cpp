@@ -44,6 +44,7 @@ bool ThreadScheduler::advance(bool must_wait) {
   detail::context.window = {};
   const std::uint64_t mark = launch_->work_mark();
   if (std::exchange(seen_mark_, mark) != mark) cursor_.look_again();
+  executor_.links().set_rate(launch_->host().link.ns_per_byte() * launch_->threads());
   reads_.begin_slice();
   calls_.begin_slice();
   if (fold_ended() || replies_.resume_ready()) return true;

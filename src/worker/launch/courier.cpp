@@ -40,9 +40,7 @@ void Courier::transmit(NodeId node, exchange::Bundle bundle, Task arrived) {
   const bool wakes = std::ranges::any_of(
       bundle.parcels, [](const Parcel& parcel) { return parcel.kind != Parcel::Kind::kWrites; });
   launch_.call<SendBundle>(node, {launch_.ref(), host.loop.random(), std::move(bundle)},
-                           [this, &host, bytes, wakes, mark = host.links.begin(node),
-                            arrived = std::move(arrived)](Nothing, Duration taken) {
-                             host.links.end(mark, {bytes, static_cast<double>(taken.count())});
+                           [this, bytes, wakes, arrived = std::move(arrived)](Nothing, Duration) {
                              if (is_closed_) return;
                              arrived();
                              launch_.exchange().note_arrival(bytes, wakes);
@@ -124,6 +122,7 @@ void Courier::follow(placement::Plan plan) {
   plan.sweep = launch_.resumption().count_sweeps(plan.sweep);
   Exchange& exchange = launch_.exchange();
   exchange.follow_routes(plan);
+  exchange.space_rounds(Duration(plan.left_ns));
   const bool is_released = plan.sweep > 0 && launch_.pieces()->begin_sweep();
   if (exchange.allow_sweeps(plan) || is_released) launch_.add_work();
   const NodeId self = launch_.host().self.node;

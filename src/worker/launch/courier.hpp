@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "placement/links.hpp"
 #include "worker/once.hpp"
 #include "worker/protocol/parcels.hpp"
 #include "worker/protocol/silence.hpp"

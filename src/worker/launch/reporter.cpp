@@ -24,6 +24,7 @@ void Reporter::ask(std::optional<Duration> budget, Done<Outcome> done) {
   Scheduler& loop = launch_.host().loop;
   askers_.push_back(std::move(done));
   asked_at_ = loop.now();
+  if (budget) launch_.host().link.refresh();
   review();
   if (askers_.empty() || !budget) return;
   // Most launches end sooner. Their timers then go off together, and wake the loop once.
@@ -100,7 +101,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .records = static_cast<std::int64_t>(queues.iterations()),
       .record_ns = measured != host.record_ns.end() ? measured->second : 0,
       .part_bytes = exchange.part_bytes,
-      .ns_per_byte = static_cast<float>(host.links.ns_per_byte())};
+      .ns_per_byte = static_cast<float>(host.link.ns_per_byte())};
   load.scouted = {static_cast<double>(exchange.scouted),
                   static_cast<double>(exchange.scouting_awake_ns)};
   load.run = {static_cast<double>(exchange.records_run),

@@ -13,8 +13,7 @@ struct Load {
   float held_ns = 0;          // From the request's arrival to its reply.
   float backlog_ns = 0;       // The work waiting at the worker.
   std::uint32_t callers = 0;  // How many workers have shipped calls to it in this launch.
-  float ns_per_byte = 0;      // Of its link, if the thread that answers has timed that.
-  TARN_FIELDS(held_ns, backlog_ns, callers, ns_per_byte)
+  TARN_FIELDS(held_ns, backlog_ns, callers)
 };
 
 // An element's block and offset in one word.
