@@ -28,4 +28,4 @@ Most of that compiling is numba importing its own 200 modules, so the root now i
 a small function's first call in a task of a later graph took 0.65 to 1.0 s of processor time without them, and 0.4 to 0.55 with them. The whole benchmark was not run again.
 
 - To have the root ready numba's contexts would save more, but that loads other packages' extensions.
-- To compare all packages' options around each of numba's own imports made that call take 2.7 s. They are now compared only once an import comes to a package that may have some.
+- To compare all packages' options around each of numba's own imports made that call take 2.7 s. That comparison [has since gone](bugs/early-import-missed-another-packages-option.md).

@@ -73,3 +73,8 @@ That step also costs each machine three times what it does among 8, for the same
 | the stencils, from 90% to the last | 28 | tail | lots, which read from any replica |
 | the stencils, up to 90% | 25 | busy, mostly with replicas' traffic | fewer bytes and messages |
 | saves and small sums that the next loop waits for | 16 | tail | homes that follow the work done |
+
+## The second question
+
+Lots, resumed loops, packed ranges and direct links have since been built, and one machine can't show what they do among many uneven ones. Do they remove the tail and the waits for credit, and
+which functions make a lookup dearer there? 128 machines are the fewest on which the old routes relayed and several machines are always slow.

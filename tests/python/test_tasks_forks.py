@@ -32,14 +32,26 @@ def install(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Callable[[str], 
 
     def importer(text: str) -> Any:
         (site / f"{(name := 'p' + uuid.uuid4().hex)}.py").write_text(text)
-        return lambda: importlib.import_module(name)
+
+        def package() -> Any:
+            return importlib.import_module(name)
+
+        package.name = name  # type: ignore[attr-defined]
+        return package
 
     return importer
 
 
+def beginning_with(package: Any, answer: str) -> Callable[[], Any]:
+    """A task whose first statement imports it, which a warm copy may do ahead."""
+    space: dict[str, Any] = {"__name__": "__main__"}
+    exec(f"def task():\n import {package.name} as package\n return {answer}", space)
+    return space["task"]
+
+
 def test_a_graph_imports_twice_on_each_interpreter_and_leaves_nothing(install: Any) -> None:
     package = install("import os, sys\nsys.was_here = True\nimporter = os.getpid()")
-    assert len(set(results(lambda: package().importer, 48))) <= 2 * 6
+    assert len(set(results(beginning_with(package, "package.importer"), 48))) <= 2 * 6
     assert not any(results(lambda: hasattr(sys, "was_here")))
 
 
@@ -63,7 +75,7 @@ def test_what_a_plain_task_sets_ends_with_its_graph() -> None:
 )
 def test_forks_share_nothing_that_an_import_has_made(install: Any, text: str) -> None:
     package = install(text)
-    assert all(results(lambda: package().answer()))
+    assert all(results(beginning_with(package, "package.answer()")))
 
 
 @pytest.mark.parametrize(
@@ -76,7 +88,8 @@ def test_forks_share_nothing_that_an_import_has_made(install: Any, text: str) ->
 )
 def test_an_imports_arithmetic_reaches_no_other_task_of_its_graph(install: Any, text: str) -> None:
     package, ask = install(text), dask.delayed(lambda ten, _: (1 / ten, np.geterr()))
-    imported = dask.delayed(len)([dask.delayed(lambda: bool(package()))() for _ in range(TASKS)])
+    task = dask.delayed(beginning_with(package, "True"))
+    imported = dask.delayed(len)([task() for _ in range(TASKS)])
     seen = dask.compute(*(ask(10.0, imported) for _ in range(TASKS)), scheduler=tarn.scheduler)
     assert seen == ((0.1, np.geterr()),) * TASKS
 

@@ -19,6 +19,7 @@ from typing import Any
 from . import constants
 from .chance import chance
 from .channel import worker
+from .first_code import first_code
 from .leftovers import leftovers
 from .packages import kernels, packages
 from .pickling import Unpickler, reference_to, unpack
@@ -163,6 +164,8 @@ def _run(code: bytes, running: list[Any], is_alone: bool) -> None:
     chance.seed_numba()
     values, objects = dict[int, Any](), list[Any]()  # A task may leave a generator in the latter.
     uses = collections.Counter(one for *_, inputs, _ in tasks for one in inputs.values())
+    if is_alone:
+        first_code.watch()
     for task, is_kept, key, inputs, function in tasks:
         running.append(key)
         for one in inputs.values():

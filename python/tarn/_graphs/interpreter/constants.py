@@ -4,13 +4,12 @@ import enum
 import sys
 import types
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
-from .pickling import STATELESS, may_keep_state
+from .pickling import may_keep_state
 
 SCALARS = bool, int, float, complex, str, bytes
-WITHOUT_OPTIONS = {*STATELESS, *sys.stdlib_module_names, "numba", "llvmlite", __package__}
 OPTIONS_OF_STATELESS = "dask.config", "pandas._config.config", "xarray.core.options"
 Sent = tuple[types.FunctionType, object]  # A function of numba's, and its constants in the program.
 
@@ -59,21 +58,13 @@ def _identity(value: object) -> int | None:
     return None if issubclass(type(value), types.ModuleType) else id(value)
 
 
-def has_options(module: str) -> bool:
-    return module.partition(".")[0] not in WITHOUT_OPTIONS
-
-
-def of_modules(names: Iterable[str]) -> dict[str, object]:
-    """Only this process and its forks can compare them."""
+def of_libraries() -> dict[str, object]:
+    """Their options. Only this process and its forks can compare them."""
     return {
         name: _described(object.__getattribute__(module, "__dict__"), 4, _identity)
-        for name in names
+        for name in OPTIONS_OF_STATELESS
         if issubclass(type(module := sys.modules.get(name)), types.ModuleType)
     }
-
-
-def of_packages() -> dict[str, object]:
-    return of_modules(filter(has_options, list(sys.modules)))
 
 
 def _names_in(code: types.CodeType) -> list[str]:

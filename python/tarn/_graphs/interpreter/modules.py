@@ -6,9 +6,9 @@ import hashlib
 import importlib.util
 import os
 import sys
-import traceback
 from typing import Any, NamedTuple
 
+from .first_code import importer, package_of
 from .pickling import STATELESS
 
 # They make do without a module that has come by value.
@@ -45,13 +45,6 @@ def compiled_module(name: str, path: str) -> Any:
     return sys.modules[name]
 
 
-def _importer() -> str:
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    packages = (str(one.f_globals.get("__name__")).partition(".")[0] for one in frames)
-    machinery = "importlib", "_frozen_importlib", __package__
-    return next((one for one in packages if one not in machinery), "")
-
-
 class Modules:
     """The program describes its modules that are not installed. On a node, this finds all modules."""
 
@@ -86,7 +79,7 @@ class Modules:
             allowed = *self._installed, os.environ.get("TMPDIR", "\0")  # A task may write code.
             if spec and (not spec.has_location or str(spec.origin).startswith(allowed)):
                 return spec
-        if _importer() not in ONLY_ASKING:
+        if not (frame := importer()) or package_of(frame) not in ONLY_ASKING:
             self._refused = name
         raise ImportError(self._refusal(name))
 

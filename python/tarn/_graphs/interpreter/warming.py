@@ -17,6 +17,7 @@ from typing import Any
 from . import constants
 from .bundles import NotPlain, functions_of, graph, part
 from .chance import chance
+from .first_code import first_code
 from .leftovers import leftovers
 
 # A function's address and type, and its constants with the call that compiles it.
@@ -32,22 +33,19 @@ class Imports:
         self.for_root: list[str] = []  # It should import these, so that later graphs have them too.
         self.left_to_root: list[str] = []
         self._depth = 0
-        self._has_compared = False  # The options, within the import that is under way.
         self._usual: object = None
-        # As warming, or the last import since, left them.
-        self.options: dict[str, object] | None = None
 
     def take_over(self) -> None:
         for loader in SourceFileLoader, ExtensionFileLoader:
             setattr(loader, "exec_module", self._surrounded(loader.exec_module))
 
     def begin_notes(self) -> None:
-        self.noted, self._usual = [], self.options is not None and self._surroundings()
+        self.noted, self._usual = [], self._surroundings()
 
     @staticmethod
     def _surroundings() -> object:
         """A task may change these for the sake of an import."""
-        options = constants.of_modules(constants.OPTIONS_OF_STATELESS)
+        options = constants.of_libraries()
         return dict(os.environ), list(sys.path), os.stat(".").st_ino, options
 
     def _surrounded(self, run_module: Callable[..., None]) -> Callable[..., None]:
@@ -56,16 +54,11 @@ class Imports:
                 self.left_to_root.append(name)
                 raise NotPlain
             is_repeatable = not self._depth and sys.modules.get(name) is module
-            self._has_compared &= self._depth > 0
             if self._usual and not self._depth and self._usual != self._surroundings():
                 self._usual = None
-            if self._usual and not self._has_compared and constants.has_options(name):
-                # A task may set any package's options before it imports what reads them.
-                self._has_compared = True
-                if self.options != constants.of_modules(self.options or ()):
-                    self._usual = None
+            is_repeatable = is_repeatable and bool(self._usual) and first_code.is_unread_by(name)
             loading = leftovers.loading(f"the import of {name}")
-            with chance.importing(module), loading:
+            with first_code.importing(), chance.importing(module), loading:
                 self._depth += 1
                 try:
                     run_module(loader, module)
@@ -76,11 +69,9 @@ class Imports:
                     module.BaseContext.Lock = lambda _: threading.Lock()
                 if graph.settings:
                     graph.settings.apply_to(name)
-            if is_repeatable and self._usual:
+            if is_repeatable:
                 self.noted.append(name)
                 self._usual = self._surroundings()
-                if self._has_compared:
-                    self.options = constants.of_packages()
 
         return wrapper
 
@@ -173,7 +164,5 @@ class Warmth:
             part(number)
         if compiled:
             _compile(compiled)
-        if modules or functions or compiled or imports.options is None:
-            imports.options = constants.of_packages()
         gc.freeze()
         return not (modules or functions or compiled) or _unfit_for_forks() == self._at_first
