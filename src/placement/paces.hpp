@@ -18,7 +18,6 @@ class Paces {
   bool knows_any(Time now) const { return now < until_; }
   // Whether any has lately been well behind, if only in a spell.
   bool has_seen_laggard(Time now) const { return now < uneven_until_; }
-  // Then there is likely to be another in each pass, whatever the homes.
   bool has_seen_several_at_once(Time now) const { return now < several_until_; }
 
  private:

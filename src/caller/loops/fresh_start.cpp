@@ -40,8 +40,10 @@ bool would_gain_by_more_nodes(const WorkerGroup& workers, const worker::StartLau
   double takers = 0;
   for (const placement::WorkerLoad& load : round.load_report.workers) {
     const auto part = std::ranges::find(round.parts, load.node, &history::Part::node);
-    if (part == round.parts.end() || part->work == 0) continue;
-    const double each = part->seconds / static_cast<double>(part->work);
+    if (part == round.parts.end() || part->work == 0 || part->split.empty()) continue;
+    // More nodes are no cure for what a loop waits for.
+    const double each = part->split[static_cast<std::size_t>(history::Use::kComputing)] /
+                        static_cast<double>(part->work * load.threads);
     if (each * load.threads < kLeastSpreadIterationSeconds) continue;
     longest = std::max(longest, each * static_cast<double>(load.iterations_left));
     takers += static_cast<double>(load.iterations_left) / load.threads;

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 // A smaller lot of a stencil would be mostly halo.
 constexpr std::uint64_t kLeastLotBytes = std::uint64_t{8} << 20;
 constexpr std::uint32_t kFewestLotsPerGroup = 4;
+// Among so many, each pass is likely to meet a newly slow one, which homes can't allow for.
+constexpr std::size_t kManyNodes = 32;
 constexpr Duration kLongLoop = 1s;
 // A loss is remembered for this long, or for so many times the work that it undid.
 constexpr Duration kWaryFor = 30s;
@@ -47,8 +49,8 @@ std::optional<LotPolicy::Choice> LotPolicy::choose(const Operation& operation,
   const bool is_wary = is_forced() || (has_lost && latest - before < memory);
   const bool outgrows_memory =
       setting.node_memory != 0 && bytes > setting.node_memory * setting.nodes;
-  const bool stores_every_pass =
-      is_wary || (outgrows_memory && paces_.has_seen_several_at_once(setting.now));
+  const bool stores_every_pass = is_wary || (outgrows_memory && setting.nodes >= kManyNodes &&
+                                             paces_.has_seen_several_at_once(setting.now));
   const bool stores_last = outgrows_memory || has_lost || paces_.has_seen_laggard(setting.now);
   if (mode_ == Mode::kNever || !(stores_every_pass || (stores_last && operation.ends_step)) ||
       job.is_rehearsal || job.known_failure || bytes == 0)

@@ -15,7 +15,7 @@ namespace tarn::loops {
 // A lot's output is on its replicas before the loop ends. That is free for a pass whose output is
 // saved anyway and does not fit in memory. If it fits, the save no longer overlaps the next step,
 // which pays once nodes have been slow or lost. Any other pass is worth storing only while workers
-// keep being lost, or beyond memory while several are slow. Any thread may call it.
+// keep being lost, or beyond memory while several of many are slow. Any thread may call it.
 class LotPolicy {
  public:
   enum class Mode : std::uint8_t { kUsual, kNever, kAlways };

@@ -35,12 +35,11 @@ void LayerPages::add(const BlobId& blob, Page page) {
   pages_[blob] = std::move(page);
 }
 
-void LayerPages::keep_only_inputs_of(const LotPass& pass) {
+void LayerPages::keep_only(const std::vector<Layer>& layers) {
   const std::lock_guard lock(mutex_);
   absl::erase_if(pages_, [&](const auto& entry) {
     const auto has_named = [&](const Layer& layer) { return layer.has_named(entry.first); };
-    return !(pass.previous && has_named(*pass.previous)) &&
-           std::ranges::none_of(pass.adopted, has_named);
+    return std::ranges::none_of(layers, has_named);
   });
 }
 

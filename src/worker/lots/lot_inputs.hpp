@@ -10,7 +10,7 @@
 
 namespace tarn::worker {
 
-// The blocks of layers that a worker has made or read in one run. Each page is read from the store
+// The blocks of layers that a worker has lately made or read. Each page is read from the store
 // if it is not in memory. Any thread may call it.
 class LayerPages {
  public:
@@ -19,7 +19,7 @@ class LayerPages {
   workspace::Page accepted(const workspace::Layer& layer, const workspace::OpenArray& array,
                            BlockNumber block);
   void add(const BlobId& blob, workspace::Page page);
-  void keep_only_inputs_of(const LotPass& pass);
+  void keep_only(const std::vector<workspace::Layer>& layers);
 
  private:
   workspace::BlockCache& cache_;

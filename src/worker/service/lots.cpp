@@ -6,6 +6,9 @@
 namespace tarn::worker {
 namespace {
 
+// After a loss, the next workspace adopts the same layer, and finds it in memory.
+constexpr Duration kPagesLast = std::chrono::seconds(3);
+
 bool is_sound(const LotPass& pass, const workspace::Snapshot& snapshot) {
   const auto fits = [&](const workspace::Layer& layer) { return layer.fits(snapshot); };
   return std::holds_alternative<LaunchedLoop>(pass.launch.kind) && fits(pass.output) &&
@@ -52,7 +55,8 @@ LotService::LotService(Service& service) : service_(service) {
 LotService::Run* LotService::find(std::uint64_t id) {
   if (ended_.contains(id)) return nullptr;
   Run& run = runs_[id];
-  if (!run.pages) run.pages = std::make_shared<LayerPages>(service_.host().cache);
+  if (!run.pages) run.pages = latest_pages_.lock();
+  if (!run.pages) latest_pages_ = run.pages = std::make_shared<LayerPages>(service_.host().cache);
   return &run;
 }
 
@@ -64,7 +68,10 @@ void LotService::join(JoinLots request, const Done<>& done) {
   if (run->pass && run->pass->joining >= request.ref.joining) return done(Nothing{});
   run->passes_ended = request.pass.number;
   end_tries(*run);
-  run->pages->keep_only_inputs_of(request.pass);
+  std::vector<workspace::Layer> layers = request.pass.adopted;
+  layers.push_back(request.pass.output);
+  if (request.pass.previous) layers.push_back(*request.pass.previous);
+  run->pages->keep_only(layers);
   const OpenWorkspace* home = service_.workspaces().find(launch.ref());
   auto inputs =
       std::make_shared<LotInputs>(service_.host(), std::move(request.pass),
@@ -122,6 +129,7 @@ void LotService::end(const EndLots& request, const Done<>& done) {
     if (request.pass) {
       run->passes_ended = *request.pass + 1;
     } else {
+      service_.host().loop.after(kPagesLast, [pages = run->pages] {});
       runs_.erase(request.run);
       ended_.add(request.run);
     }
@@ -152,6 +160,7 @@ void LotService::adopt(const std::shared_ptr<Launch>& launch, AdoptLayer request
   const auto result = std::make_shared<Result<std::uint64_t>>(std::uint64_t{0});
   service_.host().loop.offload(
       [launch, result, layer = std::move(request.layer), pages = run->pages] {
+        pages->keep_only({layer});
         *result = adopt_blocks(*launch, layer, *pages);
       },
       [result, done = service_.begin_transfer(request.launch, std::move(done))] { done(*result); });

@@ -51,6 +51,7 @@ class LotService {
   Service& service_;
   std::map<std::uint64_t, Run> runs_;
   RangeSet ended_;
+  std::weak_ptr<LayerPages> latest_pages_;
 };
 
 }  // namespace tarn::worker
