@@ -59,11 +59,12 @@ struct WorkerLoad {
   float part_bytes = 0;  // What a call reads.
   float ns_per_byte = 0;
   Demands longest_queues;
+  std::uint32_t ranges_ahead = 0;  // Of blocks that its sweep has not begun, and others can read.
   TimedWork scouted;
   TimedWork run;  // Records.
   TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
               iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, records, record_ns,
-              part_bytes, ns_per_byte, longest_queues, scouted, run)
+              part_bytes, ns_per_byte, longest_queues, ranges_ahead, scouted, run)
 };
 
 struct LoadReport {
@@ -112,6 +113,13 @@ struct Handover {
   TARN_FIELDS(blocks, to, fetches, fraction)
 };
 
+// The worker gives the last range of its sweep to another, for all of a convoy's loops.
+struct Help {
+  NodeId from{};
+  NodeId to{};
+  TARN_FIELDS(from, to)
+};
+
 struct Plan {
   std::uint32_t wave = 0;
   std::uint32_t sweep = 0;          // How many sweeps of the disk a worker may have begun.
@@ -123,8 +131,9 @@ struct Plan {
   std::vector<Transfer> moves;      // Of that many records that wait.
   std::vector<Transfer> loans;      // Of that many iterations that have not started.
   std::vector<Handover> handovers;  // Go with the routes, and apply to blocks that have none.
+  std::vector<Help> helps;
   TARN_FIELDS(wave, sweep, has_iterations, budget_ns, left_ns, has_routes, routes, moves, loans,
-              handovers)
+              handovers, helps)
 };
 
 }  // namespace tarn::placement

@@ -33,6 +33,7 @@ void Traffic::add(const Traffic& other) {
   iterations_resident += other.iterations_resident;
   iterations_planned += other.iterations_planned;
   iterations_resumed += other.iterations_resumed;
+  ranges_given += other.ranges_given;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;
   ns_per_byte += other.ns_per_byte;

@@ -7,6 +7,7 @@
 #include "caller/loops/homes.hpp"
 #include "caller/loops/interruption.hpp"
 #include "caller/loops/sweep_gate.hpp"
+#include "placement/helpers.hpp"
 #include "worker/relay.hpp"
 
 namespace tarn::loops {
@@ -77,9 +78,14 @@ void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& messag
     if (message.written.contains(spec.id)) placement::forget(workers.holders(), spec.slot);
 }
 
+placement::Helpers helpers_for(const worker::StartLaunch& message) {
+  return placement::Helpers(message.policy.kind == placement::Policy::Kind::kRandom);
+}
+
 // What its members' threads share.
 struct SharedRounds {
   SweepGate gate;
+  placement::Helpers helpers;
   std::mutex planning;  // Their planners know one another's copies.
 };
 
@@ -169,6 +175,9 @@ class Rounds {
         convoy_ != nullptr ? std::unique_lock(convoy_->planning) : std::unique_lock<std::mutex>();
     plan_ = outcome.status.ok() ? planner.answer(outcome.load_report, now_ns(program_) - asked_ns)
                                 : std::nullopt;
+    if (plan_)
+      plan_->helps = (convoy_ != nullptr ? convoy_->helpers : helpers_)
+                         .assign(outcome.load_report, program_.connection->loop().now() - began_);
     planning = {};
     outcome.traffic.decisions = planner.decisions();
     round.has_failure = outcome.failure.has_value();
@@ -182,6 +191,7 @@ class Rounds {
   Program& program_ = workers_.program();
   worker::StartLaunch message_;
   SharedRounds* const convoy_;  // Null unless it is in a convoy.
+  placement::Helpers helpers_ = helpers_for(message_);
   std::uint32_t sweeps_ = 0;
   const Time began_ = program_.connection->loop().now();
   std::optional<placement::Planner> planner_;  // Unless it is a single call.
@@ -197,7 +207,7 @@ Outcome run_rounds(WorkerGroup& workers, worker::StartLaunch message) {
 
 std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartLaunch> messages) {
   forget_stale_copies(workers, messages.front());
-  SharedRounds convoy{SweepGate(messages.size())};
+  SharedRounds convoy{SweepGate(messages.size()), helpers_for(messages.front())};
   std::vector<Outcome> outcomes(messages.size());
   const auto run = [&](std::size_t k) {
     const exact::OwnArithmetic own_arithmetic;

@@ -167,6 +167,14 @@ Buffer write_batch(const UnpackedRecords& records, Access access) {
   return write_batches(records, {&access, 1}, keys.data())[0];
 }
 
+Buffer batch_of(RecordType type, Bytes parts) {
+  const workspace::BlockMemory memory(sizeof(BatchHeader) + parts.size());
+  std::byte* out = memory.data();
+  put(out, BatchHeader{type, static_cast<std::uint32_t>(Access::kAtHome)});
+  std::memcpy(out, parts.data(), parts.size());
+  return memory.freeze();
+}
+
 std::vector<Buffer> cut_batch(const Buffer& batch, std::size_t most_bytes) {
   if (batch.size() <= 2 * most_bytes) return {batch};
   const Batch whole = *Batch::parse(batch);

@@ -57,6 +57,8 @@ struct UnpackedRecords {
 std::vector<Buffer> write_batches(const UnpackedRecords& records, std::span<const Access> accesses,
                                   const std::uint32_t* keys);
 Buffer write_batch(const UnpackedRecords& records, Access access);
+// `parts` end with their slack.
+Buffer batch_of(RecordType type, Bytes parts);
 // Cuts a batch into several of about `most_bytes`, if it is larger.
 std::vector<Buffer> cut_batch(const Buffer& batch, std::size_t most_bytes);
 

@@ -19,6 +19,10 @@ QueueKey first_of(const Piles::Map::value_type& pile) {
   return {pile.first.writes, pile.first.access, pile.first.slot, pile.second.first_block};
 }
 
+bool may_be_given(const QueueKey& key, detail::Slot slot) {
+  return !key.writes && key.access == Access::kAtHome && key.slot == slot;
+}
+
 }  // namespace
 
 BlockQueues::BlockQueues(workspace::Pager& pager, std::size_t most_bytes)
@@ -26,13 +30,22 @@ BlockQueues::BlockQueues(workspace::Pager& pager, std::size_t most_bytes)
       most_opened_bytes_(most_bytes),
       opened_bytes_(std::make_shared<Ration<BlockQueues>>(pager, most_bytes)),
       piles_(pager, most_bytes / 2),
-      put_back_(pager, most_bytes / 8) {}
+      put_back_(pager, most_bytes / 8),
+      given_(pager, most_bytes / 8) {}
 
 bool BlockQueues::add(const Batch& batch, std::uint64_t block_count, bool is_own) {
   const std::lock_guard lock(mutex_);
   count_ += batch.count;
   if (batch.type.is_iteration()) iterations_ += batch.count;
-  paged_bytes_ += piles_.add(batch, block_count, is_own);
+  const std::uint64_t given =
+      may_be_given(QueueKey::of(batch.type, 0, batch.access), given_slot_) ? given_ranges_ : 0;
+  paged_bytes_ += piles_.add(batch, block_count, is_own, ~given);
+  if (given != 0) {
+    paged_bytes_ += given_.add(batch, block_count, is_own, given);
+    for_each_part(batch.type, batch.parts.bytes(), [&](const Part& part) {
+      if ((given >> part.range & 1) != 0) given_count_ += part.count;
+    });
+  }
   return paged_bytes_ > most_opened_bytes_ / kOpeningShare;
 }
 
@@ -55,6 +68,50 @@ bool BlockQueues::allow_sweeps(std::uint32_t count, bool has_iterations) {
   holds_writes_ = has_iterations;
   begin_sweep();
   return is_paced_;
+}
+
+void BlockQueues::sweep_again() {
+  const std::lock_guard lock(mutex_);
+  sweeps_again_ = is_paced_;
+  if (is_paced_ && window_.empty()) begin_own_sweep();
+}
+
+void BlockQueues::begin_own_sweep() {
+  sweeps_again_ = false;
+  holds_writes_ = true;
+  piles_.add_all(put_back_);
+  begin_sweep();
+}
+
+std::uint64_t BlockQueues::ranges_ahead(detail::Slot slot) const {
+  const std::lock_guard lock(mutex_);
+  if (!is_paced_ || window_.empty() || (given_ranges_ != 0 && slot != given_slot_)) return 0;
+  std::uint64_t ranges = 0;
+  for (const auto& [key, pile] : piles_.all())
+    if (may_be_given(key, slot) && pile.first_block > unopened_.block && key > unopened_)
+      ranges |= std::uint64_t{1} << pile.range();
+  return ranges;
+}
+
+void BlockQueues::give(detail::Slot slot, std::uint32_t range) {
+  const std::lock_guard lock(mutex_);
+  if (given_ranges_ != 0 && slot != given_slot_) return;
+  given_slot_ = slot;
+  given_ranges_ |= std::uint64_t{1} << range;
+  const auto is_given = [&](const Piles::Map::value_type& pile) {
+    return may_be_given(pile.first, slot) && pile.second.range() == range;
+  };
+  for (PileAt pile; (pile = std::ranges::find_if(piles_.all(), is_given)) != piles_.all().end();) {
+    given_count_ += pile->second.count;
+    piles_.move_to(given_, pile);
+  }
+}
+
+std::optional<std::pair<RecordType, Piles::Pile>> BlockQueues::take_given() {
+  const std::lock_guard lock(mutex_);
+  if (given_.all().empty()) return std::nullopt;
+  const RecordType type = given_.all().begin()->first.type;
+  return std::pair(type, given_.take(given_.all().begin(), 1));
 }
 
 void BlockQueues::begin_sweep() {
@@ -89,7 +146,7 @@ Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
       holds_writes_ |= !block.writes;
       return std::optional(cut(queue, block.writes ? kMostWrites : most));
     } else if (is_paced_) {
-      window_.clear();
+      sweeps_again_ ? begin_own_sweep() : window_.clear();
     } else {
       begin_sweep();
       is_between_rounds_ = true;

@@ -49,6 +49,21 @@ class BlockQueues {
   void allow_rounds(std::size_t count) { rounds_left_ = count; }
   bool awaits_round() const { return rounds_left_ == 0 && !is_paced_ && !empty(); }
 
+  // For iterations that another worker has given it: a sweep of its own, after any present one.
+  void sweep_again();
+
+  // A bit for each range of that array with iterations which the paced sweep has yet to open.
+  std::uint64_t ranges_ahead(detail::Slot slot) const;
+  // From now on that range's iterations are not swept, and wait for take_given(). All given ranges
+  // are of one array.
+  void give(detail::Slot slot, std::uint32_t range);
+  // A sheet of them, if there is one. They count until note_passed_on().
+  std::optional<std::pair<RecordType, Piles::Pile>> take_given();
+  void note_passed_on(std::size_t count) {
+    count_ -= count, iterations_ -= count, given_count_ -= count;
+  }
+  bool has_given() const { return given_count_ > 0; }
+
   // Up to `most` iterations, or all of a block's writes, from the next queue of the sweep. It may
   // wait for the disk. After a fault, records are missing.
   Result<std::optional<Slice>> take(std::size_t most);
@@ -80,12 +95,14 @@ class BlockQueues {
   void put_back(const QueueKey& first, const SortedRecords& sorted, std::size_t runs,
                 std::uint64_t block_count);
   void begin_sweep();
+  void begin_own_sweep();
   Slice cut(Queues::iterator queue, std::size_t most);
 
   workspace::Pager& pager_;
   const std::size_t most_opened_bytes_;
   std::atomic<std::size_t> count_ = 0;  // Of records, opened or not.
   std::atomic<std::size_t> iterations_ = 0;
+  std::atomic<std::size_t> given_count_ = 0;
   std::atomic<std::size_t> paged_bytes_ = 0;  // Since room was last made.
   std::atomic<std::size_t> rounds_left_ = kAnyRounds;
   std::atomic<bool> is_paced_ = false;
@@ -96,6 +113,10 @@ class BlockQueues {
   std::condition_variable has_opened_;
   Piles piles_;
   Piles put_back_;
+  Piles given_;
+  detail::Slot given_slot_ = detail::kNoSlot;
+  std::uint64_t given_ranges_ = 0;
+  bool sweeps_again_ = false;
   Queues queues_;                            // None is empty.
   std::multiset<QueueKey> opening_;          // The first blocks of piles that threads are opening.
   QueueKey unopened_;                        // This sweep has opened the piles before it.

@@ -24,10 +24,12 @@ Piles::Piles(workspace::Pager& pager, std::size_t most_bytes)
                              kLargestPage)),
       open_bytes_(pager, most_bytes) {}
 
-std::size_t Piles::add(const Batch& batch, std::uint64_t block_count, bool is_own) {
+std::size_t Piles::add(const Batch& batch, std::uint64_t block_count, bool is_own,
+                       std::uint64_t ranges) {
   std::size_t given = 0;
   auto next = piles_.begin();
   for_each_part(batch.type, batch.parts.bytes(), [&](Part part) {
+    if ((ranges >> part.range & 1) == 0) return;
     const std::uint32_t first = part.range << batch.range_bits;
     const std::uint32_t last = first + ((1U << batch.range_bits) - 1);
     next = piles_.try_emplace(next, QueueKey::of(batch.type, last, batch.access),
@@ -74,13 +76,17 @@ std::size_t Piles::close(Sheet& sheet) {
 }
 
 void Piles::add_all(Piles& other) {
-  for (auto& [key, more] : std::exchange(other.piles_, {})) {
-    other.close(more.sheets.back());
-    Pile& pile = piles_.try_emplace(key, Pile{more.first_block, more.block_count}).first->second;
-    pile.count += more.count;
-    pile.own += more.own;
-    pile.sheets.insert(pile.sheets.begin(), more.sheets.begin(), more.sheets.end());
-  }
+  while (!other.piles_.empty()) other.move_to(*this, other.piles_.begin());
+}
+
+void Piles::move_to(Piles& other, Map::const_iterator pile) {
+  const QueueKey key = pile->first;
+  Pile more = std::move(piles_.extract(key).mapped());
+  close(more.sheets.back());
+  Pile& all = other.piles_.try_emplace(key, Pile{more.first_block, more.block_count}).first->second;
+  all.count += more.count;
+  all.own += more.own;
+  all.sheets.insert(all.sheets.begin(), more.sheets.begin(), more.sheets.end());
 }
 
 Piles::Pile Piles::take(Map::const_iterator from, std::size_t count) {

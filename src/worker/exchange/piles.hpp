@@ -41,14 +41,18 @@ class Piles {
     std::size_t count = 0;
     std::size_t own = 0;  // About how many of them this worker made.
     std::vector<Sheet> sheets;
+
+    std::uint32_t range() const { return first_block >> range_bits(block_count); }
   };
   using Map = absl::btree_map<QueueKey, Pile>;  // By the range's last block. None is empty.
 
   // About `most_bytes` can't leave memory.
   Piles(workspace::Pager& pager, std::size_t most_bytes);
 
-  // Returns the bytes that it has given the pager.
-  std::size_t add(const Batch& batch, std::uint64_t block_count, bool is_own);
+  // Returns the bytes that it has given the pager. It takes only the `ranges` whose bits are set.
+  std::size_t add(const Batch& batch, std::uint64_t block_count, bool is_own,
+                  std::uint64_t ranges = ~std::uint64_t{0});
+  void move_to(Piles& other, Map::const_iterator pile);
   void add_all(Piles& other);
   // Some whole sheets: enough for `count` records, or all.
   Pile take(Map::const_iterator from, std::size_t count);

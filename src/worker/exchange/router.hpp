@@ -14,7 +14,7 @@
 namespace tarn::exchange {
 
 struct Parcel {
-  enum class Kind : std::uint8_t { kRecords, kPieces, kWrites, kFinished };
+  enum class Kind : std::uint8_t { kRecords, kPieces, kWrites, kFinished, kHanded };
   NodeId to{};
   Kind kind = Kind::kRecords;
   Buffer bytes;

@@ -92,7 +92,7 @@ void QueueScan::read_ahead() {
   for (const exchange::QueueKey& next : launch_.exchange().queues().look_ahead(
            slice_->key.writes ? 1 : std::min(kMostSweptAhead + launch_.threads(), fitting))) {
     if (next.writes || next.access == Access::kFetching) continue;
-    if (launch_.blocks().is_home_of({next.slot, next.block})) {
+    if (launch_.blocks().reads_itself({next.slot, next.block})) {
       launch_.blocks().ask_ahead({next.slot, next.block});
     } else if (launch_.blocks().hold_at_once({next.slot, next.block}).empty()) {
       launch_.blocks().fetch_copy({next.slot, next.block},
@@ -107,7 +107,7 @@ bool QueueScan::get_block() {
   const workspace::BlockKey key = block();
   if (contents_.empty()) contents_ = launch_.blocks().hold_at_once(key);
   if (!contents_.empty()) return true;
-  if (launch_.blocks().is_home_of(key)) {
+  if (launch_.blocks().reads_itself(key)) {
     const Result<Buffer> held = launch_.blocks().hold(key);
     if (held.ok()) contents_ = *held;
     return held.ok();

@@ -331,8 +331,8 @@ void Reads::ask_ahead(const View& view, const layout::Region& box) {
     if (view.find(block) != nullptr || !blocks.hold_at_once(key).empty()) continue;
     if ((bytes += view.array->shape.bytes()) > thread_.launch().all_working_bytes()) return;
     const NodeId home = route(view, block).home;
-    blocks.is_home_of(key) ? blocks.ask_ahead(key)
-                           : blocks.fetch_copy(key, home, [](const Buffer&) {});
+    blocks.reads_itself(key) ? blocks.ask_ahead(key)
+                             : blocks.fetch_copy(key, home, [](const Buffer&) {});
   }
 }
 
@@ -361,7 +361,8 @@ Reads::Route& Reads::locate(const View& view, BlockNumber block) {
   known.located = true;
   known.shift = static_cast<std::uint32_t>(view.array->layout.shift_of(block));
   known.home = *home;
-  if (home == thread_.launch().host().self.node || thread_.launch().is_serial()) return known;
+  if (thread_.launch().blocks().reads_itself({slot, block}) || thread_.launch().is_serial())
+    return known;
   known.kept = thread_.launch().blocks().has_kept({slot, block});
   if (known.kept) known.spent_ns = std::numeric_limits<float>::infinity();
   known.batch = &batch_to(*home, slot);

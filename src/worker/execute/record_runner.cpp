@@ -301,7 +301,7 @@ bool RecordRunner::is_far(const View& view, BlockNumber block) {
   const InRuntime in_runtime;
   if (launch_.blocks().hold_at_once(key).empty())
     return launch_.blocks().home_of(key) &&
-           (!launch_.blocks().is_home_of(key) || launch_.is_on_disk(key.first));
+           (!launch_.blocks().reads_itself(key) || launch_.is_on_disk(key.first));
   return logs_ && listing_.purpose == Purpose::kQueued && key.first == listing_.type.slot;
 }
 

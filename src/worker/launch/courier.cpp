@@ -74,6 +74,10 @@ Status Courier::unpack(const Parcel& parcel, Intake& intake) {
     return writes ? admit(std::move(*writes), intake) : misfit("writes");
   }
   if (launch_.pieces() == nullptr || launch_.sweeps() != nullptr) return misfit("iterations");
+  if (parcel.kind == Parcel::Kind::kHanded) {
+    const auto range = wire::decode<HandedRange>(parcel.bytes);
+    return range && launch_.handing().take(*range) ? Status{} : misfit("a range");
+  }
   if (parcel.kind == Parcel::Kind::kFinished) {
     const auto news = wire::decode<FinishedIterations>(parcel.bytes);
     return news && launch_.resumption().note_finished(*news) ? Status{} : misfit("finished work");

@@ -8,6 +8,7 @@
 
 #include "worker/launch/courier.hpp"
 #include "worker/launch/exchange.hpp"
+#include "worker/launch/handing.hpp"
 #include "worker/launch/launch_blocks.hpp"
 #include "worker/launch/launch_writes.hpp"
 #include "worker/launch/peers.hpp"
@@ -40,6 +41,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   LaunchBlocks& blocks() { return blocks_; }
   const LaunchBlocks& blocks() const { return blocks_; }
   LaunchWrites& writes() { return writes_; }
+  Handing& handing() { return handing_; }
   Resumption& resumption() { return resumption_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
   PlannedLaunch* planned() const { return planned_.get(); }  // Null if it can have no plan.
@@ -78,7 +80,8 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
 
   // Whether all its threads rest, and all that they sent has arrived.
   bool is_idle() {
-    return do_all_rest() && !exchange_.has_unarrived() && !exchange_.awaits_round();
+    return do_all_rest() && !handing_.has_any_to_pass_on() && !exchange_.has_unarrived() &&
+           !exchange_.awaits_round();
   }
   // All that has been reported.
   Outcome outcome();
@@ -100,6 +103,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   std::unique_ptr<Sweeps> sweeps_;
   std::shared_ptr<PlannedLaunch> planned_;
   ReadLog read_log_{host().self.node};
+  Handing handing_{*this};
   LaunchBlocks blocks_{*this};
   LaunchWrites writes_{*this};
   Exchange exchange_{*this};

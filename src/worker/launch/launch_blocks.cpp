@@ -20,7 +20,7 @@ constexpr Index kMostBlocksAhead = 4;
 LaunchBlocks::LaunchBlocks(Launch& launch)
     : launch_(launch),
       pager_(launch.pager()),
-      source_(launch.workspace(), launch.ref().number),
+      source_(launch.handing()),
       no_blocks_(launch.message().most_blocks) {
   const std::size_t seats = launch.threads() == 0 ? 1 : launch.host().threads + 1;
   pinned_.reserve(seats);
@@ -58,6 +58,10 @@ bool LaunchBlocks::is_home_of(const BlockKey& key) const {
   return launch_.workspace().home_of(key) == launch_.host().self.node;
 }
 
+bool LaunchBlocks::reads_itself(const BlockKey& key) const {
+  return is_home_of(key) || launch_.handing().reads_from_store(key);
+}
+
 // What one thread has paid to copy, the others should not go on reading element by element.
 const std::uintptr_t* const* LaunchBlocks::tables() {
   PinnedBlocks& hand = pinned_[PinnedBlocks::seat()];
@@ -70,13 +74,13 @@ const std::uintptr_t* const* LaunchBlocks::tables() {
 }
 
 Result<Buffer> LaunchBlocks::hold(const BlockKey& key) {
-  TARN_CHECK(is_home_of(key));
+  TARN_CHECK(reads_itself(key));
   read_ahead_.take(key);
   return launch_.or_give_up(source_.read(key));
 }
 
 Buffer LaunchBlocks::hold_at_once(const BlockKey& key) {
-  return is_home_of(key) ? source_.read_at_once(key) : copies_.hold_at_once(key);
+  return reads_itself(key) ? source_.read_at_once(key) : copies_.hold_at_once(key);
 }
 
 void LaunchBlocks::take(const BlockKey& key, Buffer contents) {
@@ -102,7 +106,7 @@ bool LaunchBlocks::bring(const BlockKey& key) {
   Buffer contents = hold_at_once(key);
   if (contents.empty()) return false;
   take(key, std::move(contents));
-  if (pager_.is_paging() && is_home_of(key)) read_ahead_of(key);
+  if (pager_.is_paging() && reads_itself(key)) read_ahead_of(key);
   return true;
 }
 
@@ -110,7 +114,7 @@ Status LaunchBlocks::load(const BlockKey& key) {
   if (bring(key)) return {};
   read_ahead_of(key);
   pinned_[PinnedBlocks::seat()].heed(pager_, launch_.working_bytes() / 2);
-  Result<Buffer> contents = is_home_of(key) ? hold(key) : await_copy(key);
+  Result<Buffer> contents = reads_itself(key) ? hold(key) : await_copy(key);
   if (contents.ok()) take(key, std::move(*contents));
   return contents.status();
 }
@@ -150,7 +154,7 @@ void LaunchBlocks::read_ahead_of(const BlockKey& key) {
 }
 
 void LaunchBlocks::ask_ahead(const BlockKey& key) {
-  if (is_home_of(key) && hold_at_once(key).empty() && read_ahead_.ask(key))
+  if (reads_itself(key) && hold_at_once(key).empty() && read_ahead_.ask(key))
     launch_.host().loop.post(
         [self = launch_.shared_from_this(), key] { self->blocks().loader_.read_ahead(key); });
 }
@@ -159,7 +163,7 @@ void LaunchBlocks::obtain(const BlockKey& key, std::optional<NodeId> source, Don
   const std::optional<NodeId> home = home_of(key);
   if (!home || launch_.is_over()) return done(fault(Code::kUnreachable, "the loop was given up"));
   if (Buffer contents = hold_at_once(key); !contents.empty()) return done(std::move(contents));
-  if (home == launch_.host().self.node) return loader_.read(key, std::move(done));
+  if (reads_itself(key)) return loader_.read(key, std::move(done));
   // Workers that joined a launch after a stand-in rank the holders differently.
   loader_.copy(key, source && !launch_.peers().has_stand_ins() ? *source : *home,
                source.has_value(), std::move(done));

@@ -42,6 +42,8 @@ class LaunchBlocks {
   // Starts to read a block of this home into memory, as it will soon be held or loaded.
   void ask_ahead(const workspace::BlockKey& key);
   bool is_home_of(const workspace::BlockKey& key) const;
+  // As a home does, and so needs no copy.
+  bool reads_itself(const workspace::BlockKey& key) const;
   // A block of this home, or a copy of another's. Empty unless it is in memory.
   Buffer hold_at_once(const workspace::BlockKey& key);
   // Like obtain(), from any thread. `done` runs on the loop's, with nothing after a fault.
@@ -73,7 +75,7 @@ class LaunchBlocks {
 
   Launch& launch_;
   workspace::Pager& pager_;
-  workspace::HomeBlocks source_;
+  workspace::BlockSource& source_;
   workspace::BlockTable<std::uintptr_t> no_blocks_;
   std::vector<PinnedBlocks> pinned_;  // By seat.
   std::shared_ptr<Task> on_shortage_;

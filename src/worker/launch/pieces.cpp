@@ -103,6 +103,28 @@ bool Pieces::borrow(std::span<const PieceRef> pieces) {
   return true;
 }
 
+std::vector<BlockNumber> Pieces::give_blocks(absl::FunctionRef<bool(BlockNumber)> is_given) {
+  const std::lock_guard lock(mutex_);
+  for (const detail::Stretch& blocks : std::exchange(blocks_, {}))
+    for (Index k = 0; k < blocks.count; ++k) listed_.push_back(layout_.block_at(blocks.at(k)));
+  std::ranges::sort(listed_);
+  const auto given = std::ranges::stable_partition(listed_, std::not_fn(is_given));
+  std::vector<BlockNumber> blocks(given.begin(), given.end());
+  listed_.erase(given.begin(), given.end());
+  total_ -= std::ssize(blocks) * layout_.block_elements();
+  return blocks;
+}
+
+bool Pieces::take_blocks(std::span<const BlockNumber> blocks) {
+  const std::lock_guard lock(mutex_);
+  for (const BlockNumber block : blocks) {
+    if (ordered_ || block >= layout_.block_count()) return false;
+    listed_.push_back(block);
+    total_ += layout_.block_elements();
+  }
+  return true;
+}
+
 std::optional<Piece> Pieces::find(const PieceRef& ref) const {
   const std::uint64_t number = ref.block_or_chunk;
   if (ordered_) {
@@ -155,8 +177,9 @@ std::optional<Piece> Pieces::next_in_blocks(Index scale) {
 
 bool Pieces::find_rest() {
   while (rest_.iterations.count == 0) {
-    if (blocks_.empty()) return false;
-    rest_.block = place_ = next_block();
+    if (blocks_.empty() && listed_.empty()) return false;
+    rest_.block = place_ = blocks_.empty() ? listed_.front() : next_block();
+    if (!listed_.empty() && listed_.front() == rest_.block) listed_.pop_front();
     const detail::Lattice indices = layout_.indices_of(*rest_.block);
     rest_.iterations = {indices, 0, indices.size()};
   }

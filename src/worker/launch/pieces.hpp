@@ -1,6 +1,8 @@
 // Cuts one worker's part of a loop into pieces, and hands them to its threads.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -51,6 +53,10 @@ class Pieces {
   // False if the loop has no such pieces.
   bool borrow(std::span<const PieceRef> pieces);
 
+  // For one that follows a sweep: gives up whole blocks that it has not begun, or takes another's.
+  std::vector<BlockNumber> give_blocks(absl::FunctionRef<bool(BlockNumber)> is_given);
+  bool take_blocks(std::span<const BlockNumber> blocks);
+
   // Has the next few thousand blocks spread evenly over those that are left. Chunks keep their
   // order.
   void begin_sample() { samples_left_ = kSampledBlocks; }
@@ -100,6 +106,7 @@ class Pieces {
   Index next_chunk_ = 0;
   Index end_chunk_ = 0;
   std::deque<detail::Stretch> blocks_;  // Those still to come, last first.
+  std::deque<BlockNumber> listed_;      // These come after them.
   Piece rest_;                          // Of the current block.
 };
 

@@ -102,6 +102,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .record_ns = measured != host.record_ns.end() ? measured->second : 0,
       .part_bytes = exchange.part_bytes,
       .ns_per_byte = static_cast<float>(host.link.ns_per_byte())};
+  load.ranges_ahead = load.is_paced ? launch_.handing().count_ranges_ahead() : 0;
   load.scouted = {static_cast<double>(exchange.scouted),
                   static_cast<double>(exchange.scouting_awake_ns)};
   load.run = {static_cast<double>(exchange.records_run),

@@ -6,6 +6,7 @@
 #include "worker/protocol/saves.hpp"
 #include "worker/protocol/silence.hpp"
 #include "worker/stencil/plan.hpp"
+#include "worker/workspace/layer.hpp"
 
 namespace tarn::worker {
 
@@ -24,7 +25,10 @@ struct LaunchedLoop {
   // the loop waits for the others' first sweep, and goes along with it.
   Slot scanned = detail::kNoSlot;
   placement::LoopTry tried;
-  TARN_FIELDS(layout, lone_runner, stencil, save, scanned, tried)
+  // Large arrays that any worker can read from the store, one in each. With no tries, the snapshot
+  // has it.
+  std::vector<workspace::Layer> stored;
+  TARN_FIELDS(layout, lone_runner, stencil, save, scanned, tried, stored)
 };
 
 // Until a first try has lasted this long, its workers seal nothing.

@@ -23,6 +23,13 @@ struct FinishedIterations {
   TARN_FIELDS(pieces, singles)
 };
 
+// Follows the records of a range that a worker gives up. See launch/handing.hpp.
+struct HandedRange {
+  Slot slot = 0;
+  std::vector<BlockNumber> blocks;  // Of the loop, whose iterations go too.
+  TARN_FIELDS(slot, blocks)
+};
+
 // The reply comes once all its parcels have been taken in.
 struct SendBundle {
   static constexpr net::Method kMethod = net::kSendBundle;

@@ -52,6 +52,7 @@ void begin_launch(Service& service, OpenWorkspace& open, StartLaunch message,
   for (const auto& sibling : open.launches) {
     sibling->blocks().loader().add_sibling(launch);
     launch->blocks().loader().add_sibling(sibling);
+    launch->handing().share_pages_with(sibling->handing());
   }
   open.launches.push_back(launch);
   for (const auto& previous : open.previous) launch->blocks().keep_copies_of(*previous);
@@ -117,9 +118,16 @@ void serve_launches(Service& service) {
     }
     done(Nothing{});
   });
-  service.serve_in_launch<FollowPlan>([](const auto& launch, const FollowPlan& request, auto done) {
+  service.serve_in_launch<FollowPlan>([&service](const auto& launch, const FollowPlan& request,
+                                                 auto done) {
     auto& [courier, reporter] = launch->loop_side();
-    if (reporter.is_new(request.plan)) courier.follow(request.plan);
+    if (reporter.is_new(request.plan)) {
+      courier.follow(request.plan);
+      const OpenWorkspace* open = service.workspaces().find(request.launch);
+      for (const placement::Help& help : request.plan.helps)
+        if (help.from == service.host().self.node && open != nullptr && open->find(request.launch))
+          Handing::give_last_range(open->launches, help.to);
+    }
     reporter.ask(Duration(request.plan.budget_ns), std::move(done));
   });
 }

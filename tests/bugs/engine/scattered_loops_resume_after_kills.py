@@ -39,7 +39,7 @@ template <class Field> u64 read_at(const Field& field, u64 bits) { return field(
 
 void test(const std::string& seed) {
   std::mt19937_64 random(std::stoi(seed));
-  const auto field = fresh<u64>("field", Domain(kRows, kColumns).distributed(tarn::Distribution::block, {64, 256}));
+  const auto field = fresh<u64>("field", Domain(kRows, kColumns).distributed(tarn::Distribution::block, {32, 128}));
   std::vector<u64> values(kRows * kColumns);
   for (u64& value : values) value = random();
   field.put(values);
@@ -79,12 +79,16 @@ void test(const std::string& seed) {
     };
     const auto term = [=](auto field) { return [=](Index y, Index x) { return mix(read_at(field, mix(3 * salt + y * width + x)) + y); }; };
     const auto scan = [=](auto field) { return [=](Index y, Index x) { return mix(mix(field(y, x) + salt) + x); }; };
+    // Beyond memory, the random policy copies a block for many a call.
+    const Index apart = std::stoi(seed) % 4 == 1 ? 100 : 1;
     const auto call = [=](Index y, Index x) {
+      if (x % apart > 0) return;
       const u64 bits = mix(4 * salt + y * width + x);
       const Index row = bits % kRows, column = bits / kRows % kColumns;
       other(y, x) = tarn::on(field(row, column), [=] { return field(row, column) + 3 * field(row ^ 1, column); });
     };
     const auto plain_call = [&](Index y, Index x) {
+      if (x % apart > 0) return;
       const u64 bits = mix(4 * salt + y * width + x);
       plain_other[y * width + x] = read_at(plain_field, bits) + 3 * read_at(plain_field, bits ^ 1);
     };
@@ -217,13 +221,13 @@ def resumed_kinds() -> set[int]:
     return {int(kind) for report, kind in steps if " resumed=" in report}
 
 
-first, resumed = int(os.environ.get("FIRST", 0)), set()
+first, resumed, handed = int(os.environ.get("FIRST", 0)), set(), 0
 seeds = range(first, first + int(os.environ.get("SEEDS", 2)))
 for seed in seeds:
     draw = random.Random(seed)
-    memory = "16M" if seed % 2 else "256M"  # A node's part of the field is 8 MiB.
+    memory = "16M" if seed % 2 else "256M"  # A node's part of the field is 8 MiB, in 256 blocks.
     cluster = Cluster(4, "--threads", 1 + (seed + 1) // 2 % 3, "--memory", memory)
-    settings = {"TARN_REPORT": "2", "TARN_POLICY": "adaptive" if seed % 4 in (1, 2) else "random"}
+    settings = {"TARN_REPORT": "2", "TARN_POLICY": "adaptive" if seed % 4 > 1 else "random"}
     child = cluster.start("sh", "-c", f"exec {built} {seed} 2>report", env=settings)
     said, calm = Lines(child.stdout.fileno()), 0.0
 
@@ -257,10 +261,11 @@ for seed in seeds:
         for kind in RESUMABLE - resumed - resumed_kinds():
             run(kind, 2)
     resumed |= resumed_kinds()
+    handed += (SCRATCH / "report").read_text().count(" ranges_given=")
     if os.environ.get("VERBOSE"):
         print((SCRATCH / "report").read_text())
     child.communicate()
     cluster.down()
 if not RESUMABLE <= resumed:
     undecided(f"only kinds {sorted(resumed)} were resumed")
-verdict(True, f"every step agreed with a plain loop, and kinds {sorted(resumed)} were resumed")
+verdict(True, f"all agreed; kinds {sorted(resumed)} were resumed, and {handed} loops gave ranges")
