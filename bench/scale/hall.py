@@ -90,10 +90,11 @@ class Hall:
         racks: int,
         memory: str,
         repair_after: int = 600,
+        threads: int = 1,
     ) -> None:
         self.tarn, self.folder, self.machines = tarn, folder, machines
         hosts = [f"{one.address}@r{k * racks // len(machines)}" for k, one in enumerate(machines)]
-        sizes = ["--threads", "1", "--memory", memory, "--nodes-per-host", str(each)]
+        sizes = ["--threads", str(threads), "--memory", memory, "--nodes-per-host", str(each)]
         subprocess.check_output([tarn, "init", "--dir", folder / "setup", *sizes, *hosts])
         file = folder / "setup/cluster.toml"
         file.write_text(re.sub(r"(?<=repair_after_s = )\d+", str(repair_after), file.read_text()))
