@@ -32,3 +32,5 @@ The aim was 1.3 times, which results miss. Their thin run also opens 225 times a
   The guess was that the earlier lists were applied in the order in which the later writes arrived. Applying them all in order of block still didn't end in 60 s, because
   merging needs a page of every packing in memory, and there were more of those than fitted. With smaller pages for later packings as well, it reads 0.16 GB in 1.9 s.
   Smaller pages were not measured alone.
+
+Singles have since given way to [ranges](records-by-range.md).
