@@ -42,54 +42,7 @@ std::size_t WriteSet::listed_bytes() const {
          scattered_->increments.count() * 2 * sizeof(Bits);
 }
 
-bool WriteSet::has_only_sheets() const {
-  return std::ranges::all_of(assignments(),
-                             [](const Assignments& batch) { return batch.offsets.empty(); });
-}
-
 void WriteSet::add(Assignments assignments, TermList increments) {
-  const bool has_sheets = !assignments.sheets.empty();
-  list(std::move(assignments), std::move(increments));
-  if (has_sheets && !draft_ && !own_terms_ && !is_settled() && !is_packed() &&
-      std::cmp_equal(count_listed(), array_->layout.indices_of(block_).size()) &&
-      has_only_sheets() && covers_block(nullptr))
-    settle();
-}
-
-void WriteSet::settle() {
-  Scattered& all = scattered();
-  all.settled = std::make_shared<Draft>(*array_, block_, *pager_, std::move(upload_));
-  const Result<BlockMemory> memory = all.settled->open_unmarked();
-  TARN_CHECK(memory.ok());  // It is new.
-  store_sheets(*array_, all.assignments, memory->data());
-  all.settled->note_filled({.count = array_->layout.indices_of(block_).count});
-  std::vector<Sheet> sheets;
-  for (const Assignments& batch : take_lists().assignments)
-    sheets.insert(sheets.end(), batch.sheets.begin(), batch.sheets.end());
-  const Pager::Fresh fresh = pager_->allocate(sheets.size() * sizeof(Sheet));
-  std::memcpy(fresh.memory.data(), sheets.data(), fresh.page.size());
-  all.settled_sheets = fresh.page;
-}
-
-// No two of them overlap, so the block still has all their values.
-Status WriteSet::unsettle() {
-  if (!is_settled()) return {};
-  const Result<Buffer> block = std::exchange(scattered().settled, nullptr)->values().hold();
-  const Result<Buffer> sheets = std::exchange(scattered().settled_sheets, {}).hold();
-  if (!block.ok() || !sheets.ok()) return block.ok() ? sheets.status() : block.status();
-  Assignments batch;
-  batch.sheets.resize(sheets->size() / sizeof(Sheet));
-  std::memcpy(batch.sheets.data(), sheets->data(), sheets->size());
-  batch.sheet_values.resize(array_->layout.indices_of(block_).size() * array_->element_size);
-  std::uint32_t next = 0;
-  batch.for_each(*array_, [&](std::uint32_t offset, Bits, Index) {
-    array_->store(batch.sheet_values.data(), next++, array_->load(block->data(), offset));
-  });
-  list(std::move(batch), {});
-  return {};
-}
-
-void WriteSet::list(Assignments assignments, TermList increments) {
   Scattered& all = scattered();
   all.assignment_count += assignments.count(*array_);
   all.assignment_bytes += assignments.bytes();
@@ -128,8 +81,8 @@ Payload WriteSet::pack() { return wire::encode(take_lists()); }
 Status WriteSet::unpack() {
   if (!is_packed()) return {};
   const auto add_all = [this](Lists lists) {
-    for (Assignments& batch : lists.assignments) list(std::move(batch), {});
-    list({}, std::move(lists.increments));
+    for (Assignments& batch : lists.assignments) add(std::move(batch), {});
+    add({}, std::move(lists.increments));
   };
   Lists newest = take_lists();
   for (const Packed& packed : scattered().packed) packed.page.ask_ahead();
@@ -145,8 +98,7 @@ Status WriteSet::unpack() {
 }
 
 bool WriteSet::is_only_a_complete_draft() const {
-  return !is_packed() && listed_bytes() == 0 && !own_terms_ &&
-         (is_settled() ? !draft_ : draft_ && draft_->is_complete());
+  return !is_packed() && listed_bytes() == 0 && !own_terms_ && draft_ && draft_->is_complete();
 }
 
 bool WriteSet::surely_covers_block() const {
@@ -171,8 +123,7 @@ bool WriteSet::covers_block(const DenseWrites* dense) const {
 
 Result<Edit> WriteSet::resolve(absl::FunctionRef<Bits(std::uint32_t)> old_element,
                                absl::FunctionRef<Buffer()> old_block) {
-  if (is_only_a_complete_draft()) return Edit{(draft_ ? draft_ : scattered().settled)->values()};
-  if (Status status = unsettle(); !status.ok()) return status;
+  if (is_only_a_complete_draft()) return Edit{draft_->values()};
   if (Status status = unpack(); !status.ok()) return status;
   std::optional<DenseWrites> opened, terms;
   for (const auto& [draft, into] : {std::pair(draft_.get(), &opened), {own_terms_.get(), &terms}}) {
@@ -244,7 +195,9 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, const DenseWrites*
     dense != nullptr ? dense->fill_unmarked(array, old.data())
                      : void(std::copy_n(old.data(), old.size(), block));
   }
-  if (dense == nullptr && has_only_sheets()) {
+  if (dense == nullptr && std::ranges::all_of(assignments(), [](const Assignments& batch) {
+        return batch.offsets.empty();
+      })) {
     store_sheets(array, assignments(), block);
   } else if (!assignments().empty()) {
     const BlockMemory winners(array.shape.elements() * sizeof(Index));

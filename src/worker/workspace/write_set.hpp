@@ -53,7 +53,6 @@ class WriteSet {
   const std::shared_ptr<Draft>& draft();
   // For increments by the iteration of the same index. See own_terms.hpp.
   const std::shared_ptr<Draft>& own_terms();
-  // Sheets that fill the block exactly are stored at once, so that it can leave memory as a block.
   void add(Assignments assignments, TermList increments);
 
   // The memory that add() has taken, and that pack() frees.
@@ -69,7 +68,7 @@ class WriteSet {
   bool is_only_a_complete_draft() const;
   // Whether it is just a list in memory, of no more than this many writes.
   bool is_only_a_list(std::size_t most) const {
-    return !draft_ && !own_terms_ && !is_packed() && !is_settled() && count_listed() <= most;
+    return !draft_ && !own_terms_ && !is_packed() && count_listed() <= most;
   }
 
   // Uses up the writes, and may wait for the disk. `old_element` and `old_block` give the contents
@@ -92,10 +91,6 @@ class WriteSet {
     std::size_t assignment_bytes = 0;
     bool is_covered = false;  // Once covers_block() has found so.
     std::vector<Packed> packed;
-    // Sheets that have been stored, and what they were without their values. Later writes may yet
-    // need their iterations.
-    std::shared_ptr<Draft> settled;
-    Page settled_sheets;
   };
 
   Scattered& scattered();
@@ -105,11 +100,6 @@ class WriteSet {
   std::size_t count_listed() const {
     return scattered_ ? scattered_->assignment_count + scattered_->increments.count() : 0;
   }
-  bool is_settled() const { return scattered_ && scattered_->settled; }
-  bool has_only_sheets() const;
-  void list(Assignments assignments, TermList increments);
-  void settle();
-  Status unsettle();
   Lists take_lists();
   Status unpack();
   void keep_only_winners();
