@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tarn/array.hpp"
+#include "tarn/box_loops.hpp"
 #include "tarn/collect.hpp"
 #include "tarn/domain.hpp"
 #include "tarn/error.hpp"

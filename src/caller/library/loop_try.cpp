@@ -22,7 +22,7 @@ Status failure_of(const Operation& operation, worker::Failure failure) {
   std::string where;
   if (const auto* loop = std::get_if<Operation::Loop>(&operation.kind)) {
     const detail::Point4 index =
-        detail::Lattice{.count = loop->layout.extents}.at(failure.iteration);
+        detail::Lattice{loop->origin, loop->layout.extents}.at(failure.iteration);
     where = fmt::format("at index {}, ", layout::Layout(loop->layout).text_of(index));
   }
   const std::string backtrace = diagnostics::take_backtrace(failure.cause);

@@ -24,6 +24,7 @@ struct Operation {
     std::optional<stencil_form::Pass> stencil;  // Repeated until the sweeps are made.
     Index sweeps = 0;
     detail::Slot scanned = detail::kNoSlot;  // As in worker::LaunchedLoop.
+    detail::Point4 origin{};                 // What its body adds to each index.
   };
   struct OnCall {
     GroupId group{};  // Of the element that it names.

@@ -23,7 +23,7 @@ Value expect_faded(Mirror& mirror, int axis) {
 }
 
 Value fade_columns(const Model& model, Value /*salt*/) {
-  forall(model.means.domain(), [field = model.field](Index y, Index x) {
+  forall(Box<2>{{}, model.means.domain().extents()}, [field = model.field](Index y, Index x) {
     for (Index level = 1; level < Shape::kLevels; ++level)
       field(level, y, x) = kFade(field(level - 1, y, x), field(level, y, x));
   });

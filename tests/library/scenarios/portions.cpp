@@ -272,6 +272,39 @@ TEST_F(Portions, ATileIsIndexedFromItsCorner) {
   EXPECT_EQ(a.get(), expected);
 }
 
+TEST_F(Portions, AForallTakesABox) {
+  repeat(8, [&] {
+    const Point<3> extents = draw_extents<3>();
+    Mirrored<Index, 3> a = make<Index, 3>("a", extents);
+    Mirrored<Index, 1> last = make<Index, 1>("b", {1});
+    Box<3> box;
+    const bool is_tiny = below(2) == 0;
+    for (int k = 0; k < 3; ++k) {
+      box.extents[k] = is_tiny ? 1 + below(std::min<Index>(extents[k], 3)) : below(extents[k] + 1);
+      box.first[k] = below(extents[k] - box.extents[k] + 1);
+    }
+    const auto body = [a = a.array, last = last.array](Index i, Index j, Index k, Index more) {
+      last(0) = a(i, j, k) = a(i, 0, k) + i * j + k + more;
+    };
+    run([&] { forall(box, body, Index{5}); });
+    Mirrored<Index, 3> before = a;
+    each_index(box, [&](const Point<3>& at) {
+      last.values[0] = a[at] = before[{at[0], 0, at[2]}] + at[0] * at[1] + at[2] + 5;
+    });
+    EXPECT_TRUE(a.is_right());
+    EXPECT_TRUE(last.is_right());
+  });
+  const auto a = fresh<Index>("a", Domain{100, 100});
+  const auto fail_in = [=](const Box<2>& box) {
+    return error_from([&] { forall(box, [=](Index y, Index x) { a(y, x + 1) = 1; }); });
+  };
+  EXPECT_THAT(fail_in({{7, 20}, {80, 80}}), HasSubstr("at index (7, 99)"));
+  EXPECT_THAT(fail_in({{7, 98}, {2, 2}}), HasSubstr("at index (7, 99)"));
+  EXPECT_THAT(fail_in({{-3, 0}, {80, 80}}), HasSubstr("at index (-3, 0)"));
+  EXPECT_THAT(fail_in({{0, 0}, {-1, 2}}), HasSubstr("negative extent"));
+  EXPECT_THAT(a.get(), Each(0));
+}
+
 // A drawn iteration of a plain forall: it goes along lines in either direction, and gets and puts
 // boxes, of two arrays. What it does next depends on what it has read.
 void wander(std::uint64_t hash, const Point<3>& extents, auto& memory) {
