@@ -78,6 +78,9 @@ void put_last(Slot slot, const Box<kMaxRank>& box, std::span<const std::byte> va
 std::vector<std::byte> run_cut(const Cutting& cutting, const Kernel& kernel,
                                std::vector<Operand> operands, const std::vector<std::byte>& packed);
 
+// Copies an array, block by block, into one of the same type and extents that has other blocks.
+void copy_by_blocks(Cutting cutting, Slot from, Slot into);
+
 // Runs several loops as if they were one: from one snapshot, saved together, and again after a
 // conflict. It then locks these arrays, which must be all that they use, or none.
 void as_one_loop(const char* verb, const std::vector<Slot>& arrays,

@@ -173,24 +173,14 @@ class CutLoop {
   }
 
   void restack() {
-    std::vector<std::pair<Operand, Slot>> copies;
     for (Operand& operand : operands_) {
       if (!needs_restack(operand)) continue;
       const AnyDomain domain{cutting_.rank, Distribution::block, operand.extents,
                              thinner_block(operand)};
-      copies.emplace_back(operand,
-                          temporary(array_of(cutting_, operand.slot)->spec.type, domain).slot);
-      operand.source = copies.back().second;
+      operand.source = temporary(array_of(cutting_, operand.slot)->spec.type, domain).slot;
     }
-    for (auto& [operand, copy] : copies) {
-      Cutting by_blocks{cutting_.verb, cutting_.source, cutting_.rank, layout_of(operand).block};
-      for (Index& side : by_blocks.sides)
-        while (side > 1 && product_of(by_blocks.sides) > kUsualTile) side = divide_up(side, 2);
-      operand.slot = copy;
-      operand.is_written = true;
-      by_blocks.may_restack = false;
-      for_portions<kMaxRank, 1>(by_blocks, {operand}, [](const Share<kMaxRank>&) {});
-    }
+    for (const Operand& operand : operands_)
+      if (operand.source != operand.slot) copy_by_blocks(cutting_, operand.slot, operand.source);
   }
 
   // The largest that is read, or else the largest.
@@ -308,6 +298,16 @@ std::vector<std::byte> run_cut(const Cutting& cutting, const Kernel& kernel,
                                std::vector<Operand> operands,
                                const std::vector<std::byte>& packed) {
   return CutLoop(cutting, std::move(operands)).run(kernel, packed);
+}
+
+void copy_by_blocks(Cutting cutting, Slot from, Slot into) {
+  const loops::Arrays::Pointer array = array_of(cutting, from);
+  const LayoutSpec& spec = array->spec.layout;
+  cutting = {cutting.verb, cutting.source, spec.rank, spec.block};
+  for (Index& side : cutting.sides)
+    while (side > 1 && product_of(cutting.sides) > kUsualTile) side = divide_up(side, 2);
+  for_portions<kMaxRank, 1>(cutting, {{into, spec.extents, true, true, from, array->element_size}},
+                            [](const Share<kMaxRank>&) {});
 }
 
 void as_one_loop(const char* verb, const std::vector<Slot>& arrays,

@@ -1,5 +1,6 @@
 #include "caller/library/transient_arrays.hpp"
 
+#include "caller/library/arrays.hpp"
 #include "caller/library/body_boxes.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
@@ -25,6 +26,15 @@ catalog::LayoutSpec line_of(Distribution distribution, Index shares, Index block
   return spec;
 }
 
+detail::AnyArray add_laid_out(const std::string& name, ElementType type,
+                              const catalog::LayoutSpec& layout) {
+  static std::atomic<std::uint64_t> next_id = workspace::kFirstTransientId;
+  return handle_for(
+      *program(kComputation)
+           .arrays.add_private(
+               {.id = ArrayId{next_id++}, .name = name, .type = type, .layout = layout}));
+}
+
 }  // namespace
 
 Index share_count() { return program(kComputation).connection->map()->share_count(); }
@@ -37,23 +47,26 @@ Index share_of(detail::Slot slot, const detail::Point4& index) {
          running.connection->map()->groups_per_share;
 }
 
-ArrayId new_transient_id() {
-  static std::atomic<std::uint64_t> next_id = workspace::kFirstTransientId;
-  return ArrayId{next_id++};
+detail::AnyArray add_transient(const std::string& name, ElementType type,
+                               const detail::AnyDomain& domain) {
+  loops::Program& running = program(kComputation);
+  const auto map = running.connection->map();
+  return add_laid_out(name, type,
+                      checked("making a temporary array",
+                              layout::plan(domain, map->share_count(), map->groups_per_share,
+                                           running.arrays.layouts())));
 }
 
-TransientArray::TransientArray(Index shares, Index blocks_in_share, Index block_words) {
-  const catalog::ArrayInfo info{
-      .id = new_transient_id(),
-      .name = "values between tasks",
-      .type = ElementType::uint64,
-      .layout = line_of(Distribution::block, shares, blocks_in_share, block_words)};
-  slot_ = program(kComputation).arrays.add_private(info)->spec.slot;
-}
+TransientArray::TransientArray(ElementType type, const detail::AnyDomain& domain)
+    : handle_(add_transient("intermediate values", type, domain)) {}
+
+TransientArray::TransientArray(Index shares, Index blocks_in_share, Index block_words)
+    : handle_(add_laid_out("values between tasks", ElementType::uint64,
+                           line_of(Distribution::block, shares, blocks_in_share, block_words))) {}
 
 TransientArray::~TransientArray() {
   loops::Arrays& arrays = program(kComputation).arrays;
-  arrays.forget(arrays.find(slot_)->spec.id);
+  arrays.forget(arrays.find(slot())->spec.id);
 }
 
 void put_boxes(const std::vector<BoxValues>& boxes) {

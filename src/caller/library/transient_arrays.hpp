@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "tarn/array.hpp"
 #include "tarn/detail/kernel.hpp"
 
 namespace tarn::library {
@@ -16,20 +16,25 @@ namespace tarn::library {
 Index share_count();
 Index share_of(detail::Slot slot, const detail::Point4& index);
 
-ArrayId new_transient_id();
+// Zeros, which the catalog never hears of, and whose writes are never saved. Only this thread may
+// use them.
+detail::AnyArray add_transient(const std::string& name, ElementType type,
+                               const detail::AnyDomain& domain);
 
-// Zeros of uint64, which the catalog never hears of, and whose writes are never saved. Share s has
-// the s-th equal part. Only this thread may use it, in a step that begins later.
+// Such an array, for as long as this lives, and for a step that begins later.
 class TransientArray {
  public:
+  TransientArray(ElementType type, const detail::AnyDomain& domain);
+  // Of uint64. Share s has the s-th equal part.
   TransientArray(Index shares, Index blocks_in_share, Index block_words);
   TransientArray(const TransientArray&) = delete;
   ~TransientArray();
 
-  detail::Slot slot() const { return slot_; }
+  detail::Slot slot() const { return handle_.slot; }
+  const detail::AnyArray& handle() const { return handle_; }
 
  private:
-  detail::Slot slot_;
+  detail::AnyArray handle_;
 };
 
 struct BoxValues {

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <ranges>
 
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/loop.hpp"
 #include "caller/dynamic/expressions/scan.hpp"
 #include "caller/dynamic/expressions/sharing.hpp"
+#include "caller/dynamic/expressions/stages.hpp"
 #include "caller/dynamic/expressions/storable.hpp"
+#include "caller/library/runtime.hpp"
+#include "tarn/detail/portions.hpp"
 
 namespace tarn::dynamic {
 namespace {
@@ -37,7 +41,7 @@ double repeats_of(const Node& view) {
          static_cast<double>(std::max<Index>(distinct, 1));
 }
 
-// The loops that compute an expression, and the hidden arrays between them.
+// The loops that compute an expression, and the arrays between them.
 class Plan {
  public:
   explicit Plan(Checkpoint checkpoint) : checkpoint_(std::move(checkpoint)) {}
@@ -51,19 +55,17 @@ class Plan {
   void add(const Reading& reading) {
     if (count_of(reading.expression->extents) == 0) return;
     if (const auto box = box_of(*reading.expression)) {
-      stages_.emplace_back([=] { box->first.get(box->second, reading.values); });
+      stages_.add(reading.expression, {}, [=](const Expression&, const Array&) {
+        box->first.get(box->second, reading.values);
+      });
     } else {
       results_.emplace_back(add(reading.expression, names_.emplace_back().text()), reading.values);
     }
   }
 
-  void run() const {
-    const auto run_all = [&] {
-      for (const auto& stage : stages_) {
-        checkpoint_();
-        stage();
-      }
-    };
+  void run() {
+    stages_.share_intermediates();
+    const auto run_all = [&] { stages_.run(checkpoint_); };
     // A loop on its own would lock its arrays after a conflict, and the caller may hold those
     // locks.
     stages_.size() <= 1 && !has_loop_ ? run_all() : in_one_snapshot(run_all);
@@ -84,23 +86,27 @@ class Plan {
     });
   }
 
-  Array staged(const Expression& ready, const std::string& name) {
+  // Without a name, the array is an intermediate one.
+  Array staged(const Expression& ready, const std::optional<std::string>& name) {
     require_exact(*ready);
     const bool is_scan = ready->kind == kScan;
     const Expression values = storable(is_scan ? ready->inputs.front() : ready);
     std::optional<Array> model = model_for(values, values->extents);
     // Each of its lines would cross every block.
     if (is_scan && model && model->block()[ready->axis] == 1) model.reset();
-    const Array target = model ? Array::create(name, ready->type, values->extents, {},
-                                               model->distribution(), model->block())
-                               : Array::create(name, ready->type, values->extents);
+    const Distribution distribution = model ? model->distribution() : Distribution::block;
+    const Shape block = model ? model->block() : Shape();
+    const Array target =
+        name ? Array::create(*name, ready->type, values->extents, {}, distribution, block)
+             : stages_.intermediate(ready->type, domain_of(values->extents, distribution, block));
     has_loop_ |= ready->values.size() <= 1;
-    stages_.emplace_back([=, this, cost = weights_.at(ready).cost] {
-      if (ready->values.size() > 1) return put(*ready, target);
-      run_loop(with_sharing(values), cost, target);
+    const double cost = weights_.at(ready).cost;
+    stages_.add(values, target, [=, this](const Expression& terms, const Array& into) {
+      if (ready->values.size() > 1) return put(*ready, into);
+      run_loop(with_sharing(terms), cost, into);
       if (!is_scan) return;
       checkpoint_();
-      run_scan(*ready, target);
+      run_scan(*ready, into);
     });
     return target;
   }
@@ -129,6 +135,7 @@ class Plan {
       const Expression& ready = prepared_.at(input);
       inputs.push_back(is_worth_storing(ready, *node) ? stored(ready) : ready);
     }
+    if (node->kind == kReduction && !node->has_parts()) inputs[0] = restacked(*node, inputs[0]);
     Expression ready = inputs == node->inputs ? node : with_inputs(*node, inputs);
     if (ready->values.size() <= kMostValuesSent)
       ready = by_key_.try_emplace(key_of(*ready), ready).first->second;
@@ -143,6 +150,32 @@ class Plan {
     if (node->has_parts()) sum.cost = weights_.at(inputs.back()).cost;
     weights_[ready] = {sum.cost + 1, sum.nodes + 1};
     prepared_[ready] = prepared_[node] = ready;
+  }
+
+  // An array that grows has a block for each day. If those don't fit in memory, every few results
+  // of a reduction along the days would read them all again. So it reads a copy with usual blocks.
+  Expression restacked(const Node& reduction, const Expression& terms) {
+    const std::size_t memory = library::program("a computation").connection->worker_memory_bytes();
+    if (memory == 0 || !crosses_thin_blocks(reduction, terms)) return terms;
+    std::map<detail::Slot, Array> copies;
+    for (const Expression& node : nodes_of(terms)) {
+      const Array& array = node->array;
+      if (node->kind != kArray || array.rank() == 1 || array.block().front() > 1 ||
+          std::ranges::count(std::views::values(restacked_), array.slot(), &Array::slot) > 0 ||
+          count_of(node->extents) > 2 * count_of(terms->extents) ||
+          reduction.terms() * count_of(array.block()) * size_of(array.type()) <= memory / 3)
+        continue;
+      if (!restacked_.contains(array.slot())) {
+        const Array copy = restacked_[array.slot()] =
+            stages_.intermediate(array.type(), domain_of(node->extents, Distribution::block, {}));
+        stages_.add(node, copy, [](const Expression& from, const Array& into) {
+          detail::copy_by_blocks({"computation", {__FILE__, __LINE__}}, from->array.slot(),
+                                 into.slot());
+        });
+      }
+      copies.insert(*restacked_.find(array.slot()));
+    }
+    return prepared(with_arrays(terms, copies));
   }
 
   bool is_worth_storing(const Expression& input, const Node& user) const {
@@ -161,7 +194,7 @@ class Plan {
   Expression stored(const Expression& expression) {
     const Expression ready = prepared(expression);
     if (!stored_.contains(ready)) {
-      const Array array = staged(ready, names_.emplace_back().text());
+      const Array array = staged(ready, std::nullopt);
       stored_[ready] = prepared(restored(array, ready->extents));
     }
     return stored_.at(ready);
@@ -172,7 +205,8 @@ class Plan {
   std::map<std::string, Expression> by_key_;  // So that equal parts are one node.
   std::map<Expression, Expression> stored_;
   std::map<Expression, Weight> weights_;  // Of those that are prepared.
-  std::vector<std::function<void()>> stages_;
+  Stages stages_;
+  std::map<detail::Slot, Array> restacked_;
   bool has_loop_ = false;
   std::vector<std::pair<Array, std::span<std::byte>>> results_;
   std::deque<PendingName> names_;

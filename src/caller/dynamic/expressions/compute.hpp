@@ -1,5 +1,5 @@
 // Computes expressions on the cluster, from one snapshot. A part that would otherwise be computed
-// many times goes to a hidden array first, which is removed before the call returns.
+// many times goes to an array first, which is never saved.
 #pragma once
 
 #include <deque>

@@ -241,6 +241,19 @@ Expression scan(const Expression& input, int axis, Fold fold) {
        .folding = {fold}});
 }
 
+Expression with_arrays(const Expression& root, const std::map<detail::Slot, Array>& others) {
+  std::map<Expression, Expression> changed;
+  for (const Expression& node : others.empty() ? std::vector<Expression>() : nodes_of(root)) {
+    std::vector<Expression> inputs = node->inputs;
+    for (Expression& input : inputs)
+      if (changed.contains(input)) input = changed[input];
+    if (inputs != node->inputs) changed[node] = with_inputs(*node, inputs);
+    if (node->kind != Node::Kind::kArray || !others.contains(node->array.slot())) continue;
+    changed[node] = expression_of(others.at(node->array.slot()));
+  }
+  return changed.contains(root) ? changed[root] : root;
+}
+
 Expression sharing(const Expression& part, const Expression& user) {
   require(part->extents == user->extents, "a shared part must have its user's extents");
   return made(

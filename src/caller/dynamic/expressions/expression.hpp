@@ -6,6 +6,7 @@
 
 #include <array>
 #include <limits>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -135,6 +136,10 @@ Expression sharing(const Expression& part, const Expression& user);
 
 // The same node, over other inputs of the same extents.
 Expression with_inputs(const Node& node, std::vector<Expression> inputs);
+
+// The same formula, where the arrays in those slots give way to others of the same type and
+// extents.
+Expression with_arrays(const Expression& root, const std::map<detail::Slot, Array>& others);
 
 // Axis `a` of the input is axis `axes[a]` of the result, or if that is -1 is read at index 0. The
 // input is repeated along the result's other axes.

@@ -129,6 +129,13 @@ Index part_of(Index whole, Index most) {
 
 }  // namespace
 
+bool crosses_thin_blocks(const Node& reduction, const Expression& terms) {
+  const Shape grain = grain_of(terms);
+  for (int a = reduction.rank(); a < terms->rank(); ++a)
+    if (grain[a] == 1 && terms->extents[a] > 1) return count_of(reduction.extents) > 1;
+  return false;
+}
+
 std::pair<Index, Index> tile_for(const Expression& expression) {
   const Shape grain = grain_of(expression);
   const Index width =

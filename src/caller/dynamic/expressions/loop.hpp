@@ -18,4 +18,7 @@ void run_loop(const Expression& expression, double cost, const Array& target);
 // it can.
 std::pair<Index, Index> tile_for(const Expression& expression);
 
+// Whether the reduction has several results, and each finds successive terms in different blocks.
+bool crosses_thin_blocks(const Node& reduction, const Expression& terms);
+
 }  // namespace tarn::dynamic
