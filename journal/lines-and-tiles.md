@@ -1,0 +1,70 @@
+# Bodies that write lines, and loops over plain memory
+
+## The problem
+
+Tarn was tried with a modeller's programs, on three nodes with a core each. No answer was wrong, but every body that writes a column or a
+row was slow: `b = 2a + 1` took 40 times as long by column as by element. A mesh with a body for each cell took 127 times as long as plain
+C++ on one core. Beyond memory a running total along time never ended.
+
+Only a write at the loop's own index was direct. Any other entered the runtime, took an entry of a hash table, travelled as 20 bytes, and was
+played against a table of winners at its home. Every later read of that array searched the entries.
+
+Unless a table says otherwise, figures here are single runs on a busy machine, so trust only factors of two.
+
+## Runs
+
+An assignment next to the last one now extends a *run*: four comparisons and a store, with no lock and no allocation. Runs of consecutive
+iterations that lie side by side join into a *sheet*, whose values travel at their own size. A block that has only sheets sorts them by
+iteration and copies them. Any other use of the array turns its runs back into entries, so the old path is the fallback and the rules are unchanged.
+
+| choice | why |
+|---|---|
+| Runs are kept by index, not by block and offset. | In an array that grows, each element of a series is in another block. |
+| The test is a call into the library, and not inline. | It adds no code to every body. But a read of the array being written costs 14 ns, which is what is left of the mesh's time. An inline test of the runs' bounding box should bring that near 2 ns. Not tried. |
+| Sheets stay listed until their block is next used. | Storing them as soon as they fill a block was built, and is in the history. It took a running total from 3.8-4.3 s to 3.6-3.8, and tridiagonal solves from 2.8-3.0 s to 2.5-3.7. That is within the spread, for a second state of a block's writes. |
+
+The first version gained nothing on columns. The top of the column `(0, y, x)` has the same four-axis index as the iteration `(y, x)`, and
+was taken for the iteration's own element.
+
+## Why the running total stalled
+
+The guess was that unsaved writes crowded the blocks out of memory. **That was wrong**: with runs it still had not ended after 40 s. The cause
+was lending. A borrowed piece of a few hundred series needs the lender's whole stack of blocks, 24 MB of a node's 128. That pushed out the
+borrower's own stack, and a block that has left memory is read an element at a time until it earns another copy.
+
+| 730 MiB, with `--memory 128M` | lending | no lending of such pieces |
+|---|---|---|
+| each cell's mean | 6.3 s | 1.1 s |
+| running total | over 320 s | 5.2 s |
+
+Lending stops only while the worker pages, and only if it has measured large stacks, so dense loops on slow machines still lend.
+
+## `for_lines` and `for_tiles`
+
+The study proposed pieces that each fetch a stack, on the path of Dask's chunks. That path has no order among writes, no serial fallback and
+no first failing index, so each promise of `forall` would have had to be built again. Instead a body may now `get` and `put` boxes, and the new
+loops are ordinary ones that do so. A put is a run. In the program, in an OpenMP region and in a shipped call, both go element by element.
+
+A stack that doesn't stay in memory would be read again for each line. There are two defences:
+
+- The caller copies such an input into a temporary with thinner blocks. The first limit, a quarter of `--memory`, hung at 16 MiB, where the
+  processes themselves take nearly all. It now allows for those.
+- That is still a prediction, since programs share a node. So a thread that finds itself loading blocks again copies a *strip* of many lines at once.
+
+A temporary is a transient array, as Dask graphs had. A workspace's arrays are fixed, so one that is made late has the step replayed. That is
+why scan, select and sort use none: the snapshot lets them work in place.
+
+| call | how | not chosen |
+|---|---|---|
+| `scan` | Tiles of whole lines. For long lines, one pass stores each stretch's last total in the result, and a second fills the stretches. | Parts summed in parallel would not have NumPy's bits. So a single line is read by one thread, and takes six times a saved map. |
+| `select` | Count by tile, then write. | Creating the result would take effect at once, and not with the step. |
+| `sort` | A sample sort whose ties go by position. | A merge sort needs no table of counts, but makes seven passes for 2^24 keys. The table limits the size. |
+| `forall(box)` | Over an array's domain with a test, if the box is over a 64th of it. Otherwise shifted. | Skipping blocks in the workers would serve both, but every way to run a loop would need to know the box. |
+
+## Reductions along the days of an array that grows
+
+Lazy xarray now copies such an array into usual blocks first, if its days don't fit in memory. A mean or maximum of 730 MiB with
+`--memory 128M` took 3.3 s, where it had taken 65. `for_lines` does the same.
+
+`tarn::reduce` can't, as it doesn't know what its body reads. Few slices that take 32, and then 8, days at a turn were tried, and did not end
+within 12 s on a quarter of that data. The threads waited for single elements. The cause was not found, and the change was dropped.
