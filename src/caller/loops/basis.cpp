@@ -53,21 +53,28 @@ Result<store::Locks> lock_scope(Program& program, const store::Scope& scope) {
 }
 
 // Forgets the arrays that are gone, and notes those that the store refuses. Returns whether
-// there were any.
+// there were any. It halves the scope, which may have thousands of arrays.
 bool find_lost(Program& program, const store::Scope& scope, const Locked& locked, Basis basis,
                std::map<ArrayId, Status>& refused) {
-  bool found = false;
-  for (const auto& [array, groups] : scope) {
-    Status status = take_snapshot(program, {{array, groups}}, false, basis);
-    // Its gate may have heard of its removal before its groups.
-    if (status.ok() && !basis.locks.id() && locked.arrays.contains(array) &&
-        lock_scope(program, {{array, {}}}).code() == Code::kNotFound)
-      status = {Code::kNotFound};
-    if (status.code == Code::kNotFound) program.arrays.forget(array);
-    if (status.code == Code::kDenied) refused[array] = status;
-    found = found || status.code == Code::kNotFound || status.code == Code::kDenied;
+  std::erase_if(basis.arrays.live,
+                [&](const auto& entry) { return !scope.contains(entry.second->spec.id); });
+  Status status = take_snapshot(program, scope, false, basis);
+  // Its gate may have heard of its removal before its groups.
+  const bool asks_gate =
+      !basis.locks.id() &&
+      std::ranges::any_of(locked.arrays, [&](ArrayId array) { return scope.contains(array); });
+  if (status.ok() && !asks_gate) return false;
+  if (scope.size() > 1) {
+    const auto middle = std::next(scope.begin(), std::ssize(scope) / 2);
+    const bool is_in_first = find_lost(program, {scope.begin(), middle}, locked, basis, refused);
+    return find_lost(program, {middle, scope.end()}, locked, basis, refused) || is_in_first;
   }
-  return found;
+  const ArrayId array = scope.begin()->first;
+  if (status.ok() && lock_scope(program, {{array, {}}}).code() == Code::kNotFound)
+    status = {Code::kNotFound};
+  if (status.code == Code::kNotFound) program.arrays.forget(array);
+  if (status.code == Code::kDenied) refused[array] = status;
+  return status.code == Code::kNotFound || status.code == Code::kDenied;
 }
 
 // Forgets the arrays whose creation a restore has undone, unless that is all of them. Returns

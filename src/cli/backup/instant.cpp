@@ -33,7 +33,7 @@ Result<catalog::Edition> read_edition(StoreConnection& store) {
                                   std::move(done));  // None is listed.
   });
   if (!part.ok()) return part.status();
-  return part->edition;
+  return part->place.edition;
 }
 
 // The edition shows changes that cancel out. It lags behind extensions, which the contents

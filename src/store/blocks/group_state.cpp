@@ -260,7 +260,8 @@ Outcome GroupState::on(const EndHour& entry) {
 
 Outcome GroupState::on(Doubts entry) {
   if (entry.as_of != doubts_.as_of) return busy();
-  for (const auto& [array, heir] : std::exchange(entry.heirs.latest, {})) {
+  const Heirs heirs = std::exchange(entry.heirs, {});
+  for (const auto& [array, heir] : heirs.latest()) {
     if (!is_dropped(array)) on(DropArray{.array = array, .heir = {heir}});
   }
   restore_clones(entry);

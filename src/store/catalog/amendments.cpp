@@ -38,19 +38,19 @@ ArrayInfo amended(ArrayInfo array, const Amend& amend) {
 }
 
 const ArrayInfo* Directory::find(ArrayId array) const {
-  const auto found = std::ranges::find_if(
-      entries_, [&](const auto& item) { return item.second.array.id == array; });
-  return found == entries_.end() ? nullptr : &found->second.array;
+  const auto found = index_.names.find(array);
+  return found == index_.names.end() ? nullptr : &entries_.at(found->second).array;
 }
 
 std::map<ArrayId, ReadLengths::Array> Directory::lengths_of(const std::set<ArrayId>& arrays) const {
   std::map<ArrayId, ReadLengths::Array> lengths;
-  for (const auto& [name, entry] : entries_) {
-    if (!arrays.contains(entry.array.id)) continue;
-    const LayoutSpec& layout = entry.array.layout;
-    ReadLengths::Array& found = lengths[entry.array.id];
+  for (const ArrayId id : arrays) {
+    const ArrayInfo* array = find(id);
+    if (array == nullptr) continue;
+    const LayoutSpec& layout = array->layout;
+    ReadLengths::Array& found = lengths[id];
     found.settled = {layout.length(), layout.block[kMaxRank - layout.rank]};
-    if (const Claim* claim = claim_on(entry.array.id))
+    if (const Claim* claim = claim_on(id))
       found.growth = {claim->amend.new_length, *claim->amend.decider, claim->user};
   }
   return lengths;
@@ -58,12 +58,11 @@ std::map<ArrayId, ReadLengths::Array> Directory::lengths_of(const std::set<Array
 
 std::map<ArrayId, LayoutSpec> Directory::layouts_of(const std::set<ArrayId>& arrays) const {
   std::map<ArrayId, LayoutSpec> layouts;
-  for (const auto& [name, entry] : entries_) {
-    if (arrays.contains(entry.array.id)) layouts[entry.array.id] = entry.array.layout;
-  }
   for (const ArrayId array : arrays) {
+    if (const ArrayInfo* held = find(array)) layouts[array] = held->layout;
     if (const auto heir = heir_of(array)) layouts[array] = find(*heir)->layout;
-    if (const auto heir = removals_.heirs.latest.find(array); heir != removals_.heirs.latest.end())
+    if (const auto heir = removals_.heirs.latest().find(array);
+        heir != removals_.heirs.latest().end())
       layouts[array] = find(heir->second)->layout;
   }
   return layouts;
@@ -104,8 +103,10 @@ void Directory::take_stock(std::uint64_t epoch, const std::map<ArrayId, BlockNum
     const auto end = holdings.find(array.id);
     if (end == holdings.end() || !array.layout.can_grow()) continue;
     const std::optional<Index> length = length_to_hold(array, end->second);
-    if (length > std::max(array.layout.length(), array.reservation.end))
+    if (length > std::max(array.layout.length(), array.reservation.end)) {
       array.reservation = {"lost", *length};
+      index_.touch(name);
+    }
   }
 }
 
@@ -138,6 +139,7 @@ void Directory::amend(const Amend& amend, const Origin& origin) {
   if (amend.decider) {
     outdate_copies_of(*find(amend.array));
     later_.claims[amend.array] = {amend, origin.user};
+    index_.touch(reference_in(amend.changes));
   } else {
     carry_out(amend);
   }
@@ -147,6 +149,8 @@ void Directory::conclude(ArrayId array, const CallId& transaction, bool committe
   const Claim* claim = claim_on(array);
   if (claim == nullptr || claim->amend.decider->transaction != transaction) return;
   const auto ended = later_.claims.extract(array);
+  index_.touch(find(array)->name);
+  index_.touch(reference_in(ended.mapped().amend.changes));
   if (committed) carry_out(ended.mapped().amend);
 }
 

@@ -40,25 +40,36 @@ Outcome Directory::keep_as(ArrayId id, const std::string& name, const Origin& or
   if (doubted_.marks.contains(removed.array)) doubt({heir.id});
   deleted_.arrays.push_back(
       {heir.id, known_as, heir.owner, origin.user, weight_of(heir) + known_as.size()});
+  index_.deleted_bytes += deleted_.arrays.back().bytes_taken();
   insert(std::move(heir), origin);
   bound_deleted();
   return removed;
 }
 
+std::uint64_t Deletion::bytes_taken() const {
+  return std::max(weight, kMaxDeletedBytes / kMaxDeletedArrays);
+}
+
+// The logs of formats before 7, which had no ledgers, must discard just what they did then.
 void Directory::bound_deleted() {
+  constexpr std::uint64_t kBytesOfFormat6 = 32 << 20;
+  constexpr std::uint64_t kArraysOfFormat6 = 4096;
+  const bool is_old = !ledgers_.is_ready();
+  if (!is_old && index_.deleted_bytes <= kMaxDeletedBytes) return;
   Discarding descriptions;
-  for (const Deletion& deletion : deleted_.arrays) {
-    descriptions.add_deleted(deletion.owner, deletion.array,
-                             std::max(deletion.weight, kMaxDeletedBytes / kMaxDeletedArrays));
+  for (const Deletion& one : deleted_.arrays) {
+    descriptions.add_deleted(
+        one.owner, one.array,
+        is_old ? std::max(one.weight, kBytesOfFormat6 / kArraysOfFormat6) : one.bytes_taken());
   }
-  for (const ArrayId array : descriptions.discard_down_to(kMaxDeletedBytes))
+  for (const ArrayId array :
+       descriptions.discard_down_to(is_old ? kBytesOfFormat6 : kMaxDeletedBytes))
     purge({array}, "too many are kept");
 }
 
 Outcome Directory::remove_as_asked(const Remove& removal, const Origin& origin) {
   const std::string& name = removal.name;
-  if (is_coordinates(name) && check_owned(name, origin).ok() &&
-      coordinates_of_deleted().contains(name)) {
+  if (is_coordinates(name) && check_owned(name, origin).ok() && is_only_of_deleted(name)) {
     deleted_.released_coordinates.insert(name);
     return {};
   }
@@ -82,23 +93,14 @@ void Directory::purge(const std::set<ArrayId>& arrays, std::string_view why) {
   for (const ArrayId array : arrays) remove(name_of_deleted(array), {});
   if (deleted_.released_coordinates.empty()) return;
   std::set<std::string> unused = deleted_.released_coordinates;
-  for (const auto& [reference, array] : references()) unused.erase(std::string(reference));
+  std::erase_if(unused, [this](const std::string& name) { return is_held(name); });
   for (const std::string& name : unused) remove(name, {});
 }
 
-std::set<std::string_view> Directory::coordinates_of_deleted() const {
-  std::set<std::string_view> names;
-  std::set<ArrayId> holders;
-  for (const NamedArray* entry : starting_with(kDeletedPrefix)) {
-    const std::string_view reference = reference_in(entry->array.attributes);
-    if (!is_coordinates(reference)) continue;
-    names.insert(reference);
-    holders.insert(entry->array.id);
-  }
-  if (names.empty()) return names;
-  for (const auto& [reference, array] : references())
-    if (!holders.contains(array)) names.erase(reference);
-  return names;
+bool Directory::is_only_of_deleted(std::string_view name) const {
+  return is_coordinates(name) && is_held(name) && !any_holder(name, [this](ArrayId holder) {
+           return !index_.names.at(holder).starts_with(kDeletedPrefix);
+         });
 }
 
 std::optional<ArrayId> Directory::heir_of(ArrayId array) const {
@@ -108,10 +110,13 @@ std::optional<ArrayId> Directory::heir_of(ArrayId array) const {
   return found->second;
 }
 
-std::vector<const ArrayInfo*> Directory::deleted() const {
+std::vector<const ArrayInfo*> Directory::deleted(std::optional<std::uint64_t> for_seconds) const {
   std::vector<const ArrayInfo*> arrays;
-  arrays.reserve(deleted_.arrays.size());
-  for (const Deletion& deletion : deleted_.arrays) arrays.push_back(&array_of(deletion));
+  for (const Deletion& deletion : deleted_.arrays) {
+    const ArrayInfo& array = array_of(deletion);
+    if (for_seconds && !has_lasted(array.name, *for_seconds)) break;
+    arrays.push_back(&array);
+  }
   return arrays;
 }
 
@@ -198,11 +203,12 @@ Status Directory::undelete(const Undelete& undelete, const Origin& origin,
   auto arrays = revived_by(undelete, origin.user);
   if (!arrays.ok()) return arrays.status();
   std::map<std::string, std::vector<ArrayInfo>> by_owner;
-  std::set<std::string_view> unpaid = coordinates_of_deleted();
+  std::set<std::string_view> counted;
   for (const ArrayInfo& array : *arrays) {
     by_owner[array.owner].push_back(array);
     const auto coordinates = entries_.find(reference_in(array.attributes));
-    if (coordinates != entries_.end() && unpaid.erase(coordinates->first) > 0)
+    if (coordinates != entries_.end() && is_only_of_deleted(coordinates->first) &&
+        counted.insert(coordinates->first).second)
       by_owner[array.owner].push_back(coordinates->second.array);
   }
   for (const auto& [owner, added] : by_owner) {

@@ -2,7 +2,6 @@
 
 #include "store/catalog/hidden_names.hpp"
 #include "store/catalog/limits.hpp"
-#include "store/storage/checksum.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -80,7 +79,8 @@ Outcome Directory::remove(const std::string& name, const Origin& origin) {
   removals_.heirs.forget(id);
   restoring_.jobs.by_keeper.erase(id);
   ledgers_.note_removal(id);
-  later_.claims.erase(id);
+  if (const auto claim = later_.claims.extract(id))
+    index_.touch(reference_in(claim.mapped().amend.changes));
   std::erase_if(later_.replaced, [&](const Replaced& old) { return old.array == id; });
   return {.array = id};
 }
@@ -189,7 +189,9 @@ void Directory::note_change(const ArrayInfo& array) {
 void Directory::replace(ArrayInfo& held, ArrayInfo changed) {
   note_change(held);
   bytes_ = bytes_ - weight_of(held) + weight_of(changed);
+  index(held, false);
   held = std::move(changed);
+  index(held, true);
 }
 
 Result<std::pair<ArrayId, Right>> Directory::share(const Share& share, const Origin& origin) {
@@ -198,12 +200,14 @@ Result<std::pair<ArrayId, Right>> Directory::share(const Share& share, const Ori
   Grant& grant = grants_.at(array);
   const Right before = grant.shared_with(share.user);
   grant.share_with(share.user, share.right);
+  index_.touch(share.name);
   count_change();
   return std::pair(array, before);
 }
 
 void Directory::end_all_shares() {
   for (auto& [array, grant] : grants_) grant.shares.clear();
+  index_.touch_all();
 }
 
 Result<ArrayInfo> Directory::open(const std::string& name, const std::string& user) const {
@@ -222,28 +226,20 @@ ArrayInfo Directory::described(ArrayInfo array) const {
   return array;
 }
 
-std::uint64_t listing_key(const ArrayInfo& array) {
-  return storage::checksum_of(wire::encode_flat(array).bytes());
+void Directory::read_from(wire::Reader& reader) {
+  auto stored = fields();
+  reader.get(stored);
+  for (const auto& [name, entry] : entries_) index(entry.array, true);
+  for (const Deletion& deletion : deleted_.arrays) index_.deleted_bytes += deletion.bytes_taken();
 }
 
-List::Reply Directory::list(const List& request, const std::string& user) const {
-  List::Reply reply{.gone = request.known};
-  std::size_t bytes = 0;
-  std::optional<std::set<std::string_view>> unlisted;
-  for (const NamedArray* entry : starting_with(request.prefix)) {
-    const ArrayInfo& array = entry->array;
-    if (is_pending(array.name) && request.prefix != kRestoringPrefix) continue;
-    if (is_unnamed(array.name) || grants_.at(array.id).right_of(user) == Right::none) continue;
-    if (is_coordinates(array.name) && !unlisted) unlisted = coordinates_of_deleted();
-    if (unlisted && unlisted->contains(array.name)) continue;
-    if (!reply.gone.empty() && claim_on(array.id) == nullptr &&
-        reply.gone.erase(listing_key(described(array))) > 0)
-      continue;
-    bytes += weight_of(array);
-    reply.is_last = bytes <= kMaxListBytes;
-    if (reply.is_last) reply.arrays.push_back(described(array));
-  }
-  return reply;
+void Directory::index(const ArrayInfo& array, bool is_there) {
+  is_there ? void(index_.names[array.id] = array.name) : void(index_.names.erase(array.id));
+  index_.touch(array.name);
+  const std::pair holder(std::string(reference_in(array.attributes)), array.id);
+  if (!holder.first.starts_with(kCoordinatesPrefix)) return;
+  is_there ? void(index_.holders.insert(holder)) : void(index_.holders.erase(holder));
+  index_.touch(holder.first);
 }
 
 std::vector<const NamedArray*> Directory::starting_with(std::string_view prefix) const {
@@ -268,17 +264,18 @@ void Directory::insert(ArrayInfo array, const Origin& origin) {
   note_change(array);
   if (!array.standing.is_deleted()) bytes_ += weight_of(array);
   if (!is_hidden(array.name)) ledgers_.note_name_given(array.name);
+  index(array, true);
   std::string name = array.name;
   entries_.emplace(std::move(name), NamedArray{std::move(array), origin.now_s});
 }
 
 NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::string& user) const {
   NamesOf::Reply names;
-  for (const auto& [name, entry] : entries_) {
-    const ArrayId id = entry.array.id;
-    if (!arrays.contains(id) || is_unnamed(name) || grants_.at(id).right_of(user) == Right::none)
-      continue;
-    names[id] = name;
+  for (const ArrayId id : arrays) {
+    const ArrayInfo* array = find(id);
+    if (array != nullptr && !is_unnamed(array->name) &&
+        grants_.at(id).right_of(user) != Right::none)
+      names[id] = array->name;
   }
   return names;
 }
@@ -286,8 +283,12 @@ NamesOf::Reply Directory::names_of(const std::set<ArrayId>& arrays, const std::s
 ArrayInfo Directory::extract(const std::string& name) {
   ArrayInfo array = std::move(entries_.extract(name).mapped().array);
   note_change(array);
+  index(array, false);
   if (array.standing.is_deleted()) {
-    std::erase_if(deleted_.arrays, [&](const Deletion& one) { return one.array == array.id; });
+    std::erase_if(deleted_.arrays, [&](const Deletion& one) {
+      if (one.array == array.id) index_.deleted_bytes -= one.bytes_taken();
+      return one.array == array.id;
+    });
   } else {
     bytes_ -= weight_of(array);
   }

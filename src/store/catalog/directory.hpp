@@ -1,6 +1,8 @@
 // The named arrays: one part of the catalog's replicated state.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <set>
 #include <span>
@@ -8,6 +10,7 @@
 #include <vector>
 
 #include "store/blocks/doubts.hpp"
+#include "store/catalog/directory_index.hpp"
 #include "store/catalog/ledgers.hpp"
 #include "store/catalog/numbering.hpp"
 #include "store/catalog/protocol.hpp"
@@ -57,15 +60,13 @@ struct Deletion {
   std::uint64_t weight = 0;  // Of its description.
   TARN_FIELDS(array, name, owner, remover, weight)
 
+  std::uint64_t bytes_taken() const;  // Of kMaxDeletedBytes.
   bool is_open_to(const std::string& user) const { return user.empty() || user == owner; }
 };
 
 using QuotaOf = std::function<std::optional<std::uint64_t>(const std::string& user)>;
 
 ArrayInfo amended(ArrayInfo array, const Amend& amend);
-
-// Stands for an array's whole description.
-std::uint64_t listing_key(const ArrayInfo& array);
 
 // The value of kCoordinatesKey, or nothing.
 std::string_view reference_in(const Attributes& attributes);
@@ -109,8 +110,9 @@ class Directory {
   void purge(const std::set<ArrayId>& arrays, std::string_view why);
   // The deleted array that is to get the blocks of one that is being dropped.
   std::optional<ArrayId> heir_of(ArrayId array) const;
-  // The oldest is first.
-  std::vector<const ArrayInfo*> deleted() const;
+  // The oldest is first. They may be only those that have lasted so long, as by has_lasted().
+  std::vector<const ArrayInfo*> deleted(std::optional<std::uint64_t> for_seconds = {}) const;
+  bool has_deleted() const { return !deleted_.arrays.empty(); }
   ListDeleted::Reply list_deleted(std::string_view prefix, const std::string& user) const;
 
   // The amendment must have passed check().
@@ -224,6 +226,7 @@ class Directory {
 
   TARN_FIELDS(entries_, grants_, dropping_, last_id_, bytes_, later_, runs_, doubted_, copies_,
               deleted_, removals_, unused_, restoring_, ledgers_)
+  void read_from(wire::Reader& reader);
 
  private:
   static constexpr std::uint64_t kIdsAhead = 1 << 16;
@@ -312,8 +315,9 @@ class Directory {
                                             const std::string& user) const;
   Result<std::vector<ArrayInfo>> revived_by(const Undelete& undelete,
                                             const std::string& user) const;
-  // Those that only deleted arrays have. They are not listed, and count toward no quota.
-  std::set<std::string_view> coordinates_of_deleted() const;
+  // Whether these are coordinates that only deleted arrays have. Those are not listed, and count
+  // toward no quota.
+  bool is_only_of_deleted(std::string_view name) const;
 
   ArrayId next_id() { return ArrayId{last_id_ = runs_.next_after(last_id_)}; }
   // Refuses a name that a copy or an undeleted array can't take.
@@ -328,8 +332,12 @@ class Directory {
   Status check_room(const ArrayInfo& held, const ArrayInfo& changed) const;
   Status check_reference(std::string_view reference, const std::string& user) const;
   Grant grant_of(const ArrayInfo& array) const;
-  // The arrays of coordinates that some array has or has claimed, and those arrays.
-  std::multimap<std::string_view, ArrayId> references() const;
+  // Of the arrays that have these coordinates, or have claimed them.
+  bool any_holder(std::string_view coordinates, absl::FunctionRef<bool(ArrayId)> test) const;
+  bool is_held(std::string_view coordinates) const {
+    return any_holder(coordinates, [](ArrayId) { return true; });
+  }
+  void index(const ArrayInfo& array, bool is_there);
   Ledgers::Present present() const;
   Result<Ledgers::Named> arrays_of(const NamedStep& step, const std::string& user) const;
   // Comes before the renames, once nothing else can refuse them.
@@ -358,6 +366,7 @@ class Directory {
   Removals removals_;
   Restoring restoring_;
   Ledgers ledgers_;
+  DirectoryIndex index_;
   std::uint64_t changes_ = 0;
   std::vector<std::string> discards_;
 };

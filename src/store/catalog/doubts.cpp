@@ -35,15 +35,18 @@ std::set<ArrayId> Directory::left_undecided(const blocks::AskDoubts& question) c
 }
 
 void Directory::doubt(std::set<ArrayId> arrays) {
-  for (const auto& [reference, array] : references()) {
-    const auto coordinates = entries_.find(reference);
-    if (coordinates != entries_.end() && arrays.contains(coordinates->second.array.id))
-      arrays.insert(array);
+  for (const NamedArray* coordinates : starting_with(kCoordinatesPrefix)) {
+    if (!arrays.contains(coordinates->array.id)) continue;
+    any_holder(coordinates->array.name, [&](ArrayId holder) {
+      arrays.insert(holder);
+      return false;
+    });
   }
   for (const auto& [array, heir] : deleted_.heirs)
     if (arrays.contains(array) && grants_.contains(heir)) arrays.insert(heir);
   ledgers_.note_loss(arrays);
   ++doubted_.changes;
+  index_.touch_all();
   for (const ArrayId array : arrays) doubted_.marks[array] = doubted_.changes;
 }
 
@@ -61,6 +64,7 @@ Status Directory::accept(const Accept& accept, const Origin& origin) {
   }
   doubted_.marks.erase(array.id);
   ++doubted_.changes;
+  index_.touch_all();
   return {};
 }
 
@@ -78,10 +82,10 @@ blocks::Doubts Directory::doubts() const {
   blocks::Doubts doubts{runs_.through(last_id_).without(present), doubted_.losses};
   for (const auto& [array, mark] : doubted_.marks) doubts.arrays.add(number(array));
   doubts.heirs = removals_.heirs;
-  for (const auto& [name, entry] : entries_) {
-    if (entry.array.standing.is_tag && doubted_.marks.contains(entry.array.id) &&
-        !name.starts_with(kDraftPrefix))
-      doubts.tags.arrays.insert(entry.array.id);
+  for (const auto& [id, mark] : doubted_.marks) {
+    const ArrayInfo* array = find(id);
+    if (array != nullptr && array->standing.is_tag && !array->name.starts_with(kDraftPrefix))
+      doubts.tags.arrays.insert(id);
   }
   return doubts;
 }

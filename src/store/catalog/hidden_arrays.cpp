@@ -39,37 +39,36 @@ std::string_view reference_in(const AttributeChanges& changes) {
   return found == changes.end() || !found->second ? std::string_view() : *found->second;
 }
 
-std::multimap<std::string_view, ArrayId> Directory::references() const {
-  std::multimap<std::string_view, ArrayId> references;
-  const auto add = [&](std::string_view reference, ArrayId array) {
-    if (reference.starts_with(kCoordinatesPrefix)) references.emplace(reference, array);
-  };
-  for (const auto& [name, entry] : entries_)
-    add(reference_in(entry.array.attributes), entry.array.id);
-  for (const auto& [array, claim] : later_.claims) add(reference_in(claim.amend.changes), array);
-  return references;
+bool Directory::any_holder(std::string_view coordinates,
+                           absl::FunctionRef<bool(ArrayId)> test) const {
+  if (!coordinates.starts_with(kCoordinatesPrefix)) return false;
+  for (auto at = index_.holders.lower_bound(std::pair(std::string(coordinates), ArrayId{}));
+       at != index_.holders.end() && at->first == coordinates; ++at)
+    if (test(at->second)) return true;
+  return std::ranges::any_of(later_.claims, [&](const auto& claim) {
+    return reference_in(claim.second.amend.changes) == coordinates && test(claim.first);
+  });
 }
 
 Grant Directory::grant_of(const ArrayInfo& array) const {
   if (!is_coordinates(array.name)) return grants_.at(array.id);
-  const auto all = references();
-  if (!all.contains(array.name)) return {array.owner};
+  if (!is_held(array.name)) return {array.owner};
   Grant grant;  // Not even their owner may write or lock them now.
   if (!array.owner.empty()) grant.share_with(array.owner, Right::read);
-  for (auto [at, end] = all.equal_range(array.name); at != end; ++at) {
-    const Grant& users = grants_.at(at->second);
+  any_holder(array.name, [&](ArrayId holder) {
+    const Grant& users = grants_.at(holder);
     if (!users.owner.empty()) grant.share_with(users.owner, Right::read);
     for (const auto& [user, right] : users.shares) grant.share_with(user, Right::read);
-  }
+    return false;
+  });
   return grant;
 }
 
 Grant Directory::grant_of(ArrayId array) const {
   const auto found = grants_.find(array);
   if (found == grants_.end()) return {.dropped = runs_.includes(array, last_id_)};
-  for (const NamedArray* entry : starting_with(kCoordinatesPrefix))
-    if (entry->array.id == array) return grant_of(entry->array);
-  return found->second;
+  const ArrayInfo* held = find(array);
+  return held != nullptr ? grant_of(*held) : found->second;
 }
 
 Status Directory::check_reference(std::string_view reference, const std::string& user) const {
@@ -126,10 +125,8 @@ std::vector<const ArrayInfo*> Directory::coordinates_used_by(const Edit& edit,
 std::vector<const ArrayInfo*> Directory::coordinates_in_use() const {
   std::vector<const ArrayInfo*> arrays;
   for (const NamedArray* entry : starting_with(kCoordinatesPrefix))
-    if (is_coordinates(entry->array.name)) arrays.push_back(&entry->array);
-  if (arrays.empty()) return arrays;
-  const auto used = references();
-  std::erase_if(arrays, [&](const ArrayInfo* array) { return !used.contains(array->name); });
+    if (is_coordinates(entry->array.name) && is_held(entry->array.name))
+      arrays.push_back(&entry->array);
   return arrays;
 }
 
@@ -139,8 +136,8 @@ Status Directory::check_coordinates(const Edit& edit, const std::string& user) c
     return in_use(rename->from);
   if (const auto* removal = std::get_if<Remove>(&edit)) {
     const std::string& name = removal->name;
-    if (is_coordinates(name) && entries_.contains(name) && references().contains(name) &&
-        !coordinates_of_deleted().contains(name))
+    if (is_coordinates(name) && entries_.contains(name) && is_held(name) &&
+        !is_only_of_deleted(name))
       return in_use(name);
   }
   return {};
@@ -160,9 +157,9 @@ void Directory::note_use(const ArrayInfo& array, const Origin& origin) {
 
 void Directory::release(const std::string& reference, ArrayId array) {
   if (!is_coordinates(reference) || !entries_.contains(reference)) return;
-  if (!references().contains(reference)) {
+  if (!is_held(reference)) {
     later_.replaced.push_back({array, remove(reference, {}).array});
-  } else if (coordinates_of_deleted().contains(reference)) {
+  } else if (is_only_of_deleted(reference)) {
     deleted_.released_coordinates.insert(reference);
   }
 }
@@ -180,10 +177,9 @@ std::vector<std::string> Directory::ageing() const {
   for (const NamedArray* entry : starting_with(kPendingPrefix))
     if (is_pending(entry->array.name) || entry->array.name.starts_with(kDraftPrefix))
       names.push_back(entry->array.name);
-  const auto used = references();
   for (const NamedArray* entry : starting_with(kCoordinatesPrefix)) {
     const std::string& name = entry->array.name;
-    if (is_coordinates(name) && !used.contains(name)) names.push_back(name);
+    if (is_coordinates(name) && !is_held(name)) names.push_back(name);
   }
   return names;
 }
@@ -194,10 +190,8 @@ void Directory::tick(std::uint32_t from_s) {
     for (auto& [name, entry] : entries_) entry.named_s = 0;
   }
   later_.now_s += kTickSeconds;
-  for (const auto& [reference, array] : references()) {
-    if (const auto used = entries_.find(reference); used != entries_.end())
-      used->second.named_s = later_.now_s;
-  }
+  for (const NamedArray* entry : starting_with(kCoordinatesPrefix))
+    if (is_held(entry->array.name)) entries_.at(entry->array.name).named_s = later_.now_s;
   for (const std::string& name : ageing())
     if (has_lasted(name, lifetime_of(name))) abandon(name);
 }
@@ -216,10 +210,9 @@ void Directory::abandon(const std::string& name) {
 void Directory::sweep_as_format_3(std::uint32_t now_s) {
   for (const std::string_view prefix : {kPendingPrefix, kCoordinatesPrefix}) {
     std::vector<std::string> names;
-    const auto used = references();
     for (const NamedArray* entry : starting_with(prefix)) {
       const std::string& name = entry->array.name;
-      if (!used.contains(name) && entry->named_s + lifetime_of(name) < now_s) names.push_back(name);
+      if (!is_held(name) && entry->named_s + lifetime_of(name) < now_s) names.push_back(name);
     }
     for (const std::string& name : names) remove(name, {});
   }

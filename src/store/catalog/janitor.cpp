@@ -107,7 +107,7 @@ void Janitor::take_stock(Done<> done) {
                       for (const auto& [array, end] : held->ends)
                         stock->holdings[array] = std::max(stock->holdings[array], end);
                       stock->dropped.add(held->dropped);
-                      heirs->insert(held->heirs.latest.begin(), held->heirs.latest.end());
+                      heirs->insert(held->heirs.latest().begin(), held->heirs.latest().end());
                       one_done({});
                     });
 }
@@ -175,7 +175,7 @@ void Janitor::tick() {
   static constexpr std::chrono::seconds kSpan(Directory::kTickSeconds);
   const Directory& directory = replica_.state().directory();
   if (!tick_.has_run(directory.now_s(), scheduler_.now(), kSpan) ||
-      (directory.deleted().empty() && directory.ageing().empty()))
+      (!directory.has_deleted() && directory.ageing().empty()))
     return;
   replica_.propose(entry::Tick{directory.now_s()}, [this](const Result<Outcome>& logged) {
     if (!logged.ok()) return;

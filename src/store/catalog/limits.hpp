@@ -13,12 +13,13 @@ inline constexpr std::size_t kMaxNameBytes = 1024;
 inline constexpr std::size_t kMaxAttributeBytes = std::size_t{1} << 20;
 // The descriptions of all arrays, and of those in one part of a listing.
 inline constexpr std::size_t kMaxCatalogBytes = std::size_t{256} << 20;
-inline constexpr std::size_t kMaxListBytes = std::size_t{32} << 20;
+inline constexpr std::size_t kMaxListBytes = std::size_t{2} << 20;
+inline constexpr std::size_t kMaxListedArrays = 2048;
 
 inline constexpr std::size_t kMaxCopiedArrays = 16384;
 // The deleted arrays that are kept, and their descriptions.
-inline constexpr std::uint64_t kMaxDeletedArrays = 4096;
-inline constexpr std::uint64_t kMaxDeletedBytes = kMaxListBytes;
+inline constexpr std::uint64_t kMaxDeletedArrays = 40960;
+inline constexpr std::uint64_t kMaxDeletedBytes = std::uint64_t{80} << 20;
 
 // kLimit if it is too long. kInvalid if it is empty or holds a control character.
 Status check_name(std::string_view name);

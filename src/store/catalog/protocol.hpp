@@ -74,25 +74,31 @@ struct Edition {
   bool operator==(const Edition&) const = default;
 };
 
-// The arrays that the caller may read, linearizably, in order of name, up to kMaxListBytes of them.
+// The arrays that the caller may read, in parts that each take the leader a few milliseconds.
+// Together they are linearizable, as of the last.
 // One that is claimed by a step whose group doesn't answer comes as it was before the claim, with
 // the reservation kUndecided.
 struct List {
   static constexpr net::Method kMethod = 403;
   static constexpr net::Lane kLane = net::Lane::kBulk;
+  struct Place {
+    std::uint64_t touches = 0;        // As in DirectoryIndex. The parts so far reflect these.
+    std::optional<std::string> next;  // The first name that they lack, if any.
+    Edition edition;                  // Only that leader can go on from here.
+    TARN_FIELDS(touches, next, edition)
+  };
   struct Reply {
-    std::vector<ArrayInfo> arrays;
-    // With `arrays`, the request's `known` are the whole listing, once those that are gone or have
-    // changed are left out.
-    bool is_last = true;
-    std::set<std::uint64_t> gone;
-    Edition edition;
-    TARN_FIELDS(arrays, is_last, gone, edition)
+    std::vector<ArrayInfo> arrays;  // They replace earlier parts' arrays of those names.
+    std::vector<std::string> gone;
+    bool is_first = true;  // Earlier parts count for nothing.
+    bool is_last = false;
+    Place place;
+    TARN_FIELDS(arrays, gone, is_first, is_last, place)
   };
   static constexpr GroupId group = kCatalogGroup;
   std::string prefix;
-  std::set<std::uint64_t> known;  // The listing_key() of each array that earlier replies gave.
-  TARN_FIELDS(prefix, known)
+  std::optional<Place> place;  // From the part before.
+  TARN_FIELDS(prefix, place)
 };
 
 // The names of those of these arrays that exist, and that the caller may read. Linearizable.

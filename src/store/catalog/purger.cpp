@@ -34,9 +34,8 @@ void Purger::tidy(bool is_room_needed) {
   const Directory& directory = replica_.state().directory();
   const std::chrono::seconds now(scheduler_.unix_seconds());
   std::set<ArrayId> expired;
-  for (const ArrayInfo* array : directory.deleted()) {
-    if (std::chrono::seconds(array->standing.deleted_s) + keep_for_ < now &&
-        directory.has_lasted(array->name, keep_for_ / std::chrono::seconds(1)))
+  for (const ArrayInfo* array : directory.deleted(keep_for_ / std::chrono::seconds(1))) {
+    if (std::chrono::seconds(array->standing.deleted_s) + keep_for_ < now)
       expired.insert(array->id);
   }
   const bool was_freeing = is_freeing();
@@ -50,7 +49,7 @@ void Purger::tidy(bool is_room_needed) {
 void Purger::make_room_for(RoomFor need, Done<bool> done) {
   if (!replica_.leading()) return done(replica_.not_leader());
   if (is_freeing()) return done(true);
-  if (replica_.state().directory().deleted().empty()) return done(false);
+  if (!replica_.state().directory().has_deleted()) return done(false);
   unasked_.emplace_back(need, std::move(done));
   ask_nodes();
 }
@@ -75,7 +74,7 @@ void Purger::make_room_for_moves(Usages usages, std::set<NodeId> unwanted) {
   const auto is_unheard = [&](const Member& member) {
     return !usages.contains(member.id) && !unwanted.contains(member.id);
   };
-  if (is_freeing() || replica_.state().directory().deleted().empty() ||
+  if (is_freeing() || !replica_.state().directory().has_deleted() ||
       std::ranges::any_of(replica_.state().map().members, is_unheard))
     return;
   find_leftovers({.is_for_moves = true}, [this, usages = std::move(usages),
@@ -151,8 +150,7 @@ void Purger::make_room(const Disks& disks, Done<bool> done) {
 
 void Purger::purge(const entry::Purge& entry, Done<bool> done) {
   std::map<ArrayId, std::string> owners;
-  for (const ArrayInfo* array : replica_.state().directory().deleted())
-    if (entry.arrays.contains(array->id)) owners[array->id] = array->owner;
+  for (const ArrayId id : entry.arrays) owners[id] = replica_.state().directory().find(id)->owner;
   replica_.propose(entry, [this, owners, done = std::move(done)](const Result<Outcome>& logged) {
     if (logged.code() == Code::kNoSpace) return done(false);
     if (!logged.ok()) return done(logged.status());

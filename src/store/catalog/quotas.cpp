@@ -43,9 +43,9 @@ Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64
   const ArrayInfo* held = nullptr;
   std::vector<const ArrayInfo*> all;
   all.reserve(entries_.size());
-  const std::set<std::string_view> unpaid = coordinates_of_deleted();
   for (const auto& [name, entry] : entries_)
-    if (!entry.array.standing.is_deleted() && !unpaid.contains(name)) all.push_back(&entry.array);
+    if (!entry.array.standing.is_deleted() && !is_only_of_deleted(name))
+      all.push_back(&entry.array);
   auto paid = by_payer(all);
   for (const ArrayInfo* own : paid[wanted.owner]) {
     const ArrayInfo& array = *own;
@@ -69,7 +69,7 @@ Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64
   };
   std::ranges::for_each(more, add);
   const auto coordinates = entries_.find(reference_in(wanted.attributes));
-  if (more.empty() && coordinates != entries_.end() && unpaid.contains(coordinates->first))
+  if (more.empty() && coordinates != entries_.end() && is_only_of_deleted(coordinates->first))
     add(coordinates->second.array);
   if (quota && after.bytes() > std::max(*quota, before.bytes())) {
     const std::uint64_t needed = after.bytes() - before.bytes();

@@ -220,19 +220,24 @@ struct Service::Parts {
         [this](const std::string& user, const NamesOf& asked, const Done<NamesOf::Reply>& done) {
           done(replica.state().directory().names_of(asked.arrays, user));
         });
-    serve_confirmed<List>([this](const std::string& user, const List& list,
-                                 const Done<List::Reply>& reply) {
-      const auto done = once_vacated(names_under(list.prefix), reply);
-      List::Reply part = replica.state().directory().list(list, user);
-      part.edition = {self, leads_since.time_since_epoch().count(),
-                      replica.state().directory().changes()};
-      std::vector<ArrayInfo> found = std::exchange(part.arrays, {});
-      arbiter.bring_all_up_to_date(std::move(found), [done,
-                                                      part](Result<std::vector<ArrayInfo>> arrays) {
-        arrays.ok() ? done(List::Reply{std::move(*arrays), part.is_last, part.gone, part.edition})
-                    : done(arrays.status());
-      });
-    });
+    serve_confirmed<List>(
+        [this](const std::string& user, List list, const Done<List::Reply>& reply) {
+          const auto done = once_vacated(names_under(list.prefix), reply);
+          const Edition now{self, leads_since.time_since_epoch().count(),
+                            replica.state().directory().changes()};
+          if (list.place && (list.place->edition.leader != self ||
+                             list.place->edition.leads_since != now.leads_since))
+            list.place.reset();
+          List::Reply part = replica.state().directory().list(list, user);
+          part.place.edition = now;
+          std::vector<ArrayInfo> found = std::exchange(part.arrays, {});
+          arbiter.bring_all_up_to_date(std::move(found),
+                                       [done, part](Result<std::vector<ArrayInfo>> arrays) mutable {
+                                         if (!arrays.ok()) return done(arrays.status());
+                                         part.arrays = std::move(*arrays);
+                                         done(std::move(part));
+                                       });
+        });
   }
 
   void serve_jobs() {

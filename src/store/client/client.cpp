@@ -22,32 +22,32 @@ using catalog::Outcome;
 
 namespace {
 
-constexpr int kMostListingParts = 64;
+constexpr int kMostListingSetbacks = 64;
 
 struct Listing {
-  std::string prefix;
+  catalog::List request;
   Done<std::vector<ArrayInfo>> done;
-  std::map<std::uint64_t, ArrayInfo> so_far;  // By listing_key().
-  int parts = 0;
+  std::map<std::string, ArrayInfo> so_far;
+  int setbacks = 0;
 };
 
-// The last part says which of the earlier arrays are gone, so the names are all as of that moment.
 void list_rest(Cluster& cluster, const std::shared_ptr<Listing>& listing) {
-  catalog::List request{listing->prefix};
-  for (const auto& [key, array] : listing->so_far) request.known.insert(key);
-  cluster.call(request, [&cluster, listing](Result<catalog::List::Reply> part) {
+  cluster.call(listing->request, [&cluster, listing](Result<catalog::List::Reply> part) {
     if (!part.ok()) return listing->done(part.status());
-    for (const std::uint64_t key : part->gone) listing->so_far.erase(key);
+    if (part->is_first) listing->so_far.clear();
+    for (const std::string& name : part->gone) listing->so_far.erase(name);
+    for (ArrayInfo& array : part->arrays) {
+      ArrayInfo& known = listing->so_far[array.name];
+      known = std::move(array);
+    }
     if (part->is_last) {
-      for (auto& [key, array] : listing->so_far) part->arrays.push_back(std::move(array));
-      std::ranges::sort(part->arrays, {}, &ArrayInfo::name);
+      part->arrays.clear();
+      for (auto& [name, array] : listing->so_far) part->arrays.push_back(std::move(array));
       return listing->done(std::move(part->arrays));
     }
-    for (ArrayInfo& array : part->arrays) {
-      const std::uint64_t key = catalog::listing_key(array);
-      listing->so_far.emplace(key, std::move(array));
-    }
-    if (++listing->parts < kMostListingParts) return list_rest(cluster, listing);
+    const auto before = std::exchange(listing->request.place, part->place);
+    if (part->is_first || before->next == part->place.next) ++listing->setbacks;
+    if (listing->setbacks < kMostListingSetbacks) return list_rest(cluster, listing);
     listing->done(
         fault(Code::kLimit,
               "arrays are being replaced faster than they can be listed. Give a longer prefix"));
@@ -182,7 +182,7 @@ void Client::list(std::string prefix, Done<std::vector<ArrayInfo>> done) {
     return parts_->cluster.give(std::move(done), std::vector<ArrayInfo>{});
   }
   list_rest(parts_->cluster,
-            std::make_shared<Listing>(Listing{std::move(prefix), std::move(done)}));
+            std::make_shared<Listing>(Listing{{std::move(prefix)}, std::move(done)}));
 }
 
 void Client::names_of(std::set<ArrayId> arrays, Done<catalog::NamesOf::Reply> done) {
