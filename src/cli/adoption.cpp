@@ -162,6 +162,21 @@ Status move_store_aside(const os::Path& folder) {
 
 }  // namespace
 
+Status check_all_are_down(const os::Path& cluster_file) {
+  const LocalCluster local = LocalCluster::around(cluster_file);
+  const auto cluster = config::read_cluster(cluster_file);
+  if (!cluster.ok()) return cluster.status();
+  std::vector<NodeId> running = config::ids_of(cluster->nodes);
+  std::map<NodeId, Result<Nothing>> replies;
+  if (const auto connection = Connection::open(cluster_file); connection.ok())
+    replies = (*connection)->ask_each(running, node::CheckFolder{});
+  std::erase_if(running, [&](NodeId node) {
+    return !local.process_of(node) && !(replies.contains(node) && replies.at(node).ok());
+  });
+  if (running.empty()) return {};
+  return fault(Code::kBusy, "stop {} first. Nothing changed", name_of(running));
+}
+
 Result<Adoption> adopt(const LocalCluster& local, bool with_shares) {
   const auto cluster = config::read_cluster(local.config_file());
   if (!cluster.ok()) return cluster.status();

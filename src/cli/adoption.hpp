@@ -25,4 +25,7 @@ Status adopt_folder(const os::Path& cluster_file, NodeId node, const os::Path& f
 // where copies and originals are so mixed that only the operator can say which is the cluster.
 Status settle_stores(const LocalCluster& local, bool starts_all);
 
+// New keys would lock the operator out of a cluster that runs.
+Status check_all_are_down(const os::Path& cluster_file);
+
 }  // namespace tarn::cli

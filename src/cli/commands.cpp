@@ -30,6 +30,8 @@ constexpr std::array kCommands = {
     Command{"explain", "Say where a run's time went, and which machine slowed it", define_explain},
     Command{"cancel", "Stop a running program", define_cancel},
     Command{"user", "Issue and revoke users' keys, and set their quotas", define_user},
+    Command{"rekey", "Replace the operator's and the nodes' keys, on a stopped cluster",
+            define_rekey},
     Command{"share", "Let other users read or write an array", define_share},
     Command{"add", "Add a node to a running cluster, or replace one", define_add},
     Command{"drain", "Move a node's replicas away, and remove it", define_drain},

@@ -30,6 +30,7 @@ Action define_history(CLI::App& command);
 Action define_explain(CLI::App& command);
 Action define_cancel(CLI::App& command);
 Action define_user(CLI::App& command);
+Action define_rekey(CLI::App& command);
 Action define_share(CLI::App& command);
 Action define_accept(CLI::App& command);
 Action define_job(CLI::App& command);

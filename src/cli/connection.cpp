@@ -4,6 +4,21 @@
 
 namespace tarn::cli {
 
+os::Path pending_operators_key(const config::Cluster& cluster) {
+  return os::Path(cluster.client_key) += ".new";
+}
+
+Status finish_rekeying(const config::Cluster& cluster) {
+  const auto pending = config::read_client_key(pending_operators_key(cluster));
+  if (!pending.ok()) return {};
+  const auto nodes = config::read_node_key(cluster.node_key);
+  if (!nodes.ok() || config::make_client_key(*nodes, "", 0)->secret != pending->secret) return {};
+  const Status written = config::write_key(cluster.client_key, *pending);
+  if (std::error_code error; written.ok())
+    std::filesystem::remove(pending_operators_key(cluster), error);
+  return written;
+}
+
 Result<std::unique_ptr<Connection>> Connection::open(const os::Path& cluster_file) {
   auto cluster = config::read_cluster(cluster_file);
   if (cluster.code() == Code::kNotFound) {
@@ -13,6 +28,7 @@ Result<std::unique_ptr<Connection>> Connection::open(const os::Path& cluster_fil
                  cluster_file.string());
   }
   if (!cluster.ok()) return cluster.status();
+  if (Status finished = finish_rekeying(*cluster); !finished.ok()) return finished;
   const auto key = config::read_client_key(cluster->client_key);
   if (!key.ok()) return key.status();
   auto connection = std::make_unique<Connection>(cluster_file, std::move(*cluster), *key);

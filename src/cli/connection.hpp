@@ -11,6 +11,11 @@
 
 namespace tarn::cli {
 
+// Where `tarn rekey` puts the operator's new key, until it has replaced the nodes'.
+os::Path pending_operators_key(const config::Cluster& cluster);
+// Installs that key, if it is there and fits the nodes'.
+Status finish_rekeying(const config::Cluster& cluster);
+
 class Connection {
  public:
   // Reads the file and the client's key. No node is contacted yet, but by deliver_order().

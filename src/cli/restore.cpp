@@ -19,21 +19,6 @@ struct RestoreOptions {
   os::Path node_folder;
 };
 
-// New keys would lock the operator out of a cluster that runs.
-Status check_all_are_down(const LocalCluster& local) {
-  const auto cluster = config::read_cluster(local.config_file());
-  if (!cluster.ok()) return cluster.status();
-  std::vector<NodeId> running = config::ids_of(cluster->nodes);
-  std::map<NodeId, Result<Nothing>> replies;
-  if (const auto connection = Connection::open(local.config_file()); connection.ok())
-    replies = (*connection)->ask_each(running, node::CheckFolder{});
-  std::erase_if(running, [&](NodeId node) {
-    return !local.process_of(node) && !(replies.contains(node) && replies.at(node).ok());
-  });
-  if (running.empty()) return {};
-  return fault(Code::kBusy, "stop {} first. Nothing changed", name_of(running));
-}
-
 Status adopt_cluster(const os::Path& cluster_file, bool with_shares) {
   const LocalCluster local = LocalCluster::around(os::absolute(cluster_file));
   if (cluster_file.filename() != local.config_file().filename()) {
@@ -42,7 +27,7 @@ Status adopt_cluster(const os::Path& cluster_file, bool with_shares) {
   }
   const auto lock = local.nodes_present().empty() ? os::Descriptor() : local.lock();
   if (!lock.ok()) return lock.status();
-  if (Status down = check_all_are_down(local); !down.ok()) return down;
+  if (Status down = check_all_are_down(local.config_file()); !down.ok()) return down;
   const auto adoption = adopt(local, with_shares);
   if (!adoption.ok()) return adoption.status();
   fmt::print("Made new keys in {}. Each user needs a new one from `tarn user key`.{}\n",

@@ -57,6 +57,7 @@ Json json_of(const catalog::Member& member, const Result<node::NodeStatus>& stat
   if (const Status problem = problem_of(status); !problem.ok()) json["problem"] = problem.message;
   if (!status.ok()) return json;
   const blobs::NodeStatus& blobs = status->store.blobs;
+  if (status->store.blobs.usage.room) json["bytes_free"] = *status->store.blobs.usage.room;
   json.update({{"pid", status->pid},
                {"uptime_s", status->uptime_s},
                {"threads", status->threads},
@@ -194,15 +195,16 @@ void print_json(const Survey& survey, const std::optional<catalog::ListDoubted::
 }
 
 void print_nodes(const Survey& survey) {
-  fmt::print("{:<5} {:<22} {:<11} {:>8} {:>5} {:>10}\n", "NODE", "ADDRESS", "STATE", "REPLICAS",
-             "LEADS", "DATA");
+  fmt::print("{:<5} {:<22} {:<11} {:>8} {:>5} {:>10} {:>10}\n", "NODE", "ADDRESS", "STATE",
+             "REPLICAS", "LEADS", "DATA", "FREE");
   for (const catalog::Member& member : survey.map.members) {
     const auto& status = survey.nodes.at(member.id);
     std::string details;
     if (status.ok()) {
-      details = fmt::format("{:>8} {:>5} {:>10}", status->store.replicas.size(),
-                            count_role(*status, Role::kLeader),
-                            format_bytes(status->store.blobs.bytes_held));
+      details = fmt::format(
+          "{:>8} {:>5} {:>10} {:>10}", status->store.replicas.size(),
+          count_role(*status, Role::kLeader), format_bytes(status->store.blobs.bytes_held),
+          status->store.blobs.usage.room ? format_bytes(*status->store.blobs.usage.room) : "-");
       if (const auto missing = status->store.blobs.total_missing(); missing > 0) {
         details += fmt::format("  {} blocks to copy", missing);
       }

@@ -1,5 +1,6 @@
 // tarn user key, revoke, quota, class and list
 
+#include <absl/strings/match.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -64,6 +65,11 @@ Status issue_key(StoreConnection& store, const UserOptions& options) {
   const auto secret = config::read_node_key(store.file().node_key);
   if (!secret.ok()) return secret.status();
   const bool had_key = store.map().users.contains(options.user);
+  if (!had_key && absl::EqualsIgnoreCase(options.user, "operator")) {
+    return fault(Code::kInvalid,
+                 "the operator is not a user, so no key was issued or revoked. `tarn rekey` "
+                 "replaces the operator's key");
+  }
   Status status = check_can_issue(*secret, options);
   if (status.ok()) status = apply(store, {ChangeUser::Kind::kIssueKey, options.user});
   if (!status.ok()) return status;

@@ -59,6 +59,8 @@ void add_store(Figures& figures, const server::NodeStatus& store) {
   figures.gauge("tarn_replicas_recovering", "Replicas that lack their log or their blocks",
                 store.incomplete.size());
   figures.gauge("tarn_held_bytes", "Block data on the disk", store.blobs.bytes_held);
+  if (store.blobs.usage.room)
+    figures.gauge("tarn_free_bytes", "Room left for block data", *store.blobs.usage.room);
   figures.gauge("tarn_blobs_missing", "Blocks still to be copied from other nodes",
                 store.blobs.total_missing());
   figures.counter("tarn_written_bytes_total", "Block data written", store.blobs.bytes_written);

@@ -14,8 +14,9 @@ using ::testing::Not;
 TEST(CommandsTest, AllHaveHelp) {
   const std::string version = tarn({"--version"}).out;
   EXPECT_THAT(version, ::testing::MatchesRegex("tarn " TARN_VERSION "\\+[0-9a-f]{12}\n"));
-  for (const std::string command : {"up", "down", "init", "node", "status", "top", "cancel", "user",
-                                    "share", "add", "drain", "recover", "c++"}) {
+  for (const std::string command :
+       {"up", "down", "init", "node", "status", "top", "cancel", "user", "share", "add", "drain",
+        "recover", "c++", "history", "explain", "rekey"}) {
     EXPECT_THAT(tarn({"--help"}).out, HasSubstr("  " + command + " "));
     EXPECT_THAT(tarn({command, "--help"}).out, HasSubstr("Usage: tarn " + command));
     EXPECT_EQ(tarn({command, "--version"}).out, version);

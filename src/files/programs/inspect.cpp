@@ -20,6 +20,7 @@ struct Arguments {
   std::string name;
   bool json = false;
   bool deleted = false;
+  bool is_long = false;
 };
 
 std::string number_text(Number number, ElementType type) {
@@ -64,6 +65,11 @@ void print_statistics(const Arguments& given) {
              number_text(found.max, array.type), found.mean);
 }
 
+// Of one copy, uncompressed, as a quota counts it.
+std::uint64_t bytes_in(const Description& array) {
+  return dynamic::count_of(array.extents) * size_of(array.type);
+}
+
 void print_as_json(const std::vector<Description>& arrays) {
   auto listing = nlohmann::ordered_json::array();
   for (Description array : arrays) {
@@ -73,6 +79,8 @@ void print_as_json(const std::vector<Description>& arrays) {
     listing.push_back({{"name", array.name},
                        {"type", name_of(array.type)},
                        {"shape", array.extents},
+                       {"bytes", bytes_in(array)},
+                       {"owner", array.owner},
                        {"dimensions", dimensions},
                        {"attributes", array.attributes}});
     if (array.may_be_longer) listing.back()["may_be_longer"] = true;
@@ -92,6 +100,8 @@ void print_list(const Arguments& given) {
   for (const Description& array : arrays) width = std::max(width, printable(array.name).size());
   for (const Description& array : arrays) {
     const std::string units = units_of(array);
+    if (given.is_long)
+      fmt::print("{:12} {:>16}  ", array.owner.empty() ? "-" : array.owner, bytes_in(array));
     fmt::print(
         "{:{}}  {:7}  {}{}{}{}{}{}{}\n", printable(array.name), width, name_of(array.type),
         fmt::join(array.extents, "x"), units.empty() ? "" : "  ", units,
@@ -117,6 +127,7 @@ void define_ls(CLI::App& command) {
   command.description("List arrays");
   command.add_option("prefix", given->name, "Only those whose names start with this");
   command.add_flag("--json", given->json, "Print JSON, with dimensions and attributes");
+  command.add_flag("-l,--long", given->is_long, "Begin with each one's owner and bytes");
   command.add_flag("--deleted", given->deleted,
                    "List what `tarn undelete` could bring back, the oldest first");
   command.callback([given] { print_list(*given); });
