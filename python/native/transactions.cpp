@@ -1,5 +1,6 @@
 #include "native/transactions.hpp"
 
+#include "caller/library/report.hpp"
 #include "store/catalog/hidden_names.hpp"
 
 namespace tarn::python {
@@ -61,7 +62,10 @@ Sources sources_of(const std::vector<SharedOrigin>& origins) {
 void run_reading(Sources sources, std::function<void()> work, Effect effect) {
   const ReadSet::All sets = sets_from("readers");
   std::erase_if(sources.arrays, [](const Sources::Handle& array) { return is_unseen(array.id); });
-  run(effect, [sets, sources = std::move(sources), work = std::move(work)] {
+  const std::string line =
+      string_in(call_python(Object::imported("tarn._errors").attribute("users_line")));
+  run(effect, [sets, line, sources = std::move(sources), work = std::move(work)] {
+    library::users_line() = line;
     ReadSet::note_read(sets, sources);
     library::preparing(work);
   });

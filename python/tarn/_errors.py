@@ -1,3 +1,10 @@
+import os
+import sys
+import traceback
+
+LIBRARIES = "tarn", "dask", "xarray", "flox", "numpy", "contextlib"
+
+
 class Error(Exception):
     """Unless it is an OutcomeUnknown, the operation that raised it has written nothing."""
 
@@ -15,3 +22,11 @@ class OutcomeUnknown(Error):
 
     def __str__(self) -> str:
         return str(self.args[0])
+
+
+def users_line() -> str:
+    """How errors and records name the call that is running, such as " at week.py:12"."""
+    for frame, line in traceback.walk_stack(sys._getframe()):
+        if str(frame.f_globals.get("__name__")).partition(".")[0] not in LIBRARIES:
+            return f" at {os.path.basename(frame.f_code.co_filename)}:{line}"
+    return ""

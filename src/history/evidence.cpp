@@ -13,13 +13,16 @@ constexpr double kSlowSpeed = 0.75;
 constexpr double kShortestTimedS = 0.04;
 constexpr std::size_t kMostSuspects = 8;
 
-// How far each machine's figure is above the median machine's.
+// How far each machine's figure is above that of the median one that had any work.
 template <class Figure>
 std::vector<double> excess_of(std::span<const Machine> machines, Figure figure) {
   std::vector<double> values;
-  for (const Machine& machine : machines)
+  std::vector<double> sorted;
+  for (const Machine& machine : machines) {
     values.push_back(figure(machine) / static_cast<float>(std::max(machine.threads, 1U)));
-  std::vector<double> sorted = values;
+    if (machine.work > 0) sorted.push_back(values.back());
+  }
+  if (sorted.empty()) sorted = values;
   const auto middle = sorted.begin() + (std::ssize(sorted) - 1) / 2;
   std::ranges::nth_element(sorted, middle);
   for (double& value : values) value -= *middle;
@@ -35,7 +38,7 @@ std::vector<double> excess_in(std::span<const Machine> machines, Uses... uses) {
 
 void Evidence::Spell::add(double more, double from, double to) {
   seconds += more;
-  if (more <= 0 || more < kLeastPartLost * (to - from)) return;
+  if (more <= 0 || more < std::min(kLeastPartLost * (to - from), kLeastPauseS)) return;
   if (last == 0) first = from;
   last = to;
 }
@@ -44,7 +47,10 @@ void Evidence::weigh(const Span& span, std::span<const Machine> machines) {
   using enum Use;
   if (machines.size() < 2 || span.has_failed) return;
   const std::vector stopped = excess_in(machines, kStopped);
-  const std::vector cores = excess_in(machines, kCore, kBlocked);
+  // Bodies may block by their own choice, as those do that wait for an interpreter.
+  const std::vector cores = excess_of(machines, [](const Machine& one) {
+    return one.split[kCore] + std::min(one.split[kBlocked], one.cores.stolen * one.done);
+  });
   const std::vector disk = excess_in(machines, kDisk, kStore);
   const std::vector link = excess_in(machines, kPeers, kCredit, kUploading);
   const std::vector computing = excess_in(machines, kComputing, kEncoding);
@@ -119,9 +125,11 @@ std::optional<Suspect> Evidence::judge(File file, double least_s) {
   const auto worst_of = [](const std::map<Trouble, Spell>& spells) -> std::pair<Trouble, Spell> {
     return *std::ranges::max_element(spells, {}, [](auto& entry) { return entry.second.seconds; });
   };
-  if (file.fault && file.fault != Trouble::kSilent) return named(*file.fault, file.setbacks);
-  const Spell pauses = std::exchange(file.losses[Trouble::kPaused], {});
-  if (pauses.seconds >= kLeastPauseS) return named(Trouble::kPaused, pauses);
+  if (file.fault == Trouble::kKilled || file.fault == Trouble::kWorkerLost)
+    return named(*file.fault, file.setbacks);
+  Spell pauses = std::exchange(file.losses[Trouble::kPaused], {});
+  if (file.fault == Trouble::kPaused && file.setbacks.seconds > pauses.seconds)
+    pauses = file.setbacks;
 
   const bool is_always_slow = file.spans > 1 && 2 * file.slow_spans > file.spans;
   const Spell& slow = file.slow_work;
@@ -131,8 +139,11 @@ std::optional<Suspect> Evidence::judge(File file, double least_s) {
   // A node's own meters tell a link from a disk better than its waits do.
   auto worst = file.verdicts.empty() ? worst_of(file.losses) : worst_of(file.verdicts);
   if (worst.second.seconds < least_s) worst = worst_of(file.losses);
-  if (worst.second.seconds < least_s)
-    return file.fault ? std::optional(named(*file.fault, file.setbacks)) : std::nullopt;
+  // A machine that is short of something may well stall for a moment too.
+  const bool is_slow = worst.second.seconds >= least_s;
+  if (pauses.seconds >= (is_slow ? worst.second.seconds / 4 : kLeastPauseS))
+    return named(Trouble::kPaused, pauses);
+  if (!is_slow) return file.fault ? std::optional(named(*file.fault, file.setbacks)) : std::nullopt;
   const bool has_rival = worst.first == Trouble::kSlowCores &&
                          file.rivals_s > file.losses[Trouble::kSlowCores].seconds / 2;
   return named(has_rival ? Trouble::kRival : worst.first, worst.second);

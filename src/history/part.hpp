@@ -38,7 +38,8 @@ struct Part {
   NodeId node{};
   std::uint32_t threads = 0;
   Moment done;
-  float seconds = 0;  // From when the order came.
+  std::int64_t done_ns = 0;  // On the worker's own clock.
+  float seconds = 0;         // From when the order came.
   // Threads' seconds within those, by Use. It is empty if the part was too short to measure.
   std::vector<float> split;
   float resting_s = 0;         // Of `seconds`, with all done but what others were yet to send.
@@ -49,8 +50,8 @@ struct Part {
   std::uint64_t bytes_fetched = 0;
   NodeId awaited{};  // For longest.
   float awaited_s = 0;
-  TARN_FIELDS(node, threads, done, seconds, split, resting_s, stopped_before_s, cores, work,
-              bytes_sent, bytes_fetched, awaited, awaited_s)
+  TARN_FIELDS(node, threads, done, done_ns, seconds, split, resting_s, stopped_before_s, cores,
+              work, bytes_sent, bytes_fetched, awaited, awaited_s)
 };
 
 }  // namespace tarn::history

@@ -5,6 +5,7 @@
 #include <functional>
 #include <random>
 
+#include "history/clocks.hpp"
 #include "history/explanation.hpp"
 
 namespace tarn::history {
@@ -63,6 +64,15 @@ TEST(Evidence, BlamesNobodyByChanceOrIfAllAreSlow) {
   EXPECT_THAT(suspects_with([](Part& part) { spend(part, Use::kDisk, 3); }), ::testing::IsEmpty());
 }
 
+TEST(Evidence, BlamesNobodyForItsBodiesWaitsOrForWorkingAlone) {
+  const auto sleeps = [](Part& part) { spend(part, Use::kBlocked, part.node == kVictim ? 5 : 0); };
+  EXPECT_THAT(suspects_with(sleeps), ::testing::IsEmpty());
+  const auto works_alone = [](Part& part) {
+    part.node == kVictim ? spend(part, Use::kDisk, 5) : void(part.work = 0);
+  };
+  EXPECT_THAT(suspects_with(works_alone), ::testing::IsEmpty());
+}
+
 TEST(Evidence, TellsEachKindOfTrouble) {
   expect_blame(Trouble::kPaused, [](Part& part) { spend(part, Use::kStopped, 1); });
   expect_blame(Trouble::kSlowDisk, [](Part& part) { spend(part, Use::kDisk, 1); });
@@ -70,6 +80,10 @@ TEST(Evidence, TellsEachKindOfTrouble) {
   expect_blame(Trouble::kSlowCores, [](Part& part) { spend(part, Use::kCore, 1); });
   expect_blame(Trouble::kSlowCores, [](Part& part) { spend(part, Use::kComputing, 1); });
   expect_blame(Trouble::kSlowCores, [](Part& part) { part.work /= 2; });  // Others took the rest.
+  expect_blame(Trouble::kSlowCores, [](Part& part) {
+    spend(part, Use::kCore, 1);
+    spend(part, Use::kStopped, 0.05F);
+  });
   expect_blame(Trouble::kRival, [](Part& part) {
     spend(part, Use::kCore, 1);
     part.cores.others = 1;
@@ -110,6 +124,16 @@ TEST(Span, HasMarksAndTheSplitUpToNineTenthsInOneSizeForAnyCluster) {
     sizes.insert(size_of(wire::encode(span)));
   }
   EXPECT_EQ(sizes.size(), 1);
+}
+
+TEST(Clocks, DiscountAWaitOnTheWayBackButNotARestart) {
+  const auto reply = [](Duration heard, Duration own) {
+    return Part{.done = {Time(heard)}, .done_ns = own.count()};
+  };
+  Clocks clocks;
+  EXPECT_EQ(clocks.done_at(reply(11s, 501s), Time(10s)), Time(11s));
+  EXPECT_EQ(clocks.done_at(reply(29s, 511s), Time(20s)), Time(21001ms));
+  EXPECT_EQ(clocks.done_at(reply(91s, 5s), Time(90s)), Time(91s));
 }
 
 TEST(Run, StaysWithinWhatANodeTakesAndKeepsItsLongestLoop) {

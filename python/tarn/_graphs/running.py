@@ -4,18 +4,16 @@ import base64
 import contextlib
 import errno
 import functools
-import os
 import pickle
 import random
 import re
-import sys
 import traceback
 import weakref
 from collections.abc import Sequence
 from typing import Any
 
 from tarn import _native
-from tarn._errors import Error
+from tarn._errors import Error, users_line
 from tarn._graphs import packing
 from tarn._graphs.boxes import Placement, Read, Shape, Write, box_around, slices_of
 from tarn._graphs.generators import Originals, Report
@@ -27,8 +25,6 @@ from tarn._lazy import LazyArray
 from tarn._lent_copies import check_lent_copies
 from tarn._staging import staged
 from tarn._transactions import Computation, open_computation
-
-LIBRARIES = "tarn", "dask", "xarray", "flox", "numpy"
 
 # The seeds of a try that has conflicted, with the first one last. The next try uses them again.
 _spare_seeds = weakref.WeakKeyDictionary[Computation, list[int]]()
@@ -76,13 +72,6 @@ class _Arrays(contextlib.ExitStack):
         self._known[id(values)] = len(self.all), placement, first, end
         self.all.append(placement.array)
         return self._known[id(values)]
-
-
-def _users_line() -> str:
-    for frame, line in traceback.walk_stack(sys._getframe()):
-        if str(frame.f_globals.get("__name__")).partition(".")[0] not in LIBRARIES:
-            return f" at {os.path.basename(frame.f_code.co_filename)}:{line}"
-    return ""
 
 
 def _as_refusal(error: Error) -> Exception:
@@ -151,7 +140,7 @@ def _run_once(
 ) -> tuple[list[Any], list[Report]]:
     bundles = _native.cut_into_bundles(structure(tasks, wanted), wanted)
     job = _native.GraphJob(
-        f"the computation{_users_line()}",
+        f"the computation{users_line()}",
         packing.command(),
         packing.common(seed, own_code),
     )

@@ -54,10 +54,15 @@ void Keeper::note(Span::Kind kind, const std::string& what, bool is_replay, Time
   std::unique_lock lock(mutex_);
   Site& site = run_.count(kind, what, clock(began), clock(now), is_replay || has_failed);
   note_change();
+  std::vector<Part> timed;
+  for (const Part& part : parts) {
+    const Time done = clocks_.done_at(part, began);
+    if (now - began >= kShortestSpan) timed.emplace_back(part).done = {done};
+  }
   if (now - began < kShortestSpan) return;
   Span span{kind,       what,         is_replay,
             has_failed, clock(began), std::chrono::duration<float>(now - began).count()};
-  const std::vector<Machine> machines = span.sum_up(parts, began);
+  const std::vector<Machine> machines = span.sum_up(timed, began);
   evidence_.weigh(span, machines);
   run_.keep(span, site);
   lock.unlock();

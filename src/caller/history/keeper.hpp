@@ -5,6 +5,7 @@
 #include <set>
 
 #include "caller/history/recorder.hpp"
+#include "history/clocks.hpp"
 #include "history/evidence.hpp"
 #include "history/protocol.hpp"
 #include "placement/health.hpp"
@@ -49,6 +50,7 @@ class Keeper {
   const Time start_ = loop_.now();
   std::mutex mutex_;
   Run run_;
+  Clocks clocks_;
   Evidence evidence_;
   std::vector<const Subject*> open_;
   bool has_changed_ = false;

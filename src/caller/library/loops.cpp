@@ -2,6 +2,7 @@
 #include "caller/library/deferral.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/local_loop.hpp"
+#include "caller/library/report.hpp"
 #include "caller/library/resident_loops.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
@@ -42,6 +43,7 @@ std::vector<std::byte> first_of(std::vector<worker::Partial> partials) {
 
 std::string name_of_loop(const char* verb, SourceLine source) {
   const globals::heap::Untracked untracked;
+  if (!library::users_line().empty()) return fmt::format("{}{}", verb, library::users_line());
   return fmt::format("{} at {}:{}", verb, source.file, source.line);
 }
 

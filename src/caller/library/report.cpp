@@ -10,6 +10,7 @@ namespace {
 struct LoopTotals {
   std::uint64_t runs = 0;
   Duration taken{};
+  Duration shared{};  // Of that, with other loops.
   worker::Traffic traffic;
   std::map<std::string, worker::SiteReport> sites;
 };
@@ -123,13 +124,19 @@ void note_loop(const std::string& loop, Duration taken, const worker::Outcome& o
   const std::lock_guard lock(totals().mutex);
   LoopTotals& sums = totals().loops[loop];
   ++sums.runs;
-  sums.taken += taken / together;
+  sums.taken += taken;
+  if (together > 1) sums.shared += taken;
   sums.traffic.add(outcome.traffic);
   if (report_level() == 2) print_trace(loop, taken, outcome, together, setbacks);
   for (const auto& [source, site] : outcome.sites) {
     sums.sites[source].add(site);
     totals().all_sites.add(site);
   }
+}
+
+std::string_view& users_line() {
+  static constinit thread_local std::string_view line;
+  return line;
 }
 
 node::Activity describe_activity(const std::string& loop) {
@@ -142,8 +149,12 @@ node::Activity describe_activity(const std::string& loop) {
 void print_report() {
   const std::lock_guard lock(totals().mutex);
   for (const auto& [loop, sums] : totals().loops) {
-    fmt::print(stderr, "tarn: {}: {} runs, {:.3f} s\n", loop, sums.runs,
-               std::chrono::duration<double>(sums.taken).count());
+    fmt::print(stderr, "tarn: {}: {} runs, {:.3f} s{}\n", loop, sums.runs,
+               std::chrono::duration<double>(sums.taken).count(),
+               sums.shared > Duration{}
+                   ? fmt::format(", of which {:.3f} s together with other loops",
+                                 std::chrono::duration<double>(sums.shared).count())
+                   : "");
     print_traffic(sums.traffic);
     for (const auto& [source, site] : sums.sites) print_site(source, site);
     if (!sums.sites.empty())

@@ -12,6 +12,8 @@ namespace tarn::library {
 // Loops that have run `together` share that time.
 void note_loop(const std::string& loop, Duration taken, const worker::Outcome& outcome,
                std::size_t together, std::uint64_t setbacks);
+// Unless it is empty, it names this thread's loops in place of their own source lines.
+std::string_view& users_line();
 // `loop` is empty between loops.
 node::Activity describe_activity(const std::string& loop);
 // TARN_REPORT: 1 asks for the totals at exit, and 2 also for a line as each loop ends.

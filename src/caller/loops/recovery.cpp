@@ -69,8 +69,9 @@ recovery::Action Recovery::decide(recovery::Machine& machine, recovery::Event ev
       event = recovery::Purged{make_room()};
     } else {
       if (action.next != recovery::Next::kFail && noted) {
-        history::note_setback(name_of(noted->cause), noted->status, noted->suspect,
-                              connection_.loop().now() - noted->began);
+        history::note_setback(
+            name_of(noted->cause), noted->status, noted->suspect,
+            noted->began == Time{} ? Duration{} : connection_.loop().now() - noted->began);
       }
       return action;
     }

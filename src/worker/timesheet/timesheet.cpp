@@ -94,6 +94,7 @@ history::Part Timesheet::common_part(Time done, const Sample& sum) const {
   return {.node = host_.self.node,
           .threads = host_.threads,
           .done = {done},
+          .done_ns = done.time_since_epoch().count(),
           .seconds = std::chrono::duration<float>(done - began_).count(),
           .stopped_before_s = static_cast<float>(stopped_before_),
           .cores = {in_cores(sum.helpers), in_cores(sum.node), in_cores(sum.others),
