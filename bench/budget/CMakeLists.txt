@@ -1,4 +1,4 @@
-# The reference is built with the tests.
+# The throttle is built with the tests.
 if(NOT TARN_TESTS)
   return()
 endif()

@@ -166,6 +166,39 @@ TEST_F(Paging, DropsLoosePagesAndNeverOneThatIsHeld) {
   EXPECT_TRUE(has(wanted, 2));
 }
 
+TEST_F(Paging, NeverGivesBackABlobThatIsOutOfDate) {
+  start();
+  const codec::BlockShape shape{ElementType::uint8, {1, 1, 1, kSize}};
+  std::vector<Page> pages;
+  std::vector<std::size_t> values(kPages);
+  for (std::size_t k = 0; k < kPages; ++k) {
+    ASSERT_TRUE(pager->make_room(kSize).ok());
+    const Pager::Fresh fresh = pager->allocate(shape);
+    std::ranges::fill(fresh.memory.bytes(), std::byte{0});
+    pages.push_back(fresh.page);
+  }
+  std::mt19937 random(1);
+  codec::Encoder encoder;
+  int kept = 0;
+  for (std::size_t turn = 0; turn < 40 * kPages; ++turn) {
+    const std::size_t k = turn % kPages;
+    ASSERT_TRUE(has(pages[k], values[k]));
+    if (random() % 3 == 0) {
+      const std::optional<BlockMemory> alone = pages[k].hold_alone();
+      const BlockMemory memory = alone ? *alone : *pages[k].hold_to_write();
+      std::ranges::fill(memory.bytes(), static_cast<std::byte>(values[k] = random() % 256));
+    }
+    if (random() % 2 == 0) continue;
+    std::vector<std::byte> decoded(kSize);
+    ASSERT_TRUE(codec::decode(shape, pages[k].encoded(shape, encoder)->bytes(), decoded).ok());
+    ASSERT_EQ(decoded.back(), static_cast<std::byte>(values[k]));
+    kept += pages[k].has_blob() ? 1 : 0;
+  }
+  EXPECT_GT(kept, 0);
+  pages.clear();
+  EXPECT_TRUE(testing::eventually([] { return block_bytes_in_use() == 0; }));
+}
+
 TEST_F(Paging, TellsOfAShortageWhenTooMuchIsHeld) {
   start();
   const std::vector<Page> idle = many_pages();  // The few that stay in memory must not hide it.

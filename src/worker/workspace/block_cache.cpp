@@ -44,7 +44,7 @@ Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIn
   if (at == 0) return zero_block(size);  // Nothing in the group had been written.
   const Key key{array.spec.id, block};
   std::optional<Version> known = find(key);
-  const Buffer held = known ? known->contents.hold_at_once() : Buffer();
+  const Buffer held = known ? known->contents.hold_without_disk() : Buffer();
   if (!held.empty() && known->current_at == at) return held;
 
   const auto wanted = held.empty() ? blocks::BlockWanted{block}
@@ -65,8 +65,9 @@ Result<Buffer> BlockCache::read(const OpenArray& array, BlockNumber block, LogIn
     return zero_block(size);
   }
   if (Status status = pager_.make_room(size); !status.ok()) return status;
-  const Pager::Fresh fresh = pager_.allocate(size);
+  const Pager::Fresh fresh = pager_.allocate(array.shape);
   if (Status status = decode(array, contents, fresh.memory); !status.ok()) return status;
+  if (contents.patch.offsets.empty()) fresh.page.note_blob(contents.encoded);
   keep(key, {contents.stamp, contents.losses, at, fresh.page.loose()});
   return fresh.memory.freeze();
 }
@@ -79,7 +80,8 @@ Buffer BlockCache::read_at_once(const OpenArray& array, BlockNumber block, LogIn
 
 void BlockCache::remember(ArrayId array, BlockNumber block, const blocks::Stamp& stamp,
                           const Page& contents) {
-  if (contents.hold_at_once().empty()) return;  // Its entry would displace one that is of use.
+  // Otherwise its entry would displace one that is of use.
+  if (!contents.has_blob() && contents.hold_at_once().empty()) return;
   // The contents may rest on the version that they replace.
   const std::optional<Version> old = find({array, block});
   keep({array, block},
@@ -103,13 +105,22 @@ std::optional<BlockCache::Version> BlockCache::find(const Key& key) {
 void BlockCache::keep(const Key& key, Version version) {
   const std::lock_guard lock(mutex_);
   if (const auto found = versions_.find(key); found != versions_.end()) drop(found->second);
-  bytes_ += bytes_held_by(version.contents);
+  bytes_ += version.bytes = bytes_held_by(version.contents);
   versions_[key] = order_.emplace(order_.begin(), key, std::move(version));
-  while (order_.size() > 1 && bytes_ > capacity_bytes()) drop(std::prev(order_.end()));
+  for (std::size_t left = order_.size(); left > 1 && bytes_ > capacity_bytes(); --left) {
+    const auto oldest = std::prev(order_.end());
+    if (memory_bytes_ == 0 || !oldest->second.contents.has_blob()) {
+      drop(oldest);
+      continue;
+    }
+    // The pager has chosen to keep it through scans, and answers for its memory.
+    bytes_ -= std::exchange(oldest->second.bytes, kEntryOverheadBytes) - kEntryOverheadBytes;
+    order_.splice(order_.begin(), order_, oldest);
+  }
 }
 
 void BlockCache::drop(Order::iterator entry) {
-  bytes_ -= bytes_held_by(entry->second.contents);
+  bytes_ -= entry->second.bytes;
   versions_.erase(entry->first);
   order_.erase(entry);
 }

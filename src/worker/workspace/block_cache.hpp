@@ -48,6 +48,7 @@ class BlockCache {
     blocks::LossDigest losses{};
     std::optional<LogIndex> current_at;
     Page contents;
+    std::size_t bytes = 0;  // That it counts for.
   };
   using Order = std::list<std::pair<Key, Version>>;  // Most recently used first.
 

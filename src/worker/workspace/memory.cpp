@@ -64,11 +64,16 @@ BlockMemory BlockMemory::holding(const Buffer& contents) {
     std::memcpy(copy.data(), contents.data(), size);
     return copy;
   }
-  bytes_in_use += size;
-  return {
-      {const_cast<std::byte*>(contents.data()),
-       [owner = contents](std::byte*) mutable { bytes_in_use -= std::exchange(owner, {}).size(); }},
-      size};
+  return counting(contents);
+}
+
+BlockMemory BlockMemory::counting(const Buffer& contents) {
+  bytes_in_use += in_whole_pages(contents.size());
+  return {{const_cast<std::byte*>(contents.data()),
+           [owner = contents](std::byte*) mutable {
+             bytes_in_use -= in_whole_pages(std::exchange(owner, {}).size());
+           }},
+          contents.size()};
 }
 
 std::size_t block_bytes_in_use() { return bytes_in_use; }

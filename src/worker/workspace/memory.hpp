@@ -20,6 +20,8 @@ class BlockMemory {
   // Memory with these contents, which must not be changed. If they are whole pages, it is their
   // own, and nothing is copied.
   static BlockMemory holding(const Buffer& contents);
+  // The same, but never a copy, and so with any alignment.
+  static BlockMemory counting(const Buffer& contents);
 
   std::byte* data() const { return memory_.get(); }
   std::span<std::byte> bytes() const { return {data(), size_}; }

@@ -21,6 +21,8 @@ constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max() / 2;
 constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
 // A thread holds a few blocks, while others are being read and decoded, or encoded and written.
 constexpr std::size_t kBytesPerThread = std::size_t{16} << 20;
+// With less, blocks would be read again soon after they had left.
+constexpr std::size_t kAmpleBytesPerThread = std::size_t{64} << 20;
 constexpr std::size_t kMostBytesUploadedAtOnce = std::size_t{32} << 20;
 // A commit takes a node about this much for each block, sooner than its workers could give way.
 constexpr std::size_t kBytesToCommit = 512;
@@ -71,6 +73,7 @@ Pager::Fresh Pager::take(BlockMemory memory, const std::optional<codec::BlockSha
   Frame& frame = others_.emplace_back(Frame{this, size, shape, std::move(memory)});
   frame.list = &others_;
   frame.position = std::prev(others_.end());
+  blobs_.advance(size);
   stir();
   return {{share(frame, &Frame::keepers), size}, held(frame)};
 }
@@ -129,8 +132,9 @@ BlockMemory Pager::held(Frame& frame) {
   return {{share(frame, &Frame::holders), frame.memory->data()}, frame.size};
 }
 
-Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
-  if (!frame.memory && frame.has_copy() && !frame.moving) {
+Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, Need need) {
+  const bool to_write = need == Need::kToWrite, may_use_disk = need != Need::kWithoutDisk;
+  if (!frame.memory && (frame.blob || (may_use_disk && frame.has_copy())) && !frame.moving) {
     if (Status status = make_room(lock, frame.size); !status.ok()) return status;
   }
   while (frame.moving && (!frame.memory || to_write)) {
@@ -138,34 +142,47 @@ Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, bool to_write) {
     progressed_.wait(lock);
   }
   if (!frame.memory) {
-    if (!frame.has_copy()) return fault(Code::kNotFound, "a block has left memory");
-    frame.moving = true;
-    const BlockMemory memory(frame.size);
-    const std::shared_ptr<Upload> upload = frame.spilled ? nullptr : frame.upload;
-    lock.unlock();
-    const Status status = read_in(frame, upload.get(), memory);
-    lock.lock();
-    frame.moving = false;
-    progressed_.notify_all();
-    if (!status.ok()) {
-      settle(frame);
-      return status;
-    }
-    frame.memory = memory;
+    if (Status status = bring_back(lock, frame, may_use_disk); !status.ok()) return status;
   }
-  if (to_write && frame.spilled) spill_.erase(*std::exchange(frame.spilled, std::nullopt));
-  if (to_write && std::exchange(frame.is_uploaded, false)) frame.upload = nullptr;
+  if (!to_write) return held(frame);
+  blobs_.drop(frame.blob);
+  if (frame.spilled) spill_.erase(*std::exchange(frame.spilled, std::nullopt));
+  if (std::exchange(frame.is_uploaded, false)) frame.upload = nullptr;
   return held(frame);
 }
 
-// False if the block should be spilled after all.
-bool Pager::try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder) {
+Status Pager::bring_back(Lock& lock, Frame& frame, bool may_use_disk) {
+  Buffer blob = blobs_.read(frame.blob);
+  if (paging_ && frame.shape) blobs_.note_miss(std::exchange(frame.left_at, 0), frame.size);
+  if (blob.empty() && !(may_use_disk && frame.has_copy()))
+    return fault(Code::kNotFound, "a block has left memory");
+  frame.moving = true;
+  const BlockMemory memory(frame.size);
+  const std::shared_ptr<Upload> upload = frame.spilled ? nullptr : frame.upload;
+  lock.unlock();
+  Status status = read_in(frame, upload.get(), blob, memory);
+  lock.lock();
+  frame.moving = false;
+  progressed_.notify_all();
+  if (!status.ok()) return settle(frame), status;
+  frame.memory = memory;
+  blobs_.advance(frame.size);
+  if (upload) offer_blob(frame, blob, KeptBlobs::Origin::kRead);
+  return {};
+}
+
+void Pager::offer_blob(Frame& frame, const Buffer& blob, KeptBlobs::Origin origin) {
+  if (paging_ && frame.shape && frame.size > kPageBytes) blobs_.offer(frame.blob, blob, origin);
+}
+
+// Gives the blob, or nothing if the block should be spilled after all.
+Buffer Pager::try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder) {
   const std::size_t window = std::min(allowance_ / 16, kMostBytesUploadedAtOnce);
-  if (!spill_.may_be_bypassed() || !upload.uploader().wait_for_turn(window)) return false;
+  if (!spill_.may_be_bypassed() || !upload.uploader().wait_for_turn(window)) return {};
   Buffer encoded = encoder.encode_to_save(*frame.shape, frame.memory->bytes());
   spill_.note_bypass(encoded.size());
-  upload.send(std::move(encoded), window);
-  return true;
+  upload.send(encoded, window);
+  return encoded;
 }
 
 Result<SpillFile::Spilled> Pager::write_out(const Frame& frame, SpillEncoder& encoder) {
@@ -175,12 +192,16 @@ Result<SpillFile::Spilled> Pager::write_out(const Frame& frame, SpillEncoder& en
   return spill_.write(encoded.empty() ? values : encoded.bytes());
 }
 
-Status Pager::read_in(const Frame& frame, Upload* upload, const BlockMemory& memory) {
-  if (upload == nullptr && frame.spilled->size == frame.size)
-    return spill_.read(*frame.spilled, memory.bytes());
-  const Result<Buffer> encoded = upload != nullptr ? upload->read() : read_spilled(*frame.spilled);
-  if (!encoded.ok()) return encoded.status();
-  return codec::decode(*frame.shape, encoded->bytes(), memory.bytes());
+// It reads `blob` too, if that is empty and the copy is encoded.
+Status Pager::read_in(const Frame& frame, Upload* upload, Buffer& blob, const BlockMemory& memory) {
+  if (blob.empty()) {
+    if (upload == nullptr && frame.spilled->size == frame.size)
+      return spill_.read(*frame.spilled, memory.bytes());
+    Result<Buffer> encoded = upload != nullptr ? upload->read() : read_spilled(*frame.spilled);
+    if (!encoded.ok()) return encoded.status();
+    blob = std::move(*encoded);
+  }
+  return codec::decode(*frame.shape, blob.bytes(), memory.bytes());
 }
 
 Result<Buffer> Pager::read_spilled(const SpillFile::Spilled& entry) {
@@ -197,15 +218,20 @@ void Pager::settle(Frame& frame) {
     frame.is_uploaded = false;
   }
   if (frame.list != &others_) idle_bytes_ -= frame.size;
+  if (frame.list == &unwritten_) blobs_.unwritten_bytes -= frame.size;
   if (frame.keepers + frame.lenders + frame.watchers + frame.holders == 0 && !frame.moving) {
+    blobs_.drop(frame.blob);
     frame.list->erase(frame.position);
     return;
   }
   Frames* list = &others_;
   if (frame.memory && frame.holders == 0 && !frame.moving) {
-    list = frame.has_copy() || !frame.is_kept() ? &droppable_ : &unwritten_;
+    list = frame.has_copy() || !frame.is_kept() ? &droppable_
+           : frame.upload                       ? &finished_
+                                                : &unwritten_;
     idle_bytes_ += frame.size;
   }
+  if (list == &unwritten_) blobs_.unwritten_bytes += frame.size;
   if (list == frame.list) return;
   list->splice(list->end(), *std::exchange(frame.list, list), frame.position);
   frame.used_at = ++uses_;
@@ -216,11 +242,8 @@ Status Pager::make_room(Lock& lock, std::size_t bytes) {
   if (fits()) return {};
   fault_ = {};
   wanted_bytes_ += bytes;
-  const auto can_evict = [&] {
-    return has_idle_to_spare() && (!droppable_.empty() || (!unwritten_.empty() && fault_.ok()));
-  };
-  while (!fits() && (leaving_bytes_ > 0 || can_evict())) {
-    stir();
+  const auto can_evict = [&] { return blobs_.bytes() > 0 || next_to_leave() != nullptr; };
+  for (stir(); !fits() && (leaving_bytes_ > 0 || can_evict()); stir()) {
     const history::Waiting waiting(history::Use::kDisk);
     progressed_.wait_for(lock, kUpkeepInterval);  // Memory is also freed without the pager's help.
   }
@@ -238,6 +261,12 @@ bool Pager::is_above_mark() const {
 // Without a few, blocks that were read ahead would leave again before they were used.
 std::size_t Pager::least_idle_bytes() const { return std::min(allowance_ / 12, kMostSlackBytes); }
 
+// Whether those who hold blocks should be asked for some.
+bool Pager::is_short() const {
+  return is_above_mark() &&
+         idle_bytes_ + blobs_.bytes() < std::max(room_ / 4, 2 * least_idle_bytes());
+}
+
 void Pager::stir() {
   const bool above_mark = is_above_mark();
   if (threads_.empty() &&
@@ -248,7 +277,11 @@ void Pager::stir() {
   }
   if (!above_mark) return;
   paging_ = true;
-  has_work_.notify_one();
+  // To wake a thread would cost more than this does.
+  bool has_dropped = false;
+  while (!is_short() && drop_one()) has_dropped = true;
+  if (has_dropped && wanted_bytes_ > 0) progressed_.notify_all();
+  if (is_above_mark()) has_work_.notify_one();
 }
 
 void Pager::set_held(bool is_held) {
@@ -276,9 +309,12 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
       }
       next_upkeep = now() + (is_dozing_ ? kUpkeepIntervalWhileDozing : kUpkeepInterval);
     }
-    if (is_above_mark() && idle_bytes_ < std::max(room_ / 4, 2 * least_idle_bytes()))
-      note_shortage(lock);
-    if (evict_one(lock, encoder) || read_one_ahead(lock)) continue;
+    if (is_short()) note_shortage(lock);
+    if (drop_one() || write_one(lock, encoder)) {
+      progressed_.notify_all();
+      continue;
+    }
+    if (read_one_ahead(lock)) continue;
     // It goes back to look after any wake-up, whatever the reason.
     auto is_woken = [first = true]() mutable { return !std::exchange(first, false); };
     does_upkeep ? has_work_.wait_until(lock, stop, next_upkeep, is_woken)
@@ -286,37 +322,63 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
   }
 }
 
-bool Pager::evict_one(Lock& lock, SpillEncoder& encoder) {
-  if (!is_above_mark() || !has_idle_to_spare()) return false;
-  const bool writes =
-      !unwritten_.empty() && fault_.ok() &&
-      (droppable_.empty() || unwritten_.front().used_at < droppable_.front().used_at);
-  if (!writes && droppable_.empty()) return false;
-  Frame& frame = (writes ? unwritten_ : droppable_).front();
-  paging_ = evicted_since_trim_ = true;
-  if (writes) {
-    frame.moving = true;
-    settle(frame);
-    leaving_bytes_ += frame.size;
-    const std::uint64_t given_up = times_given_up_;
-    stir();
-    const Status status = copy_out(lock, frame, encoder);
-    leaving_bytes_ -= frame.size;
-    if (!status.ok() && !give_up_expendable() && given_up == times_given_up_) fault_ = status;
-    frame.moving = false;
+// The list whose first frame should go, or null.
+Pager::Frames* Pager::next_to_leave() {
+  const std::size_t unwritten = blobs_.unwritten_bytes;
+  const bool spares =
+      unwritten <= blobs_.allotment() && idle_bytes_ - unwritten > least_idle_bytes();
+  Frames* next = nullptr;
+  for (Frames* list : {&droppable_, &finished_, &unwritten_}) {
+    if (list->empty() || (list != &droppable_ && !fault_.ok())) continue;
+    if (next == nullptr ||
+        (list->front().used_at < next->front().used_at && !(list == &unwritten_ && spares)))
+      next = list;
   }
-  if (frame.holders == 0 && (frame.has_copy() || !frame.is_kept())) frame.memory.reset();
+  return has_idle_to_spare() ? next : nullptr;
+}
+
+// Frees what costs no write, unless something that does should go first.
+bool Pager::drop_one() {
+  if (!is_above_mark()) return false;
+  const Frames* const next = next_to_leave();
+  if (blobs_.has_too_many() || next == nullptr || next == &unwritten_) return blobs_.drop_one();
+  if (next == &droppable_) leave_memory(droppable_.front());
+  return next == &droppable_;
+}
+
+void Pager::leave_memory(Frame& frame) {
+  paging_ = evicted_since_trim_ = true;
+  if (frame.holders == 0 && (frame.has_copy() || !frame.is_kept())) {
+    frame.memory.reset();
+    frame.left_at = blobs_.now();
+  }
   settle(frame);
-  progressed_.notify_all();
+}
+
+bool Pager::write_one(Lock& lock, SpillEncoder& encoder) {
+  Frames* const next = is_above_mark() ? next_to_leave() : nullptr;
+  if (next == nullptr || next == &droppable_) return false;
+  Frame& frame = next->front();
+  frame.moving = true;
+  settle(frame);
+  leaving_bytes_ += frame.size;
+  const std::uint64_t given_up = times_given_up_;
+  stir();
+  const Status status = copy_out(lock, frame, encoder);
+  leaving_bytes_ -= frame.size;
+  if (!status.ok() && !give_up_expendable() && given_up == times_given_up_) fault_ = status;
+  frame.moving = false;
+  leave_memory(frame);
   return true;
 }
 
 Status Pager::copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder) {
   const std::shared_ptr<Upload> upload = frame.upload;
   lock.unlock();
-  if (upload && try_upload(frame, *upload, encoder)) {
+  if (const Buffer blob = upload ? try_upload(frame, *upload, encoder) : Buffer(); !blob.empty()) {
     lock.lock();
     frame.is_uploaded = true;
+    offer_blob(frame, blob, KeptBlobs::Origin::kWritten);
     return {};
   }
   const Result<SpillFile::Spilled> entry = write_out(frame, encoder);
@@ -327,7 +389,7 @@ Status Pager::copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder) {
 
 bool Pager::give_up_expendable() {
   std::vector<Frame*> expendable;
-  for (Frames* list : {&droppable_, &unwritten_, &others_})
+  for (Frames* list : {&droppable_, &finished_, &unwritten_, &others_})
     for (Frame& frame : *list)
       if (frame.keepers == 0 && frame.is_kept() && !frame.is_uploaded) expendable.push_back(&frame);
   for (Frame* frame : expendable) {
@@ -344,7 +406,8 @@ bool Pager::read_one_ahead(Lock& lock) {
   asked_ahead_.pop_front();
   ++reading_ahead_;
   {
-    const Result<BlockMemory> held = hold(lock, frame, false);  // Whoever needs it meets any fault.
+    // Whoever needs it meets any fault.
+    const Result<BlockMemory> held = hold(lock, frame, Need::kToRead);
     lock.unlock();
   }
   lock.lock();
@@ -383,6 +446,11 @@ void Pager::upkeep(Lock& lock) {
   lock.lock();
   other_bytes_ = std::max(other, other_bytes_ - other_bytes_ / 64);
   work_out_room();
+  // Blocks that a scan has passed may still be held, while what is allotted memory has to go.
+  const std::size_t spared = std::min(blobs_.unwritten_bytes, blobs_.allotment());
+  if (paging_ && block_bytes_in_use() > room_ / 4 * 3 && spared > room_ / 8 &&
+      idle_bytes_ - spared < 2 * least_idle_bytes())
+    note_shortage(lock);
   const std::size_t room = room_;
   lock.unlock();
   release_spare_buffers(room - std::min(room, block_bytes_in_use()));
@@ -393,11 +461,14 @@ void Pager::upkeep(Lock& lock) {
 // loop to a standstill. Where they are very many, their frames count for up to two thirds of that.
 void Pager::work_out_room() {
   const std::size_t allowance = allowance_;
-  const std::size_t frames = droppable_.size() + unwritten_.size() + others_.size();
+  const std::size_t frames =
+      droppable_.size() + finished_.size() + unwritten_.size() + others_.size();
   const std::size_t own = allowance - std::min(interpreters_bytes.load(), allowance / 4 * 3);
   const std::size_t least = own / 4 - std::min(frames * sizeof(Frame), own / 6);
   const std::size_t rest = other_bytes_ + allowance / 16 + frames * kBytesToCommit;
   room_ = allowance - std::min(rest, allowance - least);
+  const std::size_t spare = room_ - std::min(room_, affordable_threads() * kAmpleBytesPerThread);
+  blobs_.set_most_bytes(std::clamp(spare, room_ / 16, room_ / 2));
 }
 
 Page Page::loose() const {
@@ -415,19 +486,20 @@ Page Page::expendable() const {
 Result<Buffer> Page::hold() const {
   if (!frame_) return zero_block(size_);
   Pager::Lock lock(frame_->pager->mutex_);
-  const Result<BlockMemory> memory = frame_->pager->hold(lock, *frame_, false);
+  const Result<BlockMemory> memory = frame_->pager->hold(lock, *frame_, Pager::Need::kToRead);
   lock.unlock();
   return memory.ok() ? Result<Buffer>(memory->freeze()) : memory.status();
 }
 
 Result<BlockMemory> Page::hold_to_write() const {
   Pager::Lock lock(frame_->pager->mutex_);
-  return frame_->pager->hold(lock, *frame_, true);
+  return frame_->pager->hold(lock, *frame_, Pager::Need::kToWrite);
 }
 
 Result<Buffer> Page::encoded(const codec::BlockShape& shape, codec::Encoder& encoder) const {
   if (frame_) {
     Pager::Lock lock(frame_->pager->mutex_);
+    if (frame_->blob) return frame_->pager->blobs_.read(frame_->blob);
     if (!frame_->memory && frame_->is_uploaded) {
       const std::shared_ptr<Upload> upload = frame_->upload;
       lock.unlock();
@@ -439,9 +511,36 @@ Result<Buffer> Page::encoded(const codec::BlockShape& shape, codec::Encoder& enc
       return frame_->pager->read_spilled(entry);
     }
   }
-  const Result<Buffer> values = hold();
-  if (!values.ok()) return values.status();
-  return encoder.encode(shape, values->bytes());
+  Buffer blob;
+  if (const Result<Buffer> values = hold(); values.ok()) {
+    blob = encoder.encode(shape, values->bytes());
+  } else {
+    return values.status();
+  }
+  if (!frame_) return blob;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  if (frame_->holders == 0) frame_->pager->offer_blob(*frame_, blob, KeptBlobs::Origin::kWritten);
+  return blob;
+}
+
+Buffer Page::hold_without_disk() const {
+  if (!frame_) return zero_block(size_);
+  Pager::Lock lock(frame_->pager->mutex_);
+  const Result<BlockMemory> memory = frame_->pager->hold(lock, *frame_, Pager::Need::kWithoutDisk);
+  lock.unlock();
+  return memory.ok() ? memory->freeze() : Buffer();
+}
+
+bool Page::has_blob() const {
+  if (!frame_) return false;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  return frame_->blob.has_value();
+}
+
+void Page::note_blob(const Buffer& blob) const {
+  const Pager::Lock lock(frame_->pager->mutex_);
+  if (frame_->pager->paging_) frame_->pager->blobs_.note_miss(0, size_);
+  frame_->pager->offer_blob(*frame_, blob, KeptBlobs::Origin::kRead);
 }
 
 Buffer Page::hold_at_once() const {
@@ -458,6 +557,7 @@ std::optional<BlockMemory> Page::hold_alone() const {
   const Pager::Lock lock(frame_->pager->mutex_);
   if (!frame_->memory || frame_->has_copy() || frame_->moving || frame_->holders > 0)
     return std::nullopt;
+  frame_->pager->blobs_.drop(frame_->blob);
   return frame_->pager->held(*frame_);
 }
 
@@ -475,6 +575,7 @@ void Page::plan_upload(std::shared_ptr<Upload> upload) const {
   if (!frame_) return;
   const Pager::Lock lock(frame_->pager->mutex_);
   if (!frame_->upload) frame_->upload = std::move(upload);
+  frame_->pager->settle(*frame_);
 }
 
 std::shared_ptr<Upload> Page::claim_upload() const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/scheduler.hpp"
+#include "worker/workspace/kept_blobs.hpp"
 #include "worker/workspace/memory.hpp"
 #include "worker/workspace/spill_encoder.hpp"
 #include "worker/workspace/spill_file.hpp"
@@ -106,6 +107,7 @@ class Pager {
     std::optional<BlockMemory> memory;
     std::optional<SpillFile::Spilled> spilled;  // Only while it equals the contents.
     std::shared_ptr<Upload> upload;             // Where it goes in place of the spill file.
+    KeptBlobs::Place blob;                      // Only while it equals the contents.
     std::uint32_t keepers = 0;
     std::uint32_t lenders = 0;  // Keepers, until the disk is full.
     std::uint32_t watchers = 0;
@@ -114,6 +116,7 @@ class Pager {
     bool is_given_up = false;  // By its lenders.
     bool moving = false;       // To or from the disk.
     std::uint64_t used_at = 0;
+    std::uint64_t left_at = 0;  // By the blobs' clock.
     Frames* list = nullptr;
     Frames::iterator position;
 
@@ -124,9 +127,9 @@ class Pager {
 
   Fresh take(BlockMemory memory, const std::optional<codec::BlockShape>& shape);
   // These are for a frame that is moving, and don't need the mutex.
-  bool try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
+  Buffer try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
   Result<SpillFile::Spilled> write_out(const Frame& frame, SpillEncoder& encoder);
-  Status read_in(const Frame& frame, Upload* upload, const BlockMemory& memory);
+  Status read_in(const Frame& frame, Upload* upload, Buffer& blob, const BlockMemory& memory);
   Result<Buffer> read_spilled(const SpillFile::Spilled& entry);
 
   // All but the first two need the mutex.
@@ -134,16 +137,23 @@ class Pager {
   void work(const std::stop_token& stop, bool does_upkeep);
   std::shared_ptr<Frame> share(Frame& frame, Count count);
   BlockMemory held(Frame& frame);
-  Result<BlockMemory> hold(Lock& lock, Frame& frame, bool to_write);
+  enum class Need : std::uint8_t { kToRead, kToWrite, kWithoutDisk };
+  Result<BlockMemory> hold(Lock& lock, Frame& frame, Need need);
+  Status bring_back(Lock& lock, Frame& frame, bool may_use_disk);
+  void offer_blob(Frame& frame, const Buffer& blob, KeptBlobs::Origin origin);
   // Puts a frame where its state says, which may end it.
   void settle(Frame& frame);
   Status make_room(Lock& lock, std::size_t bytes);
   bool is_above_mark() const;
   std::size_t least_idle_bytes() const;
   bool has_idle_to_spare() const { return idle_bytes_ > least_idle_bytes(); }
+  bool is_short() const;
   void stir();
   void rouse();
-  bool evict_one(Lock& lock, SpillEncoder& encoder);
+  Frames* next_to_leave();
+  bool drop_one();
+  void leave_memory(Frame& frame);
+  bool write_one(Lock& lock, SpillEncoder& encoder);
   Status copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder);
   bool give_up_expendable();  // Returns whether there were any.
   bool read_one_ahead(Lock& lock);
@@ -163,11 +173,13 @@ class Pager {
   std::mutex mutex_;
   std::condition_variable_any has_work_;
   std::condition_variable progressed_;
-  // The first two are in memory and not held, least recently used first.
+  // The first three are in memory and not held, least recently used first.
   Frames droppable_;
+  Frames finished_;  // They are to be uploaded.
   Frames unwritten_;
   Frames others_;
-  std::size_t idle_bytes_ = 0;     // In the first two.
+  KeptBlobs blobs_;
+  std::size_t idle_bytes_ = 0;     // In the first three.
   std::size_t leaving_bytes_ = 0;  // Being written.
   std::size_t wanted_bytes_ = 0;   // By those who wait for room.
   std::size_t room_ = 0;           // For all BlockMemory.
@@ -210,6 +222,11 @@ class Page {
   Result<Buffer> encoded(const codec::BlockShape& shape, codec::Encoder& encoder) const;
   // Empty unless they are in memory.
   Buffer hold_at_once() const;
+  // The same, but they may be there as a blob, which this decodes. Not for the loop's thread.
+  Buffer hold_without_disk() const;
+  bool has_blob() const;
+  // For a block that has just been decoded from this blob, which may then outlast it in memory.
+  void note_blob(const Buffer& blob) const;
   // To be written. Empty unless they are in memory alone, and nobody else holds them.
   std::optional<BlockMemory> hold_alone() const;
   // Starts to read them, if they are on disk.
