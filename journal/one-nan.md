@@ -70,6 +70,21 @@ step, over 2,048² doubles.
 
 By `-fopt-info-vec`, no file has fewer vectorised loops. The nightly's `cycle.cpp` has 39, from 34, and `bench/kernels` has 318, from 277.
 
+## Sweeps without guards
+
+Keeping copied NaNs (5baf06f0) ended the runtime's pass that the next section describes, and put a guard on every store of every sweep again. The waves alone, on one
+node's share of the medium field, then took 0.525 ns an update for 0.451 without the plugin, and 0.549 for 0.485 with AVX2. Those are the best of seven on a busy EPYC of family 26.
+
+| option | verdict |
+|---|---|
+| look for NaNs as a tile is loaded, test `FE_INVALID` after it, and else sweep it again with guards | reasoned only. It is wrong: a captured NaN spreads without raising the flag. It also needs each kernel twice, and does nothing for a field with NaNs over land |
+| test three rows' results with two comparisons, and leave for a guarded loop at the first NaN | built. g++ ran out of registers with two loops: 0.78 ns for 0.60 without the plugin, so no better than the guards |
+| **let the plugin check that no sweep can tell NaNs apart, and mend only the last** | chosen: 0.69 and 0.57 in two series, for 0.69 and 0.58 without the plugin. With AVX2, 0.83 and 0.73 for 0.78 and 0.72 |
+
+The sweeper marks each vector that it loads, and each result. The guards go if every result is computed, and no marked load reaches a place where its bits are seen. The same
+search that places guards decides that, so it errs the same way. A body that copies a neighbour, as in `land ? u(0, 0) : ...`, keeps them. So does one that is swept by rows, or
+compiled by clang. Mending costs 1.4% of the kernel's time at a depth of 20. `UnguardedSweeps` draws fields with all kinds of NaN, and compares the bits with a sweep by rows.
+
 ## Winning it back
 
 A stencil's pass of its own is gone. The runtime does the same as it copies a tile out to its block, where it waits for memory anyway, and
