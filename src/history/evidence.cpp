@@ -5,7 +5,8 @@
 namespace tarn::history {
 namespace {
 
-// A slow machine is named once it has lost this much of the run.
+// A slow machine is named once it has lost this much of the time for which it had its share of
+// work.
 constexpr double kLeastPartLost = 0.15;
 constexpr double kLeastLossS = 0.5;
 constexpr double kLeastPauseS = 0.25;
@@ -45,7 +46,7 @@ void Evidence::Spell::add(double more, double from, double to) {
 
 void Evidence::weigh(const Span& span, std::span<const Machine> machines) {
   using enum Use;
-  if (machines.size() < 2 || span.has_failed) return;
+  if (machines.size() < 2) return;
   const std::vector stopped = excess_in(machines, kStopped);
   // Bodies may block by their own choice, as those do that wait for an interpreter.
   const std::vector cores = excess_of(machines, [](const Machine& one) {
@@ -69,6 +70,7 @@ void Evidence::weigh(const Span& span, std::span<const Machine> machines) {
         machine.awaited_s > 0 && awaited[machine.awaited] > machine.awaited_by_others_s;
     file.losses[Trouble::kSlowLink].add(was_in_queue ? std::min(link[k], 0.0) : link[k], span.began,
                                         ended);
+    if (machine.work >= 0.5) file.working_s += span.done.last;
     file.rivals_s += rivals[k] * machine.done;
     const double worked = (machine.split[kComputing] + machine.split[kEncoding]) /
                           static_cast<float>(std::max(machine.threads, 1U));
@@ -81,7 +83,7 @@ void Evidence::weigh(const Span& span, std::span<const Machine> machines) {
     file.slow_work.add(slowness, span.began, ended);
     file.losses[Trouble::kMoreWork].add(computing[k] - slowness, span.began, ended);
   }
-  files_[span.last.front().node].held_up_s += span.busy.last - span.busy.half;
+  if (!span.has_failed) files_[span.last.front().node].held_up_s += span.busy.last - span.busy.half;
 }
 
 bool Evidence::weigh(const Setback& setback) {
@@ -138,7 +140,10 @@ std::optional<Suspect> Evidence::judge(File file, double least_s) {
          std::max(sum.last, slow.last)};
   // A node's own meters tell a link from a disk better than its waits do.
   auto worst = file.verdicts.empty() ? worst_of(file.losses) : worst_of(file.verdicts);
-  if (worst.second.seconds < least_s) worst = worst_of(file.losses);
+  if (worst.second.seconds < least_s) {
+    worst = worst_of(file.losses);
+    least_s = std::clamp(kLeastPartLost * file.working_s, kLeastLossS, least_s);
+  }
   // A machine that is short of something may well stall for a moment too.
   const bool is_slow = worst.second.seconds >= least_s;
   if (pauses.seconds >= (is_slow ? worst.second.seconds / 4 : kLeastPauseS))

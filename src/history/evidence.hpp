@@ -36,6 +36,7 @@ class Evidence {
     int spans = 0;
     int slow_spans = 0;
     double rivals_s = 0;  // Other programs' time on each of its threads' cores.
+    double working_s = 0;
     double held_up_s = 0;
     bool was_set_aside = false;
     std::optional<Trouble> fault;

@@ -16,13 +16,14 @@ constexpr std::string_view kHead = R"(<!doctype html><html lang="en"><meta chars
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <meta name="viewport" content="width=device-width"><style>
 body{font:15px/1.5 system-ui,sans-serif;color:#212529;max-width:76em;margin:2em auto;padding:0 1em}
-h2{font-size:1.15em;margin-top:1.8em}pre{overflow-x:auto}p{white-space:pre-line}
+h2{font-size:1.15em;margin-top:1.8em}pre{overflow-x:auto;font-size:13px}p{white-space:pre-line}
 .row{display:flex;margin:3px 0}.row>b{width:7em;flex:none;font-weight:400;align-self:center}
 .lane{position:relative;flex:1;height:46px;background:#f8f9fa}.thin{height:22px}
 .lane>*{position:absolute;top:0;bottom:0;box-sizing:border-box;overflow:hidden;white-space:nowrap}
 .lane>a{display:flex;flex-direction:column;min-width:2px;border-right:1px solid #fff}
 .lane>a:hover,tr:target{outline:2px solid #000;z-index:1}.lost{opacity:.45;background:#e03131}
 .lane>em{background:#c92a2a;color:#fff;font:13px/22px system-ui;min-width:3px;text-indent:4px}
+.lane small{position:absolute;background:#fffc;color:#000;font-size:11px;padding:0 2px}
 .axis{background:none}.axis>span{border-left:1px solid #adb5bd;padding-left:3px;font-size:12px}
 .bar{display:flex;width:14em;height:14px}.key{display:inline-block;margin-right:1em;font-size:13px}
 .key i{display:inline-block;width:10px;height:10px;margin-right:4px}
@@ -98,10 +99,12 @@ class Timeline {
     for (std::size_t k = 0; k < run.spans.size(); ++k) {
       const Span& span = run.spans[k];
       if (span.kind != kind) continue;
-      html += fmt::format(R"(<a href="#s{}" class="{}" {} title="{}&#10;{:.2f} s: {}">{}</a>)", k,
-                          span.has_failed || span.is_replay ? "lost" : "",
-                          place(span.began, span.began + span.seconds), title_of(span),
-                          span.seconds, escaped(words_for(span.split)), stripes_of(span.split));
+      html +=
+          fmt::format(R"(<a href="#s{}" class="{}" {} title="{}&#10;{:.2f} s: {}">)"
+                      R"(<small>{}</small>{}</a>)",
+                      k, span.has_failed || span.is_replay ? "lost" : "",
+                      place(span.began, span.began + span.seconds), title_of(span), span.seconds,
+                      escaped(words_for(span.split)), title_of(span), stripes_of(span.split));
     }
     return html;
   }

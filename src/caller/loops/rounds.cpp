@@ -98,13 +98,22 @@ class Rounds {
                                         began_.time_since_epoch().count()));
   }
 
+  // A try that is given up still shows who had been slow.
   Outcome run() {
+    Outcome outcome = run_to_end();
+    if (!outcome.status.ok()) outcome.parts = std::move(parts_);
+    return outcome;
+  }
+
+ private:
+  Outcome run_to_end() {
     recovery::Lessons none;
     recovery::Machine machine = program_.recovery.machine_for(none);
     while (true) {
       recovery::Round round;
       Outcome outcome = planner_ ? poll_loop(*planner_, round) : poll_call();
       round.is_running = plan_.has_value();
+      if (round.is_running) parts_ = outcome.parts;
       round.spent = program_.connection->loop().now() - began_ + workers_.stake();
       note_overrun(program_, message_.job, outcome, round);
       const recovery::Next next = program_.recovery.decide(machine, round).next;
@@ -131,7 +140,6 @@ class Rounds {
     }
   }
 
- private:
   std::vector<net::Request> next_requests() const {
     return worker::launch_requests(workers_.incarnations().program, message_, plan_);
   }
@@ -193,6 +201,7 @@ class Rounds {
   SharedRounds* const convoy_;  // Null unless it is in a convoy.
   placement::Helpers helpers_ = helpers_for(message_);
   std::uint32_t sweeps_ = 0;
+  std::vector<history::Part> parts_;  // Of the last round that all answered.
   const Time began_ = program_.connection->loop().now();
   std::optional<placement::Planner> planner_;  // Unless it is a single call.
   std::optional<placement::Plan> plan_;        // For the next round, if it is running.
