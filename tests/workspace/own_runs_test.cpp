@@ -114,7 +114,7 @@ class DrawnRuns {
 
   std::size_t check_block(BlockNumber block, WriteSet& writes) {
     const bool is_covered = writes.surely_covers_block();
-    const Buffer old = zero_block(array_.shape.bytes());
+    Buffer old = zero_block(array_.shape.bytes());
     const Edit edit = *writes.resolve([](std::uint32_t) { return Bits{0}; }, [&] { return old; });
     const Buffer values =
         with_overlay(array_, edit.whole.empty() ? old : *edit.whole.hold(), edit.overlay);
