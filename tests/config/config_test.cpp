@@ -5,9 +5,11 @@
 #include <fstream>
 #include <regex>
 
+#include "base/os/process.hpp"
 #include "net/config/cluster.hpp"
 #include "net/config/keys.hpp"
 #include "net/config/node_limits.hpp"
+#include "net/config/program_limits.hpp"
 
 namespace tarn::config {
 namespace {
@@ -126,11 +128,25 @@ TEST_F(ConfigTest, NamesAFileThatCannotBeRead) {
   EXPECT_THAT(read_cluster(folder).status().message, HasSubstr("Is a directory"));
 }
 
+TEST_F(ConfigTest, AProgramGetsLittleOfAMachineWithoutNodesUnlessTheOperatorSaysOtherwise) {
+  Cluster cluster{.threads = 64, .nodes = {{NodeId{0}, "no-such-machine.invalid", 7000}}};
+  EXPECT_LE(program_limits(cluster).threads, 2);
+  EXPECT_LE(program_limits(cluster).memory_bytes, 512 << 20);
+  cluster.nodes[0].host = "127.0.0.1";
+  EXPECT_EQ(program_limits(cluster).threads, std::min(os::available_cores(), 64U));
+  cluster.program_threads = 1;
+  cluster.program_memory_bytes = 1 << 20;
+  EXPECT_EQ(program_limits(cluster).threads, 1);
+  EXPECT_EQ(program_limits(cluster).memory_bytes, 1 << 20);
+}
+
 TEST_F(ConfigTest, WritesWhatItReadsAndTheFolderCanMove) {
   Cluster cluster = *read(kGood);
   cluster.nodes[0].rack = "r\"1\\ é";
   cluster.disk_bytes = 1'000'000;
   cluster.repair_after_s = 5;
+  cluster.program_threads = 0;
+  cluster.program_memory_bytes = 64 << 20;
   cluster.founders = cluster.nodes;
   cluster.nodes.push_back({NodeId{3}, "d", 7000, "d"});
   cluster.client_key = "/elsewhere/ada.key";

@@ -1,3 +1,5 @@
+tarn_test(resident tarn_resident)
+
 # Only the plugin for g++ has the passes, and with a sanitizer no body is pure.
 if(NOT TARN_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set(check ${TARN_TEST_LAUNCHER} ${Python_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/rows/check.py

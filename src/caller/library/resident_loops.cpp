@@ -38,7 +38,9 @@ struct ResidentLoops {
   explicit ResidentLoops(loops::Program& program)
       : limits(program.connection->own_limits()),
         premises{limits.memory_bytes - limits.memory_bytes / kShareOfLogs,
-                 {program.policy.place, static_cast<int>(limits.threads)}} {}
+                 {program.policy.place, static_cast<int>(limits.threads),
+                  static_cast<int>(program.connection->map()->members.size() *
+                                   program.connection->threads_of_node())}} {}
 
   const config::ProgramLimits limits;
   std::atomic<bool> is_taken = false;

@@ -30,6 +30,7 @@ class Connection {
   const std::string& user() const { return user_; }  // Empty for the operator.
   ProgramClass program_class() const { return class_; }
   std::size_t worker_memory_bytes() const { return worker_memory_bytes_; }  // Or 0 if not stated.
+  std::uint32_t threads_of_node() const { return first_file_.threads; }
   config::ProgramLimits own_limits() const { return config::program_limits(first_file_); }
 
   // Runs `start(store, done)` on the loop.

@@ -15,23 +15,28 @@ constexpr int kMostLaunchesDue = 4096;
 // Until they have been measured. They are low, as they only decide when to measure.
 constexpr Seconds kByteGuess = 0.25e-9, kIterationGuess = 1e-9;
 constexpr double kShareOfWorkGuess = 0.05;  // Of all the time that a launch's threads had.
+constexpr double kWorkersSlowness = 3;      // Of an iteration, beside one over flat arrays.
 constexpr Seconds kSharingCost = 4e-6;
 constexpr Seconds kLeastPatience = 0.1, kForcedPatience = 10;
 
 }  // namespace
 
+// A launch of a few iterations says nothing about what the whole cluster could do with many.
 Seconds Account::launched_time(const LoopRecord& loop, Index size) const {
   const Seconds each = loop.launched_each.count() > 1 ? loop.launched_each.value() : 0;
-  return quickest_launch_.value_or(0) + each * static_cast<double>(size);
+  const Index measured = std::min(size, loop.launched_size);
+  const Seconds beyond = std::min(each, kWorkersSlowness * work_in(loop, 1) / cluster_threads_);
+  return quickest_launch_.value_or(0) + each * static_cast<double>(measured) +
+         beyond * static_cast<double>(size - measured);
 }
 
 // On one thread.
 Seconds Account::work_in(const LoopRecord& loop, Index size) const {
-  const auto count = static_cast<double>(size);
-  if (loop.here_each.count() >= kTellingRuns) return loop.here_each.value() * count;
-  return std::max(kIterationGuess * count,
-                  kShareOfWorkGuess * workers_threads_ *
-                      (launched_time(loop, size) - quickest_launch_.value_or(0)));
+  const Seconds launched = loop.launched_each.count() > 1 ? loop.launched_each.value() : 0;
+  return static_cast<double>(size) *
+         (loop.here_each.count() >= kTellingRuns
+              ? loop.here_each.value()
+              : std::max(kIterationGuess, kShareOfWorkGuess * loop.launched_threads * launched));
 }
 
 Seconds Account::gain_of(const LoopRecord& loop, Index size) const {
@@ -53,10 +58,10 @@ Account::Choice Account::choose(LoopRecord& loop, Index size, const Wants& wants
   }
   if (loop.launches_due > 0) return --loop.launches_due, Choice::kLaunch;
   if (!can_afford(wants)) return Choice::kLaunch;
-  // Among loops that gain, one that doesn't still saves moving the arrays. The balance will show.
-  return wants.has_copies || (loop.launched_each.count() > 1 && gain_of(loop, size) > 0)
-             ? Choice::kHere
-             : Choice::kLaunch;
+  // Among loops that gain, one that loses a little still saves moving the arrays.
+  const bool pays = wants.has_copies ? gain_of(loop, size) > -first_price_
+                                     : loop.launched_each.count() > 1 && gain_of(loop, size) > 0;
+  return pays ? Choice::kHere : Choice::kLaunch;
 }
 
 bool Account::can_afford(const Wants& wants) const {
@@ -80,7 +85,8 @@ Seconds Account::patience_with(const LoopRecord& loop, Index size) const {
 
 void Account::note_launch(LoopRecord& loop, Index size, Seconds taken, std::uint64_t threads) {
   quickest_launch_ = std::min(taken, quickest_launch_.value_or(taken));
-  workers_threads_ = static_cast<double>(std::max<std::uint64_t>(threads, 1));
+  loop.launched_threads = static_cast<double>(threads);
+  loop.launched_size = size;
   loop.launched_each.add((taken - *quickest_launch_) / static_cast<double>(size));
   if (loop.launches_due > 0 || loop.launched_each.count() < 2) return;
   credit_ = std::max(credit_ + gain_of(loop, size), 0.0);
@@ -98,9 +104,8 @@ void Account::note_resident(LoopRecord& loop, Index size, Seconds taken, bool in
 }
 
 void Account::note_dropped(LoopRecord& loop, Index size, Seconds taken, bool lacked_array) {
-  while (taken >= patience_with(loop, size) &&
-         gain_of(loop, size) > launched_time(loop, size) - taken / 2)
-    loop.here_each.add(taken * threads_ / static_cast<double>(size));
+  if (taken >= patience_with(loop, size))
+    loop.here_each.fill(taken * threads_ / static_cast<double>(size));
   if (spent_ > 0) spent_ += taken;
   if (lacked_array && !loop.arrays.empty() && taken < quickest_launch_.value_or(0) / 20) return;
   loop.launches_due = loop.next_launches_due;
@@ -116,7 +121,11 @@ void Account::note_rate(std::optional<Seconds>& each, std::size_t bytes, Seconds
   each = each ? std::lerp(*each, measured, count / (count + kTellingBytes)) : measured;
 }
 
-void Account::note_probe(std::size_t bytes, Seconds taken) { note_rate(fetch_each_, bytes, taken); }
+bool Account::note_probe(std::size_t bytes, Seconds taken) {
+  fetch_each_.reset();
+  note_rate(fetch_each_, bytes, taken);
+  return 2 * kProbeGrowth * taken < credit_;
+}
 
 void Account::note_fetch(std::size_t bytes, Seconds taken) {
   note_rate(fetch_each_, bytes, taken);

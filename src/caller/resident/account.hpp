@@ -24,6 +24,7 @@ namespace tarn::resident {
 class BestOfLate {
  public:
   void add(double value) { values_[count_++ % values_.size()] = value; }
+  void fill(double value) { values_.fill(value), count_ += values_.size(); }
   std::size_t count() const { return count_; }
   double value() const { return std::ranges::min(values_); }
 
@@ -37,13 +38,17 @@ struct LoopRecord {
   std::map<ArrayId, bool> arrays;  // That its latest launch used, and whether it wrote each.
   BestOfLate launched_each;        // Seconds of an iteration, beyond those of the quickest launch.
   BestOfLate here_each;            // Seconds of an iteration, times the threads.
-  Seconds opening_credit = 0;      // For a step that begins with it.
-  int launches_due = 0;            // Since it was dropped.
+  Index launched_size = 0;         // These two are of its latest launch.
+  double launched_threads = 0;
+  Seconds opening_credit = 0;  // For a step that begins with it.
+  int launches_due = 0;        // Since it was dropped.
   int next_launches_due = 1;
 };
 
 class Account {
  public:
+  static constexpr int kProbeGrowth = 4;
+
   // What a loop lacks.
   struct Wants {
     bool has_copies = false;  // The step has any.
@@ -52,7 +57,8 @@ class Account {
   };
   enum class Choice : std::uint8_t { kHere, kLaunch, kGiveUp };  // The last, of all copies.
 
-  Account(placement::Policy::Place place, int threads) : place_(place), threads_(threads) {}
+  Account(placement::Policy::Place place, int threads, int cluster_threads)
+      : place_(place), threads_(threads), cluster_threads_(cluster_threads) {}
 
   Choice choose(LoopRecord& loop, Index size, const Wants& wants);
   bool can_afford(const Wants& wants) const;
@@ -64,7 +70,8 @@ class Account {
   void note_launch(LoopRecord& loop, Index size, Seconds taken, std::uint64_t threads);
   void note_resident(LoopRecord& loop, Index size, Seconds taken, bool in_parallel);
   void note_dropped(LoopRecord& loop, Index size, Seconds taken, bool lacked_array);
-  void note_probe(std::size_t bytes, Seconds taken);
+  // Says whether one that is kProbeGrowth times as large is worth its time.
+  bool note_probe(std::size_t bytes, Seconds taken);
   void note_fetch(std::size_t bytes, Seconds taken);
   void note_send(std::size_t bytes, Seconds taken);
   void end_step();
@@ -79,11 +86,10 @@ class Account {
   void settle();
 
   const placement::Policy::Place place_;
-  const int threads_;
+  const int threads_, cluster_threads_;
   std::minstd_rand dice_{std::random_device{}()};
   std::optional<Seconds> quickest_launch_;
   std::optional<Seconds> fetch_each_, send_each_;  // Of a byte.
-  double workers_threads_ = 1;
   double caution_ = 1;
 
   // Of the open step.

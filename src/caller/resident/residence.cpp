@@ -89,18 +89,21 @@ Status Residence::keep_in_touch() {
   return answer.status();
 }
 
+// A small transfer is slower by the byte, so the probes grow while that is cheap.
 Status Residence::measure_link(const loops::KnownArray& array) {
-  loops::Boxes boxes;
-  std::size_t bytes = 0;
   const std::uint64_t count = array.layout.block_count();
-  const std::uint64_t wanted =
-      std::clamp<std::uint64_t>(kProbeBytes / array.shape.bytes(), 1, count);
-  for (std::uint64_t k = 0; k < wanted; ++k, bytes += array.shape.bytes())
-    boxes.push_back(worker::BlockBox::whole(array, k * count / wanted));
-  const Seconds began = seconds_now();
-  const auto answer = step_.chain().read_ahead(step_.step(), array.spec.slot, boxes, ignore);
-  if (answer.ok()) premises_.account.note_probe(bytes, seconds_now() - began);
-  return answer.status();
+  std::uint64_t wanted = std::clamp<std::uint64_t>(kProbeBytes / array.shape.bytes(), 1, count);
+  for (bool goes_on = true; goes_on; wanted *= Account::kProbeGrowth) {
+    loops::Boxes boxes;
+    for (std::uint64_t k = 0; k < wanted; ++k)
+      boxes.push_back(worker::BlockBox::whole(array, k * count / wanted));
+    const Seconds began = seconds_now();
+    const auto answer = step_.chain().read_ahead(step_.step(), array.spec.slot, boxes, ignore);
+    if (!answer.ok()) return answer.status();
+    goes_on = premises_.account.note_probe(wanted * array.shape.bytes(), seconds_now() - began) &&
+              4 * Account::kProbeGrowth * wanted < count;
+  }
+  return {};
 }
 
 Result<bool> Residence::fetch(Slot slot, const LoopRecord& loop) {
