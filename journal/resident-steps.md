@@ -33,6 +33,7 @@ The checked version notes each read's block. The interior notes nothing, so it r
 
 If the step moves to a new snapshot, after a fault or because an array was opened, the copies' unknown blocks may be stale. The first read of one is then refused,
 the loop is dropped, and the copies go. What was sent back is an ordinary write of the step, so a replay needs nothing new.
+That is right only if a replay gives the same inputs, which [the first version missed](bugs/resident-step-mixed-two-runs.md).
 
 There is one difference, and it is towards fewer conflicts: a block that several loops have together assigned in full counts as overwritten.
 

@@ -162,6 +162,8 @@ std::optional<std::vector<std::byte>> run_here_or(loops::Program& program, const
   check(loop.what, open_step()->flush());
   residence->take_launched();
   const resident::Seconds launched_at = resident::seconds_now();
+  open_step()->set_pure(true);
+  const absl::Cleanup no_longer = [] { open_step()->set_pure(false); };
   traceless.reset();
   launch();
   traceless.emplace();

@@ -29,6 +29,7 @@ Result<std::shared_ptr<Step>> Chain::begin(Step step) {
   for (const std::shared_ptr<Step>& earlier : steps_.all) {
     const auto& written = earlier->log.effects().arrays_written;
     step.unsaved_beneath.insert(written.begin(), written.end());
+    step.unrepeatable.insert(earlier->unrepeatable.begin(), earlier->unrepeatable.end());
   }
   step.number = steps_begun_++;
   step.follows = !footing_.is_stale() || !steps_.all.empty();

@@ -14,6 +14,7 @@ class HeldArrays {
   virtual ~HeldArrays() = default;
 
   virtual bool holds(detail::Slot slot) const = 0;
+  virtual bool holds_id(ArrayId array) const = 0;
   // These are for an array that it holds. If one gives false, the array must be released first.
   virtual bool get(detail::Slot slot, const layout::Region& region,
                    std::span<std::byte> values) = 0;

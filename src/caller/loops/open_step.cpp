@@ -60,6 +60,7 @@ std::optional<Bits> OpenStep::read_cached(const KnownArray& array, layout::Place
 
 // One element of a block comes by itself, and the whole block once a second is wanted.
 Status OpenStep::fetch(const KnownArray& array, layout::Place place) {
+  if (Status status = flush_other_handle(array); !status.ok()) return status;
   const ArrayId id = array.spec.id;
   if (cached_bytes_ > std::min(kMostCachedBytes, machine_memory_bytes() / 4)) forget_reads();
   // Only a scan in progress reads ahead.
@@ -160,6 +161,7 @@ Status OpenStep::get(const KnownArray& array, const layout::Region& region,
     if (held_->get(array.spec.slot, region, values)) return {};
     if (Status status = held_->release(array.spec.slot); !status.ok()) return status;
   }
+  if (Status status = flush_other_handle(array); !status.ok()) return status;
   if (Status status = flush_buffered(); !status.ok()) return status;
   Boxes boxes;
   for (const BlockNumber block : array.layout.blocks_in(region)) {
@@ -199,6 +201,11 @@ Result<worker::Outcome> OpenStep::run(Operation operation, const Revise& revise)
 Status OpenStep::flush() {
   const Status status = held_ ? held_->flush() : Status{};
   return status.ok() ? flush_buffered() : status;
+}
+
+// An array that has grown has a new handle, which must not miss what the old one has written.
+Status OpenStep::flush_other_handle(const KnownArray& array) {
+  return held_ && held_->holds_id(array.spec.id) ? held_->flush() : Status{};
 }
 
 Status OpenStep::flush_buffered() {
@@ -244,8 +251,15 @@ Status OpenStep::flush_writes() {
 }
 
 Result<worker::Outcome> OpenStep::run_now(Operation operation, const Revise& revise) {
+  const bool is_loop = !std::holds_alternative<Operation::Writes>(operation.kind) &&
+                       !std::holds_alternative<Operation::Sums>(operation.kind);
   Result<worker::Outcome> outcome = chain_.run(step_, std::move(operation), revise);
   if (!outcome.ok()) return outcome;
+  const auto may_be_read = [&](ArrayId array) {
+    return outcome->read.contains(array) || number(array) >= workspace::kFirstTransientId;
+  };
+  if (is_loop && (!is_pure_ || std::ranges::any_of(step_.unrepeatable, may_be_read)))
+    step_.unrepeatable.insert(outcome->arrays_written.begin(), outcome->arrays_written.end());
   if (held_) held_->note_run(*outcome);
   absl::erase_if(cache_, [&](const auto& entry) {
     const bool stale = outcome->arrays_written.contains(entry.first.first);

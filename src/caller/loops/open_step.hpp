@@ -19,6 +19,8 @@ class OpenStep {
   Chain& chain() const { return chain_; }
   Step& step() const { return step_; }
   HeldArrays* held() const { return held_.get(); }  // May be null.
+  // Says whether the bodies that are launched from now on are known to be pure.
+  void set_pure(bool is_pure) { is_pure_ = is_pure; }
   void hold(std::unique_ptr<HeldArrays> held) { held_ = std::move(held); }
 
   Result<detail::Bits> read(const KnownArray& array, layout::Place place);
@@ -87,6 +89,7 @@ class OpenStep {
   Status fetch(const KnownArray& array, layout::Place place);
   void forget_reads();
   Status flush_writes();
+  Status flush_other_handle(const KnownArray& array);
   bool holds(const KnownArray& array) const { return held_ && held_->holds(array.spec.slot); }
   Status make_room(const Arrays::Pointer& array);
 
@@ -100,6 +103,7 @@ class OpenStep {
   absl::flat_hash_map<std::pair<ArrayId, BlockNumber>, Cached> cache_;
   std::size_t cached_bytes_ = 0;
   std::unique_ptr<HeldArrays> held_;
+  bool is_pure_ = false;
 };
 
 }  // namespace tarn::loops

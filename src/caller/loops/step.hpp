@@ -78,7 +78,9 @@ struct Step {
   std::uint32_t number = 0;
   bool follows = false;               // The snapshot is older than it.
   std::set<ArrayId> unsaved_beneath;  // Written by earlier steps that were unsaved as it began.
-  bool has_met_fault = false;         // Its latest operation failed, and no body was to blame.
+  // Arrays to which a replay may give other values, as a body that wrote them may read a clock.
+  std::set<ArrayId> unrepeatable;
+  bool has_met_fault = false;  // Its latest operation failed, and no body was to blame.
   StepLog log;
   std::shared_ptr<EarlyTransaction> of_lots;  // Under which its layers are uploaded.
   std::uint32_t after = 0;                    // Above its launches, in the present workspace.

@@ -37,11 +37,16 @@ Account::Wants Residence::wants_of(const LoopRecord& loop) const {
     if (!array) continue;
     wants.fetched += bytes_in(*array);
     wants.sent += is_written ? bytes_in(*array) : 0;
-    wants.fits &= Copy::can_hold(*array);
+    wants.fits &= may_hold(*array);
     memory += Copy::most_bytes(*array);
   }
   wants.fits &= has_room_for(memory);
   return wants;
+}
+
+// What is computed here goes back as plain values, which a replay can't compute again.
+bool Residence::may_hold(const loops::KnownArray& array) const {
+  return Copy::can_hold(array) && !step_.step().unrepeatable.contains(array.spec.id);
 }
 
 // All that is held may have to be sent back, and the step must then still have room of its own.
@@ -109,8 +114,8 @@ Status Residence::measure_link(const loops::KnownArray& array) {
 Result<bool> Residence::fetch(Slot slot, const LoopRecord& loop) {
   Account& account = premises_.account;
   const loops::Arrays::Pointer array = program_.arrays.find(slot);
-  if (!array || copies_[slot % flat::kWindows] || holds_id(array->spec.id) ||
-      !Copy::can_hold(*array) || !has_room_for(Copy::most_bytes(*array)))
+  if (!array || copies_[slot % flat::kWindows] || holds_id(array->spec.id) || !may_hold(*array) ||
+      !has_room_for(Copy::most_bytes(*array)))
     return false;
   Account::Wants wants = wants_of(loop);
   if (!loop.arrays.contains(array->spec.id)) wants.fetched += bytes_in(*array);

@@ -37,6 +37,7 @@ class Residence : public loops::HeldArrays {
   Launched take_launched() { return std::exchange(launched_, {}); }
 
   bool holds(Slot slot) const override { return find(slot) != nullptr; }
+  bool holds_id(ArrayId array) const override;
   bool get(Slot slot, const layout::Region& region, std::span<std::byte> values) override;
   void put(Slot slot, const layout::Region& region, Bytes values) override;
   bool add(Slot slot, const Point4& index, Bits term) override;
@@ -48,9 +49,9 @@ class Residence : public loops::HeldArrays {
 
  private:
   Copy* find(Slot slot) const;
-  bool holds_id(ArrayId array) const;
   Result<bool> fetch(Slot slot, const LoopRecord& loop);
   Status measure_link(const loops::KnownArray& array);
+  bool may_hold(const loops::KnownArray& array) const;
   bool has_room_for(std::size_t bytes) const;
   bool note_read(Copy& copy, BlockNumber block);
   bool note_reads();

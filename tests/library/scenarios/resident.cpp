@@ -1,5 +1,6 @@
 // Steps whose loops run in the program. The suite Resident must pass on the workers too.
 #include <cfenv>
+#include <chrono>
 #include <csignal>
 #include <numeric>
 
@@ -104,6 +105,28 @@ TEST(Resident, ACopyIsNotReadOnceItsSnapshotHasBeenReplaced) {
     });
     EXPECT_THAT(a.get({{0}, {3}}), ElementsAre(1, 0, 51));
   }
+}
+
+// A replay gives `drawn` other values. The inner step's failure causes one.
+TEST(Resident, WhatComesOfABodyThatDoesNotRepeatItselfIsComputedAgainWithIt) {
+  const Line drawn = fresh<Index>("a", spread(160)), first = fresh<Index>("b", spread(160)),
+             second = fresh<Index>("c", spread(160));
+  const auto copy = [](const Line& to, const Line& from) {
+    forall(to.domain(), [=](Index i) { to(i) = from(i); });
+  };
+  step([&] {
+    forall(drawn.domain(), [=](Index i) {
+      drawn(i) = std::chrono::steady_clock::now().time_since_epoch().count();
+    });
+    copy(first, drawn), copy(second, first);
+    const auto fails = [&] {
+      forall(Domain{1}, [=](Index) { first(0) = unwatched(); });
+      throw Error("no");
+    };
+    EXPECT_EQ(error_from([&] { step(fails); }), "no");
+  });
+  EXPECT_EQ(first.get(), drawn.get());
+  EXPECT_EQ(second.get(), drawn.get());
 }
 
 TEST(Resident, AnInnerStepThatFailsLeavesTheEarlierLoops) {

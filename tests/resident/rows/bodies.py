@@ -33,7 +33,7 @@ class Body:
     def steady(self) -> str:
         """The same throughout a row."""
         constant = str(self.dice.choice([0, 1, 1, 2, 5, 17, 40, 64, 100]))
-        outer = self.one(*self.axes[:-1], "p.b")
+        outer = self.one(*self.axes[:-1], "p.b", f"(p.n {self.one('/', '%')} p.d)")
         return self.one(constant, constant, "p.a", "p.b", "p.n", "(p.n - 1)", "(p.n / 2)", outer)
 
     def line(self) -> str:
@@ -50,8 +50,8 @@ class Body:
             f"({e} % {by})",
             f"({e} / {by})",
             f"(({e} + p.n) % p.n)",
-            f"std::min<Index>({e}, {s})",
-            f"std::max<Index>({e}, {s})",
+            f"{self.one('std::min<Index>', 'least')}({e}, {s})",
+            f"{self.one('std::max<Index>', 'most')}({e}, {s})",
             f"({e} + {self.signed(depth - 1)})",
             f"({e} - x)",
             f"Index(int({e}) - p.narrow)",

@@ -145,6 +145,10 @@ void check(unsigned seed, bool is_pure, Body /*body*/) {
 
 void check_all();
 
+// Unlike the standard ones, these are single operations by the time that the row is cut.
+inline Index least(Index a, Index b) { return a < b ? a : b; }
+inline Index most(Index a, Index b) { return a > b ? a : b; }
+
 // For impure bodies.
 inline Word counter = 0;
 inline thread_local Word of_thread = 0;
