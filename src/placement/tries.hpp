@@ -21,7 +21,9 @@ struct LoopTry {
   std::uint32_t number = 0;     // From 1.
   bool resumes = false;
   std::set<ArrayId> changed;  // Perhaps, since the try before.
-  TARN_FIELDS(operation, number, resumes, changed)
+  // Nothing is written in place. That is slower, but such iterations could not be sealed.
+  bool logs_all = false;
+  TARN_FIELDS(operation, number, resumes, changed, logs_all)
 };
 
 // The caller's side, for one operation.
@@ -32,11 +34,14 @@ class LoopTries {
   const LoopTry& next() const { return next_; }
   // Some worker may have heard of next().
   void note_tried(bool may_have_sealed) {
-    next_ = {next_.operation, next_.number + 1, next_.resumes || may_have_sealed};
+    ++next_.number;
+    next_.resumes |= may_have_sealed;
+    next_.changed.clear();
   }
   void note_changed(const std::set<ArrayId>& arrays) {
     next_.changed.insert(arrays.begin(), arrays.end());
   }
+  void log_all() { next_.logs_all = true; }
   // For a try in which two workers may have run the same iteration.
   void start_afresh() { next_.resumes = false; }
 

@@ -6,6 +6,7 @@
 namespace tarn::loops {
 namespace {
 
+constexpr int kLossesInPlace = 2;
 constexpr std::uint64_t kLeastTriedNsPerDigestedByte = 2;  // At each home.
 
 std::atomic<std::uint64_t> resumable_operations = 0;
@@ -69,6 +70,11 @@ worker::Outcome Resumable::run(
   const Duration taken = program_.connection->loop().now() - began;
   tries_.note_tried(taken > worker::least_sealed(program_.policy));
   tried_for_ += taken;
+  const Code code = outcome.status.code;
+  const bool is_random = program_.policy.kind == placement::Policy::Kind::kRandom;
+  if (may_have_work() && (code == Code::kNoWorker || code == Code::kUnreachable) &&
+      (++losses_ == kLossesInPlace || is_random))
+    tries_.log_all();
   digests_ = std::move(digests);
   rewritten_.clear();
   if (may_have_work() || !is_first) {

@@ -40,6 +40,7 @@ class Resumable {
   std::set<ArrayId> rewritten_;  // By its own step, and so at every fault.
   Digests digests_;              // As the last try began.
   Duration tried_for_{};
+  int losses_ = 0;
   ProgramId holders_program_{};
   std::set<NodeId> holders_;
 };

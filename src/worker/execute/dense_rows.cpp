@@ -85,6 +85,7 @@ bool DenseRows::open_terms(BlockTargets& targets, Slot slot) {
   // A float's term is a double, and widening a tiny one could flush it to zero.
   if (view == nullptr || view->array->spec.layout != loop.spec() || loop.is_cyclic() ||
       !targets.block || !launch_.blocks().is_home_of({slot, *targets.block}) ||
+      !launch_.resumption().may_write_in_place() ||
       exact::current_modes() != exact::Modes::kDefault)
     return false;
   const InRuntime in_runtime;

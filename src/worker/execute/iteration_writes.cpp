@@ -238,7 +238,8 @@ IterationWrites::OwnElement IterationWrites::own_element(const View& view, Place
   const std::optional<workspace::DenseWrites>& dense = targets.dense[array.spec.slot];
   if (targets.block != place.block) return {};
   if (!dense && (!create || array.spec.layout != launch_.pieces()->layout().spec())) return {};
-  if (!dense && thread_.reads().route(view, place.block).home != launch_.host().self.node) {
+  if (!dense && (thread_.reads().route(view, place.block).home != launch_.host().self.node ||
+                 !launch_.resumption().may_write_in_place())) {
     targets.inlined[array.spec.slot].is_logged = !array.layout.is_cyclic();
     return {};
   }

@@ -101,6 +101,7 @@ void Sealer::seal() {
   was_noting_ = launch_.resumption().resumes() ||
                 launch_.message().policy.kind == placement::Policy::Kind::kRandom ||
                 static_cast<double>(tape_->bytes_so_far()) * kLeastNsPerByte < now_ns;
+  was_noting_ = was_noting_ && launch_.resumption().has_room();
   was_noting_ ? tape_->turn_on() : tape_->turn_off();
 }
 

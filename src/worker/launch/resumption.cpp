@@ -7,8 +7,17 @@ namespace {
 
 constexpr std::size_t kSmallestTapePage = std::size_t{32} << 10;
 constexpr std::size_t kLargestTapePage = std::size_t{512} << 10;
+// Until a loop meets a fault, earlier ones may have this part of the memory.
+constexpr std::size_t kEarlierTapesShare = 8;
+constexpr std::size_t kMostTapePerMemory = 8;
 
 }  // namespace
+
+void SealedStore::forget(std::uint64_t operation) {
+  const std::lock_guard lock(mutex);
+  ledger.forget(operation);
+  bytes.erase(operation);
+}
 
 void Resumption::begin() {
   const auto* loop = std::get_if<LaunchedLoop>(&launch_.message().kind);
@@ -38,6 +47,19 @@ Tape& Resumption::make_tape() {
                launch_.pager(), std::clamp(bytes, kSmallestTapePage, kLargestTapePage)));
 }
 
+bool Resumption::has_room() const {
+  SealedStore& store = *launch_.host().sealed;
+  const std::size_t memory = launch_.pager().allowance();
+  const std::lock_guard lock(store.mutex);
+  std::size_t all = 0;
+  std::size_t earlier = 0;
+  for (const auto& [operation, bytes] : store.bytes) {
+    all += bytes;
+    earlier += operation != present_->operation ? bytes : 0;
+  }
+  return all / kMostTapePerMemory < memory && (resumes() || earlier < memory / kEarlierTapesShare);
+}
+
 // The reports are read under the store's lock, so that later seals never claim less.
 void Resumption::seal(std::vector<Tape::Part> parts, const blocks::BlockSets& read) {
   SealedStore& store = *launch_.host().sealed;
@@ -52,6 +74,7 @@ void Resumption::seal(std::vector<Tape::Part> parts, const blocks::BlockSets& re
   SealedWork* work =
       launch_.is_over() ? nullptr : store.ledger.open(*present_, launch_.ref().member);
   if (work == nullptr) return;
+  for (const Tape::Part& part : parts) store.bytes[present_->operation] += part.size;
   add_to(effects.read, read);
   work->effects.add(std::move(effects));
   std::ranges::move(parts, std::back_inserter(work->parts));

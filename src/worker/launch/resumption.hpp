@@ -30,6 +30,9 @@ struct SealedWork {
 struct SealedStore {
   std::mutex mutex;
   placement::TryLedger<SealedWork> ledger;
+  std::map<std::uint64_t, std::size_t> bytes;  // By operation.
+
+  void forget(std::uint64_t operation);
 };
 
 // Any thread may call it, except where a member says otherwise.
@@ -42,10 +45,13 @@ class Resumption {
   // Null if nothing is sealed, as in a stencil, a serial loop or an ordered reduction.
   const placement::LoopTry* present() const { return tapes_.empty() ? nullptr : present_; }
   bool resumes() const { return present_ != nullptr && present_->resumes; }
+  bool may_write_in_place() const { return present() == nullptr || !present_->logs_all; }
 
   // The calling thread's, if it has one that is on.
   Tape* tape() const;
   Tape& make_tape();
+  // A long step must not fill the memory and the disk with tapes.
+  bool has_room() const;
   // `read` is what the launch's reports may lack.
   void seal(std::vector<Tape::Part> parts, const blocks::BlockSets& read);
 

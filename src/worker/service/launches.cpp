@@ -112,10 +112,7 @@ void serve_launches(Service& service) {
   });
   service.serve<RelayLaunch>(std::bind_front(relay, std::ref(service.host())));
   service.serve<ForgetSealed>([&host = service.host()](ForgetSealed request, Done<> done) {
-    if (host.sealed) {
-      const std::lock_guard lock(host.sealed->mutex);
-      host.sealed->ledger.forget(request.operation);
-    }
+    if (host.sealed) host.sealed->forget(request.operation);
     done(Nothing{});
   });
   service.serve_in_launch<FollowPlan>([&service](const auto& launch, const FollowPlan& request,
