@@ -251,6 +251,7 @@ for seed in seeds:
         *expected, result = said.until("same", "WRONG")
         # The manual lets an iteration that is run again print again, but no line may be lost.
         if result != "same" or set(printed) != set(expected):
+            print((SCRATCH / "report").read_text()[-20_000:])
             verdict(False, f"seed {seed}, kind {kind}: {result}; {printed} for {expected}")
         return taken
 
