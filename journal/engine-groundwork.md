@@ -102,5 +102,5 @@ The smallest loops have lost up to a tenth, or 0.04 to 0.2 ms each. These are mi
 | `tiny-saved` | 16 | 10.9 (9.7 to 12.2) | 10.6 (9.9 to 11.6) | 10.7 (9.6 to 11.0) |
 
 The ranges overlap, and the last column always ran after the one before it. But the likely cause is `exit_if_libraries_changed`, which calls `stat` for each library
-before each answer of a worker. It stays, as a check made less often would let an overwritten library give an answer. Descriptors that are held open, or inotify, might
-be cheaper. Neither was tried.
+before each answer of a worker. It stays, as a check made less often would let an overwritten library give an answer. It now asks through descriptors that are held open, which takes 0.6 µs
+for a library instead of 1.9, and looks at the path only if the file has changed at all. inotify was rejected, as it misses another machine's writes to a shared disk.

@@ -79,3 +79,52 @@ small arrays would else stop exercising the workers.
 `program_threads` and `program_memory` in `cluster.toml` cap it. Without them a program has 2 threads and 512 MiB where no node runs. Beside nodes it has as many threads as they do, and up to 4 GiB.
 An array counts at its worst: two copies, and 13 bytes an element to keep track of writes. What was sent back counts too, as the step keeps it for a replay. One step of a program is resident at a time.
 The caps are in a file that a user could copy and edit, so they guard against accidents only.
+
+Two mistakes were found by reading and timing it. A probe of 1 MiB is mostly latency, so probes now grow fourfold while they are cheap. And a launch's time was scaled up to any size, so a body
+first launched with ten iterations would have stayed in the program with a billion. Beyond the size that was launched, the estimate is now the whole cluster's.
+
+## Three new programs
+
+They were written before any was timed. Seconds on six cores of a very busy machine, with three nodes of two threads, one run each. One core's time varied by up to a factor of three between runs, so trust only large factors.
+
+| program | size | one core | workers | first version | after the changes below |
+|---|---|---|---|---|---|
+| `river_routing` | large | 0.8 to 3.4 | 6.6 | 7.4 | 1.5 |
+| | small | 0.06 | 1.9 | 0.68 | not run |
+| `red_black` | large | 0.4 to 1.2 | 8.5 | 3.0 | 0.96 |
+| | small | 0.06 | 3.7 | 0.42 | not run |
+| `ocean_heat` | large | 1.2 to 3.1 | 6.1 | 6.0 | 3.2, still on the workers |
+| | small | 0.25 | 2.6 | 2.6 | not run |
+
+- **The river** was the worst, as it lost to the workers. Each thread read all the logs to pick its part, and floats were summed in lists. Writes are now sorted into parts while they are in the cache, and summed in two doubles.
+- **`red_black`** kept its tests, because one bound reached the pass through a copied struct. Its unwritten elements were also copied one call at a time.
+- **The ocean** adds to a running sum that its step never reads, so that loop is dropped, and the step gives up. This gap is open. The likely cure is to keep each loop's terms for a replay, or to log the loops of bodies that read no global.
+
+## Slow links
+
+With all traffic sharing 1 Gbit/s, `cg` took 0.74 s against 2.1 on the workers. `sparse_edits` took 2.2 s against 1.5: its 160 MB are bought just before its one step ends, which is the rule's worst case. Delay was not tried.
+On the embedded cluster `cg` took 0.27 s against 1.25.
+
+## Plans stay
+
+The hope was to cut the workers' dense rows with the same pass, and delete plans. But a block's rows have 64 elements, and each needs its bounds computed and its two ends checked.
+One thread ran a body of `shallow_water` at 1.08 ns an element in rows of 1,024, and at 2.48 ns in rows of 64. On a worker the ends would cost more still, as they lie in other blocks. A plan runs a whole box with
+neither cost. So this was not built, and plans were not timed beside it.
+
+A body therefore has two more compiled versions than before, or one if it has no interior. A stencil has none, as its sweep serves for both. Plans mattered most to small repeated loops, which are now resident,
+so the next thing to measure is what large ones would lose without them.
+
+## Compiling
+
+Processor seconds, with the old and the new compiled side by side, once each.
+
+| file | before | after | ratio |
+|---|---|---|---|
+| `bench/programs/cg.cpp` | 6.6 | 7.6 | 1.15 |
+| `bench/programs/shallow_water.cpp` | 8.8 | 10.2 | 1.16 |
+| `tests/library/scenarios/loops.cpp` | 24.8 | 27.6 | 1.11 |
+| `tests/stencil/compiled/dense_rows.cpp`, at `-O3` | 18.4 | 24.1 | 1.31 |
+
+## Planted mistakes
+
+Of 22, the first 400 drawn bodies caught 20. No body had reached the code for `min` and `max`, as the standard ones are still branches when the pass runs, and none divided one steady number by a negative one. The generator now draws both.
