@@ -44,6 +44,7 @@ Result<std::vector<FoundRun>> find_runs(Connection& connection, const history::L
   }
   if (answers == 0 && !failure.ok()) return failure;
   std::vector<FoundRun> runs;
+  runs.reserve(by_id.size());
   for (auto& [id, run] : by_id) runs.push_back(std::move(run));
   std::ranges::sort(runs, std::greater{}, [](auto& run) { return run.kept.summary.began_unix; });
   runs.resize(std::min<std::uint64_t>(runs.size(), wanted.most));

@@ -25,7 +25,8 @@ Status check_reader(const net::Caller& caller, const std::string& owner) {
 
 HistoryService::HistoryService(net::Transport& transport, os::Path folder)
     : loop_(transport.scheduler()), archive_(std::move(folder)) {
-  using namespace history;
+  using history::AskAboutAbsence, history::GetRun, history::KeepRun, history::KeptRun,
+      history::ListRuns;
   net::serve<KeepRun>(transport, std::bind_front(&HistoryService::keep, this));
   net::serve<ListRuns>(transport, [this](const net::Caller& caller, ListRuns wanted, auto done) {
     if (!caller.user.empty() && !wanted.user) wanted.user = caller.user;

@@ -110,6 +110,7 @@ TEST(Span, HasMarksAndTheSplitUpToNineTenthsInOneSizeForAnyCluster) {
   std::set<std::size_t> sizes;
   for (const std::uint32_t count : {10, 1000}) {
     std::vector<Part> parts;
+    parts.reserve(count + 1);
     for (std::uint32_t node = 0; node < count; ++node)
       parts.push_back(part_of(node, 10 * static_cast<float>(node + 1) / static_cast<float>(count)));
     parts.push_back(part_of(0, 0.001F));  // Another loop of the convoy.

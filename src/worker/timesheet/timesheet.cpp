@@ -43,6 +43,7 @@ std::vector<float> split_of(Sample sum, double threads, double seconds) {
   entry_for(sum.seen, Use::kCore) = sum.queued;
   entry_for(sum.seen, Use::kStopped) = stopped;
   std::vector<float> split;
+  split.reserve(sum.seen.size());
   for (const double use : sum.seen)
     split.push_back(static_cast<float>(use * seconds * threads / (awake + stopped + asleep)));
   return split;
