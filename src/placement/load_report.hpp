@@ -60,11 +60,10 @@ struct WorkerLoad {
   float ns_per_byte = 0;
   Demands longest_queues;
   std::uint32_t ranges_ahead = 0;  // Of blocks that its sweep has not begun, and others can read.
-  TimedWork scouted;
-  TimedWork run;  // Records.
+  TimedWork run;                   // Records.
   TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
               iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, records, record_ns,
-              part_bytes, ns_per_byte, longest_queues, ranges_ahead, scouted, run)
+              part_bytes, ns_per_byte, longest_queues, ranges_ahead, run)
 };
 
 struct LoadReport {

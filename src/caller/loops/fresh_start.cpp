@@ -15,7 +15,6 @@ constexpr double kLongestFalseStartSeconds = 0.5;
 // A node of the usual speed has this many iterations in a loop that is worth a false start.
 constexpr Index kFewestIterationsOfLongLoop = Index{1} << 23;
 constexpr double kGainWorthFalseStart = 1.4;
-constexpr double kGainWorthResuming = 1.25;
 constexpr double kSecondsToStartWorkers = 0.3;
 constexpr double kLeastSpreadIterationSeconds = 5e-6;
 
@@ -52,23 +51,6 @@ bool would_gain_by_more_nodes(const WorkerGroup& workers, const worker::StartLau
          2 * seconds_in(spent + workers.stake()) + kSecondsToStartWorkers;
 }
 
-// What its workers have sealed is kept, the slow ones' too.
-bool would_gain_by_resuming(WorkerGroup& workers, const worker::StartLaunch& launch,
-                            const worker::Outcome& round, Duration spent) {
-  FreshStart& fresh = *workers.fresh_start;
-  if (std::get<worker::LaunchedLoop>(launch.kind).tried.operation == 0 ||
-      seconds_in(spent) < kLeastTellingSeconds || catalog::on_one_machine(workers.map()))
-    return false;
-  const std::lock_guard lock(fresh.mutex);
-  fresh.laggards.note(launch.turn.member, round.load_report);
-  const Duration stake = fresh.is_step_empty ? Duration{} : workers.stake();
-  if (!fresh.laggards.are_worth_resuming(1e9 * seconds_in(spent), 1e9 * seconds_in(stake)))
-    return false;
-  Program& program = workers.program();
-  program.lots.note_work(fresh.laggards.speeds(), true, spent, program.connection->loop().now());
-  return workers.is_short_of(present_leaders(program), kGainWorthResuming);
-}
-
 }  // namespace
 
 worker::Outcome FreshStart::ask(const char* why) {
@@ -91,10 +73,6 @@ std::optional<worker::Outcome> look_for_fresh_start(WorkerGroup& workers,
     worker::Outcome outcome = fresh->ask("its few iterations are worth more nodes");
     outcome.needs_new_workers = true;  // A long iteration would keep its thread.
     return outcome;
-  }
-  if (would_gain_by_resuming(workers, launch, round, spent)) {
-    fresh->awaits_saves = !fresh->is_alone;
-    return fresh->ask("some of its nodes have fallen far behind");
   }
   // Nothing else is known of the nodes yet, and what this loop writes will tie the step to its
   // homes.

@@ -1,10 +1,8 @@
-// A launch may show that it is on the wrong nodes. It then begins again, or is resumed.
+// A launch that has only just begun may show that it is on the wrong nodes, and then begins again.
 #pragma once
 
 #include <atomic>
-#include <mutex>
 
-#include "placement/laggards.hpp"
 #include "worker/protocol/launches.hpp"
 
 namespace tarn::loops {
@@ -18,8 +16,6 @@ struct FreshStart {
   // Set by whoever wants one. The try then ends with a fault that nobody sees.
   std::atomic<const char*> reason = nullptr;
   std::atomic<bool> awaits_saves = false;
-  std::mutex mutex;  // For the members of a convoy.
-  placement::Laggards laggards;
 
   bool has_nothing_unsaved() const { return is_step_empty && is_alone; }
   worker::Outcome ask(const char* why);

@@ -165,11 +165,6 @@ void RecordRunner::note_finished(const Word* first) {
 
 void RecordRunner::end_list() {
   has_list_ = false;
-  const std::int64_t awake_ns = static_cast<std::int64_t>(taken_ns_) - slept_.count();
-  if (listing_.purpose == Purpose::kScout) {
-    launch_.exchange().scouted += static_cast<std::int64_t>(count_);
-    launch_.exchange().scouting_awake_ns += awake_ns;
-  }
   if (listing_.purpose != Purpose::kQueued) return;
   const std::size_t missed = missed_.size() / list_.words;
   if (!is_rerun_ && count_ >= kFewestJudged)
@@ -185,7 +180,7 @@ void RecordRunner::end_list() {
   record_ns_.add_time(taken_ns_ / static_cast<double>(count_), kMostRecordGrowth);
   launch_.exchange().records_run += static_cast<std::int64_t>(count_);
   launch_.exchange().records_ns += static_cast<std::int64_t>(taken_ns_);
-  launch_.exchange().records_awake_ns += awake_ns;
+  launch_.exchange().records_awake_ns += static_cast<std::int64_t>(taken_ns_) - slept_.count();
 }
 
 void RecordRunner::drop_after_failure() {

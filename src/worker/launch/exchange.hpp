@@ -83,8 +83,6 @@ class Exchange {
   std::atomic<std::int64_t> records_run = 0;
   std::atomic<std::int64_t> records_ns = 0;  // By the clock.
   std::atomic<std::int64_t> records_awake_ns = 0;
-  std::atomic<std::int64_t> scouted = 0;
-  std::atomic<std::int64_t> scouting_awake_ns = 0;
   std::atomic<float> part_bytes = 0;
   std::atomic<bool> awaits_calls = false;  // Some have had to wait for calls under way.
 

@@ -103,8 +103,6 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .part_bytes = exchange.part_bytes,
       .ns_per_byte = static_cast<float>(host.link.ns_per_byte())};
   load.ranges_ahead = load.is_paced ? launch_.handing().count_ranges_ahead() : 0;
-  load.scouted = {static_cast<double>(exchange.scouted),
-                  static_cast<double>(exchange.scouting_awake_ns)};
   load.run = {static_cast<double>(exchange.records_run),
               static_cast<double>(exchange.records_awake_ns)};
   if (load.is_paced || load.records == 0) return load;
