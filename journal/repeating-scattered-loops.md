@@ -29,9 +29,53 @@ account for, such as output or a write in place, it doesn't seal. Dropping any p
 | Senders keep each parcel under its lot and try, and receivers use accepted tries | Records hop, so a lost worker's lot has descendants everywhere. It needs bodies that repeat themselves, and keeps records as well as writes. |
 | Run again the iterations whose results were at the lost home | They read all blocks, so it is a second pass over the disk. |
 | Cut the loop into ranges of iterations, and save each | One pass over the disk for each range. |
-| Resume with other homes, for a slow machine | It scouts again, which is too dear for a spell of two seconds. |
+
+## What the first design lacked
+
+| found by | problem | cure |
+|---|---|---|
+| the nightly run under a kill every 3 s | The stencil's save overlaps the lookups, and got only half of the processors. Each loss undid both, and the replayed field dropped all that was sealed. It made one cycle in 43 s. | After a loss, earlier steps are saved before the present one goes on. |
+| the same run | A node whose worker was killed twice in one operation was left out for a minute, so 5 of 8 nodes worked. | It must be hit twice in a row, or far more often than others, and only a few are left out in all. |
+| `hangs/step_starts_again_at_each_fault` | All workers die together, so nothing sealed survives. | Once a step has lost work, the caller keeps its written blocks if they are small. |
+| reasoning | A loop that reads what a replayed loop wrote would lose its work at every fault, as bodies may read clocks. | From the second loss on, the homes hash that array. A calm run hashes nothing. |
+| drawn loops | A loop that writes its own elements in place sealed nothing. | After two losses it logs those writes too. |
+| a profile | Copying raw records took 1.9% of the nightly run's processor time, at 16 bytes each. | The tape takes the packed batches that are sent anyway, at about 9. |
+
+A record that hops carries values that a lost worker may have read. The worker that finishes it sees which array they came from, and claims
+all of that array as read. So a resumed step may conflict where a calm one would not.
 
 ## Slow machines
 
-Scouting, receiving, holding writes and saving all follow the homes, so only other homes relieve a machine that stays slow.
-Within a launch, a machine that falls behind hands the blocks that it has not swept to others, for all of a convoy's loops at once.
+The cost model hardly relieved a slow node. It moves no records once sweeps are paced, and it prices a copy of a block against one loop of a convoy
+at a time. Scouting, receiving, holding writes and saving all follow the homes, so only other homes relieve a machine that stays slow.
+
+**Resuming with other homes lost, and was removed.** The time to scout an iteration or run a record showed each node's speed. Once a node under 0.62 of
+the usual speed had lost as much time as resuming would cost, the loop was resumed with fewer slices there. On 128 rented machines beyond memory,
+that happened twice in each cycle. The four restarts cost 32 s, and the last tries still took 42.6 and 39.4 s. The slow machines changed from spell to
+spell, and beyond memory nothing is sealed until the sweep begins. The rule looked only at the worst node, and among 128 there is always another.
+
+**Handing over the end of a sweep was kept.** On 400 machines everybody idled for 10 s of a convoy's 45, until the slowest had ended the first sweep.
+Letting idle workers begin the second sweep early would gain nothing, as the slowest has its own still to do. So it gives ranges of packed records to idle
+workers, which read the blocks from the store. That predicts nothing and restarts nothing. It has not run on separate machines.
+
+## Measurements
+
+`bench/uneven/lookups`, once, on eight cores of a machine that was busy with other work, at four times memory. Like runs differed by a fifth.
+
+| second convoy | seconds |
+|---|---|
+| 9ccf3457, calm | 5.3 |
+| calm | 4.9 |
+| calm, with no lots, sealing or handing | 4.1 |
+| a worker killed after four fifths of the calm time | 6.8, where a whole replay would take at least 8.9 |
+| a worker killed after each half of it, six times | 18.5 |
+| one node with a third of its core | 4.5, which is within the noise of calm; the theft was not checked |
+
+## What is left
+
+- A resumed try sends all sealed writes again and scouts the rest anew. That was about 2 s of a calm 4.9, so faults that come at twice that rate leave little for new work.
+  Survivors could keep the writes that they hold as homes, and their queued records.
+- Nothing relieves a slow node while it scouts, and every sweep waits for that.
+- An array that its step wrote at its homes can't be handed over, though its blocks have been uploaded. The giver could name their blobs.
+- In memory, only the cost model moves records.
+- A reduction with the user's own operator is replayed whole.
