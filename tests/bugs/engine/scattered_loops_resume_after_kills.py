@@ -260,6 +260,7 @@ for seed in seeds:
         run(kind, 4 if kind == 8 else draw.randint(1, 4))
     for _ in range(MOST_ROUNDS if seed == seeds[-1] else 0):
         for kind in RESUMABLE - resumed - resumed_kinds():
+            calm = run(kind, 0)
             run(kind, 2)
     resumed |= resumed_kinds()
     handed += (SCRATCH / "report").read_text().count(" ranges_given=")
