@@ -28,13 +28,11 @@ void Paces::note(const std::map<NodeId, double>& work, bool is_at_homes, Duratio
   std::ranges::sort(all);
   if (all.empty() || all[all.size() / 2] <= 0) return;
   until_ = now + std::max(kPassesThatSpeedsLast * taken, kLeastThatSpeedsLast);
-  if (all.size() > 2 && all[1] < kSlowestByChance * all[all.size() / 2]) several_until_ = until_;
   for (const auto& [node, amount] : work) {
     double seen = amount / all[all.size() / 2];
     // Homes' regions have other shapes and halos, which shows most in a short pass.
     if (is_at_homes && taken < kTellingPass && seen >= kSlowestByChance) seen = 1;
     const bool lags = seen < kSlowestByChance;
-    if (lags) uneven_until_ = until_;
     const double duty = is_at_homes && seen < kSlowestUsual ? kDutyOfReplica : 0;
     const double latest = std::clamp((seen - duty) / (1 - duty), kSlowest, 1.0);
     const auto [known, is_new] = paces_.try_emplace(node);

@@ -16,9 +16,6 @@ class Paces {
   // At most 1, which is also that of a node that is about as quick as most, or is not known.
   double speed_of(NodeId node, Time now) const;
   bool knows_any(Time now) const { return now < until_; }
-  // Whether any has lately been well behind, if only in a spell.
-  bool has_seen_laggard(Time now) const { return now < uneven_until_; }
-  bool has_seen_several_at_once(Time now) const { return now < several_until_; }
 
  private:
   struct Pace {
@@ -28,8 +25,6 @@ class Paces {
   };
   std::map<NodeId, Pace> paces_;
   Time until_ = Time::min();
-  Time uneven_until_ = Time::min();
-  Time several_until_ = Time::min();
 };
 
 }  // namespace tarn::placement

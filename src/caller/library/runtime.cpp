@@ -122,7 +122,7 @@ loops::Program* connect() {
   const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
   const auto asked = checked(kWhat, loops::parse_class(variable("TARN_CLASS")));
   const Duration wait = checked(kWhat, loops::parse_wait(variable("TARN_WAIT"), asked));
-  // TARN_LOTS is for tests and measurements. `never` gives up riding out slow and lost machines,
+  // TARN_LOTS is for tests and measurements. `never` gives up keeping work through losses,
   // and `always` stores the output of even the smallest loop. See journal/lots.md.
   const auto lots = checked(kWhat, loops::LotPolicy::parse(variable("TARN_LOTS")));
   std::filesystem::path file = variable("TARN_CLUSTER");

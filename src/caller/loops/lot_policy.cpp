@@ -11,8 +11,6 @@ using namespace std::chrono_literals;
 // A smaller lot of a stencil would be mostly halo.
 constexpr std::uint64_t kLeastLotBytes = std::uint64_t{8} << 20;
 constexpr std::uint32_t kFewestLotsPerGroup = 4;
-// Among so many, each pass is likely to meet a newly slow one, which homes can't allow for.
-constexpr std::size_t kManyNodes = 32;
 constexpr Duration kLongLoop = 1s;
 // A loss is remembered for this long, or for so many times the work that it undid.
 constexpr Duration kWaryFor = 30s;
@@ -36,7 +34,7 @@ Result<LotPolicy::Mode> LotPolicy::parse(std::string_view text) {
                text);
 }
 
-std::optional<LotPolicy::Choice> LotPolicy::choose(const Operation& operation,
+std::optional<workspace::LotCut> LotPolicy::choose(const Operation& operation,
                                                    const catalog::LayoutSpec& spec,
                                                    const Setting& setting) const {
   const worker::Job& job = operation.job;
@@ -45,34 +43,24 @@ std::optional<LotPolicy::Choice> LotPolicy::choose(const Operation& operation,
   const std::lock_guard lock(mutex_);
   const auto [latest, before] = setting.last_losses;
   const Duration memory = std::max<Duration>(kWaryFor, kLossesRemembered * last_lost_);
-  const bool has_lost = setting.now - latest < memory;
-  const bool is_wary = is_forced() || (has_lost && latest - before < memory);
-  const bool outgrows_memory =
-      setting.node_memory != 0 && bytes > setting.node_memory * setting.nodes;
-  const bool stores_every_pass = is_wary || (outgrows_memory && setting.nodes >= kManyNodes &&
-                                             paces_.has_seen_several_at_once(setting.now));
-  const bool stores_last = outgrows_memory || has_lost || paces_.has_seen_laggard(setting.now);
-  if (mode_ == Mode::kNever || !(stores_every_pass || (stores_last && operation.ends_step)) ||
-      job.is_rehearsal || job.known_failure || bytes == 0)
+  const bool is_wary = setting.now - latest < memory && latest - before < memory;
+  if (mode_ == Mode::kNever || !(is_forced() || is_wary) || job.is_rehearsal || job.known_failure ||
+      bytes == 0)
     return std::nullopt;
 
   const layout::Layout layout(spec);
   const bool is_stencil = std::get<Operation::Loop>(operation.kind).stencil.has_value();
-  const auto known = long_.find(job.kernel);
   const std::uint64_t lots =
-      std::min(is_forced() || known != long_.end() ? UINT64_MAX : bytes / kLeastLotBytes,
+      std::min(is_forced() || long_.contains(job.kernel) ? UINT64_MAX : bytes / kLeastLotBytes,
                layout.block_count());
   const workspace::LotCut cut{static_cast<std::uint32_t>(
       std::bit_floor(std::clamp<std::uint64_t>(lots / spec.group_count(), 1, layout::kSlices)))};
   const bool is_worth_it = setting.nodes > 1 && cut.lots_per_group >= kFewestLotsPerGroup;
-  // A dense loop may turn out not to be one, and then costs a replay.
-  const bool is_worth_a_try = is_wary || (known != long_.end() && known->second) ||
-                              (stores_every_pass && setting.has_nothing_unsaved);
   if (ruled_out_.contains(job.kernel) || layout.is_cyclic() ||
       layout.block_count() > workspace::Layer::kMostBlocks || !(is_forced() || is_worth_it) ||
-      !(is_stencil || (is_worth_a_try && is_dense_loop(operation))))
+      !(is_stencil || is_dense_loop(operation)))
     return std::nullopt;
-  return Choice{cut, stores_every_pass};
+  return cut;
 }
 
 bool LotPolicy::note_wide(const worker::CodeAddress& kernel) {
@@ -99,8 +87,7 @@ void LotPolicy::note_run(const Operation& operation, const worker::Outcome& outc
   if (taken < kLongLoop) {
     if (has_ended) long_.erase(operation.job.kernel);
   } else if (is_dense_loop(operation)) {
-    long_[operation.job.kernel] = has_ended && outcome.output.empty() &&
-                                  outcome.overwritten.size() == outcome.arrays_written.size();
+    long_.insert(operation.job.kernel);
   }
 }
 

@@ -12,10 +12,8 @@
 
 namespace tarn::loops {
 
-// A lot's output is on its replicas before the loop ends. That is free for a pass whose output is
-// saved anyway and does not fit in memory. If it fits, the save no longer overlaps the next step,
-// which pays once nodes have been slow or lost. Any other pass is worth storing only while workers
-// keep being lost, or beyond memory while several of many are slow. Any thread may call it.
+// A lot's output is on its replicas before its loop ends, which costs much more than keeping it at
+// a home. So loops run in lots only while workers keep being lost. Any thread may call it.
 class LotPolicy {
  public:
   enum class Mode : std::uint8_t { kUsual, kNever, kAlways };
@@ -23,21 +21,16 @@ class LotPolicy {
   // Call it before the first loop.
   void set_mode(Mode mode) { mode_ = mode; }
 
-  struct Choice {
-    workspace::LotCut cut;
-    bool stores_every_pass = false;  // Or else a stencil of several stays at its homes.
-  };
   struct Setting {
     std::size_t element_bytes = 0;  // That an iteration writes.
     std::size_t nodes = 0;
-    std::size_t node_memory = 0;      // Or 0 for no limit.
     std::array<Time, 2> last_losses;  // The latest first.
     Time now;
-    bool has_nothing_unsaved = false;  // So lots that turn out unfit cost no replay.
   };
   // Nothing for a loop that is to run at its homes.
-  std::optional<Choice> choose(const Operation& operation, const catalog::LayoutSpec& spec,
-                               const Setting& setting) const;
+  std::optional<workspace::LotCut> choose(const Operation& operation,
+                                          const catalog::LayoutSpec& spec,
+                                          const Setting& setting) const;
   bool is_off() const { return mode_ == Mode::kNever; }  // Then no loop is resumed either.
   bool is_forced() const { return mode_ == Mode::kAlways; }
 
@@ -65,8 +58,7 @@ class LotPolicy {
   mutable std::mutex mutex_;
   std::set<worker::CodeAddress> ruled_out_;
   std::set<worker::CodeAddress> wide_;
-  // Dense loops that have lately been long, each with whether it was seen to keep to its blocks.
-  std::map<worker::CodeAddress, bool> long_;
+  std::set<worker::CodeAddress> long_;  // Dense loops whose latest try was long.
   placement::Paces paces_;
   Duration last_lost_{};  // The work that the latest fault undid.
 };

@@ -46,7 +46,7 @@ LoopInLots::LoopInLots(WorkerGroup& workers, const Operation& operation,
   std::shared_ptr<LotWork>& work = *operation.lots;
   resumes_ = work && work->holds_for(loop.layout, workers.versions());
   if (resumes_) {
-    choice_ = {(work->pass ? work->pass->output : work->done)->layer.cut, true};
+    choice_ = (work->pass ? work->pass->output : work->done)->layer.cut;
     return;
   }
   if (work && work->done) work->done->lasts = false;  // Nor then does anything that has read it.
@@ -59,9 +59,7 @@ LoopInLots::LoopInLots(WorkerGroup& workers, const Operation& operation,
   }
   choice_ = program_.lots.choose(
       operation, loop.layout,
-      {element_bytes, runners.size(), program_.connection->worker_memory_bytes(),
-       program_.workers.last_losses(), now_in(program_),
-       workers.fresh_start != nullptr && workers.fresh_start->has_nothing_unsaved()});
+      {element_bytes, runners.size(), program_.workers.last_losses(), now_in(program_)});
   if (choice_ && (workers.transactions().layers() >= kMostLayersInStep ||
                   program_.arrays.slots() > workspace::Layer::kMostSlots))
     choice_.reset();
@@ -72,8 +70,7 @@ LoopInLots::LoopInLots(WorkerGroup& workers, const Operation& operation,
         const auto version = workers.versions().find(workers.snapshot().array(slot)->spec.id);
         return version != workers.versions().end() && !version->second;
       });
-  if (!choice_->stores_every_pass && sweeps_ > loop.stencil->depth) choice_.reset();
-  if (!choice_ || !is_at_homes) return;
+  if (!is_at_homes) return;
   choice_.reset();
   needs_new_workspace_ = workers.fresh_start != nullptr && workers.fresh_start->is_step_empty;
 }
@@ -180,7 +177,7 @@ Status LoopInLots::begin_pass(Index depth, bool is_last) {
       is_last ? workers_.transactions().open_for_lots(groups)
               : EarlyTransaction::begin(program_, groups.front(), "");
   if (!transaction) return fault(Code::kBusy, "a transaction could not be begun");
-  const workspace::Layer layer{transaction->id(), transaction->add_layer(groups), choice_->cut};
+  const workspace::Layer layer{transaction->id(), transaction->add_layer(groups), *choice_};
   (*operation_.lots)->pass = {std::make_shared<StoredLayer>(StoredLayer{layer, transaction}), depth,
                               std::vector<placement::LotRecord>(layer.cut.count(loop_.layout))};
   return {};

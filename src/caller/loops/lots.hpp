@@ -32,7 +32,7 @@ class LoopInLots {
   const Index sweeps_;  // A dense loop has one.
   bool resumes_ = false;
   bool needs_new_workspace_ = false;
-  std::optional<LotPolicy::Choice> choice_;
+  std::optional<workspace::LotCut> choice_;
   std::uint64_t run_ = 0;
   std::set<NodeId> nodes_;
 };
