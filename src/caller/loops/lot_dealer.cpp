@@ -238,6 +238,7 @@ DealtPass deal_lots(WorkerGroup& workers, worker::LotPassRef& run, const worker:
     if (!chores.watches_homes || !outcome.status.ok()) continue;
     // The work would be lost with any of them, so they are watched as in a loop at its homes.
     std::vector<NodeId> homes;
+    homes.reserve(enrolled.starts.size());
     for (const auto& [node, start] : enrolled.starts) homes.push_back(node);
     outcome = workers.call_each<Nothing>(
         requests_for(homes, enrolled.program, worker::AwaitLots{run.run, pass.number}),
