@@ -73,4 +73,5 @@ Every parcel and every round now counts as new work. This change's gain has not 
 
 Each thread used to estimate the link from its own calls, and took waiting for transfer: 13 MB/s on links of 286. Workers now ask their node, which times echoes anyway.
 
-A link of 1 Mbit/s was judged after 2.9 s, as its node's reports had to cross it, and calls waited 4.8 s. With two peers as witnesses it took 1.7 s, and they waited 2.8. Those are single runs.
+A link of 1 Mbit/s was judged after 2.9 s, as its node's reports had to cross it, and calls waited 4.8 s. That is one run. With two peers as witnesses, eight faults on a busy machine were judged after
+1.5 to 3.0 s, and the longest waits were 2.6 to 5.4 s. Two of the eight were over the promised 4 s, as was one of three runs of the case, which stays open.

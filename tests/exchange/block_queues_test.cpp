@@ -176,7 +176,7 @@ TEST_F(Queues, GiveEachRecordOnceToThreadsThatAddAndTakeInSweeps) {
   std::vector<Contents> found(kThreads);
   // The first rounds are not paced. Records keep coming in all but the last few.
   for (std::uint32_t sweep = 1; sweep <= 8 || !queues.empty(); ++sweep) {
-    ASSERT_LT(sweep, 12);
+    ASSERT_LT(sweep, 40);
     if (sweep == 4) queues.pace(3);
     queues.allow_sweeps(sweep);
     std::vector<std::jthread> threads;

@@ -105,6 +105,7 @@ std::vector<std::pair<NodeId, Buffer>> Directory::deal(const UnpackedRecords& re
     *key++ = rows[row][turn >> (32 - kTurnBits)] * kMostRanges + (block >> bits);
   }
   std::vector<Access> accesses;
+  accesses.reserve(takers_.size());
   for (const Routes::Taker& taker : takers_) accesses.push_back(taker.access);
   std::vector<std::pair<NodeId, Buffer>> dealt;
   for (auto taker = takers_.begin(); Buffer & batch : write_batches(records, accesses, keys))

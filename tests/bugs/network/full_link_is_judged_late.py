@@ -1,7 +1,7 @@
 """Beside a link of 1 Mbit/s, no call waits over 4 s.
 
-A node is set aside only on its own report, which takes 3 to 5 s to cross its full link. Calls that need it wait until then, and a loop is then replayed.
-Its peers could report it sooner, as their own links are free. That has not been tried.
+Peers report a full link, so it is mostly set aside within 2 s, and calls wait under 3.3 s. But in about one fault of four on a busy machine they wait 4.3 to 5.4 s.
+Once the verdict took 3 s, and once loops waited 3 s more after it. Neither has been explained.
 """
 
 # Open bug: expected to fail.
