@@ -45,6 +45,14 @@ What failed on the way:
 **Among 8 nodes in memory this gains nothing**: 221 ns a lookup against 219, with 7% more bytes, since each record names its block. The study's estimate of 1.2 core-seconds
 for each GB was wrong there, because long runs were already cheap.
 
+Beyond memory it saves disk traffic, and no processor time that shows. These are single runs of `./run bench budget four --cycles 2` on a very busy machine, for each GB and cycle.
+The store's and the link's bytes moved too, by up to 0.2, which was not explained.
+
+| | spilled and read back, GB | all disk traffic, GB | core-seconds |
+|---|---|---|---|
+| runs by block | 2.06 | 4.87 | 19.7 |
+| ranges | 1.85 | 4.74 | 21.7 |
+
 ## Direct links against the grid
 
 In the grid, a relay answered a bundle once all its recipients had it, and a sender's credit came back only for a whole flush. A relay that answered early would mend the first,
@@ -55,7 +63,7 @@ but a slow relay would still hold others' records, and a lost one would lose the
 | runs by block, through the grid | 677 | 25.9 |
 | ranges, directly | 634 | 15.9 |
 
-Direct lanes were kept. The commit before theirs has ranges with the grid. A connection holds up to a quarter of a MiB, so a node gives one for each MiB of its memory. A pair that
+The rows differ in two changes, and their times by no more than the noise. Direct lanes were kept, for their bytes and because no third machine can hold them up. The commit before theirs has ranges with the grid. A connection holds up to a quarter of a MiB, so a node gives one for each MiB of its memory. A pair that
 exchanges little never earns one, and its bundles go through the nodes' grid singly. That is 1,000 messages for a worker where there were 27, and has not been run at that size.
 
 ## Spacing the rounds
@@ -72,6 +80,7 @@ Every parcel and every round now counts as new work. This change's gain has not 
 ## One link rate
 
 Each thread used to estimate the link from its own calls, and took waiting for transfer: 13 MB/s on links of 286. Workers now ask their node, which times echoes anyway.
+The cost model's grid of 36 points has not been run since.
 
 A link of 1 Mbit/s was judged after 2.9 s, as its node's reports had to cross it, and calls waited 4.8 s. That is one run. With two peers as witnesses, eight faults on a busy machine were judged after
 1.5 to 3.0 s, and the longest waits were 2.6 to 5.4 s. Two of the eight were over the promised 4 s, as was one of three runs of the case, which stays open.
