@@ -65,6 +65,7 @@ class TryLedger {
                                  [&](ArrayId array) { return earlier.second.has_read(array); });
     });
     std::vector<Work> counted;
+    counted.reserve(entry.by_try.size());
     for (const auto& [number, work] : entry.by_try) counted.push_back(work);
     return counted;
   }

@@ -15,10 +15,12 @@ std::atomic<std::uint64_t> resumable_operations = 0;
 
 Resumable::Resumable(Program& program) : program_(program), tries_(++resumable_operations) {}
 
-Resumable::~Resumable() {
+Resumable::~Resumable() { tell_holders_to_forget(); }
+
+void Resumable::tell_holders_to_forget() {
   if (holders_.empty()) return;
-  program_.connection->tell_each(
-      requests_for(holders_, holders_program_, worker::ForgetSealed{tries_.next().operation}));
+  program_.connection->tell_each(requests_for(std::exchange(holders_, {}), holders_program_,
+                                              worker::ForgetSealed{tries_.next().operation}));
 }
 
 void Resumable::note_rewritten(const std::set<ArrayId>& arrays, std::uint32_t step) {
@@ -55,6 +57,10 @@ worker::Outcome Resumable::digest_rewritten(WorkerGroup& workers, Digests& diges
 worker::Outcome Resumable::run(
     WorkerGroup& workers, std::uint32_t step,
     absl::FunctionRef<worker::Outcome(const placement::LoopTry&)> launch) {
+  if (is_given_up_) {
+    tell_holders_to_forget();
+    return launch({});
+  }
   step_ = step;
   Digests digests;
   if (!rewritten_.empty()) {

@@ -29,13 +29,18 @@ class Resumable {
   // which must not mix with what came of the old ones.
   void note_rewritten(const std::set<ArrayId>& arrays, std::uint32_t step);
 
+  // Any thread may call it. Later tries start from nothing, and seal nothing.
+  void give_up() { is_given_up_ = true; }
+
  private:
   using Digests = std::map<ArrayId, std::uint64_t>;
 
+  void tell_holders_to_forget();
   worker::Outcome digest_rewritten(WorkerGroup& workers, Digests& digests);
 
   Program& program_;
   placement::LoopTries tries_;
+  std::atomic<bool> is_given_up_ = false;
   std::uint32_t step_ = 0;
   std::set<ArrayId> rewritten_;  // By its own step, and so at every fault.
   Digests digests_;              // As the last try began.

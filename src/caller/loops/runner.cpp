@@ -91,6 +91,8 @@ Outcome Runner::run(Lock& lock, Step& step, Attempt attempt, const Revise& revis
     }
     turn = nullptr;
     workspace_ = nullptr;
+    // Sealed work would be dropped to make room, and each resumed try would then fail for that.
+    if (is_full(outcome.status) || outcome.status.code == Code::kNoSpace) give_up_resuming();
     if (outcome.status.code == Code::kNoWorker || outcome.status.code == Code::kUnreachable)
       lost_ = setback.ended - setback.began;
 
@@ -299,6 +301,12 @@ void Runner::make_resumable(Operation& operation) {
   if (resumables_.size() == resumables_.capacity())
     std::erase_if(resumables_, [](const auto& known) { return known.expired(); });
   resumables_.push_back(operation.resumable);
+}
+
+void Runner::give_up_resuming() {
+  const std::lock_guard lock(resumables_mutex_);
+  for (const std::weak_ptr<Resumable>& known : resumables_)
+    if (const auto loop = known.lock()) loop->give_up();
 }
 
 // No try is under way, so the others will start from nothing whatever changes.

@@ -75,6 +75,7 @@ class Runner {
   // Only once work has been lost. The workspace holds that many of the step's operations.
   worker::Outcome checkpoint(Lock& lock, Step& step, WorkerGroup& workspace, std::size_t operations,
                              Duration stake);
+  void give_up_resuming();
   Resumables with_work();
   void note_changed_arrays(Lock& lock);
   void close_full_workspaces(Lock& lock);

@@ -78,6 +78,7 @@ bool Handing::pass_on() {
   const auto ranges = given ? decltype(untold_)() : std::exchange(untold_, {});
   lock.unlock();
   if (!given && ranges.empty()) return false;
+  parcels.reserve(ranges.size());
   for (const auto& [node, range] : ranges)
     parcels.push_back({node, exchange::Parcel::Kind::kHanded, wire::encode_flat(range)});
   for (std::size_t k = 0; given && k < given->second.sheets.size(); ++k) {
