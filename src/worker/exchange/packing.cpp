@@ -119,7 +119,8 @@ void Packing::pack(std::span<const std::uint32_t> blocks, Bytes records, const s
     const unsigned lead = head.block_bits + head.place_bits;
     const bool is_narrow = lead + fields[1].width <= 64;
     const std::byte* record = records.data();
-    for (const std::uint32_t* const end = keys + blocks.size(); const std::uint32_t block : blocks) {
+    for (const std::uint32_t* const end = keys + blocks.size();
+         const std::uint32_t block : blocks) {
       if (end - keys > kAhead)  // NOLINTNEXTLINE(performance-no-int-to-ptr)
         __builtin_prefetch(reinterpret_cast<void*>(cursors[keys[kAhead]] / 8 + 8), 1);
       Cursor at = std::exchange(cursors[*keys], cursors[*keys] + bits);
