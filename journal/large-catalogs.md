@@ -1,0 +1,39 @@
+# Catalogs of many arrays
+
+## The problem
+
+The catalog works on its node's one loop. With 130,000 arrays, four listings deposed its leader, as each part of a listing
+hashed all earlier parts again. Finding an array by its ID, or the holders of some coordinates, scanned every array.
+Each removal scanned all heirs in every group. A program took a snapshot of each array that it had opened, in turn, to find
+one that was gone.
+
+## Choices
+
+- **Listings.** A plain cursor is not linearizable, and a copy of the directory for each listing holds the loop as long as
+  the listing did. So the leader remembers the names that changed, and each part repeats those behind the cursor.
+- **Indexes** by ID and by coordinates are not stored, and are rebuilt when a checkpoint is read. So no format changed.
+- **Deleted arrays.** 40,960 are kept, for 200 users' last 200. A log of an earlier format is replayed with the old limit, or
+  the catalog would offer arrays whose blocks the groups had dropped.
+- **Opened arrays.** The lost one is found by halving. A snapshot still covers every open array. Narrowing it to a guess
+  was not built: a body can catch the error of a handle that is left out, and a wider snapshot in mid-step can turn a step
+  that only reads into a conflict. It needs one place in the worker at which any such handle gives the launch up.
+
+## Results
+
+`./run bench years`, with three nodes and their data in memory. These are single runs on a busy machine, release 0.5.0's
+on shared cores and the others on two, so trust only large factors. A stall is the slowest question to the catalog meanwhile.
+
+| | 0.5.0, 20,000 arrays | now, 20,000 | now, 100,000 |
+|---|---|---|---|
+| a removal at first, and after 5,000, ms | 3.5, 39 | 2.6, 2.9 | 2.8, 3.6 |
+| stall in removals, ms | 83 | 9 | 7 |
+| stall in four listings, ms | 112 | 27 | 26 |
+| stall in a backup, ms | 111 | 26 | 90 |
+| a small loop alone, and among 7,300 opened arrays, ms | 3.2, 152 | 1.5, 70 | 1.6, 72 |
+| the same after one of those is removed, ms | 56,805 | 198 | 245 |
+
+With 500,000 arrays the stalls were 29 ms in removals and 43 ms in listings, but **2.3 s in a backup**, which is long enough
+to depose a leader. The aim of 50 ms is missed there, and a million arrays were not tried. Its cause was not profiled.
+
+Still in one piece on the loop are a backup's snapshot of all arrays, the catalog's checkpoint, the list of deleted arrays,
+and the check of a quota when an array is made.
