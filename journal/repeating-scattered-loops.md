@@ -39,6 +39,7 @@ account for, such as output or a write in place, it doesn't seal. Dropping any p
 | `hangs/step_starts_again_at_each_fault` | All workers die together, so nothing sealed survives. | Once a step has lost work, the caller keeps its written blocks if they are small. |
 | reasoning | A loop that reads what a replayed loop wrote would lose its work at every fault, as bodies may read clocks. | From the second loss on, the homes hash that array. A calm run hashes nothing. |
 | drawn loops | A loop that writes its own elements in place sealed nothing. | After two losses it logs those writes too. |
+| `SmallMemory.RefusesALoopThatWritesTooMuch` | A full disk dropped the sealed pages, the resumed try failed for that, and this passed for a fault from outside. The loop was tried 85 times. | A step that has filled a disk seals nothing more. |
 | a profile | Copying raw records took 1.9% of the nightly run's processor time, at 16 bytes each. | The tape takes the packed batches that are sent anyway, at about 9. |
 
 A record that hops carries values that a lost worker may have read. The worker that finishes it sees which array they came from, and claims
@@ -60,21 +61,24 @@ workers, which read the blocks from the store. That predicts nothing and restart
 
 ## Measurements
 
-`bench/uneven/lookups`, once, on eight cores of a machine that was busy with other work, at four times memory. Like runs differed by a fifth.
+`bench/uneven/lookups`, on eight cores of a machine that was busy with other work, at four times memory. Every run is shown. None was repeated on an idle machine.
 
-| second convoy | seconds |
-|---|---|
-| 9ccf3457, calm | 5.3 |
-| calm | 4.9 |
-| calm, with no lots, sealing or handing | 4.1 |
-| a worker killed after four fifths of the calm time | 6.8, where a whole replay would take at least 8.9 |
-| a worker killed after each half of it, six times | 18.5 |
-| one node with a third of its core | 4.5, which is within the noise of calm; the theft was not checked |
+| | seconds of the second convoy | of the whole run |
+|---|---|---|
+| 9ccf3457, calm | 5.3 | 17.3 |
+| calm | 4.9, 4.9, 5.2 | 19.0, 18.8, 19.7 |
+| calm, with no lots, sealing or handing | 4.1, 4.6, 4.6 | 18.0, 17.4, 17.6 |
+| a worker killed at four fifths of the calm time, where a whole replay would take about 8.8 | 6.8, 7.5 | 21.3, 22.0 |
+| a worker killed after each half of it, six times | 18.5 | 32.6 |
+| two busy loops on one node's core | 4.5, 4.5 | 18.1, 18.7 |
+
+So a calm run takes about 1.08 times as long with lots and sealing together, and their parts are not known. The last row shows nothing: few ranges were
+handed over, so the busy loops probably did not slow the node.
 
 ## What is left
 
 - A resumed try sends all sealed writes again and scouts the rest anew. That was about 2 s of a calm 4.9, so faults that come at twice that rate leave little for new work.
-  Survivors could keep the writes that they hold as homes, and their queued records.
+  On 128 machines, marking finished iterations one by one was the second dearest thing on a worker's event loop. Survivors could keep the writes that they hold as homes, and their queued records.
 - Nothing relieves a slow node while it scouts, and every sweep waits for that.
 - An array that its step wrote at its homes can't be handed over, though its blocks have been uploaded. The giver could name their blobs.
 - In memory, only the cost model moves records.
