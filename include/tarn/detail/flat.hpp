@@ -99,7 +99,8 @@ inline constexpr bool kIsCompiled = false;
   tarn_flat_leave(need, slot);
 }
 
-// These are inlined only into the flat versions, so that no other has to be rid of them.
+// These are inlined only into the flat versions, so that no other has to be rid of them. In a large
+// file g++ would leave a clone of one out of line, and the body would count as impure.
 struct Access {
   Slot slot;
   bool inside;
@@ -129,16 +130,16 @@ struct Access {
   }
 
   template <class T>
-  T old() const {
+  [[gnu::noclone]] T old() const {
     return static_cast<T>(at<const dense::Cell<T, dense::Stage::kHasRead>>(kValues, place).value);
   }
   template <class T>
-  auto& drafted() const {
+  [[gnu::noclone]] auto& drafted() const {
     return at<dense::Cell<T, dense::Stage::kHasWritten>>(kDraft, place).value;
   }
 
   template <class T>
-  T read() const {
+  [[gnu::noclone]] T read() const {
     const Iteration& iteration = tarn_flat_iteration;
     if (!inside) leave(Need::kWorkers);
     if (field(kIsKnown) != slot) {
@@ -159,7 +160,7 @@ struct Access {
     return old<T>();
   }
 
-  void log(bool adds, Bits bits) const {
+  [[gnu::noclone]] void log(bool adds, Bits bits) const {
     if (!inside || tarn_flat_log.next == tarn_flat_log.end) leave(Need::kWorkers);
     if (field(kIsHeld) != slot) leave(Need::kArray, slot);
     const auto next = static_cast<Index>(tarn_flat_log.next);
@@ -170,18 +171,18 @@ struct Access {
     put_in(tarn_flat_iteration.logged);
   }
 
-  void expect_draft() const {
+  [[gnu::noclone]] void expect_draft() const {
     if (!inside) leave(Need::kWorkers);
     if (field(kIsDrafted) != slot) leave(Need::kDraft, slot);
   }
   template <class T>
-  void draft(T result, bool is_sum) const {
+  [[gnu::noclone]] void draft(T result, bool is_sum) const {
     drafted<T>() = static_cast<std::remove_reference_t<decltype(drafted<T>())>>(result);
     at<Stamp>(kMarks, place) = static_cast<Stamp>(field(kStamp) + is_sum);
   }
 
   template <class T>
-  void assign(T assigned) const {
+  [[gnu::noclone]] void assign(T assigned) const {
     if (!is_always_own()) return log(false, to_bits(assigned));
     expect_draft();
     draft(assigned, false);
@@ -190,7 +191,7 @@ struct Access {
 
   // A float and one term of its own type are rounded once, as their exact sum would be.
   template <class T, class Term>
-  void add(Term term) const {
+  [[gnu::noclone]] void add(Term term) const {
     constexpr bool kIsFloat = std::is_floating_point_v<T>;
     Iteration& iteration = tarn_flat_iteration;
     if (!std::is_same_v<T, Term> || !is_always_own())
