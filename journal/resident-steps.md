@@ -83,6 +83,21 @@ The caps are in a file that a user could copy and edit, so they guard against ac
 Two mistakes were found by reading and timing it. A probe of 1 MiB is mostly latency, so probes now grow fourfold while they are cheap. And a launch's time was scaled up to any size, so a body
 first launched with ten iterations would have stayed in the program with a billion. Beyond the size that was launched, the estimate is now the whole cluster's.
 
+## Results
+
+Seconds at the large size, with the save, on six cores of a machine whose other cores were overloaded. There were three nodes of two threads. The workers ran once, and the default three times. No idle machine was used.
+
+| program | workers | default: median (range) | one core | target |
+|---|---|---|---|---|
+| `shallow_water stencil` | 4.6 | 0.98 (0.93 to 1.04) | 3.8 | 3 times one core: met |
+| `shallow_water forall` | 2.9 | 1.50 (1.40 to 1.52) | 3.7 | 3 times: missed |
+| `cg` | 1.9 | 0.47 (0.36 to 0.56) | 0.35 | 2 times: missed |
+| `flood_front` | 5.2 | 0.78 (0.72 to 0.86) | 0.82 | 1.1 times: just missed |
+| `work_list` | 7.2 | 0.61 (0.34 to 0.67) | 0.2 | 0.3 s: missed |
+| `sparse_edits` | 1.3 | 0.47 (0.27 to 0.62) | 0.017 | 0.2 s: missed |
+
+Earlier in a quieter moment `cg` took 0.24 s. With `TARN_POLICY=program`, `work_list` then took 0.21 s and `sparse_edits` 0.17, so most of their miss is the rent. Fetching while the launches go on, or only the arrays that are read, would cut that.
+
 ## Three new programs
 
 They were written before any was timed. Seconds on six cores of a very busy machine, with three nodes of two threads, one run each. One core's time varied by up to a factor of three between runs, so trust only large factors.
@@ -128,3 +143,5 @@ Processor seconds, with the old and the new compiled side by side, once each.
 ## Planted mistakes
 
 Of 22, the first 400 drawn bodies caught 20. No body had reached the code for `min` and `max`, as the standard ones are still branches when the pass runs, and none divided one steady number by a negative one. The generator now draws both.
+
+1,000 more bodies gave no wrong value, but six pure ones were found impure: late in a large file, g++ left clones of the accesses out of line. With `noclone` on those, 1,500 were all right. The long tier's 20,000 have not been run.
