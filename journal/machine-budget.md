@@ -56,6 +56,21 @@ packed afterwards.
 A trial had saved 0.45 GB with 330 MiB for blobs alone, and we expected that. But the same bytes save as much when records have them, and the nightly's records fill any memory that
 is under about half the field. So blobs pay in loops without records, or with more memory than the lab has.
 
+## All together
+
+The aims were 12 core-seconds and 2.7 GB of disk. **Both are missed.** These are single runs of `./run bench budget spare --size half`, which is 2,400 MiB of field and 365M a node, on
+those overloaded cores with the data in memory. 49645052 also has lots, and loops that resume.
+
+| | core-seconds | disk | store read | spill read | spill written | link |
+|---|---|---|---|---|---|---|
+| 9ccf3457 | 17.6 | 3.27 | 0.75 | 0.60 | 0.57 | 1.19 |
+| 49645052 with `TARN_LOTS=never` | 17.7 | **2.96** | 0.73 | 0.46 | 0.42 | 1.22 |
+| 49645052 | 17.2 | 3.39 | 0.84 | 0.49 | 0.72 | 1.19 |
+
+So lots cost 0.43 GB there, which is more than all else has saved. Most of it is spilled and never read back, and the cause was not found. Core-seconds differ by less than such runs do.
+On rough data, with one sweep, two cycles, 1,000 MiB and 330M, the disk moved 5.62 GB for 9ccf3457's 5.11, and the link 2.32 for 1.99. That run had lots too, and was not repeated without.
+The scale model was not timed at its full size, nor were sixteen times memory, 16 threads or a field of floats.
+
 ## What failed, or was not built
 
 | idea | finding |
