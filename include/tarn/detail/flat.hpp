@@ -210,7 +210,7 @@ struct Access {
 // Of `on`, which is a plain call here.
 inline void expect_anchor(Slot slot, bool is_inside) {
   if (!is_inside) leave(Need::kWorkers);
-  if (Access{slot}.field(kIsHeld) != slot) leave(Need::kArray, slot);
+  if (Access{slot, true, 0, 0, 0, 0, 0, 0}.field(kIsHeld) != slot) leave(Need::kArray, slot);
 }
 
 // Each is for the iterations of one row from `first` to `end`, and gives -1 if the body is impure.
