@@ -78,3 +78,20 @@ That step also costs each machine three times what it does among 8, for the same
 
 Lots, resumed loops, packed ranges and direct links have since been built, and one machine can't show what they do among many uneven ones. Do they remove the tail and the waits for credit, and
 which functions make a lookup dearer there? 128 machines are the fewest on which the old routes relayed and several machines are always slow.
+
+**They made it slower.** With 72d693fe, two cycles of the same size for each machine had not ended after 240 s, so no line was checked. This set was much worse than the 400: hosts stole 14% of the mean machine's time,
+and sets of 8 took from 60 s to over 100, with a median near 84. The mean machine's cores were 57% idle.
+
+| phase, in seconds | half | 90% | last | what happened |
+|---|---|---|---|---|
+| fill, in lots | 24.1 | 32.6 | 35.5 | It went into lots as some machines were slow, which some always are. Threads waited for uploads 69% of the time |
+| stencil, in lots | 32.8 | 40.4 | 43.1 | The tail was gone, but bodies had an eighth of a core, and links carried 70 MB/s of 239 |
+| scattered step | 38.7 | 39.6 | 42.6 | That was its third try. Two restarts with other homes had cost 15 s |
+| its save, which the stencil waited for | 2.4 | 4.9 | 8.0 | |
+| stencil, in lots | 25.9 | 27.8 | 30.9 | as before |
+| scattered step | 32.6 | 34.1 | 39.4 | after two restarts, of 17 s |
+
+So lots are now used only after losses, and no scattered loop restarts for slow machines, as those change from spell to spell. Direct links did take the node's loop out of the scattered step: it used 0.05 cores, from 0.22.
+
+We meant to run the same machines without lots, and failed twice to start them. First the kit's order to found had been used. Then some groups had no majority, probably because
+our script emptied the last nodes' folders just after they had been made founders.

@@ -122,6 +122,8 @@ def main() -> None:
         name = name_of(span) + (", which failed" if "failed" in span else "")
         rows.append([name, *times, *shares_of(whole), slowest])
         windows.append((name, float(span["unix"]), float(span["unix"]) + float(span["most"])))
+    if not rows:
+        sys.exit(f"{options.report} records no phase.")
     print_table(["phase", "began", "half", "90%", "last", *COLUMNS, "last machines"], rows)
 
     began, ended = windows[0][1], windows[-1][2]
