@@ -32,8 +32,12 @@ void await_explanation(const LocalCluster& cluster, const std::string& pattern) 
 TEST(History, FollowsARunThroughAPauseAKillAndItsOwnDeath) {
   const LocalCluster cluster(5, {"--threads", "1"});
   EXPECT_THAT(cluster.tarn({"explain"}).err, HasSubstr("there is no run"));
-  Process nightly(nightly_on(cluster, "100000"));
-  await_explanation(cluster, "is still running.*stencil at cycle.cpp:[0-9]+");
+  // It stays in one stencil, on every node that answers. So no fault can fall between steps.
+  Command endless = nightly_on(cluster, "1");
+  endless.arguments.insert(endless.arguments.end(), {"--sweeps", "1000000000"});
+  endless.environment["TARN_POLICY"] = "fetch";
+  Process nightly(endless);
+  await_explanation(cluster, "is still running.*It is in stencil at cycle.cpp:[0-9]+");
 
   cluster.pause(4);
   await_explanation(cluster, "Node 4 [^ ]+ fell silent");
