@@ -66,6 +66,9 @@ but a slow relay would still hold others' records, and a lost one would lose the
 The rows differ in two changes, and their times by no more than the noise. Direct lanes were kept, for their bytes and because no third machine can hold them up. The commit before theirs has ranges with the grid. A connection holds up to a quarter of a MiB, so a node gives one for each MiB of its memory. A pair that
 exchanges little never earns one, and its bundles go through the nodes' grid singly. That is 1,000 messages for a worker where there were 27, and has not been run at that size.
 
+On 128 real machines with `--memory 400M`, threads still spent 9 to 28% of the step waiting for credit or for parcels to arrive, and 30 to 51% for the next plan. A loop in that convoy
+had 6 MB of credit, which is 48 KB for each worker. It now has up to 25 MB. That gain is not measured. A slow recipient can still use it all up, as a backlog is not spilled.
+
 ## Spacing the rounds
 
 | option | verdict |

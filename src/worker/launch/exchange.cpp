@@ -41,14 +41,23 @@ constexpr std::size_t kSampled = 1 << 16;
 constexpr std::size_t kLeastSample = 256;
 constexpr std::size_t kLargestSample = 4096;
 
+// Among many workers, a loop of a convoy may have as much as it would alone. Its own part would
+// hardly hold a parcel for each, and a few slow ones would use that up.
+std::size_t credit_for(const Launch& launch) {
+  const std::size_t for_all = kPostedPerNode * launch.message().nodes.size();
+  const std::size_t widened =
+      std::min({for_all, launch.pager().launch_share() / kCreditShare, launch.share() / 4});
+  return std::min(std::max(launch.share() / kCreditShare, widened),
+                  kMostCreditBytes * launch.host().threads);
+}
+
 }  // namespace
 
 Exchange::Exchange(Launch& launch)
     : launch_(launch),
       queues_(launch.pager(), most_loose_bytes()),
       listed_writes_(launch.pager(), most_loose_bytes()),
-      credit_bytes_(
-          std::min(launch.share() / kCreditShare, kMostCreditBytes * launch.host().threads)) {}
+      credit_bytes_(credit_for(launch)) {}
 
 std::size_t Exchange::most_loose_bytes() const {
   return std::min(launch_.share() / kLooseShare, kMostLooseBytes);
