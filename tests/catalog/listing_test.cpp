@@ -44,12 +44,15 @@ TEST_F(Listing, IsAsOfItsLastPartWhateverHappensMeanwhile) {
         Share{name(), "bob", random() % 2 ? Right::read : Right::none}};
     edit_and_keep(choices.at(random() % choices.size()), random() % 2 ? "ann" : "bob");
   };
-  for (int k = 0; k < 30'000; ++k) change();
-  for (const int changes : {1, 300, 3000, 100'000}) {  // The last makes it start again.
+  for (int k = 0; k < 9000; ++k) edit_and_keep(create(name()), k % 2 == 0 ? "ann" : "bob");
+  for (const int changes : {1, 300, 3000}) {
     int parts = 0;
     const auto listed = list_in_parts(state.directory(), [&] {
       ++parts;
-      for (int k = 0; k < changes && (changes < 100'000 || parts == 1); ++k) change();
+      for (int k = 0; k < changes && parts < 4; ++k) change();
+      // So many make it start again.
+      for (int k = 0; changes == 300 && parts == 1 && k < 20'000; ++k)
+        edit_and_keep(SetAttributes{name(), {{"day", name()}}}, "");
     });
     EXPECT_GT(parts, 1);
     EXPECT_GT(listed.size(), 1000);
