@@ -68,3 +68,29 @@ Lazy xarray now copies such an array into usual blocks first, if its days don't 
 
 `tarn::reduce` can't, as it doesn't know what its body reads. Few slices that take 32, and then 8, days at a turn were tried, and did not end
 within 12 s on a quarter of that data. The threads waited for single elements. The cause was not found, and the change was dropped.
+
+## Results
+
+Seconds with the save, as the median and range of three runs, alternating with 9ccf3457 on an idle machine of 32 cores. Each program had three
+nodes of one core, and up to seven such clusters ran at once. Every program but the running total in 128 MiB checks all its answers. "As
+written" is the study's program, unchanged. The new calls' programs are in `bench/programs`, at their large size. Each ratio is over
+plain C++ on one core in the same runs.
+
+| program | before | as written | ratio (aim) | with the new calls | ratio (aim) |
+|---|---|---|---|---|---|
+| tridiagonal solves | 6.5 (6.4-6.8) | 3.2 (3.2-4.5) | 1.5 (1) | 2.6 (2.6-3.0) | 1.2 (0.6) |
+| mesh, a body for each cell | 31 (31-34) | 14.6 (14.2-17.4) | 20 (5) | 3.5 (3.1-3.6) | 5.5 (2) |
+| Poisson | 4.0 (3.7-4.2) | 2.0 (2.0-2.2) | 4.2 (4) | 1.06 (1.06-1.11) | 1.2 (1.5) |
+| sort | | | | 0.77 (0.74-0.79) | 0.41 (0.7) |
+| `b = 2a + 1` by column, unsaved | 0.91 (0.82-1.10) | 0.42 (0.39-0.45) | 11 times by element (2) | | |
+| the same by row | 0.94 (0.85-1.03) | 0.32 (0.28-0.37) | 8 times by element (2) | | |
+| running total of 730 MiB, in 128 MiB | over 58 | 3.7 (3.5-4.0) | | 3.2 (2.9-3.3), by `scan` | |
+
+The new Poisson program uses FFTW's real-to-real transforms, which are slower than the study's on one core too. Against the study's 0.42 s its
+ratio would be 2.5. The new mesh program keeps its columns whole.
+
+In memory, a running total of 730 MiB takes 3.2 s by `forall`, 2.1 by `for_lines` and 1.3 by `scan`, against 1.2 for a saved map. A scan of one line of 2^24
+takes 0.59 s (0.59-1.12), against 0.11. Two programs that nothing was tuned to, `covariance` and `hot_spells`, have ratios of 0.41 and 0.64.
+
+What is left, by the profiles: the first touch of fresh memory for lists and blocks, the strided copies in and out of columns, and for the
+mesh, copying 110 MB of whole blocks in each loop for a few neighbouring columns. A small `get` should fetch only its part.
