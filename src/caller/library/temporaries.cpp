@@ -14,6 +14,9 @@ AnyArray temporary(ElementType type, const AnyDomain& domain) {
     throw Error(
         "a temporary array lives only in a step. Call tarn::temporary within tarn::step, or use "
         "tarn::create");
+  // As in create(). An earlier step's save could take a snapshot on its own thread, which would
+  // lack this handle and yet pass for one that has all.
+  library::finish_saves();
   return library::add_transient(workspace::kNameOfTemporaries, type, domain);
 }
 

@@ -1,6 +1,5 @@
 """A step_async may use its temporary, though earlier steps are being saved as it makes it."""
 
-# Open bug: expected to fail.
 
 from _bodies import account, program
 from rig import Cluster, verdict
