@@ -95,3 +95,7 @@ So lots are now used only after losses, and no scattered loop restarts for slow 
 
 We meant to run the same machines without lots, and failed twice to start them. First the kit's order to found had been used. Then some groups had no majority, probably because
 our script emptied the last nodes' folders just after they had been made founders.
+
+## The third question
+
+Is the default that came of that any better than 33ae967a? Sets of machines differ too much to compare runs on two of them, so the same 128 run both.

@@ -29,7 +29,7 @@ int main(int, char** words) {
           if (bad(k) == 0) return;
           if (how == 't') throw std::runtime_error("bad data");
           if (how == 'p') std::getchar();
-          if (how == 'f') ++reports, static_cast<void>(bad.get());
+          if (how == 'f') ++reports, static_cast<void>(tarn::list("none"));
         });
       } catch (const tarn::Error&) {
         alarm(0) = 1;
