@@ -1,4 +1,4 @@
-# A temporary after unsaved steps is refused (open)
+# A temporary after unsaved steps is refused
 
 **Found by** an independent model of drawn steps, with no fault.
 
@@ -8,4 +8,4 @@ of 150 its first loop failed, saying that the handle was of another step or thre
 **Cause,** by reading only: the thread that saves may be the one to take the chain's next basis. Its census leaves out the stepping thread's private
 handles but counts their slots, so `Footing::lacks_arrays` then finds nothing missing. `Reach::temporaries` has only those of earlier bases.
 
-**A likely cure** is to add a temporary to its chain's reach when it is made. A large `for_lines` may make one too.
+**Fix:** a step waits for the earlier saves before it makes a temporary. None of 150 rounds then failed. A large `for_lines` may make one too.

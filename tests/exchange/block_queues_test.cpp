@@ -180,6 +180,7 @@ TEST_F(Queues, GiveEachRecordOnceToThreadsThatAddAndTakeInSweeps) {
     if (sweep == 4) queues.pace(3);
     queues.allow_sweeps(sweep);
     std::vector<std::jthread> threads;
+    threads.reserve(kThreads);
     for (std::uint32_t k = 0; k < kThreads; ++k)
       threads.emplace_back([&, k] {
         std::minstd_rand random(sweep * kThreads + k);

@@ -56,6 +56,7 @@ const std::map<net::Method, const char*> kOpenToUsers{
     {net::kDirectPing, "tells nothing"},
     {net::kDetourPing, "only a node's has any effect"},
     {net::kDoubtRelay, "costs one ping"},
+    {GetLinkRate::kMethod, "tells no more than timing a transfer would"},
     {net::kHasHeard, "tells no more than a ping of that node would"},
     {net::kBranch, "its calls are made as the user, and its size is bounded"},
     {net::kOpenShortcut, "fails unless it comes from the node's own worker"},

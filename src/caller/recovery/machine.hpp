@@ -163,7 +163,7 @@ class Machine {
     std::optional<Time> first_conflict;
     std::set<NodeId> unable;                  // To start a worker.
     std::optional<Time> without_nodes_since;  // But for those.
-    std::vector<NodeId> lost_worker;  // In order.
+    std::vector<NodeId> lost_worker;          // In order.
     std::set<NodeId> fell_silent;
     std::set<NodeId> passed_over;
     std::set<NodeId> bad_disks;  // Since the last fault.

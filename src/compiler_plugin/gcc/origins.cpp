@@ -183,6 +183,7 @@ bool is_arithmetic(gimple* statement) {
 std::vector<Use> copied_by(gimple* statement) {
   const auto operands = [&](unsigned first, unsigned count) {
     std::vector<Use> uses;
+    uses.reserve(count);
     for (unsigned k = 0; k < count; ++k)
       uses.push_back({statement, gimple_op_ptr(statement, first + k)});
     return uses;

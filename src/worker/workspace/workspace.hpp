@@ -161,7 +161,7 @@ class Workspace : public Snapshot {
   const std::shared_ptr<LotSpace> lot_;
   StoredBlocks stored_{*this, cache_};
   BlockSource& beneath_ = lot_ ? static_cast<BlockSource&>(*lot_) : stored_;
-  std::optional<Pager::Sharer> sharer_;  // A lot uses the share of its loop's workspace.
+  std::optional<Pager::Sharer> sharer_;         // A lot uses the share of its loop's workspace.
   std::atomic<std::size_t> record_bytes_ = 0;   // What can't leave memory.
   std::atomic<std::size_t> overlay_bytes_ = 0;  // Not yet packed.
   std::atomic<std::size_t> listed_bytes_ = 0;   // In write sets, and not yet packed.
