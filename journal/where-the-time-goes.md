@@ -99,3 +99,30 @@ our script emptied the last nodes' folders just after they had been made founder
 ## The third question
 
 Is the default that came of that any better than 33ae967a? Sets of machines differ too much to compare runs on two of them, so the same 128 run both.
+
+**No.** These are single runs of two cycles, in this order, and all three printed the reference's lines. Hosts stole 10 to 12% of the mean machine's time, and the median link carried 254 MB/s, so the limit is again 15 s.
+
+| build | seconds | over the limit | scattered steps | their threads: computing | no core | disk or store | credit | leave to sweep |
+|---|---|---|---|---|---|---|---|---|
+| b78a7ce7 | **159.6** | 10.5 | 43.4, 56.0 | 16%, 12% | 14%, 12% | **25%, 15%** | 6%, 5% | **36%, 53%** |
+| 33ae967a | 141.4 | 9.3 | 39.3, 46.0 | 19%, 17% | 15%, 15% | 3%, 4% | **32%, 26%** | 29%, 34% |
+| b78a7ce7 with `TARN_LOTS=never`, which seals nothing and hands over no ranges | **122.6** | 8.1 | 34.7, 26.0 | 16%, 23% | 14%, 18% | 2%, 5% | 8%, 10% | **56%, 39%** |
+
+| stencils: half, 90%, last | first | second | why the last were last |
+|---|---|---|---|
+| b78a7ce7 | 9.4, 12.9, 17.2 | 10.3, 14.2, 21.4 | slower machines with equal work, and up to 2 cores stolen |
+| 33ae967a | 8.4, 11.7, 14.3 | 10.7, 16.2, 22.8 | the same |
+| with `TARN_LOTS=never` | 9.2, 12.6, 20.0 | 9.5, 13.0, 18.1 | the same |
+
+- **Packed ranges and direct links ended most of the waits for credit.** The time went into waiting for leave to sweep instead. The mean machine is still 60% idle.
+- **Handing over ranges seems to lose.** Only that run's threads waited for the store, which helpers read. So it is now off, but for `TARN_POLICY=random`. The third run also sealed nothing,
+  so it doesn't say how much of the 37 s each one costs, and **the default as it now stands has not run on many machines.**
+- The first loop's restart, to learn which machines are slow, and that loop's wait for all of them cost 1 to 4 s, and gave the stencils nothing.
+
+## What stands in the way
+
+1. **Barriers between sweeps.** No worker begins a sweep until the slowest has ended its scouting or the sweep before. That is 36 to 56% of the threads' time in the longest phase.
+2. **The stencil's tail,** of 3 to 7 s after the 90% mark. Lots remove it, but as built they tripled the median machine's time on real links.
+3. **Replicas' traffic.** It keeps the machines busy up to that mark, when bodies have a third of a core and tunnels a whole one.
+
+The next question for 128 machines is what sealing costs by itself: the default against `TARN_LOTS=never`, in turn.

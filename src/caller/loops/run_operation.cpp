@@ -41,7 +41,12 @@ worker::LaunchedLoop place(WorkerGroup& workers, const Operation& operation,
                            std::set<NodeId>& runners) {
   const auto& given = std::get<Operation::Loop>(operation.kind);
   worker::LaunchedLoop loop{.layout = workers.in_tier(given.layout), .stencil = given.stencil};
-  if (!loop.stencil && !workers.program().lots.is_off()) loop.stored = stored_versions(workers);
+  // These let idle workers take over the end of a slow one's sweep. That is off but for
+  // TARN_POLICY=random, as it has shown no gain: on 128 machines, threads then waited a fifth of
+  // the step for the store. Turn it on once helpers read ahead. See journal/where-the-time-goes.md.
+  const bool hands_over = workers.program().policy.kind == placement::Policy::Kind::kRandom;
+  if (hands_over && !loop.stencil && !workers.program().lots.is_off())
+    loop.stored = stored_versions(workers);
   for (const GroupId group : layout::Layout(loop.layout).groups())
     workers.homes().add_nodes_of(group, runners);
   if (!workers.program().lots.is_wide(operation.job.kernel)) return loop;
