@@ -116,13 +116,26 @@ Is the default that came of that any better than 33ae967a? Sets of machines diff
 
 - **Packed ranges and direct links ended most of the waits for credit.** The time went into waiting for leave to sweep instead. The mean machine is still 60% idle.
 - **Handing over ranges seems to lose.** Only that run's threads waited for the store, which helpers read. So it is now off, but for `TARN_POLICY=random`. The third run also sealed nothing,
-  so it doesn't say how much of the 37 s each one costs, and **the default as it now stands has not run on many machines.**
+  so it doesn't say how much of the 37 s each one costs.
 - The first loop's restart, to learn which machines are slow, and that loop's wait for all of them cost 1 to 4 s, and gave the stencils nothing.
 
-## What stands in the way
+## The fourth question
 
-1. **Barriers between sweeps.** No worker begins a sweep until the slowest has ended its scouting or the sweep before. That is 36 to 56% of the threads' time in the longest phase.
-2. **The stencil's tail,** of 3 to 7 s after the 90% mark. Lots remove it, but as built they tripled the median machine's time on real links.
+What does sealing cost by itself, with handing off? Another 128 machines, of which hosts stole 7%, ran these once each, in this order. All printed the reference's lines.
+
+| build | seconds | over the limit | stencils: half, 90%, last | scattered steps | their threads: computing | no core | credit | leave to sweep |
+|---|---|---|---|---|---|---|---|---|
+| d3a31a34 | **88.6** | 5.9 | 7.7, 10.4, 19.0; 9.4, 11.8, 16.4 | 22.6, 19.5 | 19%, 22% | 20%, 22% | 6%, 7% | **50%, 42%** |
+| 33ae967a | 105.8 | 7.0 | 6.6, 8.8, 16.9; 6.7, 9.0, 16.0 | 28.3, 30.4 | 21%, 20% | 15%, 16% | 26%, 28% | 33%, 31% |
+| d3a31a34 with `TARN_LOTS=never` | 90.4 | 6.0 | 7.3, 9.5, 14.1; 7.7, 11.0, 17.8 | 18.1, 25.9 | 22%, 17% | 21%, 15% | 11%, 10% | 40%, 52% |
+
+So sealing costs nothing that one run can show. The last machines had equal work, and 1.6 to 2.4 of their four cores stolen. Three things stood in the way:
+
+1. **Barriers between sweeps.** No worker begins a sweep until the slowest has ended its scouting or the sweep before.
+2. **The stencil's tail,** of 4 to 9 s after the 90% mark. Lots remove it, but as built they tripled the median machine's time on real links.
 3. **Replicas' traffic.** It keeps the machines busy up to that mark, when bodies have a third of a core and tunnels a whole one.
 
-The next question for 128 machines is what sealing costs by itself: the default against `TARN_LOTS=never`, in turn.
+## The fifth question
+
+Which of the cures for those three gain where machines are starved by turns? Three designs have now won on one machine and lost on real ones, so each is tried alone, beside d3a31a34, on the same machines.
+64 are enough for a few to be starved at any time. The cures that gain then run together on 128.
