@@ -64,7 +64,8 @@ class ClientEndpoint final : public RoutingEndpoint<ClientTransport> {
     if (Link* shortcut = detour ? nullptr : shortcuts_.link_for(envelope.request)) {
       return transmit_or_reroute(*shortcut, call, std::move(envelope));
     }
-    if (has_several_machines()) reachability_.sent(node, call != kOneWay && !detour);
+    if (has_several_machines())
+      reachability_.sent(node, call != kOneWay && !detour, envelope.request.lane);
     if (!detour) shortcuts_.count(envelope.request.to, envelope.request);
     const auto link = peers_.link_to(detour.value_or(node), envelope.request.lane);
     link.ok() ? transmit(**link, call, std::move(envelope)) : refuse(call, link.status());

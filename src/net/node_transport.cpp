@@ -257,7 +257,7 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
     // Watching a node keeps a connection to it, which a last resort is worth only beside a cut.
     if (!is_anothers_search(envelope) &&
         (goes_direct(envelope.request.method) || is_neighbour(node) || reachability_.has_detours()))
-      reachability_.sent(node, call != kOneWay);
+      reachability_.sent(node, call != kOneWay, envelope.request.lane);
     // A lost call between workers would cost a replay. The store just makes its calls again.
     // The other end may have closed the connection for a detour that this end has no need of.
     Calls::Reroute reroute;

@@ -37,8 +37,9 @@ class Reachability {
       : loop_(loop), owner_(owner), self_(self) {}
 
   // Something was meant for `node`, or came from it. Only a reply shows that it hears this node.
-  void sent(NodeId node, bool is_call);
-  void heard(NodeId node, bool is_reply);
+  // One connection may be stuck while others work, so only the control lane speaks for itself.
+  void sent(NodeId node, bool is_call, Lane lane = Lane::kControl);
+  void heard(NodeId node, bool is_reply, Lane lane = Lane::kControl);
   // Pings it, unless that has just been done.
   void check(NodeId node);
   void note_silence(NodeId node);
@@ -61,10 +62,18 @@ class Reachability {
   bool is_cut_off() const;
 
  private:
+  // Since when something has been awaited.
+  struct Wait {
+    Time frame = Time::max();
+    Time reply = Time::max();
+
+    Time since() const { return std::min(frame, reply); }
+    void end(bool is_reply) { *this = {.reply = is_reply ? Time::max() : reply}; }
+  };
   struct Peer {
     Time needed;
-    std::optional<Time> awaited_since;  // Of any frame.
-    std::optional<Time> called_since;
+    Wait on_control;
+    Wait on_any_lane;
     Time pinged;
     Time searched;
     std::optional<Time> silent_since;

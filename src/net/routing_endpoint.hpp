@@ -44,7 +44,7 @@ class RoutingEndpoint : public EndpointAs<Interface>, protected Reachability::Ow
   void note_frame(const Link& link, const Header& header) override {
     const Caller& peer = link.peer().caller;
     if (peer.role == Caller::Role::kNode)
-      reachability_.heard(peer.address.node, header.kind != FrameKind::kRequest);
+      reachability_.heard(peer.address.node, header.kind != FrameKind::kRequest, link.peer().lane);
   }
 
   void ping_through(NodeId first, NodeId to, Method method, Duration patience,
