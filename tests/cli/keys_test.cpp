@@ -35,6 +35,7 @@ TEST(RekeyTest, RefusesOldKeysAndKeepsUsersArraysAndShares) {
   ASSERT_EQ(tarn({"down", "--dir", cluster.folder()}).exit_code, 0);
   ASSERT_EQ(cluster.tarn({"rekey"}).exit_code, 0);
   cluster.restart();
+  EXPECT_THAT(cluster.tarn({"status", "--json"}).out, ContainsRegex("\"bytes_free\": [1-9]"));
 
   for (const std::string& old : {ann, (leaked / "cluster.toml").string()})
     EXPECT_THAT(cluster.tarn({"status", "--cluster", old}), fails_saying("key"));
@@ -42,7 +43,6 @@ TEST(RekeyTest, RefusesOldKeysAndKeepsUsersArraysAndShares) {
   const std::string again = leaked / "bob/cluster.toml";
   EXPECT_EQ(cluster.tarn({"ls", "-l", "--cluster", again}).out, listed);
   EXPECT_EQ(cluster.tarn({"stats", "nightly/field", "--cluster", again}).out, mean);
-  EXPECT_THAT(cluster.tarn({"status", "--json"}).out, ContainsRegex("\"bytes_free\": [1-9]"));
 }
 
 // Its files change one at a time, so these are all the states that a kill can leave.

@@ -80,6 +80,7 @@ Status BlobStore::open() {
       deletions_.push_back({record.key, {}});  // Its space went to a newer blob, or is gone.
     }
   }
+  room_on_disk_ = file_.room_for_blobs();
   plan_upkeep();
   return {};
 }
