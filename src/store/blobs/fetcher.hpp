@@ -2,8 +2,9 @@
 #pragma once
 
 #include <memory>
-#include <set>
+#include <optional>
 
+#include "store/blobs/hedger.hpp"
 #include "store/blobs/replica.hpp"
 
 namespace tarn::blobs {
@@ -15,9 +16,10 @@ class Fetcher {
 
   explicit Fetcher(const Replica& replica) : replica_(replica) {}
 
-  // Asks one peer after another, and verifies what it gets. kNotFound if all say that they have no
-  // copy, kCorrupt if all answer and some copy is damaged, and otherwise kUnreachable.
-  void fetch(const BlobKey& key, Fetched done);
+  // Asks one peer after another, without waiting for one that is late, and verifies what it gets.
+  // kNotFound if all say that they have no copy, kCorrupt if all answer and some copy is damaged,
+  // and otherwise kUnreachable. The `spared` peer is asked after any other that keeps up.
+  void fetch(const BlobKey& key, Fetched done, std::optional<NodeId> spared = {});
 
  private:
   struct Search;
@@ -26,8 +28,8 @@ class Fetcher {
   void pass_over(const std::shared_ptr<Search>& search, NodeId peer, const Status& why);
 
   const Replica& replica_;
-  std::set<NodeId> silent_;  // They are asked last.
-  std::size_t turn_ = 0;     // Shares the load among the others.
+  Hedger hedger_{replica_.scheduler()};
+  std::size_t turn_ = 0;  // Shares the load among peers.
 };
 
 }  // namespace tarn::blobs

@@ -38,6 +38,8 @@ struct Replicas::Call {
   Done<Buffer> done;
 
   std::deque<NodeId> untried{};  // In this pass.
+  int unanswered = 0;
+  bool has_ended = false;  // Or it has only to wait for the map.
   int passes = 0;
   Duration spent{};  // Time spent waiting for a node that is there doesn't count.
   std::optional<Time> without_room_since{};
@@ -129,7 +131,8 @@ void Replicas::start_pass(const std::shared_ptr<Call>& call) {
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
     const bool is_far = node != cluster_.options().near;
     return std::tuple(is_far && cluster_.transport().avoids(node),
-                      cluster_.router().was_silent_lately(node), is_far, node != leader);
+                      cluster_.router().was_silent_lately(node), is_far,
+                      hedger_.is_late(node), node != leader);
   });
   call->untried.assign(nodes.begin(), nodes.end());
   ++call->passes;
@@ -137,14 +140,23 @@ void Replicas::start_pass(const std::shared_ptr<Call>& call) {
 }
 
 void Replicas::try_next(const std::shared_ptr<Call>& call) {
-  if (call->untried.empty()) return end_pass(call);
+  if (call->untried.empty()) return call->unanswered == 0 ? end_pass(call) : void();
   const NodeId node = call->untried.front();
   call->untried.pop_front();
   call->request.to = {.node = node};
   const Duration patience = std::min(call->passes, kMostPatience) * kPatience;
   const Time sent = cluster_.scheduler().now();
+  const auto hedge = [this, call] {
+    return !call->has_ended && !call->untried.empty() && (try_next(call), true);
+  };
+  const bool may_hedge = call->is_read && node != cluster_.options().near;
+  const auto ended = may_hedge ? hedger_.watch(node, hedge) : nullptr;
+  ++call->unanswered;
   cluster_.transport().call(call->request, {.patience = patience}, [=, this](Result<Buffer> reply) {
-    call->spent += std::min(cluster_.scheduler().now() - sent, 2 * patience);
+    if (ended) ended(reply.ok());
+    if (call->has_ended) return;
+    if (--call->unanswered == 0)
+      call->spent += std::min(cluster_.scheduler().now() - sent, 2 * patience);
     on_reply(call, node, std::move(reply));
   });
 }
@@ -152,13 +164,14 @@ void Replicas::try_next(const std::shared_ptr<Call>& call) {
 void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<Buffer> reply) {
   const Code code = reply.code();
   if (code == Code::kSplit) {
+    call->has_ended = true;
     return cluster_.await_map(
         [call](const catalog::ClusterMap& map) { return catalog::is_retired(map, call->group); },
         [call, reply](const Result<Nothing>& known) {
           known.ok() ? call->done(reply) : call->done(known.status());
         });
   }
-  if (code == Code::kNoSpace) {
+  if (code == Code::kNoSpace && !call->is_read) {
     if (!call->without_room_since) call->without_room_since = cluster_.scheduler().now();
     return cluster_.await_room(
         *call->without_room_since, reply.status(),
@@ -167,6 +180,7 @@ void Replicas::on_reply(const std::shared_ptr<Call>& call, NodeId node, Result<B
   if (call->rules_out_replica(code)) {
     call->unable[node] = reply.status();
   } else if (!Call::may_pass(code)) {
+    call->has_ended = true;
     return call->done(std::move(reply));
   }
   if (code == Code::kUnreachable) cluster_.router().note_silence(node);

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "store/blobs/hedger.hpp"
 #include "store/blobs/protocol.hpp"
 #include "store/blocks/backups.hpp"
 #include "store/blocks/protocol.hpp"
@@ -12,7 +13,9 @@
 
 namespace tarn::store {
 
-// Tries the near node, then the leader, then the rest, but a node that was lately silent last.
+// Tries the near node, then the leader, then the rest, but a node that was lately silent or late
+// last. A read doesn't wait for a far node that is late. It does for the near one, through which any
+// other request would have to pass.
 class Replicas {
  public:
   explicit Replicas(Cluster& cluster) : cluster_(cluster) {}
@@ -42,6 +45,7 @@ class Replicas {
   void give_up(const std::shared_ptr<Call>& call);
 
   Cluster& cluster_;
+  blobs::Hedger hedger_{cluster_.scheduler()};
   std::deque<Upload> queued_;
   std::size_t bytes_in_flight_ = 0;
 };
