@@ -17,6 +17,7 @@ class Intake {
   // `memory_bytes` is the node's, or 0 if it has no limit.
   explicit Intake(std::uint64_t memory_bytes);
 
+  std::size_t most_bytes() const { return most_bytes_; }
   // Counts a request that came over `link`, until the result is called or dropped.
   Responder count(Link& link, std::size_t bytes, Responder respond);
 

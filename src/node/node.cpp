@@ -241,6 +241,7 @@ class Node {
           std::min(settings.blocks.patch_budget, cluster_.memory_bytes / kMemoryPerPatchedElement);
     }
     if (cluster_.disk_bytes != 0) settings.blobs.max_bytes = cluster_.disk_bytes;
+    settings.blobs.is_slow = [this] { return health_ && health_->is_slow_now(); };
     settings.blocks.highest_class = [this](const std::string& user) { return class_of(user); };
     settings.catalog.keep_deleted = std::chrono::seconds(cluster_.keep_deleted_s);
     settings.catalog.repair_after = std::chrono::seconds(cluster_.repair_after_s);

@@ -9,6 +9,7 @@
 #include "base/await.hpp"
 #include "base/buffer_pool.hpp"
 #include "base/os/heap.hpp"
+#include "net/intake.hpp"
 #include "net/sockets.hpp"
 #include "node/disk_shortage.hpp"
 #include "node/worker_protocol.hpp"
@@ -18,6 +19,7 @@
 #include "process_state/ambient/nans.hpp"
 #include "process_state/globals/objects.hpp"
 #include "process_state/install.hpp"
+#include "store/client/replicas.hpp"
 #include "worker/diagnostics/output.hpp"
 #include "worker/diagnostics/stops.hpp"
 #include "worker/execute/team.hpp"
@@ -62,6 +64,7 @@ void keep_program_in_memory() {
   const auto transport = net::make_worker_transport(loop, setup.address, node::inherited_sockets(),
                                                     [] { std::_Exit(EXIT_FAILURE); });
   store::Client store(*transport, {setup.address.node}, {.near = setup.address.node});
+  store.replicas().keep_uploads_within(net::Intake(setup.memory_bytes).most_bytes());
   const auto show_node_full_disk = [&] {
     std::ignore = await(loop, [&](Done<> done) {
       net::call(*transport, {setup.address.node}, node::DiskRefused{},

@@ -4,6 +4,7 @@
 
 #include "simworld/world.hpp"
 #include "storage/sample_blobs.hpp"
+#include "store/blobs/hedger.hpp"
 
 namespace tarn::blobs {
 namespace {
@@ -26,6 +27,7 @@ struct Cluster {
     sim::Process* process = nullptr;
     Service* service = nullptr;
     Membership members;
+    bool is_slow = false;
   };
 
   explicit Cluster(ServiceOptions options = {}, std::uint64_t seed = 1)
@@ -40,6 +42,7 @@ struct Cluster {
   void start(NodeId id) {
     Node& node = nodes[id];
     node.process = &world.start_node(id);
+    options.is_slow = [&node] { return node.is_slow; };
     node.service = &node.process->make<Service>(
         id, *node.process, *node.disk, [&node](GroupId) { return node.members; }, options);
     EXPECT_TRUE(node.service->start().ok());
@@ -54,17 +57,30 @@ struct Cluster {
   void make_slow(NodeId id) {
     cut_power(id);
     net::serve<Copy>(world.start_node(id),
-                     [this](const net::Caller&, const Copy&, const Done<Membership>& done) {
+                     [this](const net::Caller&, const Copy&, const Done<Copy::Reply>& done) {
                        slow_copies.push_back(done);
                      });
   }
 
   void begin_upload(NodeId to, const BlobKey& key, Done<> done) {
-    net::call(client, {to}, Upload{key, sample_blob(key.id.number, kSize)}, {}, std::move(done));
+    const Upload upload{key, sample_blob(key.id.number, kSize), sequel, is_large};
+    net::call(client, {to}, upload, {}, std::move(done));
   }
   Status upload(NodeId to, std::uint64_t number, std::uint64_t transaction = 1) {
     return world.await([&](auto done) { begin_upload(to, sample_key(number, transaction), done); })
         .status();
+  }
+  // Each of the three uploads so many blobs at once, as its part of one large save.
+  void save_everywhere(int each) {
+    is_large = true;
+    for (const NodeId id : {kA, kB, kC}) ASSERT_TRUE(upload(id, 3 * each + number(id)).ok());
+    world.run_for(100ms);
+    for (const NodeId id : {kA, kB, kC}) ASSERT_TRUE(upload(id, 3 * each + 3 + number(id)).ok());
+    world.run_for(100ms);
+    int stored = 0;
+    for (int i = 0; i < 3 * each; ++i)
+      begin_upload(NodeId(i % 3), sample_key(i), [&](const auto& reply) { stored += reply.ok(); });
+    ASSERT_TRUE(world.run_until([&] { return stored == 3 * each; }, 1s));
   }
   Result<Buffer> get(NodeId from, std::uint64_t number) {
     return world.await<Buffer>(
@@ -82,10 +98,12 @@ struct Cluster {
   }
 
   ServiceOptions options;
+  Sequel sequel = Sequel::kNone;  // These two are for the uploads that follow.
+  bool is_large = false;
   sim::World world;
   sim::Process& client = world.start_client();
   std::map<NodeId, Node> nodes;
-  std::vector<Done<Membership>> slow_copies;
+  std::vector<Done<Copy::Reply>> slow_copies;
 };
 
 TEST(Upload, ReachesAllThreeReplicasOnce) {
@@ -137,7 +155,7 @@ TEST(Upload, WaitsForAReplicaForWhichTooManyBytesAreKept) {
     cluster.begin_upload(kA, sample_key(i), [&](const auto& result) { answered += result.ok(); });
   cluster.world.run_for(10s);
   EXPECT_EQ(answered, 2);
-  cluster.slow_copies.front()(cluster.nodes[kC].members);
+  cluster.slow_copies.front()(Copy::Reply{cluster.nodes[kC].members});
   EXPECT_TRUE(cluster.world.run_until([&] { return answered == 3; }, 1s));
   for (int i = 4; i <= 100; ++i) ASSERT_TRUE(cluster.upload(kA, i).ok());
   EXPECT_EQ(cluster.slow_copies.size(), 3);
@@ -198,8 +216,65 @@ TEST(Upload, WaitsForAReplicaThatLagsByATransaction) {
   bool answered = false;
   cluster.begin_upload(kA, sample_key(1, 2), [&](const auto& result) { answered = result.ok(); });
   EXPECT_FALSE(cluster.world.run_until([&] { return answered; }, 10s));
-  cluster.slow_copies.front()(cluster.nodes[kC].members);
+  cluster.slow_copies.front()(Copy::Reply{cluster.nodes[kC].members});
   EXPECT_TRUE(cluster.world.run_until([&] { return answered; }, 1s));
+}
+
+TEST(Upload, WaitsForThatReplicaOnlyIfNoMoreFollow) {
+  Cluster cluster({.stall_after = 1h});
+  cluster.make_slow(kC);
+  ASSERT_TRUE(cluster.upload(kA, 1, 1).ok());
+  cluster.sequel = Sequel::kMoreSoon;
+  EXPECT_TRUE(cluster.upload(kA, 1, 2).ok());
+}
+
+TEST(Upload, PutsOffTheCopiesOfASlowMachineUntilItsOwnSaveHasEnded) {
+  Cluster cluster;
+  cluster.nodes[kC].is_slow = true;
+  cluster.save_everywhere(100);
+  cluster.world.run_for(1s);
+  EXPECT_LT(cluster[kC].status().blobs_held, 150);
+  for (const NodeId id : {kA, kB}) EXPECT_EQ(cluster[id].status().blobs_held, 306);
+  cluster.world.run_for(2s);
+  for (const NodeId id : {kA, kB, kC}) {
+    EXPECT_EQ(cluster[id].status().bytes_written, 306 * kSize);
+    EXPECT_EQ(cluster[id].status().copies_pending, 0);
+  }
+}
+
+TEST(Upload, LeavesASlowMachineOnce) {
+  Cluster cluster;
+  cluster.save_everywhere(1);
+  cluster.nodes[kC].is_slow = true;
+  int fetched = 0;
+  net::serve<Fetch>(*cluster.nodes[kC].process, [&](const auto&, Fetch, auto) { ++fetched; });
+  const auto copied = [&] { return cluster[kC].status().copies_pending; };
+  cluster.world.run_for(1s);
+  for (int i = 100; i < 120; ++i) {
+    cluster.begin_upload(kC, sample_key(i), [](const auto&) {});
+    ASSERT_TRUE(cluster.world.run_until([&] { return copied() > 0; }, 1s));
+    EXPECT_EQ(copied(), 2);  // One is its own.
+    cluster.world.run_for(1s);
+    for (const NodeId id : {kA, kB, kC}) EXPECT_TRUE(cluster.holds(id, i));
+  }
+  EXPECT_EQ(fetched, 0);
+}
+
+TEST(Upload, HasASlowMachineCatchUpWithOneProgramBeforeAnother) {
+  Cluster cluster;
+  cluster.nodes[kC].is_slow = true;
+  cluster.save_everywhere(100);
+  BlobKey others = sample_key(1000);
+  ++others.id.call.session;
+  for (int transaction = 0; transaction < 2; ++transaction, ++others.id.call.sequence)
+    ASSERT_TRUE(
+        cluster.world.await([&](auto done) { cluster.begin_upload(kA, others, done); }).ok());
+  others.id.call.sequence -= 2;
+  EXPECT_TRUE(cluster[kC].holds(kGroup, others.id));
+  EXPECT_LT(cluster[kC].status().blobs_held, 150);
+
+  ASSERT_TRUE(cluster.upload(kA, 1, 2).ok());
+  for (int i = 0; i < 300; i += 3) EXPECT_TRUE(cluster.holds(kC, i));
 }
 
 TEST(Upload, SparesAReplicaThatIsSetAsideUntilAnotherFails) {
@@ -387,6 +462,38 @@ TEST(Get, SparesItsOwnDiskWhileItIsSetAsideUnlessNoPeerAnswers) {
   for (const NodeId id : {kB, kC}) EXPECT_EQ(cluster[id].status().corrupt_found, 1);
 }
 
+TEST(Get, DoesNotWaitForAPeerThatIsLateOrGoOnAskingIt) {
+  for (const NodeId slow : {kB, kC}) {
+    Cluster cluster({.stall_after = 1h});
+    cluster.nodes[kA].disk->set_capacity(0);
+    ASSERT_TRUE(cluster.upload(kB, 1).ok());
+    int asked = 0;
+    std::vector<Done<Blob>> unanswered;
+    net::serve<Fetch>(*cluster.nodes[slow].process, [&](const auto&, Fetch, Done<Blob> done) {
+      ++asked;
+      unanswered.push_back(std::move(done));
+    });
+    const Duration began = cluster.world.now();
+    for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster.serves(kA, 1));
+    EXPECT_LT(cluster.world.now() - began, 1s);
+    EXPECT_EQ(asked, 1);
+  }
+}
+
+TEST(Hedger, AsksTwiceForFewReadsHoweverManyAreLate) {
+  sim::World world(1);
+  Hedger hedger(world.start_client());
+  int hedges = 0;
+  for (int round = 0; round < 100; ++round) {
+    std::vector<std::function<void(bool)>> reads(20);
+    for (auto& ended : reads) ended = hedger.watch(kA, [&] { return ++hedges > 0; });
+    world.run_for(round % 2 == 0 ? 1ms : 1s);
+    for (const auto& ended : reads) ended(true);
+  }
+  EXPECT_GT(hedges, 50);
+  EXPECT_LE(hedges, 100 * 20 / 4);
+}
+
 TEST(Get, SaysWhyThereIsNoCopy) {
   Cluster cluster;
   ASSERT_TRUE(cluster.upload(kA, 1).ok());
@@ -455,6 +562,8 @@ TEST(Upload, AcknowledgedBlobsAreOnTwoDisksUnderRandomFaults) {
     const std::vector<NodeId> replicas{kA, kB, kC};
     std::vector<std::uint64_t> saved;
     for (std::uint64_t i = 0; i < 100; ++i) {
+      cluster.is_large = random.chance(0.5);
+      cluster.nodes[random.pick(replicas)].is_slow = random.chance(0.3);
       cluster.begin_upload(random.pick(replicas), sample_key(i), [&saved, i](const auto& result) {
         if (result.ok()) saved.push_back(i);
       });

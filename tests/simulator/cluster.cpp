@@ -7,6 +7,7 @@
 
 #include "store/catalog/placement.hpp"
 #include "store/catalog/planner.hpp"
+#include "store/client/replicas.hpp"
 
 namespace tarn::sim {
 
@@ -48,7 +49,10 @@ catalog::Member Cluster::add_machine() {
 
 store::Client& Cluster::make_client(Process& process, store::ClientOptions options) const {
   options.find_seeds = [this](const Done<std::vector<NodeId>>& done) { done(nodes_); };
-  return process.make<store::Client>(process, nodes_, std::move(options));
+  auto& client = process.make<store::Client>(process, nodes_, std::move(options));
+  // Its saves then count as large.
+  if (process.random() % 2 == 0) client.replicas().keep_uploads_within(std::size_t{32} << 10);
+  return client;
 }
 
 void Cluster::on_map(const catalog::ClusterMap& map) {
@@ -85,6 +89,9 @@ void Cluster::start(NodeId node) {
     return ordered_ == founding;
   };
   options.on_joined = [this] { ordered_ = replication::FoundingId{}; };  // The order is deleted.
+  options.blobs.is_slow = [&process, spells = process.random()] {
+    return (spells >> (process.now().time_since_epoch() / std::chrono::seconds(1) & 63) & 1) != 0;
+  };
   options.blobs.on_stored = [this, node](GroupId group, const BlobId& blob) {
     machines_[number(node)].stored.insert({group, blob});
   };

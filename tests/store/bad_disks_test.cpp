@@ -64,6 +64,24 @@ class BadDisks : public StoreTest {
   std::vector<NodeId> replicas;
 };
 
+TEST_F(BadDisks, AFarReadDoesNotWaitForASlowReplicaOrGoOnAskingIt) {
+  begin({0, 1, 2});
+  fill_every_group();
+  for (const NodeId slow : replicas) {
+    const Caller reader = connect();
+    const auto snapshot = run(reader, &Client::snapshot, Scope{{array, {kDamagedGroup}}},
+                              blocks::HandleLengths{}, std::nullopt);
+    world.node(slow)->slow_down(20s);
+    const Duration began = world.now();
+    for (int k = 0; k < 20; ++k)
+      ASSERT_THAT(read_at(reader, *snapshot, array, kDamagedGroup), Gives(7));
+    EXPECT_LT(world.now() - began, 500ms);
+    EXPECT_LE(reader.tap.sent[blocks::Read::kMethod], 21);
+    world.node(slow)->slow_down({});
+    world.run_for(30s);
+  }
+}
+
 TEST_F(BadDisks, PatchesThatCannotBeFoldedAreRefusedOnceTwoAreFull) {
   begin({0, 1, 2});
   leave_room(replicas[1], 12 * kMiB);

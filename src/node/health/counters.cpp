@@ -119,6 +119,8 @@ Cores own_cores() {
     name += std::string(words[0]);
     ++cores.count;
     for (const std::size_t column : kNiceIdleAndWaiting) ticks += number_in(words[column]);
+    cores.stolen_seconds +=
+        std::chrono::duration<double>(number_in(words[kStolen]) * clock_tick()).count();
   });
   if (const auto quota = os::processor_quota()) {
     name += quota->group.string();

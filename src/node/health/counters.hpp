@@ -36,6 +36,7 @@ struct Cores {
       0;  // Names this running kernel, this set of its cores and any quota on them.
   std::uint32_t count = 0;
   double idle_seconds = 0;      // With what went to programs of low priority.
+  double stolen_seconds = 0;    // By their host.
   std::optional<double> quota;  // In cores.
 };
 // Those on which the calling thread may run.

@@ -152,6 +152,7 @@ class ProcessorMeter {
   void tick(Time now);
   // Over the last half second, or since the tick before if that was longer ago.
   std::optional<placement::ProcessorUse> use() const;
+  double part_stolen() const;  // Of its cores' time, over the same span.
   std::uint32_t threads() const { return threads_; }
 
  private:

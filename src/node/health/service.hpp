@@ -25,6 +25,11 @@ class Service {
   placement::Measurements measurements() const;
   // See placement::Judge. Only the catalog's leader knows.
   bool is_faulty(NodeId node) const { return judge_ && judge_->is_faulty(node); }
+  // Whether this node is judged slow, or its host is taking a quarter of its cores. A verdict on
+  // that takes seconds, and the spell may be over by then.
+  bool is_slow_now() const {
+    return health_.slow.contains(self_) || processors_.part_stolen() > 0.25;
+  }
 
   // Asks to be set aside, so that this node's leads and new work go to others.
   void begin_stopping() {

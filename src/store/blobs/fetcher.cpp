@@ -37,7 +37,8 @@ void Fetcher::ask_next(const std::shared_ptr<Search>& search) {
   const auto can_ask = [search] { return search->done && search->asked < search->peers.size(); };
   if (!can_ask()) return;
   const NodeId peer = search->peers[search->asked++];
-  const auto ended = hedger_.watch(peer, [=, this] { return can_ask() && (ask_next(search), true); });
+  const auto ended =
+      hedger_.watch(peer, [=, this] { return can_ask() && (ask_next(search), true); });
   net::call(replica_.transport, {peer}, Fetch{search->key}, kBlobCall,
             [this, search, peer, ended](Result<Blob> reply) {
               ended(reply.ok());

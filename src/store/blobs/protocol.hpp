@@ -93,12 +93,15 @@ struct CountMissing {
 
 // The rest are between nodes only.
 
-// Stores a blob. The reply is the group's membership as the receiver then knows it, or kBusy if it
-// has not caught up.
+// Stores a blob. kBusy if the receiver has not caught up.
 struct Copy {
   static constexpr net::Method kMethod = 210;
   static constexpr net::Lane kLane = net::Lane::kBulk;
-  using Reply = replication::Membership;
+  struct Reply {
+    replication::Membership members;  // The group's, as the receiver then knows them.
+    bool is_pressed = false;          // As in Uploads.
+    TARN_FIELDS(members, is_pressed)
+  };
 
   BlobKey key;
   Blob blob;
@@ -122,7 +125,7 @@ struct Fetch {
 struct Collect {
   static constexpr net::Method kMethod = 214;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = Nothing;
+  using Reply = bool;  // Whether the receiver is pressed.
 
   BlobKey key;
   TARN_FIELDS(key)

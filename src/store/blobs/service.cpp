@@ -65,13 +65,13 @@ void Service::Parts::serve_peers() {
   serve_nodes<Copy>(replica.transport, [this](NodeId sender, Copy copy, Done<Copy::Reply> done) {
     const Sequel sequel = overtaking.sequel_of(sender, copy);
     repair.note_use(copy.blob.bytes.size());
-    replica.keep_upload(copy.key, std::move(copy.blob), std::move(done), sequel);
+    uploads.keep_copy(copy.key, std::move(copy.blob), sequel, std::move(done));
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
     reads.get_own(fetch.key, std::move(done));
   });
-  serve_nodes<Collect>(replica.transport, [this](NodeId, const Collect& collect, Done<> done) {
-    repair.collect(collect.key, std::move(done));
+  serve_nodes<Collect>(replica.transport, [this](NodeId sender, Collect wanted, Done<bool> done) {
+    uploads.collect(wanted.key, sender, std::move(done));
   });
   serve_nodes<ListUnreferenced>(replica.transport, [this](NodeId, const ListUnreferenced& list,
                                                           const Done<std::vector<BlobId>>& done) {

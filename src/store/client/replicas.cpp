@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 300ms;  // Grows with each pass over the replicas.
 constexpr int kMostPatience = 4;
-constexpr std::size_t kUploadWindowBytes = std::size_t{32} << 20;
 // With no more than this under way, uploads yield to nobody, and wait behind no large save.
 constexpr std::size_t kBytesOfSmallSave = std::size_t{1} << 20;
 
@@ -89,7 +88,7 @@ void Replicas::upload(blobs::BlobKey key, blobs::Blob blob, blobs::Sequel sequel
 }
 
 void Replicas::start_uploads() {
-  while (!queued_.empty() && bytes_in_flight_ < kUploadWindowBytes) {
+  while (!queued_.empty() && bytes_in_flight_ < window_) {
     Upload upload = std::move(queued_.front());
     queued_.pop_front();
     const GroupId group = upload.key.group;
@@ -102,7 +101,7 @@ void Replicas::start_uploads() {
       done(catalog::result_of(reply.status()));
     };
     const blobs::Upload request{upload.key, upload.blob, upload.sequel,
-                                bytes_in_flight_ > kBytesOfSmallSave};
+                                bytes_in_flight_ > std::min(kBytesOfSmallSave, window_ / 4)};
     start_pass(std::make_shared<Call>(Call{group, net::request({}, request), false, finish}));
   }
 }
@@ -131,8 +130,8 @@ void Replicas::start_pass(const std::shared_ptr<Call>& call) {
   std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
     const bool is_far = node != cluster_.options().near;
     return std::tuple(is_far && cluster_.transport().avoids(node),
-                      cluster_.router().was_silent_lately(node), is_far,
-                      hedger_.is_late(node), node != leader);
+                      cluster_.router().was_silent_lately(node), is_far, hedger_.is_late(node),
+                      node != leader);
   });
   call->untried.assign(nodes.begin(), nodes.end());
   ++call->passes;

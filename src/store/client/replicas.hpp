@@ -14,8 +14,8 @@
 namespace tarn::store {
 
 // Tries the near node, then the leader, then the rest, but a node that was lately silent or late
-// last. A read doesn't wait for a far node that is late. It does for the near one, through which any
-// other request would have to pass.
+// last. A read doesn't wait for a far node that is late. It does for the near one, through which
+// any other request would have to pass.
 class Replicas {
  public:
   explicit Replicas(Cluster& cluster) : cluster_(cluster) {}
@@ -25,6 +25,8 @@ class Replicas {
   void read_back(const blobs::ReadBack& request, Done<Buffer> done);
   // Uploads wait their turn here, so that a bounded number of bytes is in flight.
   void upload(blobs::BlobKey key, blobs::Blob blob, blobs::Sequel sequel, Done<> done);
+  // A node that has taken in too many stops reading its link, and so holds up reads as well.
+  void keep_uploads_within(std::size_t bytes) { window_ = std::min(window_, bytes / 8 * 7); }
 
  private:
   struct Call;
@@ -47,6 +49,7 @@ class Replicas {
   Cluster& cluster_;
   blobs::Hedger hedger_{cluster_.scheduler()};
   std::deque<Upload> queued_;
+  std::size_t window_ = std::size_t{32} << 20;
   std::size_t bytes_in_flight_ = 0;
 };
 
