@@ -14,6 +14,7 @@ constexpr double kLeastTellingSeconds = 0.08;
 constexpr double kLongestFalseStartSeconds = 0.5;
 // A node of the usual speed has this many iterations in a loop that is worth a false start.
 constexpr Index kFewestIterationsOfLongLoop = Index{1} << 23;
+constexpr float kMostStolenCores = 0.25;
 constexpr double kGainWorthFalseStart = 1.4;
 constexpr double kSecondsToStartWorkers = 0.3;
 constexpr double kLeastSpreadIterationSeconds = 5e-6;
@@ -75,8 +76,11 @@ std::optional<worker::Outcome> look_for_fresh_start(WorkerGroup& workers,
     return outcome;
   }
   // Nothing else is known of the nodes yet, and what this loop writes will tie the step to its
-  // homes.
+  // homes. But a step beyond memory is so long that its first moments say nothing of the rest.
   const Index iterations = detail::Lattice{.count = loop->layout.extents}.size();
+  const std::uint64_t memory = program.connection->worker_memory_bytes();
+  if (memory != 0 && iterations * sizeof(double) > memory * launch.nodes.size())
+    return std::nullopt;
   Index left = 0;
   for (const placement::WorkerLoad& load : round.load_report.workers) left += load.iterations_left;
   const bool is_early = seconds_in(spent) < kLongestFalseStartSeconds || 3 * left > 2 * iterations;
@@ -99,7 +103,8 @@ void note_paces(WorkerGroup& workers, std::span<const history::Part> parts) {
   const auto health = program.health.view();
   std::map<NodeId, double> rates;
   for (const history::Part& part : parts) {
-    if (part.split.empty() || part.work == 0) continue;
+    // A host soon turns to other machines, and the judge of health sees theft for itself.
+    if (part.split.empty() || part.work == 0 || part.cores.stolen > kMostStolenCores) continue;
     double seconds = part.seconds;
     for (const history::Use use :
          {history::Use::kPeers, history::Use::kCredit, history::Use::kRecords, history::Use::kTurn})
