@@ -19,9 +19,13 @@ constexpr long kBlocksInSheet = 12 * 16;
 
 class Lots : public ::testing::Test {
  protected:
-  void start(const std::string& filter) {
+  using Variables = std::map<std::string, std::string>;
+
+  explicit Lots(const std::vector<std::string>& options = {}) : cluster_(5, options) {}
+
+  void start(const std::string& filter, const Variables& variables = {{"TARN_LOTS", "always"}}) {
     Command command = cluster_.command({PROGRAMS "scenarios", "--gtest_filter=" + filter});
-    command.environment["TARN_LOTS"] = "always";
+    for (const auto& [name, value] : variables) command.environment[name] = value;
     command.environment["STOP_FILE"] = cluster_.folder() / "stop";
     program_.emplace(command);
   }
@@ -77,7 +81,11 @@ class Lots : public ::testing::Test {
     cluster_.kill(3);
   }
 
-  const LocalCluster cluster_{5};
+  bool has_lent_tiles() const {
+    return std::regex_search(program_->err(), std::regex(R"(moved=[1-9].* stencil at)"));
+  }
+
+  const LocalCluster cluster_;
   std::optional<Process> program_;
 };
 
@@ -115,6 +123,26 @@ TEST_F(Lots, LeaveNoBlobsOfLosersOrOfEarlierPasses) {
   start("IdleAfterLots.*");
   ASSERT_TRUE(eventually([&] { return program_->out().find("saved") != std::string::npos; }));
   EXPECT_TRUE(eventually([&] { return blobs() <= 3 * kBlocksInSheet; })) << blobs();
+  expect_passed();
+}
+
+using LentTiles = Lots;
+
+TEST_F(LentTiles, ChangeNoBitWhileWorkersAreKilledAndPaused) {
+  start("DisturbedLots.Match*", {{"TARN_POLICY", on_workers("random")}, {"TARN_REPORT", "2"}});
+  disturb();
+  EXPECT_TRUE(eventually([&] { return has_lent_tiles(); }));
+  expect_passed();
+}
+
+class TilesBeyondMemory : public Lots {
+ protected:
+  TilesBeyondMemory() : Lots({"--memory", "24M", "--threads", "2"}) {}
+};
+
+TEST_F(TilesBeyondMemory, AreLentByAHomeThatLags) {
+  start("LaggingHome.*", {{"TARN_REPORT", "2"}});
+  EXPECT_TRUE(eventually([&] { return has_lent_tiles(); }));
   expect_passed();
 }
 

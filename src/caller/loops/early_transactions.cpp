@@ -80,8 +80,9 @@ void EarlyTransactions::serve(Step& step) {
   step_ = &step;
 }
 
-std::optional<CallId> EarlyTransactions::open(const std::vector<GroupId>& groups) {
-  if (!may_page_ || groups.empty()) return std::nullopt;
+std::optional<CallId> EarlyTransactions::open(const std::vector<GroupId>& groups,
+                                              bool at_any_size) {
+  if (!(may_page_ || at_any_size) || groups.empty()) return std::nullopt;
   const std::lock_guard lock(mutex_);
   // Homes name their uploads by a count, and an earlier workspace's may have used those names.
   if (has_lasting_layers(*step_) && !begun_.contains(step_->number)) return std::nullopt;

@@ -58,7 +58,7 @@ class EarlyTransactions {
   // The step whose operations come next.
   void serve(Step& step);
   // The transaction of that step, for a loop at its homes over these groups.
-  std::optional<CallId> open(const std::vector<GroupId>& groups);
+  std::optional<CallId> open(const std::vector<GroupId>& groups, bool at_any_size);
   // The same for a layer. The step keeps it too.
   std::shared_ptr<EarlyTransaction> open_for_lots(const std::vector<GroupId>& groups);
   // How many layers that one has.

@@ -83,7 +83,7 @@ Outcome run_convoy(WorkerGroup& workers, const Operation& operation, std::uint32
     worker::LaunchedLoop& loop = loops.emplace_back(place(workers, member, runners));
     loop.scanned = given.scanned;
     loop.tried = tried;
-    loop.save = workers.plan_save(loop.layout, operation.ends_step);
+    loop.save = workers.plan_save(loop, operation.ends_step);
   }
   return workers.take_turn(runners, step, [&](const worker::StartLaunch& common) {
     std::vector messages(members.size(), common);
@@ -125,7 +125,7 @@ Outcome run_in_turn(WorkerGroup& workers, const Operation& operation, std::uint3
     return workers.fresh_start->ask("");
   }
   if (lots.is_chosen()) return lots.run();
-  const std::optional<worker::SavePlan> save = workers.plan_save(loop.layout, operation.ends_step);
+  const std::optional<worker::SavePlan> save = workers.plan_save(loop, operation.ends_step);
   if (!loop.stencil) {
     loop.save = save;
     const auto launch = [&](const placement::LoopTry& tried) {

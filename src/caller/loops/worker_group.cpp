@@ -117,9 +117,11 @@ HoldUpWatch::Work WorkerGroup::work() const {
   return {ledger_, incarnations_.program, began - stake_.load(), forbearance_.least_hold_up};
 }
 
-std::optional<worker::SavePlan> WorkerGroup::plan_save(const catalog::LayoutSpec& loop,
+std::optional<worker::SavePlan> WorkerGroup::plan_save(const worker::LaunchedLoop& loop,
                                                        bool ends_step) {
-  const std::optional<CallId> transaction = transactions_.open(layout::Layout(loop).groups());
+  const bool lends_tiles = loop.stencil && program_.policy.kind == placement::Policy::Kind::kRandom;
+  const std::optional<CallId> transaction =
+      transactions_.open(layout::Layout(loop.layout).groups(), lends_tiles);
   return transaction ? std::optional(worker::SavePlan{*transaction, ends_step}) : std::nullopt;
 }
 

@@ -67,7 +67,7 @@ class WorkerGroup {
   placement::Holders& holders() { return holders_; }
   EarlyTransactions& transactions() { return transactions_; }
   Incarnations incarnations() const;
-  std::optional<worker::SavePlan> plan_save(const catalog::LayoutSpec& loop, bool ends_step);
+  std::optional<worker::SavePlan> plan_save(const worker::LaunchedLoop& loop, bool ends_step);
   // A loop's layout, in the tier of groups that the workspace is on.
   catalog::LayoutSpec in_tier(const catalog::LayoutSpec& layout) const {
     return catalog::in_tier(*map_, layout, tier_);

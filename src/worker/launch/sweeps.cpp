@@ -1,7 +1,8 @@
 #include "worker/launch/sweeps.hpp"
 
-#include "worker/launch/block_transfer.hpp"
+#include "worker/launch/halos.hpp"
 #include "worker/launch/launch.hpp"
+#include "worker/launch/tile_loans.hpp"
 
 namespace tarn::worker {
 
@@ -37,6 +38,8 @@ class HeldBlocks {
   absl::flat_hash_map<BlockNumber, std::pair<Held, Buffer>> blocks_;
 };
 
+Index size_of(const Tile& tile) { return detail::Lattice{.count = tile.region.extents}.size(); }
+
 }  // namespace
 
 Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
@@ -46,7 +49,7 @@ Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
     launch.give_up(workspace::dead_handle());
     return;
   }
-  const workspace::OpenArray& swept = *launch.blocks().view(pass_.arrays.front())->array;
+  const workspace::OpenArray& swept = launch.array(pass_.arrays.front());
   // The plan takes memory for every block, so it isn't made for a pass that will be refused.
   std::uint64_t blocks = 0;
   const std::vector<detail::Stretch> own =
@@ -60,23 +63,28 @@ Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
   stencil_form::Means means{std::max(launch.threads(), 1U), launch.working_bytes()};
   for (const layout::Region& region : regions)
     means.elements += detail::Lattice{.count = region.extents}.size();
-  for (const layout::Region& region : regions) {
-    Halos of_band;
-    Index band = -1;
-    for (const Tile& tile : tiles_of(region, swept.layout, pass_, swept.element_size, means)) {
-      if (tile.region.first[tile.wave_axis] != band) of_band.clear();
-      band = tile.region.first[tile.wave_axis];
-      tiles_.push_back(tile);
-      halos_.push_back(halos_of(tile, of_band));
-    }
-  }
+  std::vector<Tile> tiles;
+  for (const layout::Region& region : regions)
+    std::ranges::copy(tiles_of(region, swept.layout, pass_, swept.element_size, means),
+                      std::back_inserter(tiles));
+  const bool is_on_disk = launch.is_on_disk(swept.spec.slot);
   most_threads_ = means.threads;
-  if (!launch.is_on_disk(swept.spec.slot)) return;
-  for (const Tile& tile : tiles_) {
+  for (const Tile& tile : is_on_disk ? std::span(tiles) : std::span<Tile>()) {
     most_threads_ = std::min(
         most_threads_, threads_within_memory(tile, swept.layout, pass_, swept.element_size, means));
   }
+  const bool is_random = launch.message().policy.kind == placement::Policy::Kind::kRandom;
+  const bool uses_replicas = launch.workspace().lot() == nullptr && (is_on_disk || is_random);
+  halos_ = std::make_unique<Halos>(launch, uses_replicas, [this] { wake_if_ready(); });
+  add(tiles, nullptr);
+  // What is lent is uploaded, which is wasted unless its step saves it as it is.
+  const auto is_transient = [&](Slot slot) { return launch.array(slot).spec.is_transient(); };
+  if (uses_replicas && loop.save && (loop.save->ends_step || is_random) && !launch.has_failed() &&
+      std::ranges::none_of(std::span(pass_.arrays).first(pass_.swept), is_transient))
+    loans_ = std::make_unique<TileLoans>(launch, *this, std::move(tiles), loop.save->transaction);
 }
+
+Sweeps::~Sweeps() = default;
 
 // Calls `visit(position, key, needed)` for each block that overlaps a region that the tile reads.
 // The position is its array's in the pass.
@@ -85,103 +93,154 @@ void Sweeps::for_each_input(const Tile& tile, Visit visit) const {
   for (const layout::Region& needed :
        stencil_form::unwrapped(grown(tile.region, extents_, pass_, pass_.depth), extents_))
     for (std::size_t k = 0; k < pass_.arrays.size(); ++k)
-      for (const BlockNumber block :
-           launch_.blocks().view(pass_.arrays[k])->array->layout.blocks_in(needed))
+      for (const BlockNumber block : launch_.array(pass_.arrays[k]).layout.blocks_in(needed))
         visit(k, BlockKey{pass_.arrays[k], block}, needed);
 }
 
-Sweeps::Halos Sweeps::halos_of(const Tile& tile, Halos& of_band) {
-  Halos halos;
-  for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
-    const workspace::OpenArray& array = *launch_.blocks().view(key.first)->array;
-    read_[array.spec.id].add(key.second);
-    const std::optional<NodeId> home = launch_.blocks().home_of(key);
-    if (!home || home == launch_.host().self.node) return;
-    const detail::Lattice part = layout::overlap_of(array.layout, key.second, needed).in_block;
-    std::shared_ptr<BandHalo>& halo = of_band[key];
-    if (!halo) halo = std::make_shared<BandHalo>(BandHalo{*home, {part.first, part.count}});
-    layout::Region& box = halo->box;
-    for (int a = 0; a < kMaxRank; ++a) {
-      const Index end = std::max(box.first[a] + box.extents[a], part.first[a] + part.count[a]);
-      box.first[a] = std::min(box.first[a], part.first[a]);
-      box.extents[a] = end - box.first[a];
-    }
-    halos.emplace(key, halo);
+void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>& borrowed) {
+  std::vector<Job*> added;
+  HalosByBlock of_band;
+  for (const Tile& tile : tiles) {
+    const auto band = [](const Tile& one) {
+      return std::pair(one.wave_axis, one.region.first[one.wave_axis]);
+    };
+    if (!added.empty() && band(tile) != band(*added.back())) of_band.clear();
+    Job& job = jobs_.emplace_back(Job{tile, borrowed});
+    for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
+      const workspace::OpenArray& array = launch_.array(key.first);
+      read_[array.spec.id].add(key.second);
+      const std::optional<NodeId> home = launch_.blocks().home_of(key);
+      if (!home || home == launch_.host().self.node) return;
+      std::shared_ptr<Halo>& halo = of_band[key];
+      if (!halo) halo = std::make_shared<Halo>(key, *home);
+      halo->cover(layout::overlap_of(array.layout, key.second, needed).in_block);
+      job.halos.emplace(key, halo);
+    });
+    added.push_back(&job);
+    left_ += size_of(tile);
+  }
+  const std::lock_guard lock(mutex_);
+  // They go after the present band, so that the end of its own work is left for others to take.
+  const auto next_band = std::ranges::find_if(unasked_, [&](const Job* job) {
+    return job->borrowed != unasked_.front()->borrowed ||
+           job->region.first[job->wave_axis] != unasked_.front()->region.first[job->wave_axis];
   });
-  return halos;
+  unasked_.insert(next_band, added.begin(), added.end());
+  open_ += added.size();
+}
+
+bool Sweeps::withdraw(std::size_t first, std::size_t count) {
+  const auto run =
+      std::ranges::subrange(jobs_.begin() + static_cast<std::ptrdiff_t>(first),
+                            jobs_.begin() + static_cast<std::ptrdiff_t>(first + count));
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::any_of(run, &Job::is_taken)) return false;
+  for (Job& job : run) {
+    take(job);
+    job.halos.clear();
+  }
+  std::erase_if(unasked_, std::mem_fn(&Job::is_taken));
+  std::erase_if(asked_, std::mem_fn(&Job::is_taken));
+  open_ -= count - 1;
+  return true;
+}
+
+void Sweeps::take(Job& job) {
+  job.is_taken = true;
+  bytes_asked_ -= job.bytes_asked;
+  left_ -= size_of(job);
+}
+
+void Sweeps::close_one() {
+  // Threads that found no tile ready must hear that none is left.
+  if (--open_ > 0) return;
+  launch_.host().wake_threads();
+  if (workspace::LotSpace* lot = launch_.workspace().lot()) lot->note_all_started();
 }
 
 void Sweeps::fetch_halos() {
   if (launch_.is_over()) return;
+  std::vector<std::shared_ptr<Halo>> wanted;
+  std::unique_lock lock(mutex_);
+  for (; !unasked_.empty() && bytes_asked_ <= launch_.all_working_bytes() / 2;
+       unasked_.pop_front()) {
+    Job& job = *asked_.emplace_back(unasked_.front());
+    for (const auto& [key, halo] : job.halos) {
+      if (std::exchange(halo->is_asked, true)) continue;
+      job.bytes_asked += halo->elements() * launch_.array(key.first).element_size;
+      wanted.push_back(halo);
+    }
+    bytes_asked_ += job.bytes_asked;
+  }
   // A lot begins while the threads finish the one before.
-  for (std::size_t k = 0; asked_ == 0 && k < most_threads_ && launch_.workspace().lot(); ++k)
-    ask_ahead(k);
-  const std::size_t room = launch_.all_working_bytes() / 2;
-  for (; asked_ < tiles_.size() && bytes_asked_.back() - bytes_asked_[started_] <= room; ++asked_) {
-    std::size_t bytes = bytes_asked_.back();
-    for (const auto& [key, halo] : halos_[asked_])
-      if (!std::exchange(halo->asked, true)) bytes += fetch(key, halo);
-    bytes_asked_.push_back(bytes);
-  }
-  release_tiles();
+  const std::vector<const Job*> soon =
+      launch_.workspace().lot() != nullptr ? next_to_read() : std::vector<const Job*>();
+  lock.unlock();
+  ask_ahead(soon);
+  for (const std::shared_ptr<Halo>& halo : wanted) halos_->fetch(halo);
+  wake_if_ready();
 }
 
-// Returns the bytes that will come.
-std::size_t Sweeps::fetch(const BlockKey& key, const std::shared_ptr<BandHalo>& halo) {
-  const FetchBlock request{launch_.ref(), key.first, key.second,
-                           std::pair(halo->box.first, halo->box.extents)};
-  fetch_block(launch_, halo->home, FetchHalo{request}, [this, halo](Buffer values) {
-    halo->values = std::move(values);
-    halo->came = true;
-    release_tiles();
-  });
-  return detail::Lattice{.count = halo->box.extents}.size() *
-         launch_.blocks().view(key.first)->array->element_size;
+void Sweeps::wake_if_ready() {
+  std::unique_lock lock(mutex_);
+  const bool is_any_ready = std::ranges::any_of(asked_, &Job::is_ready);
+  lock.unlock();
+  if (is_any_ready) launch_.host().wake_threads();
 }
 
-void Sweeps::release_tiles() {
-  const std::size_t before = ready_;
-  const auto came = [](const auto& entry) { return entry.second->came; };
-  while (ready_ < asked_ && std::ranges::all_of(halos_[ready_], came)) ++ready_;
-  if (ready_ > before) launch_.host().wake_threads();
+bool Sweeps::Job::is_ready() const {
+  return std::ranges::all_of(halos, [](const auto& entry) { return entry.second->came.load(); });
 }
 
-// The first threads to ask are those that sweep.
-bool Sweeps::may_sweep() {
-  const std::lock_guard lock(mutex_);
-  if (threads_.size() < most_threads_) threads_.insert(std::this_thread::get_id());
-  return threads_.contains(std::this_thread::get_id());
-}
-
+// A tile whose halos are late is passed over, or one slow home would stop all its neighbours.
 const Tile* Sweeps::next_tile() {
-  if (!may_sweep()) return nullptr;
-  std::size_t next = started_;
-  do {
-    if (next == ready_) return nullptr;
-  } while (!started_.compare_exchange_weak(next, next + 1));
-  if (asked_ < tiles_.size())
+  std::unique_lock lock(mutex_);
+  // The first threads to ask are those that sweep.
+  if (threads_.size() < most_threads_) threads_.insert(std::this_thread::get_id());
+  const auto ready = std::ranges::find_if(asked_, &Job::is_ready);
+  if (ready == asked_.end() || !threads_.contains(std::this_thread::get_id())) return nullptr;
+  Job& job = **ready;
+  asked_.erase(ready);
+  take(job);
+  const bool has_unasked = !unasked_.empty();
+  const std::vector<const Job*> soon = next_to_read();
+  lock.unlock();
+  started_ += size_of(job);
+  if (has_unasked)
     launch_.host().loop.post([this, launch = launch_.shared_from_this()] { fetch_halos(); });
-  // Threads that found no tile ready must hear that none is left.
-  if (next + 1 == tiles_.size()) {
-    launch_.host().wake_threads();
-    if (workspace::LotSpace* lot = launch_.workspace().lot()) lot->note_all_started();
-  }
-  ask_ahead(next + most_threads_);
-  return &tiles_[next];
+  close_one();
+  ask_ahead(soon);
+  return &job;
 }
 
-void Sweeps::ask_ahead(std::size_t tile) const {
-  if (tile >= tiles_.size()) return;
-  for_each_input(tiles_[tile], [&](std::size_t, const BlockKey& key, const layout::Region&) {
-    launch_.blocks().ask_ahead(key);
-  });
+std::vector<const Sweeps::Job*> Sweeps::next_to_read() {
+  std::vector<const Job*> soon;
+  std::size_t room = most_threads_;
+  for (const bool is_ready : {true, false}) {
+    for (auto job = asked_.begin(); room > 0 && job != asked_.end(); ++job) {
+      if ((*job)->is_ready() != is_ready) continue;
+      --room;
+      if (!std::exchange((*job)->is_read_ahead, true)) soon.push_back(*job);
+    }
+  }
+  return soon;
+}
+
+void Sweeps::ask_ahead(std::span<const Job* const> jobs) const {
+  for (const Job* job : jobs) {
+    for_each_input(*job, [&](std::size_t, const BlockKey& key, const layout::Region&) {
+      launch_.blocks().ask_ahead(key);
+    });
+  }
 }
 
 Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
-  const Halos halos = std::move(halos_[&tile - tiles_.data()]);
+  // It is one that next_tile() gave, and so is this thread's alone.
+  Job& job = const_cast<Job&>(static_cast<const Job&>(tile));
+  const HalosByBlock halos = std::move(job.halos);
   std::vector<HeldBlocks> held;
   held.reserve(pass_.arrays.size());
-  for (const Slot slot : pass_.arrays) held.emplace_back(*launch_.blocks().view(slot)->array);
+  for (const Slot slot : pass_.arrays) held.emplace_back(launch_.array(slot));
   for_each_input(tile, [&](std::size_t k, const BlockKey& key, const layout::Region&) {
     if (launch_.is_over()) return;
     if (const auto halo = halos.find(key); halo != halos.end())
@@ -191,16 +250,18 @@ Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   });
   if (launch_.is_over()) return Result::kGivenUp;
 
-  std::vector<std::pair<std::shared_ptr<workspace::Draft>, detail::Lattice>> filled;
+  std::vector<std::tuple<BlockKey, std::shared_ptr<workspace::Draft>, detail::Lattice>> filled;
   for (const Slot slot : std::span(pass_.arrays).first(pass_.swept)) {
-    const workspace::OpenArray& swept = *launch_.blocks().view(slot)->array;
+    const workspace::OpenArray& swept = launch_.array(slot);
     HeldBlocks& output = held.emplace_back(swept);
     for (const BlockNumber block : swept.layout.blocks_in(tile.region)) {
-      const auto draft = launch_.writes().draft({slot, block});
+      const BlockKey key{slot, block};
+      const auto draft = job.borrowed ? job.borrowed->draft(key) : launch_.writes().draft(key);
       if (!draft.ok()) return Result::kGivenUp;
       const auto memory = launch_.or_give_up((*draft)->open_unmarked());
       if (!memory.ok()) return Result::kGivenUp;
-      filled.emplace_back(*draft, layout::overlap_of(swept.layout, block, tile.region).in_block);
+      filled.emplace_back(key, *draft,
+                          layout::overlap_of(swept.layout, block, tile.region).in_block);
       // It is frozen only to be held. Nothing reads it before the next launch.
       output.add(block, memory->freeze());
     }
@@ -215,7 +276,8 @@ Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
                                                     std::span(blocks).last(pass_.swept), allocate);
   if (!error) return Result::kBeyondRadius;
   latest = std::max(latest, *error);
-  for (const auto& [draft, box] : filled) draft->note_filled(box);
+  for (const auto& [key, draft, box] : filled)
+    if (draft->note_filled(box) && job.borrowed) job.borrowed->upload(key);
   return Result::kSwept;
 }
 

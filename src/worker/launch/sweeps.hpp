@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -15,61 +16,82 @@
 
 namespace tarn::worker {
 
+class BorrowedRun;
+class Halos;
 class Launch;
+class TileLoans;
+struct Halo;
 
 class Sweeps {
  public:
   Sweeps(Launch& launch, const LaunchedLoop& loop);
+  ~Sweeps();
 
   // On the loop's thread. Asks for the halos of the next tiles, as far as there is room, and wakes
   // the threads as they come.
   void fetch_halos();
+  TileLoans* loans() const { return loans_.get(); }  // Null if it neither lends nor borrows.
+  // Gives it more tiles, which are its own unless they are `borrowed`.
+  void add(std::span<const stencil_form::Tile> tiles, const std::shared_ptr<BorrowedRun>& borrowed);
+  // Takes away some of the tiles that it began with, unless one has been started. That opens a
+  // loan.
+  bool withdraw(std::size_t first, std::size_t count);
+  // While a loan or a search for one is open, more tiles may come, and so no thread rests.
+  void open_one() { ++open_; }
+  void close_one();
 
-  // Any thread may call these. The next tile is null until it has its halos, and is swept on a
+  // Any thread may call these. The next tile is null until one has its halos, and is swept on a
   // fiber.
   const stencil_form::Tile* next_tile();
-  bool has_tiles() const { return started_ < tiles_.size(); }
+  bool has_tiles() const { return open_ > 0; }
   enum class Result : std::uint8_t { kSwept, kBeyondRadius, kGivenUp };
   Result sweep(const stencil_form::Tile& tile, MathError& latest);
+  // The elements of the tiles that its threads have taken, and of those that they have yet to.
+  Index started() const { return started_; }
+  Index left() const { return left_; }
 
+  const stencil_form::Pass& pass() const { return pass_; }
   // Every block that the pass depends on.
   const blocks::BlockSets& read() const { return read_; }
 
  private:
-  // What a band of tiles needs of another home's block.
-  struct BandHalo {
-    NodeId home{};
-    layout::Region box;  // Within its block.
-    bool asked = false;
-    bool came = false;
-    Buffer values;
+  // The tiles of a band share them.
+  using HalosByBlock = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<Halo>>;
+  struct Job : stencil_form::Tile {
+    std::shared_ptr<BorrowedRun> borrowed;
+    HalosByBlock halos;           // Until it is taken.
+    std::size_t bytes_asked = 0;  // Of those that it was the first to need.
+    bool is_taken = false;
+    bool is_read_ahead = false;
+
+    bool is_ready() const;
   };
-  using Halos = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<BandHalo>>;
 
   template <class Visit>
   void for_each_input(const stencil_form::Tile& tile, Visit visit) const;
-  Halos halos_of(const stencil_form::Tile& tile, Halos& of_band);
-  std::size_t fetch(const workspace::BlockKey& key, const std::shared_ptr<BandHalo>& halo);
-  void release_tiles();
-  bool may_sweep();
-  void ask_ahead(std::size_t tile) const;
+  void ask_ahead(std::span<const Job* const> jobs) const;
+  void wake_if_ready();
+  // These two need the mutex.
+  void take(Job& job);
+  std::vector<const Job*> next_to_read();
 
   Launch& launch_;
   const stencil_form::Pass pass_;
   const Point4 extents_;
-  std::vector<stencil_form::Tile> tiles_;
-  std::vector<Halos> halos_;  // Of each tile, until it starts.
+  std::unique_ptr<Halos> halos_;
+  std::unique_ptr<TileLoans> loans_;
+  std::deque<Job> jobs_;
   blocks::BlockSets read_;
-
   std::size_t most_threads_ = 0;
-  std::mutex mutex_;
-  std::set<std::thread::id> threads_;  // That sweep. Under the mutex.
+  std::atomic<std::size_t> open_ = 0;  // Tiles that wait, loans and searches.
+  std::atomic<Index> started_ = 0;
+  std::atomic<Index> left_ = 0;
 
-  // Counts of tiles, from the first: each is at most the one before.
-  std::atomic<std::size_t> asked_ = 0;
-  std::atomic<std::size_t> ready_ = 0;
-  std::atomic<std::size_t> started_ = 0;
-  std::vector<std::size_t> bytes_asked_{0};  // For the tiles before each.
+  std::mutex mutex_;
+  std::set<std::thread::id> threads_;  // That sweep.
+  std::deque<Job*> unasked_;
+  std::deque<Job*> asked_;  // For their halos.
+  std::size_t bytes_asked_ = 0;
 };
 
 }  // namespace tarn::worker

@@ -2,7 +2,9 @@
 #include <xxhash.h>
 
 #include "worker/launch/block_transfer.hpp"
+#include "worker/launch/halos.hpp"
 #include "worker/launch/serve_blocks.hpp"
+#include "worker/launch/tile_loans.hpp"
 #include "worker/read_boxes.hpp"
 #include "worker/service/service.hpp"
 
@@ -68,6 +70,9 @@ void serve_reads(Service& service) {
   service.serve_in_launch<FetchParts>(serve_blocks);
   service.serve_in_launch<FetchBlock>(serve_blocks);
   service.serve_in_launch<FetchHalo>(serve_blocks);
+  service.serve_in_launch<FindStored>(serve_blocks);
+  service.serve_in_launch<BorrowTiles>(serve_blocks);
+  service.serve_in_launch<CollectTiles>(serve_blocks);
 }
 
 }  // namespace tarn::worker

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <set>
 
 namespace tarn::stencil_form {
 namespace {
@@ -219,6 +220,21 @@ std::size_t threads_within_memory(const Tile& tile, const layout::Layout& layout
       elements * static_cast<double>(element_size) + own_cache_bytes() + kSharedCacheBytes;
   const auto room = static_cast<double>(2 * means.threads * means.working_bytes);
   return std::clamp<std::size_t>(static_cast<std::size_t>(room / bytes), 1, means.threads);
+}
+
+std::vector<std::size_t> runs_of_whole_blocks(std::span<const Tile> tiles,
+                                              const layout::Layout& layout) {
+  std::vector<std::size_t> lengths;
+  std::set<BlockNumber> begun;
+  Index uncovered = 0;
+  for (const Tile& tile : tiles) {
+    if (uncovered == 0) lengths.push_back(0), begun.clear();
+    ++lengths.back();
+    for (const BlockNumber block : layout.blocks_in(tile.region))
+      if (begun.insert(block).second) uncovered += layout.indices_of(block).size();
+    uncovered -= Lattice{.count = tile.region.extents}.size();
+  }
+  return lengths;
 }
 
 Index best_depth(const layout::Layout& layout, Pass pass, std::size_t element_size, Index sweeps,

@@ -34,6 +34,7 @@ struct Tile {
   int wave_axis = 0;
   Index planes = 2;             // By which it moves at each step.
   bool bypasses_cache = false;  // With its results, which nothing will find there.
+  TARN_FIELDS(region.first, region.extents, wave_axis, planes, bypasses_cache)
 };
 
 // What a worker has for sweeping.
@@ -52,6 +53,11 @@ std::size_t threads_within_memory(const Tile& tile, const layout::Layout& layout
 // memory. They come in bands across the wave's axis, so that tiles which share blocks are close.
 std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, const Pass& pass,
                            std::size_t element_size, const Means& means);
+
+// Cuts tiles, in their order, into the shortest runs that each cover whole blocks. Gives their
+// lengths.
+std::vector<std::size_t> runs_of_whole_blocks(std::span<const Tile> tiles,
+                                              const layout::Layout& layout);
 
 // The depth, up to `sweeps`, that should be quickest for this layout, on nodes with this much
 // memory (0 for no limit).

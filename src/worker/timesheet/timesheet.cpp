@@ -114,7 +114,7 @@ history::Part Timesheet::part_in(Launch& launch) const {
     part.resting_s = entry_for(part.split, Use::kRecords) / static_cast<float>(host_.threads);
   part.work = launch.exchange().records_run;
   if (const Pieces* pieces = launch.pieces())
-    part.work += pieces->started() + (launch.sweeps() != nullptr ? pieces->left() : 0);
+    part.work += launch.sweeps() != nullptr ? launch.sweeps()->started() : pieces->started();
   for (const auto& [node, seconds] : awaited_) {
     if (seconds <= part.awaited_s) continue;
     part.awaited = node;

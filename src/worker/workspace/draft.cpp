@@ -107,15 +107,17 @@ Result<BlockMemory> Draft::open_unmarked() {
   return hold_values();
 }
 
-void Draft::note_filled(const detail::Lattice& box) {
+bool Draft::note_filled(const detail::Lattice& box) {
   const std::lock_guard lock(mutex_);
   TARN_CHECK(is_unmarked_ && written_ < size_);
   TARN_CHECK(count_shared(box, {.count = array_.layout.indices_of(block_).count}) == box.size());
   for (const detail::Lattice& earlier : filled_) TARN_CHECK(count_shared(box, earlier) == 0);
   written_ += box.size();
-  if (written_ < size_) return filled_.push_back(box);
+  filled_.push_back(box);
+  if (written_ < size_) return false;
   filled_ = std::vector<detail::Lattice>();
   allow_upload();
+  return true;
 }
 
 Status Draft::put(const BoxWrite& box) {

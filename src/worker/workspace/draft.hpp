@@ -57,7 +57,7 @@ class Draft : public std::enable_shared_from_this<Draft> {
   // box that it has filled, in the block's coordinates. It is a bug if two boxes overlap, or if the
   // draft is used before they cover it.
   Result<BlockMemory> open_unmarked();
-  void note_filled(const detail::Lattice& box);
+  bool note_filled(const detail::Lattice& box);  // Whether they now do.
   // In place of all writers: a finished block, which nobody may write.
   void adopt(Page whole);
   // Says that the elements without marks have been given their values too.

@@ -586,6 +586,12 @@ std::shared_ptr<Upload> Page::claim_upload() const {
   return frame_->upload;
 }
 
+std::shared_ptr<Upload> Page::sent_upload() const {
+  if (!frame_) return nullptr;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  return frame_->is_uploaded ? frame_->upload : nullptr;
+}
+
 void Page::note_uploaded(std::shared_ptr<Upload> upload) const {
   if (!frame_) return;
   const Pager::Lock lock(frame_->pager->mutex_);

@@ -236,6 +236,8 @@ class Page {
   void plan_upload(std::shared_ptr<Upload> upload) const;
   // Gives the upload if it has been sent, and otherwise calls it off.
   std::shared_ptr<Upload> claim_upload() const;
+  // The upload that has these very bytes, or null.
+  std::shared_ptr<Upload> sent_upload() const;
   // For a block that nobody will write again. It then needs no place in the spill file.
   void note_uploaded(std::shared_ptr<Upload> upload) const;
 

@@ -61,6 +61,11 @@ void Upload::on_answered(bool is_durable) {
   uploader_.answered_.notify_all();
 }
 
+std::optional<storage::BlobKey> Upload::stored_as() const {
+  const std::lock_guard lock(uploader_.mutex_);
+  return is_sent_ && undurable_.empty() ? std::optional(key_) : std::nullopt;
+}
+
 bool Upload::is_durable() {
   std::unique_lock lock(uploader_.mutex_);
   uploader_.answered_.wait(lock, [this] { return !is_on_its_way_; });

@@ -47,6 +47,8 @@ class Upload : public std::enable_shared_from_this<Upload> {
   Uploader& uploader() const { return uploader_; }
   const BlobId& id() const { return key_.id; }
   bool is_sent() const { return is_sent_; }
+  // Its name, if any worker can now read it from the store.
+  std::optional<storage::BlobKey> stored_as() const;
 
   // Once, before the rest are called. The bytes stay in memory unless and until they are durable.
   void send(Buffer encoded, std::size_t window);

@@ -105,6 +105,27 @@ Buffer Workspace::read_at_once(const BlockKey& key, std::uint32_t launch) {
   return beneath_.read_at_once(key);
 }
 
+std::optional<StoredVersion> Workspace::find_stored(const BlockKey& key, std::uint32_t launch) {
+  if (array(key.first)->spec.is_transient()) return std::nullopt;
+  Block* const held = find(key);
+  if (held == nullptr) return StoredVersion{};
+  const std::unique_lock lock(held->contents_mutex, std::try_to_lock);
+  if (!lock || !apply_before(key, *held, launch, true).ok() || !held->overlay.empty())
+    return std::nullopt;
+  if (held->contents.empty()) return StoredVersion{};
+  const std::shared_ptr<Upload> upload = held->contents.sent_upload();
+  const std::optional<storage::BlobKey> blob = upload ? upload->stored_as() : std::nullopt;
+  return blob ? std::optional(StoredVersion{blob}) : std::nullopt;
+}
+
+// Unlike those of the save, of the step's other launches, and of other workers.
+storage::BlobKey Workspace::name_upload(const BlockKey& key, const CallId& transaction,
+                                        NodeId uploader) {
+  return {group_of(key),
+          {transaction,
+           std::uint64_t{1} << 62 | std::uint64_t{number(uploader)} << 40 | uploads_planned_++}};
+}
+
 Result<std::shared_ptr<Draft>> Workspace::draft(const BlockKey& key, Turn turn,
                                                 const std::optional<ExpectedSave>& save) {
   const Result<Block*> held = ready_for_writes(key, turn);
@@ -313,10 +334,7 @@ std::shared_ptr<Upload> Workspace::plan_upload(const BlockKey& key, Block& block
   block.last_writer = habit;
   block.last_step = step;
   if (!ends_step && !habit->writes_last()) return nullptr;
-  // Unlike those of the save, of the step's other launches, and of a home that this stands in for.
-  const BlobId id{transaction, std::uint64_t{1} << 62 | std::uint64_t{number(uploader)} << 40 |
-                                   uploads_planned_++};
-  return std::make_shared<Upload>(cache_.uploader(), storage::BlobKey{group_of(key), id});
+  return std::make_shared<Upload>(cache_.uploader(), name_upload(key, transaction, uploader));
 }
 
 Status Workspace::apply_before(const BlockKey& key, Block& block, std::uint32_t launch,

@@ -38,6 +38,12 @@ struct ExpectedSave {
   WritingHabit* habit = nullptr;  // Of its body.
 };
 
+// Where the store has a version of a block: in this blob, or else in the snapshot.
+struct StoredVersion {
+  std::optional<storage::BlobKey> blob;
+  TARN_FIELDS(blob)
+};
+
 // It is read through HomeBlocks, and written through SliceWrites.
 //
 // Any thread may call it, but those that can fail may wait for the disk or the store, and are not
@@ -57,6 +63,12 @@ class Workspace : public Snapshot {
 
   // Fails as writing so many blocks in the end would.
   Status check_room_for(std::uint64_t blocks) const;
+
+  // For a block of this home as that launch sees it, if any worker can read it there. It never
+  // waits, and gives nothing if it would have to.
+  std::optional<StoredVersion> find_stored(const BlockKey& key, std::uint32_t launch);
+  // A name that no other upload of the transaction has.
+  storage::BlobKey name_upload(const BlockKey& key, const CallId& transaction, NodeId uploader);
 
   // Of a transient array. No launch may use those blocks again.
   void free_blocks(Slot slot, const std::function<bool(BlockNumber)>& is_dead);

@@ -209,7 +209,7 @@ Result<Edit> WriteSet::resolve_many(const DenseWrites* dense, const DenseWrites*
   scattered().increments.apply([&](std::uint32_t offset) { return array.load(block, offset); },
                                store);
   dense != nullptr ? draft_->finish()
-                   : draft_->note_filled({.count = array.layout.indices_of(block_).count});
+                   : void(draft_->note_filled({.count = array.layout.indices_of(block_).count}));
   return Edit{.whole = draft_->values(), .uses_old = !covered};
 }
 

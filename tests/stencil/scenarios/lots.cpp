@@ -1,4 +1,6 @@
 // Loops in lots. lots_test.cpp runs these with TARN_LOTS=always, and disturbs their workers.
+#include <unistd.h>
+
 #include <chrono>
 #include <cstdio>
 #include <cstdlib>
@@ -146,6 +148,39 @@ TEST(IdleAfterLots, LeaveOneArray) {
   });
   say("saved");
   await_stop_file();
+}
+
+// One worker is slow. Its inputs are in the snapshot, in an earlier step's uploads, or only with
+// it.
+TEST(LaggingHome, ChangesNoBit) {
+  constexpr Index kSide = 3072;
+  const auto array = fresh<Word>("array", Domain{kSide, kSide});
+  const auto fill = [&] { forall(array.domain(), [=](Index y, Index x) { array(y, x) = y * x; }); };
+  const Index slow = on(array(0, 0), [] { return Index{getpid()}; });
+  const auto sweep = [&] {
+    stencil(array, Stencil<2>(1, {Edge::wrap, Edge::wrap}, 2), [slow](auto u) {
+      if (u.index()[0] % 64 + u.index()[1] % 256 == 0 && getpid() == slow)
+        std::this_thread::sleep_for(3ms);
+      return u(1, -1) + 1;
+    });
+  };
+  const auto expect_swept = [&](Index sweeps) {
+    const auto is_wrong = [=](Index y, Index x) {
+      const Index moved = (y + sweeps) % kSide * ((x + kSide - sweeps) % kSide);
+      return Index{array(y, x) != static_cast<Word>(moved + sweeps)};
+    };
+    EXPECT_EQ(reduce(array.domain(), sum, is_wrong), 0);
+  };
+  fill();
+  do {
+    sweep();
+    step_async(deferred, [&] { sweep(); });
+    step_async(deferred, [&] { sweep(); }).wait();
+    expect_swept(6);
+    step(deferred, [&] { fill(), sweep(); });
+    expect_swept(2);
+    fill();
+  } while (!std::filesystem::exists(std::getenv("STOP_FILE")));
 }
 
 }  // namespace

@@ -1,0 +1,90 @@
+#include "worker/launch/halos.hpp"
+
+#include "store/catalog/placement.hpp"
+#include "worker/launch/block_transfer.hpp"
+#include "worker/launch/launch.hpp"
+
+namespace tarn::worker {
+
+void Halo::cover(const detail::Lattice& part) {
+  if (elements() == 0) box = {part.first, part.count};
+  for (int a = 0; a < kMaxRank; ++a) {
+    const Index end = std::max(box.first[a] + box.extents[a], part.first[a] + part.count[a]);
+    box.first[a] = std::min(box.first[a], part.first[a]);
+    box.extents[a] = end - box.first[a];
+  }
+}
+
+bool stores(const Launch& launch, NodeId node, GroupId group) {
+  const catalog::ClusterMap& map = launch.host().store.map();
+  return catalog::has_group(map, group) &&
+         std::ranges::count(catalog::replicas_of(map, group), node) > 0;
+}
+
+void Halos::fetch(const std::shared_ptr<Halo>& halo) {
+  const auto [slot, block] = halo->key;
+  if (!uses_replicas_ ||
+      !stores(launch_, launch_.host().self.node, launch_.array(slot).layout.group_of(block)))
+    return fetch_from_home(halo);
+  launch_.call<FindStored>(halo->home, {launch_.ref(), slot, block},
+                           [this, halo](const FindStored::Reply& version, Duration) {
+                             if (!version) return fetch_from_home(halo);
+                             to_read_.emplace_back(halo, *version);
+                             start_reads();
+                           });
+}
+
+void Halos::fetch_from_home(const std::shared_ptr<Halo>& halo) {
+  const FetchBlock request{launch_.ref(), halo->key.first, halo->key.second,
+                           std::pair(halo->box.first, halo->box.extents)};
+  fetch_block(launch_, halo->home, FetchHalo{request},
+              [this, halo](Buffer values) { deliver(*halo, std::move(values)); });
+}
+
+void Halos::start_reads() {
+  for (; reads_ <= launch_.threads() && !to_read_.empty() && !launch_.is_over();
+       to_read_.pop_front()) {
+    ++reads_;
+    const auto& [halo, version] = to_read_.front();
+    const auto part = std::make_shared<Result<Buffer>>(Buffer());
+    launch_.host().loop.offload([this, launch = launch_.shared_from_this(), halo = halo,
+                                 version = version, part] { *part = read(*halo, version); },
+                                [this, launch = launch_.shared_from_this(), halo = halo, part] {
+                                  --reads_;
+                                  // An earlier step's commit may have freed the blob meanwhile.
+                                  part->ok() ? deliver(*halo, **part) : fetch_from_home(halo);
+                                  start_reads();
+                                });
+  }
+}
+
+// Off the loop's thread.
+Result<Buffer> Halos::read(const Halo& halo, const workspace::StoredVersion& version) const {
+  workspace::BlockCache& cache = launch_.host().cache;
+  const workspace::OpenArray& array = launch_.array(halo.key.first);
+  const auto upload = [&] {
+    return std::make_shared<workspace::Upload>(cache.uploader(), *version.blob, std::nullopt);
+  };
+  const Result<Buffer> block =
+      version.blob ? cache.pager().stored(array.shape, upload()).hold()
+                   : workspace::StoredBlocks(launch_.workspace(), cache).read(halo.key);
+  if (!block.ok()) return block.status();
+  return part_of(array, *block, {halo.box.first, halo.box.extents});
+}
+
+void Halos::deliver(Halo& halo, Buffer values) const {
+  halo.values = std::move(values);
+  halo.came = true;
+  on_arrival_();
+}
+
+void serve(const std::shared_ptr<Launch>& launch, const FindStored& request,
+           const Done<FindStored::Reply>& done) {
+  const workspace::BlockKey key{request.slot, request.block};
+  const workspace::OpenArray* array = launch->workspace().array(request.slot);
+  const bool is_here = array != nullptr && request.block < array->layout.block_count() &&
+                       launch->blocks().is_home_of(key) && !launch->is_over();
+  done(is_here ? launch->workspace().find_stored(key, launch->ref().number) : std::nullopt);
+}
+
+}  // namespace tarn::worker
