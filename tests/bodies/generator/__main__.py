@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .case import Case
 from .kinds import KINDS, SHARES, draw
-from .runner import Outcome, running_clusters, settings, vector_widths
+from .runner import Outcome, running_clusters, settings, settings_of_lots, vector_widths
 
 CASES_IN_A_BATCH = 8
 
@@ -22,6 +22,7 @@ def options() -> argparse.Namespace:
     add("--seeds", type=int, default=2, help="how many; each draws a few cases of every kind (2)")
     add("--flags", action="append", help="for tarn c++; may be repeated (-O3, then -O0)")
     add("--every", action="store_true", help="try every combination of settings, not a few")
+    add("--lots", action="store_true", help="try only with lots forced, and with none")
     add("--show", action="store_true", help="only print the cases")
     add("--build", type=Path, default=Path(__file__).parents[3] / "build", help="Tarn's (build)")
     add("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))), help="batches at once")
@@ -73,7 +74,10 @@ def main() -> int:
         with ThreadPoolExecutor(given.jobs) as pool:
             list(pool.map(runner.compile_main, vector_widths()))
             dealt = batches(cases)
-            plans = [settings(flags, turn, given.every) for turn in range(len(dealt))]
+            plans = [
+                settings_of_lots(flags, turn) if given.lots else settings(flags, turn, given.every)
+                for turn in range(len(dealt))
+            ]
             for outcomes in pool.map(runner.check, dealt, plans):
                 report(outcomes)
                 tally.update("wrong" if each.is_wrong else each.verdict for each in outcomes)

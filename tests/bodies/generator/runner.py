@@ -50,23 +50,33 @@ class Setting:
     width: int
     policy: str
     cluster: str
+    lots: str = ""  # As TARN_LOTS.
 
     def __str__(self) -> str:
-        return f"{self.flags}, {self.width}-byte vectors, {self.policy}, {self.cluster} cluster"
+        where = f"{self.cluster} cluster{f', lots {self.lots}' if self.lots else ''}"
+        return f"{self.flags}, {self.width}-byte vectors, {self.policy}, {where}"
+
+
+def settings_of_lots(flags: Sequence[str], turn: int) -> list[Setting]:
+    """Every loop is tried in lots first, on each cluster, and then none is."""
+    widths = vector_widths()
+    runs = [(cluster, "always") for cluster in CLUSTERS] + [("roomy", "never")]
+    return [Setting(flags[0], widths[turn % len(widths)], "workers", *run) for run in runs]
 
 
 def settings(flags: Sequence[str], turn: int, every: bool) -> list[Setting]:
     """The first flags get each policy and width, and the others one. `turn` varies the pairings."""
     widths, clusters = vector_widths()[::-1], list(CLUSTERS)
     if every:
-        return [Setting(*each) for each in itertools.product(flags, widths, POLICIES, clusters)]
+        combinations = itertools.product(flags, widths, POLICIES, clusters)
+        return [Setting(*each) for each in combinations] + settings_of_lots(flags, turn)
     runs = [(flags[0], policy) for policy in POLICIES]
     runs += [(other, POLICIES[(turn + k) % len(POLICIES)]) for k, other in enumerate(flags[1:])]
     cramped = turn % len(runs)
     return [
         Setting(each, widths[(turn + k) % len(widths)], policy, clusters[k == cramped])
         for k, (each, policy) in enumerate(runs)
-    ]
+    ] + settings_of_lots(flags, turn)[: turn % 4 == 0]
 
 
 @dataclass(frozen=True)
@@ -155,6 +165,7 @@ class Runner:
         """One program runs all the cases, so that any state that one leaves meets the next."""
         config = self.folder / setting.cluster / "cluster.toml"
         variables = {"TARN_CLUSTER": str(config), "TARN_POLICY": setting.policy, "TARN_REPORT": "1"}
+        variables |= {"TARN_LOTS": setting.lots} if setting.lots else {}
         with self._turns[setting.cluster]:
             began = time.monotonic()
             done = subprocess.run(
