@@ -5,6 +5,11 @@
 #include "worker/launch/launch.hpp"
 
 namespace tarn::worker {
+namespace {
+
+constexpr Duration kLateHalo = std::chrono::milliseconds(400);
+
+}  // namespace
 
 void Halo::cover(const detail::Lattice& part) {
   if (elements() == 0) box = {part.first, part.count};
@@ -22,11 +27,16 @@ bool stores(const Launch& launch, NodeId node, GroupId group) {
 }
 
 void Halos::fetch(const std::shared_ptr<Halo>& halo) {
-  const auto [slot, block] = halo->key;
-  if (!uses_replicas_ ||
-      !stores(launch_, launch_.host().self.node, launch_.array(slot).layout.group_of(block)))
-    return fetch_from_home(halo);
-  launch_.call<FindStored>(halo->home, {launch_.ref(), slot, block},
+  const GroupId group = launch_.array(halo->key.first).layout.group_of(halo->key.second);
+  const bool prefers_store =
+      uses_replicas_ && (stores(launch_, launch_.host().self.node, group) ||
+                         launch_.host().loop.now() < late_until_[halo->home]);
+  prefers_store ? fetch_from_store(halo) : fetch_from_home(halo);
+}
+
+void Halos::fetch_from_store(const std::shared_ptr<Halo>& halo) {
+  halo->is_sought_in_store = true;
+  launch_.call<FindStored>(halo->home, {launch_.ref(), halo->key.first, halo->key.second},
                            [this, halo](const FindStored::Reply& version, Duration) {
                              if (!version) return fetch_from_home(halo);
                              to_read_.emplace_back(halo, *version);
@@ -35,17 +45,44 @@ void Halos::fetch(const std::shared_ptr<Halo>& halo) {
 }
 
 void Halos::fetch_from_home(const std::shared_ptr<Halo>& halo) {
+  if (std::exchange(halo->is_asked_of_home, true)) return;
   const FetchBlock request{launch_.ref(), halo->key.first, halo->key.second,
                            std::pair(halo->box.first, halo->box.extents)};
   fetch_block(launch_, halo->home, FetchHalo{request},
-              [this, halo](Buffer values) { deliver(*halo, std::move(values)); });
+              [this, weak = std::weak_ptr(halo)](Buffer values) {
+                if (const auto wanted = weak.lock()) deliver(*wanted, std::move(values));
+              });
+  if (!uses_replicas_ || halo->is_sought_in_store) return;
+  watched_.emplace_back(launch_.host().loop.now(), halo);
+  if (watched_.size() == 1) look_for_late_homes();
+}
+
+// A late home is spared for as long again as the pass has lasted, so a brief queue costs little.
+void Halos::look_for_late_homes() {
+  const Duration late = launch_.message().policy.kind == placement::Policy::Kind::kRandom
+                            ? Duration(std::chrono::milliseconds(1))
+                            : kLateHalo;
+  launch_.host().loop.after(late / 4, [this, late, launch = launch_.weak_from_this()] {
+    const auto alive = launch.lock();
+    if (!alive || alive->is_over()) return;
+    const Time now = launch_.host().loop.now();
+    const bool is_starved = !sweeps_.has_ready_tile();
+    for (; !watched_.empty(); watched_.pop_front()) {
+      const std::shared_ptr<Halo> halo = watched_.front().second.lock();
+      if (!halo || halo->came) continue;
+      if (!is_starved || now - watched_.front().first < late) return look_for_late_homes();
+      late_until_[halo->home] = now + Duration(static_cast<std::int64_t>(launch_.age_ns()));
+      fetch_from_store(halo);
+    }
+  });
 }
 
 void Halos::start_reads() {
   for (; reads_ <= launch_.threads() && !to_read_.empty() && !launch_.is_over();
        to_read_.pop_front()) {
-    ++reads_;
     const auto& [halo, version] = to_read_.front();
+    if (halo->came) continue;
+    ++reads_;
     const auto part = std::make_shared<Result<Buffer>>(Buffer());
     launch_.host().loop.offload([this, launch = launch_.shared_from_this(), halo = halo,
                                  version = version, part] { *part = read(*halo, version); },
@@ -73,9 +110,10 @@ Result<Buffer> Halos::read(const Halo& halo, const workspace::StoredVersion& ver
 }
 
 void Halos::deliver(Halo& halo, Buffer values) const {
+  if (halo.came) return;
   halo.values = std::move(values);
   halo.came = true;
-  on_arrival_();
+  if (sweeps_.has_ready_tile()) launch_.host().wake_threads();
 }
 
 void serve(const std::shared_ptr<Launch>& launch, const FindStored& request,

@@ -75,7 +75,7 @@ Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
   }
   const bool is_random = launch.message().policy.kind == placement::Policy::Kind::kRandom;
   const bool uses_replicas = launch.workspace().lot() == nullptr && (is_on_disk || is_random);
-  halos_ = std::make_unique<Halos>(launch, uses_replicas, [this] { wake_if_ready(); });
+  halos_ = std::make_unique<Halos>(launch, *this, uses_replicas);
   add(tiles, nullptr);
   // What is lent is uploaded, which is wasted unless its step saves it as it is.
   const auto is_transient = [&](Slot slot) { return launch.array(slot).spec.is_transient(); };
@@ -178,14 +178,12 @@ void Sweeps::fetch_halos() {
   lock.unlock();
   ask_ahead(soon);
   for (const std::shared_ptr<Halo>& halo : wanted) halos_->fetch(halo);
-  wake_if_ready();
+  if (has_ready_tile()) launch_.host().wake_threads();
 }
 
-void Sweeps::wake_if_ready() {
-  std::unique_lock lock(mutex_);
-  const bool is_any_ready = std::ranges::any_of(asked_, &Job::is_ready);
-  lock.unlock();
-  if (is_any_ready) launch_.host().wake_threads();
+bool Sweeps::has_ready_tile() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(asked_, &Job::is_ready);
 }
 
 bool Sweeps::Job::is_ready() const {

@@ -44,6 +44,7 @@ class Sweeps {
   // fiber.
   const stencil_form::Tile* next_tile();
   bool has_tiles() const { return open_ > 0; }
+  bool has_ready_tile();
   enum class Result : std::uint8_t { kSwept, kBeyondRadius, kGivenUp };
   Result sweep(const stencil_form::Tile& tile, MathError& latest);
   // The elements of the tiles that its threads have taken, and of those that they have yet to.
@@ -70,7 +71,6 @@ class Sweeps {
   template <class Visit>
   void for_each_input(const stencil_form::Tile& tile, Visit visit) const;
   void ask_ahead(std::span<const Job* const> jobs) const;
-  void wake_if_ready();
   // These two need the mutex.
   void take(Job& job);
   std::vector<const Job*> next_to_read();

@@ -148,9 +148,13 @@ bool TileLoans::should_lend(Tiles run, const BorrowTiles& request) const {
   if (!stores(launch_, request.borrower, layout.group_of(block))) return false;
   const bool is_stored =
       launch_.workspace().find_stored({slot, block}, launch_.ref().number).has_value();
-  return is_random(launch_) ||
-         static_cast<double>(sweeps_.left()) > (is_stored ? kLagToLendStored : kLagToLendUnstored) *
-                                                   static_cast<double>(request.left + size_of(run));
+  // The run itself counts for as long as it would take the borrower, beside the home.
+  const auto size = static_cast<double>(size_of(run));
+  const double slowness = (static_cast<double>(sweeps_.started()) + size) /
+                          (static_cast<double>(request.started) + size);
+  return is_random(launch_) || static_cast<double>(sweeps_.left()) >
+                                   (is_stored ? kLagToLendStored : kLagToLendUnstored) *
+                                       (static_cast<double>(request.left) + size * slowness);
 }
 
 BorrowTiles::Reply TileLoans::lend(const BorrowTiles& request) {
@@ -227,9 +231,12 @@ void TileLoans::look_again_soon() {
 }
 
 void TileLoans::ask(std::size_t home) {
+  // It has little left only because others have done its work.
+  if (sweeps_.started() + sweeps_.left() < size_of(tiles_) / 4 * 3) homes_.clear(), home = 0;
   if (homes_.empty()) sweeps_.close_one();
   if (home == homes_.size()) return look_again_soon();
-  const BorrowTiles request{launch_.ref(), launch_.host().self.node, ++requests_, sweeps_.left()};
+  const BorrowTiles request{launch_.ref(), launch_.host().self.node, ++requests_, sweeps_.started(),
+                            sweeps_.left()};
   launch_.call<BorrowTiles>(homes_[home], request, [=, this](const auto& tiles, Duration) {
     const auto asked = homes_.begin() + static_cast<std::ptrdiff_t>(home);
     if (launch_.is_over()) return look();

@@ -3,7 +3,7 @@
 // A worker keeps asking the homes of the groups that it stores for work. One that has clearly more
 // left lends a run of tiles from its far end. The borrower reads them from its own replica, and
 // uploads the results as the home would have done. The home adopts the blobs as its own writes.
-// No speed is measured, and each tile is swept once.
+// Each tile is swept once.
 #pragma once
 
 #include <deque>

@@ -25,8 +25,9 @@ struct BorrowTiles {
   LaunchRef launch;
   NodeId borrower{};
   std::uint32_t number = 0;  // Of the borrower's requests, which are made one at a time.
-  Index left = 0;            // As Sweeps::left() gives it.
-  TARN_FIELDS(launch, borrower, number, left)
+  Index started = 0;         // These two are as the borrower's Sweeps gives them.
+  Index left = 0;
+  TARN_FIELDS(launch, borrower, number, started, left)
   using Reply = std::vector<stencil_form::Tile>;
 };
 
