@@ -18,7 +18,7 @@ Each wall was tried on Debian's Python under a filter or limit of its own, and n
 Control groups would bound memory, threads and processor time exactly, and a mount namespace would hide paths. A node needs neither root nor
 [namespaces](worker-confinement.md), so it has neither. Processor time is shared by [paces and priorities](../docs/operate/classes.md), and `tarn cancel` ends a program.
 
-**A client that bypasses the library can exceed its quota.** `Rights.NoBlockIsStoredOutsideItsArray` shows one way, and is expected to fail. Two checks were built into the nodes' gate,
+**A client that bypasses the library could exceed its quota.** Two checks were built into the nodes' gate,
 and run on three nodes with two users. Each refused a program that is right.
 
 | what was tried | what happened |
@@ -29,9 +29,18 @@ and run on three nodes with two users. Each refused a program that is right.
 A third design was built in 823bba32, and taken out again. Leaders refused blocks beyond an array's end at the commit, and each node measured a user's bytes, and
 gave credit for up to four times what they may write. It stopped five ways of flooding a node. But eight honest programs that overwrote one array at a full quota
 then waited for each other's credit, and in one of about five runs on a busy machine a step failed with "has far more on a node than their quota". The cause
-was not looked for. That commit has the case, `users/full_quota_stops_no_overwrite`, and its check of blocks at the commit may be worth keeping by itself.
+was not looked for. The likely one is that honest unsaved bytes have no bound: each of up to 192 programs may hold a whole version.
 
-Such a client, like a loop that spills, can fill a disk, and so cost others their deleted arrays. It can't touch their live ones.
+So the design that stands refuses nothing that an honest program could send, and makes nothing wait.
+
+- **Saved bytes are checked at the commit,** against the array's layout: the block's number, and under a quota its group and its size.
+- **A flood is judged only when deleted arrays are about to go.** Each short disk reports its bytes by array, and its unsaved bytes by user. If what
+  lies beyond four times their allowances takes an eighth of the disk, which is the margin of "nearly full", that disk is ignored. A wrong verdict can only
+  make a write on a full disk fail where a discard would have saved it.
+
+Such a client can still fill a disk: by unsaved uploads, by a blob that it uploads only after the commit, by filling the padding of blocks at an array's edge, or under a
+claim to extend that it then withdraws. The second rule counts all of those, but only the first has a test (`cli.QuotaTest`). Staged patches, which lie in the log, are not counted.
+A loop that spills can still cost others their deleted arrays. Nobody can touch their live ones.
 
 ## Only reasoned about
 

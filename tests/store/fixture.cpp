@@ -121,7 +121,8 @@ Caller StoreTest::connect(const std::string& user, std::optional<NodeId> near) {
 }
 
 ArrayId StoreTest::create(const Caller& caller, const std::string& name) {
-  const auto array = run(caller, &Client::create, catalog::ArrayInfo{.name = name});
+  const auto array = run(caller, &Client::create,
+                         catalog::ArrayInfo{.name = name, .layout = {.extents = {1, 1, 1, 64}}});
   EXPECT_THAT(array, IsOk());
   return array.ok() ? array->id : ArrayId{};
 }

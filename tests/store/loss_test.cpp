@@ -21,9 +21,10 @@ class AcceptedLoss : public StoreTest {
     ann.emplace(connect());
   }
 
-  // It has one block.
+  // All its blocks are in that group.
   ArrayId create_in(GroupId group, const std::string& name, const std::string& coordinates = "") {
     catalog::ArrayInfo wanted{.name = name};
+    if (!catalog::is_coordinates(name)) wanted.layout.extents.back() = std::ssize(first.groups);
     wanted.layout.shares = first.groups.size();
     wanted.layout.first_share = number(group);
     if (!coordinates.empty()) wanted.attributes[catalog::kCoordinatesKey] = coordinates;

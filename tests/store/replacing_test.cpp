@@ -23,7 +23,8 @@ class Replacing : public StoreTest {
   }
 
   ArrayId create(const Caller& caller, const std::string& name) {
-    const catalog::LayoutSpec line{.deal = {.cell = {0, 0, 0, 1}, .run = 1}};
+    const catalog::LayoutSpec line{
+        .rank = 2, .extents = {1, 1, 1, 6}, .deal = {.cell = {0, 0, 0, 1}, .run = 1}};
     return run(caller, &Client::create, catalog::ArrayInfo{.name = name, .layout = line})->id;
   }
 

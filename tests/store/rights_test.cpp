@@ -260,13 +260,48 @@ TEST_F(Rights, AUserCantSpeakForAnothersCall) {
   EXPECT_THAT(get(ann, array, kGuardedGroup), Gives(8));
 }
 
-// An open bug: see journal/limits-between-users.md.
 TEST_F(Rights, NoBlockIsStoredOutsideItsArray) {
   blocks::ElementOp beyond = op(blocks::ElementOp::Kind::kWrite, array, kGuardedGroup, 1);
   beyond.block = 1'000'000;
-  const auto written = run(ann, &Client::element, kGuardedGroup, beyond);
-  if (written.ok()) GTEST_SKIP() << "expected to fail: a group doesn't know an array's layout";
-  EXPECT_EQ(written.code(), Code::kInvalid);
+  EXPECT_EQ(run(ann, &Client::element, kGuardedGroup, beyond).code(), Code::kInvalid);
+  const std::vector<blocks::ArrayWrites> writes{{array, kShape, {}, {{beyond.block, {{0}, {1}}}}}};
+  for (const bool is_staged : {false, true}) {
+    for (const auto& others : {std::vector<GroupId>{}, {GroupId{4}}}) {
+      Commit commit = patching(ann.client.begin(kGuardedGroup), array, others, 1);
+      commit.staged[kGuardedGroup] = is_staged ? Staged{.logged_batches = 1} : Staged{writes};
+      if (is_staged) {
+        ASSERT_EQ(send(ann, blocks::Stage{kGuardedGroup, commit.transaction.id, 0, writes}),
+                  Code::kOk);
+      }
+      EXPECT_EQ(run(ann, &Client::commit, commit).code(), Code::kInvalid);
+    }
+  }
+  beyond.kind = blocks::ElementOp::Kind::kRead;
+  EXPECT_THAT(run(admin, &Client::element, kGuardedGroup, beyond), Gives(0));
+  EXPECT_THAT(get(admin, array, GroupId{4}), Gives(0));
+}
+
+TEST_F(Rights, AUserWithAQuotaStoresNoBlockThatIsTooLargeOrInAnotherGroup) {
+  const ChangeUser quota{ChangeUser::Kind::kSetQuota, "ann", 1 << 20};
+  ASSERT_THAT(run(admin, &Client::change_user, quota), IsOk());
+  const Point<kMaxRank> block{1, 1, 1, kShape.extents.back()};
+  const catalog::ArrayInfo wanted{
+      .name = "b", .type = kShape.type, .layout = {.extents = block, .block = block}};
+  const ArrayId own = run(ann, &Client::create, wanted)->id;
+  world.run_for(10s);  // Every node hears of the quota.
+  const auto save = [&](GroupId group, std::size_t bytes, const codec::BlockShape& shape) {
+    const Transaction call = ann.client.begin(group);
+    const auto blob = storage::Blob::of(Buffer::adopt(std::string(bytes, 'x')));
+    EXPECT_THAT(run(ann, &Client::upload, group, BlobId{call.id, 0}, blob, storage::Sequel::kNone),
+                IsOk());
+    world.run_for(1s);
+    const blocks::ArrayWrites writes{own, shape, {{0, {call.id, 0}}}};
+    return run(ann, &Client::commit, Commit{call, {{group, {{writes}}}}}).code();
+  };
+  EXPECT_EQ(save(kGuardedGroup, kShape.bytes() + 27, kShape), Code::kOk);
+  EXPECT_EQ(save(kGuardedGroup, 2 * kShape.bytes(), kShape), Code::kInvalid);
+  EXPECT_EQ(save(kGuardedGroup, 1, {kShape.type, {1, 1, 2, 4096}}), Code::kInvalid);
+  EXPECT_EQ(save(GroupId{1}, 1, kShape), Code::kInvalid);
 }
 
 TEST_F(Rights, AUserCantEndAnothersSnapshot) {

@@ -87,6 +87,34 @@ Handles handles_of(const GroupState& state, const Message& request) {
   return handles;
 }
 
+void add_written(Replica& /*replica*/, const Element& request, Handles& handles) {
+  if (request.op.kind == ElementOp::Kind::kRead || handles.empty()) return;
+  handles.written[request.op.array].blocks.add(request.op.block);
+  handles.written[request.op.array].largest = request.op.shape.bytes();
+}
+
+template <class Message>
+void add_written(Replica& replica, const Message& request, Handles& handles) {
+  if constexpr (requires { request.part; }) {
+    const CallId& call = request.part.transaction;
+    const Transactions& open = replica.state().transactions();
+    if (replica.state().is_closed(call) || open.is_prepared(call)) return;
+    const auto add = [&](const ArrayWrites& writes) {
+      auto& [blocks, largest] = handles.written[writes.array];
+      largest = std::max(largest, writes.shape.bytes());
+      for (const auto& [block, patch] : writes.patched) blocks.add(block);
+      for (const auto& [block, blob] : writes.replaced) {
+        blocks.add(block);
+        const std::uint64_t size = replica.node().blobs.size_of(request.group, blob);
+        largest = std::max(largest, size - std::min(size, storage::kPageSize));  // With a heading.
+      }
+    };
+    std::ranges::for_each(request.part.writes, add);
+    if (const auto staged = open.writes().find(call); staged != open.writes().end())
+      for (const auto& [batch, writes] : staged->second.batches) std::ranges::for_each(writes, add);
+  }
+}
+
 }  // namespace
 
 struct Service::Parts {
@@ -129,7 +157,12 @@ struct Service::Parts {
     }
     const std::shared_ptr<Replica>& replica = member->second.replica;
     Handles handles = replica->leading() ? handles_of(replica->state(), request) : Handles{};
-    if ((handles.lengths.empty() && !handles.claim) || !check_handles)
+    if (replica->leading() && !caller.user.empty()) {
+      handles.user = caller.user;
+      handles.group = request.group;
+      add_written(*replica, request, handles);
+    }
+    if (handles.empty() || !check_handles)
       return answer(*replica, std::move(request), std::move(done));
     const std::optional<Handles::Claim> claim = handles.claim;
     check_handles(std::move(handles), [replica, claim, rights = node.options.rights_version(),
@@ -414,7 +447,15 @@ Leftovers Service::leftovers(const std::set<ArrayId>& arrays) const {
       for (const ArrayId array : sharers)
         left.of_arrays[array] += blobs.size_of(group, blob) / sharers.size();
     }
+    for (const auto& [blob, block] : member.replica->state().versions().current_blobs())
+      left.current[block.array] += blobs.size_of(group, blob);
+    for (const auto& unsaved :
+         {blobs.unreferenced(group), member.replica->state().transactions().blobs()}) {
+      for (const BlobId& blob : unsaved)
+        left.unsaved[user_of(blob.call)] += storage::round_up_to_page(blobs.size_of(group, blob));
+    }
   }
+  left.margin = blobs.usage().margin;
   return left;
 }
 

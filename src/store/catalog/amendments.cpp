@@ -49,7 +49,9 @@ std::map<ArrayId, ReadLengths::Array> Directory::lengths_of(const std::set<Array
     if (array == nullptr) continue;
     const LayoutSpec& layout = array->layout;
     ReadLengths::Array& found = lengths[id];
-    found.settled = {layout.length(), layout.block[kMaxRank - layout.rank]};
+    found.settled = {layout.length(), layout.block[kMaxRank - layout.rank],
+                     array->with_length(std::max(layout.length(), array->reservation.end)).layout,
+                     array->type};
     if (const Claim* claim = claim_on(id))
       found.growth = {claim->amend.new_length, *claim->amend.decider, claim->user};
   }

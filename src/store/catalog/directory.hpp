@@ -147,6 +147,8 @@ class Directory {
   // `more` are new ones that come with it.
   Status check_share(const ArrayInfo& wanted, std::optional<std::uint64_t> quota,
                      std::span<const ArrayInfo> more = {}) const;
+  // What the arrays that the user may write count for. It looks at every array.
+  std::uint64_t bytes_writable_by(const std::string& user) const;
   // Removes the owner's coordinates that removed arrays have left, unless some array, or `wanted`,
   // has them.
   void remove_left_coordinates(const ArrayInfo& wanted);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/layout/layout.hpp"
 #include "store/blocks/protocol.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/catalog/tiers.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -30,7 +32,30 @@ Status unanswered(const Status& cause) {
 }  // namespace
 
 Lengths::Lengths(net::Transport& transport, const MapCache& cache)
-    : router_(transport, cache.holders(), kLengthDeadline) {}
+    : cache_(cache), router_(transport, cache.holders(), kLengthDeadline) {}
+
+// Only a user with a quota could gain by a block that is too large, or in another group.
+bool Lengths::has_room(const blocks::Handles& handles, ArrayId array, const ReadLengths::Axis& axis,
+                       Index claimed) const {
+  const ClusterMap& map = cache_.map();
+  LayoutSpec spec = axis.reserved;
+  spec.extents[kMaxRank - spec.rank] = std::max(spec.length(), claimed);
+  const auto user = map.users.find(handles.user);
+  const bool has_quota = user != map.users.end() && user->second.quota_bytes.has_value();
+  const bool knows_group = number(handles.group) < map.groups.size() && has_groups_for(map, spec);
+  if (knows_group) spec = in_tier(map, spec, tier_of(map, handles.group));
+  const auto& [blocks, largest] = handles.written.at(array);
+  if (blocks.empty()) return true;
+  if (!layout::reaching(spec, 0)) return false;
+  const layout::Layout layout(spec);
+  if (blocks.intersects(layout.block_count(), UINT64_MAX)) return false;
+  if (!has_quota) return true;
+  for (const auto& [begin, end] : blocks.runs()) {
+    for (BlockNumber block = begin; knows_group && block < end; ++block)
+      if (layout.group_of(block) != handles.group) return false;
+  }
+  return largest <= layout.block_shape(axis.type).bytes();
+}
 
 void Lengths::check(blocks::Handles handles, Then then) {
   std::erase_if(handles.lengths, [this](const auto& item) {
@@ -39,8 +64,13 @@ void Lengths::check(blocks::Handles handles, Then then) {
     const auto found = known_.find(array);
     return found != known_.end() && (!found->second || suits(length, *found->second));
   });
+  std::erase_if(handles.written, [&](const auto& item) {
+    const auto found = known_.find(item.first);
+    return found != known_.end() &&
+           (!found->second || has_room(handles, item.first, *found->second, 0));
+  });
   if (handles.claim && new_ids_.contains(number(handles.claim->array))) handles.claim.reset();
-  if (handles.lengths.empty() && !handles.claim) return then({});
+  if (handles.empty()) return then({});
   if (waiting_.size() >= kMaxLengthsWaiting)
     return then(fault(Code::kBusy, "too many requests are waiting for the catalog"));
   waiting_.emplace_back(std::move(handles), std::move(then));
@@ -60,6 +90,7 @@ void Lengths::ask_catalog() {
   ReadLengths request;
   for (const auto& [handles, then] : waiting_) {
     for (const auto& [array, length] : handles.lengths) request.arrays.insert(array);
+    for (const auto& [array, written] : handles.written) request.arrays.insert(array);
     if (handles.claim) request.arrays.insert(handles.claim->array);
   }
   router_.call(request, [this, arrays = request.arrays, questions = std::exchange(waiting_, {})](
@@ -93,6 +124,11 @@ void Lengths::judge(const blocks::Handles& handles, const ReadLengths::Reply& re
     if (suits(length, settled)) continue;
     if (!growth || !suits(length, {growth->length, settled.block})) return then(stale());
     needed.push_back(*growth);
+  }
+  for (const auto& [array, found] : reply.arrays) {
+    if (handles.written.contains(array) &&
+        !has_room(handles, array, found.settled, found.growth ? found.growth->length : 0))
+      return then(fault(Code::kInvalid, "a write lies outside its array. Nothing was written"));
   }
   const auto one_done = gather(needed.size() + 1, then);
   for (const auto& [length, decider, user] : needed) {

@@ -28,9 +28,12 @@ class Lengths {
   void note_leader(std::uint64_t era, const RangeSet& next_ids);
 
  private:
+  bool has_room(const blocks::Handles& handles, ArrayId array, const ReadLengths::Axis& axis,
+                Index claimed) const;
   void ask_catalog();
   void judge(const blocks::Handles& handles, const ReadLengths::Reply& reply, const Then& then);
 
+  const MapCache& cache_;
   blocks::Router router_;
   std::uint64_t era_ = 0;
   RangeSet new_ids_;

@@ -632,7 +632,9 @@ struct ReadLengths {
   struct Axis {
     Index length = 0;
     Index block = 1;
-    TARN_FIELDS(length, block)
+    LayoutSpec reserved;  // With the length that the array's quota has been charged for.
+    ElementType type{};
+    TARN_FIELDS(length, block, reserved, type)
   };
   // A claim, whose step may have committed.
   struct Growth {

@@ -2,6 +2,7 @@
 
 #include "store/catalog/discarding.hpp"
 #include "store/catalog/gather.hpp"
+#include "store/catalog/limits.hpp"
 
 namespace tarn::catalog {
 namespace {
@@ -20,6 +21,29 @@ storage::Usage without_bytes(storage::Usage usage, std::uint64_t freed) {
   }
   if (usage.room) *usage.room += freed;
   return usage;
+}
+
+// What no program that keeps to the library would have there: an array of far more bytes than it is
+// charged for, or unsaved uploads of more than a few versions of all that their user may write.
+std::uint64_t bytes_beyond_quotas(const State& state, const blocks::Leftovers& disk) {
+  constexpr std::uint64_t kVersions = 4;
+  const auto beyond = [](std::uint64_t bytes, std::uint64_t one_version) {
+    return bytes - kVersions * std::min(one_version, bytes / kVersions);
+  };
+  const Directory& directory = state.directory();
+  std::uint64_t excess = 0;
+  for (const auto& [id, bytes] : disk.current) {
+    const ArrayInfo* array = directory.find(id);
+    if (array != nullptr) excess += beyond(bytes, std::max(bytes_of(*array), storage::kPageSize));
+  }
+  for (const auto& [name, user] : state.map().users) {
+    const auto unsaved = disk.unsaved.find(state.map().number_of(name));
+    if (!user.quota_bytes || unsaved == disk.unsaved.end()) continue;
+    if (unsaved->second / kVersions > *user.quota_bytes)
+      excess +=
+          beyond(unsaved->second, std::max(*user.quota_bytes, directory.bytes_writable_by(name)));
+  }
+  return excess;
 }
 
 }  // namespace
@@ -101,13 +125,19 @@ void Purger::find_leftovers(IsShortOfRoom question, const std::function<void(con
   const auto disks = std::make_shared<Disks>();
   const auto one_done = gather(requests.size(), [then, disks](const Status&) { then(*disks); });
   transport_.call_each(std::move(requests), kQuestionOptions,
-                       [disks, one_done, members = replica_.state().map().members](
+                       [this, disks, one_done, members = replica_.state().map().members](
                            std::size_t position, Result<Buffer> bytes) {
                          auto reply = net::parse<IsShortOfRoom::Reply>(std::move(bytes));
-                         if (reply.ok() && *reply)
+                         if (reply.ok() && *reply && !is_flooded(**reply))
                            (*disks)[members[position].id] = std::move(**reply);
                          one_done({});
                        });
+}
+
+// Such a disk would not be nearly full if everybody kept to their quota, so it costs nobody an
+// array.
+bool Purger::is_flooded(const blocks::Leftovers& disk) const {
+  return bytes_beyond_quotas(replica_.state(), disk) > disk.margin;
 }
 
 // Half of what the deleted arrays take on these disks. A user who keeps more in old versions than

@@ -45,6 +45,7 @@ class Purger {
   void ask_nodes();
   using Disks = std::map<NodeId, blocks::Leftovers>;
   void find_leftovers(IsShortOfRoom question, const std::function<void(const Disks&)>& then);
+  bool is_flooded(const blocks::Leftovers& disk) const;
   void make_room(const Disks& disks, Done<bool> done);
   std::set<ArrayId> choose(const Disks& disks) const;
   void purge(const entry::Purge& entry, Done<bool> done);

@@ -87,6 +87,13 @@ Status Directory::check_share(const ArrayInfo& wanted, std::optional<std::uint64
       wanted.name, wanted.owner, own_weight >> 20, kMaxCatalogBytes >> 20);
 }
 
+std::uint64_t Directory::bytes_writable_by(const std::string& user) const {
+  Usage usage;
+  for (const auto& [name, entry] : entries_)
+    if (grants_.at(entry.array.id).right_of(user) == Right::write) usage.add(entry.array);
+  return usage.bytes();
+}
+
 Status Directory::make_room_for(std::span<const ArrayInfo> added, const QuotaOf& quota_of) {
   ArrayInfo first = added.front();
   first.id = {};
