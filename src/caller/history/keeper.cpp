@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestSpan = 40ms;  // Workers measure nothing shorter.
 constexpr Duration kBetweenTicks = 1s;
 constexpr std::size_t kBytesSentEachTick = 32 << 10;
-constexpr Duration kLongestWaitAtEnd = 300ms;
+constexpr Duration kLongestWaitAtEnd = 2s;
 constexpr Duration kLongestAbsence = 120s;
 constexpr net::CallOptions kPatientCall{.patience = 10s};
 
@@ -137,6 +137,10 @@ void Keeper::send(bool has_ended, const std::function<void()>& on_reply) {
   for (Suspect& suspect : run_.suspects) {
     const auto member = std::ranges::find(map->members, suspect.node, &catalog::Member::id);
     if (member != map->members.end()) suspect.machine = member->host;
+    // Whatever slowed it before, it has yet to answer.
+    if (asking_.contains(suspect.node) && suspect.trouble != Trouble::kKilled &&
+        suspect.trouble != Trouble::kWorkerLost)
+      suspect.trouble = Trouble::kSilent;
   }
   run_.running = open_.empty() ? "" : open_.front()->what.substr(0, Run::kLongestText);
   run_.running_since = open_.empty() ? 0 : clock(open_.front()->began);
