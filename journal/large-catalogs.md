@@ -14,9 +14,13 @@ one that was gone.
 - **Indexes** by ID and by coordinates are not stored, and are rebuilt when a checkpoint is read. So no format changed.
 - **Deleted arrays.** 40,960 are kept, for 200 users' last 200. A log of an earlier format is replayed with the old limit, or
   the catalog would offer arrays whose blocks the groups had dropped.
-- **Opened arrays.** The lost one is found by halving. A snapshot still covers every open array. Narrowing it to a guess
-  was not built: a body can catch the error of a handle that is left out, and a wider snapshot in mid-step can turn a step
-  that only reads into a conflict. It needs one place in the worker at which any such handle gives the launch up.
+- **Opened arrays.** The lost one is found by halving. With over 64 open, a loop outside a step covers only the arrays whose handles are
+  among its captures. Any failure on that guess is discarded, and the loop runs again on all, so a body that catches the error gains nothing by it.
+  A step still covers all: its function can't be run again, and a wider snapshot in mid-step could turn a step that only reads into a conflict.
+  The way on is a wide snapshot with a narrow workspace, which a replay could widen.
+- **Backups.** One poll named every array, and so did each renewal of the lease, twice a second. Nodes also lease only 262,144 pairs of a group and
+  an array, so a large backup filled that table for everybody. Now a round observes 2,048 arrays at a time, and the lease has one name for all.
+  A poll for "all arrays" was not built, as writes to hidden ones, which no lock of the backup stops, could keep it from settling.
 
 ## Results
 

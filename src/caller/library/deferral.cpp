@@ -76,7 +76,7 @@ void Deferral::add_loop(Entry entry, bool at_once) {
   if (failure_) return;
   at_once |= program_.serial_kernels.has_all();
   const int error_number = errno;
-  if (entry.loop) entry.key = loops::PastUses::key_of(*entry.loop, program_.arrays.census());
+  if (entry.loop) entry.key = loops::PastUses::key_of(*entry.loop, program_.arrays);
   if (!at_once || !entries_.empty()) {
     errno = error_number;
     entry.state = EarlierState::capture();

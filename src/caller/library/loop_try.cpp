@@ -166,7 +166,7 @@ Status LoopTry::run_here(const Task& task, Operation operation) {
   Result<Outcome> outcome = Outcome{};
   turn_.run_body(step_.chain(),
                  {mark->savepoint.written.arrays_written,
-                  loops::PastUses::key_of(operation, program_.arrays.census()).second},
+                  program_.arrays.handles_in(operation.job.packed.bytes())},
                  [&] { outcome = LocalLoop::run(program_, step_, operation, *error_number_); });
   ++loops_that_changed_statics;
   if (!outcome.ok()) return outcome.status();

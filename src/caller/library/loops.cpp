@@ -17,6 +17,9 @@ using library::checked;
 using library::job_for;
 using library::run;
 
+// Each costs a loop some microseconds, and a wrong guess costs it a try.
+constexpr std::size_t kMostArraysAlwaysCovered = 64;
+
 // Outside a step, a loop has a snapshot of its own, which need hold only what it touches.
 std::vector<worker::Partial> run_alone(const std::string& what, loops::Program& program,
                                        const loops::Operation& operation,
@@ -24,13 +27,18 @@ std::vector<worker::Partial> run_alone(const std::string& what, loops::Program& 
   const loops::Footprints::Loop loop{operation.job.kernel, layout.spec().extents};
   loops::Reach reach{.when_wrong = [&] { program.footprints.note_miss(loop); }};
   // What a serial loop prints would show twice after a wrong guess.
-  if (!program.serial_kernels.has(loop.first)) reach.groups = program.footprints.guess(loop);
+  if (!program.serial_kernels.has(loop.first)) {
+    if (program.arrays.count() > kMostArraysAlwaysCovered && program.footprints.is_trusted(loop))
+      reach.likely = program.arrays.handles_in(operation.job.packed.bytes());
+    reach.groups = program.footprints.guess(loop);
+  }
   const Time began = program.connection->loop().now();
   const auto note_run = [&](loops::OpenStep&, const worker::Outcome& outcome) {
-    program.footprints.note_run(
-        loop, outcome,
-        program.arrays.in_last_tier(program.arrays.census(), *program.connection->map()),
-        program.connection->loop().now() - began);
+    const auto arrays =
+        reach.likely ? program.arrays.census(*reach.likely) : program.arrays.census();
+    program.footprints.note_run(loop, outcome,
+                                program.arrays.in_last_tier(arrays, *program.connection->map()),
+                                program.connection->loop().now() - began);
     return Status{};
   };
   return run(what, program, reach, {operation, note_run});

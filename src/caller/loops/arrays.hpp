@@ -43,10 +43,8 @@ class Arrays {
     const std::lock_guard lock(mutex_);
     if (Pointer known = with_id(info.id)) {
       if (known->spec.layout.length() >= info.layout.length() && known != mistaken) return known;
-      live_.erase(known->spec.slot);
     }
-    Pointer array = make(info);
-    return live_[array->spec.slot] = array;
+    return list(make(info));
   }
 
   // Gives the calling thread a handle that no other can find, and that stands for the array there
@@ -72,10 +70,9 @@ class Arrays {
     if (Pointer known = with_id(id)) {
       if (known->spec.layout == array->spec.layout) return known;
       if (known->spec.layout.length() > array->spec.layout.length()) return array;
-      live_.erase(known->spec.slot);
     }
     ++slots_;  // Other threads' steps take that to mean that there is a new array.
-    return live_[array->spec.slot] = std::make_shared<KnownArray>(array->spec);
+    return list(std::make_shared<KnownArray>(array->spec));
   }
 
   // Ends the handles of the calling thread's temporaries, and says whether it had any.
@@ -90,10 +87,9 @@ class Arrays {
 
   void forget(ArrayId id) {
     const std::lock_guard lock(mutex_);
-    const auto is_it = [&](const auto& entry) { return entry.second->spec.id == id; };
-    std::erase_if(live_, is_it);
-    std::erase_if(private_, is_it);
-    std::erase_if(in_last_tier_, is_it);
+    unlist(id);
+    std::erase_if(private_, [&](const auto& entry) { return entry.first.second == id; });
+    in_last_tier_.erase(id);
   }
 
   // Null for the handle of an array that is gone.
@@ -139,6 +135,10 @@ class Arrays {
     const std::lock_guard lock(mutex_);
     return {visible(), slots_, most_blocks_};
   }
+  // Of those that have these slots. It takes no time for the others.
+  Census census(const std::vector<Slot>& slots) const;
+  // Those whose handles are among the first of these bytes, such as a body's captures.
+  std::vector<Slot> handles_in(Bytes packed) const;
   Census in_last_tier(Census census, const catalog::ClusterMap& map) {
     if (map.splits.firsts.empty()) return census;
     for (auto& [slot, array] : census.live) array = in_last_tier(array, map);
@@ -146,13 +146,11 @@ class Arrays {
     return census;
   }
 
-  // Of the live arrays, oldest first.
-  std::vector<catalog::LayoutSpec> layouts() const {
+  // Of the live arrays, oldest first. Those that repeat may be left out.
+  std::vector<catalog::LayoutSpec> layouts() const;
+  std::size_t count() const {
     const std::lock_guard lock(mutex_);
-    std::vector<catalog::LayoutSpec> layouts;
-    layouts.reserve(live_.size());
-    for (const auto& [slot, array] : visible()) layouts.push_back(array->spec.layout);
-    return layouts;
+    return live_.size();
   }
   Slot slots() const {
     const std::lock_guard lock(mutex_);
@@ -183,13 +181,25 @@ class Arrays {
   }
 
   Pointer with_id(ArrayId id) const {
-    for (const auto& [slot, array] : live_)
-      if (array->spec.id == id) return array;
-    return nullptr;
+    const auto found = by_id_.find(id);
+    return found == by_id_.end() ? nullptr : found->second;
+  }
+
+  // In place of any other handle of that array.
+  Pointer list(const Pointer& array) {
+    unlist(array->spec.id);
+    return live_[array->spec.slot] = by_id_[array->spec.id] = array;
+  }
+
+  void unlist(ArrayId id) {
+    if (const auto known = by_id_.extract(id)) live_.erase(known.mapped()->spec.slot);
+    layouts_.clear();
   }
 
   mutable std::mutex mutex_;
   std::map<Slot, Pointer> live_;
+  std::map<ArrayId, Pointer> by_id_;                  // The same.
+  mutable std::vector<catalog::LayoutSpec> layouts_;  // Theirs, or else empty.
   std::map<std::pair<std::thread::id, ArrayId>, Pointer> private_;
   std::map<ArrayId, Pointer> in_last_tier_;
   Slot slots_ = detail::kNoSlot + 1;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "worker/stray.hpp"
+
 namespace tarn::loops {
 namespace {
 
@@ -157,7 +159,10 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
   int unexplained_refusals_left = 20;
   std::map<ArrayId, Status> refused;
   while (true) {
-    Basis basis{.arrays = program.arrays.census(), .locks = locks};
+    const auto only = reach.array ? std::vector{*reach.array} : reach.likely;
+    Basis basis{.arrays = only ? program.arrays.census(*only) : program.arrays.census(),
+                .locks = locks,
+                .is_guess = reach.likely.has_value()};
     if (!reach.fixed.empty()) basis.arrays.live = reach.fixed;
     basis.arrays.live.insert(reach.temporaries.begin(), reach.temporaries.end());
     std::erase_if(basis.arrays.live, [&](const auto& entry) {
@@ -188,6 +193,12 @@ Result<Basis> take_basis(Program& program, const Reach& reach, const Locked& loc
 }
 
 void Basis::explain(worker::Outcome& outcome) const {
+  // No failure is believed on a guess. And what a serial loop prints can't be taken back.
+  if (is_guess && (outcome.failure || outcome.status.reason == Reason::kDeadHandle ||
+                   outcome.status.code == Code::kNeedsSerial)) {
+    outcome.status = worker::strayed_to({}).status;
+    outcome.failure.reset();
+  }
   if (refusal.ok()) return;
   if (outcome.status.reason == Reason::kDeadHandle) outcome.status = refusal;
   if (outcome.failure && outcome.failure->reason == Reason::kDeadHandle)

@@ -15,7 +15,8 @@ struct Reach {
   std::optional<Slot> array;
   std::optional<std::set<GroupId>> groups;
   Task when_wrong;  // Set if `groups` is a guess, which is then dropped and not widened.
-  std::map<Slot, Arrays::Pointer> fixed;  // If there are any, they stand in for the program's.
+  std::optional<std::vector<Slot>> likely;  // A guess at its arrays, which is dropped likewise.
+  std::map<Slot, Arrays::Pointer> fixed;    // If there are any, they stand in for the program's.
   // Those of earlier bases. A replay needs them, though their handles may have ended.
   std::map<Slot, Arrays::Pointer> temporaries;
 };
@@ -41,7 +42,9 @@ struct Basis {
   Status refusal;  // Why some arrays are left out: the user may no longer read them, or their
                    // handles are of a lost history.
 
-  // Says so, in the outcome of an operation that used one of those.
+  bool is_guess = false;  // It has only the likely arrays.
+
+  // Says so, in the outcome of an operation that used one of those, or may have.
   void explain(worker::Outcome& outcome) const;
   blocks::HandleLengths lengths() const;
   // The claim that these blocks are still as the chain sees them.

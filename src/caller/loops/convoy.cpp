@@ -1,21 +1,11 @@
 #include "caller/loops/convoy.hpp"
 
 #include <algorithm>
-#include <cstring>
 
 namespace tarn::loops {
 namespace {
 
-constexpr std::size_t kMostSearchedBytes = std::size_t{16} << 10;
 constexpr std::size_t kMostRemembered = 1 << 14;
-
-// A handle begins with its slot, and has its extents in the next words.
-bool begins_with_handle(Bytes bytes, const KnownArray& array) {
-  const catalog::LayoutSpec& layout = array.spec.layout;
-  const Bytes extents = std::as_bytes(std::span(layout.extents).last(layout.rank));
-  return bytes.size() >= sizeof(Index) + extents.size() &&
-         std::ranges::equal(bytes.subspan(sizeof(Index), extents.size()), extents);
-}
 
 bool overlap(const std::set<ArrayId>& some, const std::set<ArrayId>& others) {
   return std::ranges::any_of(some, [&](ArrayId id) { return others.contains(id); });
@@ -74,17 +64,8 @@ worker::Outcome join_convoy(const Operation& convoy, std::vector<worker::Outcome
   return all;
 }
 
-PastUses::Key PastUses::key_of(const Operation& loop, const Arrays::Census& arrays) {
-  Key key{loop.job.kernel, {}};
-  const Bytes packed = loop.job.packed.bytes();
-  for (std::size_t at = 0; at + sizeof(Slot) <= std::min(packed.size(), kMostSearchedBytes); ++at) {
-    Slot slot = detail::kNoSlot;
-    std::memcpy(&slot, &packed[at], sizeof slot);
-    const auto array = slot < arrays.slots ? arrays.live.find(slot) : arrays.live.end();
-    if (array != arrays.live.end() && begins_with_handle(packed.subspan(at), *array->second))
-      key.second.push_back(slot);
-  }
-  return key;
+PastUses::Key PastUses::key_of(const Operation& loop, const Arrays& arrays) {
+  return {loop.job.kernel, arrays.handles_in(loop.job.packed.bytes())};
 }
 
 // A new loop is taken to read all that it has handles to. A forall also writes them, except those

@@ -33,7 +33,7 @@ class PastUses {
  public:
   // A kernel, and the handles among its arguments.
   using Key = std::pair<worker::CodeAddress, std::vector<Slot>>;
-  static Key key_of(const Operation& loop, const Arrays::Census& arrays);
+  static Key key_of(const Operation& loop, const Arrays& arrays);
 
   Uses guess(const Key& key, const Operation& loop, const Arrays::Census& arrays) const;
   void note(const Key& key, const Uses& uses);

@@ -39,6 +39,7 @@ bool Footing::lacks_arrays(const Arrays& arrays) const {
 void Footing::widen(std::optional<GroupId> group) {
   if (group && reach_.groups) reach_.groups->insert(*group);
   if (!group || reach_.when_wrong) reach_.groups.reset();
+  reach_.likely.reset();
   if (reach_.when_wrong) reach_.when_wrong();
   locks_are_stale_ = true;
 }

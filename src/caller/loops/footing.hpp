@@ -20,7 +20,7 @@ class Footing {
   bool is_stale() const { return is_stale_; }
   bool is_exclusive() const { return !listed_.empty(); }
   bool has_brief_locks() const { return basis_.locks.brief.has_value(); }
-  bool can_widen() const { return reach_.groups.has_value(); }
+  bool can_widen() const { return reach_.groups || reach_.likely; }
   // Whether it should cover all the program's arrays, and one has been opened since.
   bool lacks_arrays(const Arrays& arrays) const;
 

@@ -31,6 +31,12 @@ std::optional<std::set<GroupId>> few_groups_in(const worker::Outcome& outcome,
 
 }  // namespace
 
+bool Footprints::is_trusted(const Loop& loop) {
+  const std::lock_guard lock(mutex_);
+  const auto found = footprints_.find(loop);
+  return found == footprints_.end() || found->second.paused == 0;
+}
+
 std::optional<std::set<GroupId>> Footprints::guess(const Loop& loop) {
   const std::lock_guard lock(mutex_);
   const auto found = footprints_.find(loop);

@@ -20,6 +20,7 @@ class Footprints {
  public:
   using Loop = std::pair<worker::CodeAddress, detail::Point4>;  // With its domain's extents.
 
+  bool is_trusted(const Loop& loop);  // Unless a guess has lately been wrong.
   std::optional<std::set<GroupId>> guess(const Loop& loop);
   // The guess was too narrow, so none is made for this loop for a while.
   void note_miss(const Loop& loop);
