@@ -55,6 +55,56 @@ TEST_F(LargeRequests, ScatteredReadsAreValidatedExactly) {
   EXPECT_EQ(run(ann, &Client::commit, commit).code(), Code::kConflict);
 }
 
+// More than a node would lease one by one. The groups give zeros for arrays that are yet to be
+// made.
+class ManyArrays : public StoreTest {
+ protected:
+  ManyArrays() : admin(found_and_connect()), low(create(admin, "a")) {
+    for (std::uint64_t id = number(low); id <= number(high); ++id)
+      for (std::uint32_t group = 0; group < first.groups.size(); ++group)
+        scope[ArrayId{id}].push_back(GroupId{group});
+  }
+
+  Caller found_and_connect() {
+    found({0, 1, 2});
+    return connect("");
+  }
+
+  Caller admin;
+  ArrayId low;
+  ArrayId high{number(low) + 60'000};
+  Scope scope;
+};
+
+TEST_F(ManyArrays, AreObservedInPartsAtOneInstantAndKeptForABackup) {
+  const Caller writer = connect("");
+  blocks::Bits saved = 0;
+  std::function<void()> write = [&] {
+    Commit commit = patching(writer.client.begin(kRead), low, {kRead}, saved + 1);
+    commit.staged.merge(patching(commit.transaction, high, {kWritten}, saved + 1).staged);
+    writer.client.commit(commit, [&](const auto& end) {
+      EXPECT_THAT(end, IsOk());
+      if (++saved < 5) write();
+    });
+  };
+  std::size_t largest = 0;
+  admin.tap.loses = [&](const net::Request& request) {
+    largest = std::max(largest, size_of(request.payload));
+    return false;
+  };
+  admin.client.mark_as_backup();
+  write();
+  const auto snapshot = run(admin, &Client::snapshot, scope, blocks::HandleLengths{}, std::nullopt);
+  ASSERT_THAT(snapshot, IsOk());
+  ASSERT_TRUE(world.run_until([&] { return saved == 5; }, 60s));
+  const blocks::Bits seen = *read_at(admin, *snapshot, low, kRead);
+  ASSERT_THAT(add(writer, high, kWritten, 100), IsOk());
+  world.run_for(30s);
+  EXPECT_THAT(read_at(admin, *snapshot, high, kWritten), Gives(seen));
+  EXPECT_LT(largest, 64 << 10);
+  admin.tap.loses = nullptr;
+}
+
 TEST(CoarseClaims, AreSmallAndCoverAllThatWasRead) {
   Unchanged claim;
   std::uint64_t block = 0;

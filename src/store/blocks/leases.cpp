@@ -14,6 +14,15 @@ constexpr Ticks kMissedRenewal = 3;
 // Renewals of anything new are ignored beyond this many of each kind.
 constexpr std::size_t kMaxLeases = std::size_t{1} << 18;
 
+// Whether any of these, which are in order, reads the array at an index in [since, until).
+bool any_reads(const auto& lower_bound, const auto& end, GroupId group, ArrayId array,
+               LogIndex since, LogIndex until) {
+  return std::ranges::any_of(std::array{array, kEveryArray}, [&](ArrayId named) {
+    const auto first = lower_bound(Leases::Snapshot{group, named, since});
+    return first != end && *first < Leases::Snapshot{group, named, until};
+  });
+}
+
 }  // namespace
 
 void Leases::tick() {
@@ -49,6 +58,8 @@ Status Leases::renew(const Reader& holder, std::uint64_t sequence,
   if (known.reader.user != holder.user)
     return fault(Code::kDenied, "the snapshots are another user's");
   if (sequence < known.sequence) return {};
+  if (!holder.user.empty())
+    std::erase_if(snapshots, [](const auto& one) { return std::get<ArrayId>(one) == kEveryArray; });
   std::ranges::sort(snapshots);
   const auto is_in = [](const std::vector<Snapshot>& all) {
     return [&all](const Snapshot& one) { return std::ranges::binary_search(all, one); };
@@ -68,10 +79,11 @@ Status Leases::renew(const Reader& holder, std::uint64_t sequence,
 }
 
 bool Leases::Holder::keeps(const OldVersions& versions) const {
+  const auto find = [this](const Snapshot& one) {
+    return std::ranges::lower_bound(snapshots, one);
+  };
   return std::ranges::any_of(versions.groups, [&](GroupId group) {
-    const auto first =
-        std::ranges::lower_bound(snapshots, Snapshot{group, versions.array, versions.since});
-    return first != snapshots.end() && *first < Snapshot{group, versions.array, versions.until};
+    return any_reads(find, snapshots.end(), group, versions.array, versions.since, versions.until);
   });
 }
 
@@ -167,8 +179,8 @@ void Leases::drop_holders(Ticks silence) {
 }
 
 bool Leases::any_snapshot(GroupId group, ArrayId array, LogIndex since, LogIndex until) const {
-  const auto first = snapshots_.lower_bound({group, array, since});
-  return first != snapshots_.end() && *first < std::tuple(group, array, until);
+  const auto find = [this](const Snapshot& one) { return snapshots_.lower_bound(one); };
+  return any_reads(find, snapshots_.end(), group, array, since, until);
 }
 
 std::set<LogIndex> Leases::of_backups(GroupId group, ArrayId array) const {
@@ -176,9 +188,11 @@ std::set<LogIndex> Leases::of_backups(GroupId group, ArrayId array) const {
   for (const auto& [id, holder] : holders_) {
     if (!holder.reader.is_backup || !holder.reader.user.empty()) continue;
     const std::vector<Snapshot>& all = holder.snapshots;
-    const auto end = std::ranges::upper_bound(all, Snapshot{group, array, UINT64_MAX});
-    for (auto at = std::ranges::lower_bound(all, Snapshot{group, array, 0}); at != end; ++at)
-      indices.insert(std::get<LogIndex>(*at));
+    for (const ArrayId named : {array, kEveryArray}) {
+      const auto end = std::ranges::upper_bound(all, Snapshot{group, named, UINT64_MAX});
+      for (auto at = std::ranges::lower_bound(all, Snapshot{group, named, 0}); at != end; ++at)
+        indices.insert(std::get<LogIndex>(*at));
+    }
   }
   return indices;
 }

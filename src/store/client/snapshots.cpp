@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/blocks/readers.hpp"
 #include "store/client/claims.hpp"
 
 namespace tarn::store {
@@ -9,6 +10,8 @@ namespace {
 
 constexpr int kRoundsBeforeLocking = 4;
 constexpr int kRoundsOnOneLease = 100;
+// A node takes a few milliseconds to observe so many arrays.
+constexpr std::size_t kArraysInPart = 2048;
 
 }  // namespace
 
@@ -16,9 +19,11 @@ struct Snapshots::Attempt {
   Scope scope;
   std::optional<CallId> callers_locks;
   Done<Snapshot> done;
-  std::vector<blocks::Observe> round;
+  // A round observes these in turn. Its observation of a group is the latest of theirs.
+  std::vector<std::vector<blocks::Observe>> parts;
+  std::map<GroupId, blocks::Observation> seen;
   // What was known to be committed when the present round began: entries, and own transactions.
-  std::vector<LogIndex> applied;
+  Indices applied;
   std::vector<CallId> own;
   Time began{};
   // The round before the present one. It is held in case the present one is slow.
@@ -35,46 +40,64 @@ void Snapshots::note_commit(const CallId& transaction) {
 void Snapshots::take(const Scope& scope, const blocks::HandleLengths& lengths,
                      std::optional<CallId> locks, Done<Snapshot> done) {
   const auto attempt = std::make_shared<Attempt>(Attempt{scope, locks, std::move(done)});
-  for (auto& [group, arrays] : by_group(scope)) {
-    blocks::Observe& request =
-        attempt->round.emplace_back(blocks::Observe{group, std::move(arrays)});
-    for (const ArrayId array : request.arrays)
-      request.lengths.push_back(lengths.contains(array) ? lengths.at(array) : 0);
-  }
+  auto first = scope.begin();
+  do {
+    const auto last = std::ranges::next(first, kArraysInPart, scope.end());
+    std::vector<blocks::Observe>& part = attempt->parts.emplace_back();
+    for (auto& [group, arrays] : by_group({first, last})) {
+      blocks::Observe& request = part.emplace_back(blocks::Observe{group, std::move(arrays)});
+      for (const ArrayId array : request.arrays)
+        request.lengths.push_back(lengths.contains(array) ? lengths.at(array) : 0);
+    }
+    first = last;
+  } while (first != scope.end());
   observe(attempt);
 }
 
 void Snapshots::observe(const std::shared_ptr<Attempt>& attempt) {
   attempt->began = cluster_.scheduler().now();
   attempt->own = commits_;
-  attempt->applied.clear();
-  for (blocks::Observe& request : attempt->round) {
-    attempt->applied.push_back(applied_[request.group]);
-    request.own = commits_;
+  attempt->seen.clear();
+  for (std::vector<blocks::Observe>& part : attempt->parts) {
+    for (blocks::Observe& request : part) {
+      attempt->applied[request.group] = applied_[request.group];
+      request.own = commits_;
+    }
   }
-  const auto take = [this, attempt](const Result<Observations>& seen) {
-    if (seen.ok()) return judge(attempt, *seen);
-    attempt->locks.reset();
-    attempt->before.reset();
-    attempt->done(seen.status());
+  observe_part(attempt, 0);
+}
+
+void Snapshots::observe_part(const std::shared_ptr<Attempt>& attempt, std::size_t number) {
+  const std::vector<blocks::Observe>& part = attempt->parts[number];
+  const auto take = [this, attempt, number, &part](const Result<Observations>& seen) {
+    if (!seen.ok()) {
+      attempt->locks.reset();
+      attempt->before.reset();
+      return attempt->done(seen.status());
+    }
+    for (std::size_t k = 0; k < part.size(); ++k) {
+      blocks::Observation& all = attempt->seen[part[k].group];
+      all = {std::max(all.changed, (*seen)[k].changed),
+             std::max(all.changed_by_others, (*seen)[k].changed_by_others), (*seen)[k].applied};
+    }
+    number + 1 < attempt->parts.size() ? observe_part(attempt, number + 1) : judge(attempt);
   };
   // A poll may see changes outside the scope, which its locks would not stop.
-  attempt->rounds < kRoundsBeforeLocking ? observer_.poll(attempt->round, take)
-                                         : observer_.ask_leaders(attempt->round, take);
+  attempt->rounds < kRoundsBeforeLocking ? observer_.poll(part, take)
+                                         : observer_.ask_leaders(part, take);
 }
 
 // Each observation holds all that was committed before the round began. If none holds anything
 // later, together they are the state at that instant.
-void Snapshots::judge(const std::shared_ptr<Attempt>& attempt, const Observations& seen) {
+void Snapshots::judge(const std::shared_ptr<Attempt>& attempt) {
   Indices indices;
   bool still = true;
-  for (std::size_t k = 0; k < seen.size(); ++k) {
-    const GroupId group = attempt->round[k].group;
-    indices.emplace_hint(indices.end(), group, seen[k].changed);
-    applied_[group] = seen[k].applied;
+  for (const auto& [group, seen] : attempt->seen) {
+    indices.emplace_hint(indices.end(), group, seen.changed);
+    applied_[group] = seen.applied;
     // What it knew beyond the group's last entry is of a history that the group has lost.
-    const LogIndex known = attempt->applied[k] <= seen[k].applied ? attempt->applied[k] : 0;
-    still = still && seen[k].changed_by_others <= known;
+    const LogIndex known = attempt->applied[group] <= seen.applied ? attempt->applied[group] : 0;
+    still = still && seen.changed_by_others <= known;
   }
   if (attempt->before && attempt->before->index == indices) {
     return finish(*attempt, std::move(*attempt->before));
@@ -82,7 +105,8 @@ void Snapshots::judge(const std::shared_ptr<Attempt>& attempt, const Observation
   // Nothing has held the versions that a slow round saw first.
   const bool quick = cluster_.scheduler().now() - attempt->began < blocks::kRenewInterval;
   Snapshot snapshot = held(attempt->scope, std::move(indices));
-  if (seen.size() <= 1 || (still && quick)) return finish(*attempt, std::move(snapshot));
+  const bool is_one_observation = attempt->seen.size() <= 1 && attempt->parts.size() == 1;
+  if (is_one_observation || (still && quick)) return finish(*attempt, std::move(snapshot));
   attempt->before = std::move(snapshot);
   observe_again(attempt);
 }
@@ -109,7 +133,11 @@ void Snapshots::observe_again(const std::shared_ptr<Attempt>& attempt) {
 
 Snapshot Snapshots::held(const Scope& scope, Indices indices) {
   blocks::SnapshotLease lease{.index = indices};
-  for (const auto& [array, groups] : scope) lease.arrays.push_back(array);
+  if (leases_.is_backup() && scope.size() > kArraysInPart) {
+    lease.arrays = {blocks::kEveryArray};
+  } else {
+    for (const auto& [array, groups] : scope) lease.arrays.push_back(array);
+  }
   return {std::move(indices), leases_.hold_snapshot(std::move(lease))};
 }
 

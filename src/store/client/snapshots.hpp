@@ -28,7 +28,8 @@ class Snapshots {
 
   void ask_groups(const Unchanged& claim, Done<> done);
   void observe(const std::shared_ptr<Attempt>& attempt);
-  void judge(const std::shared_ptr<Attempt>& attempt, const Observations& seen);
+  void observe_part(const std::shared_ptr<Attempt>& attempt, std::size_t number);
+  void judge(const std::shared_ptr<Attempt>& attempt);
   void finish(Attempt& attempt, Snapshot snapshot);
   void observe_again(const std::shared_ptr<Attempt>& attempt);
   Snapshot held(const Scope& scope, Indices indices);
