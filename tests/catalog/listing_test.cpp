@@ -61,6 +61,23 @@ TEST_F(Listing, IsAsOfItsLastPartWhateverHappensMeanwhile) {
   }
 }
 
+// They once did, as each part took time for all the arrays before it.
+TEST_F(Listing, listings_depose_the_catalogs_leader) {
+  constexpr std::size_t kArrays = 5 * kMaxListedArrays;
+  for (std::size_t k = 0; k < kArrays; ++k) edit_and_keep(create(std::to_string(k)), "");
+  List request;
+  std::size_t listed = 0;
+  for (bool is_last = false; !is_last;) {
+    const List::Reply part = state.directory().list(request, "");
+    EXPECT_LE(part.arrays.size(), kMaxListedArrays);
+    EXPECT_LT(wire::encode_flat(request).size(), 100);
+    listed += part.arrays.size();
+    request.place = part.place;
+    is_last = part.is_last;
+  }
+  EXPECT_EQ(listed, kArrays);
+}
+
 TEST_F(Listing, KeepsTheLastTwoHundredDeletedArraysOfTwoHundredUsers) {
   const auto remove_one = [&](int user, int number) {
     const std::string name = fmt::format("{}/{}", user, number);

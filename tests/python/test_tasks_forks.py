@@ -121,7 +121,8 @@ def series() -> tuple[Any, xr.DataArray]:
     return values, stored.chunk({"time": -1, "y": 2})
 
 
-def test_a_parallel_loop_of_numba_runs_and_is_not_compiled_for_each_chunk() -> None:
+def test_numba_parallel_loop_gives_junk() -> None:
+    """It once did. Nor may it be compiled for each chunk."""
     numba = pytest.importorskip("numba")
 
     def totals(series: Any) -> Any:
