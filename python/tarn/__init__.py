@@ -35,6 +35,13 @@ else:
         return getattr(_datasets, name)
 
 
+def _in_chunks(values: LazyArray) -> Any:
+    from tarn._graphs import chunked
+
+    return chunked(values)
+
+
+setattr(LazyArray, "in_chunks", _in_chunks)
 atexit.register(_native.linger_for_abandoned)
 
 __version__ = _native.version

@@ -6,6 +6,7 @@ from typing import Any
 
 import xarray as xr
 
+from tarn._array import Array
 from tarn._lazy import LazyArray
 from tarn._local_schedulers import wrap_local_schedulers
 
@@ -18,6 +19,12 @@ def _by_axis(variable: xr.Variable, chunks: Any) -> dict[int, Any]:
     else:
         sizes = {} if chunks is None else dict.fromkeys(range(variable.ndim), chunks)
     return {axis: -1 if size is None else size for axis, size in sizes.items()}
+
+
+def fill(values: list[Any], arrays: list[Array]) -> None:
+    from tarn._graphs import Filling
+
+    Filling(values).fill(arrays)
 
 
 def wrap_chunk() -> None:

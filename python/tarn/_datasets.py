@@ -6,12 +6,13 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 import xarray as xr
 
-import tarn
 from tarn import _native
+from tarn._array import Array, open
 from tarn._attributes import native_attributes, native_numbers
 from tarn._carrying import origins_in
-from tarn._chunking import wrap_chunk
+from tarn._chunking import fill, wrap_chunk
 from tarn._early_reads import wrap_operations
+from tarn._errors import Error
 from tarn._foreign_code import wrap_foreign_calls
 from tarn._growing import append_to
 from tarn._indexers import wrap_indexing
@@ -62,7 +63,7 @@ def _in_chunks(dataset: xr.Dataset, chunks: Any) -> xr.Dataset:
     return dataset
 
 
-def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
+def _dataset_of(members: list[Array], **options: Any) -> xr.Dataset:
     dataset = merged(members, **options)
     for member in members:
         variable = dataset.variables.get(member._variable_name)
@@ -79,7 +80,7 @@ def _dataset_of(members: list[tarn.Array], **options: Any) -> xr.Dataset:
 
 def open_dataarray(name: str, chunks: Any = None, **options: Any) -> xr.DataArray:
     """Like `open_dataset`, for one array."""
-    array = tarn.open(name)
+    array = open(name)
     return _in_chunks(_dataset_of([array], **options), chunks)[array._variable_name]
 
 
@@ -130,7 +131,7 @@ def _save(
 ) -> Labelled:
     """Opens them before they are published, so that nothing can fail afterwards."""
 
-    def opened(arrays: list[tarn.Array]) -> Labelled:
+    def opened(arrays: list[Array]) -> Labelled:
         try:
             return wanted(_dataset_of(arrays))
         except (OverflowError, ValueError):  # xarray can't decode such units as "months since".
@@ -139,7 +140,7 @@ def _save(
     def add(made: _native.Unpublished, reads: _native.ReadSet) -> Labelled:
         for name in members:
             if mode != "w" and _native.exists(name):
-                raise tarn.Error(
+                raise Error(
                     f'{name!r} already exists. Choose another name, or give mode="w" to replace it'
                 )
         reads.note_origins(origins)
@@ -152,16 +153,16 @@ def _save(
             saved = {one for dataset, _ in members.values() for one in dataset.variables}
             for old in made.replace(list(members), reads) if mode == "w" else []:
                 keep_other_variables(old, arrays[list(members).index(old.name)], saved)
-            return opened(add_computed(made, arrays, grows))
+            return opened(add_computed(made, arrays, fill, grows))
         except BaseException:
             made.discard()  # It may hold a part of this save, so a step can't go on.
             raise
 
-    def save_alone(reads: _native.ReadSet) -> Labelled | tarn.Array:
+    def save_alone(reads: _native.ReadSet) -> Labelled | Array:
         (name, (dataset, key)), *_ = members.items()
         if append_dim is not None and mode != "w" and _native.exists(name):
             reads.note_origins(origins)
-            return append_to(tarn.open(name), dataset, key, append_dim, reads)
+            return append_to(open(name), dataset, key, append_dim, reads)
         made = _native.Unpublished()
         result = add(made, reads)
         made.publish(reads)
@@ -181,9 +182,9 @@ def _save(
     result = add(step.made, step.reads) if step else saved_alone(save_alone)
     if step:
         step.once_saved.append(waive)
-    elif not isinstance(result, tarn.Array):  # An append leaves the array its name.
+    elif not isinstance(result, Array):  # An append leaves the array its name.
         waive()
-    return opened([result]) if isinstance(result, tarn.Array) else result
+    return opened([result]) if isinstance(result, Array) else result
 
 
 def _ready_to_grow(dataset: xr.Dataset, key: Hashable, dim: Hashable) -> xr.Dataset:

@@ -11,6 +11,7 @@ from tarn import _native
 from tarn._agreement import is_nearly_same
 from tarn._appending import additions
 from tarn._array import Array
+from tarn._chunking import fill
 from tarn._coordinates import Coordinate
 from tarn._digests import check_digests
 from tarn._fitting import fitted
@@ -52,7 +53,7 @@ def _stream(
     check_digests(array._handle, outline)
     dtype = array._value_type
     chunks = values.data.map_blocks(fitted, dtype, array.name, True, dtype=dtype)
-    with hidden_arrays([chunks]) as (hidden,):
+    with hidden_arrays([chunks], fill) as (hidden,):
         return array._extended(values.shape, hidden._handle, more, reads)
 
 

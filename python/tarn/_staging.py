@@ -4,7 +4,7 @@ import contextlib
 import functools
 import math
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from xarray.backends.common import ArrayWriter
@@ -15,6 +15,9 @@ from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, is_dasks, lazy
 from tarn._lazy.array import stored_type
 from tarn._lent_copies import check_lent_copies
 
+# Computes Dask's arrays into those on the cluster. Only a caller that may have some gives it.
+Fill = Callable[[list[Any], list[Array]], None] | None
+
 
 def stacked(shape: Sequence[int]) -> tuple[int, ...]:
     """The shape of the array that holds such values. It has from one to four axes."""
@@ -24,6 +27,7 @@ def stacked(shape: Sequence[int]) -> tuple[int, ...]:
 def add_computed(
     made: _native.Unpublished,
     arrays: Sequence[tuple[Any, ...]],
+    fill: Fill,
     grows: bool = False,
 ) -> list[Array]:
     """Each is as `_native.NewArray`, but its values are a LazyArray or one of Dask's arrays."""
@@ -35,9 +39,8 @@ def add_computed(
         if grows or name in chunked
     }
     if chunked:
-        from tarn._graphs import Filling
-
-        Filling(list(chunked.values())).fill([filled[name] for name in chunked])
+        assert fill
+        fill(list(chunked.values()), [filled[name] for name in chunked])
     for name, values, *_ in arrays:
         if grows and name not in chunked:
             filled[name][...] = values.read()
@@ -53,19 +56,19 @@ def add_computed(
 
 
 @contextlib.contextmanager
-def hidden_arrays(arrays: Sequence[Any]) -> Iterator[list[Array]]:
+def hidden_arrays(arrays: Sequence[Any], fill: Fill) -> Iterator[list[Array]]:
     """Computes them from one snapshot into hidden arrays, which last until the end of the block."""
     made = _native.Unpublished()
     try:
-        yield add_computed(made, list(map(_new_array, arrays)))
+        yield add_computed(made, list(map(_new_array, arrays)), fill)
     finally:
         made.discard()
 
 
 @contextlib.contextmanager
-def staged(arrays: Sequence[Any]) -> Iterator[list[Any]]:
+def staged(arrays: Sequence[Any], fill: Fill = None) -> Iterator[list[Any]]:
     """The same, but gives values that have their shapes and types."""
-    with hidden_arrays([one for one in arrays if one.size]) as hidden:
+    with hidden_arrays([one for one in arrays if one.size], fill) as hidden:
         stored = map(lazy, hidden)
         yield [
             next(stored).reshape(one.shape).standing_for(one.dtype) if one.size else one

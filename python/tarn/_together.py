@@ -16,6 +16,7 @@ from tarn._carrying import (
     variables_of,
 )
 from tarn._errors import Conflict
+from tarn._chunking import fill
 from tarn._lazy import MOST_IMPLICIT_BYTES, LazyArray, read_together
 from tarn._origins import natives, refuse_two_instants
 from tarn._staging import staged, wrap_writer
@@ -91,7 +92,7 @@ def _chunks_held(objects: Sequence[Any], is_now: bool) -> Iterator[list[Any]]:
     variables = [
         one for one in variables if is_now and one.ndim and one.size and one.dtype.char in STORABLE
     ]
-    with staged([one.data for one in variables]) as arrays:
+    with staged([one.data for one in variables], fill) as arrays:
         for variable, array in zip(variables, arrays):
             variable.data = chunked(array, dict(enumerate(variable.data.chunks)))
         yield copies
@@ -129,7 +130,7 @@ def _held(data: Any) -> Iterator[Any]:
     for variable in computed:
         if variable.dtype.kind in "mM":  # xarray encodes times in Python, all at once.
             variable.data.check_size()
-    with staged([one.data for one in computed]) as arrays:
+    with staged([one.data for one in computed], fill) as arrays:
         for variable, array in zip(computed, arrays):
             variable.data = array if array.nbytes > MOST_IMPLICIT_BYTES else array.read()
         yield copy

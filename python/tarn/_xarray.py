@@ -1,24 +1,24 @@
-"""The engine behind `xarray.open_dataset(name, engine="tarn")`."""
+"""Makes xarray's datasets of arrays, which are read as a file's variables are."""
 
 import contextlib
 import copy
 import re
 import uuid
 import warnings
-from collections.abc import Callable, Iterable, Sequence
-from typing import Any, cast
+from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.backends import BackendArray, BackendEntrypoint
+from xarray.backends import BackendArray
 from xarray.core import indexing
 
-import tarn
 from tarn import _native
-from tarn._array import Reference
+from tarn._array import Array, Reference, open
 from tarn._attributes import attributes_of, numbers_of
-from tarn._engine_cache import CurrentCache, checksum_of_values
+from tarn._engine_cache import checksum_of_values
+from tarn._errors import Error
 from tarn._lazy import MOST_IMPLICIT_BYTES
 from tarn._stored_times import refuse_missing_dates, with_plain_zone
 from tarn._transactions import as_chunk, is_called_for_chunk
@@ -44,7 +44,7 @@ def _within(part: Any, length: int) -> Any:
 
 
 class FileLikeArray(BackendArray):
-    def __init__(self, array: tarn.Array, shape: Sequence[int]) -> None:
+    def __init__(self, array: Array, shape: Sequence[int]) -> None:
         self.array = array
         self.shape = tuple(shape)  # The array's first axis may stand for several of these.
         self.dtype = array.dtype
@@ -60,9 +60,9 @@ class FileLikeArray(BackendArray):
         """The handle ends when the program extends the array, or opens it longer."""
         try:
             return work()
-        except tarn.Error:
+        except Error:
             longer: Any = copy.copy(Reference(self.array))
-            if type(longer) is not tarn.Array or len(longer) == len(self.array):
+            if type(longer) is not Array or len(longer) == len(self.array):
                 raise
         self.array = longer
         return work()
@@ -121,7 +121,7 @@ class FileLikeArray(BackendArray):
         return np.asarray(self.array._read(np.ix_(*axes))).squeeze(dropped)
 
 
-def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
+def _undecoded(array: Array) -> tuple[xr.Dataset, FileLikeArray]:
     variable_name = array._variable_name
     attributes, labels, file_attributes, axes, extents = array._handle.unstacked_field()
     stored = FileLikeArray(array, extents)
@@ -131,7 +131,7 @@ def _undecoded(array: tarn.Array) -> tuple[xr.Dataset, FileLikeArray]:
         for name, (dims, shape, values, attrs) in labels.items()
     }
     if variable_name in variables:
-        raise tarn.Error(f"{array.name!r} has the same name as one of its coordinates. Rename it")
+        raise Error(f"{array.name!r} has the same name as one of its coordinates. Rename it")
     variables[variable_name] = xr.Variable(
         axes,
         indexing.LazilyIndexedArray(stored),
@@ -155,7 +155,7 @@ def _in_own_resolution(dates: xr.Variable, numbers: xr.Variable) -> xr.Variable:
     return xr.Variable(dates.dims, values, dates.attrs, dates.encoding)
 
 
-def _decoded(array: tarn.Array, **options: Any) -> xr.Dataset:
+def _decoded(array: Array, **options: Any) -> xr.Dataset:
     numbers, stored = _undecoded(array)
     dataset: xr.Dataset = xr.decode_cf(numbers, **options)
     for name in [name for name, one in dataset.variables.items() if RESOLUTION in one.attrs]:
@@ -181,13 +181,13 @@ def check_shared_attributes(parts: list[xr.Dataset]) -> None:
                 if key in MEANING or (is_mapping and not isinstance(value, str)):
                     first = seen.setdefault((name, key), value)
                     if str(first) != str(value):
-                        raise tarn.Error(
+                        raise Error(
                             f"the arrays differ in the {key} of {name!r}: {first} and {value}. "
                             f"Open them one at a time"
                         )
 
 
-def members_of(name: str) -> list[tarn.Array]:
+def members_of(name: str) -> list[Array]:
     """Opens the array of this name, or else those directly under it."""
     name = name.removeprefix(SCHEME)
     folder, _, tag = name.rpartition("/")
@@ -200,18 +200,18 @@ def members_of(name: str) -> list[tarn.Array]:
         ]
 
     while not _native.exists(name) and (members := listed()):
-        arrays = [tarn.open(one) for one in members]
+        arrays = [open(one) for one in members]
         # A save may have replaced them meanwhile, so that only some are new.
         if listed() == members and all(_native.name_of(one._handle.id) for one in arrays[:-1]):
             return arrays
-    return [tarn.open(name)]
+    return [open(name)]
 
 
 def checksum_of(variable: xr.Variable) -> int:
     return checksum_of_values(variable.values)
 
 
-def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
+def merged(arrays: list[Array], **options: Any) -> xr.Dataset:
     # Each is decoded first, as the same numbers may be different times.
     parts = [_decoded(one, **options) for one in arrays]
     # An array stands for any copy of it that another has among its labels.
@@ -225,72 +225,3 @@ def merged(arrays: list[tarn.Array], **options: Any) -> xr.Dataset:
             part.variables[key].encoding[COPIED] = checksum_of(part.variables[key])
     check_shared_attributes(parts)
     return xr.merge(parts, compat="equals", join="exact", combine_attrs="drop_conflicts")
-
-
-class VariableWithOwnKeys(xr.Variable):
-    """xarray names Dask's tasks after a file's name and time. An array has no time, and its name
-    may pass to another, so Dask would take the two for one.
-    """
-
-    __slots__ = ()
-
-    def chunk(self, *arguments: Any, **options: Any) -> Any:
-        for holder in options, options.get("from_array_kwargs") or {}:
-            if holder.get("name"):
-                holder["name"] += f"-{uuid.uuid4().hex}"
-        return super().chunk(*arguments, **options)
-
-
-def _close() -> None:
-    """There is nothing to close, but open_mfdataset needs a function for it."""
-
-
-class DatasetBeingOpened(xr.Dataset):
-    """Once xarray has chunked it, it and its variables become plain ones."""
-
-    __slots__ = ()
-
-    def set_close(self, close: Any) -> None:
-        for variable in self.variables.values():
-            if isinstance(variable, VariableWithOwnKeys):
-                cast(Any, variable).__class__ = xr.Variable
-                if isinstance(variable._data, indexing.MemoryCachedArray):
-                    variable._data = CurrentCache(variable._data.array)
-        cast(Any, self).__class__ = xr.Dataset
-        self.set_close(close or _close)
-
-
-class TarnBackend(BackendEntrypoint):
-    """Opens an array, or all the arrays directly under a prefix such as "era5/"."""
-
-    description = "Open arrays on a Tarn cluster"
-
-    def open_dataset(  # type: ignore[override]  # xarray reads the options from this signature.
-        self,
-        filename_or_obj: Any,
-        *,
-        drop_variables: str | Iterable[str] | None = None,
-        mask_and_scale: Any = True,
-        decode_times: Any = True,
-        concat_characters: Any = True,
-        decode_coords: Any = True,
-        use_cftime: Any = None,
-        decode_timedelta: Any = None,
-    ) -> xr.Dataset:
-        import tarn._datasets  # noqa: F401  # It has xarray read variables together.
-
-        dataset = merged(
-            members_of(str(filename_or_obj)),
-            drop_variables=drop_variables,
-            mask_and_scale=mask_and_scale,
-            decode_times=decode_times,
-            concat_characters=concat_characters,
-            decode_coords=decode_coords,
-            use_cftime=use_cftime,
-            decode_timedelta=decode_timedelta,
-        )
-        for name, variable in dataset.variables.items():
-            if name not in dataset.indexes:
-                variable.__class__ = VariableWithOwnKeys
-        dataset.__class__ = DatasetBeingOpened
-        return dataset

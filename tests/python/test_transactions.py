@@ -19,7 +19,7 @@ import tarn
 import xarray as xr
 from conftest import TARN, new_name, run
 from tarn import _native
-from tarn._xarray import TarnBackend
+from tarn._engine import TarnBackend
 
 PLAIN = xr.DataArray([[1.0, 5], [4, 2], [0, 0]], {"time": [0, 1, 2]}, ("time", "x"))
 

@@ -97,6 +97,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     It has NumPy's operators and indexing, and those of its functions that xarray's methods need.
     """
 
+    in_chunks: Callable[[], Any]  # The package sets it, as Dask's graphs are built on this class.
     # The units and calendar of the array from which these times were selected.
     stored_in: dict[str, str] | None = None
     _is_array = False  # Even if it has no axes.
@@ -389,13 +390,11 @@ def is_dasks(value: Any) -> bool:
 
 def _in_chunks(value: Any) -> Any:
     """Beside one of Dask's arrays, each LazyArray becomes one too."""
-    from tarn._graphs import chunked
-
     if type(value) in (tuple, list):
         return type(value)(map(_in_chunks, value))
     if type(value) is dict:
         return {key: _in_chunks(one) for key, one in value.items()}
-    return chunked(value) if isinstance(value, LazyArray) else value
+    return value.in_chunks() if isinstance(value, LazyArray) else value
 
 
 def read_together(arrays: Sequence[LazyArray]) -> list[NDArray[Any]]:

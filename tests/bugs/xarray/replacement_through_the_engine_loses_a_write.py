@@ -9,7 +9,7 @@ seen = script(
     Cluster(),
     """
 import dask.array
-from tarn._xarray import TarnBackend  # It is engine="tarn", where the package is installed.
+from tarn._engine import TarnBackend  # It is engine="tarn", where the package is installed.
 def trial(name, formula):
     tarn.save(field(), name)
     def work():
