@@ -151,3 +151,9 @@ taken in turn with release 0.1.0, which neither protected pages nor brought writ
 A serial loop has one core, or one on each node. Whatever a body has initialised or written then travels with every launch, as what `main`
 wrote does, at about 1.3 ms a megabyte here, so make a large constant table a global. Comparing unchanged static arrays
 takes the caller 37 µs a megabyte at each launch. A block in the arena takes up to twice its size.
+
+## Why symbol tables are not read by libelf
+
+A version on libelf was built, and is in the history. It saved four lines. But libelf needs zlib, and whatever `libtarn.so` needs counts as the runtime's
+(`flag_runtime`), whose allocations are not tracked and whose state doesn't travel. So a program's own `z_stream` or `gzFile` would no longer be treated as `main`'s
+memory. That was read from the code, and not tried.

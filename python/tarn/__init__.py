@@ -1,10 +1,9 @@
 """Arrays on a Tarn cluster, which TARN_CLUSTER names. docs/program/python.md is the manual."""
 
-# A process loads each shared library once. These bring the environment's own OpenSSL, Expat, zlib and
-# C++ library, which under conda are newer than the system's, and which its other packages need.
+# A process loads each shared library once. These bring the environment's own OpenSSL, Expat and C++
+# library, which under conda are newer than the system's, and which its other packages need.
 import pyexpat  # noqa: F401
 import ssl  # noqa: F401
-import zlib  # noqa: F401
 import atexit
 from typing import TYPE_CHECKING, Any
 

@@ -1,5 +1,4 @@
-pkg_check_modules(elf REQUIRED IMPORTED_TARGET libelf)
-tarn_part(globals tarn_base PkgConfig::elf ${CMAKE_DL_LIBS})
+tarn_part(globals tarn_base ${CMAKE_DL_LIBS})
 # Nothing in the library refers to the wrappers, so a plain link would leave them out.
 target_link_options(tarn_globals INTERFACE LINKER:--undefined=__wrap_malloc)
 # Its loops cross the gaps that sanitizers put between globals, so they mustn't become memcpy.

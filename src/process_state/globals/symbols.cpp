@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <gelf.h>
 #include <unistd.h>
 
 #include <boost/core/demangle.hpp>
@@ -19,26 +18,33 @@ struct Symbol : Range {
   std::string name;
 };
 
+template <class T>
+std::vector<T> read_table(int file, std::uint64_t offset, std::size_t bytes) {
+  std::vector<T> table(bytes / sizeof(T));
+  const ssize_t got =
+      pread(file, table.data(), table.size() * sizeof(T), static_cast<off_t>(offset));
+  table.resize(std::max<ssize_t>(got, 0) / sizeof(T));
+  return table;
+}
+
 // The place of one of type STT_TLS is an offset among the object's thread_local variables.
 std::vector<Symbol> variables_of(const Object& object, unsigned type) {
   std::vector<Symbol> variables;
   const int file = open(object.file(), O_RDONLY | O_CLOEXEC);
-  elf_version(EV_CURRENT);
-  Elf* const elf = elf_begin(file, ELF_C_READ, nullptr);
-  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf, section)) != nullptr;) {
-    const Elf64_Shdr* header = elf64_getshdr(section);
-    if (header == nullptr || (header->sh_type != SHT_SYMTAB && header->sh_type != SHT_DYNSYM))
-      continue;
-    Elf_Data* const table = elf_getdata(section, nullptr);
-    GElf_Sym symbol;
-    for (int k = 0; gelf_getsym(table, k, &symbol) != nullptr; ++k) {
-      if (symbol.st_shndx == SHN_UNDEF || GELF_ST_TYPE(symbol.st_info) != type) continue;
-      const Address begin = (type == STT_TLS ? 0 : object.base()) + symbol.st_value;
-      if (const char* name = elf_strptr(elf, header->sh_link, symbol.st_name))
-        variables.push_back({{begin, begin + symbol.st_size}, name});
+  for (const Elf64_Ehdr& header : read_table<Elf64_Ehdr>(file, 0, sizeof(Elf64_Ehdr))) {
+    const auto sections =
+        read_table<Elf64_Shdr>(file, header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr));
+    for (const Elf64_Shdr& section : sections) {
+      if (section.sh_type != SHT_SYMTAB && section.sh_type != SHT_DYNSYM) continue;
+      const Elf64_Shdr& strings = sections.at(section.sh_link);
+      const auto names = read_table<char>(file, strings.sh_offset, strings.sh_size);
+      for (const auto& symbol : read_table<Elf64_Sym>(file, section.sh_offset, section.sh_size)) {
+        const Address begin = (type == STT_TLS ? 0 : object.base()) + symbol.st_value;
+        if (symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) == type)
+          variables.push_back({{begin, begin + symbol.st_size}, &names.at(symbol.st_name)});
+      }
     }
   }
-  elf_end(elf);
   close(file);
   return variables;
 }
