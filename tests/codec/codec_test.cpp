@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <cfenv>
 
@@ -80,6 +81,24 @@ TEST(Codec, BytesNeedNotBeAligned) {
   std::ranges::fill(values, std::byte{0});
   ASSERT_TRUE(decode(block.shape, Bytes(encoded).subspan(1), std::span(values).subspan(1)).ok());
   EXPECT_EQ(values, shifted(block.values));
+}
+
+// A write past the end might put back what was there, and so show only as a race.
+TEST(Codec, DecodingTouchesNothingPastTheValues) {
+  constexpr std::size_t kRoom = 1 << 20, kGuard = 1 << 16;
+  auto* const memory = static_cast<std::byte*>(
+      mmap(nullptr, kRoom + kGuard, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  ASSERT_EQ(mprotect(memory + kRoom, kGuard, PROT_NONE), 0);
+  for (const simd::Level level : simd::supported_levels()) {
+    simd::set_level(level);
+    for (std::uint32_t width = 1; width <= 72; ++width) {
+      const TestBlock block = make_block<double>({2, 9, 30, width}, wave);
+      const std::span values = std::span(memory, kRoom).last(block.values.size());
+      ASSERT_TRUE(decode(block.shape, encode(block.shape, block.values).bytes(), values).ok());
+      ASSERT_TRUE(std::ranges::equal(values, block.values)) << width;
+    }
+  }
+  munmap(memory, kRoom + kGuard);
 }
 
 // Each series trains the encoder on one block, and then gives it a copy with something changed.

@@ -96,8 +96,6 @@ bool is_worth_predicting(const BlockShape& shape, Bytes values) {
          });
 }
 
-;
-
 // With `known` predictors, nothing is fitted and no lattice is looked for.
 Predicted encode_numbers(const BlockShape& shape, Bytes values, const Survey& found,
                          const Predictors* known, Workspace& workspace) {
@@ -172,16 +170,24 @@ bool decode_numbers(const Predicted& block, Arithmetic arithmetic, const Rest& r
                     Workspace& workspace) {
   const auto& [shape, values] = rest;
   if (!is_valid(shape.type, block.scale)) return false;
-  Word* integers = workspace.take<Word>(shape.elements());
-  if (!decode_field(block.field, arithmetic, shape.extents, integers, workspace)) return false;
-  if (block.near) {
-    Word* offsets = workspace.take<Word>(shape.elements());
-    if (!decode_field(block.near->offsets, arithmetic, shape.extents, offsets, workspace))
-      return false;
-    from_points(block.near->lattice, {integers, shape.elements()}, offsets);
-  }
-  from_integers(shape.type, block.scale, integers, values);
-  return join_tails(shape.type, block.scale, block.tails.bytes(), values);
+  const auto decode = [&](const Field& field, Word* integers, FinishRun finish) {
+    return decode_field(field, arithmetic, rest.shape.extents, integers, workspace, finish);
+  };
+  Word* offsets = block.near ? workspace.take<Word>(shape.elements()) : nullptr;
+  if (block.near && !decode(block.near->offsets, offsets, [](auto...) {})) return false;
+  // Scratch that is just larger than a block fits none of the gaps which blocks leave in the pool.
+  const std::size_t size = size_of(shape.type);
+  const bool is_in_place = size == sizeof(Word) && decodes_in_place(shape.extents) &&
+                           reinterpret_cast<std::uintptr_t>(values.data()) % sizeof(Word) == 0;
+  Word* integers =
+      is_in_place ? reinterpret_cast<Word*>(values.data()) : workspace.take<Word>(shape.elements());
+  const auto finish = [&](std::size_t first, std::size_t count) {
+    if (block.near) from_points(block.near->lattice, {integers + first, count}, offsets + first);
+    from_integers(rest.shape.type, block.scale, integers + first,
+                  rest.values.subspan(first * size, count * size));
+  };
+  return decode(block.field, integers, finish) &&
+         join_tails(shape.type, block.scale, block.tails.bytes(), values);
 }
 
 bool expand(const Predicted& block, const Block& whole, std::span<std::byte> values) {

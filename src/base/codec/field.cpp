@@ -13,6 +13,7 @@ namespace {
 constexpr int kLastAxis = kMaxRank - 1;
 constexpr std::size_t kMaxLineLength = 512;
 constexpr std::size_t kShortLine = 32;
+constexpr std::size_t kShortestRun = 2048;
 
 std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
 
@@ -142,8 +143,12 @@ Field encode_field(Word* values, const Extents& block_extents, const Predictors*
   return field;
 }
 
+bool decodes_in_place(const Extents& extents) {
+  return squeeze(extents)[kLastAxis] % kWidestVector == 0;
+}
+
 bool decode_field(const Field& field, Arithmetic arithmetic, const Extents& block_extents,
-                  Word* values, Workspace& workspace) {
+                  Word* values, Workspace& workspace, FinishRun finish) {
   if (!std::ranges::all_of(field.predictors, &Predictor::is_valid)) return false;
   const Extents extents = squeeze(block_extents);
   const Lines lines = lines_of(extents, field.predictors);
@@ -153,12 +158,25 @@ bool decode_field(const Field& field, Arithmetic arithmetic, const Extents& bloc
     const auto starts = lines.tile(first);
     if (!reader.read(tile, lines.residuals_in(starts.size()))) return false;
     shift_unpredicted(field.centre, extents, field.predictors, starts, lines.length, tile);
-    from_residuals(arithmetic, field.predictors[kLastAxis], tile, lines.length, starts.size());
+    // Lines lie too far apart for the processor to foresee, and a burst of requests would stall it.
+    std::array<const Word*, kMaxLineLength> upcoming;
+    for (std::size_t i = 0, line = 0, at = 0; i < lines.length; ++i, at += kTileLines) {
+      if (at >= lines.length) at = 0, line = std::min(line + 1, starts.size() - 1);
+      upcoming[i] = values + starts[line] + at;
+    }
+    from_residuals(arithmetic, field.predictors[kLastAxis], tile, lines.length, starts.size(),
+                   upcoming.data());
     scatter_tile(tile, starts, lines.length, values);
   }
-  for (int axis = 0; axis < kLastAxis; ++axis) {
+  for (int axis = 0; axis < kLastAxis - 1; ++axis) {
     along(axis, extents, field.predictors[axis], values,
-          std::bind_front(from_residuals, arithmetic));
+          [&](const auto&... rest) { from_residuals(arithmetic, rest...); });
+  }
+  const std::size_t rows = extents[kLastAxis - 1], width = extents[kLastAxis];
+  for (std::size_t first = 0, end = 0, all = count_of(extents); first < all; first = end) {
+    for (; end < std::min(first + kShortestRun, all); end += rows * width)
+      from_residuals(arithmetic, field.predictors[kLastAxis - 1], values + end, rows, width);
+    finish(first, end - first);
   }
   return reader.finished();
 }

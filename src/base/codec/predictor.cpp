@@ -12,7 +12,7 @@ HWY_BEFORE_NAMESPACE();
 namespace tarn::codec::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-using Words = hn::CappedTag<Word, 8>;
+using Words = hn::CappedTag<Word, kWidestVector>;
 using Vector = hn::Vec<Words>;
 constexpr std::size_t kLanes = hn::MaxLanes(Words());
 // Enough independent sums to keep the arithmetic units busy.
@@ -60,11 +60,13 @@ struct InWords {
 template <class Numbers, bool kUndo>
 class Filter {
  public:
-  Filter(const Predictor& predictor, std::size_t length, std::size_t width)
+  Filter(const Predictor& predictor, std::size_t length, std::size_t width,
+         const Word* const* upcoming = nullptr)
       : order_(predictor.order),
         fraction_bits_(predictor.fraction_bits),
         length_(length),
-        width_(width) {
+        width_(width),
+        upcoming_(upcoming) {
     for (std::size_t i = 0; i < predictor.weights.size(); ++i)
       weights_[i] = Numbers::weight(predictor.weights[i], fraction_bits_);
   }
@@ -97,8 +99,8 @@ class Filter {
       const std::size_t ahead = i + kRowsAhead;
       const std::size_t coming =
           ahead < length ? ahead * width : (ahead - length) * width + kVectors * kLanes;
-      for (std::size_t at = 0; at < kVectors * kLanes; at += 8)
-        __builtin_prefetch(values + coming + at, 1);
+      const Word* const wanted = upcoming_ != nullptr ? upcoming_[i] : values + coming;
+      for (std::size_t at = 0; at < kVectors * kLanes; at += 8) __builtin_prefetch(wanted + at, 1);
 
       hn::Vec<Terms> sums[kVectors];
       add_up<kVectors>(recent, i, std::min(i, full_order), sums);
@@ -137,6 +139,7 @@ class Filter {
   int fraction_bits_;
   std::size_t length_;
   std::size_t width_;
+  const Word* const* upcoming_;
   std::array<Term, Predictor::weights_below(kMaxOrder + 1)> weights_;
 };
 
@@ -145,11 +148,11 @@ void apply(const Predictor& predictor, Word* values, std::size_t length, std::si
 }
 
 void undo(Arithmetic arithmetic, const Predictor& predictor, Word* values, std::size_t length,
-          std::size_t width) {
+          std::size_t width, const Word* const* upcoming) {
   if (arithmetic == Arithmetic::kDoubles) {
-    Filter<InDoubles, true>(predictor, length, width).run(values);
+    Filter<InDoubles, true>(predictor, length, width, upcoming).run(values);
   } else {
-    Filter<InWords, true>(predictor, length, width).run(values);
+    Filter<InWords, true>(predictor, length, width, upcoming).run(values);
   }
 }
 
@@ -164,8 +167,9 @@ void to_residuals(const Predictor& predictor, Word* values, std::size_t length, 
 }
 
 void from_residuals(Arithmetic arithmetic, const Predictor& predictor, Word* values,
-                    std::size_t length, std::size_t width) {
-  if (predictor.order > 0) TARN_DISPATCH(undo)(arithmetic, predictor, values, length, width);
+                    std::size_t length, std::size_t width, const Word* const* upcoming) {
+  if (predictor.order > 0)
+    TARN_DISPATCH(undo)(arithmetic, predictor, values, length, width, upcoming);
 }
 
 }  // namespace tarn::codec

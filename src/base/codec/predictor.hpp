@@ -9,6 +9,7 @@
 namespace tarn::codec {
 
 inline constexpr int kMaxOrder = 16;
+inline constexpr std::size_t kWidestVector = 8;  // In words.
 
 // Order 0 predicts zero. A higher order n predicts the previous value, plus a weighted sum of the
 // n - 1 differences before that. Position i of a line has only i values before it, so it uses order
@@ -43,7 +44,8 @@ inline constexpr double kLargestDifference = 0x1p51;
 
 // `values` is from a Workspace, and holds `length` rows of `width`. Prediction runs down columns.
 void to_residuals(const Predictor& predictor, Word* values, std::size_t length, std::size_t width);
+// If the values are in the cache, `upcoming` may give each row 32 words to ask for meanwhile.
 void from_residuals(Arithmetic arithmetic, const Predictor& predictor, Word* values,
-                    std::size_t length, std::size_t width);
+                    std::size_t length, std::size_t width, const Word* const* upcoming = nullptr);
 
 }  // namespace tarn::codec

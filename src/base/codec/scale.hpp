@@ -35,6 +35,7 @@ void to_integers(ElementType type, const Scale& scale, Bytes values, Word* integ
 // For a scale that was chosen for other values of this type. False unless it is fixed point, loses
 // no bit of these, and wastes none.
 bool to_integers_if_exact(ElementType type, const Scale& scale, Bytes values, Word* integers);
+// They may lie where the values go, if those are as wide.
 void from_integers(ElementType type, const Scale& scale, const Word* integers,
                    std::span<std::byte> values);
 

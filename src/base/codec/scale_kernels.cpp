@@ -143,12 +143,14 @@ void widen(Scale scale, Bytes values, Word* __restrict integers) {
 }
 
 template <class T>
-void narrow(Scale scale, const Word* __restrict integers, std::span<std::byte> values) {
+void narrow(Scale scale, const Word* integers, std::span<std::byte> values) {
   using P = Parts<T>;
   const std::size_t count = values.size() / sizeof(T);
   if constexpr (std::is_integral_v<T>) {
+#pragma GCC ivdep
     for (std::size_t i = 0; i < count; ++i) store(values.data(), i, static_cast<T>(integers[i]));
   } else if (scale.kind == Scale::Kind::kOrdered) {
+#pragma GCC ivdep
     for (std::size_t i = 0; i < count; ++i) {
       const auto sign = static_cast<typename P::Bits>(as_signed(integers[i]) >> 63);
       const auto size = static_cast<typename P::Bits>(integers[i]) ^ sign;
@@ -156,6 +158,7 @@ void narrow(Scale scale, const Word* __restrict integers, std::span<std::byte> v
     }
   } else {
     const auto step = static_cast<typename P::Bits>(scale.unit) << P::F::kFractionBits;
+#pragma GCC ivdep
     for (std::size_t i = 0; i < count; ++i) {
       const auto units = static_cast<typename P::Signed>(integers[i]);
       const auto bits = std::bit_cast<typename P::Bits>(to_float<T>(integers[i]));
