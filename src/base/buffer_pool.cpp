@@ -21,7 +21,7 @@ constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 constexpr std::size_t kLeastArenaBytes = std::size_t{32} << 20;
 constexpr std::size_t kMostArenaBytes = std::size_t{256} << 20;
 constexpr std::size_t kMostSpareBytes = std::size_t{64} << 20;
-constexpr std::size_t kMemoryPerSpareByte = 32;
+constexpr std::size_t kMemoryPerSpareByte = 16;
 // In less, the unused ends of a few huge pages would be a tenth of all.
 constexpr std::size_t kLeastMemoryForHugePages = std::size_t{96} << 20;
 constexpr std::size_t kMostTrimmedBytes = std::size_t{256} << 20;  // An event loop waits for it.
