@@ -61,7 +61,7 @@ TEST_F(KeepingBlobs, GiveWayToBlocksThatWouldFitAndToUnwrittenPages) {
   blobs.unwritten_bytes = 0;
   blobs.note_miss(blobs.now() - kBlock, kBlock);
   while (blobs.has_too_many()) ASSERT_TRUE(blobs.drop_one());
-  EXPECT_EQ(blobs.bytes(), 0);
+  EXPECT_EQ(blobs.bytes(), kRoom * kBlob - 2 * kBlock);
 }
 
 }  // namespace

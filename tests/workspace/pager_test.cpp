@@ -71,6 +71,13 @@ TEST_F(Paging, KeepsFourTimesItsAllowanceAndLeavesNothingBehind) {
       [&] { return file_size(spill_file()) == 0 && block_bytes_in_use() == 0; }));
 }
 
+TEST_F(Paging, SpillsTheNewestRecordsFirst) {
+  start();
+  const std::vector<Page> pages = many_pages();
+  EXPECT_FALSE(pages.front().hold_at_once().empty());
+  EXPECT_TRUE(pages[kPages / 2].hold_at_once().empty());
+}
+
 TEST_F(Paging, GivesUpExpendablePagesOnlyWhenTheDiskIsFull) {
   start(kPages * kSize * 5 / 4);
   std::vector<Page> saved = many_pages();
@@ -225,11 +232,12 @@ TEST_F(Paging, SaysThatTheDiskIsFullAndGoesOnWhenItIsNot) {
 TEST_F(Paging, FindsBytesThatTheDiskChanged) {
   start();
   const std::vector<Page> pages = many_pages();
-  ASSERT_TRUE(pages.front().hold_at_once().empty());
+  const Page& spilled = pages[kPages / 2];
+  ASSERT_TRUE(spilled.hold_at_once().empty());
   const Result<os::Descriptor> file = os::open(spill_file(), O_WRONLY);
   for (std::size_t k = 0; k < kPages; ++k)
     ASSERT_EQ(::pwrite(file->get(), "?!", 2, static_cast<off_t>(k * kSize)), 2);
-  EXPECT_THAT(pages.front().hold().status().message, ::testing::HasSubstr("came back changed"));
+  EXPECT_THAT(spilled.hold().status().message, ::testing::HasSubstr("came back changed"));
 }
 
 }  // namespace

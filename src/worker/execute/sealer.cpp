@@ -13,6 +13,7 @@ constexpr double kIntervalsAtRest = 8;
 // Until a loop has met a fault, a byte on tape must stand for this much of its time. The copy then
 // costs a few percent.
 constexpr double kLeastNsPerByte = 12;
+constexpr double kTimePerDiskTime = 30;  // Likewise for the disk, which all threads share.
 
 }  // namespace
 
@@ -98,9 +99,11 @@ void Sealer::seal() {
   began_ns_ = now_ns;
   is_due_ = false;
   printed_ = printed;
+  const double least_ns =
+      kLeastNsPerByte + kTimePerDiskTime * launch_.threads() * launch_.pager().disk_ns_per_byte();
   was_noting_ = launch_.resumption().resumes() ||
                 launch_.message().policy.kind == placement::Policy::Kind::kRandom ||
-                static_cast<double>(tape_->bytes_so_far()) * kLeastNsPerByte < now_ns;
+                static_cast<double>(tape_->bytes_so_far()) * least_ns < now_ns;
   was_noting_ = was_noting_ && launch_.resumption().has_room();
   was_noting_ ? tape_->turn_on() : tape_->turn_off();
 }

@@ -18,7 +18,8 @@ using namespace std::chrono_literals;
 // A thread that reads ahead may wait for room, so these many never do. They keep a disk busy.
 constexpr unsigned kSpareThreads = 3;
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max() / 2;
-constexpr std::size_t kMostSlackBytes = std::size_t{256} << 20;
+constexpr std::size_t kSlackPerThread = std::size_t{12} << 20;
+constexpr std::size_t kMostIdleBytes = std::size_t{256} << 20;
 // A thread holds a few blocks, while others are being read and decoded, or encoded and written.
 constexpr std::size_t kBytesPerThread = std::size_t{16} << 20;
 // With less, blocks would be read again soon after they had left.
@@ -226,8 +227,9 @@ void Pager::settle(Frame& frame) {
   }
   Frames* list = &others_;
   if (frame.memory && frame.holders == 0 && !frame.moving) {
+    const bool is_spare_copy = frame.keepers == 0 && !frame.shape;
     list = frame.has_copy() || !frame.is_kept() ? &droppable_
-           : frame.upload                       ? &finished_
+           : frame.upload || is_spare_copy      ? &finished_
                                                 : &unwritten_;
     idle_bytes_ += frame.size;
   }
@@ -254,12 +256,12 @@ Status Pager::make_room(Lock& lock, std::size_t bytes) {
 
 // Some room is kept free, so that writes go on behind the work and not in its way.
 bool Pager::is_above_mark() const {
-  const std::size_t slack = std::min(room_ / 8, kMostSlackBytes);
+  const std::size_t slack = std::min(room_ / 8, (affordable_threads() + 1) * kSlackPerThread);
   return block_bytes_in_use() + wanted_bytes_ + slack > room_ + leaving_bytes_;
 }
 
 // Without a few, blocks that were read ahead would leave again before they were used.
-std::size_t Pager::least_idle_bytes() const { return std::min(allowance_ / 12, kMostSlackBytes); }
+std::size_t Pager::least_idle_bytes() const { return std::min(allowance_ / 12, kMostIdleBytes); }
 
 // Whether those who hold blocks should be asked for some.
 bool Pager::is_short() const {
@@ -358,7 +360,9 @@ void Pager::leave_memory(Frame& frame) {
 bool Pager::write_one(Lock& lock, SpillEncoder& encoder) {
   Frames* const next = is_above_mark() ? next_to_leave() : nullptr;
   if (next == nullptr || next == &droppable_) return false;
-  Frame& frame = next->front();
+  // Records are used in about the order in which they came, so the newest can wait longest.
+  const bool are_records = next == &unwritten_ && !next->front().shape && !next->back().shape;
+  Frame& frame = are_records ? next->back() : next->front();
   frame.moving = true;
   settle(frame);
   leaving_bytes_ += frame.size;
@@ -468,7 +472,7 @@ void Pager::work_out_room() {
   const std::size_t rest = other_bytes_ + allowance / 16 + frames * kBytesToCommit;
   room_ = allowance - std::min(rest, allowance - least);
   const std::size_t spare = room_ - std::min(room_, affordable_threads() * kAmpleBytesPerThread);
-  blobs_.set_most_bytes(std::clamp(spare, room_ / 16, room_ / 2));
+  blobs_.set_most_bytes(std::clamp(spare, room_ / 16, room_ / 4 * 3));
 }
 
 Page Page::loose() const {

@@ -84,6 +84,8 @@ class Pager {
   bool is_paging() const { return paging_; }
   std::uint64_t spills() const { return spill_.writes(); }      // So far.
   bool has_no_room_to_spill() { return spill_.has_no_room(); }  // It may wait for the disk.
+  // What the disk has lately taken for a byte, or 0 if nothing has to go there.
+  double disk_ns_per_byte() { return paging_ ? spill_.ns_per_byte() : 0; }
 
   // How many of the worker's threads its memory lets work at once on data that is on disk.
   unsigned affordable_threads() const;
@@ -175,7 +177,7 @@ class Pager {
   std::condition_variable progressed_;
   // The first three are in memory and not held, least recently used first.
   Frames droppable_;
-  Frames finished_;  // They are to be uploaded.
+  Frames finished_;  // They are to be uploaded, or are spare copies that are seldom read.
   Frames unwritten_;
   Frames others_;
   KeptBlobs blobs_;
