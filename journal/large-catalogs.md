@@ -37,10 +37,11 @@ on shared cores and the others on two, so trust only large factors. A stall is t
 | the same after one of those is removed, ms | 56,805 | 198 | 245 |
 
 With 500,000 arrays the stalls were 29 ms in removals and 43 ms in listings, but **2.3 s in a backup**, which is long enough
-to depose a leader. The aim of 50 ms is missed there, and a million arrays were not tried. Its cause was not profiled.
+to depose a leader. That was before backups were changed.
 
 Since then, with 200,000 arrays on a machine with four times as many runnable threads as cores, in one run: the loop took 2.1 ms alone, 5 ms among 7,300
-opened arrays and 11 ms after the removal. The stalls were 17 ms in removals, 59 ms in listings and 82 ms in a backup.
+opened arrays and 11 ms after the removal. The stalls were 17 ms in removals, 59 ms in listings and 82 ms in a backup. With 900,000, near the catalog's
+limit, they were 34, 42 and 38 ms. Nothing was written during those backups.
 
 Still in one piece on the loop are the locks of a backup whose arrays keep being written, the catalog's checkpoint, the list of deleted arrays,
 and the check of a quota when an array is made.
