@@ -50,6 +50,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Batching reads without help](batching.md)
 - [One exchange for scattered work](exchange.md)
 - [Records that wait packed, by range, and travel directly](records-by-range.md)
+- [Sweeps without barriers, and handing that pays](sweeps-without-barriers.md)
 - [Fewer bytes for a record](packed-records.md)
 - [Parcels with one record for each block](thin-parcels.md)
 - [Hot spots among millions of blocks](handovers.md)

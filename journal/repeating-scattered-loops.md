@@ -57,7 +57,7 @@ spell, and beyond memory nothing is sealed until the sweep begins. The rule look
 
 **Handing over the end of a sweep was kept.** On 400 machines everybody idled for 10 s of a convoy's 45, until the slowest had ended the first sweep.
 Letting idle workers begin the second sweep early would gain nothing, as the slowest has its own still to do. So it gives ranges of packed records to idle
-workers, which read the blocks from the store. That predicts nothing and restarts nothing. It has not run on separate machines.
+workers, which read the blocks from the store. That predicts nothing and restarts nothing. It lost on separate machines, and was [rebuilt](sweeps-without-barriers.md).
 
 ## Measurements
 
@@ -79,7 +79,5 @@ handed over, so the busy loops probably did not slow the node.
 
 - A resumed try sends all sealed writes again and scouts the rest anew. That was about 2 s of a calm 4.9, so faults that come at twice that rate leave little for new work.
   On 128 machines, marking finished iterations one by one was the second dearest thing on a worker's event loop. Survivors could keep the writes that they hold as homes, and their queued records.
-- Nothing relieves a slow node while it scouts, and every sweep waits for that.
-- An array that its step wrote at its homes can't be handed over, though its blocks have been uploaded. The giver could name their blobs.
 - In memory, only the cost model moves records.
 - A reduction with the user's own operator is replayed whole.

@@ -7,9 +7,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kShortestHelped = 400ms;
-constexpr Duration kBetweenGifts = 100ms;
-constexpr Duration kBetweenTakings = 300ms;
+// A helper would take about so long to be told, and to get the records and blocks.
+constexpr Duration kShortestHelped = 500ms;
+// A tail of this part of the launch's age is not worth the traffic.
+constexpr int kAgePerToleratedTail = 24;
+constexpr Duration kUntilHelperKnows = 150ms;
+// A helper may itself become slow, and then can't give them away.
+constexpr std::size_t kMostRangesAtOnce = 3;
 // A node may be idle only because its slowness has earned it a small share.
 constexpr double kSlowestHelper = 1.5;
 
@@ -19,41 +23,42 @@ double ns_for_record(const WorkerLoad* load) {
 
 }  // namespace
 
-bool Helpers::may(NodeId node, bool give, Duration age) const {
+bool Helpers::may(NodeId node, bool give, Duration asked) const {
   const auto role = roles_.find(node);
   return role == roles_.end() ||
-         (role->second.gives == give &&
-          (is_eager_ || age - role->second.since >= (give ? kBetweenGifts : kBetweenTakings)));
+         (role->second.gives == give && (is_eager_ || asked >= role->second.shown_from));
 }
 
-std::vector<Help> Helpers::assign(const LoadReport& report, Duration age) {
-  std::vector<const WorkerLoad*> idle, behind;
+std::vector<Help> Helpers::assign(const LoadReport& report, Duration asked, Duration age) {
+  const Duration tolerated =
+      is_eager_ ? -1ns : std::max(kShortestHelped, age / kAgePerToleratedTail);
+  std::vector<const WorkerLoad*> idle;
+  std::vector<std::pair<Duration, NodeId>> late;  // For each range, when its worker would end it.
   for (const WorkerLoad& load : report.workers) {
-    if (!load.is_busy) idle.push_back(&load);
-    if (load.is_busy && load.ranges_ahead > 0 && may(load.node, true, age)) behind.push_back(&load);
+    const std::size_t before = late.size();
+    for (std::uint32_t k = may(load.node, true, asked) ? load.ranges_ahead : 0; k > 0; --k)
+      if (const Duration end(k * static_cast<Duration::rep>(load.range_ns)); end > tolerated)
+        late.emplace_back(end, load.node);
+    if (load.may_help && late.size() == before) idle.push_back(&load);
   }
-  if (idle.empty() || behind.empty() ||
-      (!is_eager_ && (age < kShortestHelped || 2 * idle.size() < report.workers.size())))
-    return {};
-  std::ranges::sort(idle, std::greater(), ns_for_record);
+  if (idle.empty() || late.empty()) return {};
+  std::ranges::sort(idle, {}, ns_for_record);
   const double most_ns = kSlowestHelper * ns_for_record(idle[idle.size() / 2]);
   std::erase_if(idle, [&](const WorkerLoad* load) {
-    return !may(load->node, false, age) || ns_for_record(load) > most_ns;
+    return !may(load->node, false, asked) || ns_for_record(load) > most_ns;
   });
-  // The furthest behind is served first, until it is level with the next.
-  std::multimap<std::uint32_t, NodeId> ranges;
-  for (const WorkerLoad* load : behind) ranges.emplace(load->ranges_ahead, load->node);
-  std::size_t count = 0;
-  for (const WorkerLoad* load : behind) count += load->ranges_ahead;
-  const std::size_t each = std::max<std::size_t>(count / (idle.size() + behind.size()), 1);
+  if (idle.empty()) return {};
+
+  const std::size_t each = std::clamp<std::size_t>(late.size() / idle.size(), 1, kMostRangesAtOnce);
+  std::ranges::sort(late, std::greater());
+  late.resize(std::min(late.size(), each * idle.size()));
+  // Neighbouring ranges go to one helper, as iterations often move on from one to the next.
+  std::ranges::stable_sort(late, {}, [](const auto& range) { return range.second; });
   std::vector<Help> helps;
-  while (helps.size() < each * idle.size() && !ranges.empty()) {
-    auto most = ranges.extract(std::prev(ranges.end()));
-    const NodeId helper = idle[idle.size() - 1 - helps.size() / each]->node;
-    const Help& help = helps.emplace_back(Help{most.mapped(), helper});
+  for (const auto& [end, giver] : late) {
+    const Help& help = helps.emplace_back(Help{giver, idle[helps.size() / each]->node});
     roles_[help.from] = {true, age};
-    roles_[help.to] = {false, age};
-    if (--most.key() > 0) ranges.insert(std::move(most));
+    roles_[help.to] = {false, age + kUntilHelperKnows};
   }
   return helps;
 }

@@ -59,11 +59,14 @@ struct WorkerLoad {
   float part_bytes = 0;  // What a call reads.
   float ns_per_byte = 0;
   Demands longest_queues;
+  TimedWork run;  // Records.
+  // These are for all of a convoy's loops.
+  bool may_help = false;           // Its main sweep has ended, and it has no other worker's ranges.
   std::uint32_t ranges_ahead = 0;  // Of blocks that its sweep has not begun, and others can read.
-  TimedWork run;                   // Records.
+  float range_ns = 0;              // In this sweep so far.
   TARN_FIELDS(node, threads, is_busy, is_scouting, is_paced, awaits_sweep, delivered, held_ns,
               iterations_left, iteration_ns, iteration_cpu_ns, iteration_bytes, records, record_ns,
-              part_bytes, ns_per_byte, longest_queues, ranges_ahead, run)
+              part_bytes, ns_per_byte, longest_queues, run, may_help, ranges_ahead, range_ns)
 };
 
 struct LoadReport {
@@ -121,8 +124,11 @@ struct Help {
 
 struct Plan {
   std::uint32_t wave = 0;
-  std::uint32_t sweep = 0;          // How many sweeps of the disk a worker may have begun.
-  bool has_iterations = false;      // Some worker's queues still hold iterations.
+  std::uint32_t sweep = 0;      // How many sweeps of the disk a worker may have begun.
+  bool has_iterations = false;  // Some worker's queues still hold iterations.
+  // A worker that would be idle begins a sweep by itself, unless it has made so many passes over
+  // its blocks since it last had leave.
+  std::uint8_t passes = 0;
   std::int64_t budget_ns = 0;       // A worker that is still busy answers after this long.
   std::int64_t left_ns = 0;         // Of the work that the busiest worker has in hand.
   bool has_routes = false;          // If so, they replace the earlier ones.
@@ -131,8 +137,8 @@ struct Plan {
   std::vector<Transfer> loans;      // Of that many iterations that have not started.
   std::vector<Handover> handovers;  // Go with the routes, and apply to blocks that have none.
   std::vector<Help> helps;
-  TARN_FIELDS(wave, sweep, has_iterations, budget_ns, left_ns, has_routes, routes, moves, loans,
-              handovers, helps)
+  TARN_FIELDS(wave, sweep, has_iterations, passes, budget_ns, left_ns, has_routes, routes, moves,
+              loans, handovers, helps)
 };
 
 }  // namespace tarn::placement

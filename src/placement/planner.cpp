@@ -29,9 +29,16 @@ constexpr float kTellingSamples = 3.5;
 constexpr float kThinSample = 8;  // One iteration in so many, or fewer.
 constexpr double kTellingDeviations = 4;
 
+// A shorter loop would lose more by extra reads of the disk than it can by waiting.
+constexpr double kLeastAgeToGoRoundNs = 400e6;
+// A straggler's trickle of records must not keep all other disks busy for as long as it lasts.
+constexpr std::uint8_t kMostPasses = 3;
+
 constexpr double kLeastBudgetNs = 4e6;
 constexpr double kMostBudgetNs = 250e6;
 constexpr double kBudgetPerOverhead = 6;
+// In sweeps, idle workers wait for a plan. A straggler's late answers must not space those out.
+constexpr double kMostPacedBudgetNs = 125e6;
 // Measurements of like nodes differ by less, so the usual one is the better estimate.
 constexpr double kTellingRatio = 1.5;
 
@@ -99,6 +106,15 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
             .sweep = static_cast<std::uint32_t>(decisions_.sweeps)};
   plan.has_iterations = std::ranges::any_of(load_report.workers, &WorkerLoad::records);
   const Loads loads = loads_in(load_report);
+  age_ns_ += taken_ns;
+  const bool do_most_wait = age_ns_ >= kLeastAgeToGoRoundNs && any(&WorkerLoad::is_busy) &&
+                            2 * std::ranges::count_if(loads, &WorkerLoad::is_busy) <= ssize(loads);
+  has_stragglers_ = !is_quiet && (has_stragglers_ || do_most_wait);
+  // A second pass would be in vain while records for any block are still being made.
+  const bool is_starting =
+      any(&WorkerLoad::is_scouting) || std::ranges::any_of(loads, &WorkerLoad::iterations_left);
+  if (loop_.policy.kind == Policy::Kind::kRandom ? random_() % 4 == 0 : has_stragglers_)
+    plan.passes = is_starting ? 1 : kMostPasses;
   if (!load_report.forecast.empty()) {
     // Workers that begin to scout later add to the picture.
     LoadReport all{.forecast = std::move(forecast_)};
@@ -113,6 +129,12 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
   for (const WorkerLoad& load : loads)
     plan.left_ns = std::max(plan.left_ns, static_cast<std::int64_t>(ns_left(load)));
   return plan;
+}
+
+void Planner::put_off_sweep(Plan& plan) {
+  plan.sweep = static_cast<std::uint32_t>(--decisions_.sweeps);
+  plan.passes = kMostPasses;
+  has_stragglers_ = true;
 }
 
 void Planner::lose(NodeId node) {
@@ -320,8 +342,10 @@ std::vector<Transfer> Planner::loans(const Loads& loads) {
 double Planner::budget_ns(const Loads& loads) const {
   const auto [least, most] = std::ranges::minmax(loads, {}, ns_left);
   const double due_ns = std::max(ns_left(least), ns_left(most) / 4);
-  return std::max(
+  const double budget_ns = std::max(
       {kLeastBudgetNs, kBudgetPerOverhead * overhead_ns_, std::min(due_ns, kMostBudgetNs)});
+  const bool is_paced = std::ranges::any_of(loads, &WorkerLoad::is_paced);
+  return is_paced ? std::min(budget_ns, kMostPacedBudgetNs) : budget_ns;
 }
 
 }  // namespace tarn::placement

@@ -46,6 +46,8 @@ class Planner {
 
   // Nothing once every iteration has ended. `taken_ns` is how long the load report took to gather.
   std::optional<Plan> answer(const LoadReport& load_report, double taken_ns);
+  // Takes back the leave to sweep that the last plan gave, as others of its convoy aren't ready.
+  void put_off_sweep(Plan& plan);
   // The node's counts no longer stand.
   void lose(NodeId node);
 
@@ -77,6 +79,8 @@ class Planner {
   Demands forecast_;
   std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last load report.
   double overhead_ns_ = 0;                      // Of a wave.
+  double age_ns_ = 0;
+  bool has_stragglers_ = false;  // Since all were last quiet.
 };
 
 }  // namespace tarn::placement

@@ -33,6 +33,7 @@ void Traffic::add(const Traffic& other) {
   iterations_resident += other.iterations_resident;
   iterations_planned += other.iterations_planned;
   iterations_resumed += other.iterations_resumed;
+  own_sweeps += other.own_sweeps;
   ranges_given += other.ranges_given;
   threads += other.threads;
   round_trip_ns += other.round_trip_ns;

@@ -52,6 +52,7 @@ struct Traffic {
   std::uint64_t iterations_planned = 0;
   std::uint64_t iterations_resumed = 0;   // That earlier tries had finished.
   std::uint64_t iterations_resident = 0;  // That the program ran itself, so it is never sent.
+  std::uint64_t own_sweeps = 0;           // That workers began without leave.
   std::uint64_t ranges_given = 0;         // From the ends of sweeps, to idle workers.
   std::uint64_t threads = 0;
   double round_trip_ns = 0;  // The estimates at the end, summed over the threads.
@@ -59,8 +60,8 @@ struct Traffic {
   double queued_ns = 0;  // How long a single call waited for a thread, and then took.
   double ran_ns = 0;
   TARN_FIELDS(arrays, decisions, iterations_lent, iterations_staged, iterations_planned,
-              iterations_resumed, ranges_given, threads, round_trip_ns, ns_per_byte, queued_ns,
-              ran_ns)
+              iterations_resumed, own_sweeps, ranges_given, threads, round_trip_ns, ns_per_byte,
+              queued_ns, ran_ns)
 
   void add(const Traffic& other);
 };

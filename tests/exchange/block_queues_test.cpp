@@ -170,6 +170,38 @@ TEST_F(Queues, KeepLateRecordsThatTheSweepHasPassedForTheNext) {
   EXPECT_TRUE(queues.empty());
 }
 
+TEST_F(Queues, EndAPacedSweepBeforeTheyBeginAnother) {
+  queues.pace(1);
+  add_for({100, 200, 300});
+  add_for({20}, {.slot = 1, .kind = RecordType::Kind::kWrite});
+  queues.sweep_again();
+  EXPECT_THAT(take(2), ElementsAre(100, 200));
+  add_for({1});
+  queues.sweep_again();
+  EXPECT_THAT(take(), ElementsAre(300, 1)) << "writes need leave";
+  EXPECT_EQ(queues.progress().passes, 1);
+  EXPECT_FALSE(queues.progress().is_sweeping);
+  queues.allow_sweeps(1);
+  EXPECT_EQ(queues.progress().passes, 0);
+  EXPECT_THAT(take(), ElementsAre(20));
+}
+
+TEST_F(Queues, GiveARangeWithItsCopiesAndItsLateRecords) {
+  queues.pace(1);
+  add_one_each(0, 160);
+  RecordSorter sorter(kReads, 1);
+  add(sorter, 145, 0);
+  queues.add(*Batch::parse(write_batch(all_in(sorter, kBlocks), Access::kOnCopy)), kBlocks, false);
+  queues.allow_sweeps(1);
+  EXPECT_THAT(take(2), ElementsAre(0, 1));
+  EXPECT_EQ(std::bit_width(queues.progress().ranges_ahead), 10);  // Each has 16 blocks.
+  EXPECT_TRUE(queues.give(1, 9));
+  add_for({150});
+  EXPECT_EQ(take().back(), 143);
+  EXPECT_EQ(queues.take_given(100)->second.count, 1);
+  EXPECT_EQ(queues.take_given(100)->second.count, 17);
+}
+
 TEST_F(Queues, GiveEachRecordOnceToThreadsThatAddAndTakeInSweeps) {
   constexpr int kThreads = 4;
   std::vector<Contents> given(kThreads);

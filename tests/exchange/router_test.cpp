@@ -58,6 +58,16 @@ TEST(Router, AThousandSendersDoNotSwampOneWorker) {
   EXPECT_EQ(cluster.most_incoming, 1000 * kBundleBytes);
 }
 
+TEST(Router, AWidenedLaneCarriesMoreAtOnceInLargerBundles) {
+  Cluster cluster(2, kBundleBytes);
+  cluster.routers[1].widen(NodeId{0}, 64 * kBundleBytes);
+  cluster.send(1, 400, kBundleBytes);
+  EXPECT_EQ(cluster.taken[0], 400 * kBundleBytes);
+  EXPECT_GT(cluster.most_incoming, 32 * kBundleBytes);
+  EXPECT_LE(cluster.most_incoming, 64 * kBundleBytes);
+  EXPECT_LT(cluster.bundles, 60);
+}
+
 TEST(Router, SmallParcelsShareBundles) {
   Cluster cluster(2, 1 << 20);
   cluster.send(1, 100, 10);

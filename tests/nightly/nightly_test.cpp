@@ -101,11 +101,12 @@ void await_lookups(const Process& program) {
   std::this_thread::sleep_for(std::chrono::milliseconds(150));
 }
 
-// One sweep for each of a lookup's two reads, and one for its write.
+// One sweep for each of a lookup's two reads, and one for its write, if none is begun early.
 TEST(Nightly, LooksUpDataOnDiskInThreeSweeps) {
   const LocalCluster cluster(kBeyondMemory.nodes, kSmallMemory);
   Command command = nightly(cluster, kBeyondMemory);
   command.environment["TARN_REPORT"] = "1";
+  command.environment["TARN_LOTS"] = "never";
   const Outcome outcome = run(command);
   EXPECT_EQ(outcome.out, reference_lines(kBeyondMemory)) << outcome;
   EXPECT_EQ(sweeps_of_lookups(outcome.err), 3) << outcome;

@@ -88,18 +88,20 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
   for (const auto& [source, site] : outcome.sites) calls.add(site);
   const std::uint64_t planned = outcome.traffic.iterations_planned;
   const std::uint64_t resumed = outcome.traffic.iterations_resumed;
+  const std::uint64_t own_sweeps = outcome.traffic.own_sweeps;
   const std::uint64_t given = outcome.traffic.ranges_given;
   std::uint64_t copied = 0;
   for (const auto& [name, moved] : outcome.traffic.arrays) copied += moved.bytes_copied;
   const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
   fmt::print(stderr,
              "tarn: ended={:.3f} seconds={:.4f} threads={} moved={} local={} fetched={} shipped={} "
-             "to_copy={} copied={} {}{}{}{}{}{}{}\n",
+             "to_copy={} copied={} {}{}{}{}{}{}{}{}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
              calls.shipped_to_copy, copied, planned > 0 ? fmt::format("planned={} ", planned) : "",
              resumed > 0 ? fmt::format("resumed={} ", resumed) : "",
              outcome.traffic.iterations_resident > 0 ? "resident=1 " : "",
+             own_sweeps > 0 ? fmt::format("own_sweeps={} ", own_sweeps) : "",
              given > 0 ? fmt::format("ranges_given={} ", given) : "",
              together > 1 ? fmt::format("together={} ", together) : "",
              setbacks > 0 ? fmt::format("setbacks={} ", setbacks) : "", loop);

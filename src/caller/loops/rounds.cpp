@@ -78,6 +78,9 @@ void forget_stale_copies(WorkerGroup& workers, const worker::StartLaunch& messag
     if (message.written.contains(spec.id)) placement::forget(workers.holders(), spec.slot);
 }
 
+// A member that waits for the others still asks after its workers, as they may run its iterations.
+constexpr Duration kLongestAtGate = std::chrono::milliseconds(250);
+
 placement::Helpers helpers_for(const worker::StartLaunch& message) {
   return placement::Helpers(message.policy.kind == placement::Policy::Kind::kRandom);
 }
@@ -114,7 +117,7 @@ class Rounds {
       Outcome outcome = planner_ ? poll_loop(*planner_, round) : poll_call();
       round.is_running = plan_.has_value();
       if (round.is_running) parts_ = outcome.parts;
-      round.spent = program_.connection->loop().now() - began_ + workers_.stake();
+      round.spent = age() + workers_.stake();
       note_overrun(program_, message_.job, outcome, round);
       const recovery::Next next = program_.recovery.decide(machine, round).next;
       if (next == recovery::Next::kEndLaunch) return outcome;
@@ -126,8 +129,11 @@ class Rounds {
       if (auto ended =
               look_for_fresh_start(workers_, message_, outcome, round.spent - workers_.stake()))
         return std::move(*ended);
-      if (convoy_ != nullptr && plan_->sweep > std::exchange(sweeps_, plan_->sweep))
-        convoy_->gate.await_others();
+      if (convoy_ != nullptr && plan_->sweep > sweeps_ &&
+          !convoy_->gate.await_others(message_.turn.member, plan_->sweep, kLongestAtGate))
+        planner_->put_off_sweep(*plan_);
+      sweeps_ = plan_->sweep;
+      if (program_.lots.is_off()) plan_->passes = 0;
       if (convoy_ != nullptr && (outcome.failure || convoy_->gate.has_failed())) {
         outcome.is_cut_short = true;
         return outcome;
@@ -139,6 +145,8 @@ class Rounds {
       }
     }
   }
+
+  Duration age() const { return program_.connection->loop().now() - began_; }
 
   std::vector<net::Request> next_requests() const {
     return worker::launch_requests(workers_.incarnations().program, message_, plan_);
@@ -172,6 +180,7 @@ class Rounds {
       return can_spare ? Duration{} : workers_.grace();
     };
     const double asked_ns = now_ns(program_);
+    const Duration asked = age();
     Outcome outcome =
         workers_.call_each<Outcome>(next_requests(), add_up, {message_.nodes, grace_for});
     const auto* loop = std::get_if<worker::LaunchedLoop>(&message_.kind);
@@ -183,9 +192,9 @@ class Rounds {
         convoy_ != nullptr ? std::unique_lock(convoy_->planning) : std::unique_lock<std::mutex>();
     plan_ = outcome.status.ok() ? planner.answer(outcome.load_report, now_ns(program_) - asked_ns)
                                 : std::nullopt;
-    if (plan_)
+    if (plan_ && !program_.lots.is_off())
       plan_->helps = (convoy_ != nullptr ? convoy_->helpers : helpers_)
-                         .assign(outcome.load_report, program_.connection->loop().now() - began_);
+                         .assign(outcome.load_report, asked, age());
     planning = {};
     outcome.traffic.decisions = planner.decisions();
     round.has_failure = outcome.failure.has_value();
@@ -221,7 +230,7 @@ std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartL
   const auto run = [&](std::size_t k) {
     const exact::OwnArithmetic own_arithmetic;
     outcomes[k] = Rounds(workers, std::move(messages[k]), &convoy).run();
-    convoy.gate.leave(!outcomes[k].status.ok() || outcomes[k].failure);
+    convoy.gate.leave(k, !outcomes[k].status.ok() || outcomes[k].failure);
   };
   std::vector<std::jthread> threads;
   try {
@@ -229,7 +238,7 @@ std::vector<Outcome> run_rounds(WorkerGroup& workers, std::vector<worker::StartL
     for (std::size_t k = 1; k < messages.size(); ++k) threads.emplace_back(run, k);
   } catch (const std::system_error& error) {
     outcomes.back().failure = {.cause = error.what()};
-    convoy.gate.leave(true);
+    convoy.gate.leave(messages.size() - 1, true);
   }
   run(0);
   threads.clear();

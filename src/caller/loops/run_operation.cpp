@@ -17,36 +17,11 @@ namespace {
 
 using worker::Outcome;
 
-// Of the arrays that may be swept on the disks.
-std::vector<workspace::Layer> stored_versions(const WorkerGroup& workers) {
-  const std::uint64_t memory = workers.program().connection->worker_memory_bytes();
-  std::vector<workspace::Layer> stored;
-  for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays) {
-    const workspace::OpenArray& array = *workers.snapshot().array(spec.slot);
-    if (memory == 0 || spec.is_transient() ||
-        array.layout.block_count() * array.shape.bytes() < memory / 2)
-      continue;
-    const auto version = workers.versions().find(spec.id);
-    if (version == workers.versions().end()) {
-      stored.push_back({.slots = {spec.slot}});
-    } else if (version->second && version->second->layer.has(spec.slot)) {
-      stored.emplace_back(version->second->layer).slots = {spec.slot};
-    }
-  }
-  return stored;
-}
-
 // Adds the nodes on which its iterations start to the set, and any that are only to borrow them.
 worker::LaunchedLoop place(WorkerGroup& workers, const Operation& operation,
                            std::set<NodeId>& runners) {
   const auto& given = std::get<Operation::Loop>(operation.kind);
   worker::LaunchedLoop loop{.layout = workers.in_tier(given.layout), .stencil = given.stencil};
-  // These let idle workers take over the end of a slow one's sweep. That is off but for
-  // TARN_POLICY=random, as it has shown no gain: on 128 machines, threads then waited a fifth of
-  // the step for the store. Turn it on once helpers read ahead. See journal/where-the-time-goes.md.
-  const bool hands_over = workers.program().policy.kind == placement::Policy::Kind::kRandom;
-  if (hands_over && !loop.stencil && !workers.program().lots.is_off())
-    loop.stored = stored_versions(workers);
   for (const GroupId group : layout::Layout(loop.layout).groups())
     workers.homes().add_nodes_of(group, runners);
   if (!workers.program().lots.is_wide(operation.job.kernel)) return loop;

@@ -1,30 +1,34 @@
 // Makes the loops of a convoy begin each sweep together, so that they share its pass over the disk.
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <mutex>
+#include <vector>
+
+#include "base/scheduler.hpp"
 
 namespace tarn::loops {
 
 // Each member has a thread.
 class SweepGate {
  public:
-  explicit SweepGate(std::size_t members) : running_(members) {}
+  explicit SweepGate(std::size_t members) : wanted_(members) {}
 
-  // Returns once every member waits here or has ended, or one has failed.
-  void await_others() {
+  // True once every member has come for that sweep or has ended, or one has failed.
+  bool await_others(std::size_t member, std::uint32_t sweep, Duration patience) {
     std::unique_lock lock(mutex_);
-    const std::uint64_t sweep = sweeps_;
-    ++waiting_;
-    open_if_all_wait();
-    changed_.wait(lock, [&] { return sweeps_ != sweep || has_failed_; });
+    wanted_[member] = sweep;
+    changed_.notify_all();
+    return changed_.wait_for(lock, patience,
+                             [&] { return std::ranges::min(wanted_) >= sweep || has_failed_; });
   }
 
-  void leave(bool has_failed) {
+  void leave(std::size_t member, bool has_failed) {
     const std::lock_guard lock(mutex_);
-    --running_;
+    wanted_[member] = UINT32_MAX;
     has_failed_ |= has_failed;
-    open_if_all_wait();
+    changed_.notify_all();
   }
 
   bool has_failed() {
@@ -33,19 +37,9 @@ class SweepGate {
   }
 
  private:
-  void open_if_all_wait() {
-    if (waiting_ >= running_) {
-      waiting_ = 0;
-      ++sweeps_;
-    }
-    changed_.notify_all();
-  }
-
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::size_t running_;
-  std::size_t waiting_ = 0;
-  std::uint64_t sweeps_ = 0;
+  std::vector<std::uint32_t> wanted_;  // By member.
   bool has_failed_ = false;
 };
 

@@ -14,13 +14,16 @@ constexpr std::size_t kMostOpeningBytes = std::size_t{4} << 20;
 constexpr int kQueuesAhead = 48;
 // Late records may keep coming, and must not keep a thread from those that are ready.
 constexpr int kMostLateOpenings = 4;
+// A sweep that has only just begun says little, so its rest is put at no more than this many times
+// what it has taken.
+constexpr double kMostTimeAhead = 2;
 
 QueueKey first_of(const Piles::Map::value_type& pile) {
   return {pile.first.writes, pile.first.access, pile.first.slot, pile.second.first_block};
 }
 
 bool may_be_given(const QueueKey& key, detail::Slot slot) {
-  return !key.writes && key.access == Access::kAtHome && key.slot == slot;
+  return !key.writes && key.access != Access::kFetching && key.slot == slot;
 }
 
 }  // namespace
@@ -64,38 +67,54 @@ void BlockQueues::pace(std::size_t window_blocks) {
 bool BlockQueues::allow_sweeps(std::uint32_t count, bool has_iterations) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(sweeps_, count) == count) return false;
-  piles_.add_all(put_back_);
-  holds_writes_ = has_iterations;
-  begin_sweep();
+  blocks_since_leave_ = 0;
+  next_holds_writes_ = has_iterations;
+  if (!is_sweeping()) begin_next_sweep();
   return is_paced_;
 }
 
 void BlockQueues::sweep_again() {
   const std::lock_guard lock(mutex_);
-  sweeps_again_ = is_paced_;
-  if (is_paced_ && window_.empty()) begin_own_sweep();
+  if (!is_paced_) return;
+  next_holds_writes_ = next_holds_writes_.value_or(true);
+  if (!is_sweeping()) begin_next_sweep();
 }
 
-void BlockQueues::begin_own_sweep() {
-  sweeps_again_ = false;
-  holds_writes_ = true;
+void BlockQueues::begin_next_sweep() {
+  holds_writes_ = *std::exchange(next_holds_writes_, {});
   piles_.add_all(put_back_);
+  began_ = std::chrono::steady_clock::now();
+  opened_ranges_ = blocks_ = records_ = 0;
   begin_sweep();
 }
 
-std::uint64_t BlockQueues::ranges_ahead(detail::Slot slot) const {
+BlockQueues::Progress BlockQueues::progress() const {
   const std::lock_guard lock(mutex_);
-  if (!is_paced_ || window_.empty() || (given_ranges_ != 0 && slot != given_slot_)) return 0;
-  std::uint64_t ranges = 0;
-  for (const auto& [key, pile] : piles_.all())
-    if (may_be_given(key, slot) && pile.first_block > unopened_.block && key > unopened_)
-      ranges |= std::uint64_t{1} << pile.range();
-  return ranges;
+  Progress progress{most_blocks_ > 0, is_sweeping(),
+                    blocks_since_leave_ / std::max<std::size_t>(most_blocks_, 1), given_slot_};
+  if (!progress.is_sweeping) return progress;
+  double records_ahead = 0;
+  for (const auto& entry : piles_.all()) {
+    const auto& [key, pile] = entry;
+    if (key.writes || (first_of(entry) <= unopened_ && key != unfinished_)) continue;
+    if (progress.slot == detail::kNoSlot) progress.slot = key.slot;
+    if (!may_be_given(key, progress.slot)) continue;
+    progress.ranges_ahead |= std::uint64_t{1} << pile.range();
+    records_ahead += static_cast<double>(pile.count);
+  }
+  // A range's time may go by its blocks or by its records, of which a few have most.
+  const double ranges = std::max(std::popcount(progress.ranges_ahead), 1);
+  const double ahead = std::max(ranges / std::max(std::popcount(opened_ranges_), 1),
+                                records_ahead / static_cast<double>(records_ + 1));
+  progress.per_range = std::chrono::duration_cast<Duration>(
+      (std::chrono::steady_clock::now() - began_) * std::min(ahead, kMostTimeAhead) / ranges);
+  return progress;
 }
 
-void BlockQueues::give(detail::Slot slot, std::uint32_t range) {
+bool BlockQueues::give(detail::Slot slot, std::uint32_t range) {
   const std::lock_guard lock(mutex_);
-  if (given_ranges_ != 0 && slot != given_slot_) return;
+  if (given_ranges_ != 0 && slot != given_slot_) return false;
+  const std::size_t before = piles_.all().size();
   given_slot_ = slot;
   given_ranges_ |= std::uint64_t{1} << range;
   const auto is_given = [&](const Piles::Map::value_type& pile) {
@@ -105,13 +124,21 @@ void BlockQueues::give(detail::Slot slot, std::uint32_t range) {
     given_count_ += pile->second.count;
     piles_.move_to(given_, pile);
   }
+  return piles_.all().size() < before;
 }
 
-std::optional<std::pair<RecordType, Piles::Pile>> BlockQueues::take_given() {
+std::optional<std::pair<RecordType, Piles::Pile>> BlockQueues::take_given(std::size_t count) {
   const std::lock_guard lock(mutex_);
   if (given_.all().empty()) return std::nullopt;
-  const RecordType type = given_.all().begin()->first.type;
-  return std::pair(type, given_.take(given_.all().begin(), 1));
+  const auto last = std::prev(given_.all().end());
+  const RecordType type = last->first.type;
+  return std::pair(type, given_.take(last, count));
+}
+
+bool BlockQueues::has_given_in(std::uint32_t range) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(given_.all(),
+                             [&](const auto& pile) { return pile.second.range() == range; });
 }
 
 void BlockQueues::begin_sweep() {
@@ -141,12 +168,15 @@ Result<std::optional<Slice>> BlockQueues::take(std::size_t most) {
     } else if (is_ready) {
       QueueKey block = queue->first;
       block.type = {};
-      if (block > window_.back()) window_.push_back(block);
+      if (block > window_.back()) {
+        window_.push_back(block);
+        if (is_paced_) ++blocks_since_leave_, most_blocks_ = std::max(most_blocks_, ++blocks_);
+      }
       while (window_.size() > window_blocks_) window_.pop_front();
       holds_writes_ |= !block.writes;
       return std::optional(cut(queue, block.writes ? kMostWrites : most));
     } else if (is_paced_) {
-      sweeps_again_ ? begin_own_sweep() : window_.clear();
+      next_holds_writes_ ? begin_next_sweep() : window_.clear();
     } else {
       begin_sweep();
       is_between_rounds_ = true;
@@ -198,6 +228,7 @@ Status BlockQueues::open(Lock& lock, PileAt pile) {
   const std::uint32_t least_block =
       is_paced_ && window_.front() > *opening ? window_.front().block : 0;
   holds_writes_ |= !last.writes;
+  opened_ranges_ |= std::uint64_t{1} << pile->second.range();
   const Piles::Pile taken =
       piles_.take(pile, std::min(most_opened_bytes_ / kOpeningShare, kMostOpeningBytes) / size + 1);
   if (last == unfinished_ && !piles_.all().contains(last))
@@ -282,6 +313,7 @@ Slice BlockQueues::cut(Queues::iterator queue, std::size_t most) {
     size < run.size() ? void(run = run.slice(size, run.size() - size)) : rest.runs.pop_back();
   }
   count_ -= slice.count;
+  records_ += slice.count;
   if (!slice.key.writes) iterations_ -= slice.count;
   rest.own -= slice.own;
   rest.count -= slice.count;

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/scheduler.hpp"
 #include "worker/exchange/piles.hpp"
 
 namespace tarn::exchange {
@@ -49,16 +50,24 @@ class BlockQueues {
   void allow_rounds(std::size_t count) { rounds_left_ = count; }
   bool awaits_round() const { return rounds_left_ == 0 && !is_paced_ && !empty(); }
 
-  // For iterations that another worker has given it: a sweep of its own, after any present one.
+  // A paced sweep for iterations alone, without leave. It follows any present one.
   void sweep_again();
 
-  // A bit for each range of that array with iterations which the paced sweep has yet to open.
-  std::uint64_t ranges_ahead(detail::Slot slot) const;
+  struct Progress {
+    bool has_swept = false;
+    bool is_sweeping = false;
+    std::size_t passes = 0;  // The blocks swept since it last had leave, over its longest sweep's.
+    detail::Slot slot = detail::kNoSlot;
+    std::uint64_t ranges_ahead = 0;  // A bit for each of that array's that it has yet to open.
+    Duration per_range{};
+  };
+  Progress progress() const;  // Of paced sweeps.
   // From now on that range's iterations are not swept, and wait for take_given(). All given ranges
-  // are of one array.
-  void give(detail::Slot slot, std::uint32_t range);
-  // A sheet of them, if there is one. They count until note_passed_on().
-  std::optional<std::pair<RecordType, Piles::Pile>> take_given();
+  // are of one array. Returns whether the range has any.
+  bool give(detail::Slot slot, std::uint32_t range);
+  // About `count` of the last range's, if there are any. They count until note_passed_on().
+  std::optional<std::pair<RecordType, Piles::Pile>> take_given(std::size_t count);
+  bool has_given_in(std::uint32_t range) const;
   void note_passed_on(std::size_t count) {
     count_ -= count, iterations_ -= count, given_count_ -= count;
   }
@@ -95,7 +104,8 @@ class BlockQueues {
   void put_back(const QueueKey& first, const SortedRecords& sorted, std::size_t runs,
                 std::uint64_t block_count);
   void begin_sweep();
-  void begin_own_sweep();
+  void begin_next_sweep();
+  bool is_sweeping() const { return is_paced_ && !window_.empty() && !empty(); }
   Slice cut(Queues::iterator queue, std::size_t most);
 
   workspace::Pager& pager_;
@@ -116,7 +126,13 @@ class BlockQueues {
   Piles given_;
   detail::Slot given_slot_ = detail::kNoSlot;
   std::uint64_t given_ranges_ = 0;
-  bool sweeps_again_ = false;
+  std::optional<bool> next_holds_writes_;  // Set if another paced sweep is to follow.
+  Time began_;                             // These four are of the present sweep.
+  std::uint64_t opened_ranges_ = 0;
+  std::size_t blocks_ = 0;
+  std::size_t records_ = 0;
+  std::size_t most_blocks_ = 0;  // In any.
+  std::size_t blocks_since_leave_ = 0;
   Queues queues_;                            // None is empty.
   std::multiset<QueueKey> opening_;          // The first blocks of piles that threads are opening.
   QueueKey unopened_;                        // This sweep has opened the piles before it.

@@ -14,7 +14,7 @@
 namespace tarn::exchange {
 
 struct Parcel {
-  enum class Kind : std::uint8_t { kRecords, kPieces, kWrites, kFinished, kHanded };
+  enum class Kind : std::uint8_t { kRecords, kPieces, kWrites, kFinished, kHanded, kHandedAll };
   NodeId to{};
   Kind kind = Kind::kRecords;
   Buffer bytes;
@@ -40,12 +40,15 @@ class Router {
       : bundle_bytes_(bundle_bytes), lane_bytes_(lane_bytes), transmit_(std::move(transmit)) {}
 
   void send(std::vector<Parcel> parcels);
+  // For one of the few workers that get far more than the rest. Its bundles grow too.
+  void widen(NodeId to, std::size_t lane_bytes) { lanes_[to].widened_bytes = lane_bytes; }
 
  private:
   struct Lane {
     std::deque<Parcel> waiting;
     std::size_t waiting_bytes = 0;
     std::size_t sent_bytes = 0;  // And not yet arrived.
+    std::size_t widened_bytes = 0;
   };
 
   void flush(NodeId to);

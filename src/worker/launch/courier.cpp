@@ -24,12 +24,14 @@ struct Courier::Intake {
 
 void Courier::send(std::vector<Parcel> parcels) {
   if (is_closed_) return;
+  const std::size_t window = std::min(launch_.share() / kWindowShare, kLargestWindowBytes);
   if (!router_) {
-    const std::size_t window = std::min(launch_.share() / kWindowShare, kLargestWindowBytes);
     router_.emplace(launch_.exchange().bundle_bytes(),
                     window / std::max<std::size_t>(launch_.message().nodes.size(), 1),
                     std::bind_front(&Courier::transmit, this));
   }
+  for (const Parcel& parcel : parcels)
+    if (parcel.kind == Parcel::Kind::kHanded) router_->widen(parcel.to, window / 2);
   router_->send(std::move(parcels));
 }
 
@@ -78,6 +80,7 @@ Status Courier::unpack(const Parcel& parcel, Intake& intake) {
     const auto range = wire::decode<HandedRange>(parcel.bytes);
     return range && launch_.handing().take(*range) ? Status{} : misfit("a range");
   }
+  if (parcel.kind == Parcel::Kind::kHandedAll) return launch_.handing().note_all_taken(), Status{};
   if (parcel.kind == Parcel::Kind::kFinished) {
     const auto news = wire::decode<FinishedIterations>(parcel.bytes);
     return news && launch_.resumption().note_finished(*news) ? Status{} : misfit("finished work");
@@ -147,6 +150,7 @@ void Courier::follow(placement::Plan plan) {
     if (transfer.from == self) move(transfer);
   for (const placement::Transfer& loan : plan.loans)
     if (loan.from == self) lend(loan);
+  launch_.shared_sweep().follow(launch_, plan);
   exchange.flush();
 }
 
@@ -174,7 +178,8 @@ void Courier::move(const placement::Transfer& move) {
 }
 
 void Courier::lend(const placement::Transfer& loan) {
-  if (launch_.blocks().are_too_many_to_lend()) return;
+  // A loop that goes along with a sweep is handed over with it, which spares this worker the disk.
+  if (launch_.blocks().are_too_many_to_lend() || launch_.pieces()->follows_sweep()) return;
   // The borrower would not know which of them are finished.
   if (launch_.resumption().is_held() || !launch_.resumption().finished().empty()) return;
   const std::vector<PieceRef> pieces = launch_.pieces()->lend(static_cast<Index>(loan.amount));

@@ -101,6 +101,12 @@ bool Exchange::allow_sweeps(const placement::Plan& plan) {
   return true;
 }
 
+void Exchange::sweep_again() {
+  queues_.sweep_again();
+  place_ = 0;
+  launch_.add_work();
+}
+
 void Exchange::space_rounds(Duration left) {
   between_rounds_ = std::min(left / kRoundsInTimeLeft, kLongestBetweenRounds);
   spaced_until_ = launch_.host().loop.now() + left / 2;
@@ -165,7 +171,7 @@ exchange::Packing::Head Exchange::head_for(exchange::RecordType type) {
   return head;
 }
 
-// One serves for as long as the routes and the homes stay as they are.
+// One serves for as long as the routes, the homes and the handed blocks stay as they are.
 std::shared_ptr<const exchange::Directory> Exchange::directory_for(exchange::RecordType type) {
   using Kind = exchange::RecordType::Kind;
   constexpr double kGoldenRatio = 0.6180339887498949;
@@ -173,7 +179,9 @@ std::shared_ptr<const exchange::Directory> Exchange::directory_for(exchange::Rec
   const std::shared_ptr<const exchange::Routes> routes = this->routes();
   const std::lock_guard lock(directories_mutex_);
   KnownDirectory& known = directories_[{type.slot, type.is_write() ? Kind::kWrite : type.kind}];
-  if (known.homes == &homes && (known.routes == routes || !type.is_iteration()))
+  const std::size_t handed_blocks = launch_.shared_sweep().count_handed();
+  if (known.homes == &homes &&
+      (!type.is_iteration() || (known.routes == routes && known.handed_blocks == handed_blocks)))
     return known.directory;
 
   const NodeId self = launch_.host().self.node;
@@ -181,9 +189,11 @@ std::shared_ptr<const exchange::Directory> Exchange::directory_for(exchange::Rec
   nodes.push_back(self);
   std::ranges::copy(homes.nodes(), std::back_inserter(nodes));
   if (type.kind == Kind::kValue) std::ranges::copy(value_groups().runners(), back_inserter(nodes));
-  const auto runner_for = [this, type, routes, &homes](std::uint32_t block) {
+  const auto runner_for = [this, type, routes, self, &homes](std::uint32_t block) {
     using Taker = exchange::Routes::Taker;
     if (type.kind == Kind::kValue) return Taker{value_groups().home_of(block)};
+    if (type.is_iteration() && launch_.shared_sweep().find_handed({type.slot, block}))
+      return Taker{self};
     const layout::Layout& layout = launch_.array(type.slot).layout;
     NodeId home = home_of(type.slot, block);
     if (&launch_.workspace().homes() != &homes) home = homes.home_of(layout, block);
@@ -192,7 +202,7 @@ std::shared_ptr<const exchange::Directory> Exchange::directory_for(exchange::Rec
                              block);
   };
   known = {
-      &homes, routes,
+      &homes, routes, handed_blocks,
       std::make_shared<exchange::Directory>(
           *routes, exchange::Directory::Options{type, block_count(type), std::move(nodes),
                                                 std::fmod(kGoldenRatio * (number(self) + 1), 1),
@@ -265,7 +275,16 @@ void Exchange::flush() {
   if (posted_bytes_ == 0) return;
   const std::lock_guard lock(mutex_);
   posted_bytes_ = 0;
-  launch_.on_loop([parcels = std::exchange(posted_, {})](LaunchLoop& loop) mutable {
+  dispatch(std::exchange(posted_, {}));
+}
+
+void Exchange::post_at_once(std::vector<Parcel> parcels) {
+  for (const Parcel& parcel : parcels) unarrived_bytes_ += parcel.bytes.size();
+  dispatch(std::move(parcels));
+}
+
+void Exchange::dispatch(std::vector<Parcel> parcels) {
+  launch_.on_loop([parcels = std::move(parcels)](LaunchLoop& loop) mutable {
     loop.courier.send(std::move(parcels));
   });
 }

@@ -36,6 +36,7 @@ class Exchange {
   std::optional<exchange::Slice> take(std::size_t most);
   // As BlockQueues::allow_sweeps().
   bool allow_sweeps(const placement::Plan& plan);
+  void sweep_again();
   // While any worker has that much left to do, it spaces out the rounds of a sweep in memory. An
   // idle thread would otherwise run each parcel as it came, and send every worker a few results.
   void space_rounds(Duration left);  // On the loop's thread.
@@ -51,6 +52,7 @@ class Exchange {
   // Parcels wait until there are enough for large messages, or until flush().
   void post(std::vector<exchange::Parcel> parcels);
   void flush();
+  void post_at_once(std::vector<exchange::Parcel> parcels);  // The others go on waiting.
   void note_arrival(std::size_t bytes, bool has_woken);
   // Without credit, a thread should start nothing that makes more. It is woken when there is some.
   bool has_credit() const { return unarrived_bytes_ < credit_bytes_; }
@@ -91,11 +93,13 @@ class Exchange {
   struct KnownDirectory {
     const placement::HomeTable* homes = nullptr;
     std::shared_ptr<const exchange::Routes> routes;
+    std::size_t handed_blocks = 0;
     std::shared_ptr<const exchange::Directory> directory;
   };
 
   std::shared_ptr<const exchange::Directory> directory_for(exchange::RecordType type);
   void allow_round();
+  void dispatch(std::vector<exchange::Parcel> parcels);
   NodeId home_of(Slot slot, BlockNumber block) const;
   std::shared_ptr<const exchange::Routes> routes() const;
   std::size_t most_loose_bytes() const;

@@ -22,7 +22,14 @@ std::unique_ptr<Pieces> Launch::pieces_of(NodeId runner) const {
                                   threads());
 }
 
+void Launch::add_sibling(Launch& earlier) {
+  earlier.blocks_.loader().add_sibling(weak_from_this());
+  blocks_.loader().add_sibling(earlier.weak_from_this());
+  shared_sweep_ = earlier.shared_sweep_;
+}
+
 void Launch::begin() {
+  shared_sweep_->add(weak_from_this());
   for (const StandIn& stand_in : message().stand_ins) move_homes(stand_in);
   blocks_.begin();
   const bool is_lot = workspace().lot() != nullptr;

@@ -16,6 +16,7 @@
 #include "worker/launch/read_log.hpp"
 #include "worker/launch/reporter.hpp"
 #include "worker/launch/resumption.hpp"
+#include "worker/launch/shared_sweep.hpp"
 #include "worker/launch/state.hpp"
 #include "worker/launch/sweeps.hpp"
 
@@ -42,6 +43,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   const LaunchBlocks& blocks() const { return blocks_; }
   LaunchWrites& writes() { return writes_; }
   Handing& handing() { return handing_; }
+  SharedSweep& shared_sweep() { return *shared_sweep_; }
   Resumption& resumption() { return resumption_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
   PlannedLaunch* planned() const { return planned_.get(); }  // Null if it can have no plan.
@@ -72,6 +74,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
 
   // On the loop's thread.
   LaunchLoop& loop_side() { return loop_side_; }
+  void add_sibling(Launch& earlier);  // Of its convoy, before it begins.
   void begin();
   Peers& peers() { return peers_; }
   void accept(const StandIn& stand_in);
@@ -103,6 +106,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   std::unique_ptr<Sweeps> sweeps_;
   std::shared_ptr<PlannedLaunch> planned_;
   ReadLog read_log_{host().self.node};
+  std::shared_ptr<SharedSweep> shared_sweep_ = std::make_shared<SharedSweep>();
   Handing handing_{*this};
   LaunchBlocks blocks_{*this};
   LaunchWrites writes_{*this};

@@ -45,6 +45,7 @@ void Reporter::answer_after(Duration delay, bool may_put_off) {
 }
 
 void Reporter::review() {
+  launch_.shared_sweep().review();
   timesheet_->review(launch_);
   if (!askers_.empty() &&
       (launch_.is_over() || launch_.is_idle() || launch_.exchange().has_forecast()))
@@ -102,7 +103,7 @@ placement::WorkerLoad Reporter::load(bool is_busy) {
       .record_ns = measured != host.record_ns.end() ? measured->second : 0,
       .part_bytes = exchange.part_bytes,
       .ns_per_byte = static_cast<float>(host.link.ns_per_byte())};
-  load.ranges_ahead = load.is_paced ? launch_.handing().count_ranges_ahead() : 0;
+  launch_.shared_sweep().describe(load);
   load.run = {static_cast<double>(exchange.records_run),
               static_cast<double>(exchange.records_awake_ns)};
   if (load.is_paced || load.records == 0) return load;

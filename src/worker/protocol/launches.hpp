@@ -25,10 +25,7 @@ struct LaunchedLoop {
   // the loop waits for the others' first sweep, and goes along with it.
   Slot scanned = detail::kNoSlot;
   placement::LoopTry tried;
-  // Large arrays that any worker can read from the store, one in each. With no tries, the snapshot
-  // has it.
-  std::vector<workspace::Layer> stored;
-  TARN_FIELDS(layout, lone_runner, stencil, save, scanned, tried, stored)
+  TARN_FIELDS(layout, lone_runner, stencil, save, scanned, tried)
 };
 
 // Until a first try has lasted this long, its workers seal nothing.

@@ -5,6 +5,7 @@
 #include "worker/exchange/router.hpp"
 #include "worker/job.hpp"
 #include "worker/protocol/launch_ref.hpp"
+#include "worker/workspace/workspace.hpp"
 
 namespace tarn::worker {
 
@@ -23,11 +24,12 @@ struct FinishedIterations {
   TARN_FIELDS(pieces, singles)
 };
 
-// Follows the records of a range that a worker gives up. See launch/handing.hpp.
+// Goes ahead of the records of a range that a worker gives up. See launch/handing.hpp.
 struct HandedRange {
   Slot slot = 0;
+  std::vector<std::pair<BlockNumber, workspace::StoredVersion>> names;  // The giver's blocks.
   std::vector<BlockNumber> blocks;  // Of the loop, whose iterations go too.
-  TARN_FIELDS(slot, blocks)
+  TARN_FIELDS(slot, names, blocks)
 };
 
 // The reply comes once all its parcels have been taken in.

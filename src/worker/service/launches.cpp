@@ -49,11 +49,7 @@ void begin_launch(Service& service, OpenWorkspace& open, StartLaunch message,
   }
   const auto launch =
       std::make_shared<Launch>(service.host(), open.workspace, std::move(message), kernel);
-  for (const auto& sibling : open.launches) {
-    sibling->blocks().loader().add_sibling(launch);
-    launch->blocks().loader().add_sibling(sibling);
-    launch->handing().share_pages_with(sibling->handing());
-  }
+  for (const auto& sibling : open.launches) launch->add_sibling(*sibling);
   open.launches.push_back(launch);
   for (const auto& previous : open.previous) launch->blocks().keep_copies_of(*previous);
   if (open.launches.size() >= launch->message().members) open.previous.clear();
@@ -115,16 +111,9 @@ void serve_launches(Service& service) {
     if (host.sealed) host.sealed->forget(request.operation);
     done(Nothing{});
   });
-  service.serve_in_launch<FollowPlan>([&service](const auto& launch, const FollowPlan& request,
-                                                 auto done) {
+  service.serve_in_launch<FollowPlan>([](const auto& launch, const FollowPlan& request, auto done) {
     auto& [courier, reporter] = launch->loop_side();
-    if (reporter.is_new(request.plan)) {
-      courier.follow(request.plan);
-      const OpenWorkspace* open = service.workspaces().find(request.launch);
-      for (const placement::Help& help : request.plan.helps)
-        if (help.from == service.host().self.node && open != nullptr && open->find(request.launch))
-          Handing::give_last_range(open->launches, help.to);
-    }
+    if (reporter.is_new(request.plan)) courier.follow(request.plan);
     reporter.ask(Duration(request.plan.budget_ns), std::move(done));
   });
 }

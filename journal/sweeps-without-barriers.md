@@ -1,0 +1,44 @@
+# Sweeps without barriers, and handing that pays
+
+## The problem
+
+Beyond memory, the nightly run's lookups, calls and sum took 20 to 23 s on 128 machines, and about 9 on 8. Threads waited for leave to sweep for 42 to 50% of that.
+The machines' own samples, twice a second, say when. These are three such steps, in seconds. A machine counts as done when its bodies use under a quarter of a core.
+
+| | half were done after | 90% | all |
+|---|---|---|---|
+| scouting | 1.9, 1.9, 2.0 | 2.4 | 2.9, 3.9, 4.0 |
+| the first sweep | 6.0, 5.7, 5.5 | 8.9, 7.7, 7.6 | **16.0, 11.0, 10.9** |
+| the second, for reads that moved on | 0.6 | 0.8 | 1.5 |
+| the writes | 0.7 | 1.0 | 2.2, 3.0, 1.7 |
+
+So the mean machine has about 9 s of work, as among 8. Over half of the loss is the first sweep's tail, which a few machines with two of four cores stolen make.
+
+## Why handing had lost
+
+It was thought to lose because helpers read through the slow machine. They did, and reading the code showed three more faults.
+
+- **A lane among 128 had one bundle of 40 KB on its way.** At a slow machine's round trip that is under 1 MB/s, and a range has 3 MB. A helper's lane is now widened.
+- It applied only to arrays that were in the snapshot or written by lots. The giver now names each block's blob, whoever wrote it.
+- No helper began until the giver had passed on *all* its ranges, and second reads in a handed range went back through the giver.
+
+## The options
+
+| option | verdict |
+|---|---|
+| lend a slow machine's unscouted iterations | reasoned only. It must still take in its own records, and a plan takes 0.4 s of the 1 to 2 that are to gain |
+| **begin a sweep whenever a worker would be idle, once half wait** | chosen. One rule removes the first barrier and the second, and only idle time buys reads |
+| the same with no limit | a straggler's trickle would keep every disk busy. So there is one sweep while others scout, and three passes in all |
+| helpers only among the giver's replicas | reasoned only. There are two, which must end their own sweeps first, and neighbours were often slow together |
+| **any worker helps, and reads from a replica that answers soon** | chosen |
+| run copies of hot blocks first, so that a sweep's end can all be handed over | built, and lost: second reads then fetched each copy again. Among 8 nodes, copies grew from 220 MB to 420 to 560. Their records are handed over instead |
+
+A convoy's members used to wait for one another without asking after their workers. Those may now run a waiting member's iterations, so it asks four times a second.
+
+## What real machines showed
+
+The first build **lost** on 64 machines of which a quarter were slow: 45 s, against 30 and 35 for the old one.
+
+- Nobody went round until 7 s, though nearly all had scouted by 3. Plans are spaced by six times the slowest answer, and one machine had a tenth of the usual speed. Paced loops now ask every eighth of a second.
+- That machine gave nearly all its ranges away. The helpers then read them from it for 20 s, as it led their groups. Reads now go to the replica that answers soonest.
+- The field's sum was lent to others as well as handed over, which made slow homes decode and send whole blocks. A loop that goes along with a sweep is no longer lent.
