@@ -15,12 +15,18 @@ struct SortKeys {
            int line = __builtin_LINE())
       : operand(Operand::of(keys, true, false)), type(element_type_of<T>), source{file, line} {}
 
+  SortKeys(const Operand& operand, ElementType type, SourceLine source)
+      : operand(operand), type(type), source(source) {}
+
   Operand operand;
   ElementType type;
   SourceLine source;
 };
 
 void sort(const SortKeys& keys, const std::vector<Operand>& values);
+// Sorts each line of the keys. If `positions` is another array, it is given the place along the
+// axis that each sorted key came from.
+void sort_along(Cutting cutting, int axis, Slot keys, Slot positions);
 
 }  // namespace detail
 

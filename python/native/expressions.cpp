@@ -339,6 +339,14 @@ void define_expressions(const Scope& module) {
            [](const Formula& self, int axis, dynamic::Fold fold) {
              return Formula{dynamic::scan(self.expression, axis, fold), self.sources};
            })
+      .def("sorted",
+           [](const Formula& self, int axis, bool gives_positions) {
+             return Formula{dynamic::sorted(self.expression, axis, gives_positions), self.sources};
+           })
+      .def("selection",
+           [](const Formula& self, Index count) {
+             return Formula{dynamic::selection(self.expression, count), self.sources};
+           })
       .def("reduce", [](const Formula& self, const std::vector<int>& axes, dynamic::Fold fold,
                         bool skips_nan, double parameter, dynamic::Between between,
                         const std::string& type, bool is_old, dynamic::Adding adding) {

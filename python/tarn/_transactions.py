@@ -354,7 +354,8 @@ def at_one_instant(
     computation.gives_origins = resting_on is not None
 
     def confirmed() -> T:
-        result = work()
+        with contextlib.nullcontext() if resting_on else _explained(computation.reads):
+            result = work()
         if not computation.has_read:
             return result
         computation.reads.confirm()

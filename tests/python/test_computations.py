@@ -247,8 +247,8 @@ def test_nothing_large_is_read_unasked() -> None:
     assert vast[np.arange(10**4) % 12].shape == vast.shape
     with pytest.raises(ValueError, match="tarn.load"):
         result.values
-    with pytest.raises(TypeError, match="sort does not run on the cluster"):
-        np.sort(vast[:2, :2, :2].data)
+    with pytest.raises(TypeError, match="unique does not run on the cluster"):
+        np.unique(vast[:2, :2, :2].data)
     with pytest.raises(TypeError, match="assigned"):
         vast[0] = 1
     assert tarn.load(vast[0, :1700]).values.nbytes > 128 << 20

@@ -99,3 +99,68 @@ def test_a_long_spread_overflows_only_as_numpys_does() -> None:
     levels = np.full((2, 20_000), 4.534978894806515e199)
     levels[1, 0] = 0
     same(np.std(stored(levels), 1), np.std(levels, 1))
+
+
+def keys_of(random: np.random.Generator, shape: tuple[int, ...], dtype: str) -> Any:
+    """Many are equal, and floats are of every kind."""
+    values = random.integers(-90, 90, shape) * 2.0 ** random.integers(-20, 20, shape)
+    if dtype[0] != "f":
+        return values.astype("i4").astype(dtype)
+    special = random.choice([np.nan, np.inf, -np.inf, -0.0, 1e-40], shape)
+    return np.where(random.random(shape) < 0.01, special, values).astype(dtype)
+
+
+@pytest.mark.parametrize(
+    "shape, dtype",
+    [((150_000,), "f4"), ((1, 140_000), "i8"), ((40, 9, 70), "f8"), ((5, 3), "u1"), ((0, 3), "f8")],
+)
+def test_sorts_and_selections_are_numpys(shape: tuple[int, ...], dtype: str) -> None:
+    values = keys_of(np.random.default_rng(shape), shape, dtype)
+    array = stored(values)
+    for axis in [*range(len(shape)), None]:
+        same(np.sort(array, axis), np.sort(values, axis))
+        same(np.argsort(array, axis), np.argsort(values, axis, "stable"))
+    same(np.flatnonzero(array.T > 3), np.flatnonzero(values.T > 3))
+    same(array, values)
+
+
+def test_sorts_within_a_formula() -> None:
+    values = np.random.default_rng(2).random((12, 3, 5, 6))
+    for formula in [
+        lambda a: np.sort(a.reshape(4, 3, 3, 5, 6), 1) + np.argsort(a, 0).reshape(4, 3, 3, 5, 6),
+        lambda a: np.sort(np.argsort(-a.T, 2)[::2], 0) * np.sort(a.T > 0.5)[::2],
+        lambda a: np.cumsum(np.sort(a * 2, None))[-1] + np.argsort(a * 2, None),
+        lambda a: np.flatnonzero(a > 2),
+    ]:
+        same(formula(stored(values)), formula(values))
+
+
+def test_a_selection_fails_once_its_mask_has_changed() -> None:
+    array = tarn.create(new_name(), (9,), "f8")
+    array[3] = 1
+    places = np.flatnonzero(tarn.open_dataarray(array.name).data)
+    same(places, np.array([3]))
+    array[4] = 1
+    with pytest.raises(tarn.Conflict):
+        np.asarray(places)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "i2"])
+def test_long_quantiles_are_numpys(dtype: str) -> None:
+    random = np.random.default_rng(3)
+    values = keys_of(random, (2, 2050, 2050), dtype)
+    values[1] = random.normal(0, 99, values.shape[1:]).astype(dtype)
+    array, wide = stored(values), values.astype("f8")
+    shares = [0, 0.4321, 1]
+    same(np.nanquantile(array, shares, (1, 2)), np.nanquantile(wide, shares, (1, 2)))
+    same(np.median(array, (1, 2)), np.median(wide, (1, 2)))
+
+
+@pytest.mark.parametrize("axis", [None, 0])
+def test_places_among_many_values(axis: Any) -> None:
+    values = keys_of(np.random.default_rng(4), (70_000, 3), "f4")
+    values[:, 1] = np.arange(70_000) % 30_000
+    for function in np.argmax, np.argmin, np.nanargmax, np.nanargmin:
+        same(function(stored(values), axis), np.asarray(function(values, axis)))
+    with pytest.raises(tarn.Error, match="all are NaN"):
+        np.asarray(np.nanargmax(stored(values * np.nan), axis))

@@ -374,7 +374,7 @@ class LazyArray(Shaped, Aliased, NDArrayOperatorsMixin):
     def reshape(self, *shape: Any) -> "LazyArray":
         return lazy(np.reshape(self, shape[0] if len(shape) == 1 else shape))
 
-    all, any, clip = map(_method, (np.all, np.any, np.clip))
+    all, any, argsort, clip = map(_method, (np.all, np.any, np.argsort, np.clip))
     argmax, argmin, max, min = map(_method, (np.argmax, np.argmin, np.max, np.min))
     mean, prod, std, sum, var = map(_method, (np.mean, np.prod, np.std, np.sum, np.var))
     ravel, round, squeeze = map(_method, (np.ravel, np.around, np.squeeze))

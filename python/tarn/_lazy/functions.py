@@ -7,7 +7,16 @@ from typing import Any
 import numpy as np
 
 from tarn._lazy import times
-from tarn._lazy.array import NUMPY, LazyArray, apply, implements, lazy, samples_of, still_fitting
+from tarn._lazy.array import (
+    MOST_IMPLICIT_BYTES,
+    NUMPY,
+    LazyArray,
+    apply,
+    implements,
+    lazy,
+    samples_of,
+    still_fitting,
+)
 
 
 @implements(np.where)
@@ -84,7 +93,15 @@ def unravel_index(indices: Any, shape: Sequence[int]) -> tuple[Any, ...]:
     return tuple(indices // math.prod(shape[a + 1 :]) % extent for a, extent in enumerate(shape))
 
 
+@implements(np.flatnonzero)
+def flatnonzero(array: LazyArray) -> LazyArray:
+    """The result's shape depends on the values, so they are counted now."""
+    mask = array.astype(bool)
+    return LazyArray(mask.expression.selection(int(mask.sum())), np.int64)
+
+
 @implements(np.nonzero)
 def nonzero(array: LazyArray) -> Any:
-    """The result's shape depends on the values, so they are read."""
-    return np.nonzero(np.asarray(array.astype(bool)))
+    if array.size <= MOST_IMPLICIT_BYTES:
+        return np.nonzero(np.asarray(array.astype(bool)))
+    return np.unravel_index(np.asarray(flatnonzero(array)), array.shape)

@@ -238,4 +238,33 @@ class Sorting {
 
 void sort(const SortKeys& keys, const std::vector<Operand>& values) { Sorting(keys, values).run(); }
 
+void sort_along(Cutting cutting, int axis, Slot keys, Slot positions) {
+  const loops::Arrays::Pointer array = library::array_in(library::program(cutting.verb), keys);
+  const Point4 extents = array->spec.layout.extents;
+  const Index length = extents[axis];
+  std::vector<Operand> all{{keys, extents, true, keys == positions, keys, array->element_size}};
+  if (positions != keys) all.push_back({positions, extents, false, true, positions, sizeof(Index)});
+  cutting.sides[axis] = kWhole;
+  if (length <= kUsualBucket || length != extents.back() || length < array->layout.size()) {
+    const auto sort_line = [type = array->spec.type,
+                            in_place = keys == positions](const Share<kMaxRank>& share) {
+      const Portion& line = share.portions[0];
+      const auto order = sorted_positions(orders_of(type, line.values, line.size()));
+      if (!in_place) return void(std::ranges::copy(order, share.portions[1].as<Index>().begin()));
+      std::ranges::copy(gathered(line.values, size_of(type), order),
+                        static_cast<std::byte*>(line.values));
+    };
+    if (length > 0) for_portions<kMaxRank, 2>(cutting, all, sort_line);
+    return;
+  }
+  cutting.sides[axis] = side_within(array->spec.layout.block.back(), kUsualBucket);
+  if (positions != keys)
+    for_portions<1, 1>(cutting, {all.back()}, [](const Share<1>& share) {
+      const std::span tile = share.portions[0].as<Index>();
+      std::iota(tile.begin(), tile.end(), share.portions[0].first.back());
+    });
+  for (Operand& operand : all) operand.is_read = true, operand.is_written = false;
+  sort({all.front(), array->spec.type, cutting.source}, all);
+}
+
 }  // namespace tarn::detail

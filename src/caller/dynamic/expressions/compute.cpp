@@ -7,7 +7,7 @@
 
 #include "caller/dynamic/expressions/long_reductions.hpp"
 #include "caller/dynamic/expressions/loop.hpp"
-#include "caller/dynamic/expressions/scan.hpp"
+#include "caller/dynamic/expressions/own_loops.hpp"
 #include "caller/dynamic/expressions/sharing.hpp"
 #include "caller/dynamic/expressions/stages.hpp"
 #include "caller/dynamic/expressions/storable.hpp"
@@ -89,24 +89,31 @@ class Plan {
   // Without a name, the array is an intermediate one.
   Array staged(const Expression& ready, const std::optional<std::string>& name) {
     require_exact(*ready);
-    const bool is_scan = ready->kind == kScan;
-    const Expression values = storable(is_scan ? ready->inputs.front() : ready);
-    std::optional<Array> model = model_for(values, values->extents);
+    const Node::Kind kind = ready->kind;
+    // These two read an array of their input. A sort's is its own, as it is changed.
+    const bool reads_array = kind == kSortedPositions || kind == kSelection;
+    Expression values = ready->has_own_loops() ? ready->inputs.front() : ready;
+    values = reads_array ? expression_of(staged(prepared(apply("positive", values->type, {values})),
+                                                std::nullopt))
+                         : storable(values);
+    const Shape extents = ready->has_own_loops() ? ready->extents : values->extents;
+    std::optional<Array> model = model_for(values, extents);
     // Each of its lines would cross every block.
-    if (is_scan && model && model->block()[ready->axis] == 1) model.reset();
+    if (ready->has_own_loops() && model && model->block()[ready->axis] == 1) model.reset();
     const Distribution distribution = model ? model->distribution() : Distribution::block;
     const Shape block = model ? model->block() : Shape();
     const Array target =
-        name ? Array::create(*name, ready->type, values->extents, {}, distribution, block)
-             : stages_.intermediate(ready->type, domain_of(values->extents, distribution, block));
+        name ? Array::create(*name, ready->type, extents, {}, distribution, block)
+             : stages_.intermediate(ready->type, domain_of(extents, distribution, block));
     has_loop_ |= ready->values.size() <= 1;
     const double cost = weights_.at(ready).cost;
     stages_.add(values, target, [=, this](const Expression& terms, const Array& into) {
       if (ready->values.size() > 1) return put(*ready, into);
-      run_loop(with_sharing(terms), cost, into);
-      if (!is_scan) return;
+      if (kind == kCounts) return run_counting(with_sharing(terms), into);
+      if (!reads_array) run_loop(with_sharing(terms), cost, into);
+      if (!ready->has_own_loops()) return;
       checkpoint_();
-      run_scan(*ready, into);
+      run_own_loops(*ready, reads_array ? terms->array : into, into);
     });
     return target;
   }
@@ -179,7 +186,7 @@ class Plan {
   }
 
   bool is_worth_storing(const Expression& input, const Node& user) const {
-    if (input->kind == kScan) return true;
+    if (input->has_own_loops()) return true;
     const Weight& weight = weights_.at(input);
     if (input->has_rounded_integers && weight.nodes <= kMostNodes) return false;
     // A view may be far larger than its input, so it is better to cut below it.

@@ -60,7 +60,7 @@ void read_values(const Node& node, const Lanes& lanes, double* out) {
       Index place = 0;
       for (int a = 0; a < node.rank(); ++a)
         place = place * node.extents[a] + lanes.axes[a].at(n) + lanes.axes[a].down * row;
-      return node.values[place];
+      return node.values.empty() ? static_cast<double>(place) : node.values[place];
     };
     if (!varies) out = std::fill_n(out, lanes.count, value_at(0));
     for (int n = 0; varies && n < lanes.count; ++n) *out++ = value_at(n);
@@ -192,8 +192,8 @@ void evaluate(const Node& node, const Lanes& lanes, double* out) {
       return evaluate_join(node, lanes, out);
     case Node::Kind::kReduction:
       return evaluate_reduction(node, lanes, out);
-    case Node::Kind::kScan:
-      throw Error("a scan has loops of its own, and can't be a part of another");
+    default:
+      throw Error("a scan or a sort has loops of its own, and can't be a part of another");
   }
 }
 

@@ -241,6 +241,28 @@ Expression scan(const Expression& input, int axis, Fold fold) {
        .folding = {fold}});
 }
 
+Expression sorted(const Expression& input, int axis, bool gives_positions) {
+  require(axis >= 0 && axis < input->rank() && input->rank() <= kMaxRank, "there is no such axis");
+  return made({.kind = gives_positions ? kSortedPositions : kSort,
+               .type = gives_positions ? ElementType::int64 : input->type,
+               .extents = input->extents,
+               .inputs = {input},
+               .axis = axis});
+}
+
+static Expression list_from(Node::Kind kind, const Expression& input, Index count) {
+  return made({.kind = kind,
+               .type = ElementType::int64,
+               .extents = {count},
+               .inputs = {input},
+               .strides = {1}});
+}
+Expression selection(const Expression& input, Index count) {
+  return list_from(kSelection, input, count);
+}
+Expression counts(const Expression& input, Index bins) { return list_from(kCounts, input, bins); }
+Expression positions(const Shape& extents) { return made({.extents = extents}); }
+
 Expression with_arrays(const Expression& root, const std::map<detail::Slot, Array>& others) {
   std::map<Expression, Expression> changed;
   for (const Expression& node : others.empty() ? std::vector<Expression>() : nodes_of(root)) {
@@ -263,7 +285,7 @@ Expression sharing(const Expression& part, const Expression& user) {
 Expression with_inputs(const Node& node, std::vector<Expression> inputs) {
   Node other = node;
   other.inputs = std::move(inputs);
-  other.strides.clear();
+  if (!node.has_own_loops()) other.strides.clear();
   return made(std::move(other));
 }
 

@@ -86,8 +86,13 @@ struct Node {
     kOperation,
     kJoin,
     kReduction,
+    kSharing,
+    // These have loops of their own.
     kScan,
-    kSharing
+    kCounts,
+    kSort,
+    kSortedPositions,
+    kSelection
   };
 
   Kind kind = Kind::kValues;
@@ -96,10 +101,10 @@ struct Node {
   std::vector<Expression> inputs;
 
   Array array;
-  std::vector<double> values;  // In row-major order, or one for all.
+  std::vector<double> values;  // In row-major order, or one for all, or none for positions.
   std::vector<AxisMap> maps;   // One for each axis of the input.
   int operation = 0;
-  int axis = 0;  // Of a scan or a join,
+  int axis = 0;  // Of a scan, a sort or a join,
   Shape ends;    // and where each input of a join ends along it.
   // A reduction's input has its own axes, and then those that it reduces. A long sum or variance
   // has a second, which is its value by parts. The terms are read only where that is kOverflowed.
@@ -113,6 +118,7 @@ struct Node {
   int rank() const { return static_cast<int>(extents.size()); }
   // How many values a reduction combines for each result.
   Index terms() const;
+  bool has_own_loops() const { return kind >= Kind::kScan; }
   bool has_parts() const { return kind == Kind::kReduction && inputs.size() == 2; }
 };
 
@@ -130,6 +136,14 @@ Expression reduction(const Expression& input, const std::vector<int>& axes, cons
                      ElementType type);
 // Running sums or products, made term after term. They are float64, or int64 for integers.
 Expression scan(const Expression& input, int axis, Fold fold);
+// As tarn::sort orders them, along an axis: the values, or the positions that they come from.
+Expression sorted(const Expression& input, int axis, bool gives_positions);
+// The row-major positions of the `count` values that are not 0.
+Expression selection(const Expression& input, Index count);
+// How many values there are of each integer below `bins`. The others must be NaN.
+Expression counts(const Expression& input, Index bins);
+// Each element's row-major position.
+Expression positions(const Shape& extents);
 
 // Has the values of `user`, whose operations find those of `part` without computing them again.
 Expression sharing(const Expression& part, const Expression& user);

@@ -52,6 +52,9 @@ class Parts {
         return with_inputs(node_, {terms_, compute("minimum", variance(), constant(kOverflowed))});
       case Fold::kQuantile:
         return quantile();
+      case Fold::kArgMin:
+      case Fold::kArgMax:
+        return place_of_extreme();
       case Fold::kSum:
         return sum();
       default:
@@ -93,43 +96,79 @@ class Parts {
                            constant(node_.folding.skips_nan ? kNan : 0)));
   }
 
-  // Finds the term that has `rank` others before it, by halving the range of doubles.
-  Expression term_of_rank(const Expression& rank) const {
-    const bool is_float = terms_->type == ElementType::float32;
-    Expression low =
-        constant(-kInfinity);  // Too few terms are up to this, unless it is the answer,
-    Expression high = constant(kInfinity);  // and enough are up to this.
-    const auto are_enough = [&](const Expression& limit) {
-      return stored_(compute("greater", total(compute("less_equal", terms_, spread(limit))), rank));
-    };
-    const Expression is_lowest = are_enough(low);
-    for (int round = 0; round < (is_float ? 36 : 64); ++round) {
-      const Expression middle = stored_(compute("halfway", low, high));
-      const Expression is_high = are_enough(middle);
-      low = stored_(compute("where", is_high, low, middle));
-      high = stored_(compute("where", is_high, middle, high));
+  // For each result, how many terms have each digit or a lower one. See operations.cpp.
+  Expression digits_up_to(const Expression& low, int shift) const {
+    const Index results = count_of(node_.extents);
+    Expression digits = compute(is_float() ? "digit32" : "digit64", terms_, spread(low),
+                                filled(terms_->extents, shift));
+    if (results > 1)
+      digits = compute(
+          "add", digits,
+          spread(stored_(compute("multiply", positions(node_.extents), constant(kDigits)))));
+    const Expression table =
+        view(counts(digits, results * kDigits), {results, kDigits}, {{.strides = {kDigits, 1}}});
+    Shape extents = node_.extents;
+    std::vector<AxisMap> maps(2, {.strides = positions(extents)->strides});
+    std::ranges::fill(maps[1].strides, 0);
+    maps[0].strides.push_back(0);
+    maps[1].strides.push_back(1);
+    extents.push_back(kDigits);
+    return view(scan(table, 1, Fold::kSum), extents, maps);
+  }
+  bool is_float() const { return terms_->type == ElementType::float32; }
+  int first_shift() const { return (is_float() ? 32 : 64) - kDigitBits; }
+
+  // Finds the term that has `rank` others before it, a digit in each pass, and whether the next
+  // has the same bits. All quantiles share the first pass.
+  std::pair<Expression, Expression> term_of_rank(Expression rank) const {
+    Expression low = constant(-kInfinity);
+    for (int shift = first_shift();; shift = std::max(shift - kDigitBits, 0)) {
+      const Expression up_to = digits_up_to(low, shift);
+      const auto are_too_few = [&](const Expression& most) {
+        return compute("less_equal", up_to,
+                       arranged(most, up_to->extents, axes_from(0, node_.rank())));
+      };
+      const Expression digit = total(are_too_few(rank));
+      low = stored_(compute(is_float() ? "stepped32" : "stepped64", low, digit, constant(shift)));
+      if (shift == 0)
+        return {low,
+                compute("equal", digit, total(are_too_few(compute("add", rank, constant(1)))))};
+      rank = stored_(compute("subtract", rank,
+                             total(compute("multiply", are_too_few(rank), up_to), Fold::kMax)));
     }
-    return stored_(compute("where", is_lowest, constant(-kInfinity), least_above(low)));
+  }
+
+  // The lowest position of the least or greatest term. Its fold over that one value fails if the
+  // fold over all would.
+  Expression place_of_extreme() const {
+    const Folding& folding = node_.folding;
+    const Expression best = stored_(
+        total(terms_, folding.fold == Fold::kArgMin ? Fold::kMin : Fold::kMax, folding.skips_nan));
+    Expression is_best = compute("equal", terms_, spread(best));
+    if (!folding.skips_nan) is_best = compute("logical_or", is_best, compute("isnan", terms_));
+    const Shape& all = terms_->extents;
+    const Expression places = arranged(positions({all.begin() + node_.rank(), all.end()}), all,
+                                       axes_from(node_.rank(), terms_->rank()));
+    return compute("add",
+                   total(compute("where", is_best, places, filled(all, kInfinity)), Fold::kMin),
+                   reduction(best, {}, folding, kDouble));
   }
 
   Expression least_above(const Expression& limit) const {
-    return total(compute("where", compute("greater", terms_, spread(limit)), terms_,
-                         filled(terms_->extents, kInfinity)),
-                 Fold::kMin);
+    return total(compute("if_above", terms_, spread(limit)), Fold::kMin);
   }
 
   Expression quantile() const {
     const Folding& folding = node_.folding;
-    const Expression number = stored_(total(compute("equal", terms_, terms_)));
+    const Expression number =
+        stored_(total(digits_up_to(constant(-kInfinity), first_shift()), Fold::kMax));
     const Expression place = compute("quantile_place", number, constant(folding.parameter),
                                      constant(static_cast<int>(folding.between)));
     const Expression rank = compute("floor", place);
-    const Expression low = term_of_rank(rank);
-    const Expression next_rank = compute("minimum", compute("add", rank, constant(1)),
-                                         compute("subtract", number, constant(1)));
-    const Expression is_repeated =
-        compute("greater", total(compute("less_equal", terms_, spread(low))), next_rank);
-    const Expression high = compute("where", is_repeated, low, least_above(low));
+    const auto [low, is_repeated] = term_of_rank(rank);
+    const Expression is_last = compute("equal", compute("add", rank, constant(1)), number);
+    const Expression high =
+        compute("where", compute("logical_or", is_repeated, is_last), low, least_above(low));
     const char* mix = folding.between == Between::kMedian ? "median_between" : "interpolate";
     const Expression fewest = constant(folding.skips_nan ? 1 : static_cast<double>(node_.terms()));
     return compute("where", compute("less", number, fewest), constant(kNan),
@@ -179,9 +218,11 @@ class Parts {
 
 bool is_long(const Node& reduction) {
   const Fold fold = reduction.folding.fold;
+  // Places take two passes, which pays only if there are too few results to share out.
+  if (fold == Fold::kArgMin || fold == Fold::kArgMax)
+    return reduction.terms() > kMostTerms * count_of(reduction.extents);
   // A part of a product may overflow or vanish where the whole does not.
-  return fold != Fold::kArgMin && fold != Fold::kArgMax && fold != Fold::kProduct &&
-         !reduction.has_parts() &&
+  return fold != Fold::kProduct && !reduction.has_parts() &&
          reduction.terms() > (fold == Fold::kQuantile ? kMostQuantileTerms : kMostTerms);
 }
 

@@ -33,13 +33,14 @@ struct Assignment {
             unpack_expression(in)};
   }
 
-  void compute(const Point4& first, Index rows, Index count, double* values) const {
+  void compute(const Point4& first, Index rows, Index count, double* values,
+               bool converts = true) const {
     Lanes lanes{static_cast<int>(count), static_cast<int>(rows)};
     for (int a = 0; a < kMaxRank; ++a) lanes.axes[a].first = first[a];
     lanes.axes[2].down = rows > 1 ? 1 : 0;
     lanes.axes[3].step = 1;
     evaluate(*expression, lanes, values);
-    if (target.type() < ElementType::float32)
+    if (converts && target.type() < ElementType::float32)
       convert(target.type(), {values, values + lanes.size()});
   }
 
@@ -72,7 +73,15 @@ struct AssignOwn {
   }
 };
 
+struct Count : AssignOwn<Index> {
+  void operator()(const Point4& index) const {
+    if (const double bin = values[index.back() - first]; bin >= 0)
+      ++target(0, 0, 0, static_cast<Index>(bin));
+  }
+};
+
 // The domain is not cyclic, so the row has no gaps.
+template <bool kCounts>
 void run_elements(const void* state, const detail::Row& row) {
   const auto& assignment = *static_cast<const Assignment*>(state);
   std::array<double, kMostLanes> values;
@@ -80,11 +89,18 @@ void run_elements(const void* state, const detail::Row& row) {
     const detail::Row part{row.first + done, std::min<Index>(kMostLanes, row.count - done)};
     detail::context.index.back() = part.first;
     detail::context.written = 0;
-    assignment.compute(Point4(detail::context.index), 1, part.count, values.data());
-    assignment.target.visit([&]<class T>(const tarn::Array<T, kMaxRank>& typed) {
-      const AssignOwn<T> body{typed, values.data(), part.first};
-      detail::run_row<kMaxRank, AssignOwn<T>, void>(&body, part);
-    });
+    assignment.compute(Point4(detail::context.index), 1, part.count, values.data(), !kCounts);
+    const auto run = [&]<class Body>(const Body& body) {
+      detail::run_row<kMaxRank, Body, void>(&body, part);
+    };
+    if constexpr (!kCounts) {
+      assignment.target.visit([&]<class T>(const tarn::Array<T, kMaxRank>& typed) {
+        run(AssignOwn<T>{typed, values.data(), part.first});
+      });
+    } else if (std::any_of(values.begin(), values.begin() + part.count,
+                           [](double bin) { return bin >= 0; })) {
+      run(Count{{assignment.target.as<Index>(), values.data(), part.first}});
+    }
   }
 }
 
@@ -97,7 +113,8 @@ constexpr detail::Kernel kernel_with(void (*run_row)(const void*, const detail::
           .works_by_rows = by_rows};
 }
 
-constexpr detail::Kernel kByRows = kernel_with(run_elements, true);
+constexpr detail::Kernel kByRows = kernel_with(run_elements<false>, true);
+constexpr detail::Kernel kCounting = kernel_with(run_elements<true>, true);
 constexpr detail::Kernel kByTiles = kernel_with(detail::run_row<kMaxRank, Assignment, void>, false);
 
 // Along each axis, how many neighbouring elements read the same blocks, or 0 if that is not known.
@@ -125,6 +142,15 @@ Shape grain_of(const Expression& root) {
 Index part_of(Index whole, Index most) {
   const Index parts = (whole + most - 1) / most;
   return (whole + parts - 1) / parts;
+}
+
+void launch(const detail::Kernel& kernel, const detail::AnyDomain& domain,
+            const Expression& expression, const Array& target) {
+  const Expression wide = reshaped(expression, {domain.extents.begin(), domain.extents.end()});
+  const auto [height, width] = tile_for(wide);
+  std::vector<std::byte> packed = detail::packed(target, height, width);
+  std::ranges::copy(pack_expression(wide), std::back_inserter(packed));
+  detail::run_loop("computation", {__FILE__, __LINE__}, kernel, domain, std::move(packed));
 }
 
 }  // namespace
@@ -156,18 +182,17 @@ std::optional<Array> model_for(const Expression& expression, const Shape& extent
 }
 
 void run_loop(const Expression& expression, double cost, const Array& target) {
-  const Domain<kMaxRank> domain = target.as<double>().domain();
-  if (domain.size() == 0) return;
-  const Point4 extents = domain.extents();
-  const Expression wide = reshaped(expression, {extents.begin(), extents.end()});
+  if (count_of(target.extents()) == 0) return;
   const bool has_tiles = cost > kMostCostOfElement && !model_for(expression, target.extents());
-  const auto [height, width] = tile_for(wide);
-  detail::AnyDomain erased = domain.erased();
-  erased.rank = target.rank();
-  std::vector<std::byte> packed = detail::packed(target, height, width);
-  std::ranges::copy(pack_expression(wide), std::back_inserter(packed));
-  detail::run_loop("computation", {__FILE__, __LINE__}, has_tiles ? kByTiles : kByRows, erased,
-                   std::move(packed));
+  launch(has_tiles ? kByTiles : kByRows, target.erased().domain, expression, target);
+}
+
+void run_counting(const Expression& expression, const Array& target) {
+  run_loop(filled(target.extents(), 0), 1, target);
+  const std::optional<Array> model = model_for(expression, expression->extents);
+  launch(kCounting,
+         model ? model->erased().domain : domain_of(expression->extents, Distribution::block, {}),
+         expression, target);
 }
 
 }  // namespace tarn::dynamic

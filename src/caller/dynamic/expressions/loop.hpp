@@ -13,6 +13,8 @@ std::optional<Array> model_for(const Expression& expression, const Shape& extent
 // `target` has the expression's extents, but for axes of extent 1. `cost` is how many nodes are
 // evaluated for each element.
 void run_loop(const Expression& expression, double cost, const Array& target);
+// Adds 1 to the target's element at each of the values that is not NaN.
+void run_counting(const Expression& expression, const Array& target);
 
 // The height and width of a tile of an expression with four axes. It lies across as few blocks as
 // it can.

@@ -63,13 +63,29 @@ double floor_quotient(double a, double b) {
   return std::round((a - rest) / b) - (rest != 0 && (rest < 0) != (b < 0) ? 1 : 0);
 }
 
-// The double halfway from `low` to `high`, if all doubles are counted off in order.
-double halfway(double low, double high) {
-  const auto flipped = [](Index bits) { return bits < 0 ? bits ^ INT64_MAX : bits; };
-  const Index a = flipped(std::bit_cast<Index>(low));
-  const Index b = flipped(std::bit_cast<Index>(high));
-  return std::bit_cast<double>(flipped((a & b) + ((a ^ b) >> 1)));
+// A float's *key* is its place if all are counted off in order. This is also the way back.
+template <class T>
+auto key_of(auto bits) {
+  using Key = std::conditional_t<sizeof(T) == 4, std::int32_t, std::int64_t>;
+  const auto key = std::bit_cast<Key>(bits);
+  return static_cast<std::make_unsigned_t<Key>>(key < 0 ? key ^ std::numeric_limits<Key>::max()
+                                                        : key);
 }
+
+// How many steps of 2^shift keys a term lies above `low`. NaN unless that is a digit.
+template <class T>
+constexpr auto kDigit = [](double term, double low, double shift) {
+  const auto steps =
+      (key_of<T>(static_cast<T>(term)) - key_of<T>(static_cast<T>(low))) >> int(shift);
+  return steps < kDigits && term >= low ? static_cast<int>(steps)
+                                        : std::numeric_limits<double>::quiet_NaN();
+};
+template <class T>
+constexpr auto kStepped = [](double low, double steps, double shift) -> double {
+  auto key = key_of<T>(static_cast<T>(low));
+  key += static_cast<decltype(key)>(steps) << int(shift);
+  return std::bit_cast<T>(key_of<T>(key));
+};
 
 constexpr double kDegree = std::numbers::pi / 180;
 constexpr double kRadian = 180 / std::numbers::pi;
@@ -156,7 +172,14 @@ constexpr std::array kOperations{
     choice("is_number", [](double a) { return !std::isnan(a); }),
     choice("fill_nan", [](double a, double b) { return std::isnan(a) ? b : a; }),
     // and these find the quantiles of very many values.
-    operation("halfway", [](double a, double b) { return halfway(a, b); }),
+    choice("if_above",
+           [](double a, double b) {
+             return a >= b && key_of<double>(a) != key_of<double>(b) ? a : HUGE_VAL;
+           }),
+    operation("digit32", kDigit<float>),
+    operation("digit64", kDigit<double>),
+    operation("stepped32", kStepped<float>),
+    operation("stepped64", kStepped<double>),
     operation("quantile_place", [](double n, double q,
                                    double way) { return quantile_place(n, q, Between(int(way))); }),
     operation("interpolate", [](double a, double b, double t) { return interpolate(a, b, t); }),

@@ -10,6 +10,10 @@
 
 namespace tarn::dynamic {
 
+// Each pass over the terms of a long quantile finds a digit of this many bits.
+inline constexpr int kDigitBits = 13;
+inline constexpr int kDigits = 1 << kDigitBits;
+
 std::vector<std::string> operation_names();
 
 // Throws unless there is one of this name that takes so many inputs.
