@@ -2,10 +2,10 @@
 //
 // The results are cut as the domain's blocks are, and first tried in one of two ways:
 //   - Few results: each block gives *bundles* of partial results, which are merged on the way to
-//   the
-//     caller. No value leaves its node.
+//     the caller. No value leaves its node.
 //   - Many: a *slice* is some of the results under one block. It runs beside one of the blocks that
-//     it reads, and fetches the others.
+//     it reads, and fetches the others. If those are thin and don't fit in memory, the values are
+//     first *copied* into usual blocks.
 // Both walk the blocks along their rows. That is invisible unless the body writes or fails. Then
 // the loop fails, which writes nothing, and is run again with one iteration for each result.
 //
@@ -22,6 +22,7 @@
 
 #include "tarn/array.hpp"
 #include "tarn/detail/one_nan.hpp"
+#include "tarn/detail/portions.hpp"
 #include "tarn/loops.hpp"
 #include "tarn/reducers.hpp"
 
@@ -42,6 +43,7 @@ struct AxisPlan {
   Point4 block{};
   Index parts = 1;  // The bundles or slices under each block.
   Index homes = 1;  // How many blocks share those slices out.
+  AnyArray copy{};  // If there is one, it has the body's values.
 
   Index width_of(const Lattice& strip) const { return is_kept.back() ? strip.count.back() : 1; }
   // An index's position in its line.
@@ -58,6 +60,7 @@ struct AxisPlan {
   // same number.
   std::vector<Lattice> bundle(const Point4& iteration) const;
   Index number_of_bundle(const Point4& iteration) const;
+  Lattice indices_of(const Point4& which_block) const;
 };
 
 // Each kernel's state is an AxisPlan and then what run_along() is given.
@@ -67,6 +70,8 @@ struct AxisKernels {
   Kernel bundles;  // Empty for an ordered reducer.
   Kernel indices;  // Only calls the body, once in each iteration.
   Kernel serial;   // Likewise, and keeps the totals in its state.
+  Kernel copy;     // An iteration copies a block. Empty unless an array can hold the values.
+  ElementType value_type{};
   // Gives the answers of one of the merged bundles, and an iteration that made it.
   Point4 (*finish)(const std::byte* bundle, std::array<Bits, kStripResults>& answers) = nullptr;
 };
@@ -169,6 +174,15 @@ struct AxisReduction {
     }
   }
 
+  void run_copy(const Point4& block) const {
+    const Lattice box = plan.indices_of(block);
+    const auto values = std::make_unique_for_overwrite<Value[]>(box.size());
+    evaluate(body, {box, 0, box.size()}, 0, values.get(), 1);
+    if (context.written != 0) expect_no_writes();
+    put_last(plan.copy.slot, {box.first, box.count},
+             std::as_bytes(std::span(values.get(), box.size())));
+  }
+
   Bundle run_bundle(const Point4& iteration) const {
     Bundle bundle{iteration, plan.number_of_bundle(iteration)};
     reduce_strips(plan.bundle(iteration), bundle.totals.data());
@@ -245,7 +259,14 @@ struct AxisReduction {
     Stretch stretch{strip, begin};
     stretch.lattice.count[kLast] /= width;
     const Index count = stretch.count = std::min(depth, stretch.lattice.size() - begin);
-    evaluate(stretch, width, values, depth);
+    const Index across = plan.is_kept[kLast] ? width : 0;
+    if (plan.copy.slot == kNoSlot) {
+      evaluate(body, stretch, across, values, depth);
+    } else if constexpr (ElementValue<Value>) {
+      evaluate([copy = Array<Value, Rank>(plan.copy)](
+                   const Point<Rank>& index) -> Value { return copy[index]; },
+               stretch, across, values, depth);
+    }
     if (context.written != 0) expect_no_writes();
     for (Index w = 0; w < width; ++w, ++stretch.lattice.first[kLast]) {
       for (Index done = 0; done < count; done += stretch.count) {
@@ -261,12 +282,15 @@ struct AxisReduction {
     total ? reducer.template merge<Value>(*total, partial) : void(total.emplace(partial));
   }
 
-  // Calls the body on a stretch of `width` neighbouring lines, along the domain's rows.
-  [[gnu::noinline, TARN_INLINES_ALL]] void evaluate(const Stretch& stretch, Index width,
-                                                    Value* values, Index depth) const {
+  // Calls `source` on a stretch of `width` neighbouring lines, along the domain's rows. If that is
+  // 0, the rows are parts of one line.
+  template <class Source>
+  [[gnu::noinline, TARN_INLINES_ALL]] static void evaluate(const Source& source,
+                                                           const Stretch& stretch, Index width,
+                                                           Value* values, Index depth) {
     begin_version<Version::kGeneral>();
     const Lattice& line = stretch.lattice;
-    const bool across = plan.is_kept[kLast];
+    const bool across = width > 0;
     const Index stride = across ? depth : 1;
     const Index row_end = line.first[kLast] + line.count[kLast];
     Point4 next = line.at(stretch.begin);
@@ -276,7 +300,7 @@ struct AxisReduction {
       Value* value = values + done;
       for (const Index end = index.back() + run; index.back() < end;
            ++index.back(), value += stride)
-        *value = body(index);
+        *value = source(index);
       done += across ? 1 : run;
       next[kLast] = line.first[kLast];
       for (int a = kLast - 1; a >= 0 && ++next[a] == line.first[a] + line.count[a]; --a)
@@ -301,6 +325,10 @@ struct AxisReduction {
     all.serial.is_read_only = false;
     all.serial.try_row = kernel_for<&AxisReduction::value_at, Value>().run_row;
     all.serial.value_size = sizeof(Value);
+    if constexpr (ElementValue<Value>) {
+      all.copy = kernel_for<&AxisReduction::run_copy>();
+      all.value_type = element_type_of<Value>;
+    }
     if constexpr (!AnyReducer::kOrdered) {
       all.bundles = kernel_for<&AxisReduction::run_bundle, Bundle>();
       all.bundles.value_size = sizeof(Bundle);

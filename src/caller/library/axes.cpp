@@ -1,10 +1,13 @@
 // Chooses how a reduction along axes runs, and runs it.
+#include <absl/cleanup/cleanup.h>
+
 #include "caller/library/axis_plans.hpp"
 #include "caller/library/crew.hpp"
 #include "caller/library/deferral.hpp"
 #include "caller/library/launches.hpp"
 #include "caller/library/runtime.hpp"
 #include "caller/library/steps.hpp"
+#include "tarn/temporary.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::detail {
@@ -113,18 +116,46 @@ struct Ways {
   }
 
   // A loop with a block for each of the domain's, on the same node.
-  void by_blocks(catalog::LayoutSpec spec) {
-    plan.block = spec.block;
-    const bool bundles = choose_bundles(plan, kernels.bundles.value_size, spec.shares);
-    if (!bundles) choose_slices(plan, spec.shares);
-    spec.block = {1, 1, 1, plan.parts};
+  loops::Operation beside(catalog::LayoutSpec spec, Index parts, const Kernel& kernel) const {
+    spec.block = {1, 1, 1, parts};
     for (int a = 0; a < kMaxRank; ++a)
       spec.extents[a] = divide_up(plan.extents[a], plan.block[a]) * spec.block[a];
-    if (!bundles) return run(loop(spec, kernels.slices));
+    return loop(spec, kernel);
+  }
+
+  // An array that grows has a block for each day. If those don't stay in memory, every strip would
+  // read them all again.
+  bool needs_copy(Index shares) const {
+    constexpr Index kManyDays = 64;
+    const auto memory = static_cast<Index>(program.connection->worker_memory_bytes());
+    const Index days = blocks_along(plan, false).size();
+    if (kernels.copy.run_row == nullptr || plan.copy.slot != kNoSlot || memory == 0 ||
+        days < kManyDays || days < plan.line_of({}).size())
+      return false;
+    const Index stack = days * Lattice{.count = plan.block}.size() * size_of(kernels.value_type);
+    return stack * divide_up(blocks_along(plan, true).size(), shares) > memory / 4;
+  }
+
+  void by_copy(const catalog::LayoutSpec& spec) {
+    const absl::Cleanup forget = [&] { plan.copy = {}; };
+    plan.block = spec.block;
+    plan.copy = temporary(kernels.value_type, {spec.rank, Distribution::block, plan.extents});
+    run(beside(spec, 1, kernels.copy));
+    if (!has_run_serially) by_blocks(library::array_in(program, plan.copy.slot)->spec.layout);
+  }
+
+  void by_blocks(const catalog::LayoutSpec& spec) {
+    plan.block = spec.block;
+    const bool bundles = choose_bundles(plan, kernels.bundles.value_size, spec.shares);
+    if (!bundles && needs_copy(spec.shares))
+      return as_one_loop("reduce", {}, [&] { by_copy(spec); });
+    if (!bundles) choose_slices(plan, spec.shares);
+    if (!bundles) return run(beside(spec, plan.parts, kernels.slices));
     const loops::Arrays::Pointer into = library::array_in(program, plan.into);
-    run(loop(spec, kernels.bundles), [&](loops::OpenStep& step, const worker::Outcome& outcome) {
-      return write_bundles(step, *into, plan, kernels, outcome.partials.at(0).bytes);
-    });
+    run(beside(spec, plan.parts, kernels.bundles),
+        [&](loops::OpenStep& step, const worker::Outcome& outcome) {
+          return write_bundles(step, *into, plan, kernels, outcome.partials.at(0).bytes);
+        });
   }
 
   // Throws the error of the lowest index at which the body fails, if there is one. If the body has

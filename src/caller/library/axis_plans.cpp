@@ -127,16 +127,20 @@ std::vector<Lattice> AxisPlan::slice(const Point4& iteration) const {
   return strips_of(*this, at, all * part / parts, all * (part + 1) / parts, {.count = extents});
 }
 
-std::vector<Lattice> AxisPlan::bundle(const Point4& iteration) const {
-  const Point4 at = block_of(*this, iteration);
+Lattice AxisPlan::indices_of(const Point4& which_block) const {
   Lattice span;
   for (int a = 0; a < kMaxRank; ++a) {
-    span.first[a] = at[a] * block[a];
+    span.first[a] = which_block[a] * block[a];
     span.count[a] = std::min(block[a], extents[a] - span.first[a]);
   }
+  return span;
+}
+
+std::vector<Lattice> AxisPlan::bundle(const Point4& iteration) const {
+  const Point4 at = block_of(*this, iteration);
   const Index part = iteration[kLast] % parts;
   const Index count = library::strips_in_bundle(*this);
-  return strips_of(*this, at, part * count, (part + 1) * count, span);
+  return strips_of(*this, at, part * count, (part + 1) * count, indices_of(at));
 }
 
 Index AxisPlan::number_of_bundle(const Point4& iteration) const {
