@@ -70,6 +70,11 @@ class Element : detail::mixed_math::Operand {
   void operator--() && { add(negated(T{1})); }
   void operator--(int) && { add(negated(T{1})); }
 
+  // Leave the lesser or the greater of the element and a value. In a loop, those of all iterations
+  // count, and come after the increments. As for tarn::min, -0 is less than +0 and a NaN wins.
+  [[gnu::always_inline]] void lower_to(T value) && { limit(detail::Write::Kind::kLower, value); }
+  [[gnu::always_inline]] void raise_to(T value) && { limit(detail::Write::Kind::kRaise, value); }
+
   // In a loop, these are a read and an assignment.
   template <class Factor>
   void operator*=(Factor&& factor) && {
@@ -135,13 +140,23 @@ class Element : detail::mixed_math::Operand {
     const detail::Context& context = detail::context;
     if (is_in(Version::kWindowed) || is_in(Version::kTraced) || is_in(Version::kUnchecked))
       return read_in_window();
-    if (inside_ && (context.written & bit()) == 0) [[likely]] {
+    if (inside_ && (__builtin_expect((context.written & bit()) == 0, 1) || is_beside_writes()))
+        [[likely]] {
       const std::uintptr_t base = context.tables[slot_][block_];
       if (base != 0) [[likely]]
         return *reinterpret_cast<const T*>(base + place_ * sizeof(T));
       return detail::from_bits<T>(detail::read_absent(slot_, block_, place_));
     }
     return detail::from_bits<T>(detail::read(slot_, index_[0], index_[1], index_[2], index_[3]));
+  }
+
+  [[gnu::always_inline]] bool is_beside_writes() const {
+    const detail::WrittenBox& box = detail::context.box;
+    const auto misses = [&](int a) __attribute__((always_inline)) {
+      return index_[a] < box.low[a] || index_[a] > box.high[a];
+    };
+    return (box.slots & bit()) != 0 && ((Rank > 3 && misses(0)) || (Rank > 2 && misses(1)) ||
+                                        (Rank > 1 && misses(2)) || misses(3));
   }
 
   [[gnu::always_inline]] T read_in_window() const {
@@ -229,11 +244,20 @@ class Element : detail::mixed_math::Operand {
     }
   }
 
+  // The call rules out the versions that can't come back from the runtime.
+  [[gnu::always_inline]] void limit(detail::Write::Kind kind, T value) const {
+    if (!is_in(Version::kFlat) && !is_in(Version::kDense) && !is_in(Version::kStaged) &&
+        may_log_increment())
+      return log(kind, value);
+    detail::limit(slot_, index_[0], index_[1], index_[2], index_[3], kind, detail::to_bits(value));
+  }
+
   template <class Number>
   [[gnu::always_inline]] void log(detail::Write::Kind kind, Number value) const {
     detail::context.log.add({slot_, kind, static_cast<std::uint32_t>(block_),
                              static_cast<std::uint32_t>(place_), detail::to_bits(value)});
     detail::context.written |= bit();
+    detail::context.box.slots = 0;
   }
 
   template <detail::staged::Kind kKind, class Number>

@@ -91,10 +91,10 @@ struct Window {
   GuardPage guard_page;
 };
 
-// A `+=`, or an assignment of the iteration's own element, as a body notes it.
+// A `+=`, a limit, or an assignment of the iteration's own element, as a body notes it.
 struct Write {
   // The bits are an element's, but a wide increment's are a double's, whichever float it is for.
-  enum class Kind : std::uint32_t { kIncrement, kWideIncrement, kAssignment };
+  enum class Kind : std::uint32_t { kIncrement, kWideIncrement, kAssignment, kLower, kRaise };
   Slot slot;
   Kind kind;
   std::uint32_t block;
@@ -115,6 +115,17 @@ struct WriteLog {
   }
 };
 
+// A box around the lines that the running iteration has assigned. A read outside it needs no help.
+struct WrittenBox {
+  std::uint64_t slots = 0;  // As Context::written, for arrays that have no writes elsewhere.
+  Point4 low{}, high{};
+
+  void cover(int axis, Index at) {
+    low[axis] = at < low[axis] ? at : low[axis];
+    high[axis] = at > high[axis] ? at : high[axis];
+  }
+};
+
 inline constexpr int kNoError = 0;
 
 // The running iteration.
@@ -128,6 +139,7 @@ struct Context {
   bool attention = false;  // end_iteration() must be called.
   bool in_body = false;
   WriteLog log;
+  WrittenBox box;
   Window window;
   // In a parallel launch, errno. The runtime must learn which iteration has set it.
   const int* error_number = &kNoError;
@@ -147,6 +159,7 @@ struct Context {
 Bits read(Slot slot, Index i, Index j, Index k, Index l);
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value);
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment);
+void limit(Slot slot, Index i, Index j, Index k, Index l, Write::Kind kind, Bits value);
 // Only in a body, and for an element of either float type.
 void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment);
 // Outside a body, for a float. False if it has done nothing, as the sum needs the element's value.

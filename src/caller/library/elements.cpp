@@ -173,7 +173,9 @@ Bits read_absent(Slot slot, std::uint64_t block, std::uint64_t place) {
 void assign(Slot slot, Index i, Index j, Index k, Index l, Bits value) {
   workspace::OwnRuns* runs = worker::IterationWrites::runs_at_hand(slot);
   if (runs == nullptr || !runs->extend({i, j, k, l}, value))
-    assign_in_runtime(slot, i, j, k, l, value);
+    return assign_in_runtime(slot, i, j, k, l, value);
+  const int axis = runs->axis();
+  context.box.cover(axis, axis == 3 ? l : axis == 2 ? k : axis == 1 ? j : i);
 }
 
 void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
@@ -182,6 +184,18 @@ void add(Slot slot, Index i, Index j, Index k, Index l, Bits increment) {
   const worker::InRuntime in_runtime;
   in_caller("an increment", slot, {i, j, k, l}, {.kind = Kind::kFetchAdd, .operand = increment},
             false);
+}
+
+void limit(Slot slot, Index i, Index j, Index k, Index l, Write::Kind kind, Bits value) {
+  if (context.in_body) return add_in_body(slot, {i, j, k, l}, kind, value);
+  Bits found = read(slot, i, j, k, l);
+  const ElementType type = library::array_in(library::program("a write"), slot)->spec.type;
+  const Bits term = workspace::limit_of(type, workspace::tag_of(kind), value);
+  for (Bits expected = ~found; found != expected;) {
+    expected = found;
+    const Bits limited = workspace::with_limit(type, found, workspace::tag_of(kind), term);
+    found = compare_exchange(slot, {i, j, k, l}, expected, limited);
+  }
 }
 
 void add_wide(Slot slot, Index i, Index j, Index k, Index l, double increment) {

@@ -271,9 +271,7 @@ void LocalLoop::assign(Slot slot, const Point4& index, Bits value) {
 void LocalLoop::add(Slot slot, const Point4& index, detail::Write::Kind kind, Bits increment) {
   in_turn([&] {
     const loops::KnownArray& array = array_in(slot);
-    own_writes_.add(
-        array, locate(slot, index),
-        workspace::term_of(array.spec.type, detail::Write{.kind = kind, .bits = increment}));
+    own_writes_.add(array, locate(slot, index), {.kind = kind, .bits = increment});
     note_write(slot);
   });
 }

@@ -83,8 +83,9 @@ class CallRecords {
   void add(const workspace::OwnWrites::Entry& entry) {
     const auto block = static_cast<std::uint32_t>(entry.place.block);
     if (entry.assigned) add({entry.slot, block, entry.place.offset, 0, *entry.assigned});
-    for (const detail::Bits term : entry.terms)
-      add({entry.slot, block, entry.place.offset, 1, term});
+    entry.for_each_term([&](std::uint32_t offset, detail::Bits term) {
+      add({entry.slot, block, offset, 1, term});
+    });
   }
 
   void note_math_error(int number) {

@@ -1,5 +1,6 @@
 #include "worker/execute/iteration_writes.hpp"
 
+#include "base/exact/modes.hpp"
 #include "worker/execute/batch_places.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
@@ -14,6 +15,12 @@ using Kind = FiberState::Kind;
 constexpr std::size_t kLoggedWrites = 512;
 constexpr std::size_t kMostSetAside = 4096;  // More are merged by element, to bound their memory.
 constexpr std::size_t kMostPooledBytes = 1024;  // For each of many iterations.
+
+// Of any write but one to a run.
+void note_write(Slot slot) {
+  context.written |= bit_of(slot);
+  context.box.slots &= ~bit_of(slot);
+}
 
 }  // namespace
 
@@ -31,7 +38,7 @@ void IterationWrites::assign(Slot slot, const Point4& index, Bits value) {
                       index == context.index && launch_.pieces() != nullptr &&
                       view.array->spec.layout.rank == launch_.pieces()->layout().spec().rank;
   const bool is_first = (context.written & bit_of(slot)) == 0;
-  if (workspace::OwnRuns* runs = is_own && is_first ? nullptr : runs_for(view, 0))
+  if (workspace::OwnRuns* runs = is_own && is_first ? nullptr : runs_for(view, index, 0))
     return runs->assign(index, value);
   const Place place = view.array->layout.place_of(index);
   if (!is_own) return own_writes(slot).assign(slot, place, value);
@@ -51,8 +58,10 @@ workspace::OwnRuns* IterationWrites::runs_of(Slot slot) {
 bool IterationWrites::put(const View& view, const layout::Region& box, const std::byte* values,
                           bool is_last) {
   workspace::OwnRuns* runs = runs_for(
-      view, is_last ? std::nullopt : std::optional(detail::Lattice{.count = box.extents}.size()));
+      view, box.first,
+      is_last ? std::nullopt : std::optional(detail::Lattice{.count = box.extents}.size()));
   if (runs == nullptr) return false;
+  for (int a = 0; a < kMaxRank; ++a) context.box.cover(a, box.first[a] + box.extents[a] - 1);
   workspace::for_each_line(box, [&](const workspace::Line& line) {
     runs->assign(line, std::exchange(values, values + line.count * view.array->element_size));
   });
@@ -60,14 +69,18 @@ bool IterationWrites::put(const View& view, const layout::Region& box, const std
 }
 
 // Null if the array's assignments must be kept element by element. If there are to be `more`, that
-// is also so once they would be too scattered or too many.
-workspace::OwnRuns* IterationWrites::runs_for(const View& view, std::optional<std::size_t> more) {
+// is also so once they would be too scattered or too many. They begin at `first`.
+workspace::OwnRuns* IterationWrites::runs_for(const View& view, const Point4& first,
+                                              std::optional<std::size_t> more) {
   thread_.fibers().check_may_wait();
   const Slot slot = view.array->spec.slot;
   if ((context.written & bit_of(slot)) == 0) {
     context.written |= bit_of(slot);
     held_writes().begin_runs(*view.array);
+    if (context.box.slots == 0) context.box = {0, first, first};
+    context.box.slots |= bit_of(slot);
   }
+  for (int a = 0; a < kMaxRank; ++a) context.box.cover(a, first[a]);
   workspace::OwnRuns* runs = runs_of(slot);
   if (runs == nullptr || !more ||
       (!runs->are_scattered() && fiber_.writes->count() + *more <= most_own_writes_))
@@ -89,7 +102,7 @@ void IterationWrites::assign(const View& view, Place place, Bits value) {
   if (own.value == nullptr) return own_writes(slot).assign(slot, place, value);
   view.array->store(own.value, 0, value);
   *own.mark = detail::Mark::kWritten;
-  context.written |= bit_of(slot);
+  note_write(slot);
 }
 
 void IterationWrites::add(Slot slot, const Point4& index, Write::Kind kind, Bits increment) {
@@ -97,8 +110,7 @@ void IterationWrites::add(Slot slot, const Point4& index, Write::Kind kind, Bits
   const Place place = array.layout.place_of(index);
   may_increment_[slot] = detail::Mark::kWritten;
   if (!log(array, place, kind, increment))
-    own_writes(slot).add(
-        array, place, workspace::term_of(array.spec.type, Write{.kind = kind, .bits = increment}));
+    own_writes(slot).add(array, place, {.kind = kind, .bits = increment});
 }
 
 // False if the iteration may not use the log.
@@ -114,7 +126,7 @@ bool IterationWrites::log(const workspace::OpenArray& array, Place place, Write:
   if (log.next == log.end) drain_log();
   log.add({array.spec.slot, kind, static_cast<std::uint32_t>(place.block),
            place.offset + workspace::low_shift(array, place.block), bits});
-  context.written |= bit_of(array.spec.slot);
+  note_write(array.spec.slot);
   return true;
 }
 
@@ -158,6 +170,7 @@ void IterationWrites::close_log() {
   context.log.own = 0;
   if (context.log.next != log_.data()) drain_log();
   context.log = {};
+  context.box.slots = 0;
   at_hand = nullptr;
 }
 
@@ -173,10 +186,11 @@ void IterationWrites::drain_log() {
 void IterationWrites::pass_on(std::span<const Write> logged) {
   RecordOutbox& records = thread_.record_outbox();
   const std::size_t room = outbox_bytes();
+  const bool is_plain = exact::current_modes() == exact::Modes::kDefault;
   for (const Write& write : logged) {
     if (write.kind == Write::Kind::kAssignment) {
       records.add_write(write, exchange::RecordType::Kind::kWrite, write.bits);
-    } else if (!outbox_.try_add(write, launch_.workspace(), room)) {
+    } else if (!outbox_.try_add(write, launch_.workspace(), room, is_plain)) {
       records.add_write(write, exchange::RecordType::Kind::kIncrement,
                         workspace::term_of(launch_.array(write.slot).spec.type, write));
     }
@@ -201,9 +215,8 @@ void IterationWrites::take_back() {
     const workspace::OpenArray& array = *launch_.blocks().view(write.slot)->array;
     const Place place{write.block, write.place - workspace::low_shift(array, write.block)};
     workspace::OwnWrites& writes = own_writes(write.slot);
-    write.kind != Write::Kind::kAssignment
-        ? writes.add(array, place, workspace::term_of(array.spec.type, write))
-        : writes.assign(write.slot, place, write.bits);
+    write.kind != Write::Kind::kAssignment ? writes.add(array, place, write)
+                                           : writes.assign(write.slot, place, write.bits);
   }
   logged.clear();
   fiber_.writes->set_aside = std::move(logged);
@@ -218,7 +231,7 @@ HeldWrites& IterationWrites::held_writes() {
 workspace::OwnWrites& IterationWrites::own_writes(Slot slot) {
   thread_.fibers().check_may_wait();
   take_back_logged();
-  context.written |= bit_of(slot);
+  note_write(slot);
   if (workspace::OwnRuns* runs = held_writes().runs_of(slot)) fiber_.writes->dissolve(*runs);
   if (fiber_.writes->entries().size() > most_own_writes_) [[unlikely]] {
     if (thread_.launch().is_serial())
@@ -296,7 +309,7 @@ void IterationWrites::pass_on(const workspace::OwnWrites::Entry& entry, Index it
   const workspace::OpenArray& array = *launch_.blocks().view(entry.slot)->array;
   const BlockNumber block = entry.place.block;
   // Only a loop has records.
-  if (!entry.assigned || !entry.terms.empty() || launch_.pieces() == nullptr ||
+  if (!entry.assigned || entry.has_terms() || launch_.pieces() == nullptr ||
       outbox_.admits(entry.slot, block, outbox_bytes()))
     return outbox_.add(array, entry, iteration);
   exchange::Word* record = thread_.record_outbox().add(
@@ -342,6 +355,7 @@ void IterationWrites::release_own_writes() {
   if (thread_.fibers().suspended() > 0 && fiber_.writes->bytes() > kMostPooledBytes)
     *fiber_.writes = {};
   fiber_.writes->clear();
+  context.box.slots = 0;
   at_hand = nullptr;
   own_writes_.give(std::exchange(fiber_.writes, nullptr));
 }

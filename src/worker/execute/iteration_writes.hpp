@@ -103,7 +103,8 @@ class IterationWrites {
       take_back();
   }
   workspace::OwnRuns* runs_of(Slot slot);
-  workspace::OwnRuns* runs_for(const View& view, std::optional<std::size_t> more);
+  workspace::OwnRuns* runs_for(const View& view, const Point4& first,
+                               std::optional<std::size_t> more);
   void dissolve_runs();
   void pass_on_runs(Index iteration);
   void assign(const View& view, layout::Place place, Bits value);

@@ -90,9 +90,9 @@ std::optional<Rehearsal::Effects> Rehearsal::try_once() {
   }
   thread_.writes().take_back_all();
   if (const HeldWrites* writes = thread_.fibers().state().writes) {
-    for (const auto& [slot, place, assigned, terms] : writes->entries()) {
+    for (const auto& [slot, place, assigned, terms, lowering, raising] : writes->entries()) {
       effects.insert(effects.end(), {slot, place.block, place.offset, Bits{assigned.has_value()},
-                                     assigned.value_or(0), terms.size()});
+                                     assigned.value_or(0), lowering, raising, terms.size()});
       effects.insert(effects.end(), terms.begin(), terms.end());
     }
   }

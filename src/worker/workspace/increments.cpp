@@ -4,6 +4,8 @@
 #include <numeric>
 #include <optional>
 
+#include "base/exact/modes.hpp"
+
 namespace tarn::workspace {
 namespace {
 
@@ -65,21 +67,26 @@ void Increments::add(TermList more) {
 // Adding -0 to a float changes nothing, not even the sign of a zero.
 Bits Increments::nothing() const { return is_float(type_) ? to_bits(-0.0) : 0; }
 
+void Increments::begin_merging(std::uint32_t offset) {
+  if (offset >= kLowering) return limits_.resize(2 * elements_);
+  const std::size_t lows = is_float(type_) ? elements_ : 0;
+  std::byte* sums = sums_.emplace((elements_ + lows) * sizeof(Bits)).data();
+  high_ = {reinterpret_cast<Bits*>(sums), elements_};
+  low_ = {reinterpret_cast<Bits*>(sums) + elements_, lows};
+  std::ranges::fill(high_, nothing());
+  std::ranges::fill(low_, 0);
+}
+
 void Increments::merge() {
   const TermList listed = std::exchange(listed_, {});
-  if (!is_merged()) {
-    const std::size_t lows = is_float(type_) ? elements_ : 0;
-    std::byte* sums = sums_.emplace((elements_ + lows) * sizeof(Bits)).data();
-    high_ = {reinterpret_cast<Bits*>(sums), elements_};
-    low_ = {reinterpret_cast<Bits*>(sums) + elements_, lows};
-    std::ranges::fill(high_, nothing());
-    std::ranges::fill(low_, 0);
-  }
+  const bool is_plain = exact::current_modes() == exact::Modes::kDefault;
   constexpr std::size_t kAhead = 32;
   const std::size_t count = listed.offsets.size();
   for (std::size_t k = 0; k < count; ++k) {
-    if (k + kAhead < count) __builtin_prefetch(&high_[listed.offsets[k + kAhead]], 1);
-    add_merged(listed.offsets[k], listed.term(k));
+    if (k + kAhead < count && listed.offsets[k + kAhead] < high_.size())
+      __builtin_prefetch(&high_[listed.offsets[k + kAhead]], 1);
+    if (!merges(listed.offsets[k])) begin_merging(listed.offsets[k]);
+    add_merged(listed.offsets[k], listed.term(k), is_plain);
   }
   condense_listed();
   ripe_at_ = elements_ + 8 * listed_.offsets.size();  // What is left may never merge.
@@ -99,6 +106,10 @@ TermList Increments::take() {
     if (high_[offset] != nothing()) list(offset, high_[offset]);
     if (!low_.empty() && low_[offset] != 0) list(offset, low_[offset]);
   }
+  for (std::uint32_t k = 0; k < limits_.size(); ++k)
+    if (limits_[k] != 0)
+      list(k < elements_ ? k | kLowering : (k - elements_) | kRaising, limits_[k]);
+  limits_ = std::vector<Bits>();
   high_ = {};
   low_ = {};
   sums_.reset();
@@ -109,16 +120,20 @@ TermList Increments::take() {
 void Increments::apply(absl::FunctionRef<Bits(std::uint32_t)> load,
                        absl::FunctionRef<void(std::uint32_t, Bits)> store) {
   TermList all = take();
-  if (!is_float(type_)) {
+  const bool has_limits = !all.offsets.empty() && std::ranges::max(all.offsets) >= kLowering;
+  if (!is_float(type_) && !has_limits) {
     const Bits mask = add_terms(type_, ~Bits{0}, {});
     for (std::size_t k = 0; k < all.offsets.size(); ++k)
       store(all.offsets[k], (load(all.offsets[k]) + all.term(k)) & mask);
     return;
   }
-  for_each_element(std::move(all), elements_,
-                   [&](std::uint32_t offset, std::span<const Bits> terms) {
-                     store(offset, add_terms(type_, load(offset), terms));
-                   });
+  for_each_element(
+      std::move(all), has_limits ? kRaising + elements_ : elements_,
+      [&](std::uint32_t tagged, std::span<const Bits> terms) {
+        const std::uint32_t tag = tagged & kTags, offset = tagged - tag;
+        store(offset, tag == 0 ? add_terms(type_, load(offset), terms)
+                               : with_limit(type_, load(offset), tag, std::ranges::max(terms)));
+      });
 }
 
 }  // namespace tarn::workspace

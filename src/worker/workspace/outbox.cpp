@@ -28,6 +28,7 @@ void Outbox::add(const OpenArray& array, const Line& line, const std::byte* valu
 
 void Outbox::merge(Increments& increments) {
   listed_bytes_ -= increments.listed_bytes();
+  merged_bytes_ -= increments.merged_bytes();
   increments.merge();
   listed_bytes_ += increments.listed_bytes();
   merged_bytes_ += increments.merged_bytes();

@@ -27,7 +27,8 @@ class Outbox {
       pending.assignments.iterations.push_back(iteration);
       listed_bytes_ += Assignments::kSingleBytes;
     }
-    for (const Bits term : entry.terms) add(pending, entry.place.offset, term);
+    entry.for_each_term(
+        [&](std::uint32_t offset, Bits term) { add(pending, offset, term, false); });
   }
 
   // Assigns a line. All of an iteration's lines in an array must be added before the next take().
@@ -43,14 +44,18 @@ class Outbox {
     return false;
   }
 
-  // False unless it admits it. Its array must be in the snapshot.
-  bool try_add(const detail::Write& increment, const Snapshot& snapshot, std::size_t most_bytes) {
+  // False unless it admits it, or it is a limit, which has no other way. Its array must be in the
+  // snapshot. `is_plain` is as for Increments.
+  bool try_add(const detail::Write& increment, const Snapshot& snapshot, std::size_t most_bytes,
+               bool is_plain) {
+    const std::uint32_t tag = tag_of(increment.kind);
     Pending* pending = find(increment.slot, increment.block);
     if (pending == nullptr) [[unlikely]] {
-      if (!admits(increment.slot, increment.block, most_bytes)) return false;
+      if (tag == 0 && !admits(increment.slot, increment.block, most_bytes)) return false;
       pending = &start(*snapshot.array(increment.slot), increment.block);
     }
-    add(*pending, increment.place - pending->shift, term_of(pending->type, increment));
+    add(*pending, (increment.place - pending->shift) | tag, term_of(pending->type, increment),
+        is_plain);
     return true;
   }
 
@@ -83,9 +88,9 @@ class Outbox {
     Pending* pending = find(array.spec.slot, block);
     return pending != nullptr ? *pending : start(array, block);
   }
-  void add(Pending& pending, std::uint32_t offset, Bits term) {
-    if (pending.increments.is_merged()) {
-      if (!pending.increments.add_merged(offset, term)) listed_bytes_ += kTermBytes;
+  void add(Pending& pending, std::uint32_t offset, Bits term, bool is_plain) {
+    if (pending.increments.merges(offset)) {
+      if (!pending.increments.add_merged(offset, term, is_plain)) listed_bytes_ += kTermBytes;
     } else {
       listed_bytes_ += pending.increments.list(offset, term);
       if (pending.increments.is_ripe()) [[unlikely]]

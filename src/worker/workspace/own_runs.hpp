@@ -14,6 +14,7 @@ class OwnRuns {
   void begin(const OpenArray& array);
   const OpenArray& array() const { return *array_; }
   detail::Slot slot() const { return slot_; }
+  int axis() const { return newest_.axis; }
 
   // False unless the index goes on with the newest run, and that needs no more memory.
   [[gnu::always_inline]] bool extend(const Point4& index, Bits value) {

@@ -12,7 +12,7 @@ using detail::Mark;
 
 void move_own_term(const OpenArray& array, const DenseWrites& terms, std::uint32_t offset,
                    TermList& list) {
-  if (!terms.is_marked(offset)) return;
+  if (offset >= kLowering || !terms.is_marked(offset)) return;
   terms.marks()[offset] = Mark::kUnwritten;
   const std::byte* term = terms.values() + offset * sizeof(Bits);
   list.offsets.push_back(offset);
@@ -22,10 +22,8 @@ void move_own_term(const OpenArray& array, const DenseWrites& terms, std::uint32
 // Rounding this to a float gives what rounding the exact sum would: of the two doubles beside an
 // inexact sum, it is the odd one.
 [[gnu::always_inline]] inline double sum_rounded_to_odd(double value, double term) {
-  const double sum = value + term;
-  const double from_term = sum - value;
-  const double dropped = (value - (sum - from_term)) + (term - from_term);
-  const auto bits = std::bit_cast<Bits>(sum);
+  const double dropped = add_with_rest(value, term);
+  const auto bits = std::bit_cast<Bits>(value);
   const Bits is_inexact = std::abs(dropped) > 0 ? 1 : 0;
   const Bits is_too_large = (bits ^ std::bit_cast<Bits>(dropped)) >> 63;
   return std::bit_cast<double>((bits - (is_too_large & is_inexact)) | is_inexact);

@@ -14,12 +14,22 @@ namespace tarn::workspace {
 
 class OwnWrites {
  public:
-  // What has been done to one element: perhaps an assignment, and then the increments since.
+  // What has been done to one element: perhaps an assignment, and then the increments and limits
+  // since.
   struct Entry {
     Slot slot = detail::kNoSlot;
     Place place;
     std::optional<Bits> assigned;
     Terms terms;
+    Bits lowering = 0, raising = 0;
+
+    bool has_terms() const { return !terms.empty() || (lowering | raising) != 0; }
+    // Calls `visit(tagged offset, term)`.
+    void for_each_term(auto visit) const {
+      for (const Bits term : terms) visit(place.offset, term);
+      if (lowering != 0) visit(place.offset | kLowering, lowering);
+      if (raising != 0) visit(place.offset | kRaising, raising);
+    }
   };
 
   const Entry* find(Slot slot, Place place) const {
@@ -31,9 +41,17 @@ class OwnWrites {
     Entry& found = entry(slot, place);
     found.assigned = value;
     found.terms.clear();
+    found.lowering = found.raising = 0;
   }
+  // The place's offset may have a tag.
   void add(const OpenArray& array, Place place, Bits term) {
-    merge_term(array.spec.type, entry(array.spec.slot, place).terms, term);
+    Entry& found = entry(array.spec.slot, {place.block, place.offset & ~kTags});
+    if (place.offset < kLowering) return merge_term(array.spec.type, found.terms, term);
+    Bits& limit = place.offset < kRaising ? found.lowering : found.raising;
+    limit = std::max(limit, term);
+  }
+  void add(const OpenArray& array, Place place, const detail::Write& write) {
+    add(array, {place.block, place.offset | tag_of(write.kind)}, term_of(array.spec.type, write));
   }
 
   // The element as its writer sees it. `unwritten()` gives it without these writes.
@@ -41,8 +59,11 @@ class OwnWrites {
   Bits read(const OpenArray& array, Place place, Unwritten unwritten) const {
     const Entry* found = find(array.spec.slot, place);
     if (found == nullptr) return unwritten();
-    const Bits value = found->assigned ? *found->assigned : unwritten();
-    return found->terms.empty() ? value : add_terms(array.spec.type, value, found->terms);
+    const ElementType type = array.spec.type;
+    Bits value = found->assigned ? *found->assigned : unwritten();
+    if (!found->terms.empty()) value = add_terms(type, value, found->terms);
+    if (found->lowering != 0) value = with_limit(type, value, kLowering, found->lowering);
+    return found->raising != 0 ? with_limit(type, value, kRaising, found->raising) : value;
   }
 
   const std::vector<Entry>& entries() const { return entries_; }

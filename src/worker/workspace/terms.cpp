@@ -54,11 +54,9 @@ Bits add_exactly(Bits& held, Bits term) {
   }
   if (is_nan_or_infinity(held)) [[unlikely]]
     return 0;
-  const auto sum = from_bits<double>(held);
+  auto rounded = from_bits<double>(held);
   const auto more = from_bits<double>(term);
-  const double rounded = sum + more;
-  const double from_term = rounded - sum;
-  const double dropped = (sum - (rounded - from_term)) + (more - from_term);
+  const double dropped = add_with_rest(rounded, more);
   if (!std::isfinite(dropped)) [[unlikely]]
     return more == 0 ? 0 : term;
   held = to_bits(rounded);
@@ -123,7 +121,35 @@ Bits add_floats(ElementType type, Bits value, std::span<const Bits> terms) {
                                       : to_bits(detail::exact_sum(all.data(), all.size()));
 }
 
+// Flipping these of a value's bits gives its limit, and the reverse.
+template <class T>
+Bits flipped_for(std::uint32_t tag, bool is_negative) {
+  constexpr Bits kAll = ~Bits{0} >> (64 - 8 * sizeof(T)), kTop = kAll - kAll / 2;
+  const Bits rising = std::is_unsigned_v<T>                   ? 0
+                      : !std::is_integral_v<T> && is_negative ? kAll
+                                                              : kTop;
+  return tag == kRaising ? rising : rising ^ kAll;
+}
+
 }  // namespace
+
+Bits limit_of(ElementType type, std::uint32_t tag, Bits value) {
+  return with_element_type(type, [&]<class T>(T) {
+    constexpr Bits kTop = Bits{1} << (8 * sizeof(T) - 1);
+    if (!std::is_integral_v<T> && (value & ~kTop) > to_bits(std::numeric_limits<T>::infinity()))
+      return ~Bits{0};
+    return value ^ flipped_for<T>(tag, (value & kTop) != 0);
+  });
+}
+
+Bits with_limit(ElementType type, Bits value, std::uint32_t tag, Bits limit) {
+  if (limit <= limit_of(type, tag, value)) return value;
+  return with_element_type(type, [&]<class T>(T) {
+    if (!std::is_integral_v<T> && limit == ~Bits{0})
+      return to_bits(std::numeric_limits<T>::quiet_NaN());
+    return limit ^ flipped_for<T>(tag, (limit >> (8 * sizeof(T) - 1) != 0) == (tag == kLowering));
+  });
+}
 
 Bits float_term_of(ElementType type, Bits value) {
   if (type == ElementType::float32) {

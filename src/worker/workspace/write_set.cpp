@@ -10,8 +10,10 @@ namespace tarn::workspace {
 bool BlockWrites::fit(const OpenArray& array) const {
   const bool fits =
       block < array.layout.block_count() && assignments.fit(array) &&
-      (increments.offsets.empty() ||
-       std::ranges::max(increments.offsets) < array.shape.elements()) &&
+      std::ranges::all_of(increments.offsets,
+                          [elements = array.shape.elements()](std::uint32_t offset) {
+                            return offset < kTags && (offset & ~kTags) < elements;
+                          }) &&
       (increments.terms.size() == increments.offsets.size() || increments.terms.size() == 1);
   return fits && (!box || (array.has_box(box->first, box->count) &&
                            box->values.size() ==

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import access, control, loops, numerics, stages, state, surroundings
+from . import access, control, lines, loops, numerics, stages, state, surroundings
 from .body import Body, Read, Statement, Style
 from .case import Case
 from .loops import LONG, MEDIUM, SERIAL, SHORT
@@ -410,3 +410,24 @@ def openmp(case: Case) -> None:
     case.may_run_serially = True
     style = Style(NEAR, {access.let: 1}, length=(1, 2))
     loops.loop(case, having(style, surroundings.team, surroundings.shared_loop), (1, 200))
+
+
+@kind(2)
+def limits(case: Case) -> None:
+    """`lower_to` and `raise_to`, alone or among other writes and calls."""
+    style = also(WRITES, {lines.limit: 4, lines.limits_among_writes: 3, access.on: 2})
+    if case.seed % 2 == 0:
+        loops.loop(case, replace(having(READS, lines.limit), length=(0, 1)), LONG)
+    else:
+        loops.loop(case, replace(having(style, lines.limits_among_writes), length=(1, 3)), MEDIUM)
+
+
+@kind(2)
+def written_lines(case: Case) -> None:
+    """In a `forall`, or in a `for_lines`."""
+    style = replace(also(WRITES, {lines.line: 2, lines.limit: 1, access.on: 1}), length=(0, 2))
+    layout = loops.domain(case, SHORT)
+    if case.seed % 2 == 0 or len(layout.shape) == 4:
+        loops.forall(case, having(style, lines.line), layout)
+    else:
+        lines.for_lines(case, having(style, access.let), layout)

@@ -1,4 +1,4 @@
-// The stages of a model that work on lines and tiles, with scratch arrays, scans and sorts.
+// The stages of a model that work on lines and tiles, with scratch arrays, scans, sorts and limits.
 #include <algorithm>
 #include <cmath>
 
@@ -76,6 +76,31 @@ Value expect_sort_found(Mirror& mirror, Value /*salt*/) {
   return 0;
 }
 
+// Calls `visit(y, x, value, raises)` for one of a salt's limits. Many meet in one element.
+void with_limit(Shape shape, Value salt, Index k, const auto& visit) {
+  const Place place = place_of(shape, salt, k % (shape.calls() / 3));
+  visit(place.y, place.x, static_cast<double>(pick(hash(salt, k), 200) - 100) + 0.5, k % 2 == 0);
+}
+
+Value limit_means(const Model& model, Value salt) {
+  forall(model.called.domain(), [salt, shape = model.shape, means = model.means](Index k) {
+    with_limit(shape, salt, k, [&](Index y, Index x, double value, bool raises) {
+      raises ? means(y, x).raise_to(value) : means(y, x).lower_to(value);
+    });
+  });
+  return 0;
+}
+
+Value expect_limit_means(Mirror& mirror, Value salt) {
+  for (const bool turn : {false, true})
+    for (Index k = 0; k < std::ssize(mirror.called.values); ++k)
+      with_limit(mirror.shape, salt, k, [&](Index y, Index x, double value, bool raises) {
+        double& mean = mirror.means(y, x);
+        if (raises == turn && (raises ? mean < value : mean > value)) mean = value;
+      });
+  return 0;
+}
+
 constexpr auto kExpectLines = [](Mirror& mirror, Value salt) {
   return expect_faded(mirror, axis_for(salt));
 };
@@ -85,6 +110,7 @@ constexpr std::array kLineStages{
     Stage{"for_lines", fade_lines, kExpectLines},
     Stage{"scan and for_tiles", fade_by_scan, kExpectLines},
     Stage{"select", select_means, expect_select_means, false},
+    Stage{"limits", limit_means, expect_limit_means, false},
     Stage{"sort", sort_found, expect_sort_found, false}};
 
 }  // namespace

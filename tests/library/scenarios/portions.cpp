@@ -514,6 +514,67 @@ TEST_F(Portions, SeriesMayCrossManyBlocks) {
             0);
 }
 
+// With 16 MiB, the values are first copied into other blocks.
+TEST_F(Portions, AReductionMayCrossManyBlocks) {
+  const auto daily = fresh<float>("a", Domain{200, 60, 80}.growing());
+  const auto result = fresh<double>("b", Domain{60, 80});
+  const auto seen = fresh<Index>("c", Domain{1});
+  forall(daily.domain(),
+         [=](Index t, Index y, Index x) { daily(t, y, x) = static_cast<float>(t + y * x); });
+  const auto expect_above = [&](double more) {
+    std::vector<double> expected;
+    each_index(Box<2>{{}, {60, 80}},
+               [&](Point<2> at) { expected.push_back(more + static_cast<double>(at[0] * at[1])); });
+    EXPECT_EQ(result.get(), expected);
+  };
+  const auto along_days = [&](const auto& reducer, Index odd_day) {
+    reduce(daily.domain(), along(result, 0), reducer, [=](Index t, Index y, Index x) -> double {
+      if (t == odd_day && y == 7 && x == 9 && t > 100) throw std::runtime_error("too warm");
+      if (t == odd_day && y == 7 && x == 9) ++seen(0);
+      return daily(t, y, x);
+    });
+  };
+  along_days(mean, -1);
+  expect_above(99.5);
+  step(deferred, [&] {
+    forall(daily.domain(), [=](Index t, Index y, Index x) { ++daily(t, y, x); });
+    along_days([](double /*earlier*/, double later) { return later; }, -1);
+  });
+  expect_above(200);
+  EXPECT_THAT(error_from([&] { along_days(mean, 150); }),
+              AllOf(HasSubstr("(150, 7, 9)"), HasSubstr("too warm")));
+  expect_above(200);
+  along_days(mean, 50);
+  expect_above(100.5);
+  EXPECT_EQ(+seen(0), 1);
+}
+
+TEST_F(Portions, LimitsMergeInLoopsAndActAtOnceOutside) {
+  const auto a = fresh<float>("a", Domain{4});
+  const auto b = fresh<std::int8_t>("b", Domain{2});
+  forall(spread(20'000), [=](Index k) {
+    a(0).raise_to(static_cast<float>(k * 7 % 1000));
+    a(1).lower_to(-0.0F);
+    a(2).lower_to(k == 12'345 ? NAN : -1);
+    ++a(3);
+    a(3).lower_to(500);
+    b(0).lower_to(static_cast<std::int8_t>(k));
+    b(1).raise_to(static_cast<std::int8_t>(k));
+  });
+  EXPECT_THAT(a.get(), ElementsAre(999, 0, ::testing::IsNan(), 500));
+  EXPECT_TRUE(std::signbit(+a(1)));
+  EXPECT_THAT(b.get(), ElementsAre(-128, 127));
+  a(0).lower_to(1000);
+  a(1).raise_to(3);
+  step([&] {
+    a(2).raise_to(5);
+    a(3).lower_to(7);
+    ++a(3);
+  });
+  EXPECT_THAT(a.get(), ElementsAre(999, 3, ::testing::IsNan(), 8));
+  EXPECT_THAT(error_from([&] { a(4).lower_to(1); }), HasSubstr("out of bounds"));
+}
+
 // Nothing has told the loop of these, so with 16 MiB it reads them in strips.
 TEST_F(Portions, ABodyMayGetSeriesThatCrossManyBlocks) {
   const auto daily =

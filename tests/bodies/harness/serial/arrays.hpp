@@ -73,12 +73,18 @@ class Store : public AnyStore {
     own_[position].increments.push_back(increment);
     end_write();
   }
+  void limit(Index position, T value, bool raises) {
+    (raises ? own_[position].floors : own_[position].ceilings).push_back(value);
+    end_write();
+  }
 
   void end_iteration() override {
     for (const auto& [position, own] : own_) {
       Write& write = loop_[position];
       if (own.assigned) write.assigned = own.assigned;
       write.increments.insert(write.increments.end(), own.increments.begin(), own.increments.end());
+      write.ceilings.insert(write.ceilings.end(), own.ceilings.begin(), own.ceilings.end());
+      write.floors.insert(write.floors.end(), own.floors.begin(), own.floors.end());
     }
     own_.clear();
   }
@@ -97,8 +103,20 @@ class Store : public AnyStore {
   struct Write {
     std::optional<T> assigned;
     std::vector<Increment<T>> increments;
+    std::vector<T> ceilings{}, floors{};
 
+    static bool is_less(T a, T b) {
+      return a < b || (a == b && std::signbit(a) && !std::signbit(b));
+    }
     T on_top_of(T old) const {
+      T value = with_increments(old);
+      for (const T ceiling : ceilings)
+        if (std::isnan(ceiling) || is_less(ceiling, value)) value = ceiling;
+      for (const T floor : floors)
+        if (std::isnan(floor) || is_less(value, floor)) value = floor;
+      return value;
+    }
+    T with_increments(T old) const {
       if (increments.empty()) return assigned.value_or(old);
       auto terms = increments;
       terms.push_back(assigned.value_or(old));
@@ -131,6 +149,8 @@ struct Written {
       *this += -decrement;
     }
   }
+  void lower_to(T value) { store->limit(position, value, false); }
+  void raise_to(T value) { store->limit(position, value, true); }
   void operator++(int) { *this += T{1}; }
   void operator--(int) { *this -= T{1}; }
   void operator*=(auto factor) { *this = static_cast<T>(now() * factor); }

@@ -1,6 +1,8 @@
 // Loops as the manual defines them, one iteration after another.
 #pragma once
 
+#include <span>
+
 #include "arrays.hpp"
 
 namespace serial {
@@ -26,6 +28,27 @@ void forall(const Domain<Rank>& domain, const Body& body, const Arguments&... ar
     for (const auto& store : AnyStore::all) store->end_iteration();
   }
   end(true);
+}
+
+inline int axis(int number) { return number; }
+auto inout(const auto& array) { return array; }
+
+template <class T, int Rank, class Body>
+void for_lines(int axis, const Array<T, Rank>& array, const Body& body) {
+  const Point<Rank>& extents = array.domain.extents;
+  Domain<Rank - 1> others;
+  for (int a = 0; a < Rank - 1; ++a) others.extents[a] = extents[a < axis ? a : a + 1];
+  forall(others, [&](auto... given) {
+    const auto position_of = [&](Index along) {
+      Point<Rank> index{given..., along};
+      std::rotate(index.begin() + axis, index.end() - 1, index.end());
+      return array.domain.position_of(index);
+    };
+    std::vector<T> line(extents[axis]);
+    for (Index k = 0; k < extents[axis]; ++k) line[k] = array.store->read(position_of(k));
+    body(given..., std::span(line));
+    for (Index k = 0; k < extents[axis]; ++k) array.store->assign(position_of(k), line[k]);
+  });
 }
 
 auto on(auto /*element*/, const auto& body, const auto&... arguments) { return body(arguments...); }
