@@ -84,6 +84,7 @@ void Calls::lose_all(const Link& link, const Status& cause) {
 }
 
 void Calls::lose_transfers(Address to, const Status& cause) {
+  lateness_.erase(to.node);
   std::vector<CallNumber> lost;
   for (const auto& [number, call] : calls_) {
     if (call.path.to == to && !call.on_lost && call.link != nullptr &&

@@ -55,7 +55,7 @@ class Calls {
   void answer(CallNumber number, const Link* from, Result<Buffer> result);
   void lose(CallNumber number, Status cause);
   void lose_all(const Link& link, const Status& cause);
-  // Fails those that went to `to` on any lane but the control one.
+  // Fails those that went to `to` on any lane but the control one. Others lose their extra time.
   void lose_transfers(Address to, const Status& cause);
   // Gives up those on `path` that have an `on_lost`.
   void lose_legs(const Path& path);

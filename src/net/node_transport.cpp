@@ -74,9 +74,8 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
       if (grid_.has_relays() && caller.role != Caller::Role::kNode) warn_neighbours_of(doubt.node);
       done(Nothing{});
     });
-    net::serve<HasHeard>(*this, [this, &loop](const Caller&, HasHeard question, auto done) {
-      const auto heard = heard_at_.find(question.node);
-      done(heard != heard_at_.end() && loop.now() - heard->second < Duration(question.lately_ns));
+    net::serve<HasHeard>(*this, [this](const Caller&, HasHeard question, auto done) {
+      done(has_heard(question.node, Duration(question.lately_ns)));
     });
     serve(kBranch, [this, &loop](const Caller& caller, Buffer payload, Responder respond) {
       if (is_cut_off()) return respond(fault(Code::kUnreachable, "it is cut off from its peers"));
@@ -103,6 +102,11 @@ class NodeEndpoint final : public RoutingEndpoint<NodeTransport> {
 
   std::vector<Unreachable> unreachable() const override { return reachability_.unreachable(); }
   bool is_cut_off() const override { return reachability_.is_cut_off(); }
+
+  bool has_heard(NodeId node, Duration lately) const override {
+    const auto heard = heard_at_.find(node);
+    return heard != heard_at_.end() && loop().now() - heard->second < lately;
+  }
 
   Traffic sent() const override { return sent_; }
   std::uint64_t bytes_carried() const override { return bytes_carried_; }

@@ -83,6 +83,9 @@ class NodeTransport : public Transport {
   // Whether it reaches no node on another machine, although clients may still reach it.
   virtual bool is_cut_off() const = 0;
 
+  // Whether anything has come straight from that node within this time.
+  virtual bool has_heard(NodeId node, Duration lately) const = 0;
+
   // Since it started. Its workers tell it of their shortcuts' share a tenth of a second late.
   virtual Traffic sent() const = 0;
   // Grows with the work that its link is given: bulk data either way, and what its workers send.

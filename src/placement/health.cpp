@@ -174,21 +174,26 @@ std::vector<NodeId> Judge::weigh_hung_disks(std::size_t members, Time now) {
 }
 
 void Judge::weigh_full_links(Time now) {
+  if (usual_.link <= 0) return;
   std::map<NodeId, std::map<std::string_view, double>> seen;  // By the machine that saw it.
   for (const auto& [witness, report] : reports_)
     for (const auto& [node, rate] : report.measurements.full_links)
       if (now - report.heard < kReportOverdue) seen[node][report.measurements.machine] = rate;
   for (const auto& [node, rates] : seen) {
+    // Echoes also wait on a sound link that is busy. Its node says so, if it is given the time.
     const auto own = reports_.find(node);
-    if (rates.size() < kFewestWitnesses || own == reports_.end() || usual_.link <= 0 ||
-        now - own->second.heard < kReportOverdue)
-      continue;
+    Measurements unreported;
+    Measurements& measured = own == reports_.end() ? unreported : own->second.measurements;
+    const bool admits = !measured.link_in_doubt && measured.link_bytes_per_s.value_or(usual_.link) <
+                                                       kLeastUsefulSpeed * usual_.link;
+    const Time heard = own == reports_.end() ? began_ : own->second.heard;
+    if (!admits && (rates.size() < kFewestWitnesses || now - heard < kReportOverdue)) continue;
     double rate = 0;
     for (const auto& [machine, part] : rates) rate += part;
     const double speed = std::max(rate / usual_.link, kLeastSpeed);
     if (speed >= kLeastUsefulSpeed) continue;
-    own->second.measurements.link_bytes_per_s = rate;
-    own->second.measurements.link_in_doubt = false;
+    measured.link_bytes_per_s = rate;
+    measured.link_in_doubt = false;
     Case& link = cases_[{node, Resource::kLink}];
     link.weigh(Resource::kLink, speed, now);
     if (link.worse_since) link.publish(speed);  // The witnesses have watched it for long enough.
@@ -241,6 +246,7 @@ std::map<NodeId, double> Judge::sizes(const std::vector<NodeId>& members) const 
 }
 
 void Judge::review(const std::vector<NodeId>& members, Time now) {
+  began_ = std::min(began_, now);
   const auto has_left = [&](NodeId node) { return !std::ranges::binary_search(members, node); };
   std::erase_if(reports_, [&](const auto& entry) { return has_left(entry.first); });
   std::erase_if(cases_, [&](const auto& entry) { return has_left(entry.first.first); });

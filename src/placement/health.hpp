@@ -156,6 +156,7 @@ class Judge {
   Health health_;
   std::uint64_t term_;
   UsualRates usual_;
+  Time began_ = Time::max();  // Its first review.
   std::map<NodeId, Report> reports_;
   std::map<std::pair<NodeId, Resource>, Case> cases_;
 };

@@ -74,6 +74,28 @@ TEST_F(Judged, TwoPeersSetALinkAsideIfItsOwnReportsDoNotCome) {
   EXPECT_THAT(aside(), ElementsAre(kVictim));
 }
 
+TEST_F(Judged, PeersSetALinkAsideAtOnceIfItsNodeAgreesOrANewJudgeHasNotHeardFromIt) {
+  run_for(1s);
+  nodes[NodeId{0}].full_links = {{kVictim, kRate / 1000}};
+  set_link(kVictim, 0.3);
+  run_for(2s);
+  set_link(kVictim, 0.002);
+  nodes[kVictim].link_in_doubt = true;
+  run_for(2s);
+  EXPECT_THAT(aside(), IsEmpty());
+  nodes[kVictim].link_in_doubt = false;
+  run_for(250ms);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+
+  judge = Judge({}, 2, judge.usual());
+  nodes[NodeId{1}].full_links = nodes[NodeId{0}].full_links;
+  nodes.erase(kVictim);
+  run_for(750ms);
+  EXPECT_THAT(aside(), IsEmpty());
+  run_for(250ms);
+  EXPECT_THAT(aside(), ElementsAre(kVictim));
+}
+
 TEST_F(Judged, ANodeWithMoreThreadsKeepsItsSizeUnderANewJudge) {
   nodes[kVictim].threads = 2;
   run_for(1s);

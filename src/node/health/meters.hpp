@@ -75,8 +75,8 @@ class LinkMeter {
   net::Transport& transport_;
   placement::Gauge gauge_;
   std::vector<NodeId> peers_;
-  std::map<NodeId, std::pair<Time, std::size_t>>
-      unanswered_;  // When each piece left, and its size.
+  // When each piece left, and its size.
+  std::map<NodeId, std::pair<Time, std::size_t>> unanswered_;
   std::optional<Probe> probe_;
   std::uint64_t probes_ = 0;
   double usual_ = 0;

@@ -4,7 +4,6 @@
 
 #include "base/os/process.hpp"
 #include "net/grid.hpp"
-#include "net/has_heard.hpp"
 #include "node/worker_protocol.hpp"
 #include "placement/links.hpp"
 #include "store/blocks/protocol.hpp"
@@ -110,7 +109,7 @@ placement::Measurements Service::measurements() const {
           disk_.is_used_by_workers(),
           is_on_one_machine_ ? 1 : processors_.threads(),
           lacks_descriptors(),
-          {full_links_.begin(), full_links_.end()}};
+          full_links()};
 }
 
 bool Service::lacks_descriptors() const {
@@ -135,7 +134,7 @@ void Service::tick() {
   if ((is_due || lacks_descriptors()) && !os::check_spare_descriptors().ok())
     lacks_descriptors_until_ = loop.now() + kLackLasts;
   if (is_due || is_stopping_ || lacks_descriptors() ||
-      (is_alert && (is_falling_behind() || has_few_processors())))
+      (is_alert && (has_sure_news() || is_falling_behind() || has_few_processors())))
     report();
   judge();
   for (; !waiting_.empty() && waiting_.front().first <= loop.now(); waiting_.pop_front())
@@ -159,22 +158,16 @@ void Service::measure() {
   } else {
     link_.stop();
   }
-  watch_peers();
   disk_.tick(nodes_here_, is_slow(placement::Resource::kDisk), usual_.disk);
   processors_.tick(transport_.scheduler().now());
 }
 
 // A peer that is paused or lost sends no echo either, but then it sends nothing else.
-void Service::watch_peers() {
-  full_links_.clear();
-  for (const auto& late : link_.late_peers()) {
-    net::call(transport_, {self_}, net::HasHeard{late.first, kHeardLately.count()}, {},
-              lifetime_.guard([this, late](const Result<bool>& has_heard) {
-                if (!has_heard.ok() || !*has_heard) return;
-                full_links_.insert(late);
-                transport_.scheduler().post(lifetime_.guard([this] { report(); }));
-              }));
-  }
+std::vector<std::pair<NodeId, double>> Service::full_links() const {
+  auto late = link_.late_peers();
+  std::erase_if(late,
+                [&](const auto& peer) { return !transport_.has_heard(peer.first, kHeardLately); });
+  return late;
 }
 
 bool Service::is_falling_behind() const {
@@ -202,7 +195,7 @@ void Service::follow_map() {
 }
 
 bool Service::has_sure_news() const {
-  return is_stopping_ || disk_.hangs() || !full_links_.empty() ||
+  return is_stopping_ || disk_.hangs() || !full_links().empty() ||
          (is_falling_behind() && !link_.is_in_doubt() && !disk_.is_in_doubt());
 }
 

@@ -41,7 +41,7 @@ class Service {
   bool lacks_descriptors() const;
   double link_ns_per_byte() const;
   void tick();
-  void watch_peers();
+  std::vector<std::pair<NodeId, double>> full_links() const;
   bool may_rest() const;
   void measure();
   // Either is reported at once.
@@ -69,7 +69,6 @@ class Service {
   std::vector<NodeId> members_;
   std::vector<NodeId> peers_;  // With which it times its link.
   std::string machine_;
-  std::map<NodeId, double> full_links_;
   std::size_t nodes_here_ = 1;
   bool times_link_ = false;  // So a cluster that is starting has no echoes until it has a judge.
 

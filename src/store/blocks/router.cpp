@@ -35,6 +35,7 @@ struct Router::Call {
   std::set<std::uint32_t> silent{};
   Status last_fault{};
   Status outage{};  // The last kNoMajority, as from a leader that needs the catalog.
+  bool has_left_slow_node = false;
 
   Status no_majority() const {
     if (last_fault.code == Code::kNoMajority) return last_fault;
@@ -75,13 +76,17 @@ void Router::call_each(std::vector<std::pair<GroupId, net::Request>> requests,
   const auto shared_done = std::make_shared<decltype(done)>(std::move(done));
   std::vector<std::shared_ptr<Call>> calls;
   std::vector<net::Request> first_attempts;
-  for (auto& [group, request] : requests) {
-    auto done_one = [shared_done, position = calls.size()](Result<Buffer> reply) {
+  for (std::size_t next = 0; auto& [group, request] : requests) {
+    auto done_one = [shared_done, position = next++](Result<Buffer> reply) {
       (*shared_done)(position, std::move(reply));
     };
-    calls.push_back(std::make_shared<Call>(Call{group, std::move(request), done_one}));
-    aim(*calls.back());
-    first_attempts.push_back(calls.back()->request);
+    const auto call = std::make_shared<Call>(Call{group, std::move(request), done_one});
+    aim(*call);
+    if (transport_.avoids(call->request.to.node)) {
+      attempt(call);
+    } else {
+      first_attempts.push_back(calls.emplace_back(call)->request);
+    }
   }
   transport_.call_each(std::move(first_attempts), kRouterCalls,
                        [this, alive = std::weak_ptr(alive_), calls = std::move(calls)](
@@ -108,9 +113,14 @@ void Router::aim(Call& call) {
   call.sent = transport_.scheduler().now();
 }
 
+// A slow node is giving up its lead, and may take seconds to say so. If it does keep it, the call
+// comes back and waits.
 void Router::attempt(const std::shared_ptr<Call>& call) {
   aim(*call);
-  transport_.call(call->request, kRouterCalls,
+  net::CallOptions options = kRouterCalls;
+  if (transport_.avoids(call->request.to.node) && !std::exchange(call->has_left_slow_node, true))
+    options.timeout = options.patience;
+  transport_.call(call->request, options,
                   [this, alive = std::weak_ptr(alive_), call](Result<Buffer> reply) {
                     if (!alive.expired()) on_reply(call, std::move(reply));
                   });
