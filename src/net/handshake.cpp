@@ -1,6 +1,7 @@
 #include "net/handshake.hpp"
 
 #include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
 
 #include <asio/steady_timer.hpp>
 
@@ -252,6 +253,9 @@ class Dialling final : public Exchange {
   // If the listener's packet is the one that is lost, this end sees only the connection break.
   void report(Status cause) override {
     if (!std::exchange(is_on_trial_, false)) return Exchange::report(std::move(cause));
+    if (credentials_.self.role == Caller::Role::kNode)
+      spdlog::warn("a connection to {} does without large packets: {}", describe(node_),
+                   cause.message);
     fell_back_ = true;
     connect(Packets::kOrdinary);
   }
