@@ -31,7 +31,7 @@ void Traffic::add(const Traffic& other) {
   iterations_lent += other.iterations_lent;
   iterations_staged += other.iterations_staged;
   iterations_resident += other.iterations_resident;
-  iterations_planned += other.iterations_planned;
+  iterations_in_interiors += other.iterations_in_interiors;
   iterations_resumed += other.iterations_resumed;
   own_sweeps += other.own_sweeps;
   ranges_given += other.ranges_given;
@@ -40,6 +40,7 @@ void Traffic::add(const Traffic& other) {
   ns_per_byte += other.ns_per_byte;
   queued_ns += other.queued_ns;
   ran_ns += other.ran_ns;
+  dense_ns += other.dense_ns;
 }
 
 }  // namespace tarn::worker

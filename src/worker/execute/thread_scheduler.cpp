@@ -104,7 +104,6 @@ bool ThreadScheduler::start_work() {
   if (!has_room_to_wait()) return false;
   if (launch_->handing().pass_on() || records_.run_some()) return true;
   if (!resender_.is_busy() && cursor_.piece() == nullptr && sealer_.is_due()) {
-    if (planned_.is_busy()) return start_rows();
     if (cursor_.has_open_pieces() || records_.is_busy()) return false;
     sealer_.seal();
   }
@@ -114,13 +113,6 @@ bool ThreadScheduler::start_work() {
 }
 
 bool ThreadScheduler::start_rows() {
-  if (cursor_.piece() == nullptr) {
-    const PlannedRunner::Advance turn = planned_.advance();
-    if (turn != PlannedRunner::Advance::kNone) {
-      sealer_.spoil();
-      return turn == PlannedRunner::Advance::kWorked;
-    }
-  }
   if (cursor_.piece() == nullptr &&
       (cursor_.bytes_left_behind() > fibers_.room() || !cursor_.open_next_piece()))
     return false;
@@ -156,7 +148,7 @@ bool ThreadScheduler::fold_ended() {
 bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
   if (rested_at_ == mark || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
       cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() ||
-      queue_scan_.is_busy() || planned_.is_busy() || resender_.is_busy())
+      queue_scan_.is_busy() || resender_.is_busy())
     return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   records_.fold();
@@ -167,7 +159,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
 
   if (ambient_.may_share_files()) [[unlikely]]
     launch_->ask_for_caller(ambient::kSharesFile);
-  planned_.note_rest();
+  dense_rows_.report(outcome_.traffic);
   report_reads(outcome_);
   launch_->read_log().files()->look_again();
   sealer_.rest(outcome_);

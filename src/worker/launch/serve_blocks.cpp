@@ -121,30 +121,12 @@ void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Ga
 
 void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
            Done<FetchParts::Reply> done) {
-  struct Gathered {
-    std::vector<Buffer> values;
-    std::size_t awaited;
-    Done<FetchParts::Reply> done;
-    Status status;
-  };
-  const std::size_t count = request.parts.size();
-  if (count == 0) return done(no_such_element());
-  const auto all =
-      std::make_shared<Gathered>(Gathered{std::vector<Buffer>(count), count, std::move(done)});
-  const Time arrived = launch->host().loop.now();
-  for (std::size_t k = 0; k < count; ++k) {
-    const auto& [slot, boxes] = request.parts[k];
-    answer(launch, slot, boxes, begin_parts, [launch, arrived, all, k](Result<Buffer> values) {
-      if (values.ok()) {
-        all->values[k] = std::move(*values);
-      } else {
-        all->status = values.status();
-      }
-      if (--all->awaited > 0) return;
-      if (!all->status.ok()) return all->done(all->status);
-      all->done(FetchParts::Reply{launch->load_since(arrived), std::move(all->values)});
-    });
-  }
+  answer(
+      launch, request.slot, request.boxes, begin_parts,
+      [launch, arrived = launch->host().loop.now(), done = std::move(done)](Result<Buffer> values) {
+        if (!values.ok()) return done(values.status());
+        done(FetchParts::Reply{launch->load_since(arrived), std::move(*values)});
+      });
 }
 
 }  // namespace tarn::worker

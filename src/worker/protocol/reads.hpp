@@ -53,7 +53,7 @@ struct Gather {
   };
 };
 
-// Boxes of one home's blocks: for some calls, or all that a planned loop reads of them.
+// Boxes of one home's blocks: for some calls, or the rows of a loop's halo.
 struct FetchParts {
   static constexpr net::Method kMethod = 621;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -67,11 +67,12 @@ struct FetchParts {
     }
   };
   LaunchRef launch;
-  std::vector<std::pair<Slot, Buffer>> parts;  // For each array, its boxes.
-  TARN_FIELDS(launch, parts)
+  Slot slot = 0;
+  Buffer boxes;
+  TARN_FIELDS(launch, slot, boxes)
   struct Reply {
     Load load;
-    std::vector<Buffer> values;  // For each array, the elements of its boxes, packed.
+    Buffer values;  // The elements of the boxes, packed.
     TARN_FIELDS(load, values)
   };
 };

@@ -1,6 +1,6 @@
 // Runs a drawn body on arrays and on plain vectors, and compares the two.
 //
-// Only a body's general and flat versions are compiled, so that there can be very many bodies.
+// A body's stages are not compiled, so that there can be very many bodies.
 #pragma once
 
 #include <algorithm>
@@ -110,13 +110,16 @@ struct Lean {
   };
   using State = tarn::detail::Reduction<Rank, std::remove_const_t<decltype(tarn::sum)>,
                                         tarn::detail::Bound<Rank, Closure>>;
-  static constexpr tarn::detail::Kernel kKernel{.load = tarn::detail::load<State>,
-                                                .unload = tarn::detail::unload<State>,
-                                                .run_row = tarn::detail::run_row<Rank, State, Word>,
-                                                .flat = State::kFlat,
-                                                .value_size = sizeof(Word),
-                                                .fold = State::fold,
-                                                .merge = State::merge};
+  static constexpr tarn::detail::Kernel kKernel{
+      .load = tarn::detail::load<State>,
+      .unload = tarn::detail::unload<State>,
+      .run_row = tarn::detail::run_row<Rank, State, Word>,
+      .run_dense_row = tarn::detail::dense::run_row<Rank, State, Word>,
+      .run_interior = tarn::detail::interior::kRunOf<Rank, State, Word>,
+      .flat = State::kFlat,
+      .value_size = sizeof(Word),
+      .fold = State::fold,
+      .merge = State::merge};
 
   static constexpr Subject<Rank> kSubject{
       [](const Given<Handle, Rank>& given, const tarn::Domain<Rank>& domain) -> Word {

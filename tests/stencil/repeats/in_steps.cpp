@@ -1,4 +1,4 @@
-// Loops that run by their plans in steps, deferred or not. Nothing may show that they do.
+// Repeated loops in steps, deferred or not. Nothing may show that their halos are fetched ahead.
 #include <thread>
 
 #include "twins.hpp"
@@ -9,12 +9,6 @@ std::vector<std::uint64_t> large_table;
 
 namespace {
 
-// Repeats whole steps until they have run by plans, and then once more.
-void until_remembered(const std::function<void(int)>& steps, int line = __builtin_LINE()) {
-  until_reported(" planned=", 8, steps, line);
-  steps(0);
-}
-
 void stir_often(Words& a, int shift, int salt) {
   for (int k = 0; k < 5; ++k) stir(a, a, shift, salt + k);
 }
@@ -22,7 +16,7 @@ void stir_often(Words& a, int shift, int salt) {
 void keep_the_state_of_each_call() {
   Words a("a", grid()), b("b", grid(7, 31), 2);
   for (const StepOptions& options : {StepOptions{}, StepOptions(deferred)}) {
-    until_remembered([&](int salt) {
+    repeat(2, [&](int salt) {
       step(options, [&] {
         for (const Index shift : {1, 40}) {
           global_shift = shift;
@@ -39,7 +33,7 @@ void come_before_all_else(const StepOptions& options) {
   Words a("a", grid());
   Twin<std::uint64_t, 1> rows("rows", Domain{kRows});
   const auto value = [array = a.array](Index y, Index x) { return array(y, x); };
-  until_remembered([&](int salt) {
+  repeat(2, [&](int salt) {
     step(options, [&] {
       stir_often(a, 1, salt);
       expect(a.array(0, 5) == a.values[5]);
@@ -69,7 +63,7 @@ void come_before_all_else(const StepOptions& options) {
 
 void come_before_a_wider_increment(const StepOptions& options) {
   Twin<float, 2> a("floats", grid());
-  until_remembered([&](int) {
+  repeat(2, [&](int) {
     step(options, [&] {
       for (int k = 0; k < 5; ++k) {
         forall(grid(), [a = a.array](Index y, Index x) { a(y, x) = 1 - a(y, x); });
@@ -83,7 +77,7 @@ void come_before_a_wider_increment(const StepOptions& options) {
 
 void leave_errors_at_their_calls(const StepOptions& options) {
   Words a("a", grid());
-  until_remembered([&](int salt) {
+  repeat(2, [&](int salt) {
     step(options, [&] {
       stir_often(a, 1, salt);
       expect(fails_with("at index (0, 0)", "out of bounds", [&] {
@@ -111,7 +105,7 @@ void leave_errors_at_their_calls(const StepOptions& options) {
 
 void overlap_saves(const StepOptions& options) {
   Words a("a", grid());
-  until_remembered([&](int salt) {
+  repeat(2, [&](int salt) {
     for (int k = 0; k < 4; ++k) step_async(options, [&] { stir_often(a, 1, salt); });
     expect(a.agrees());
   });
@@ -130,7 +124,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
     }
     return false;
   };
-  until_remembered([&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
+  repeat(2, [&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
 }
 
 [[maybe_unused]] void fail_at_the_call_by_a_crash() {
@@ -141,7 +135,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
         out(y, x) = ~0UL / a((y + 1) % kRows, x);
       });
   };
-  until_remembered([&](int) { step(deferred, divide_often); });
+  repeat(2, [&](int) { step(deferred, divide_often); });
   expect(fails_with("at index (32, 48)", "crashed", [&] {
     step(deferred, [&] {
       divide_often();
@@ -151,7 +145,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
     });
   }));
   expect(a.agrees());
-  until_remembered([&](int) { step(divide_often); });
+  repeat(2, [&](int) { step(divide_often); });
   step([&] {
     divide_often();
     a.array(70, 20) = a.array(33, 48) = 0;
