@@ -13,8 +13,10 @@ struct Simulated {
   Seconds launch = 1e-3, iteration = 2e-9, byte = 1e-9;
   std::size_t bytes = 20'000'000;
   int cluster_threads = 8;
+  double dense_share = 0;     // Of its iterations.
+  Seconds probe_latency = 0;  // Beyond a launch's.
   Account account{placement::Policy::Place::kAdaptive, kThreads, cluster_threads};
-  LoopRecord loop{.arrays = {{ArrayId{1}, true}}};
+  LoopRecord loop{.arrays = {{ArrayId{1}, {true, true}}}};
   bool is_held = false;
   Seconds taken = 0, on_workers = 0;
 
@@ -22,12 +24,13 @@ struct Simulated {
     const Seconds work = iteration * static_cast<double>(size);
     const Seconds launched = launch + work / cluster_threads;
     on_workers += launched;
-    const Account::Wants wants{is_held, true, is_held ? 0 : bytes, is_held ? 0 : bytes};
-    bool is_here = account.choose(loop, size, wants) == Account::Choice::kHere;
-    if (is_here && !is_held && account.needs_probe()) {
-      account.note_probe(1 << 20, launch + byte * (1 << 20));
-      is_here = account.can_afford(wants);
+    const std::size_t lacking = is_held ? 0 : bytes;
+    const Account::Wants wants{is_held, true, lacking, lacking, lacking};
+    while (const std::size_t probe = account.probe_due(wants)) {
+      const Seconds time = launch + probe_latency + byte * static_cast<double>(probe);
+      account.note_probe(probe, time), taken += time;
     }
+    bool is_here = account.choose(loop, size, wants) == Account::Choice::kHere;
     if (is_here && !std::exchange(is_held, true)) account.note_fetch(bytes, transfer());
     if (const Seconds patience = account.patience_with(loop, size);
         is_here && work / kThreads > patience) {
@@ -38,7 +41,8 @@ struct Simulated {
       return taken += work / kThreads, account.note_resident(loop, size, work / kThreads, true);
     send_back();
     taken += launched;
-    account.note_launch(loop, size, launched, size > 1000 ? cluster_threads : 1);
+    account.note_launch(loop, size, launched, size > 1000 ? cluster_threads : 1,
+                        dense_share * work);
   }
   Seconds transfer() {
     const Seconds time = launch + byte * static_cast<double>(bytes);
@@ -67,9 +71,22 @@ TEST(Account, StepsOfAnyLengthOnAnyLinkLoseLittleInTheEnd) {
     for (const int loops : {1, 3, 8, 12, 20, 30, 50, 100, 1000, 2000}) {
       Simulated program{.byte = byte};
       for (int step = 0; step < 200; ++step) program.run_step(loops, 10'000);
-      EXPECT_LT(program.taken, 1.05 * program.on_workers) << byte << " " << loops;
+      const Seconds first_probe = byte * (1 << 20);
+      EXPECT_LT(program.taken - first_probe, 1.05 * program.on_workers) << byte << " " << loops;
     }
   }
+}
+
+TEST(Account, ASlowFirstProbeDoesNotSetThePrice) {
+  Simulated program{.bytes = 300'000'000, .probe_latency = 20e-3};
+  program.run_step(5000, 1000);
+  EXPECT_LT(program.taken, 4 * program.byte * static_cast<double>(program.bytes));
+}
+
+TEST(Account, ALoopWhoseTimeGoesToDenseRowsStaysOnAsManyThreadsOfWorkers) {
+  Simulated program{.iteration = 60e-9, .cluster_threads = kThreads, .dense_share = 1};
+  program.run_step(20, 8'000'000);
+  EXPECT_EQ(program.taken, program.on_workers);
 }
 
 TEST(Account, ALargeLoopGoesToALargeClusterThoughItsBodyHasRunHere) {

@@ -93,8 +93,9 @@ Result<std::optional<std::vector<std::byte>>> try_here(ResidentLoops& all, Resid
                                                        resident::LoopRecord& record,
                                                        const LoopCall& loop, Index size) {
   using Partial = std::optional<std::vector<std::byte>>;
-  const Account::Choice choice =
-      all.premises.account.choose(record, size, residence.wants_of(record));
+  const Account::Wants wants = residence.wants_of(record);
+  if (Status status = residence.probe(wants); !status.ok()) return status;
+  const Account::Choice choice = all.premises.account.choose(record, size, wants);
   if (choice == Account::Choice::kGiveUp) {
     if (Status status = residence.give_up(); !status.ok()) return status;
   }
@@ -170,7 +171,7 @@ std::optional<std::vector<std::byte>> run_here_or(loops::Program& program, const
   const Residence::Launched launched = residence->take_launched();
   body->record.arrays = launched.arrays;
   all.premises.account.note_launch(body->record, size, resident::seconds_now() - launched_at,
-                                   launched.threads);
+                                   launched.threads, launched.dense);
   return std::nullopt;
 }
 

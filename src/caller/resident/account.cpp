@@ -15,7 +15,10 @@ constexpr int kMostLaunchesDue = 4096;
 // Until they have been measured. They are low, as they only decide when to measure.
 constexpr Seconds kByteGuess = 0.25e-9, kIterationGuess = 1e-9;
 constexpr double kShareOfWorkGuess = 0.05;  // Of all the time that a launch's threads had.
+constexpr double kShareOfDense = 0.9;       // A dense row is hardly slower than a flat one.
 constexpr double kWorkersSlowness = 3;      // Of an iteration, beside one over flat arrays.
+constexpr double kLeastShareGained = 0.33;  // Of a launch's time. Less may be an error of estimate.
+constexpr std::size_t kFirstProbe = std::size_t{1} << 20, kProbeGrowth = 4;
 constexpr Seconds kSharingCost = 4e-6;
 constexpr Seconds kLeastPatience = 0.1, kForcedPatience = 10;
 
@@ -33,14 +36,21 @@ Seconds Account::launched_time(const LoopRecord& loop, Index size) const {
 // On one thread.
 Seconds Account::work_in(const LoopRecord& loop, Index size) const {
   const Seconds launched = loop.launched_each.count() > 1 ? loop.launched_each.value() : 0;
+  const Seconds dense = loop.dense_each.count() > 1 ? loop.dense_each.value() : 0;
+  const Seconds guess =
+      std::max({kIterationGuess, kShareOfWorkGuess * loop.launched_threads * launched,
+                kShareOfDense * dense});
   return static_cast<double>(size) *
-         (loop.here_each.count() >= kTellingRuns
-              ? loop.here_each.value()
-              : std::max(kIterationGuess, kShareOfWorkGuess * loop.launched_threads * launched));
+         (loop.here_each.count() >= kTellingRuns ? loop.here_each.value() : guess);
 }
 
 Seconds Account::gain_of(const LoopRecord& loop, Index size) const {
   return launched_time(loop, size) - work_in(loop, size) / threads_;
+}
+
+bool Account::gains_clearly(const LoopRecord& loop, Index size) const {
+  return loop.launched_each.count() > 1 &&
+         gain_of(loop, size) > kLeastShareGained * launched_time(loop, size);
 }
 
 Account::Choice Account::choose(LoopRecord& loop, Index size, const Wants& wants) {
@@ -59,8 +69,8 @@ Account::Choice Account::choose(LoopRecord& loop, Index size, const Wants& wants
   if (loop.launches_due > 0) return --loop.launches_due, Choice::kLaunch;
   if (!can_afford(wants)) return Choice::kLaunch;
   // Among loops that gain, one that loses a little still saves moving the arrays.
-  const bool pays = wants.has_copies ? gain_of(loop, size) > -first_price_
-                                     : loop.launched_each.count() > 1 && gain_of(loop, size) > 0;
+  const bool pays =
+      wants.has_copies ? gain_of(loop, size) > -first_price_ : gains_clearly(loop, size);
   return pays ? Choice::kHere : Choice::kLaunch;
 }
 
@@ -70,7 +80,16 @@ bool Account::can_afford(const Wants& wants) const {
   const Seconds price = 4 * quickest_launch_.value_or(HUGE_VAL) +
                         static_cast<double>(wants.fetched) * fetch_each +
                         static_cast<double>(wants.sent) * send_each_.value_or(0);
-  return credit_ + stake_ + gained_ >= price * kShareOfPrice * caution_;
+  return funds() >= price * kShareOfPrice;
+}
+
+// A small transfer is mostly latency, and overstates the price. So probes grow with the funds.
+std::size_t Account::probe_due(const Wants& wants) const {
+  const std::size_t bytes = std::max(kFirstProbe, kProbeGrowth * largest_fetch_);
+  if (!is_adaptive() || (fetch_each_ ? kProbeGrowth : 2) * bytes >= wants.largest) return 0;
+  const bool is_due =
+      fetch_each_ ? !can_afford(wants) && funds() > kProbeGrowth * last_probe_ : can_afford(wants);
+  return is_due ? bytes : 0;
 }
 
 bool Account::is_worth_sharing(const LoopRecord& loop, Index size) {
@@ -83,14 +102,18 @@ Seconds Account::patience_with(const LoopRecord& loop, Index size) const {
   return is_adaptive() ? kLeastPatience + 4 * launched_time(loop, size) : kForcedPatience;
 }
 
-void Account::note_launch(LoopRecord& loop, Index size, Seconds taken, std::uint64_t threads) {
+void Account::note_launch(LoopRecord& loop, Index size, Seconds taken, std::uint64_t threads,
+                          Seconds dense) {
   quickest_launch_ = std::min(taken, quickest_launch_.value_or(taken));
   loop.launched_threads = static_cast<double>(threads);
   loop.launched_size = size;
   loop.launched_each.add((taken - *quickest_launch_) / static_cast<double>(size));
+  loop.dense_each.add(dense / static_cast<double>(size));
   if (loop.launches_due > 0 || loop.launched_each.count() < 2) return;
-  credit_ = std::max(credit_ + gain_of(loop, size), 0.0);
-  earned_ += gain_of(loop, size);
+  const Seconds gain = gain_of(loop, size);
+  if (gain > 0 && !gains_clearly(loop, size)) return;
+  credit_ = std::max(credit_ + gain, 0.0);
+  earned_ += gain;
 }
 
 void Account::note_resident(LoopRecord& loop, Index size, Seconds taken, bool in_parallel) {
@@ -117,18 +140,20 @@ void Account::note_rate(std::optional<Seconds>& each, std::size_t bytes, Seconds
   constexpr double kTellingBytes = 4 << 20;
   const auto count = static_cast<double>(bytes);
   const Seconds measured = std::max(taken - quickest_launch_.value_or(0), taken / 4) / count;
-  if (!each && count < kTellingBytes / 8) return;
+  if (bytes == 0 || (!each && count < kTellingBytes / 8)) return;
   each = each ? std::lerp(*each, measured, count / (count + kTellingBytes)) : measured;
 }
 
-bool Account::note_probe(std::size_t bytes, Seconds taken) {
+void Account::note_probe(std::size_t bytes, Seconds taken) {
   fetch_each_.reset();
   note_rate(fetch_each_, bytes, taken);
-  return 2 * kProbeGrowth * taken < credit_;
+  largest_fetch_ = std::max(largest_fetch_, bytes);
+  last_probe_ = taken;
 }
 
 void Account::note_fetch(std::size_t bytes, Seconds taken) {
   note_rate(fetch_each_, bytes, taken);
+  largest_fetch_ = std::max(largest_fetch_, bytes);
   spend(taken);
 }
 

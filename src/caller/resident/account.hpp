@@ -33,12 +33,17 @@ class BestOfLate {
   std::size_t count_ = 0;
 };
 
+struct ArrayUse {
+  bool is_read = false, is_written = false;
+};
+
 // What is known of one body.
 struct LoopRecord {
-  std::map<ArrayId, bool> arrays;  // That its latest launch used, and whether it wrote each.
-  BestOfLate launched_each;        // Seconds of an iteration, beyond those of the quickest launch.
-  BestOfLate here_each;            // Seconds of an iteration, times the threads.
-  Index launched_size = 0;         // These two are of its latest launch.
+  std::map<ArrayId, ArrayUse> arrays;  // Of its latest launch.
+  BestOfLate launched_each;  // Seconds of an iteration, beyond those of the quickest launch.
+  BestOfLate dense_each;     // Those of them, times the threads, that dense rows took.
+  BestOfLate here_each;      // Seconds of an iteration, times the threads.
+  Index launched_size = 0;   // These two are of its latest launch.
   double launched_threads = 0;
   Seconds opening_credit = 0;  // For a step that begins with it.
   int launches_due = 0;        // Since it was dropped.
@@ -47,13 +52,13 @@ struct LoopRecord {
 
 class Account {
  public:
-  static constexpr int kProbeGrowth = 4;
-
   // What a loop lacks.
   struct Wants {
     bool has_copies = false;  // The step has any.
     bool fits = true;
     std::size_t fetched = 0, sent = 0;  // Bytes.
+    std::size_t largest = 0;            // Those of one array to be fetched,
+    ArrayId largest_id{};               // which is this.
   };
   enum class Choice : std::uint8_t { kHere, kLaunch, kGiveUp };  // The last, of all copies.
 
@@ -62,25 +67,28 @@ class Account {
 
   Choice choose(LoopRecord& loop, Index size, const Wants& wants);
   bool can_afford(const Wants& wants) const;
-  bool needs_probe() const { return is_adaptive() && !fetch_each_; }
+  // The bytes of a transfer that is worth making only to time the link, or 0.
+  std::size_t probe_due(const Wants& wants) const;
   bool is_worth_sharing(const LoopRecord& loop, Index size);
   Seconds patience_with(const LoopRecord& loop, Index size) const;
 
-  // `threads` are the workers'.
-  void note_launch(LoopRecord& loop, Index size, Seconds taken, std::uint64_t threads);
+  // `threads` are the workers', and `dense` is their time in dense rows.
+  void note_launch(LoopRecord& loop, Index size, Seconds taken, std::uint64_t threads,
+                   Seconds dense);
   void note_resident(LoopRecord& loop, Index size, Seconds taken, bool in_parallel);
   void note_dropped(LoopRecord& loop, Index size, Seconds taken, bool lacked_array);
-  // Says whether one that is kProbeGrowth times as large is worth its time.
-  bool note_probe(std::size_t bytes, Seconds taken);
+  void note_probe(std::size_t bytes, Seconds taken);
   void note_fetch(std::size_t bytes, Seconds taken);
   void note_send(std::size_t bytes, Seconds taken);
   void end_step();
 
  private:
   bool is_adaptive() const { return place_ == placement::Policy::Place::kAdaptive; }
+  Seconds funds() const { return (credit_ + stake_ + gained_) / caution_; }
   Seconds launched_time(const LoopRecord& loop, Index size) const;
   Seconds work_in(const LoopRecord& loop, Index size) const;
   Seconds gain_of(const LoopRecord& loop, Index size) const;
+  bool gains_clearly(const LoopRecord& loop, Index size) const;
   void note_rate(std::optional<Seconds>& each, std::size_t bytes, Seconds taken) const;
   void spend(Seconds taken);
   void settle();
@@ -90,6 +98,8 @@ class Account {
   std::minstd_rand dice_{std::random_device{}()};
   std::optional<Seconds> quickest_launch_;
   std::optional<Seconds> fetch_each_, send_each_;  // Of a byte.
+  std::size_t largest_fetch_ = 0;                  // Or probe.
+  Seconds last_probe_ = 0;
   double caution_ = 1;
 
   // Of the open step.

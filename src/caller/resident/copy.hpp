@@ -66,7 +66,9 @@ class Copy {
   const loops::Arrays::Pointer array;
   const Point4 extents;
   const Index count;
-  std::uint64_t snapshot = 0;  // That it came from, as Chain::read_ahead() numbers them.
+  // That it came from, as Chain::read_ahead() numbers them. With none it is *hollow*: it was not
+  // fetched, and only takes writes. No block that is not known may then be read.
+  std::optional<std::uint64_t> snapshot;
   Pages values;
   Pages draft;  // A loop's own elements, until it has ended. Between loops it holds nothing.
   std::vector<BlockState> states;

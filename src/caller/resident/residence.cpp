@@ -7,8 +7,12 @@ namespace tarn::resident {
 namespace {
 
 constexpr Seconds kLongestSilence = 1;
-constexpr std::size_t kProbeBytes = std::size_t{1} << 20;
 constexpr std::size_t kHugePage = std::size_t{2} << 20;
+constexpr worker::BlockBox kOneElement{0, {}, {1, 1, 1, 1}};
+
+// Another block than the loop needs may be unreadable, so a failed fetch only has the loop
+// launched. But an outage would then be waited for twice.
+bool is_outage(const Status& status) { return status.code == Code::kNoMajority; }
 
 std::size_t bytes_in(const loops::KnownArray& array) {
   return array.layout.size() * array.element_size;
@@ -31,12 +35,14 @@ bool Residence::holds_id(ArrayId array) const {
 Account::Wants Residence::wants_of(const LoopRecord& loop) const {
   Account::Wants wants{.has_copies = !held_.empty()};
   std::size_t memory = 0;
-  for (const auto& [id, is_written] : loop.arrays) {
+  for (const auto& [id, use] : loop.arrays) {
     if (holds_id(id)) continue;
     const loops::Arrays::Pointer array = program_.arrays.find(id);
     if (!array) continue;
-    wants.fetched += bytes_in(*array);
-    wants.sent += is_written ? bytes_in(*array) : 0;
+    const std::size_t fetched = use.is_read ? bytes_in(*array) : 0;
+    wants.fetched += fetched;
+    if (fetched > wants.largest) wants.largest = fetched, wants.largest_id = id;
+    wants.sent += use.is_written ? bytes_in(*array) : 0;
     wants.fits &= may_hold(*array);
     memory += Copy::most_bytes(*array);
   }
@@ -66,6 +72,9 @@ Result<bool> Residence::run(Attempt& attempt, LoopRecord& loop, Index size,
     const bool in_parallel = account.is_worth_sharing(loop, size);
     const Exit exit = hands.watch(account.patience_with(loop, size), blocked,
                                   [&] { attempt.run(copies_, hands, in_parallel); });
+    const Result<bool> has_read_hollow = release_hollow_if_read();
+    if (!has_read_hollow.ok()) return has_read_hollow;
+    if (*has_read_hollow) continue;
     if (exit.need == Need::kNothing && note_reads()) {
       attempt.apply(copies_, hands);
       has_changes_ = true;
@@ -85,50 +94,61 @@ Result<bool> Residence::run(Attempt& attempt, LoopRecord& loop, Index size,
   }
 }
 
+// Whatever the attempt has come to, it rests on false values.
+Result<bool> Residence::release_hollow_if_read() {
+  const auto read = std::ranges::find_if(held_, [](const Copy* copy) {
+    return !copy->snapshot && !copy->is_all_known &&
+           std::ranges::count(copy->states, BlockState::kJustRead) > 0;
+  });
+  if (read == held_.end()) return false;
+  forget_reads();
+  once_hollow_.insert((*read)->array->spec.id);
+  const Status status = release((*read)->array->spec.slot);
+  return status.ok() ? Result<bool>(true) : status;
+}
+
 // So a cancelled program ends, and a step hears of its fate, as soon as with launches.
 Status Residence::keep_in_touch() {
   if (held_.empty() || seconds_now() < in_touch_at_ + kLongestSilence) return {};
   const auto answer = step_.chain().read_ahead(step_.step(), held_.front()->array->spec.slot,
-                                               {{0, {}, {1, 1, 1, 1}}}, ignore);
+                                               {kOneElement}, ignore);
   in_touch_at_ = seconds_now();
   return answer.status();
 }
 
-// A small transfer is slower by the byte, so the probes grow while that is cheap.
-Status Residence::measure_link(const loops::KnownArray& array) {
-  const std::uint64_t count = array.layout.block_count();
-  std::uint64_t wanted = std::clamp<std::uint64_t>(kProbeBytes / array.shape.bytes(), 1, count);
-  for (bool goes_on = true; goes_on; wanted *= Account::kProbeGrowth) {
+Status Residence::probe(const Account::Wants& wants) {
+  while (const std::size_t bytes = wants.fits ? premises_.account.probe_due(wants) : 0) {
+    const loops::Arrays::Pointer array = program_.arrays.find(wants.largest_id);
+    if (!array) break;
+    const std::uint64_t count = array->layout.block_count();
+    const std::uint64_t wanted = std::min((bytes - 1) / array->shape.bytes() + 1, count);
     loops::Boxes boxes;
     for (std::uint64_t k = 0; k < wanted; ++k)
-      boxes.push_back(worker::BlockBox::whole(array, k * count / wanted));
+      boxes.push_back(worker::BlockBox::whole(*array, k * count / wanted));
     const Seconds began = seconds_now();
-    const auto answer = step_.chain().read_ahead(step_.step(), array.spec.slot, boxes, ignore);
-    if (!answer.ok()) return answer.status();
-    goes_on = premises_.account.note_probe(wanted * array.shape.bytes(), seconds_now() - began) &&
-              4 * Account::kProbeGrowth * wanted < count;
+    const auto answer = step_.chain().read_ahead(step_.step(), array->spec.slot, boxes, ignore);
+    if (is_outage(answer.status())) return answer.status();
+    premises_.account.note_probe(wanted * array->shape.bytes(), seconds_now() - began);
   }
   return {};
 }
 
 Result<bool> Residence::fetch(Slot slot, const LoopRecord& loop) {
-  Account& account = premises_.account;
   const loops::Arrays::Pointer array = program_.arrays.find(slot);
   if (!array || copies_[slot % flat::kWindows] || holds_id(array->spec.id) || !may_hold(*array) ||
       !has_room_for(Copy::most_bytes(*array)))
     return false;
-  Account::Wants wants = wants_of(loop);
-  if (!loop.arrays.contains(array->spec.id)) wants.fetched += bytes_in(*array);
-  // Another block than the loop needs may be unreadable. But an outage would be waited for twice.
-  const auto unless_outage = [](const Status& status) {
-    return status.code == Code::kNoMajority ? status : Result<bool>(false);
-  };
-  if (!account.can_afford(wants)) return false;
+  const ArrayId id = array->spec.id;
+  const auto use = loop.arrays.find(id);
+  const bool is_priced = use != loop.arrays.end() && use->second.is_read;
   if (Status status = step_.flush_buffered(); !status.ok()) return status;
-  if (account.needs_probe() && wants.fetched > 2 * kProbeBytes) {
-    if (Status status = measure_link(*array); !status.ok()) return unless_outage(status);
-    if (!account.can_afford(wants)) return false;
-  }
+  blocks::BlockSets known = step_.dependencies();
+  worker::add_to(known, step_.chain().savepoint(step_.step()).written.overwritten);
+  const bool is_hollow =
+      use != loop.arrays.end() && !is_priced && !known.contains(id) && !once_hollow_.contains(id);
+  Account::Wants wants = wants_of(loop);
+  if (!is_priced && !is_hollow) wants.fetched += bytes_in(*array);
+  if (!premises_.account.can_afford(wants)) return false;
 
   const Seconds began = seconds_now();
   std::unique_ptr<Copy> copy;
@@ -137,34 +157,40 @@ Result<bool> Residence::fetch(Slot slot, const LoopRecord& loop) {
   } catch (const std::bad_alloc&) {
     return false;
   }
-  premises_.hands->share_out(static_cast<Index>(copy->bytes() / kHugePage), true,
-                             [&](Index page) { copy->values.data()[page * kHugePage] = {}; });
-  loops::Boxes boxes;
-  for (BlockNumber block = 0; block < copy->states.size(); ++block)
-    boxes.push_back({block, {}, array->layout.indices_of(block).count});
-  const Result<std::uint64_t> snapshot = step_.chain().read_ahead(
-      step_.step(), slot, boxes, [&](const worker::BlockBox& box, Bytes values) {
-        layout::copy(values.data(), layout::Selection::packed(box.count), copy->values.data(),
-                     {copy->extents, array->layout.indices_of(box.block)}, array->element_size);
-      });
-  if (!snapshot.ok()) return unless_outage(snapshot.status());
-  copy->snapshot = *snapshot;
-  for (const blocks::BlockSets& known :
-       {step_.dependencies(), step_.chain().savepoint(step_.step()).written.overwritten}) {
-    const auto found = known.find(array->spec.id);
-    for (BlockNumber block = 0; found != known.end() && block < copy->states.size(); ++block)
-      if (found->second.contains(block)) copy->states[block] = BlockState::kKnown;
-  }
+  const Result<std::uint64_t> snapshot = fill(*copy, is_hollow);
+  if (!snapshot.ok()) return is_outage(snapshot.status()) ? snapshot.status() : Result<bool>(false);
+  if (!is_hollow) copy->snapshot = *snapshot;
+  const auto found = known.find(id);
+  for (BlockNumber block = 0; found != known.end() && block < copy->states.size(); ++block)
+    if (found->second.contains(block)) copy->states[block] = BlockState::kKnown;
   copy->is_all_known = std::ranges::count(copy->states, BlockState::kUnknown) == 0;
   in_touch_at_ = seconds_now();
-  account.note_fetch(copy->bytes(), in_touch_at_ - began);
+  premises_.account.note_fetch(is_hollow ? 0 : copy->bytes(), in_touch_at_ - began);
   held_.push_back((copies_[slot % flat::kWindows] = std::move(copy)).get());
   return true;
 }
 
+// A hollow copy only learns that the step still has the array.
+Result<std::uint64_t> Residence::fill(Copy& copy, bool is_hollow) {
+  const loops::KnownArray& array = *copy.array;
+  premises_.hands->share_out(static_cast<Index>(copy.bytes() / kHugePage), true,
+                             [&](Index page) { copy.values.data()[page * kHugePage] = {}; });
+  if (is_hollow)
+    return step_.chain().read_ahead(step_.step(), array.spec.slot, {kOneElement}, ignore);
+  loops::Boxes boxes;
+  for (BlockNumber block = 0; block < copy.states.size(); ++block)
+    boxes.push_back({block, {}, array.layout.indices_of(block).count});
+  return step_.chain().read_ahead(
+      step_.step(), array.spec.slot, boxes, [&](const worker::BlockBox& box, Bytes values) {
+        layout::copy(values.data(), layout::Selection::packed(box.count), copy.values.data(),
+                     {copy.extents, array.layout.indices_of(box.block)}, array.element_size);
+      });
+}
+
 bool Residence::note_read(Copy& copy, BlockNumber block) {
   if (copy.states[block] == BlockState::kKnown) return true;
-  if (!step_.chain().note_read(step_.step(), copy.snapshot, copy.array->spec.id, block))
+  if (!copy.snapshot ||
+      !step_.chain().note_read(step_.step(), *copy.snapshot, copy.array->spec.id, block))
     return false;
   reads_[copy.array->spec.id].add(block);
   copy.states[block] = BlockState::kKnown;
@@ -271,9 +297,10 @@ Status Residence::give_up() {
 void Residence::note_run(const worker::Outcome& outcome) {
   if (is_sending_) return;
   launched_.threads = outcome.traffic.threads;
-  for (const auto& [id, blocks] : outcome.read) launched_.arrays.try_emplace(id, false);
+  launched_.dense += outcome.traffic.dense_ns * 1e-9;
+  for (const auto& [id, blocks] : outcome.read) launched_.arrays[id].is_read = true;
   for (const ArrayId id : outcome.arrays_written) {
-    launched_.arrays[id] = true;
+    launched_.arrays[id].is_written = true;
     drop(id);
   }
 }

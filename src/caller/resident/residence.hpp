@@ -24,6 +24,8 @@ class Residence : public loops::HeldArrays {
 
   // What running the loop here would take, by the arrays that it has used before.
   Account::Wants wants_of(const LoopRecord& loop) const;
+  // Times the link, if that is due.
+  Status probe(const Account::Wants& wants);
   // Runs it, and fetches what it needs if that is worth while. False if it has done nothing, and
   // must be launched. `blocked` are the thread's signals.
   Result<bool> run(Attempt& attempt, LoopRecord& loop, Index size, const sigset_t& blocked);
@@ -31,8 +33,9 @@ class Residence : public loops::HeldArrays {
   Status give_up();
   // What the workers have used since the last call.
   struct Launched {
-    std::map<ArrayId, bool> arrays;  // Whether each was written.
+    std::map<ArrayId, ArrayUse> arrays;
     std::uint64_t threads = 0;
+    Seconds dense = 0;
   };
   Launched take_launched() { return std::exchange(launched_, {}); }
 
@@ -50,7 +53,8 @@ class Residence : public loops::HeldArrays {
  private:
   Copy* find(Slot slot) const;
   Result<bool> fetch(Slot slot, const LoopRecord& loop);
-  Status measure_link(const loops::KnownArray& array);
+  Result<std::uint64_t> fill(Copy& copy, bool is_hollow);
+  Result<bool> release_hollow_if_read();
   bool may_hold(const loops::KnownArray& array) const;
   bool has_room_for(std::size_t bytes) const;
   bool note_read(Copy& copy, BlockNumber block);
@@ -69,6 +73,7 @@ class Residence : public loops::HeldArrays {
   bool is_sending_ = false;
   std::size_t sent_bytes_ = 0;  // The step keeps them for a replay.
   blocks::BlockSets reads_;
+  std::set<ArrayId> once_hollow_;  // And then read.
   Launched launched_;
   Seconds in_touch_at_ = 0;
 };

@@ -233,6 +233,27 @@ TEST(Resident, StencilsGiveWhatTheyDoOnTheWorkers) {
   }
 }
 
+// An array that launches have only written is not fetched, so the first read must fetch it.
+TEST(ResidentByChoice, AnArrayThatWasOnlyWrittenIsReadAsItIs) {
+  const Line counts = fresh<Index>("a", spread(160)), copy = fresh<Index>("b", spread(160));
+  for (const bool by_loop : {true, false}) {
+    forall(counts.domain(), [=](Index i) { counts(i) = 1000 + i; });
+    Index loops = 0;
+    step([&] {
+      const auto count = [&] { forall(Domain{4}, [=](Index k) { counts(k * 40) += 1; }); };
+      for (int here = 0; loops < (detail::flat::kIsCompiled ? 50000 : 20) && here < 50; ++loops)
+        here += resident_in(count);
+      from_outside([&] { counts(41) += 5; });
+      if (by_loop) forall(Domain{2}, [=](Index k) { copy(k) = counts(k); });
+      EXPECT_EQ(+(by_loop ? copy : counts)(0), 1000 + loops);
+      EXPECT_EQ(+(by_loop ? copy : counts)(1), 1001);
+      count(), ++loops;
+    });
+    EXPECT_EQ(+counts(40), 1040 + loops);
+    EXPECT_EQ(+counts(41), 1046);
+  }
+}
+
 TEST(ResidentByChoice, ALongStepOfSmallLoopsComesToTheProgramAndAShortOneDoesNot) {
   const Line a = fresh<Index>("a", spread(160));
   EXPECT_EQ(resident_in([&] { step([&] { copy_element(a, 1, a, 0); }); }), 0);
