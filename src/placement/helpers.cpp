@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // A helper would take about so long to be told, and to get the records and blocks.
-constexpr Duration kShortestHelped = 500ms;
+constexpr Duration kShortestHelped = 1s;
 // A tail of this part of the launch's age is not worth the traffic.
 constexpr int kAgePerToleratedTail = 24;
 constexpr Duration kUntilHelperKnows = 150ms;

@@ -107,14 +107,10 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
   plan.has_iterations = std::ranges::any_of(load_report.workers, &WorkerLoad::records);
   const Loads loads = loads_in(load_report);
   age_ns_ += taken_ns;
-  const bool do_most_wait = age_ns_ >= kLeastAgeToGoRoundNs && any(&WorkerLoad::is_busy) &&
-                            2 * std::ranges::count_if(loads, &WorkerLoad::is_busy) <= ssize(loads);
-  has_stragglers_ = !is_quiet && (has_stragglers_ || do_most_wait);
-  // A second pass would be in vain while records for any block are still being made.
-  const bool is_starting =
-      any(&WorkerLoad::is_scouting) || std::ranges::any_of(loads, &WorkerLoad::iterations_left);
-  if (loop_.policy.kind == Policy::Kind::kRandom ? random_() % 4 == 0 : has_stragglers_)
-    plan.passes = is_starting ? 1 : kMostPasses;
+  passes_ = is_quiet ? 0 : std::max(passes_, passes_for(loads));
+  plan.passes = loop_.policy.kind != Policy::Kind::kRandom ? passes_
+                : random_() % 4 == 0                       ? kMostPasses
+                                                           : 0;
   if (!load_report.forecast.empty()) {
     // Workers that begin to scout later add to the picture.
     LoadReport all{.forecast = std::move(forecast_)};
@@ -131,10 +127,23 @@ std::optional<Plan> Planner::answer(const LoadReport& load_report, double taken_
   return plan;
 }
 
+// A second pass would be in vain while most of its records, or some for any block, are yet to come.
+std::uint8_t Planner::passes_for(const Loads& loads) const {
+  const auto are_most = [&](auto is) {
+    return 2 * std::ranges::count_if(loads, is) >= ssize(loads);
+  };
+  const auto is_starting = [](const WorkerLoad& load) {
+    return load.is_scouting || load.iterations_left > 0;
+  };
+  if (age_ns_ < kLeastAgeToGoRoundNs || std::ranges::none_of(loads, &WorkerLoad::is_busy)) return 0;
+  if (are_most(&WorkerLoad::may_help) && std::ranges::none_of(loads, is_starting))
+    return kMostPasses;
+  return are_most(std::not_fn(&WorkerLoad::is_busy)) ? 1 : 0;
+}
+
 void Planner::put_off_sweep(Plan& plan) {
   plan.sweep = static_cast<std::uint32_t>(--decisions_.sweeps);
-  plan.passes = kMostPasses;
-  has_stragglers_ = true;
+  plan.passes = passes_ = kMostPasses;
 }
 
 void Planner::lose(NodeId node) {

@@ -70,6 +70,7 @@ class Planner {
   void add_routes(Plan& plan, const Loads& loads);
   std::vector<Transfer> moves(const Loads& loads);
   std::vector<Transfer> loans(const Loads& loads);
+  std::uint8_t passes_for(const Loads& loads) const;
   double budget_ns(const Loads& loads) const;
 
   BalancedLoop loop_;
@@ -80,7 +81,7 @@ class Planner {
   std::optional<std::uint64_t> delivered_ = 0;  // By all workers, as of the last load report.
   double overhead_ns_ = 0;                      // Of a wave.
   double age_ns_ = 0;
-  bool has_stragglers_ = false;  // Since all were last quiet.
+  std::uint8_t passes_ = 0;  // The most that it has allowed since all were last quiet.
 };
 
 }  // namespace tarn::placement

@@ -195,11 +195,28 @@ TEST_F(Queues, GiveARangeWithItsCopiesAndItsLateRecords) {
   queues.allow_sweeps(1);
   EXPECT_THAT(take(2), ElementsAre(0, 1));
   EXPECT_EQ(std::bit_width(queues.progress().ranges_ahead), 10);  // Each has 16 blocks.
-  EXPECT_TRUE(queues.give(1, 9));
+  EXPECT_EQ(queues.give(1, 9).at(0).sheet.count, 16);
+  EXPECT_EQ(queues.give(1, 9).at(0).sheet.count, 1);
   add_for({150});
   EXPECT_EQ(take().back(), 143);
-  EXPECT_EQ(queues.take_given(100)->second.count, 1);
-  EXPECT_EQ(queues.take_given(100)->second.count, 17);
+  EXPECT_EQ(queues.take_given()->sheet.count, 1);
+}
+
+TEST_F(Queues, GiveAHotRangeInPortions) {
+  queues.pace(1);
+  add_one_each(0, 160);
+  RecordSorter sorter(kReads, 240'000);
+  for (Word serial = 0; !sorter.is_full(); ++serial) add(sorter, 900, serial);
+  give(sorter);
+  queues.allow_sweeps(1);
+  EXPECT_EQ(queues.progress().portions, 10 + 24);
+  std::size_t given = 0;
+  for (const BlockQueues::Given& some : queues.give(1, 900 / 16)) given += some.sheet.count;
+  EXPECT_THAT(given, ::testing::AllOf(::testing::Gt(10'000), ::testing::Lt(30'000)));
+  queues.note_passed_on(given);
+  for (Contents found; take_into(found, 1000);) {
+  }
+  EXPECT_TRUE(queues.empty());
 }
 
 TEST_F(Queues, GiveEachRecordOnceToThreadsThatAddAndTakeInSweeps) {

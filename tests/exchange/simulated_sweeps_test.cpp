@@ -62,6 +62,7 @@ class World {
     bool has_reported = false;
     std::uint8_t passes = 0;
     std::map<std::uint32_t, std::uint32_t> helpers;  // By range.
+    std::vector<BlockQueues::Given> to_pass;
   };
   struct Parcel {
     std::uint32_t from = 0;
@@ -101,11 +102,13 @@ class World {
     BlockQueues& queues = worker.queues;
     if (worker.scouted < kIterationsOfEach)
       return send_on(node, node * kIterationsOfEach + worker.scouted++);
-    if (const auto given = queues.take_given(1)) {
-      for (const Piles::Sheet& sheet : given->second.sheets)
-        send(node, worker.helpers.at(given->second.range()),
-             exchange::batch_of(given->first, sheet.hold()->bytes()), true);
-      return queues.note_passed_on(given->second.count);
+    if (worker.to_pass.empty())
+      if (auto late = queues.take_given()) worker.to_pass.push_back(std::move(*late));
+    if (!worker.to_pass.empty()) {
+      const auto& [type, range, sheet] = worker.to_pass.back();
+      send(node, worker.helpers.at(range), exchange::batch_of(type, sheet.hold()->bytes()), true);
+      queues.note_passed_on(sheet.count);
+      return worker.to_pass.pop_back();
     }
     const std::optional<Slice> slice = queues.empty() ? std::nullopt : *queues.take(8);
     worker.rests = !slice;
@@ -134,8 +137,9 @@ class World {
         const std::uint64_t ahead = queues.progress().ranges_ahead;
         if (number(help.from) != node || ahead == 0) continue;
         const std::uint32_t range = std::bit_width(ahead) - 1;
-        worker.helpers.try_emplace(range, number(help.to));
-        ranges_given += queues.give(kReads.slot, range) ? 1 : 0;
+        worker.helpers[range] = number(help.to);
+        std::ranges::move(queues.give(kReads.slot, range), std::back_inserter(worker.to_pass));
+        ++ranges_given;
       }
     } else if (!std::exchange(worker.has_reported, true)) {
       const BlockQueues::Progress progress = queues.progress();
@@ -148,7 +152,7 @@ class World {
            .delivered = worker.delivered,
            .records = static_cast<std::int64_t>(queues.iterations()),
            .may_help = progress.has_swept && !progress.is_sweeping,
-           .ranges_ahead = static_cast<std::uint32_t>(std::popcount(progress.ranges_ahead))});
+           .ranges_ahead = progress.portions});
     }
   }
 

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A range takes a fifth of a second.
+// A range takes two fifths of a second.
 LoadReport report_of_sweeps(const std::vector<std::uint32_t>& ranges_ahead) {
   LoadReport report;
   for (const std::uint32_t ranges : ranges_ahead)
@@ -15,7 +15,7 @@ LoadReport report_of_sweeps(const std::vector<std::uint32_t>& ranges_ahead) {
                               .run = {1000, 1e5},
                               .may_help = ranges == 0,
                               .ranges_ahead = ranges,
-                              .range_ns = 200e6});
+                              .range_ns = 400e6});
   return report;
 }
 
@@ -25,7 +25,7 @@ std::size_t count_helps(const std::vector<Help>& helps, NodeId Help::*side, std:
 
 TEST(Helpers, ServeWhoeverHasLongestToGo) {
   LoadReport report = report_of_sweeps({0, 20, 10});
-  report.workers[2].range_ns = 600e6;
+  report.workers[2].range_ns = 1200e6;
   const std::vector<Help> helps = Helpers(false).assign(report, 2s, 2s);
   EXPECT_EQ(helps.size(), 3U);
   EXPECT_EQ(count_helps(helps, &Help::from, 2), 3U);
@@ -34,7 +34,7 @@ TEST(Helpers, ServeWhoeverHasLongestToGo) {
 TEST(Helpers, LeaveATailThatIsShortBesideTheLoop) {
   EXPECT_TRUE(Helpers(false).assign(report_of_sweeps({0, 0, 2}), 1s, 1s).empty());
   EXPECT_EQ(Helpers(false).assign(report_of_sweeps({0, 0, 4}), 1s, 1s).size(), 2U);
-  EXPECT_TRUE(Helpers(false).assign(report_of_sweeps({0, 0, 20}), 100s, 100s).empty());
+  EXPECT_TRUE(Helpers(false).assign(report_of_sweeps({0, 0, 20}), 200s, 200s).empty());
 }
 
 TEST(Helpers, TrustNoReportThatMayBeOlderThanTheirLastChoice) {

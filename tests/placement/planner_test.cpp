@@ -97,6 +97,8 @@ TEST_F(Planning, WorkersGoRoundOnlyWhileMostWouldWaitForAFew) {
   rest(1);
   EXPECT_EQ(passes_after(0), 1) << "a second pass would miss the scout's records too";
   for (WorkerLoad& load : load_report.workers) load.is_busy = true, load.is_scouting = false;
+  EXPECT_EQ(passes_after(0), 1) << "most are in their first sweep";
+  load_report.workers[0].may_help = load_report.workers[1].may_help = true;
   EXPECT_GT(passes_after(0), 1);
   rest(0), rest(1), rest(2), rest(3);
   Plan leave = plan();

@@ -17,6 +17,8 @@ constexpr int kMostLateOpenings = 4;
 // A sweep that has only just begun says little, so its rest is put at no more than this many times
 // what it has taken.
 constexpr double kMostTimeAhead = 2;
+// A hot range may have most of a worker's records, which would make its one helper the last.
+constexpr std::size_t kLeastPortions = 24;
 
 QueueKey first_of(const Piles::Map::value_type& pile) {
   return {pile.first.writes, pile.first.access, pile.first.slot, pile.second.first_block};
@@ -39,7 +41,8 @@ BlockQueues::BlockQueues(workspace::Pager& pager, std::size_t most_bytes)
 bool BlockQueues::add(const Batch& batch, std::uint64_t block_count, bool is_own) {
   const std::lock_guard lock(mutex_);
   count_ += batch.count;
-  if (batch.type.is_iteration()) iterations_ += batch.count;
+  if (batch.type.is_iteration())
+    most_iterations_ = std::max(most_iterations_, iterations_ += batch.count);
   const std::uint64_t given =
       may_be_given(QueueKey::of(batch.type, 0, batch.access), given_slot_) ? given_ranges_ : 0;
   paged_bytes_ += piles_.add(batch, block_count, is_own, ~given);
@@ -85,60 +88,61 @@ void BlockQueues::begin_next_sweep() {
   piles_.add_all(put_back_);
   began_ = std::chrono::steady_clock::now();
   opened_ranges_ = blocks_ = records_ = 0;
+  most_iterations_ = iterations_;
   begin_sweep();
 }
+
+std::size_t BlockQueues::portion() const { return most_iterations_ / kLeastPortions + 1; }
 
 BlockQueues::Progress BlockQueues::progress() const {
   const std::lock_guard lock(mutex_);
   Progress progress{most_blocks_ > 0, is_sweeping(),
                     blocks_since_leave_ / std::max<std::size_t>(most_blocks_, 1), given_slot_};
   if (!progress.is_sweeping) return progress;
-  double records_ahead = 0;
+  std::array<std::size_t, kMostRanges> records{};
   for (const auto& entry : piles_.all()) {
     const auto& [key, pile] = entry;
     if (key.writes || (first_of(entry) <= unopened_ && key != unfinished_)) continue;
     if (progress.slot == detail::kNoSlot) progress.slot = key.slot;
     if (!may_be_given(key, progress.slot)) continue;
     progress.ranges_ahead |= std::uint64_t{1} << pile.range();
-    records_ahead += static_cast<double>(pile.count);
+    records[pile.range()] += pile.count;
   }
-  // A range's time may go by its blocks or by its records, of which a few have most.
-  const double ranges = std::max(std::popcount(progress.ranges_ahead), 1);
-  const double ahead = std::max(ranges / std::max(std::popcount(opened_ranges_), 1),
-                                records_ahead / static_cast<double>(records_ + 1));
-  progress.per_range = std::chrono::duration_cast<Duration>(
-      (std::chrono::steady_clock::now() - began_) * std::min(ahead, kMostTimeAhead) / ranges);
+  for (const std::size_t count : records) progress.portions += (count + portion() - 1) / portion();
+  const double done = std::max({1.0, static_cast<double>(std::popcount(opened_ranges_)),
+                                static_cast<double>(records_) / static_cast<double>(portion()),
+                                progress.portions / kMostTimeAhead});
+  progress.per_portion =
+      std::chrono::duration_cast<Duration>((std::chrono::steady_clock::now() - began_) / done);
   return progress;
 }
 
-bool BlockQueues::give(detail::Slot slot, std::uint32_t range) {
+std::vector<BlockQueues::Given> BlockQueues::give(detail::Slot slot, std::uint32_t range) {
   const std::lock_guard lock(mutex_);
-  if (given_ranges_ != 0 && slot != given_slot_) return false;
-  const std::size_t before = piles_.all().size();
-  given_slot_ = slot;
-  given_ranges_ |= std::uint64_t{1} << range;
+  std::vector<Given> given;
+  if (given_ranges_ != 0 && slot != given_slot_) return given;
   const auto is_given = [&](const Piles::Map::value_type& pile) {
     return may_be_given(pile.first, slot) && pile.second.range() == range;
   };
+  std::size_t count = 0;
   for (PileAt pile; (pile = std::ranges::find_if(piles_.all(), is_given)) != piles_.all().end();) {
-    given_count_ += pile->second.count;
-    piles_.move_to(given_, pile);
+    if (count >= portion()) return given;
+    const RecordType type = pile->first.type;
+    Piles::Pile taken = piles_.take(pile, portion() - count);
+    count += taken.count;
+    given_count_ += taken.count;
+    for (Piles::Sheet& sheet : taken.sheets) given.push_back({type, range, std::move(sheet)});
   }
-  return piles_.all().size() < before;
+  given_slot_ = slot;
+  given_ranges_ |= std::uint64_t{1} << range;
+  return given;
 }
 
-std::optional<std::pair<RecordType, Piles::Pile>> BlockQueues::take_given(std::size_t count) {
+std::optional<BlockQueues::Given> BlockQueues::take_given() {
   const std::lock_guard lock(mutex_);
   if (given_.all().empty()) return std::nullopt;
-  const auto last = std::prev(given_.all().end());
-  const RecordType type = last->first.type;
-  return std::pair(type, given_.take(last, count));
-}
-
-bool BlockQueues::has_given_in(std::uint32_t range) const {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(given_.all(),
-                             [&](const auto& pile) { return pile.second.range() == range; });
+  const auto pile = given_.all().begin();
+  return Given{pile->first.type, pile->second.range(), given_.take(pile, 1).sheets.front()};
 }
 
 void BlockQueues::begin_sweep() {

@@ -59,15 +59,22 @@ class BlockQueues {
     std::size_t passes = 0;  // The blocks swept since it last had leave, over its longest sweep's.
     detail::Slot slot = detail::kNoSlot;
     std::uint64_t ranges_ahead = 0;  // A bit for each of that array's that it has yet to open.
-    Duration per_range{};
+    // In those. A *portion* is a range, or a part of one that has very many records.
+    std::uint32_t portions = 0;
+    Duration per_portion{};
   };
   Progress progress() const;  // Of paced sweeps.
-  // From now on that range's iterations are not swept, and wait for take_given(). All given ranges
-  // are of one array. Returns whether the range has any.
-  bool give(detail::Slot slot, std::uint32_t range);
-  // About `count` of the last range's, if there are any. They count until note_passed_on().
-  std::optional<std::pair<RecordType, Piles::Pile>> take_given(std::size_t count);
-  bool has_given_in(std::uint32_t range) const;
+
+  struct Given {
+    RecordType type;
+    std::uint32_t range = 0;
+    Piles::Sheet sheet;
+  };
+  // Takes a portion of the range's iterations. Once none are left, any that come for it are not
+  // swept, and wait for take_given(). All given ranges are of one array.
+  std::vector<Given> give(detail::Slot slot, std::uint32_t range);
+  std::optional<Given> take_given();
+  // Until then, what is given still counts.
   void note_passed_on(std::size_t count) {
     count_ -= count, iterations_ -= count, given_count_ -= count;
   }
@@ -105,6 +112,7 @@ class BlockQueues {
                 std::uint64_t block_count);
   void begin_sweep();
   void begin_next_sweep();
+  std::size_t portion() const;
   bool is_sweeping() const { return is_paced_ && !window_.empty() && !empty(); }
   Slice cut(Queues::iterator queue, std::size_t most);
 
@@ -127,10 +135,11 @@ class BlockQueues {
   detail::Slot given_slot_ = detail::kNoSlot;
   std::uint64_t given_ranges_ = 0;
   std::optional<bool> next_holds_writes_;  // Set if another paced sweep is to follow.
-  Time began_;                             // These four are of the present sweep.
+  Time began_;                             // These five are of the present sweep.
   std::uint64_t opened_ranges_ = 0;
   std::size_t blocks_ = 0;
   std::size_t records_ = 0;
+  std::size_t most_iterations_ = 0;
   std::size_t most_blocks_ = 0;  // In any.
   std::size_t blocks_since_leave_ = 0;
   Queues queues_;                            // None is empty.

@@ -52,13 +52,13 @@ class Piles {
   // Returns the bytes that it has given the pager. It takes only the `ranges` whose bits are set.
   std::size_t add(const Batch& batch, std::uint64_t block_count, bool is_own,
                   std::uint64_t ranges = ~std::uint64_t{0});
-  void move_to(Piles& other, Map::const_iterator pile);
   void add_all(Piles& other);
   // Some whole sheets: enough for `count` records, or all.
   Pile take(Map::const_iterator from, std::size_t count);
   const Map& all() const { return piles_; }
 
  private:
+  void move_to(Piles& other, Map::const_iterator pile);
   std::size_t close(Sheet& sheet);
   void grow(Sheet& sheet, std::size_t bytes);
 

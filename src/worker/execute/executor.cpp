@@ -28,8 +28,11 @@ std::size_t convoy_size(Convoy parts) {
 }
 
 // A member gets the thread only if those behind it have nothing to do. So their passes over the
-// disk keep together, and in memory later loops only fill the earlier ones' waits.
+// disk keep together, and in memory later loops only fill the earlier ones' waits. Idle helpers
+// wait for what has been given away, so that comes first.
 bool advance_convoy(Convoy convoy, bool must_wait) {
+  for (const auto& member : convoy)
+    if (!must_wait && member->launch().handing().pass_on()) return true;
   if (convoy.size() == 1 && convoy.front()->launch().message().members == 1)
     return convoy.front()->advance(must_wait);
   absl::InlinedVector<std::pair<BlockNumber, std::size_t>, 8> order;

@@ -102,7 +102,7 @@ bool ThreadScheduler::has_room_to_wait() {
 // The longer that records wait, the more of them share each pass over their block.
 bool ThreadScheduler::start_work() {
   if (!has_room_to_wait()) return false;
-  if (launch_->handing().pass_on() || records_.run_some()) return true;
+  if (records_.run_some()) return true;
   if (!resender_.is_busy() && cursor_.piece() == nullptr && sealer_.is_due()) {
     if (cursor_.has_open_pieces() || records_.is_busy()) return false;
     sealer_.seal();

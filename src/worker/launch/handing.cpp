@@ -10,7 +10,7 @@ namespace {
 using exchange::Parcel;
 using workspace::BlockKey;
 
-constexpr std::size_t kWorkingBytesPerPassed = 64;  // For each record.
+constexpr std::size_t kSheetsReadAhead = 4;
 constexpr std::size_t kAllowancePerReadAhead = 8;
 
 Parcel notice_for(NodeId helper, Parcel::Kind kind, const HandedRange& range) {
@@ -20,8 +20,6 @@ Parcel notice_for(NodeId helper, Parcel::Kind kind, const HandedRange& range) {
 }  // namespace
 
 void Handing::give(std::uint32_t range, HandedRange handed, NodeId helper) {
-  const std::uint64_t bit = std::uint64_t{1} << range;
-  if ((std::exchange(given_, given_ | bit) & bit) == 0) helpers_[range] = helper;
   Pieces& pieces = *launch_.pieces();
   if (pieces.follows_sweep() && !pieces.awaits_sweep() &&
       std::get<LaunchedLoop>(launch_.message().kind).scanned == handed.slot) {
@@ -33,49 +31,58 @@ void Handing::give(std::uint32_t range, HandedRange handed, NodeId helper) {
              launch_.resumption().finished().find(block, 0, size, true) == size;
     });
   }
-  const bool has_records = launch_.exchange().queues().give(handed.slot, range);
+  std::unique_lock lock(mutex_);
+  helpers_[range] = helper;
+  auto given = launch_.exchange().queues().give(handed.slot, range);
   // A member that has ended must not be woken.
-  if (handed.blocks.empty() && !has_records) return;
-  launch_.exchange().post_at_once({notice_for(helpers_[range], Parcel::Kind::kHanded, handed)});
-  unfinished_ |= bit;
+  if (handed.blocks.empty() && given.empty()) return;
+  launch_.exchange().post_at_once({notice_for(helper, Parcel::Kind::kHanded, handed)});
+  for (auto& sheet : given) to_pass_.push_back({helper, std::move(sheet)});
+  to_pass_.push_back({helper});
+  unpassed_ += given.size() + 1;
+  lock.unlock();
   launch_.report({.traffic = {.ranges_given = 1}});
   launch_.add_work();
 }
 
 bool Handing::has_any_to_pass_on() const {
-  return unfinished_ != 0 || launch_.exchange().queues().has_given();
+  return unpassed_ > 0 || launch_.exchange().queues().has_given();
 }
 
 bool Handing::pass_on() {
-  if (!has_any_to_pass_on()) return false;
-  const std::unique_lock lock(passing_, std::try_to_lock);
-  if (!lock) return false;
+  if (!has_any_to_pass_on() || launch_.is_over() || !launch_.exchange().has_credit()) return false;
+  // One thread at a time, so that the news follows the records.
+  const std::unique_lock passing(passing_, std::try_to_lock);
+  if (!passing) return false;
   Exchange& exchange = launch_.exchange();
-  std::vector<Parcel> parcels;
-  const auto given = exchange.queues().take_given(launch_.working_bytes() / kWorkingBytesPerPassed);
-  if (given) {
-    const auto& [type, pile] = *given;
-    for (const exchange::Piles::Sheet& sheet : pile.sheets)
-      if (!sheet.open) sheet.page.ask_ahead();
-    for (const exchange::Piles::Sheet& sheet : pile.sheets) {
-      const Result<Buffer> parts = launch_.or_give_up(sheet.hold());
-      if (!parts.ok()) return true;
-      for (Buffer& batch :
-           exchange::cut_batch(exchange::batch_of(type, parts->bytes()), exchange.bundle_bytes()))
-        parcels.push_back({helpers_[pile.range()], Parcel::Kind::kRecords, std::move(batch)});
-    }
+  std::unique_lock lock(mutex_);
+  Passing next;
+  const bool is_late = to_pass_.empty();
+  if (is_late) {
+    if (!(next.records = exchange.queues().take_given())) return false;
+    next.helper = helpers_[next.records->range];
+  } else {
+    next = std::move(to_pass_.front());
+    to_pass_.pop_front();
   }
-  std::uint64_t finished = 0;
-  for (std::uint64_t rest = unfinished_; rest != 0; rest &= rest - 1) {
-    const int range = std::countr_zero(rest);
-    if (exchange.queues().has_given_in(range)) continue;
-    finished |= std::uint64_t{1} << range;
-    parcels.push_back(notice_for(helpers_[range], Parcel::Kind::kHandedAll, {}));
+  for (const Passing& later : to_pass_ | std::views::take(kSheetsReadAhead))
+    if (later.records && !later.records->sheet.open) later.records->sheet.page.ask_ahead();
+  lock.unlock();
+
+  std::vector<Parcel> parcels;
+  if (next.records) {
+    const Result<Buffer> parts = launch_.or_give_up(next.records->sheet.hold());
+    if (!parts.ok()) return true;
+    for (Buffer& batch : exchange::cut_batch(exchange::batch_of(next.records->type, parts->bytes()),
+                                             exchange.bundle_bytes()))
+      parcels.push_back({next.helper, Parcel::Kind::kRecords, std::move(batch)});
+  } else {
+    parcels.push_back(notice_for(next.helper, Parcel::Kind::kHandedAll, {}));
   }
   // They count as on their way before they stop counting here, so the worker never seems idle.
   exchange.post_at_once(std::move(parcels));
-  unfinished_ &= ~finished;
-  exchange.queues().note_passed_on(given ? given->second.count : 0);
+  exchange.queues().note_passed_on(next.records ? next.records->sheet.count : 0);
+  unpassed_ -= is_late ? 0 : 1;
   launch_.on_loop([](LaunchLoop& loop) { loop.reporter.review(); });
   return true;
 }

@@ -7,7 +7,7 @@
 
 #include <mutex>
 
-#include "worker/exchange/batches.hpp"
+#include "worker/exchange/block_queues.hpp"
 #include "worker/protocol/parcels.hpp"
 #include "worker/workspace/block_source.hpp"
 
@@ -36,13 +36,18 @@ class Handing final : public workspace::BlockSource {
   Buffer read_at_once(const workspace::BlockKey& key) override { return *find(key, true); }
 
  private:
+  struct Passing {
+    NodeId helper{};
+    std::optional<exchange::BlockQueues::Given> records;  // Or else the news that all have gone.
+  };
+
   Result<Buffer> find(const workspace::BlockKey& key, bool at_once);
 
   Launch& launch_;
-  std::array<std::atomic<NodeId>, exchange::kMostRanges> helpers_{};  // By range.
-  std::uint64_t given_ = 0;                                           // A bit for each range.
-  // Those whose helpers have yet to be told that they have all the records.
-  std::atomic<std::uint64_t> unfinished_ = 0;
+  std::mutex mutex_;
+  std::array<NodeId, exchange::kMostRanges> helpers_{};  // Each range's latest.
+  std::deque<Passing> to_pass_;
+  std::atomic<std::size_t> unpassed_ = 0;
   std::mutex passing_;
   int awaited_ = 0;  // Ranges.
 };

@@ -90,11 +90,11 @@ std::optional<SharedSweep::LastRange> SharedSweep::find_last_range(const Members
     if (progress.ranges_ahead == 0 || (ahead != 0 && progress.slot != slot)) continue;
     slot = progress.slot;
     ahead |= progress.ranges_ahead;
-    last.time = std::max(last.time, progress.per_range);
+    last.time = std::max(last.time, progress.per_portion);
+    last.count = std::max(last.count, progress.portions);
   }
   if (ahead == 0) return std::nullopt;
   last.range = std::bit_width(ahead) - 1;
-  last.count = std::popcount(ahead);
 
   const Launch& launch = *members.front();
   const layout::Layout& layout = launch.array(slot).layout;

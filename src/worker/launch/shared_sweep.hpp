@@ -38,7 +38,7 @@ class SharedSweep {
   struct LastRange {
     std::uint32_t range = 0;
     HandedRange handed;
-    std::uint32_t count = 0;  // Of all that are ahead.
+    std::uint32_t count = 0;  // Of all the portions that are ahead.
     Duration time{};          // That each takes.
   };
 
