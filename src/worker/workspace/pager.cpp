@@ -27,6 +27,7 @@ constexpr std::size_t kAmpleBytesPerThread = std::size_t{64} << 20;
 constexpr std::size_t kMostBytesUploadedAtOnce = std::size_t{32} << 20;
 // A commit takes a node about this much for each block, sooner than its workers could give way.
 constexpr std::size_t kBytesToCommit = 512;
+constexpr std::size_t kFinishedLeftToSave = 4;
 constexpr std::size_t kMostAskedAhead = 16;
 constexpr Duration kUpkeepInterval = 20ms;
 constexpr int kUpkeepsBeforeDozing = 10;
@@ -176,14 +177,21 @@ void Pager::offer_blob(Frame& frame, const Buffer& blob, KeptBlobs::Origin origi
   if (paging_ && frame.shape && frame.size > kPageBytes) blobs_.offer(frame.blob, blob, origin);
 }
 
-// Gives the blob, or nothing if the block should be spilled after all.
-Buffer Pager::try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder) {
+// False if the block should be spilled after all.
+bool Pager::try_upload(Lock& lock, Frame& frame, SpillEncoder& encoder) {
+  const std::shared_ptr<Upload> upload = frame.upload;
   const std::size_t window = std::min(allowance_ / 16, kMostBytesUploadedAtOnce);
-  if (!spill_.may_be_bypassed() || !upload.uploader().wait_for_turn(window)) return {};
-  Buffer encoded = encoder.encode_to_save(*frame.shape, frame.memory->bytes());
-  spill_.note_bypass(encoded.size());
-  upload.send(encoded, window);
-  return encoded;
+  Buffer blob;
+  lock.unlock();
+  if (spill_.may_be_bypassed() && upload->uploader().wait_for_turn(window)) {
+    blob = encoder.encode_to_save(*frame.shape, frame.memory->bytes());
+    spill_.note_bypass(blob.size());
+    upload->send(blob, window);
+  }
+  lock.lock();
+  uploads_ahead_ = frame.is_uploaded = !blob.empty();
+  if (frame.is_uploaded) offer_blob(frame, blob, KeptBlobs::Origin::kWritten);
+  return frame.is_uploaded;
 }
 
 Result<SpillFile::Spilled> Pager::write_out(const Frame& frame, SpillEncoder& encoder) {
@@ -277,7 +285,7 @@ void Pager::stir() {
     for (unsigned k = 0; k < kSpareThreads + readers_; ++k)
       threads_.emplace_back([this, k](const std::stop_token& stop) { work(stop, k == 0); });
   }
-  if (!above_mark) return;
+  if (!above_mark) return has_upload_ahead() ? has_work_.notify_one() : void();
   paging_ = true;
   // To wake a thread would cost more than this does.
   bool has_dropped = false;
@@ -316,7 +324,7 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
       progressed_.notify_all();
       continue;
     }
-    if (read_one_ahead(lock)) continue;
+    if (read_one_ahead(lock) || upload_one_ahead(lock, encoder)) continue;
     // It goes back to look after any wake-up, whatever the reason.
     auto is_woken = [first = true]() mutable { return !std::exchange(first, false); };
     does_upkeep ? has_work_.wait_until(lock, stop, next_upkeep, is_woken)
@@ -376,15 +384,28 @@ bool Pager::write_one(Lock& lock, SpillEncoder& encoder) {
   return true;
 }
 
+// Beyond memory a finished block will be uploaded anyway, and its step's save is the sooner done.
+// A few are left to that save, whose last blobs tell the replicas to wait for no more.
+bool Pager::has_upload_ahead() const {
+  return uploads_ahead_ && finished_.size() > kFinishedLeftToSave && finished_.back().upload;
+}
+
+bool Pager::upload_one_ahead(Lock& lock, SpillEncoder& encoder) {
+  if (!has_upload_ahead()) return false;
+  Frame& frame = finished_.back();
+  frame.moving = true;
+  settle(frame);
+  uploads_ahead_ = false;  // One thread is enough, and it may have to wait.
+  try_upload(lock, frame, encoder);
+  frame.moving = false;
+  settle(frame);
+  progressed_.notify_all();
+  return true;
+}
+
 Status Pager::copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder) {
-  const std::shared_ptr<Upload> upload = frame.upload;
+  if (frame.upload && try_upload(lock, frame, encoder)) return {};
   lock.unlock();
-  if (const Buffer blob = upload ? try_upload(frame, *upload, encoder) : Buffer(); !blob.empty()) {
-    lock.lock();
-    frame.is_uploaded = true;
-    offer_blob(frame, blob, KeptBlobs::Origin::kWritten);
-    return {};
-  }
   const Result<SpillFile::Spilled> entry = write_out(frame, encoder);
   lock.lock();
   if (entry.ok()) frame.spilled = *entry;

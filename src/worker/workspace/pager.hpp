@@ -129,7 +129,6 @@ class Pager {
 
   Fresh take(BlockMemory memory, const std::optional<codec::BlockShape>& shape);
   // These are for a frame that is moving, and don't need the mutex.
-  Buffer try_upload(const Frame& frame, Upload& upload, SpillEncoder& encoder);
   Result<SpillFile::Spilled> write_out(const Frame& frame, SpillEncoder& encoder);
   Status read_in(const Frame& frame, Upload* upload, Buffer& blob, const BlockMemory& memory);
   Result<Buffer> read_spilled(const SpillFile::Spilled& entry);
@@ -156,6 +155,9 @@ class Pager {
   bool drop_one();
   void leave_memory(Frame& frame);
   bool write_one(Lock& lock, SpillEncoder& encoder);
+  bool try_upload(Lock& lock, Frame& frame, SpillEncoder& encoder);
+  bool has_upload_ahead() const;
+  bool upload_one_ahead(Lock& lock, SpillEncoder& encoder);
   Status copy_out(Lock& lock, Frame& frame, SpillEncoder& encoder);
   bool give_up_expendable();  // Returns whether there were any.
   bool read_one_ahead(Lock& lock);
@@ -188,7 +190,8 @@ class Pager {
   std::size_t other_bytes_ = 0;    // The rest of the process, at its recent peak.
   std::uint64_t uses_ = 0;
   std::uint64_t times_given_up_ = 0;
-  Status fault_;  // Of the last write. No more are tried until somebody needs room.
+  bool uploads_ahead_ = false;  // The last block that was to be uploaded was.
+  Status fault_;                // Of the last write. No more are tried until somebody needs room.
   std::deque<Frame*> asked_ahead_;
   unsigned readers_ = 0;  // One reads while the others decode.
   unsigned reading_ahead_ = 0;
