@@ -57,7 +57,7 @@ struct Cluster {
   void make_slow(NodeId id) {
     cut_power(id);
     net::serve<Copy>(world.start_node(id),
-                     [this](const net::Caller&, const Copy&, const Done<Copy::Reply>& done) {
+                     [this](const net::Caller&, const Copy&, const Done<Membership>& done) {
                        slow_copies.push_back(done);
                      });
   }
@@ -69,18 +69,6 @@ struct Cluster {
   Status upload(NodeId to, std::uint64_t number, std::uint64_t transaction = 1) {
     return world.await([&](auto done) { begin_upload(to, sample_key(number, transaction), done); })
         .status();
-  }
-  // Each of the three uploads so many blobs at once, as its part of one large save.
-  void save_everywhere(int each) {
-    is_large = true;
-    for (const NodeId id : {kA, kB, kC}) ASSERT_TRUE(upload(id, 3 * each + number(id)).ok());
-    world.run_for(100ms);
-    for (const NodeId id : {kA, kB, kC}) ASSERT_TRUE(upload(id, 3 * each + 3 + number(id)).ok());
-    world.run_for(100ms);
-    int stored = 0;
-    for (int i = 0; i < 3 * each; ++i)
-      begin_upload(NodeId(i % 3), sample_key(i), [&](const auto& reply) { stored += reply.ok(); });
-    ASSERT_TRUE(world.run_until([&] { return stored == 3 * each; }, 1s));
   }
   Result<Buffer> get(NodeId from, std::uint64_t number) {
     return world.await<Buffer>(
@@ -103,7 +91,7 @@ struct Cluster {
   sim::World world;
   sim::Process& client = world.start_client();
   std::map<NodeId, Node> nodes;
-  std::vector<Done<Copy::Reply>> slow_copies;
+  std::vector<Done<Membership>> slow_copies;
 };
 
 TEST(Upload, ReachesAllThreeReplicasOnce) {
@@ -155,7 +143,7 @@ TEST(Upload, WaitsForAReplicaForWhichTooManyBytesAreKept) {
     cluster.begin_upload(kA, sample_key(i), [&](const auto& result) { answered += result.ok(); });
   cluster.world.run_for(10s);
   EXPECT_EQ(answered, 2);
-  cluster.slow_copies.front()(Copy::Reply{cluster.nodes[kC].members});
+  cluster.slow_copies.front()(cluster.nodes[kC].members);
   EXPECT_TRUE(cluster.world.run_until([&] { return answered == 3; }, 1s));
   for (int i = 4; i <= 100; ++i) ASSERT_TRUE(cluster.upload(kA, i).ok());
   EXPECT_EQ(cluster.slow_copies.size(), 3);
@@ -216,7 +204,7 @@ TEST(Upload, WaitsForAReplicaThatLagsByATransaction) {
   bool answered = false;
   cluster.begin_upload(kA, sample_key(1, 2), [&](const auto& result) { answered = result.ok(); });
   EXPECT_FALSE(cluster.world.run_until([&] { return answered; }, 10s));
-  cluster.slow_copies.front()(Copy::Reply{cluster.nodes[kC].members});
+  cluster.slow_copies.front()(cluster.nodes[kC].members);
   EXPECT_TRUE(cluster.world.run_until([&] { return answered; }, 1s));
 }
 
@@ -228,23 +216,10 @@ TEST(Upload, WaitsForThatReplicaOnlyIfNoMoreFollow) {
   EXPECT_TRUE(cluster.upload(kA, 1, 2).ok());
 }
 
-TEST(Upload, PutsOffTheCopiesOfASlowMachineUntilItsOwnSaveHasEnded) {
-  Cluster cluster;
-  cluster.nodes[kC].is_slow = true;
-  cluster.save_everywhere(100);
-  cluster.world.run_for(1s);
-  EXPECT_LT(cluster[kC].status().blobs_held, 150);
-  for (const NodeId id : {kA, kB}) EXPECT_EQ(cluster[id].status().blobs_held, 306);
-  cluster.world.run_for(2s);
-  for (const NodeId id : {kA, kB, kC}) {
-    EXPECT_EQ(cluster[id].status().bytes_written, 306 * kSize);
-    EXPECT_EQ(cluster[id].status().copies_pending, 0);
-  }
-}
-
 TEST(Upload, LeavesASlowMachineOnce) {
   Cluster cluster;
-  cluster.save_everywhere(1);
+  cluster.is_large = true;
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster.upload(kC, i).ok());
   cluster.nodes[kC].is_slow = true;
   int fetched = 0;
   net::serve<Fetch>(*cluster.nodes[kC].process, [&](const auto&, Fetch, auto) { ++fetched; });
@@ -260,21 +235,20 @@ TEST(Upload, LeavesASlowMachineOnce) {
   EXPECT_EQ(fetched, 0);
 }
 
-TEST(Upload, HasASlowMachineCatchUpWithOneProgramBeforeAnother) {
-  Cluster cluster;
-  cluster.nodes[kC].is_slow = true;
-  cluster.save_everywhere(100);
-  BlobKey others = sample_key(1000);
-  ++others.id.call.session;
-  for (int transaction = 0; transaction < 2; ++transaction, ++others.id.call.sequence)
-    ASSERT_TRUE(
-        cluster.world.await([&](auto done) { cluster.begin_upload(kA, others, done); }).ok());
-  others.id.call.sequence -= 2;
-  EXPECT_TRUE(cluster[kC].holds(kGroup, others.id));
-  EXPECT_LT(cluster[kC].status().blobs_held, 150);
-
-  ASSERT_TRUE(cluster.upload(kA, 1, 2).ok());
-  for (int i = 0; i < 300; i += 3) EXPECT_TRUE(cluster.holds(kC, i));
+TEST(Upload, OfASlowMachineDoesNotWaitForTheSlowestDisk) {
+  for (const NodeId slowest : {kA, kB, kC}) {
+    Cluster cluster({.stall_after = 1h});
+    cluster.is_large = cluster.nodes[kC].is_slow = true;
+    cluster.nodes[slowest].process->slow_down(1s);
+    Duration taken{};
+    for (int i = 0; i < 100; ++i) {
+      const Duration began = cluster.world.now();
+      ASSERT_TRUE(cluster.upload(kC, i).ok());
+      taken += cluster.world.now() - began;
+      cluster.world.run_for(3s);
+    }
+    EXPECT_LT(taken, 10s);
+  }
 }
 
 TEST(Upload, SparesAReplicaThatIsSetAsideUntilAnotherFails) {

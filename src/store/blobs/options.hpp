@@ -30,7 +30,7 @@ struct ServiceOptions {
   Duration scrub_rest = std::chrono::minutes(1);
   // Host::caught_up. Until then a replica may have an old idea of its group's members.
   std::function<bool(GroupId)> caught_up = [](GroupId) { return true; };
-  // Whether this machine is slow just now. It then does as little as it can for third copies.
+  // Whether this machine is slow just now. It then sends each blob of a large save only once.
   std::function<bool()> is_slow = [] { return false; };
   // If it is set, it is told of each blob that is found on the disk or becomes durable there.
   std::function<void(GroupId, const BlobId&)> on_stored;

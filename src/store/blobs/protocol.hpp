@@ -93,15 +93,12 @@ struct CountMissing {
 
 // The rest are between nodes only.
 
-// Stores a blob. kBusy if the receiver has not caught up.
+// Stores a blob. The reply is the group's membership as the receiver then knows it, or kBusy if it
+// has not caught up.
 struct Copy {
   static constexpr net::Method kMethod = 210;
   static constexpr net::Lane kLane = net::Lane::kBulk;
-  struct Reply {
-    replication::Membership members;  // The group's, as the receiver then knows them.
-    bool is_pressed = false;          // As in Uploads.
-    TARN_FIELDS(members, is_pressed)
-  };
+  using Reply = replication::Membership;
 
   BlobKey key;
   Blob blob;
@@ -125,7 +122,7 @@ struct Fetch {
 struct Collect {
   static constexpr net::Method kMethod = 214;
   static constexpr net::Lane kLane = net::Lane::kControl;
-  using Reply = bool;  // Whether the receiver is pressed.
+  using Reply = Nothing;
 
   BlobKey key;
   TARN_FIELDS(key)

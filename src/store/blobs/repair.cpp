@@ -28,18 +28,17 @@ void Repair::hurry(const BlobKey& key) {
   advance_soon();
 }
 
-void Repair::collect(const BlobKey& key, NodeId uploader, Sequel sequel, Done<> done) {
+void Repair::collect(const BlobKey& key, NodeId uploader, Done<> done) {
   if (replica_.holds(key) || replica_.store.is_writing(key))
     return replica_.scheduler().post([done = std::move(done)] { done(Nothing{}); });
   collecting_.insert(key);
-  auto keep = [this, key, sequel, done = std::move(done)](Result<Blob> blob, int /*unheard*/) {
+  auto keep = [this, key, done = std::move(done)](Result<Blob> blob, int /*unheard*/) {
     collecting_.erase(key);
     if (blob.code() == Code::kNotFound) return done(Nothing{});
     if (!blob.ok()) return done(blob.status());
-    auto reply = [done](const Result<replication::Membership>& kept) {
+    replica_.keep(key, std::move(*blob), [done](const Result<replication::Membership>& kept) {
       kept.ok() ? done(Nothing{}) : done(kept.status());
-    };
-    replica_.keep(key, std::move(*blob), std::move(reply), sequel);
+    });
   };
   fetcher_.fetch(key, std::move(keep), uploader);
 }

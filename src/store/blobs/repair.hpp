@@ -20,7 +20,7 @@ class Repair {
   // Spares a missing blob the delay.
   void hurry(const BlobKey& key);
   // See Collect. No throttle applies, as saves may be waiting.
-  void collect(const BlobKey& key, NodeId uploader, Sequel sequel, Done<> done);
+  void collect(const BlobKey& key, NodeId uploader, Done<> done);
   // Programs have read or written so much here. Copying gives way if they use the node much.
   void note_use(std::uint64_t bytes) {
     if (copying_ > 0 || !wanted_.empty()) bytes_used_ += bytes;

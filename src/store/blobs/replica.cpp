@@ -30,4 +30,15 @@ void Replica::keep(const BlobKey& key, Blob blob, Done<replication::Membership> 
       sequel);
 }
 
+void Replica::keep_upload(const BlobKey& key, Blob blob, Done<replication::Membership> done,
+                          Sequel sequel) const {
+  keep(
+      key, std::move(blob),
+      [this, key, done = std::move(done)](const Result<replication::Membership>& members) {
+        if (!members.ok() || options.caught_up(key.group)) return done(members);
+        done(fault(Code::kBusy, "it has not caught up with group {}", number(key.group)));
+      },
+      sequel);
+}
+
 }  // namespace tarn::blobs

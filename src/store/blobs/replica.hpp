@@ -46,6 +46,9 @@ struct Replica {
   // Stores a blob of a group that this node holds, and gives the membership once it is durable.
   void keep(const BlobKey& key, Blob blob, Done<replication::Membership> done,
             Sequel sequel = Sequel::kNone) const;
+  // The same for a copy that is to count towards an upload: see Copy.
+  void keep_upload(const BlobKey& key, Blob blob, Done<replication::Membership> done,
+                   Sequel sequel) const;
   bool holds(const BlobKey& key) const {
     return store.presence(key) == storage::BlobStore::Presence::kHeld;
   }

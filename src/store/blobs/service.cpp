@@ -65,13 +65,13 @@ void Service::Parts::serve_peers() {
   serve_nodes<Copy>(replica.transport, [this](NodeId sender, Copy copy, Done<Copy::Reply> done) {
     const Sequel sequel = overtaking.sequel_of(sender, copy);
     repair.note_use(copy.blob.bytes.size());
-    uploads.keep_copy(copy.key, std::move(copy.blob), sequel, std::move(done));
+    replica.keep_upload(copy.key, std::move(copy.blob), std::move(done), sequel);
   });
   serve_nodes<Fetch>(replica.transport, [this](NodeId, const Fetch& fetch, Done<Blob> done) {
     reads.get_own(fetch.key, std::move(done));
   });
-  serve_nodes<Collect>(replica.transport, [this](NodeId sender, Collect wanted, Done<bool> done) {
-    uploads.collect(wanted.key, sender, std::move(done));
+  serve_nodes<Collect>(replica.transport, [this](NodeId sender, Collect wanted, Done<> done) {
+    repair.collect(wanted.key, sender, std::move(done));
   });
   serve_nodes<ListUnreferenced>(replica.transport, [this](NodeId, const ListUnreferenced& list,
                                                           const Done<std::vector<BlobId>>& done) {
@@ -273,34 +273,15 @@ std::uint64_t Service::owed(GroupId group) const {
 
 std::uint64_t Service::capacity() const { return parts_->capacity; }
 
-storage::Usage Service::usage() const { return parts_->store.usage(); }
-
-std::uint64_t Service::refused_for_space() const {
-  return parts_->store.counters().refused_for_space;
-}
-
-std::uint64_t Service::size_of(GroupId group, BlobId blob) const {
-  return parts_->replica.store.size_of({group, blob});
-}
-
 bool Service::was_full_lately() {
   const Time now = parts_->replica.scheduler().now();
-  if (std::exchange(parts_->refusals_seen, refused_for_space()) != refused_for_space())
+  const std::uint64_t refusals = store().counters().refused_for_space;
+  if (std::exchange(parts_->refusals_seen, refusals) != refusals)
     parts_->full_until = now + kFullFor;
   return now < parts_->full_until;
 }
 
-bool Service::is_nearly_full() const { return parts_->store.is_nearly_full(); }
-
-bool Service::has_just_refused() const { return parts_->store.has_just_refused(); }
-
-bool Service::was_crowded_lately() const { return parts_->store.was_crowded_lately(); }
-
-void Service::flush() { parts_->store.flush(); }
-
-void Service::measure_room(std::function<void(storage::Room)> done) {
-  parts_->store.measure_room(std::move(done));
-}
+storage::BlobStore& Service::store() const { return parts_->store; }
 
 NodeStatus Service::status() {
   const storage::BlobCounters& counters = parts_->store.counters();
@@ -311,7 +292,7 @@ NodeStatus Service::status() {
                     .blobs_copied_in = parts_->repair.blobs_copied_in(),
                     .corrupt_found = counters.corrupt_found,
                     .blobs_unchecked = parts_->scrub.count_hurried(),
-                    .usage = usage()};
+                    .usage = store().usage()};
   for (const GroupId group : parts_->references.groups()) status.missing[group] = missing(group);
   return status;
 }

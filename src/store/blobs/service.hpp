@@ -7,7 +7,7 @@
 #include "net/transport.hpp"
 #include "store/blobs/options.hpp"
 #include "store/blobs/protocol.hpp"
-#include "store/storage/blob_file.hpp"
+#include "store/storage/blob_store.hpp"
 #include "store/storage/disk.hpp"
 
 namespace tarn::blobs {
@@ -82,19 +82,10 @@ class Service {
   std::uint64_t owed(GroupId group) const;
   // The bytes that there was room for when it started, with those that it held.
   std::uint64_t capacity() const;
-  storage::Usage usage() const;
-  // How many blobs have found no room here since the node started.
-  std::uint64_t refused_for_space() const;
-  // Whether one has in the last few minutes, as far as earlier calls of this can tell.
+  // Whether a blob has found no room in the last few minutes, as far as earlier calls can tell.
   bool was_full_lately();
-  // As in storage::BlobStore.
-  bool is_nearly_full() const;
-  bool has_just_refused() const;
-  bool was_crowded_lately() const;
-  // As in BlobStore.
-  std::uint64_t size_of(GroupId group, BlobId blob) const;
-  void flush();
-  void measure_room(std::function<void(storage::Room)> done);
+  // For its room and sizes. Blobs are added and deleted only through the service.
+  storage::BlobStore& store() const;
   NodeStatus status();
 
  private:

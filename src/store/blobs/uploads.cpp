@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::uint64_t kMaxUnansweredBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMostArrears = std::size_t{1} << 18;  // For each destination.
-// A save's commit follows its last upload, and must not wait behind the copies that were put off.
-constexpr Duration kSavingFor = std::chrono::seconds(2);
 
 // Counting whole pages bounds the number of small blobs too.
 std::uint64_t weight_of(const Blob& blob) { return storage::round_up_to_page(blob.bytes.size()); }
@@ -55,17 +53,13 @@ Status Uploads::Spread::explain_failure() const {
       code == Code::kNoSpace ? "; remove arrays that are no longer needed, or add disk" : "");
 }
 
-bool Uploads::Destination::lags_before(const CallId& call) const {
-  const auto oldest = lag_copies.lower_bound(CallId{.session = call.session});
-  return oldest != lag_copies.end() && oldest->first < call;
-}
-
 void Uploads::Destination::begin_copy(std::uint64_t bytes, Time now) {
   if (pending_copies++ == 0) progressed = now;
   pending_bytes += bytes;
 }
 
-void Uploads::Destination::end_copy(std::uint64_t bytes, bool succeeded, Time now) {
+void Uploads::Destination::end_copy(std::uint64_t bytes, bool succeeded, Time began, Time now) {
+  delay += (now - began - delay) / 8;
   --pending_copies;
   pending_bytes -= bytes;
   progressed = now;
@@ -86,28 +80,10 @@ void Uploads::start(Upload upload, Done<> done) {
     return replica_.scheduler().post([status, done = std::move(done)] { done(status); });
 
   unanswered_bytes_ += weight_of(blob);
-  if (yields) saving_until_ = replica_.scheduler().now() + kSavingFor;
   const auto spread =
       std::make_shared<Spread>(Spread{key, std::move(blob), sequel, yields, std::move(done)});
   take_view(spread, replica_.members_of(key.group));
   decide(spread);
-}
-
-void Uploads::keep_copy(const BlobKey& key, Blob blob, Sequel sequel, Done<Copy::Reply> done) {
-  auto reply = [this, key, done = std::move(done)](const Result<replication::Membership>& members) {
-    if (!members.ok()) return done(members.status());
-    if (replica_.options.caught_up(key.group)) return done(Copy::Reply{*members, is_pressed()});
-    done(fault(Code::kBusy, "it has not caught up with group {}", number(key.group)));
-  };
-  replica_.keep(key, std::move(blob), std::move(reply), sequel);
-}
-
-void Uploads::collect(const BlobKey& key, NodeId uploader, Done<bool> done) {
-  const Sequel sequel = is_pressed() ? Sequel::kMoreSoon : Sequel::kNone;  // Its own will follow.
-  repair_.collect(key, uploader, sequel,
-                  [this, done = std::move(done)](const Result<Nothing>& kept) {
-                    kept.ok() ? done(is_pressed()) : done(kept.status());
-                  });
 }
 
 std::uint64_t Uploads::copies_pending() const {
@@ -124,8 +100,7 @@ void Uploads::take_view(const SharedSpread& spread, const replication::Membershi
   const std::optional<NodeId> put_off = choose_put_off(*spread);
   for (const NodeId node : everyone_in(members)) {
     if (!spread->targets.try_emplace(node).second) continue;
-    Destination& destination = destinations_[node];
-    if (destination.lags_before(spread->key.id.call)) destination.follower = spread->key.id.call;
+    const Destination& destination = destinations_[node];
     if (can_spare(node, members)) continue;
     if (node == put_off) {
       spread->targets[node].state = Target::State::kPutOff;
@@ -142,13 +117,14 @@ void Uploads::take_view(const SharedSpread& spread, const replication::Membershi
 void Uploads::send(const SharedSpread& spread, NodeId node) {
   spread->targets[node].state = Target::State::kPending;
   Destination& destination = destinations_[node];
-  destination.begin_copy(weight_of(spread->blob), replica_.scheduler().now());
+  const Time began = replica_.scheduler().now();
+  destination.begin_copy(weight_of(spread->blob), began);
 
-  auto done = [this, spread, node](const Result<Copy::Reply>& reply) {
-    on_copied(spread, node, reply);
+  auto done = [this, spread, node, began](const Result<replication::Membership>& reply) {
+    on_copied(spread, node, began, reply);
   };
   if (node == replica_.self)
-    return keep_copy(spread->key, spread->blob, spread->sequel, std::move(done));
+    return replica_.keep_upload(spread->key, spread->blob, std::move(done), spread->sequel);
   net::Request copy = net::request(
       {node}, Copy{spread->key, spread->blob, spread->sequel, ++destination.copies_sent});
   if (spread->yields) copy.lane = net::Lane::kSaves;
@@ -162,15 +138,15 @@ void Uploads::send_those(const SharedSpread& spread, Target::State state) {
     if (target.state == state) send(spread, node);
 }
 
-void Uploads::on_copied(const SharedSpread& spread, NodeId node, const Result<Copy::Reply>& reply) {
+void Uploads::on_copied(const SharedSpread& spread, NodeId node, Time began,
+                        const Result<replication::Membership>& reply) {
   spread->targets[node] = {reply.ok() ? Target::State::kDurable : Target::State::kFailed,
                            reply.status()};
   Destination& destination = destinations_[node];
-  destination.end_copy(weight_of(spread->blob), reply.ok(), replica_.scheduler().now());
-  destination.is_pressed = reply.ok() && reply->is_pressed;
+  destination.end_copy(weight_of(spread->blob), reply.ok(), began, replica_.scheduler().now());
 
   if (spread->done) {
-    if (reply.ok()) take_view(spread, reply->members);
+    if (reply.ok()) take_view(spread, *reply);
     decide(spread);
   } else {
     destination.lag_bytes -= weight_of(spread->blob);
@@ -180,43 +156,31 @@ void Uploads::on_copied(const SharedSpread& spread, NodeId node, const Result<Co
   release_held();
 }
 
-// They fill the gaps between other copies, which cost nobody a read. Those that a later transaction
-// needs go first. Of the rest, a pressed node gets only enough to show when it no longer is.
-Uploads::Arrears::iterator Uploads::next_arrear(Destination& destination) const {
-  Arrears& arrears = destination.arrears;
-  if (arrears.empty() || destination.pending_bytes > replica_.options.lag_bytes / 4)
-    return arrears.end();
-  for (std::size_t k = 0; k <= held_.size(); ++k) {
-    const CallId& call = k < held_.size() ? held_[k]->key.id.call : destination.follower;
-    const auto oldest = arrears.lower_bound(CallId{.session = call.session});
-    if (oldest != arrears.end() && oldest->first < call) return oldest;
-  }
-  return destination.is_pressed && destination.pending_copies > 0 ? arrears.end() : arrears.begin();
-}
-
-// A node that counts as down repairs them by itself.
+// They fill the gaps between other copies, which cost nobody a read. A node that counts as down
+// repairs them by itself.
 void Uploads::send_arrears(NodeId node) {
   Destination& destination = destinations_[node];
   if (destination.failing || replica_.transport.avoids(node)) {
-    for (const auto& [call, arrear] : destination.arrears) destination.end_lag(arrear.key);
+    for (const Arrear& arrear : destination.arrears) destination.end_lag(arrear.key);
     destination.arrears.clear();
   }
-  for (Arrears::iterator next; (next = next_arrear(destination)) != destination.arrears.end();) {
-    const Arrear arrear = next->second;
-    destination.arrears.erase(next);
+  while (!destination.arrears.empty() &&
+         destination.pending_bytes <= replica_.options.lag_bytes / 4) {
+    const Arrear arrear = destination.arrears.front();
+    destination.arrears.pop_front();
     ++destination.arrears_under_way;
-    destination.begin_copy(arrear.bytes, replica_.scheduler().now());
-    Done<bool> done = [this, node, arrear](const Result<bool>& reply) {
+    const Time began = replica_.scheduler().now();
+    destination.begin_copy(arrear.bytes, began);
+    Done<> done = [this, node, arrear, began](const Result<Nothing>& reply) {
       Destination& collector = destinations_[node];
       --collector.arrears_under_way;
-      collector.end_copy(arrear.bytes, reply.ok(), replica_.scheduler().now());
-      collector.is_pressed = reply.ok() && *reply;
+      collector.end_copy(arrear.bytes, reply.ok(), began, replica_.scheduler().now());
       collector.end_lag(arrear.key);
       send_arrears(node);
       release_held();
     };
     if (node == replica_.self) {
-      collect(arrear.key, node, std::move(done));
+      repair_.collect(arrear.key, node, std::move(done));
     } else {
       net::call(replica_.transport, {node}, Collect{arrear.key}, kBlobCall, std::move(done));
     }
@@ -245,16 +209,12 @@ void Uploads::answer(Spread& spread, Result<Nothing> result) {
     if (target.state == Target::State::kPending) {
       destination.lag_bytes += weight_of(spread.blob);
     } else {
-      destination.arrears.insert({spread.key.id.call, {spread.key, weight_of(spread.blob)}});
+      destination.arrears.push_back({spread.key, weight_of(spread.blob)});
       send_arrears(node);
     }
   }
   replica_.scheduler().post(
       [done = std::exchange(spread.done, nullptr), result = std::move(result)] { done(result); });
-}
-
-bool Uploads::is_pressed() const {
-  return replica_.scheduler().now() < saving_until_ && replica_.options.is_slow();
 }
 
 bool Uploads::is_stalled(const Destination& destination) const {
@@ -273,13 +233,14 @@ bool Uploads::can_spare(NodeId node, const replication::Membership& members) con
   });
 }
 
-// The voter that is behind, or else a peer if it or this node is pressed. Half of the lag is left
-// for the copies that are on their way already.
+// The voter that is behind: half of the lag is left for the copies that are on their way already.
+// Or else a slow machine leaves its slower peer to fetch from the other, unless the upload would
+// then wait twice as long for its own disk.
 std::optional<NodeId> Uploads::choose_put_off(const Spread& spread) const {
   const replication::Membership& members = spread.views.front();
   if (spread.views.size() > 1 || is_changing(members) || members.voters.size() < 3) return {};
   std::optional<NodeId> behind;
-  std::optional<std::tuple<bool, bool, NodeId>> spared;  // The same one for as long as it can be.
+  std::pair<Duration, NodeId> slower{Duration::min(), {}};
   for (const NodeId voter : members.voters) {
     const auto found = destinations_.find(voter);
     if (found == destinations_.end() || replica_.transport.avoids(voter)) return {};
@@ -287,10 +248,11 @@ std::optional<NodeId> Uploads::choose_put_off(const Spread& spread) const {
     if (is_stalled(destination) || destination.arrears.size() >= kMostArrears) return {};
     if (destination.lag_bytes > replica_.options.lag_bytes / 2 && std::exchange(behind, voter))
       return {};
-    if (voter != replica_.self && spread.yields && (destination.is_pressed || is_pressed()))
-      spared = std::max(spared, {{destination.is_pressed, destination.has_arrears(), voter}});
+    if (voter != replica_.self) slower = std::max(slower, {destination.delay, voter});
   }
-  return behind || !spared ? behind : std::get<NodeId>(*spared);
+  if (behind || !spread.yields || !replica_.options.is_slow()) return behind;
+  if (destinations_.at(replica_.self).delay > 2 * slower.first) return {};
+  return slower.second;
 }
 
 bool Uploads::can_do_with_two(const Spread& spread) const {
@@ -307,6 +269,8 @@ bool Uploads::must_wait(const Spread& spread) const {
   const bool changing = std::ranges::any_of(spread.views, is_changing);
   // No transaction ends before the one before it is everywhere. Its last blobs see to that, so that
   // the loop that uploads the rest need not wait.
+  const bool is_last = spread.sequel == Sequel::kNone;
+  const CallId& call = spread.key.id.call;
   return std::ranges::any_of(spread.targets, [&](const auto& target) {
     const Destination& destination = destinations_.at(target.first);
     const bool is_pending = target.second.state == Target::State::kPending;
@@ -314,10 +278,11 @@ bool Uploads::must_wait(const Spread& spread) const {
         is_pending || target.second.state == Target::State::kPutOff || destination.has_arrears();
     if (!lags || is_stalled(destination)) return false;
     if (replica_.transport.avoids(target.first)) return false;
+    const auto oldest = destination.lag_copies.lower_bound(CallId{.session = call.session});
     return changing ||
            (is_pending &&
             destination.lag_bytes + weight_of(spread.blob) > replica_.options.lag_bytes) ||
-           (spread.sequel == Sequel::kNone && destination.lags_before(spread.key.id.call));
+           (is_last && oldest != destination.lag_copies.end() && oldest->first < call);
   });
 }
 

@@ -1,12 +1,7 @@
 // Spreads each uploaded blob to its group's replicas, and decides when to acknowledge it.
-//
-// A node is *pressed* while its machine is slow and it has a large save of its own, for which all
-// other machines will wait. It then sends each blob to one peer only, and asks its peers to put off
-// its copies of theirs. That leaves it a quarter of its traffic.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -19,10 +14,8 @@ class Uploads {
  public:
   Uploads(const Replica& replica, Repair& repair) : replica_(replica), repair_(repair) {}
 
-  // Their contracts are those of the Upload, Copy and Collect messages.
+  // The contract is that of the Upload message.
   void start(Upload upload, Done<> done);
-  void keep_copy(const BlobKey& key, Blob blob, Sequel sequel, Done<Copy::Reply> done);
-  void collect(const BlobKey& key, NodeId uploader, Done<bool> done);
 
   std::uint64_t copies_pending() const;
 
@@ -55,7 +48,6 @@ class Uploads {
     BlobKey key;
     std::uint64_t bytes = 0;
   };
-  using Arrears = absl::btree_multimap<CallId, Arrear>;
 
   // A node that takes copies, this one included. The copies of answered uploads are its *lag*.
   struct Destination {
@@ -64,31 +56,28 @@ class Uploads {
     std::uint64_t pending_bytes = 0;
     std::uint64_t lag_bytes = 0;                 // In memory.
     std::map<CallId, std::uint64_t> lag_copies;  // With the arrears.
-    Arrears arrears;
+    std::deque<Arrear> arrears;
     std::uint64_t arrears_under_way = 0;
     Time progressed;       // When it last finished a copy, or was given one while idle.
     bool failing = false;  // Its last copy failed.
-    bool is_pressed = false;
-    CallId follower;  // The latest transaction to find that it lags by an earlier one.
+    Duration delay{};      // What its copies have lately taken.
 
     bool has_arrears() const { return !arrears.empty() || arrears_under_way > 0; }
-    bool lags_before(const CallId& call) const;
     void begin_copy(std::uint64_t bytes, Time now);
-    void end_copy(std::uint64_t bytes, bool succeeded, Time now);
+    void end_copy(std::uint64_t bytes, bool succeeded, Time began, Time now);
     void end_lag(const BlobKey& key);
   };
 
   void take_view(const SharedSpread& spread, const replication::Membership& members);
   void send(const SharedSpread& spread, NodeId node);
   void send_those(const SharedSpread& spread, Target::State state);
-  void on_copied(const SharedSpread& spread, NodeId node, const Result<Copy::Reply>& reply);
+  void on_copied(const SharedSpread& spread, NodeId node, Time began,
+                 const Result<replication::Membership>& reply);
   void decide(const SharedSpread& spread);
   void answer(Spread& spread, Result<Nothing> result);
 
-  Arrears::iterator next_arrear(Destination& destination) const;
   void send_arrears(NodeId node);
 
-  bool is_pressed() const;
   bool is_stalled(const Destination& destination) const;
   bool can_spare(NodeId node, const replication::Membership& members) const;
   std::optional<NodeId> choose_put_off(const Spread& spread) const;
@@ -102,7 +91,6 @@ class Uploads {
   Repair& repair_;
   std::map<NodeId, Destination> destinations_;
   std::uint64_t unanswered_bytes_ = 0;
-  Time saving_until_ = Time::min();
   std::vector<SharedSpread> held_;  // Durable, and waiting for a replica that lags.
   std::vector<std::weak_ptr<Spread>> short_handed_;  // They began with a copy put off.
   bool review_planned_ = false;

@@ -40,7 +40,7 @@ void RoomGuard::count(std::size_t bytes) {
 void RoomGuard::measure() {
   if (std::exchange(measuring_, true)) return;
   logged_ = 0;
-  blobs_.measure_room([this](Room room) {
+  blobs_.store().measure_room([this](Room room) {
     measuring_ = false;
     if (std::exchange(own_, room) != Room::kAmple || room != Room::kAmple) tell_peers();
   });

@@ -105,7 +105,7 @@ void add_written(Replica& replica, const Message& request, Handles& handles) {
       for (const auto& [block, patch] : writes.patched) blocks.add(block);
       for (const auto& [block, blob] : writes.replaced) {
         blocks.add(block);
-        const std::uint64_t size = replica.node().blobs.size_of(request.group, blob);
+        const std::uint64_t size = replica.node().blobs.store().size_of({request.group, blob});
         largest = std::max(largest, size - std::min(size, storage::kPageSize));  // With a heading.
       }
     };
@@ -233,12 +233,13 @@ struct Service::Parts {
       std::map<std::tuple<ArrayId, LogIndex, LogIndex>, std::uint64_t> bytes;
       member.replica->state().versions().for_each_old_blob(
           [&, group = group](ArrayId array, LogIndex since, LogIndex until, const BlobId& blob) {
-            bytes[{array, since, until}] += node.blobs.size_of(group, blob);
+            bytes[{array, since, until}] += node.blobs.store().size_of({group, blob});
           });
       for (const auto& [key, blocks] : member.replica->remains().all()) {
         const auto [array, at] = key;
         for (const auto& [block, version] : blocks)
-          if (version.blob) bytes[{array, at, at + 1}] += node.blobs.size_of(group, *version.blob);
+          if (version.blob)
+            bytes[{array, at, at + 1}] += node.blobs.store().size_of({group, *version.blob});
       }
       std::vector groups{group};
       for (const auto& [forebear, last] : member.replica->state().family().forebears)
@@ -353,7 +354,7 @@ struct Service::Parts {
   void tick() {
     node.leases.tick();
     // A program that was killed must not keep others from saving.
-    const std::uint64_t refused = node.blobs.refused_for_space();
+    const std::uint64_t refused = node.blobs.store().counters().refused_for_space;
     if (std::exchange(refused_for_space, refused) != refused) node.leases.drop_silent_holders();
     log_leases();
     node.cache.tick();
@@ -427,7 +428,7 @@ void Service::tidy() {
   parts_->node.leases.note_idleness();
   parts_->remove_retired();
   for (const auto& [group, member] : parts_->members) member.collector->hurry();
-  parts_->node.blobs.flush();
+  parts_->node.blobs.store().flush();
 }
 
 std::vector<BlobId> Service::blobs_in_use(GroupId group) const {
@@ -445,17 +446,18 @@ Leftovers Service::leftovers(const std::set<ArrayId>& arrays) const {
     for (const auto& [blob, sharers] : member.replica->state().versions().blobs_of(arrays)) {
       if (blobs.count_references(group, blob) > sharers.size()) continue;
       for (const ArrayId array : sharers)
-        left.of_arrays[array] += blobs.size_of(group, blob) / sharers.size();
+        left.of_arrays[array] += blobs.store().size_of({group, blob}) / sharers.size();
     }
     for (const auto& [blob, block] : member.replica->state().versions().current_blobs())
-      left.current[block.array] += blobs.size_of(group, blob);
+      left.current[block.array] += blobs.store().size_of({group, blob});
     for (const auto& unsaved :
          {blobs.unreferenced(group), member.replica->state().transactions().blobs()}) {
       for (const BlobId& blob : unsaved)
-        left.unsaved[user_of(blob.call)] += storage::round_up_to_page(blobs.size_of(group, blob));
+        left.unsaved[user_of(blob.call)] +=
+            storage::round_up_to_page(blobs.store().size_of({group, blob}));
     }
   }
-  left.margin = blobs.usage().margin;
+  left.margin = blobs.store().usage().margin;
   return left;
 }
 

@@ -71,13 +71,13 @@ struct Server::Parts {
     options.on_drop = [this](GroupId group) { blobs.drop(group); };
     options.estates = [this] { return blocks.estates(); };
     options.disk_bytes = [this] { return blobs.capacity(); };
-    options.disk_usage = [this] { return blobs.usage(); };
+    options.disk_usage = [this] { return blobs.store().usage(); };
     options.disk_hangs = [this] { return !disk_health().ok(); };
     options.disk_is_full = [this] { return blobs.was_full_lately(); };
-    options.disk_needs_room = [this] { return started && blobs.is_nearly_full(); };
-    options.disk_has_just_refused = [this] { return started && blobs.has_just_refused(); };
+    options.disk_needs_room = [this] { return started && blobs.store().is_nearly_full(); };
+    options.disk_has_just_refused = [this] { return started && blobs.store().has_just_refused(); };
     options.disk_was_short_lately = [this, for_others = options.disk_was_short_lately] {
-      return for_others() || (started && blobs.was_crowded_lately());
+      return for_others() || (started && blobs.store().was_crowded_lately());
     };
     options.leftovers = [this](const std::set<ArrayId>& arrays) {
       return started ? blocks.leftovers(arrays) : blocks::Leftovers{};
