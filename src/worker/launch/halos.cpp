@@ -36,12 +36,14 @@ void Halos::fetch(const std::shared_ptr<Halo>& halo) {
 
 void Halos::fetch_from_store(const std::shared_ptr<Halo>& halo) {
   halo->is_sought_in_store = true;
-  launch_.call<FindStored>(halo->home, {launch_.ref(), halo->key.first, halo->key.second},
-                           [this, halo](const FindStored::Reply& version, Duration) {
-                             if (!version) return fetch_from_home(halo);
-                             to_read_.emplace_back(halo, *version);
-                             start_reads();
-                           });
+  const auto go_on = [this, halo](const FindStored::Reply& version, Duration) {
+    if (!version) return fetch_from_home(halo);
+    to_read_.emplace_back(halo, *version);
+    start_reads();
+  };
+  if (const auto known = known_.find(halo->key); known != known_.end())
+    return go_on(known->second, {});
+  launch_.call<FindStored>(halo->home, {launch_.ref(), halo->key.first, halo->key.second}, go_on);
 }
 
 void Halos::fetch_from_home(const std::shared_ptr<Halo>& halo) {

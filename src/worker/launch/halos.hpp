@@ -2,6 +2,8 @@
 // thread.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <deque>
 #include <map>
@@ -41,6 +43,9 @@ class Halos {
       : launch_(launch), sweeps_(sweeps), uses_replicas_(uses_replicas) {}
 
   void fetch(const std::shared_ptr<Halo>& halo);
+  void learn(const workspace::BlockKey& key, const FindStored::Reply& version) {
+    known_[key] = version;
+  }
 
  private:
   void fetch_from_home(const std::shared_ptr<Halo>& halo);
@@ -55,6 +60,7 @@ class Halos {
   const bool uses_replicas_;
   std::deque<std::pair<Time, std::weak_ptr<Halo>>> watched_;  // Since they were asked of homes.
   std::map<NodeId, Time> late_until_;
+  absl::flat_hash_map<workspace::BlockKey, FindStored::Reply> known_;
   std::deque<std::pair<std::shared_ptr<Halo>, workspace::StoredVersion>> to_read_;
   std::uint32_t reads_ = 0;
 };

@@ -97,6 +97,13 @@ void Sweeps::for_each_input(const Tile& tile, Visit visit) const {
         visit(k, BlockKey{pass_.arrays[k], block}, needed);
 }
 
+std::set<BlockKey> Sweeps::inputs_of(std::span<const Tile> tiles) const {
+  std::set<BlockKey> keys;
+  for (const Tile& tile : tiles)
+    for_each_input(tile, [&](std::size_t, const BlockKey& key, const auto&) { keys.insert(key); });
+  return keys;
+}
+
 void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>& borrowed) {
   std::vector<Job*> added;
   HalosByBlock of_band;

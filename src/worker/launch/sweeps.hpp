@@ -31,6 +31,8 @@ class Sweeps {
   // the threads as they come.
   void fetch_halos();
   TileLoans* loans() const { return loans_.get(); }  // Null if it neither lends nor borrows.
+  Halos& halos() const { return *halos_; }
+  std::set<workspace::BlockKey> inputs_of(std::span<const stencil_form::Tile> tiles) const;
   // Gives it more tiles, which are its own unless they are `borrowed`.
   void add(std::span<const stencil_form::Tile> tiles, const std::shared_ptr<BorrowedRun>& borrowed);
   // Takes away some of the tiles that it began with, unless one has been started. That opens a

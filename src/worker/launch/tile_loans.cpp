@@ -15,7 +15,8 @@ namespace {
 // A pass may end so much later for its last look.
 constexpr Duration kLeastBetweenLooks = std::chrono::milliseconds(2);
 constexpr Duration kMostBetweenLooks = std::chrono::milliseconds(100);
-constexpr std::size_t kMostOpenLoans = 2;  // One is uploaded while the next is swept.
+// Enough to be read, swept and uploaded at once. None is lent again if the borrower turns slow.
+constexpr std::size_t kMostOpenLoans = 4;
 constexpr std::size_t kMostBytesUploading = std::size_t{32} << 20;
 // A home lends if it has so many times what the borrower has left. Blocks that are not in the store
 // must be sent, and so it saves only about half of their cost.
@@ -159,22 +160,29 @@ bool TileLoans::should_lend(Tiles run, const BorrowTiles& request) const {
 
 BorrowTiles::Reply TileLoans::lend(const BorrowTiles& request) {
   auto& [number, lent] = answers_[request.borrower];
-  if (request.number <= number) return {lent.begin(), lent.end()};
-  number = request.number;
-  lent = {};
-  for (auto run = runs_.rbegin(); lent.empty() && run != runs_.rend(); ++run) {
-    if (launch_.has_failed() || !should_lend(*run, request) ||
-        !sweeps_.withdraw(run->data() - tiles_.data(), run->size()))
-      continue;
-    lent = *run;
-    runs_.erase(std::next(run).base());
-    launch_.call<CollectTiles>(
-        request.borrower, {launch_.ref(), number},
-        [this, run = lent](const auto& blobs, Duration) { adopt(run, blobs); });
-    sweeps_.fetch_halos();
-    break;
+  if (request.number > number) {
+    number = request.number;
+    lent = open_loan(request);
   }
-  return {lent.begin(), lent.end()};
+  BorrowTiles::Reply reply{{lent.begin(), lent.end()}};
+  for (const BlockKey& key : sweeps_.inputs_of(lent))
+    if (launch_.blocks().is_home_of(key))
+      reply.inputs.emplace_back(key, launch_.workspace().find_stored(key, launch_.ref().number));
+  return reply;
+}
+
+TileLoans::Tiles TileLoans::open_loan(const BorrowTiles& request) {
+  for (std::size_t k = runs_.size(); k-- > 0 && !launch_.has_failed();) {
+    const Tiles run = runs_[k];
+    if (!should_lend(run, request) || !sweeps_.withdraw(run.data() - tiles_.data(), run.size()))
+      continue;
+    runs_.erase(runs_.begin() + static_cast<std::ptrdiff_t>(k));
+    launch_.call<CollectTiles>(request.borrower, {launch_.ref(), request.number},
+                               [this, run](const auto& blobs, Duration) { adopt(run, blobs); });
+    sweeps_.fetch_halos();
+    return run;
+  }
+  return {};
 }
 
 void TileLoans::adopt(Tiles run, const CollectTiles::Reply& blobs) {
@@ -237,7 +245,8 @@ void TileLoans::ask(std::size_t home) {
   if (home == homes_.size()) return look_again_soon();
   const BorrowTiles request{launch_.ref(), launch_.host().self.node, ++requests_, sweeps_.started(),
                             sweeps_.left()};
-  launch_.call<BorrowTiles>(homes_[home], request, [=, this](const auto& tiles, Duration) {
+  launch_.call<BorrowTiles>(homes_[home], request, [=, this](const auto& reply, Duration) {
+    const auto& [tiles, inputs] = reply;
     const auto asked = homes_.begin() + static_cast<std::ptrdiff_t>(home);
     if (launch_.is_over()) return look();
     if (tiles.empty()) {
@@ -247,6 +256,7 @@ void TileLoans::ask(std::size_t home) {
     }
     const std::shared_ptr<BorrowedRun>& run = borrowed(request.number);
     run->expect(blocks_of(tiles).size());
+    for (const auto& [key, version] : inputs) sweeps_.halos().learn(key, version);
     sweeps_.add(tiles, run);
     sweeps_.fetch_halos();
     std::rotate(homes_.begin(), asked + 1, homes_.end());

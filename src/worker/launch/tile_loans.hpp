@@ -64,6 +64,7 @@ class TileLoans {
 
   std::vector<workspace::BlockKey> blocks_of(Tiles tiles) const;
   bool should_lend(Tiles run, const BorrowTiles& request) const;
+  Tiles open_loan(const BorrowTiles& request);
   void adopt(Tiles run, const CollectTiles::Reply& blobs);
   void look_again_soon();
   void look();

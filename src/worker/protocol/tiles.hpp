@@ -28,7 +28,12 @@ struct BorrowTiles {
   Index started = 0;         // These two are as the borrower's Sweeps gives them.
   Index left = 0;
   TARN_FIELDS(launch, borrower, number, started, left)
-  using Reply = std::vector<stencil_form::Tile>;
+  struct Reply {
+    std::vector<stencil_form::Tile> tiles;
+    // The home's blocks that they read. A slow one would take long to answer for each.
+    std::vector<std::pair<workspace::BlockKey, FindStored::Reply>> inputs;
+    TARN_FIELDS(tiles, inputs)
+  };
 };
 
 // The home asks this of the borrower. It gives the durable blobs of those blocks, in order of array

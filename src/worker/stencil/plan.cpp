@@ -174,13 +174,20 @@ void join_along(int axis, std::vector<Region>& regions) {
 std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, const Pass& pass,
                            std::size_t element_size, const Means& means) {
   TileCut cut = cut_for(region, layout.spec().extents, pass, element_size);
+  // Strips end with blocks, or those between them would be spilled half written, and never lent.
+  const Point4& block = layout.spec().block;
+  const Point4 strip = band_for(region, cut, block, pass, element_size, means);
   Lattice grid{.first = region.first};
-  for (int a = 0; a < kMaxRank; ++a) grid.count[a] = divide_up(region.extents[a], cut.tile[a]);
+  for (int a = 0; a < kMaxRank; ++a) {
+    if (a != cut.wave_axis && strip[a] < region.extents[a] && cut.tile[a] > block[a])
+      cut.tile[a] -= cut.tile[a] % block[a];
+    grid.count[a] = divide_up(region.extents[a], cut.tile[a]);
+  }
   const auto fewest_tiles =
       static_cast<Index>(std::ceil(static_cast<double>(2 * means.threads - 1) * volume(region) /
                                    static_cast<double>(means.elements)));
   const Index waves = divide_up(fewest_tiles, grid.size());
-  const Point4 band = band_for(region, cut, layout.spec().block, pass, element_size, means);
+  const Point4 band = band_for(region, cut, block, pass, element_size, means);
   cut.tile[cut.wave_axis] =
       std::min(divide_up(region.extents[cut.wave_axis], waves), band[cut.wave_axis]);
   const bool is_large = static_cast<double>(means.elements) * static_cast<double>(element_size) >
@@ -196,10 +203,10 @@ std::vector<Tile> tiles_of(const Region& region, const layout::Layout& layout, c
     tiles.push_back({tile, cut.wave_axis, cut.planes, is_large});
   }
   std::ranges::stable_sort(tiles, {}, [&](const Tile& tile) {
-    Point4 strip{};
+    Point4 place{};
     for (int a = 0; a < kMaxRank; ++a)
-      if (a != cut.wave_axis) strip[a] = (tile.region.first[a] - region.first[a]) / band[a];
-    return std::pair(strip, tile.region.first[cut.wave_axis]);
+      if (a != cut.wave_axis) place[a] = (tile.region.first[a] - region.first[a]) / band[a];
+    return std::pair(place, tile.region.first[cut.wave_axis]);
   });
   // The second tile of a row needs less halo than the first, so it can start sooner.
   if (grid.count[kLastAxis] > 2)
