@@ -108,11 +108,11 @@ void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>
   std::vector<Job*> added;
   HalosByBlock of_band;
   for (const Tile& tile : tiles) {
-    const auto band = [](const Tile& one) {
+    const auto front = [](const Tile& one) {
       return std::pair(one.wave_axis, one.region.first[one.wave_axis]);
     };
-    if (!added.empty() && band(tile) != band(*added.back())) of_band.clear();
-    Job& job = jobs_.emplace_back(Job{tile, borrowed});
+    if (added.empty() || front(tile) != front(*added.back())) of_band.clear(), ++bands_;
+    Job& job = jobs_.emplace_back(Job{tile, bands_, borrowed});
     for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
       const workspace::OpenArray& array = launch_.array(key.first);
       read_[array.spec.id].add(key.second);
@@ -128,10 +128,8 @@ void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>
   }
   const std::lock_guard lock(mutex_);
   // They go after the present band, so that the end of its own work is left for others to take.
-  const auto next_band = std::ranges::find_if(unasked_, [&](const Job* job) {
-    return job->borrowed != unasked_.front()->borrowed ||
-           job->region.first[job->wave_axis] != unasked_.front()->region.first[job->wave_axis];
-  });
+  const auto next_band = std::ranges::find_if(
+      unasked_, [&](const Job* job) { return job->band != unasked_.front()->band; });
   unasked_.insert(next_band, added.begin(), added.end());
   open_ += added.size();
 }
@@ -190,19 +188,34 @@ void Sweeps::fetch_halos() {
 
 bool Sweeps::has_ready_tile() {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(asked_, &Job::is_ready);
+  return first_ready() != asked_.end();
 }
 
 bool Sweeps::Job::is_ready() const {
   return std::ranges::all_of(halos, [](const auto& entry) { return entry.second->came.load(); });
 }
 
-// A tile whose halos are late is passed over, or one slow home would stop all its neighbours.
+// A band whose halos are late is passed over, or one slow home would stop all its neighbours.
+// Single tiles are not, as their blocks would be left half written, and their runs could not be
+// lent.
+std::deque<Sweeps::Job*>::iterator Sweeps::first_ready() {
+  auto first = asked_.begin();
+  if (first == asked_.end() || (*first)->is_ready()) return first;
+  while (first != asked_.end()) {
+    const auto is_later = [band = (*first)->band](const Job* job) { return job->band != band; };
+    const auto end = std::find_if(first, asked_.end(), is_later);
+    const bool is_whole = end != asked_.end() || unasked_.empty() || is_later(unasked_.front());
+    if (is_whole && std::all_of(first, end, std::mem_fn(&Job::is_ready))) break;
+    first = end;
+  }
+  return first;
+}
+
 const Tile* Sweeps::next_tile() {
   std::unique_lock lock(mutex_);
   // The first threads to ask are those that sweep.
   if (threads_.size() < most_threads_) threads_.insert(std::this_thread::get_id());
-  const auto ready = std::ranges::find_if(asked_, &Job::is_ready);
+  const auto ready = first_ready();
   if (ready == asked_.end() || !threads_.contains(std::this_thread::get_id())) return nullptr;
   Job& job = **ready;
   asked_.erase(ready);

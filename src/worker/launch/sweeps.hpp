@@ -61,6 +61,7 @@ class Sweeps {
   // The tiles of a band share them.
   using HalosByBlock = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<Halo>>;
   struct Job : stencil_form::Tile {
+    std::size_t band = 0;
     std::shared_ptr<BorrowedRun> borrowed;
     HalosByBlock halos;           // Until it is taken.
     std::size_t bytes_asked = 0;  // Of those that it was the first to need.
@@ -73,7 +74,8 @@ class Sweeps {
   template <class Visit>
   void for_each_input(const stencil_form::Tile& tile, Visit visit) const;
   void ask_ahead(std::span<const Job* const> jobs) const;
-  // These two need the mutex.
+  // These need the mutex.
+  std::deque<Job*>::iterator first_ready();
   void take(Job& job);
   std::vector<const Job*> next_to_read();
 
@@ -83,6 +85,7 @@ class Sweeps {
   std::unique_ptr<Halos> halos_;
   std::unique_ptr<TileLoans> loans_;
   std::deque<Job> jobs_;
+  std::size_t bands_ = 0;
   blocks::BlockSets read_;
   std::size_t most_threads_ = 0;
   std::atomic<std::size_t> open_ = 0;  // Tiles that wait, loans and searches.
