@@ -127,10 +127,7 @@ void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>
     left_ += size_of(tile);
   }
   const std::lock_guard lock(mutex_);
-  // They go after the present band, so that the end of its own work is left for others to take.
-  const auto next_band = std::ranges::find_if(
-      unasked_, [&](const Job* job) { return job->band != unasked_.front()->band; });
-  unasked_.insert(next_band, added.begin(), added.end());
+  std::ranges::copy(added, std::back_inserter((borrowed ? borrowed_ : own_).unasked));
   open_ += added.size();
 }
 
@@ -144,7 +141,7 @@ bool Sweeps::withdraw(std::size_t first, std::size_t count) {
     take(job);
     job.halos.clear();
   }
-  std::erase_if(unasked_, std::mem_fn(&Job::is_taken));
+  std::erase_if(own_.unasked, std::mem_fn(&Job::is_taken));
   std::erase_if(asked_, std::mem_fn(&Job::is_taken));
   open_ -= count - 1;
   return true;
@@ -152,7 +149,7 @@ bool Sweeps::withdraw(std::size_t first, std::size_t count) {
 
 void Sweeps::take(Job& job) {
   job.is_taken = true;
-  bytes_asked_ -= job.bytes_asked;
+  window_of(job).bytes -= job.bytes_asked;
   left_ -= size_of(job);
 }
 
@@ -167,15 +164,22 @@ void Sweeps::fetch_halos() {
   if (launch_.is_over()) return;
   std::vector<std::shared_ptr<Halo>> wanted;
   std::unique_lock lock(mutex_);
-  for (; !unasked_.empty() && bytes_asked_ <= launch_.all_working_bytes() / 2;
-       unasked_.pop_front()) {
-    Job& job = *asked_.emplace_back(unasked_.front());
-    for (const auto& [key, halo] : job.halos) {
-      if (std::exchange(halo->is_asked, true)) continue;
-      job.bytes_asked += halo->elements() * launch_.array(key.first).element_size;
-      wanted.push_back(halo);
+  for (Window* window : {&borrowed_, &own_}) {
+    auto& [unasked, bytes] = *window;
+    for (; !unasked.empty() && bytes <= launch_.all_working_bytes() / 2; unasked.pop_front()) {
+      Job& job = *unasked.front();
+      // Borrowed tiles follow the present band, so that its own are left for others to take.
+      const auto comes_later = [&](const Job* other) {
+        return !other->borrowed && other->band != asked_.front()->band;
+      };
+      asked_.insert(job.borrowed ? std::ranges::find_if(asked_, comes_later) : asked_.end(), &job);
+      for (const auto& [key, halo] : job.halos) {
+        if (std::exchange(halo->is_asked, true)) continue;
+        job.bytes_asked += halo->elements() * launch_.array(key.first).element_size;
+        wanted.push_back(halo);
+      }
+      bytes += job.bytes_asked;
     }
-    bytes_asked_ += job.bytes_asked;
   }
   // A lot begins while the threads finish the one before.
   const std::vector<const Job*> soon =
@@ -204,7 +208,8 @@ std::deque<Sweeps::Job*>::iterator Sweeps::first_ready() {
   while (first != asked_.end()) {
     const auto is_later = [band = (*first)->band](const Job* job) { return job->band != band; };
     const auto end = std::find_if(first, asked_.end(), is_later);
-    const bool is_whole = end != asked_.end() || unasked_.empty() || is_later(unasked_.front());
+    const std::deque<Job*>& unasked = window_of(**first).unasked;
+    const bool is_whole = unasked.empty() || is_later(unasked.front());
     if (is_whole && std::all_of(first, end, std::mem_fn(&Job::is_ready))) break;
     first = end;
   }
@@ -220,7 +225,7 @@ const Tile* Sweeps::next_tile() {
   Job& job = **ready;
   asked_.erase(ready);
   take(job);
-  const bool has_unasked = !unasked_.empty();
+  const bool has_unasked = !window_of(job).unasked.empty();
   const std::vector<const Job*> soon = next_to_read();
   lock.unlock();
   started_ += size_of(job);

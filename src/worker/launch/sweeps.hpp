@@ -70,12 +70,18 @@ class Sweeps {
 
     bool is_ready() const;
   };
+  // Halos are asked for in order, while few enough bytes of them wait to be used.
+  struct Window {
+    std::deque<Job*> unasked;
+    std::size_t bytes = 0;
+  };
 
   template <class Visit>
   void for_each_input(const stencil_form::Tile& tile, Visit visit) const;
   void ask_ahead(std::span<const Job* const> jobs) const;
   // These need the mutex.
   std::deque<Job*>::iterator first_ready();
+  Window& window_of(const Job& job) { return job.borrowed ? borrowed_ : own_; }
   void take(Job& job);
   std::vector<const Job*> next_to_read();
 
@@ -94,9 +100,9 @@ class Sweeps {
 
   std::mutex mutex_;
   std::set<std::thread::id> threads_;  // That sweep.
-  std::deque<Job*> unasked_;
+  Window own_;
+  Window borrowed_;
   std::deque<Job*> asked_;  // For their halos.
-  std::size_t bytes_asked_ = 0;
 };
 
 }  // namespace tarn::worker
