@@ -60,6 +60,7 @@ Each entry records one design decision: the problem, every option that was tried
 ## Slow and lost machines
 
 - [Lots and receipts](lots.md)
+- [Lending a stencil's tiles](lent-tiles.md)
 - [Repeating scattered loops](repeating-scattered-loops.md)
 - [Slow spells, and when to give a node up](slow-spells.md)
 - [Slow and half-connected machines](slow-machines.md)

@@ -1,0 +1,57 @@
+# Lending a stencil's tiles
+
+## The problem
+
+On 128 rented machines, half ended a stencil after 8 or 9 s and the last after 16 to 19. [Lots](lots.md) removed that tail, and tripled the median.
+The machines' own samples showed what the last ones had waited for.
+
+- **They were starved throughout,** with 50 to 65% of their time stolen, and used the same 26 core-seconds as the median machine. We had thought that they changed every few seconds.
+  Bodies were 3 of those seconds. Most of the rest was tunnels, and about 10 were for others' replicas.
+- **Their neighbours stood still.** Tiles began strictly in order, so one late halo stopped a worker. Three swept nothing from their third second to their ninth.
+- Each machine had 25 regions of 512 by 512, whose halos were 30% of its bytes. Half of those came from machines whose groups it stores.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Run the tail as lots, dealt by the caller, with the last ones run twice | Reasoned only. Each deal waits for the caller, and a private workspace has no halos. A second try gains nothing at homes, as the step needs every worker anyway. |
+| Any idle worker borrows | Reasoned only. It must read from the two sound replicas and upload through them, and their links are the limit. |
+| **The two other replicas borrow, all along the pass** | Chosen. They read their own disks. As they take a laggard's tiles first, their own are left for the next two, and work passes round the ring. |
+| Lend a dense loop's blocks too | Not built. The fill takes 0.6 s at its home, and uploading it takes 6. Its tail stays, at 1 to 2 s. |
+
+A loan is the shortest run of tiles that covers whole blocks, which is 24 MB in the nightly run. It is handed over and never repeated, so errors and output are as at a home.
+
+## On rented machines
+
+These are single runs with 1,600 MiB a machine and `--memory 400M`. Each line gives seconds until half, 90% and all had ended. The first stencil's input is only in its homes' spill files, and the second's is in the store.
+
+| machines | build | first stencil | second |
+|---|---|---|---|
+| 64, with 12% stolen | before | 8.3, 14.3, 21.5 | 13.1, 18.1, 26.6 |
+| the same | before, but starved nodes put off their third copies | 9.2, 12.4, 22.4 | 9.6, 15.3, 22.3 |
+| the same | loans, halos from the worker's own replica, and late tiles passed over | 12.1, 15.1, 18.6 | 10.8, 16.6, 17.0 |
+| 64 calm ones | 4429b120: all of those, and a late home's halos from any replica | 7.2, 8.0, 8.9 | 6.7, 7.6, 8.2 |
+| the same | two builds of about that time, with changes elsewhere | 7.5, 8.8, 9.3 and 7.4, 8.9, 9.7 | 7.9, 8.7, 9.1 and 8.0, 9.4, 11.2 |
+
+The first three runs were cut short later, so only the calm ones' lines were checked. No build without loans ran on the calm ones. A worker that helps ends later, so the median rises by itself.
+
+In the third line's second stencil, the slowest home swept 9% of its tiles, and the pass waited 6 s for the halos that it served. That is why they now come from the store once threads starve.
+In its first, the last three were probably waiting for a starved home that had lent its own work and then borrowed theirs. So a loan counts for as long as it would take the borrower, and a home that has lent a quarter borrows no more.
+
+## What went wrong on the way
+
+We stopped one node of 8 and its worker for 24 ms in every 30, on a busy machine, and traced each loan. These are single runs, and the last two columns are the last worker's time over the median's.
+
+| build | what the trace showed | input at homes | in the store |
+|---|---|---|---|
+| 4429b120 | A borrower asked the home where each block was, which took up to 140 ms. The home had also begun the inner tile of each band, which needs no halo, and could lend none of those. | 3.6 | 1.6 |
+| The loan lists its blocks' versions, and four may be open | No gain by itself. | 2.9 | 1.6 |
+| Only whole bands are passed over; more memory | A loan waited 2.7 s behind the borrower's own tiles, which were therefore done, and not passed on. | 3.4 | 1.5 |
+| **Borrowed tiles go first** | The slow home swept 3% of its tiles, and five others shared them. | 2.9 | **1.16** |
+
+**An input that only its home has is hardly helped.** The home must still read, encode and send it, which we count as 7 core-seconds against 9 for sweeping it. Only running the fill again elsewhere would cure that.
+
+## Beginning again for a slow node
+
+A program's first large loop began again if its first half second showed a slow node. Among 64 or 128 machines it always did, which cost 0.8 to 1.3 s and gave the stencils nothing.
+It is kept for arrays that fit in memory, where homes are the only remedy. And a node whose time is being stolen no longer gets a pace, since the judge of health sees that.
