@@ -4,7 +4,7 @@
 - **Found by:** the review of 0.2.0.
 - **Cause:** a transfer went on for as long as the node answered pings. And a program chose a replica without regard to the verdict.
 - **Fix:** when a node is set aside, bulk calls to it that are under way fail, and their callers choose again. Programs ask it last.
-- **Tests:** `net.Ways/CallsTest.OnlyTransfersThatAreUnderWay...`. The same two spells then gave 4.1 and 4.7 s. The order of replicas has no test: three
+- **Tests:** `net.Ways/CallsTest.OnlyTransfers...`. The same two spells then gave 4.1 and 4.7 s. The order of replicas has no test: three
   whole-cluster cases that were tried passed without the fix too, as the long waits come only in some spells.
 - **Cost:** a transfer that only that node can serve starts again once.
 - **Still open:** the verdict itself takes 3 to 5 s on such a link (`network/full_link_is_judged_late`). In five spells of the promises' check at 1 Mbit/s, on an overloaded

@@ -18,6 +18,9 @@ constexpr Duration kFullPingEvery = std::chrono::seconds(2);
 // have it pinged ten times a second. If it stops, new calls and pings through it soon show that.
 constexpr Duration kPatienceWithProvenRelay = std::chrono::seconds(2);
 
+// The store's reads, commits and locks, which their sender repeats at whichever replica leads.
+constexpr bool seeks_leader(Method method) { return method >= 300 && method <= 311; }
+
 }  // namespace
 
 CallNumber Calls::add(const Path& path, CallOptions options, Done<Buffer> done, Task on_lost) {
@@ -40,9 +43,10 @@ CallNumber Calls::add(const Path& path, CallOptions options, Done<Buffer> done, 
   return last_number_;
 }
 
-void Calls::sent_on(CallNumber number, Link& link, Reroute reroute) {
+void Calls::sent_on(CallNumber number, Link& link, Method method, Reroute reroute) {
   Call& call = calls_.at(number);
   call.link = &link;
+  call.method = method;
   call.reroute = std::move(reroute);
   link.call_began();
 }
@@ -88,7 +92,7 @@ void Calls::lose_transfers(Address to, const Status& cause) {
   std::vector<CallNumber> lost;
   for (const auto& [number, call] : calls_) {
     if (call.path.to == to && !call.on_lost && call.link != nullptr &&
-        call.link->peer().lane != Lane::kControl)
+        (call.link->peer().lane != Lane::kControl || seeks_leader(call.method)))
       lost.push_back(number);
   }
   std::ranges::sort(lost);

@@ -49,13 +49,14 @@ class Calls {
   // Notes that the call went out on `link`, which alone may answer it.
   // If the link closes first, `reroute` runs, if given, and the call goes on.
   using Reroute = std::function<void(const Status& cause)>;
-  void sent_on(CallNumber number, Link& link, Reroute reroute);
+  void sent_on(CallNumber number, Link& link, Method method, Reroute reroute);
 
   // These run the callback, and ignore a call that has already ended.
   void answer(CallNumber number, const Link* from, Result<Buffer> result);
   void lose(CallNumber number, Status cause);
   void lose_all(const Link& link, const Status& cause);
-  // Fails those that went to `to` on any lane but the control one. Others lose their extra time.
+  // Fails the transfers to `to`, and the calls to it as a group's leader. Others lose their
+  // extra time.
   void lose_transfers(Address to, const Status& cause);
   // Gives up those on `path` that have an `on_lost`.
   void lose_legs(const Path& path);
@@ -73,6 +74,7 @@ class Calls {
     Reroute reroute;
     Path path;
     Link* link = nullptr;
+    Method method = 0;
     Watch* watch = nullptr;
     Duration patience{};
     Duration began{};  // By the clock `awake_`.

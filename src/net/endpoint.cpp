@@ -129,7 +129,7 @@ void Endpoint::transmit(Link& link, CallNumber call, Envelope envelope, Calls::R
     return refuse(call, fault(Code::kUnreachable, "{} is over 1 GiB behind with what it was sent",
                               link.peer().name));
   }
-  if (call != kOneWay) calls_.sent_on(call, link, std::move(reroute));
+  if (call != kOneWay) calls_.sent_on(call, link, envelope.request.method, std::move(reroute));
   const Header header = request_header(call, envelope);
   send_frame(link, header, std::move(envelope.request.payload));
 }

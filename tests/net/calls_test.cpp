@@ -230,7 +230,7 @@ TEST_P(CallsTest, TheNodeListCanChange) {
   }
 }
 
-TEST_P(CallsTest, OnlyTransfersThatAreUnderWayFailWhenTheirNodeIsSetAside) {
+TEST_P(CallsTest, OnlyTransfersAndCommitsThatAreUnderWayFailWhenTheirNodeIsSetAside) {
   const auto transfer = [&] {
     const std::size_t before = cluster.held.size();
     Answer answer =
@@ -239,12 +239,19 @@ TEST_P(CallsTest, OnlyTransfersThatAreUnderWayFailWhenTheirNodeIsSetAside) {
     return answer;
   };
   const Answer small = cluster.hold(*client, node_address(1));
+  constexpr Method kPrepare = 305;
+  cluster.nodes[1]->serve(kPrepare, [&](const Caller&, const Buffer&, Responder respond) {
+    cluster.held.push_back(std::move(respond));
+  });
+  const Answer commit = TestCluster::begin(*client, text_request(node_address(1), kPrepare));
+  cluster.run_until([&] { return cluster.held.size() == 2; });
   const Answer early = transfer();
   client->set_avoided({NodeId{1}});
   const Answer late = transfer();
   client->set_avoided({NodeId{1}, NodeId{2}});
   for (const Responder& respond : cluster.held) respond(Payload{});
   EXPECT_THAT(cluster.await(early), FailsWith(Code::kUnreachable, "set aside"));
+  EXPECT_THAT(cluster.await(commit), FailsWith(Code::kUnreachable, "set aside"));
   EXPECT_TRUE(cluster.await(small).ok());
   EXPECT_TRUE(cluster.await(late).ok());
 }

@@ -1,7 +1,7 @@
 """Beside a link of 1 Mbit/s, no call waits over 4 s.
 
-Peers report a full link, so it is mostly set aside within 2 s, and calls wait under 3.3 s. But in about one fault of four on a busy machine they wait 4.3 to 5.4 s.
-Once the verdict took 3 s, and once loops waited 3 s more after it. Neither has been explained.
+Peers report a full link, so it is mostly set aside within 2 s, and calls wait under 3 s. But in 3 faults of 40 on an overloaded machine they waited 4 to 6.5 s.
+journal/full-links.md has the causes that are known.
 """
 
 # Open bug: expected to fail.
