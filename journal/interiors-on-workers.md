@@ -44,3 +44,6 @@ a halo of 0.3 MB. The small one was taken for scattered, and shipped its iterati
 - A late launch is slower than a planned one, most of all where rows are short. Each row pays for its bounds and two general iterations.
 - Rows that take the unusual way of a test, such as the top layer of an ocean, have no interior.
 - Nor has a body whose branches write one array in two ways, as the interior needs all that any branch needs.
+- Compiling is slower. With `-c`, `cg` took 8.2 processor seconds, against 7.2 with plans and 5.9 before resident steps. `shallow_water` took 11.9, 9.3 and 7.0. Each is one run on a busy machine.
+  The staged versions share one inlined copy of the body until after g++'s early passes. The three flat and inner copies don't, which is the first thing to try.
+- A loop's first iteration waits for each remote element by itself, in every launch.

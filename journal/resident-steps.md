@@ -120,14 +120,25 @@ They were written before any was timed. Seconds on six cores of a very busy mach
 With all traffic sharing 1 Gbit/s, `cg` took 0.74 s against 2.1 on the workers. `sparse_edits` took 2.2 s against 1.5: its 160 MB are bought just before its one step ends, which is the rule's worst case. Delay was not tried.
 On the embedded cluster `cg` took 0.27 s against 1.25.
 
-## Plans stay
+## The price, mended
 
-The hope was to cut the workers' dense rows with the same pass, and delete plans. But a block's rows have 64 elements, and each needs its bounds computed and its two ends checked.
-One thread ran a body of `shallow_water` at 1.08 ns an element in rows of 1,024, and at 2.48 ns in rows of 64. On a worker the ends would cost more still, as they lie in other blocks. A plan runs a whole box with
-neither cost. So this was not built, and plans were not timed beside it.
+On an idle machine `work_list` varied sixfold, and `uneven_shares` was 19% slower than before resident steps. Both came from the estimates. The counts below are of single runs on an overloaded machine. No idle one has timed these changes.
 
-A body therefore has two more compiled versions than before, or one if it has no interior. A stencil has none, as its sweep serves for both. Plans mattered most to small repeated loops, which are now resident,
-so the next thing to measure is what large ones would lose without them.
+| mistake | evidence | change |
+|---|---|---|
+| The link was probed once, with as little as 1 MiB, which is mostly latency. That set the price for good | `work_list` made 173 launches before it bought | Probes are taken up again as the credit grows. It made 9 |
+| A body's own time was guessed at 5% of what the launch took beyond the quickest. In a program of one loop that is nothing | `uneven_shares`, at 60 ns an iteration, ran its last loops in the program, no faster | Workers time one dense row in 61. That is the least guess, and a loop must gain a third of its launch. It stays on the workers |
+| An array that is only written was fetched | A third of `work_list`'s 288 MB | Its copy is *hollow*. If a body reads a block that the step has not assigned, the loop runs again on a real copy |
+
+A hollow copy gives a body zeros until that is noticed. So nothing that such a run came to is believed, not even that it must be dropped.
+
+**`link_surfers` is not explained.** It is a lone loop, and never resident. It copies as many bytes as before, about 500 MB, and on one core it takes no more processor time. So its 40% should be waiting or
+balance. Its plans order 80 to 95 copies, against 20 to 40 before.
+
+**`cg`** spends 0.46 core-seconds in its bodies, against a plain loop's 0.30 in all, and 0.06 in exact sums. On six cores that is under 0.1 s. So most of its 0.42 s should be starting the workers, the first seven launches
+and the save, which were not timed apart.
+
+At first plans stayed, as rows of 64 elements ran at 2.48 ns an element against 1.08 in rows of 1,024. [They have since gone](interiors-on-workers.md).
 
 ## Compiling
 
@@ -144,4 +155,4 @@ Processor seconds, with the old and the new compiled side by side, once each.
 
 Of 22, the first 400 drawn bodies caught 20. No body had reached the code for `min` and `max`, as the standard ones are still branches when the pass runs, and none divided one steady number by a negative one. The generator now draws both.
 
-1,000 more bodies gave no wrong value, but six pure ones were found impure: late in a large file, g++ left clones of the accesses out of line. With `noclone` on those, 1,500 were all right. The long tier's 20,000 have not been run.
+1,000 more bodies gave no wrong value, but six pure ones were found impure: late in a large file, g++ left clones of the accesses out of line. With `noclone` on those, 1,500 were all right. A run of 20,000 was stopped after 43 minutes on 16 cores, at about 13,500, with none wrong so far.

@@ -72,7 +72,7 @@ Result<bool> Residence::run(Attempt& attempt, LoopRecord& loop, Index size,
     const bool in_parallel = account.is_worth_sharing(loop, size);
     const Exit exit = hands.watch(account.patience_with(loop, size), blocked,
                                   [&] { attempt.run(copies_, hands, in_parallel); });
-    const Result<bool> has_read_hollow = release_hollow_if_read();
+    Result<bool> has_read_hollow = release_hollow_if_read();
     if (!has_read_hollow.ok()) return has_read_hollow;
     if (*has_read_hollow) continue;
     if (exit.need == Need::kNothing && note_reads()) {
