@@ -132,6 +132,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Routing, from 3 nodes to 1,000](routing.md)
 - [Probing a link only when there is cause](idle-links.md)
 - [Large packets, where they work](large-packets.md)
+- [Judging a link that is full](full-links.md)
 - [Hundreds of nodes that start together](starting-together.md)
 
 ## Python and files
