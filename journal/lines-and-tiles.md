@@ -20,7 +20,7 @@ iteration and copies them. Any other use of the array turns its runs back into e
 | choice | why |
 |---|---|
 | Runs are kept by index, not by block and offset. | In an array that grows, each element of a series is in another block. |
-| The test is a call into the library, and not inline. | It adds no code to every body. But a read of the array being written costs 14 ns, which is what is left of the mesh's time. An inline test of the runs' bounding box should bring that near 2 ns. Not tried. |
+| The test is a call into the library, and not inline. | It adds no code to every body. But a read of the array being written cost 14 ns, and was 39% of the mesh's profile. Reads now test a box around the runs inline, and the call is 2% of a profile half as long. |
 | Sheets stay listed until their block is next used. | Storing them as soon as they fill a block was built, and is in the history. It took a running total from 3.8-4.3 s to 3.6-3.8, and tridiagonal solves from 2.8-3.0 s to 2.5-3.7. That is within the spread, for a second state of a block's writes. |
 
 The first version gained nothing on columns. The top of the column `(0, y, x)` has the same four-axis index as the iteration `(y, x)`, and
@@ -66,8 +66,23 @@ why scan, select and sort use none: the snapshot lets them work in place.
 Lazy xarray now copies such an array into usual blocks first, if its days don't fit in memory. A mean or maximum of 730 MiB with
 `--memory 128M` took 3.3 s, where it had taken 65. `for_lines` does the same.
 
-`tarn::reduce` can't, as it doesn't know what its body reads. Few slices that take 32, and then 8, days at a turn were tried, and did not end
-within 12 s on a quarter of that data. The threads waited for single elements. The cause was not found, and the change was dropped.
+`tarn::reduce` doesn't know what its body reads. Few slices that take 32, and then 8, days at a turn were tried, and did not end within 12 s on a
+quarter of that data, as the threads waited for single elements. It now copies the body's *values* into a temporary with usual blocks, and reduces that.
+This serves every operator. Scattered `+=` and `raise_to` would need no room on the disks, but could not give an ordered operator or a mean of integers.
+
+The first rule copied only if one stack of blocks passed a third of the memory. With stacks of 24 MB in 128 MiB it copied nothing, and had not ended after
+120 s. The rule now counts all the stacks that a node reads. On a busy machine the planner then lent most of the copying loop's iterations, whose reads wait for the disk. That was not pursued.
+
+## Sums
+
+| change | core-seconds or seconds, on a busy machine |
+|---|---|
+| A skewed group-by looked at the floating-point modes for each term, and branched on each rounding error. It now looks once for a batch, and adds into the pair without branches. | 3.7 s fell to 1.9 s |
+| For a mean along time, the guess was that the walk through memory was to blame. Eight neighbouring strips went on together, 2 or 8 days at a time. | **No gain**: 4.0 core-seconds in the body's loop became 4.2 to 4.5 |
+| The next guess was the transposing. Values were stored in the order in which they came, for a wrong answer. | **No gain**: 3.9 |
+
+The exact sum itself takes a quarter of that mean's time, so pairs of doubles would gain little. The rest is the body's general version, which works out
+the block and the place anew for each element, in some 40 instructions. Calling its dense version for each row should remove most of that. Not tried.
 
 ## Results
 
