@@ -21,6 +21,8 @@ A quantile of over 2^22 values halved the range of floats, with a pass for each 
 that are still in range, with a plain `+=` into a table. A scan of that table gives the digit. So floats take three passes and doubles five, and one more
 finds the next value if it is needed. The first pass also counts the numbers, and all quantiles share it.
 
+A median of 4.3 million floats took 230 loops, and takes 21. For 8.5 million it costs 12 times the processor time of a maximum, in one run on a busy machine.
+
 Sixteen bits would save a pass. But every thread sends its table to one home, which on 400 machines is hundreds of megabytes. That was reasoned, and not run.
 The first digit is the widest, so that the second pass already skips most terms.
 

@@ -72,6 +72,7 @@ This serves every operator. Scattered `+=` and `raise_to` would need no room on 
 
 The first rule copied only if one stack of blocks passed a third of the memory. With stacks of 24 MB in 128 MiB it copied nothing, and had not ended after
 120 s. The rule now counts all the stacks that a node reads. On a busy machine the planner then lent most of the copying loop's iterations, whose reads wait for the disk. That was not pursued.
+There a mean or a maximum took 13 to 18 s, against 4 to 5 s in memory, and xarray's took 6 to 8 s. It was not timed on an idle machine.
 
 ## Sums
 
@@ -106,6 +107,8 @@ ratio would be 2.5. The new mesh program keeps its columns whole.
 
 In memory, a running total of 730 MiB takes 3.2 s by `forall`, 2.1 by `for_lines` and 1.3 by `scan`, against 1.2 for a saved map. A scan of one line of 2^24
 takes 0.59 s (0.59-1.12), against 0.11. Two programs that nothing was tuned to, `covariance` and `hot_spells`, have ratios of 0.41 and 0.64.
+
+The table is from before reads tested that box. On a busy machine the mesh as written then fell from 44 to 22 core-seconds.
 
 What is left, by the profiles: the first touch of fresh memory for lists and blocks, the strided copies in and out of columns, and for the
 mesh, copying 110 MB of whole blocks in each loop for a few neighbouring columns. A small `get` should fetch only its part.
