@@ -56,30 +56,87 @@ packed afterwards.
 A trial had saved 0.45 GB with 330 MiB for blobs alone, and we expected that. But the same bytes save as much when records have them, and the nightly's records fill any memory that
 is under about half the field. So blobs pay in loops without records, or with more memory than the lab has.
 
+## What spills, and in which order
+
+At d3a31a34 the disk moved more than at 9ccf3457, and we had blamed lots. Counting the pager's writes by kind showed the cause: [tapes](repeating-scattered-loops.md) took 0.2 to 0.3 GB and were never read.
+They also had the same claim to the allotment as records, which cross the disk twice. Five changes landed together:
+
+| change | why |
+|---|---|
+| before any fault, a tape may take a thirtieth of the disk's rate | Its limit counted only the processor's time. **The price:** where the disk is the limit, a loop's first loss repeats nearly all of that loop. That was not timed. |
+| tapes have no part in the allotment | They cross the disk once at most. |
+| the newest records spill first | The oldest are needed first, and the room that they free then holds their results. |
+| the allotment may be three quarters of the room, and an early return costs it 4 gains for 16 | One return reads a third of a block. It cost 8 blocks' room, and so up to 16 blocks' traffic. A trace had the allotment fall from 143 MiB to 3. |
+| 12 MiB are kept free for each thread and one more, for an eighth of the room | The rest now holds records. Three runs' peaks were 0 to 5% over `--memory` before, and 2 to 4% after. |
+
+The first was all but idle in a run on loaded cores with the data in memory. There the other four cut the records read back from 343 MiB a node to 111, which is 0.29 GB with their writes.
+They were not measured singly.
+
+**A wrong trail:** the first trace printed to the workers' standard error. That counts as a body's output, so the convoy was replayed loop by loop, and the store's reads tripled.
+
+## Decoding in place
+
+An earlier trial found no gain, and `bench-codec` still shows a tie at best, as its scratch block stays in the cache. A worker's does not: scattering lines to it took 1.8 times as long as reading
+the low bits, against 0.35 in the benchmark. It was also one page larger than a block, so it fitted no gap that a block had left, and was often faulted in afresh. Without asking ahead for a tile's
+lines during its prediction, the benchmark was a tenth slower in place.
+
+These are core-seconds from one profile of each side on an idle machine, with AVX2 and `--memory 730M`. The two runs read the store for 0.77 and 0.83 GB.
+
+| | before | after |
+|---|---|---|
+| prediction, scattering and conversion, on the threads that read ahead | 1.06 | 0.92 |
+| the Rice code there, which did not change | 0.27 | 0.30 |
+| page faults and giving memory back, with the changes above | 0.62 | 0.42 |
+
+So decoding costs about a sixth less. A node now keeps a sixteenth of its memory for reuse, for a thirty-second. Its faults took 0.24 core-seconds on loaded cores, and on the idle machine fell from 0.03 to 0.01.
+
 ## All together
 
-The aims were 12 core-seconds and 2.7 GB of disk. **Both are missed.** These are single runs of `./run bench budget spare --size half`, which is 2,400 MiB of field and 365M a node, on
-those overloaded cores with the data in memory. 49645052 also has lots, and loops that resume.
+**Every aim is missed.** These are single runs at the full size on an idle EPYC of 32 cores, with AVX2, three or four at a time on separate cores. The last two columns are from one machine, and differ only by the two sections above.
 
-| | core-seconds | disk | store read | spill read | spill written | link |
-|---|---|---|---|---|---|---|
-| 9ccf3457 | 17.6 | 3.27 | 0.75 | 0.60 | 0.57 | 1.19 |
-| 49645052 with `TARN_LOTS=never` | 17.7 | **2.96** | 0.73 | 0.46 | 0.42 | 1.22 |
-| 49645052 | 17.2 | 3.39 | 0.84 | 0.49 | 0.72 | 1.19 |
+| | aim | floor | d3a31a34 | e64201c7 | 8829e842 |
+|---|---|---|---|---|---|
+| the scale model, seconds | 100 | 55, by the disk | 154 | 157 | **127** |
+| its GB of disk | | 1.7 | 3.98 | 4.20 | **3.30** |
+| the same with 730M, seconds | | 55 | | 125 | 116 |
+| its GB of disk | 2.7 | 1.7 | | 3.22 | **2.77** |
+| the scale model in memory, seconds | | | 77 | | |
+| 730M on the plain disk, GB of disk | 2.7 | 1.7 | 3.23 | 3.24 | **2.90** |
+| its core-seconds | 14 | 6.0 | 17.4 | 15.5 | 14.9 |
 
-So lots cost 0.43 GB there, which is more than all else has saved. Most of it is spilled and never read back, and the cause was not found. Core-seconds differ by less than such runs do.
-On rough data, with one sweep, two cycles, 1,000 MiB and 330M, the disk moved 5.62 GB for 9ccf3457's 5.11, and the link 2.32 for 1.99. That run had lots too, and was not repeated without.
-The scale model was not timed at its full size, nor were sixteen times memory, 16 threads or a field of floats.
+Against 9ccf3457, these are medians and ranges of three runs in turn on such a machine, five cases at a time. They have 2,400 MiB of field and three cycles. 8572ac90 has other work too.
+
+| | 9ccf3457 | 8572ac90 | GB of disk | core-seconds |
+|---|---|---|---|---|
+| the scale model with 400M, seconds | 53.5 (52.9 to 57.6) | 50.7 (49.2 to 50.8) | 3.56 to 3.37 | 20.9 to 20.2 |
+| the scale model in memory | 27.7 (27.7 to 31.5) | 28.9 (28.7 to 30.0) | 1.45 to 1.46 | 15.2 to 15.9 |
+| 365M on the plain disk | 29.7 (28.2 to 31.8) | 27.3 (24.5 to 27.3) | 3.57 to 3.33 | 16.7 to 16.4 |
+| 16 threads a node, with 400M | 37.6 (35.6 to 42.3) | 34.7 (31.5 to 35.3) | **3.52 to 3.73** | 23.3 to 21.4 |
+| rough data: 1,600 MiB, one sweep, two cycles | 14.7 (14.2 to 15.7) | 13.1 (12.3 to 13.7) | 5.50 to 5.14 | 19.9 to 17.5 |
+| the medium run, six times | 3.06 (2.54 to 3.19) | 2.93 (2.41 to 3.21) | | |
+
+Expert MPI took 3.02 s for the medium run, so the two are level. With 16 threads a worker's event loop took 0.98 s for 1.10, where the aim is 0.5. That case still writes its tapes, probably as its threads
+share five cores and so seem slow. The link carries the same, but 4% more in memory. In the scale model the store's reads rose from 0.86 to 1.14. They had risen as much before the changes above, when
+[halos began to come from replicas](lent-tiles.md). Sixteen times memory and a field of floats were not run.
+
+## What stands in the way
+
+In the scale model the stencils take 68 of the 127 s, against 20 in memory, and more memory does not shorten them: they wait for the disk, which is 84% busy over the run. The calls mostly wait for the cores.
+
+| next step | what it could gain (**estimates**) |
+|---|---|
+| hold a stencil's last blobs back, and send them while the next loops scout | 10 s with 400M, and 26 with 730M. Others now read a home's blobs from the store once they are sent, so that needs a state between |
+| let a convoy's sweep follow the stencil's tiles, having scouted first | 0.35 GB and 0.6 core-seconds. Unlike a stencil that ends a convoy, it needs no other program, but one launch must span two steps |
+| large temporary buffers that need not be contiguous | 0.3 core-seconds of faults. Each takes fresh memory, and the pager then gives back slivers, which splits huge pages |
 
 ## What failed, or was not built
 
 | idea | finding |
 |---|---|
-| decoding in place, and converting each plane while it is in the cache | 3.6 to 4.0 ns a value, and no change without the first. Scattered lines are dearer to write to cold memory than to warm scratch, and prefetching did not cure it |
 | a quicker predictor | it is half of the codec, and near the limit of 30 unfused operations for each vector and axis. Fusing them is a new format |
 | many blobs in one message | not built. A link already joins the frames of one turn, so the gain must come from asking in bursts. By count, reads cause a quarter of the switches of thread, and uploads a twentieth. That is about 0.3 core-seconds (**estimate**). It needs a `BlockSource` that can be asked for several blocks' blobs without a thread waiting on each |
 | a cheaper check of a call's reads | not built. It is 1.2% of a run. g++ reduces three vectors across their lanes for each row of a patch |
-| one pass over the disk for a cycle | not built. A stencil would have to end a convoy, and it now runs in [lots](lots.md) |
+| one pass over the disk for a cycle | not built: see above |
 
 ## What twice MPI would need
 
@@ -91,5 +148,7 @@ On 16 cores of an idle EPYC of family 25, with AVX2 and a disk of 1.6 GB/s, one 
 | 0b0bb4e2 | 37.8 | 8.9 | 8.4 | 5.1 | 29.4 | 4.39 |
 
 So a loss of 9% since 0.4.0, which another idle machine showed, is inside this one's noise, and is still unexplained. The work is the same to 3%, so look at the waiting first.
+A second pair of profiles, of 0.4.0 and d3a31a34, had 0.7 more core-seconds in records, 0.5 in waking threads, 0.6 less in reductions and 1.7 more idle, of 54. The sweeps were the same. 0.4.0 itself took from 2.27 to 3.18 s
+in nine runs there, and d3a31a34 from 2.39 to 3.33 in eight. Their medians were 2.72 and 2.81.
 MPI's phases took 2.5 s there, and its saves 1.9. Tarn's bodies alone take 2.3 s of 16 cores. Twice MPI is 2.2 s, so removing every event loop, save and idle moment would not do.
 It needs those halved, from 2.1 s, and the bodies halved too, which would put them within twice their floor.
