@@ -42,3 +42,28 @@ The first build **lost** on 64 machines of which a quarter were slow: 45 s, agai
 - Nobody went round until 7 s, though nearly all had scouted by 3. Plans are spaced by six times the slowest answer, and one machine had a tenth of the usual speed. Paced loops now ask every eighth of a second.
 - That machine gave nearly all its ranges away. The helpers then read them from it for 20 s, as it led their groups. Reads now go to the replica that answers soonest.
 - The field's sum was lent to others as well as handed over, which made slow homes decode and send whole blocks. A loop that goes along with a sweep is no longer lent.
+
+The second build ran on 64 calm machines, and **lost again, by less**: 12.3 and 13.8 s, against 10.9 and 12.6 in the next run, which had barriers. It read 15 to 25% more from the disks.
+
+- A hot range had up to 23 million records, nearly a whole machine's share. Its one helper became the last, by 4 s. A gift now holds at most a 24th of the sweep's records.
+- The time left was worked out from records, though a cold range's time goes by its blocks. Hot homes so seemed ten times later than they were, and gave everything away.
+- A gift took a helper over a second, and not the half that we had guessed. So only a longer tail is helped.
+- The first to end their sweep went round at once, and again for each neighbour's late records, 16 times in all. Second sweeps now wait until half have ended the first.
+
+## On one machine
+
+`bench/uneven/lookups spell` has 8 nodes at four times memory, and stops one worker for three quarters of the time. These are the convoy's seconds in all three
+pairs of runs, in turn, on a very busy machine. None was repeated on an idle one, and going round and handing were not timed apart.
+
+| | calm | one worker at a quarter of its speed |
+|---|---|---|
+| with barriers (d3a31a34) | 4.7, 6.4, 7.3 | 14.6, 13.5, 15.3 |
+| with all the changes above | 6.1, 5.8, 5.8 | 7.0, 8.9, 8.3 |
+
+## What is left
+
+- A slow machine must still take in its records and its results, pass the records on, and make its writes, which wait for the last iteration anywhere. That took it 2 to 3 s at the end.
+  It could make them while others run its ranges, at the price of reading those blocks back.
+- A helper that becomes slow can't give its ranges away, and each plan waits for the slowest machine's answer.
+- The sum of `hits` waits while a slow home applies its increments, and is lent in vain, as borrowers must fetch the blocks from there.
+- In memory nothing has changed: only the cost model moves records.
