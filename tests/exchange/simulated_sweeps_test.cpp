@@ -15,11 +15,11 @@ namespace {
 
 constexpr std::uint32_t kWorkers = 5;
 constexpr std::uint64_t kBlocks = 1000;
-constexpr Word kIterationsOfEach = 600;
 
 class World {
  public:
-  World(workspace::Pager& pager, std::uint32_t seed) : random_(seed), reads_(1 + seed % 3) {
+  World(workspace::Pager& pager, std::uint32_t seed, Word iterations_of_each)
+      : random_(seed), iterations_(iterations_of_each), reads_(1 + seed % 3) {
     std::vector<NodeId> nodes;
     for (std::uint32_t k = 0; k < kWorkers; ++k) {
       nodes.push_back(NodeId{k});
@@ -100,8 +100,7 @@ class World {
   void work(std::uint32_t node) {
     Worker& worker = workers_[node];
     BlockQueues& queues = worker.queues;
-    if (worker.scouted < kIterationsOfEach)
-      return send_on(node, node * kIterationsOfEach + worker.scouted++);
+    if (worker.scouted < iterations_) return send_on(node, node * iterations_ + worker.scouted++);
     if (worker.to_pass.empty())
       if (auto late = queues.take_given()) worker.to_pass.push_back(std::move(*late));
     if (!worker.to_pass.empty()) {
@@ -146,7 +145,7 @@ class World {
       report_.workers.push_back(
           {.node = NodeId{node},
            .is_busy = !worker.rests || worker.unarrived > 0 || queues.has_given(),
-           .is_scouting = worker.scouted < kIterationsOfEach,
+           .is_scouting = worker.scouted < iterations_,
            .is_paced = true,
            .awaits_sweep = !queues.empty(),
            .delivered = worker.delivered,
@@ -167,8 +166,9 @@ class World {
   }
 
   std::minstd_rand random_;
+  const Word iterations_;      // Of each worker.
   const std::uint32_t reads_;  // Of each iteration.
-  std::vector<std::uint32_t> reads_done_ = std::vector(kWorkers * kIterationsOfEach, 0U);
+  std::vector<std::uint32_t> reads_done_ = std::vector(kWorkers * iterations_, 0U);
   std::deque<Worker> workers_;
   std::vector<Parcel> parcels_;
   placement::Holders holders_;
@@ -183,8 +183,9 @@ TEST(SimulatedSweeps, EndEachIterationOnceAndBeforeTheLoop) {
   workspace::Pager pager({std::size_t{1} << 30, scratch.path()});
   int own_sweeps = 0;
   int ranges_given = 0;
-  for (std::uint32_t seed = 1; seed <= 60; ++seed) {
-    World world(pager, seed);
+  // Only a loop's end can come too soon, so most are short.
+  for (std::uint32_t seed = 1; seed <= 3000; ++seed) {
+    World world(pager, seed, seed % 50 == 0 ? 600 : 1);
     ASSERT_TRUE(world.run()) << "seed " << seed;
     ASSERT_TRUE(world.has_ended_each_once()) << "seed " << seed;
     own_sweeps += world.own_sweeps;
