@@ -101,6 +101,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [From a decoded block to three durable copies](saving.md)
 - [What a saved block costs](save-cost.md)
 - [A lane for large saves](saves-lane.md)
+- [The store's part in a stencil's tail](slow-replicas.md)
 - [Writing a block once, as both spill and replica](write-once.md)
 - [The snapshot and commit protocol](commit-protocol.md)
 - [Locks, and snapshots that must not starve](locks-and-starving-snapshots.md)

@@ -17,7 +17,7 @@ workspace went on spilling blocks that it had already saved. The target's machin
 The last was [chosen](../docs/internals/memory.md#early-uploads). Only the second has no prediction in it at all, but it keeps the read and the long save, which is what a kill replays.
 A wrong prediction costs disk and time, and never an answer. It is noticed only when the next loop writes, so the loop that misled it has uploaded all its blocks by then.
 
-A block is uploaded when the pager wants its memory, and not when it is finished. So a run that fits in memory is unchanged, and any loop is covered: dense rows,
+A block is uploaded when the pager wants its memory, and [only from then on](slow-replicas.md#the-wait-between-steps) as soon as it is finished. So a run that fits in memory is unchanged, and any loop is covered: dense rows,
 stencils, and scattered writes once they are applied.
 
 ## Figures
@@ -49,7 +49,7 @@ Together these brought the slowest write from 0.53 s to 0.20 and 0.26 in two run
 
 ## Bounds on early uploads
 
-- **Nobody else sees the blob.** No log entry names it before the commit. `ReadBack` gives it only to its transaction's user, who must also know its checksum.
+- **Nobody else sees the blob.** No log entry names it before the commit. `ReadBack` gives it only to its transaction's user.
 - **It is freed** when the transaction ends without naming it. The caller ends that when it drops the workspace, and a dead caller's lease lapses after 15 s.
 - **A loop doesn't depend on its uploads.** A sixteenth of the allowance, up to 32 MiB, may be on its way. One that fails stays in memory for the save to try again.
   Blocks go to the spill file while none has arrived for 2 s, or once a loop's uploads have taken half of the free disk.
