@@ -214,6 +214,7 @@ TEST(Upload, WaitsForThatReplicaOnlyIfNoMoreFollow) {
   ASSERT_TRUE(cluster.upload(kA, 1, 1).ok());
   cluster.sequel = Sequel::kMoreSoon;
   EXPECT_TRUE(cluster.upload(kA, 1, 2).ok());
+  EXPECT_LT(cluster.world.now(), 1s);
 }
 
 TEST(Upload, LeavesASlowMachineOnce) {
