@@ -20,6 +20,8 @@ All figures below are single runs on 64 virtual machines of four cores, with rig
 We expected the second to win, as slow spells seemed short. But a machine that had over 35% stolen in 5 s averaged 38% in the next 18, so among many machines some debtor is always still slow.
 The debt has to be paid in some phase, and a stencil bears it best, since other replicas can take its tiles. Never paying it would have left a third of the newest blobs on two disks for a whole cycle.
 
+The first design was only measured together with the second.
+
 With only two copies under way, an upload waits for the slower. The first version kept to one peer, and some machines' uploads took 550 to 800 ms, against the usual 100. So the peer is now chosen by the delays that its copies have had.
 
 The judge's verdict took five seconds or more, and never came for the machine above. So a node also counts as slow while a quarter of its cores are stolen. That misses one whose instructions are merely slow, which we saw once, by a factor of four.
