@@ -127,6 +127,7 @@ In the scale model the stencils take 68 of the 127 s, against 20 in memory, and 
 |---|---|
 | hold a stencil's last blobs back, and send them while the next loops scout | 10 s with 400M, and 26 with 730M. Others now read a home's blobs from the store once they are sent, so that needs a state between |
 | let a convoy's sweep follow the stencil's tiles, having scouted first | 0.35 GB and 0.6 core-seconds. Unlike a stencil that ends a convoy, it needs no other program, but one launch must span two steps |
+| let neighbouring bands of tiles share the halos at their sides | 0.06 GB or more. `Sweeps::add` forgets its halos at each band, and each costs a read of a whole block |
 | large temporary buffers that need not be contiguous | 0.3 core-seconds of faults. Each takes fresh memory, and the pager then gives back slivers, which splits huge pages |
 
 ## What failed, or was not built
