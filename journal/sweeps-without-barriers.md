@@ -50,6 +50,14 @@ The second build ran on 64 calm machines, and **lost again, by less**: 12.3 and 
 - A gift took a helper over a second, and not the half that we had guessed. So only a longer tail is helped.
 - The first to end their sweep went round at once, and again for each neighbour's late records, 16 times in all. Second sweeps now wait until half have ended the first.
 
+The third build ran on 128 machines, with 13% of the mean one's time stolen. It took **40.7 and 29.8 s**, and printed the right lines. The one such step that the old build ended there took 41.3.
+The first sweep's tail did shrink: bodies were done by 21 and 20 s, against 33. The time went elsewhere.
+
+- Nobody went round until 5 or 6 s, as in the first build, so the spacing of plans was not the whole cause. A worker counts as busy until its parcels have arrived, and one slow recipient probably kept all so.
+  It is now enough that seven in eight have scouted. **That change has not run on separate machines.**
+- Threads waited for the store for 12% of the step, and in the first one the machines were nearly idle from 22 to 34 s. Helpers probably waited for blocks whose replicas were all slow, but the records don't show that.
+- The writes took 5 to 6 s on the slowest machine.
+
 ## On one machine
 
 `bench/uneven/lookups spell` has 8 nodes at four times memory, and stops one worker for three quarters of the time. These are the convoy's seconds in all three
@@ -58,7 +66,7 @@ pairs of runs, in turn, on a very busy machine. None was repeated on an idle one
 | | calm | one worker at a quarter of its speed |
 |---|---|---|
 | with barriers (d3a31a34) | 4.7, 6.4, 7.3 | 14.6, 13.5, 15.3 |
-| with all the changes above | 6.1, 5.8, 5.8 | 7.0, 8.9, 8.3 |
+| the third build | 6.1, 5.8, 5.8 | 7.0, 8.9, 8.3 |
 
 ## What is left
 
@@ -66,4 +74,4 @@ pairs of runs, in turn, on a very busy machine. None was repeated on an idle one
   It could make them while others run its ranges, at the price of reading those blocks back.
 - A helper that becomes slow can't give its ranges away, and each plan waits for the slowest machine's answer.
 - The sum of `hits` waits while a slow home applies its increments, and is lent in vain, as borrowers must fetch the blocks from there.
-- In memory nothing has changed: only the cost model moves records.
+- In memory nothing has changed: only the cost model moves records. On those 128 machines such steps took 4.6 to 14.7 s, against 2.4 to 3.9 on 8.

@@ -138,7 +138,10 @@ std::uint8_t Planner::passes_for(const Loads& loads) const {
   if (age_ns_ < kLeastAgeToGoRoundNs || std::ranges::none_of(loads, &WorkerLoad::is_busy)) return 0;
   if (are_most(&WorkerLoad::may_help) && std::ranges::none_of(loads, is_starting))
     return kMostPasses;
-  return are_most(std::not_fn(&WorkerLoad::is_busy)) ? 1 : 0;
+  // One slow recipient keeps all its senders busy, so their having scouted must be enough.
+  const bool have_nearly_all_started =
+      8 * std::ranges::count_if(loads, is_starting) <= ssize(loads);
+  return have_nearly_all_started || are_most(std::not_fn(&WorkerLoad::is_busy)) ? 1 : 0;
 }
 
 void Planner::put_off_sweep(Plan& plan) {

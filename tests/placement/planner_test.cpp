@@ -108,6 +108,14 @@ TEST_F(Planning, WorkersGoRoundOnlyWhileMostWouldWaitForAFew) {
   EXPECT_EQ(plan().sweep, 1);
 }
 
+TEST_F(Planning, SendersThatOnlyAwaitASlowRecipientBeginTheirFirstSweep) {
+  start(16);
+  for (int node = 0; node < 3; ++node) load_report.workers[node].is_scouting = true;
+  EXPECT_EQ(planner->answer(load_report, 1e9)->passes, 0);
+  load_report.workers[2].is_scouting = false;
+  EXPECT_EQ(plan().passes, 1);
+}
+
 TEST_F(Planning, AStragglersLateAnswersDoNotSpaceOutThePlansOfASweep) {
   start(2);
   EXPECT_GT(planner->answer(load_report, 1e9)->budget_ns, 1e9);
