@@ -32,6 +32,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Streams](streams.md) (**superseded** by [engine-groundwork](engine-groundwork.md))
 - [Ordinary programs](ordinary-programs.md)
 - [Bodies that write lines, and loops over plain memory](lines-and-tiles.md)
+- [Scattered minima, and quantiles in a few passes](limits-and-quantiles.md)
 - [Serial loops run in the program](serial-loops.md)
 - [A serial loop runs on a worker, unless it needs the program](serial-loops-on-a-worker.md)
 - [The stencil form](stencil.md)

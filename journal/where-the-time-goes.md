@@ -139,3 +139,31 @@ So sealing costs nothing that one run can show. The last machines had equal work
 
 Which of the cures for those three gain where machines are starved by turns? Three designs have now won on one machine and lost on real ones, so each is tried alone, beside d3a31a34, on the same machines.
 64 are enough for a few to be starved at any time. The cures that gain then run together on 128.
+
+The cures are [lent tiles](lent-tiles.md), [sweeps without barriers](sweeps-without-barriers.md) and [the store's part](slow-replicas.md), and those entries have the runs on 64. A set's speed changed
+threefold within five minutes, so single runs there showed mistakes in the designs, but no gain by itself in the whole time.
+
+**Together on 128 they gain perhaps a tenth, and the targets are missed.** These are single runs of 3386bdd2, in this order, on machines of which hosts stole 12%. The limit is taken as 15 s again: links were not timed.
+
+| run | seconds | over the limit | stencils: half, 90%, last | scattered steps | their threads: computing | no core | disk or store | credit | waiting for others |
+|---|---|---|---|---|---|---|---|---|---|
+| 128 machines, with the reference's lines and no replay | **129** | 8.6 | 11.6, 16.8, 26.1; 10.2, 12.3, 14.7 | 40.7, 29.8 | 17%, 21% | 17%, 26% | 14%, 16% | 2%, 2% | **47%, 29%** |
+| 16 sets of 8 of them, side by side | median 66; 52 at best, and five cut at 72 | | | | | | | | |
+| d3a31a34 on the 128 | cut at 133, in its last scattered step | | 9.4, 14.2, 23.3; 11.1, 16.7, 24.3 | 41.3 | 15% | 16% | 2% | 12% | 52% |
+| in memory: 400 MiB each, four cycles | cut at 74, in its last cycle | | 2.0 to 3.4, and saves of 2.9 to 5.8 | 4.6 to 14.7 | 13 to 30% | 6 to 17% | 0 to 4% | 0 to 21% | 24 to 80% |
+| sets of 8, in memory | median 23; 20 at best, and one cut at 35 | | | | | | | | |
+
+So weak scaling is about 52% beyond memory, where 75% is wanted, and under 31% in memory, where 70% is. The sets of 8 printed the same lines as each other; they and the run in memory were not checked against the reference.
+The mean machine's cores were 55% idle. Most of the last machines again had 1.1 to 2.4 cores stolen, though several now did only 0.45 to 0.8 of the mean work.
+
+## The sixth question
+
+Are the lines right when a machine really loses its power, and its unsynced writes, while tiles are lent and ranges handed over? What does that cost? One machine can't drop unsynced writes of a whole node so. 32 machines will do.
+
+## What stands in the way
+
+1. **A starved machine's traffic can't be moved.** Others take its sweeping, but it must still take in its records, results and third copies, and hand its records on, through tunnels on its own starved cores.
+   With half the work it is still last. The cure is to route records and results round it before they are sent.
+2. **Small packets.** In scattered steps tunnels cost 13 to 15 ms for each MB, against 6 in stencils.
+3. **In memory, none of the three cures applies.** Each scattered step waits for the stencil's save, whose last machine takes two to three times as long as the median. One step was also replayed, after a starved worker was silent for 5.8 s.
+4. **The small sums after a scattered step** take 3 to 4 s a cycle, of which four fifths is waiting.
