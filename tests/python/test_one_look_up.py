@@ -36,7 +36,8 @@ def after_each_open(monkeypatch: pytest.MonkeyPatch, meddle: Callable[[], object
         meddle()
         return array
 
-    monkeypatch.setattr(tarn, "open", opening)
+    for module in ("tarn._datasets", "tarn._xarray"):
+        monkeypatch.setattr(f"{module}.open", opening)
 
 
 @pytest.mark.parametrize("opener", [tarn.open_dataarray, lambda name: tarn.open_dataset(name).v])
@@ -53,6 +54,7 @@ def test_an_array_that_is_replaced_opens_as_one(
 
     after_each_open(monkeypatch, replace)
     opened = opener(name)
+    assert len(spares) < 4
     assert int(opened[0]) == int(opened.time[0]) == opened.attrs["n"]
 
 
@@ -60,6 +62,7 @@ def test_an_array_that_grows_opens_at_one_length(monkeypatch: pytest.MonkeyPatch
     name, days = daily().name, iter(range(1, 9))
     after_each_open(monkeypatch, lambda: append_elsewhere(name, next(days)))
     opened = tarn.open_dataarray(name)
+    assert next(days) > 1
     assert list(opened[:, 0].values) == list(opened.time.values) == [0]
 
 

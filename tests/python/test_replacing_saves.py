@@ -56,7 +56,7 @@ def test_a_dataset_is_opened_all_old_or_all_new(monkeypatch: pytest.MonkeyPatch)
             tarn.save(saves.pop(), name, mode="w")
         return array
 
-    monkeypatch.setattr(tarn, "open", open_and_replace)
+    monkeypatch.setattr("tarn._xarray.open", open_and_replace)
     assert tarn.load(tarn.open_dataset(name)).equals(plain + 1)
 
 
