@@ -87,7 +87,7 @@ def test_the_gate_has_the_main_tests_and_none_that_runs_alone(checkout: Checkout
 
 
 def test_the_table_decides_the_tier(checkout: Checkout) -> None:
-    table = "19 1.0 bugs.short\n20 1.0 bugs.long\n90 1.0 bugs.gone\n90 1.0 nightly.kept\n"
+    table = "18 1.0 bugs.short\n19 1.0 bugs.long\n90 1.0 bugs.gone\n90 1.0 nightly.kept\n"
     names = ["bugs.short", "bugs.long", "bugs.new", "nightly.kept"]
     checkout.schedule("build", "plain", names, table)
     assert checkout.selects("test").keys() == {"bugs.short", "bugs.new", "nightly.kept"}
