@@ -175,3 +175,4 @@ Each entry records one design decision: the problem, every option that was tried
 - [Sanitizers and fuzzing](sanitizers-and-fuzzing.md)
 - [The last check before 0.5.0](last-check.md)
 - [An independent check of the cures](check-of-the-cures.md)
+- [An independent check of the cures for slow machines](check-of-slow-machines.md)

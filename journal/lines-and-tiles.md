@@ -112,3 +112,13 @@ The table is from before reads tested that box. On a busy machine the mesh as wr
 
 What is left, by the profiles: the first touch of fresh memory for lists and blocks, the strided copies in and out of columns, and for the
 mesh, copying 110 MB of whole blocks in each loop for a few neighbouring columns. A small `get` should fetch only its part.
+
+## On an idle machine
+
+These are medians of three runs of b7532f2b's large programs, on three nodes with a core each, with answers checked. The figures are times over plain C++ on one core.
+
+| program | as written | target | with lines | target |
+|---|---|---|---|---|
+| tridiagonal solves | 1.3 | 1 | 1.0 | 0.6 |
+| mesh | 17 | 5 | 5.5 | 2 |
+| Poisson | 1.6 | 4 | 1.2 | 1.5 |

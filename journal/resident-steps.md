@@ -156,3 +156,25 @@ Processor seconds, with the old and the new compiled side by side, once each.
 Of 22, the first 400 drawn bodies caught 20. No body had reached the code for `min` and `max`, as the standard ones are still branches when the pass runs, and none divided one steady number by a negative one. The generator now draws both.
 
 1,000 more bodies gave no wrong value, but six pure ones were found impure: late in a large file, g++ left clones of the accesses out of line. With `noclone` on those, 1,500 were all right. A run of 20,000 was stopped after 43 minutes on 16 cores, at about 13,500, with none wrong so far.
+
+## On an idle machine
+
+These are 9ccf3457 and b7532f2b in turn, on an idle machine of 32 cores. Each program is the large one of `bench/programs`, on six nodes of one thread. Four such clusters ran side by side, on
+separate cores, with their data in memory. The seconds are medians of six runs (three of `work_list`), and every answer was checked.
+
+| program | 9ccf3457 | b7532f2b | one core | target |
+|---|---|---|---|---|
+| `shallow_water`, as a stencil | 4.79 | 0.97 (0.86 to 1.25) | 2.08 | 0.69 |
+| the same as a `forall` | 2.99 | 1.24 (0.82 to 1.35) | 2.11 | 0.70 |
+| that, held on the workers | as above | **5.57** (4.61 to 6.96) | | |
+| `cg` | 1.22 | 0.30 (0.27 to 0.44) | 0.20 | 0.10 |
+| `flood_front` | 6.46 | 0.74 (0.64 to 0.85) | 0.65 | 0.59 |
+| `work_list` | 8.22 | 0.34 (0.32 to 0.34) | 0.11 | 0.3 |
+| `sparse_edits` | 0.96 | 0.32 (0.22 to 0.41) | 0.02 | 0.2 |
+| `mesh_tracer` | 1.81 | 0.94 (0.79 to 1.00) | 2.46 | |
+| `link_surfers` | 0.74 (0.63 to 0.80) | **0.93** (0.85 to 1.03) | 2.42 | 0.78 |
+
+- Every target is missed. `uneven_shares`, `turnstiles`, `outside_calls`, `small_boxes` and `regrid` are level.
+- **[Interiors](interiors-on-workers.md) are not as fast as the plans that they replaced.** On the workers `shallow_water` takes 1.9 times as long. Plans were deleted on timings from a busy machine, before this was known.
+  Either interiors must catch up, or plans must come back.
+- `link_surfers` is never resident. With `TARN_LOTS=never` it took 0.68, so sealing is the suspect. But that run came second on its cluster, which alone gained 9ccf3457 a tenth.
