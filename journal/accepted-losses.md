@@ -17,7 +17,7 @@ These were reasoned about, and only the last was built.
 | have the group mark the arrays that it knows | it may have lost every trace of an array, whose blocks then read as zeros |
 | the catalog marks every array with a block or coordinates there, and the group serves only once it has logged that list | chosen |
 
-[The manual](../docs/internals/losses.md) has the exchange.
+[The manual](../docs/internals/catalog.md#arrays-in-doubt) has the exchange.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # Results that Python computes remember their origins
 
 **Decision.** A table beside NumPy's memory says which arrays a result was computed from, and xarray's operations pass that on. It is checked only where a write would be
-dropped, or two states of one array would meet. [The design](../docs/internals/python-transactions.md#results-in-the-programs-memory) has the details.
+dropped, or two states of one array would meet. [The design](../docs/internals/python.md#results-in-the-programs-memory) has the details.
 
 **Options that lost,** all on paper:
 

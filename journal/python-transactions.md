@@ -1,7 +1,7 @@
 # Python's steps record their reads where they happen
 
 **Decision.** Every read goes through one place in the binding, which claims the array for the open step and computation. All claims, and what was seen of the catalog, are
-checked once, when the results get their names. [The design](../docs/internals/python-transactions.md) has the details.
+checked once, when the results get their names. [The design](../docs/internals/python.md#pythons-transactions) has the details.
 
 **Options that lost,** all on paper:
 

@@ -19,4 +19,4 @@ uses any of these runs serially once. Each `mktime` also calls `timegm`.
 
 **Still open** (`bodies/gmtime_result_stays_mains`, found by a tester (model) of the manual). A body's `gmtime` does not overwrite the result of
 `main`'s, as the buffer is the C library's and stays in the worker. Each of a dozen such buffers would have to travel both ways, and a `tm` points to
-its zone's name, which only its own process has. No fix was tried. The [other limits](../../docs/internals/ambient.md#limits) are open too.
+its zone's name, which only its own process has. No fix was tried. The [other limits](../../docs/internals/globals.md#limits) are open too.

@@ -1,6 +1,6 @@
 """Remembers which arrays the values in the program's memory were computed from, and when.
 
-NumPy's arrays have no room for that, so it is kept beside them. docs/internals/python-transactions.md
+NumPy's arrays have no room for that, so it is kept beside them. docs/internals/python.md
 says what depends on it.
 """
 

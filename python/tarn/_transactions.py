@@ -1,6 +1,6 @@
 """Which steps and computations are under way, and so must hear of each read.
 
-The binding asks here before it reads or changes anything. docs/internals/python-transactions.md has
+The binding asks here before it reads or changes anything. docs/internals/python.md has
 the design.
 """
 

@@ -230,7 +230,7 @@ void print_forgotten(const Survey& survey) {
   fmt::print(
       "The cluster has gone back to before {} joined, and may lack writes that are left only "
       "there. "
-      "See \"After a rollback\" in docs/operate/restoring.md.\n",
+      "See \"After a rollback\" in docs/operate/failures.md.\n",
       cli::name_of(survey.forgotten));
 }
 

@@ -334,7 +334,7 @@ std::string describe_rollback(const Survey& survey) {
       "doubt, and every user's key and share ended. To go on without those writes, move that "
       "folder "
       "aside and start its node on an empty one. See \"After a rollback\" in "
-      "docs/operate/restoring.md",
+      "docs/operate/failures.md",
       name_of(nodes));
 }
 

@@ -1,7 +1,7 @@
 // Which of a node's programs may work, and for how much of the time.
 //
 // It depends only on what the programs tell every node and on their memory, so nodes come to the
-// same order without asking each other. See docs/internals/sharing.md.
+// same order without asking each other. See docs/internals/node.md.
 #pragma once
 
 #include <string_view>

@@ -1,4 +1,4 @@
-// When values that the program holds were read. docs/internals/python-transactions.md says what
+// When values that the program holds were read. docs/internals/python.md says what
 // depends on that.
 #pragma once
 

@@ -1,7 +1,7 @@
 // What a transaction has read, for callers that can't keep one step open, as Python's can't.
 //
 // Each read takes its own snapshot, but first claims its arrays. If the claims still hold at the
-// end, all those snapshots were equal. docs/internals/python-transactions.md has the design.
+// end, all those snapshots were equal. docs/internals/python.md has the design.
 #pragma once
 
 #include <mutex>

@@ -2,7 +2,7 @@
 //
 // Iterations may run in any order and place only if each starts from the caller's Settings and
 // leaves nothing for the next. An Ambient gives them those, and objects if one does otherwise.
-// docs/internals/ambient.md has the method.
+// docs/internals/globals.md has the method.
 #pragma once
 
 #include <cerrno>

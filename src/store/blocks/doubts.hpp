@@ -1,5 +1,5 @@
 // Which arrays a group refuses, as they may lack saved writes after an accepted loss. The catalog
-// decides that, and each group keeps a copy. docs/internals/losses.md has the whole exchange.
+// decides that, and each group keeps a copy. docs/internals/catalog.md has the whole exchange.
 #pragma once
 
 #include <map>

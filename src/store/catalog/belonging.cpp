@@ -94,7 +94,7 @@ Status Belonging::standing() const {
   if (!is_forgotten_) return {};
   return fault(Code::kUnreachable,
                "the cluster has gone back to before node {} was added, so its folder can't be "
-               "used. It is unchanged. See \"After a rollback\" in docs/operate/restoring.md",
+               "used. It is unchanged. See \"After a rollback\" in docs/operate/failures.md",
                number(self_));
 }
 

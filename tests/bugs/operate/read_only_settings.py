@@ -1,6 +1,6 @@
 """Nodes that can't write beside their cluster.toml, as under systemd, found a cluster once, and are restored.
 
-It follows docs/operate/machines.md and restoring.md. The nodes get only cluster.toml and node.key.
+It follows docs/operate/machines.md and failures.md. The nodes get only cluster.toml and node.key.
 """
 
 import atexit

@@ -1,6 +1,6 @@
 """Nodes that have replaced two founders give no stale read and take no write, once the founders are rolled back and have saved more.
 
-No design can see such a rollback while the two sides are apart. So the operator does as "What a node can't see" says, in docs/operate/restoring.md.
+No design can see such a rollback while the two sides are apart. So the operator does as "What a node can't see" says, in docs/operate/failures.md.
 """
 
 import shutil

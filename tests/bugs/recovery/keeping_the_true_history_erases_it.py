@@ -1,4 +1,4 @@
-"""restoring.md's steps to keep "what that node has" keep it, also if the node was replaced while it was away."""
+"""failures.md's steps to keep "what that node has" keep it, also if the node was replaced while it was away."""
 
 import time
 
