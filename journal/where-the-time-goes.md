@@ -175,6 +175,15 @@ Are the lines right when a machine really loses its power, and its unsynced writ
 - **The late cut cost 1.26 times the calm runs' mean,** where 1.15 is wanted. Repeating the loops took as long as running them, although only one machine's writes were lost.
 - Neither cut fell within a stencil or a sweep, so loans and handed ranges have met only killed processes, on one machine.
 
+## The seventh question
+
+Is anything lost when one, several or all machines lose their power while lots are being uploaded, or during a save or a sweep? The sixth question's two cuts missed all of those, and killing a process drops no unsynced write.
+Six small machines are enough for a cut of two or three to stop some groups and not others. A seventh runs the callers.
+
+## The eighth question
+
+How far does the run in memory scale from 8 machines to 32, beside 9ccf3457 on the same machines? The target is 90%, 9ccf3457 had 76%, and it has not been measured since. Nodes on one machine have no tunnels or uneven cores.
+
 ## What stands in the way
 
 1. **A starved machine's traffic can't be moved.** Others take its sweeping, but it must still take in its records, results and third copies, and hand its records on, through tunnels on its own starved cores.
