@@ -36,3 +36,25 @@ by seconds at gigabytes a second, and would fail loops halfway.
 - A program whose key was revoked crashed at exit, after printing the right error. Stopping its workers
   opened new connections while the exit handlers ran. The crash went once OpenSSL was told not to clean
   up at exit.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/catalog](../docs/internals/catalog.md) and [internals/node](../docs/internals/node.md) and [internals/network](../docs/internals/network.md).
+
+### Named arrays
+
+Many users' arrays may share one array of coordinates. So before the catalog's leader logs an edit that puts coordinates
+to use, it has their groups freeze them, as they do a tag. A new leader also freezes all that are already in use.
+
+### Workers
+
+`Supervisor` keeps at most one worker for each program. A caller names its executable by its SHA-256, and uploads it if
+the node's cache lacks it. A program's ID includes a hash of its user's name, so nobody else can start a worker under
+it. The program keeps that ID for life, and numbers its sets of workers. Each set's address follows from the two, so no late message
+reaches the next set.
+
+### Trust
+
+All nodes share the node key. A client's key is an HMAC-SHA-256, under the node key, of its user's name and a generation
+number. So nodes need to know only each user's valid generation, and a client's key reveals no other key. Whoever holds
+a client's key can pose as a node only to other holders of that same key.

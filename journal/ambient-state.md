@@ -110,3 +110,30 @@ EPYC. Each is the range of three runs' best of five.
 | reads a `thread_local` | 0.6–0.7 | | |
 | sets and restores the rounding mode | 22–23 | | |
 | draws from `tarn::Random` | 1.3–2.4 | | |
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/globals](../docs/internals/globals.md).
+
+### How a use is noticed
+
+| state | method |
+|---|---|
+| `thread_local` variables | The executable's are write-protected. Those of libraries are compared after each iteration. |
+| floating-point modes, `rand`, `getenv`, paths and new threads | `libtarn.so` defines those functions, and checks each call before it passes it on. |
+| the hidden state of `strtok`, `mktime` and the like, and named files in `$TMPDIR` | The call makes the loop run in the caller, which alone has that state. A `mktime` that is told the season needs none, so the loop stays parallel, and the caller repeats its last call. |
+| file descriptors and Fortran's units | The program's calls are redirected. A descriptor belongs to a body only if the body was seen to open it. |
+| system calls that confinement refuses | A thread that runs bodies loads a second filter, by which they raise `SIGSYS`. The call gives `EPERM`, and the iteration fails as it ends. |
+| system calls and reads of the floating-point flags, in assembly | Zydis finds `SYSCALL` and `STMXCSR` in the program's own code, and the worker overwrites each with a trap. A body that reaches one has its loop run in the caller. |
+| `environ` | It points to a page that can't be read. |
+| captures and arguments | They are in read-only memory, or are copied and compared afterwards. |
+| `errno`, and the standard streams' formats | They are checked after an iteration, or when a fiber stops. |
+
+Suspending an iteration moves its stack aside. So an iteration is never suspended if it has started a thread, or while
+it is in an OpenMP region or a Fortran `read` or `write`.
+
+### Limits
+
+- A function for `lanes` may not set `errno`.
+- Assembly is trapped only on x86-64, in functions that have tables for unwinding, as compilers make by default. The x87's flags
+  are not covered, and neither is an instruction that the runtime has reached first, as in a program's own `operator new`.

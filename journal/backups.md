@@ -58,3 +58,59 @@ Nothing was measured on separate machines, or on NFS or Lustre. An interrupted b
 | the next, after 1% has changed | writes 1.01% as much |
 | verifying | 2,021 MiB/s |
 | restoring, to three replicas | 643 MiB/s |
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/backups](../docs/internals/backups.md) and [operate/backups](../docs/operate/backups.md).
+
+### Format 3
+
+Every file has a heading, the format's version, and a list of blobs with their checksums (`format.hpp`). Whatever names
+a file also holds its size and a digest of those checksums and, from format 3, of the version. An index also has each blob's offset and checksum, so a
+restore reads only the blobs that it needs, and checks only its own arrays' parts of the index. Format 1 lacks these
+parts, the offsets and the identity, and its manifest holds the catalog. Formats 1 and 2 have steps' names in place of ledgers.
+
+A block's fingerprint is its stamp, with a checksum of its blob's ID and its patch. An unchanged block is not written
+again, and the new index points into the older pack. A pack that is less than a quarter in use is written anew.
+Patches lie in the index, so blocks that differ only by their patches share a blob, in the backup and after a restore.
+
+### Deleting
+
+A node opens the folder once for each order, checks that it has the identity that the command first saw, and works
+through that descriptor. It deletes a file only if its name and its heading are Tarn's. A prune also names every
+manifest with its checksum, and the node refuses if it finds others.
+
+The folder has no lock. A backup writes its manifest inside its *claim*, the folder `data/N/by-TOKEN`, and renames it
+from there. A new backup or a prune removes all earlier claims, which takes no room. So at most one backup can still
+finish, and it uses only its cluster's newest complete one, which a prune keeps. Both first watch the file
+`data/N/pulse` for 4 s, to spare a backup that is running.
+
+### One instant
+
+The command reads the catalog, takes a snapshot of all arrays, and reads the catalog again with its ledgers. If it
+has changed, even back again, the command starts again. From the third try it has the catalog hold back edits, and named steps that have yet to prepare.
+A snapshot asks about 2,048 arrays at a time, and beyond that a backup leases every array by one name. So it then also keeps
+the blocks of deleted arrays that are discarded while it runs.
+
+If an array is removed meanwhile, each replica keeps the backup's versions of it (`Remains`) until the backup ends, and
+serves them to no other reader. They count as old versions, and are not saved. If a group splits or all its replicas have
+lost the snapshot, the command makes another pass from a new instant. It fails after 20 passes.
+
+### Restoring
+
+The command creates hidden arrays, laid out for the new cluster. Each node commits the blocks of some packs, on
+condition that they have never been written. So a node that wakes from a pause can't undo later writes. Last, one edit
+of the catalog gives all the arrays their names, owners and shares, changes their jobs' ledgers, and adds the missing users. Earlier edits have
+noted those names, a mebibyte at a time.
+
+### Taking and keeping backups
+
+A new backup first reads the last one's files, and writes again the blocks of any that is damaged. A prune deletes no
+backup until it has read one of those that stay, and found it whole. It also refuses while damage hides which files a
+kept backup needs. If all this reading takes too long, give either command `--sizes-only`, and verify now and then.
+
+Several clusters can back up to one folder, and any of them can list, verify and restore all its backups. A cluster
+that is set up anew, or adopted, counts as another one. A prune leaves other clusters' backups alone,
+and those that release 0.4.0 took or whose manifest is damaged, unless you add `--all-clusters`. It then keeps the
+newest COUNT of them all. If damage hides which files such a backup needs, a prune frees no file that is as old as that
+backup.

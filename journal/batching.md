@@ -78,3 +78,12 @@ a copy once a thread has waited four round trips for it alone, and one more for 
 remembers, for each kernel and array, up to 262,144 addresses that it gathered. At the array's first miss in the next
 launch it asks for them all, and starts no iteration until they come. If under half are used, it forgets them, and waits four times as
 many launches before it learns again. Values are never kept between launches.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Calls
+
+`tarn::lanes` suspends its caller until 64 calls of the same function are waiting, or nothing else can run. It then runs
+them together in vectors.

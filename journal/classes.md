@@ -134,3 +134,25 @@ A higher class gets up to nine tenths of the memory. To free it at once, a node 
 replayed unseen. That happens only to a step with under a minute of work, and to a program at most about once in ten minutes.
 
 While a reserved program is hard at work on a node, that node spends a tenth of its time on backups and restores. A write of a single element takes no reader's snapshot.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/node](../docs/internals/node.md) and [operate/classes](../docs/operate/classes.md).
+
+### Paces
+
+In a closed slot, a worker starts no iterations, but still serves other workers' reads and calls. Each thread has a
+little leeway, so that small loops finish at once.
+
+### Turns at memory
+
+A program that waits for a lock doesn't count as heavy, so it never holds back the lock's owner.
+
+To free memory for a higher class, a node kills a worker if its caller has said that a replay would be cheap. Otherwise
+it only lowers the worker's allowance, so that it spills.
+
+### Old versions
+
+Tarn never takes one from a class above the writer's. In the writer's class, it spares the same user's programs, and
+users who keep less than one of those does. An export counts as its user's highest class. A backup gives way only to
+reserved programs, and then starts again.

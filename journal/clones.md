@@ -41,3 +41,21 @@ earlier runs' arrays kept, and 2.76, 2.99 and 2.33 s with none, by turns. So no 
 
 2 of the first 80 seeds read zeros from a finished copy. Its blocks were dated by the entry that began it, so a follower that had applied only that entry thought that it could serve the snapshot.
 An undeleted array had the same flaw. Groups now remember the entry by which each is whole, and no observation gives less.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/clones](../docs/internals/clones.md).
+
+### Making a copy
+
+Each group refuses writes to a tag. It also refuses to read a clone at an index from before it was filled, where a
+lagging replica would give zeros.
+
+### Deleted arrays
+
+The catalog's leader purges an heir when two clocks agree that it has expired. One is its wall clock. The other is the catalog's own, which
+the leader moves on by logging a *tick* after each 30 s of its steady clock. So a leap of either clock only delays the purge.
+It does so sooner if a node reports a nearly full disk, or a client asks for room. Unless the client is the operator's,
+the leader first asks the nodes. In the last 30 seconds, one must have refused a blob for space, or have had less room
+than 8 GiB plus a third of its blobs' size, which is when a spill can fail. A file-system quota doesn't show in that
+room. So a worker whose spill is refused tells its node, which then tries to take some room itself.

@@ -120,3 +120,30 @@ hears the renewals that were waiting for it before anything lapses.
 | blobs being read on a node | 512 MiB | `kBusy` |
 
 Folding does not hold writers back, so patches can exceed their budget while single writes outrun the disk. Loops then save whole blocks.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/commit-protocol](../docs/internals/commit-protocol.md).
+
+### Element operations
+
+`fetch_add` and `compare_exchange` need the element's old value. So the leader reads that from the blob, and puts it in
+the entry with the blob's ID. Replicas use the patch's value if it has one, and otherwise the leader's. If the blob has
+been replaced meanwhile, the entry does nothing, and the leader proposes it again.
+
+### Snapshots
+
+To *observe* some arrays, a leader waits until no prepared transaction writes them, and returns the index of the last
+entry that changed them. In one *round*, the caller observes every group, with one message to each node. It accepts a
+leader's answer if a majority of the group's voters report the same term.
+
+Any replica that has applied an index can serve reads at it. Replicas keep an overwritten version for as long as a
+caller holds a *lease* on a snapshot that sees it. The lease outlasts a silent caller by ten minutes, or by 3 s on a
+full disk. A node logs the leases of silent callers, so they outlast its restart. Old versions are not replicated, and a replica that no longer has one says so and never gives another. A step
+that has lost its snapshot moves to a new one if what it has read is unchanged.
+
+### Conflicts and locks
+
+With `step_async`, a step may begin on the unsaved state of the one before. They share a snapshot and commit in order.
+The later step lists the earlier transactions as its own, and their writes don't count as changes. Before it
+begins, it asks the groups whether anything else in the snapshot has changed, and if so waits for a new one.

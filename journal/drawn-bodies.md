@@ -65,3 +65,18 @@ No run gave a wrong number, so `tarn c++` refuses nothing more. All were on a pr
 Eight kinds follow the faults that a review of 0.2.0 found by hand. With two seeds, each of them was wrong on that release. The reference
 calls `fmin` through a pointer, since a plain compiler may swap its operands too. A generator can't reach the names of libraries or of
 steps, so those have only their cases.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/checking](../docs/internals/checking.md).
+
+### Drawn bodies
+
+`tests/resident/rows/check.py` draws bodies that compute their indices, and runs them resident
+and not. The long tier has 2,000. After changing a pass, run `--bodies 20000 --jobs 16`, which takes an hour. `--plant` requires that it catches each of a list of mistakes in the compiler's passes. Other tests have
+`TARN_POLICY=workers` unless they ask otherwise.
+
+`tests/bugs/engine/repeated_partial_writes_under_faults.py` draws repeated loops, and runs them while nodes come and go.
+`scattered_loops_resume_after_kills.py` beside it does so for scattered loops.
+
+With `TARN_FILL_MEMORY` set, a node's workers fill each fresh block with a pattern. `tests/support/own-network` sets it.

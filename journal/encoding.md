@@ -179,3 +179,31 @@ With all 16 workers of the nightly run busy, a value takes about 7.5 ns to encod
 - Tails and lattices are not vectorised, so floats of mixed sizes take longer.
 - Reading one element decodes its whole block.
 - Repeats at a distance, as in text or a tiled pattern, are not found.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/storage](../docs/internals/storage.md).
+
+### A predicted block
+
+| stage | file | what it does |
+|---|---|---|
+| mask | `mask.cpp` | It takes out one common value, such as NaN over land, and stores its places as a bitmap. |
+| scale | `scale.cpp` | It turns the values into 64-bit integers. Floats become fixed point where they can. |
+| lattice | `lattice.cpp` | If the values lie near evenly spaced points, as those unpacked from int16 do, it splits them into point numbers and small offsets. |
+| fit | `fit.cpp` | It chooses a linear predictor of order 0 to 12 for each axis, by least squares on a sample. |
+| predict | `predictor.cpp` | It applies the predictors in turn, and keeps only their errors. |
+| code | `rice.cpp` | It stores the errors with a Rice code, in groups of 32 that each have their own width. |
+
+Fitting is costly, so a series of similar blocks reuses one fit. Every block still decodes alone, but reading one
+element decodes its whole block.
+
+### Invariants
+
+- **Decoding gives the same bits everywhere.** A prediction is a sum of doubles in a fixed order, without fused
+  multiplication, and the codec sets the floating-point modes itself.
+- **Encoding may differ between machines,** because of the fit. Never compare encoded bytes in order to compare values.
+- **Malformed bytes never cause a crash.** They give `kCorrupt` or wrong values, and it is the blob store that has the
+  checksum.
+- **A change to any stage's output needs a new version.** Tarn writes version 3. It also reads version 2, whose
+  predictions are sums of integers. The blocks in `tests/codec/stored` must always decode.

@@ -104,3 +104,25 @@ The smallest loops have lost up to a tenth, or 0.04 to 0.2 ms each. These are mi
 The ranges overlap, and the last column always ran after the one before it. But the likely cause is `exit_if_libraries_changed`, which calls `stat` for each library
 before each answer of a worker. It stays, as a check made less often would let an overwritten library give an answer. It now asks through descriptors that are held open, which takes 0.6 µs
 for a library instead of 1.9, and looks at the path only if the file has changed at all. inotify was rejected, as it misses another machine's writes to a shared disk.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Homes
+
+A workspace has one `HomeTable` at a time, which covers all of the cluster's groups. A worker is sent it with the snapshot,
+in its first launch and again once the epoch has risen. A loop's iterations start at the homes of their slices, so a
+launch names no workers for them. A serial loop that one worker runs is cut as if the table had only that one.
+
+Every request names the epoch by which it was addressed. A stand-in raises the epoch in the middle of a
+launch, and workers hear of that at different times. So the old epoch's requests are served until the next launch begins.
+
+### Reads
+
+A worker reads its own blocks from a `BlockSource`. `StoredBlocks` is the snapshot's version, which any worker can read.
+`HomeBlocks` is a home's, with the writes of all launches before a given one.
+
+### Workspaces
+
+Workers keep decoded blocks between workspaces, so a loop that reads what the last one saved decodes nothing.

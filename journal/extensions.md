@@ -17,3 +17,22 @@ any outage. The transaction is what gets aborted, so a slow step tries again and
 | keep the length in a block | every `open` and `list` would read data groups, and attributes would still be in the catalog |
 | keep large coordinates in the catalog | they can be gigabytes, and each append would log them all |
 | keep replaced coordinates for a day | an array that grows every minute would hold 1,440 copies against its owner's quota |
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/layout](../docs/internals/layout.md).
+
+### Extending an array
+
+1. The user's function writes the new blocks through a longer handle.
+2. The step *claims* the array. The catalog checks the owner, length, coordinates and quota, and records the new length
+   beside the old. An array has only one claim at a time. The arrays that the step has read must still exist, and
+   their removal or replacement waits for the claim's end.
+3. The step commits. It doesn't matter if the program dies after this.
+4. The catalog's leader asks the recording group whether the step was applied, and ends the claim.
+
+While a claim is open, `open` and `list` ask that group too, and rival claims wait. If a commit keeps a rival waiting
+for 3 s, the leader aborts it before it ends the claim, so that it can never write.
+
+A program that has lost such a race asks the catalog for a *pause*, during which others' claims and edits of the array
+wait for up to 3 s. Pauses only prevent starvation, and every check is still made.

@@ -462,3 +462,18 @@ These ran on 76d83dd3. None lost a write or gave a wrong answer.
 | standard | 79408 | 56 promises hold through 121 faults, and D68 was not exercised |
 | `crowd` and `flurry` | 909080 | 40 hold. Long loops, which have no limit, took about 250 s |
 | full disks | 233602 | [D2 and D69 broke](bugs/disks-full-in-turn.md) |
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/fault-test](../docs/internals/fault-test.md).
+
+### The workload and the faults
+
+Four `mix` programs use every kind of operation on the same few arrays. Two `model` programs each change arrays of their
+own, and repeat every call serially in their own memory. An `inspect` program reads snapshots of those arrays. In
+separate tests, `forecast` programs repeat a model's wrapped loops, and rivals extend, edit and export
+the same arrays (`faults.Growing`).
+
+In `graph_faults`, a Python program repeats Dask graphs, and imports and exports on the nodes, which must give the bits
+that they gave before the first fault. In another test there, three Python programs run steps, replacing saves, appends
+and graphs on the same arrays, and one serial order must explain all that they saw.

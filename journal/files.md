@@ -140,3 +140,20 @@ under the lock. It is not the default, since even so 253 MiB took 3.0 s against 
 - xarray's adapter for indexing gave wrong rows for a reversed, strided slice in Debian's version, so the
   engine reads slices itself.
 - We took the default block for a function of the extents alone, and a three-node round trip gained a layout note.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/python](../docs/internals/python.md).
+
+### Imports
+
+Each file or folder is *stamped* before it is first read: its inode, size and times are hashed. All stamps are compared
+just before the save. Tarn follows virtual datasets to their sources itself (`netcdf/virtual.cpp`), because HDF5 gives
+fill values for a source that it can't open.
+
+### Stored coordinates
+
+An array's attribute `tarn:field` holds its coordinates, in base 64: a version byte, and then a zstd frame of
+`labels::StoredField`. If that is over 32 KiB, the attribute names a hidden array that holds
+it. Version 2 added attributes that are lists of strings or JSON, version 3 text labels, and version 4 renamed and
+stacked axes.

@@ -41,3 +41,19 @@ compares the ends of its logs with their other voters (`kinship.hpp`).
 | some node has the same entry and contradicts none, or all have answered, or `tarn recover` vouches for it | it is marked, and takes part |
 
 A store with no mark whose label names another node or cluster is treated as in the first row.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/replication](../docs/internals/replication.md).
+
+### Founding
+
+A node records its identity and progress in its *mark*, the name of an empty file `founding.*`. It saves each stage
+before it acts on it, so a first start can be interrupted anywhere. A node that later starts on an empty folder joins as
+one that has lost its disk.
+
+A copy of the order could still found a second cluster. So every message between replicas names its founding, and a node
+that hears of another founding stops serving and leaves its disk unchanged.
+
+Stores from release 0.2.0 or earlier have no mark. They get the identity 1, once their logs are found to agree with
+their peers'.

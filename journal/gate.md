@@ -41,3 +41,26 @@ every system header too. The dearest, of names, has 17%.
 | batching, for lint alone, the 107 files of the four largest targets that are compiled singly | not tried. It would save 20 core-minutes at most, and their local names may clash |
 
 Lowering the plain tests' limit from 20 s to 15 would move 50 cases out, and save 19 reserved core-minutes. At 10 s it is 142 cases and 42.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/checking](../docs/internals/checking.md).
+
+### The gate and the full run
+
+| check | gate | full |
+|---|---|---|
+| plain tests | those under 19 s, the main fault test, drawn bodies, the nightly run, and all tests of the library, stencils, Python, files and the manual | all |
+| lint | all code | also looks for uses of another file's local name, and for unused using-declarations and aliases in batches |
+| thread sanitizer | the engine's tests under 30 s, and five with many threads: `./run sanitize thread gate` | all but the fault, scale and simulated tests, and the cases of bugs |
+| address sanitizer | none | all but the fault and scale tests, the simulator's seeds, two nightly runs, and the cases of bugs |
+| newest xarray | no | if micromamba is installed |
+
+### The schedule
+
+The tables in `tests/schedule` list each slow test's seconds and the cores that it keeps busy. `schedule.cmake.in` there
+derives the tiers from them. A test that is not listed is in the gate, and gets a core and a half. A row without a test is
+ignored. ctest's slots are half a core each, so give `--parallel` twice the cores that it may use.
+
+`checks.test_tiers` fails if a test is in neither tier, or if the gate's tests reserve more than their budget: 256
+core-minutes plain, and 80 under the thread sanitizer. Those are 10.5 of the gate's minutes, and builds and lint have the rest.

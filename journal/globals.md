@@ -157,3 +157,26 @@ takes the caller 37 µs a megabyte at each launch. A block in the arena takes up
 A version on libelf was built, and is in the history. It saved four lines. But libelf needs zlib, and whatever `libtarn.so` needs counts as the runtime's
 (`flag_runtime`), whose allocations are not tracked and whose state doesn't travel. So a program's own `z_stream` or `gzFile` would no longer be treated as `main`'s
 memory. That was read from the code, and not tried.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/globals](../docs/internals/globals.md).
+
+### From the caller to a worker
+
+1. Every process copies its static storage before its initialisers run, and again after. The first copy, with the large
+   tables of the second, is its *origin*.
+2. At each launch, the caller lists the words that differ from its origin. So a value from `getenv` or a clock travels,
+   and a large constant table doesn't.
+3. The worker checks by a fingerprint that it has the same origin, goes back to that, and writes those words. If the
+   fingerprints differ, the caller sends more of the tables too.
+
+### Segments
+
+Just before the commit, the caller checks that no other thread has changed the words that the loop wrote, and exchanges
+them for the new values. It puts the old ones back if the commit fails. A rehearsal's constants are set after the commit.
+
+### Limits
+
+Tarn's own threads would use a copy of the C++ library in the executable, and so write its static storage. Programs
+therefore link the shared library even with `-static-libstdc++`, and one that still has a copy stops before `main`.

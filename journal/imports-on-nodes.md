@@ -35,3 +35,18 @@ Six of the import's test files, with 258 cases, also passed with `--on nodes` ad
 
 `./run bench import` takes 1,000 compressed files, of 518 MB in all, into eight nodes. With all eight on four busy cores, the command alone took 5.5 and 4.4 s, and the nodes 2.4 s both times.
 It has not been run with a core for each node.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/python](../docs/internals/python.md).
+
+### On the nodes
+
+`src/files/nodes` turns opening files, importing a tile and exporting one into tasks, and runs each batch of them as a
+graph of one stage. In place of Python, the worker's second keeper starts `tarn-files`, with its user's folders.
+A task checks that each file has the stamp that the command saw. The command joins the files' descriptions,
+and itself repeats any task that fails, so its errors are the same either way.
+
+For an export, the command makes each chunk's file, and lets any account write it while a node fills it. Only the draft's
+secret name protects it meanwhile. If an array is written between two batches, the command drops the draft and starts again
+by itself.

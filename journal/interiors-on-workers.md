@@ -47,3 +47,12 @@ a halo of 0.3 MB. The small one was taken for scattered, and shipped its iterati
 - Compiling is slower. With `-c`, `cg` took 8.2 processor seconds, against 7.2 with plans and 5.9 before resident steps. `shallow_water` took 11.9, 9.3 and 7.0. Each is one run on a busy machine.
   The staged versions share one inlined copy of the body until after g++'s early passes. The three flat and inner copies don't, which is the first thing to try.
 - A loop's first iteration waits for each remote element by itself, in every launch.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Interiors
+
+An interior that lacks another home's row notes all such rows of its block. The loop's next launch fetches them at once,
+and interiors read them in place (`launch/prefetch.hpp`).

@@ -45,3 +45,13 @@ limit, they were 34, 42 and 38 ms. Nothing was written during those backups.
 
 Still in one piece on the loop are the locks of a backup whose arrays keep being written, the catalog's checkpoint, the list of deleted arrays,
 and the check of a quota when an array is made.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/catalog](../docs/internals/catalog.md).
+
+### Named arrays
+
+A name has at most 1,024 bytes, and an array's attributes at most 1 MiB. A listing is read in parts of about 2,000 arrays,
+so that it never holds the leader's loop. The leader remembers the last 16,384 names that changed, and each part repeats
+those of earlier parts, so the whole is as of the last part. A listing that falls further behind starts again.

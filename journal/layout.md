@@ -94,3 +94,12 @@ user must say so at the start.
 | run | a share's whole part, unless that is at least twice the smallest run. On a map that is 1,024 x 1,024 indices, or 512 x 512 from 32 nodes up. Runs grow so that there are at most 256 rounds |
 
 None of this looks at the extents of the other axes. Planning takes 2 to 90 µs.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/layout](../docs/internals/layout.md).
+
+### The deal
+
+A block's number and group don't depend on the length of the first axis, so an array can grow along it. Arrays that were
+stored in the catalog's format 2 have no deal, and give each share one box.

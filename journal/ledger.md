@@ -72,3 +72,43 @@ taking one back, keeping its later names, following renames, and succession. It 
 - A program that makes an array of its job anew outside a step must call `accept_job`.
 - A job that 0.5.0 restored or started afresh may have old later steps that are stranded. To accept it would skip them, and to forget it would repeat the others. So
   `tarn job forget` also takes the name of a stranded step.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/named-steps](../docs/internals/named-steps.md).
+
+### Saving a step
+
+The question and the decision both refuse the step if:
+
+1. a listed name gives an array with another ID;
+2. no listed array exists, under any name;
+3. the job is *suspect*, after a loss or a restore;
+4. it writes an *unaccounted* array. That is one that has been in doubt, and so may hold steps of a ledger that the catalog lost,
+   or that holds steps of an earlier release which have no record.
+
+A saved step is skipped only if no *needed* array that it may have written is gone. Each name has the span of steps that wrote its array, or one that
+this has replaced. A rename passes the need on, and `remove_intermediate` or `accept` ends it.
+
+A check looks only at the names that were given since the job's last one. A job that has written nothing lists the arrays that its
+program had open, and checks them only to skip a step. Steps without a slash have a ledger each. So if one replaces an array by a formula of it,
+their ledgers follow the successor.
+
+`settle` gives a name a new token, and a step is saved only with the token that it began with. The catalog ages its records of calls only while
+every group serves, so a prepared step always finds its outcome.
+
+### Restoring
+
+| the job | its ledger |
+|---|---|
+| is named by `--job`, or the whole backup is restored | becomes the backup's, with the new IDs. Names that only later steps wrote stay listed, and match only an array that is restored or created under them. |
+| wrote a restored array or name, and has no ledger | is brought from the backup. With `--as`, or if its user has ever forgotten a job here, it is suspect. |
+| wrote a restored array or name, and has a ledger | becomes suspect, unless `--as` is given. |
+
+### Steps of earlier releases
+
+Up to 0.5.0 the data groups recorded steps. After an upgrade, the catalog's leader reads those records once and makes ledgers of them
+(`old_steps.cpp`), and named steps wait for that. A restore does the same with an old backup. A step whose arrays are not all in place is *stranded*, and
+throws. `tarn job forget JOB/STEP` forgets only such a step. Release 0.4.0 kept no list of a Python step's results, so any restore of that user's arrays makes its job suspect. The same holds for a job that was accepted with no array left.
+
+The groups keep their old rules in order to replay old logs. They now record only the names of extensions.

@@ -86,3 +86,17 @@ A calm first stencil may be up to a fifth slower than it was. Calm workers lent 
 
 A program's first large loop began again if its first half second showed a slow node. Among 64 or 128 machines it always did, which cost 0.8 to 1.3 s and gave the stencils nothing.
 It is kept for arrays that fit in memory, where homes are the only remedy. And a node whose time is being stolen no longer gets a pace, since the judge of health sees that.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/slow-machines](../docs/internals/slow-machines.md).
+
+### Lending tiles
+
+A stencil beyond memory stays at its homes, but evens itself out (`worker/launch/tile_loans`). Each worker keeps asking the homes
+of the groups that it stores for work. One that has a quarter more left lends a run of tiles from its far end, or four times as
+much left if it would have to send their blocks. The borrower sweeps them and uploads the results, which the home adopts. If that
+fails, the home sweeps them after all. Only the last pass of a step's last loop is lent, as only its blocks are sure to be saved.
+
+A band of tiles whose halos are late is passed over. If the home says that the store has a halo's block, it is read from the worker's own
+replica, or from any other once the threads have had to wait for that home.

@@ -49,3 +49,27 @@ A loop that spills can still cost others their deleted arrays. Nobody can touch 
 **Names are seen by all.** Arrays share one set of names, so a refusal shows that one is taken. Sharing needs users' names. Metrics are off unless the operator gives an address.
 
 **An export's draft can be written by an account that learns its secret name.** The nodes and the command may have different accounts, and no group in common.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/catalog](../docs/internals/catalog.md) and [operate/users](../docs/operate/users.md).
+
+### Users and rights
+
+The catalog counts quotas by arrays' descriptions. So a group's leader refuses to commit a block beyond its array, and for a user with a quota,
+one that is too large or belongs to another group (`lengths.hpp`). Uploads name no array, and are never refused. But a full disk costs
+nobody a deleted array if an eighth of it holds what no quota allows (`purger.cpp`).
+
+### Quotas
+
+Names and attributes count too, and a block counts as at least 4 KiB, but each user's first 1 MiB of these extras is
+free. If you take large coordinates from another user's array, as with `like=`, they count toward your quota only after
+that user's last array with them is gone.
+
+Two resources have fixed limits instead. Once three quarters of one is in use, a user who already holds more than
+remains free is refused, so nobody can take it all.
+
+| resource | in all | for one user | for the operator |
+|---|---|---|---|
+| busy programs on one node | 256, and 16 more in the reserved class | 192 | 192, or all on a one-user cluster |
+| arrays' names and attributes | 256 MiB | 192 MiB | all |

@@ -122,3 +122,18 @@ These are medians of three runs of b7532f2b's large programs, on three nodes wit
 | tridiagonal solves | 1.3 | 1 | 1.0 | 0.6 |
 | mesh | 17 | 5 | 5.5 | 2 |
 | Poisson | 1.6 | 4 | 1.2 | 1.5 |
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Writes
+
+Assignments to neighbouring elements extend a *run*, without entering the runtime (`workspace/own_runs.hpp`). Runs travel
+as plain values, and their home copies them into the block in the order of their iterations. Any other use of the array
+turns them back into single elements. The body knows a box around its runs, and reads outside that box inline.
+
+`for_lines`, `for_tiles`, `scan`, `select` and `sort` are ordinary loops whose iterations get and put boxes
+(`detail/portions.hpp`). Neighbouring lines read the same *stack* of blocks. If a stack would not stay in memory, the
+caller first copies the array into a temporary with thinner blocks. A worker that is short of memory lends no pieces with
+large stacks, as they would push out the borrower's own.

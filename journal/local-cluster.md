@@ -29,3 +29,16 @@ On a 32-core AMD EPYC virtual machine that was also running builds:
 
 Each of the 1,000 idle nodes had 12.5 MiB resident (2.1 MiB with shared pages divided out), two or three
 threads, and used 0.29% of a core.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/node](../docs/internals/node.md).
+
+### Local clusters
+
+`tarn up` and `tarn down` find running nodes by the file locks that those hold, and never by a stored process ID, so a
+stale file can't make them signal another process.
+
+A copy of a local cluster's folder has the same ID and ports as the original. So the handshake also compares the
+folder's device, inode and birth time, and a program reaches only the nodes of its own folder. After every sync, a node
+checks that its path still leads to the files that it has open.

@@ -31,3 +31,18 @@ In the simulated world (200 µs latency, 4 nodes, one array in 8 groups, 50 snap
 
 In the same world with 3 nodes, a write that is sent as its leader is cut off returns after 782 ms at
 the median and 946 ms at worst, over 200 cuts.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/commit-protocol](../docs/internals/commit-protocol.md).
+
+### Conflicts and locks
+
+A user who may only read an array gets a *brief* lock, which ends after 5 s. The writers that it has stopped go before
+the next brief lock.
+
+### Dead callers
+
+Each group lets a lock lapse by itself, so a caller that was only paused may be left with some of its locks, which
+breaks their order. After a conflict, an exclusive step therefore asks its gates whether it still holds them. If not, it
+releases the rest and queues again.

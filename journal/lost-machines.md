@@ -56,3 +56,12 @@ A cluster grown to 16 has three groups on each node, and its worst loss costs 1.
 ## Limits
 
 Ordered reductions give each node the same number of iterations, whatever its speed.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/slow-machines](../docs/internals/slow-machines.md).
+
+### Sharing out a node's work
+
+Slices also even out a cluster that has grown or shrunk, if some node leads a tenth more than its threads warrant. That is
+counted for all groups, and for those that hold the program's largest array.

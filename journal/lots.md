@@ -87,3 +87,47 @@ lots once it had seen a slow node or one loss, and were not taken again.** The i
 A small array has one block, so its loop was launched on one node, and a worker lends only to others of its launch. Launching every small loop
 everywhere would slow them all. So a loop begins again on more nodes once its measured time left is over twice what that loses. Of 48
 iterations on four nodes, one now runs 14, where it ran all.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/slow-machines](../docs/internals/slow-machines.md).
+
+### A pass
+
+A lot is a run of slices of one group. A node has 8 to 32. A *pass* is a dense loop, or the sweeps that a stencil makes together.
+
+1. The caller keeps three orders with each worker, so that one lot is uploaded while the next runs. It serves a worker from the
+   longest queue among the groups that it stores, then from any, and at last has it repeat the lot that is furthest behind.
+2. Each *try* runs in a private workspace. It uploads its blocks under names that are computed from the pass, the try and the
+   block, and answers with a *receipt*.
+3. The first receipt for a lot is accepted. A lost worker's lots go back to their queue, and it joins again once it has restarted.
+4. The accepted tries are a *layer*: a version of whole arrays, which takes one byte for each lot and which any worker can read.
+5. The homes *adopt* the last pass's layer as their step's writes. The save only names its blobs, and the commit frees the losers'.
+
+`LotBoard` makes these decisions. It has no thread, clock or socket, and `tests/placement` simulates it.
+
+A try must overwrite its own blocks, write no others, and read at most 512 bytes for each iteration. It must not fail, print or
+use files. If one does, the caller replaces the workers and runs that body at its homes from then on.
+
+Receipts outlive their workspace if they rest only on the snapshot and on such layers. A replay then runs just the lots that
+are missing. A save that fails gives up its step's layers, and a block that has gone from the store gives up all.
+
+### Which loops
+
+Storing a lot costs far more than keeping it at a home. So loops run in lots only while workers keep being lost: twice within
+30 s, or within four times the work that the last loss undid.
+
+A loop needs 32 MiB in each group, or to be a dense loop that has taken over a second before. A step has at most eight. A stencil
+stays at its homes if its step has written there the array that it sweeps. Reductions, convoys and loops that write temporaries always do.
+
+### Homes follow the work
+
+Each long pass of a stencil shows how much every node finished (`placement/paces`). One that did under 0.8 of the median's
+work gets fewer slices, if that was so twice running, or in a pass of 5 s, or clearly so in its first. This lasts for 50 passes, and
+at least 30 s. Nodes that share one machine, or whose hosts steal their time, are not compared.
+
+Homes change with the workspace. When new ones would be a tenth quicker, the next step waits for earlier saves and takes a new
+workspace, so nothing is replayed. A loop is also begun again, with `again=new-homes`, in these cases (`fresh_start.cpp`):
+
+- It is large but fits in memory, nothing is unsaved, and its first third or half second shows the program's first slow node.
+- Its few costly iterations lie on few nodes, and would end much sooner on more. Its body then gets those from the start.

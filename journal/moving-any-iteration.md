@@ -23,3 +23,14 @@ call, or a call and then a read.
 
 Still suspended are scattered reads within a call, reads after a call that wrote or used `lanes`, and those of a cyclic array or of one that the iteration has written.
 In memory the rules are as before, though shipping would probably gain there too.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/exchange](../docs/internals/exchange.md).
+
+### Records
+
+Abandoning is a jump out of the body. It is therefore allowed only if the jump would skip no destructor or handler, and
+the iteration has allocated nothing, made no call of `on` and changed no ambient state. Any other
+iteration is suspended, and fetches its values. If an array is on disk, fetching would cost a read of
+a whole block. Tarn then jumps over destructors too, and frees the iteration's allocations itself.

@@ -75,3 +75,31 @@ gives up sooner than its program would, the caller makes this check for the rest
 
 An error is not held up by another thread's recovery: a step can be rolled back or given up while an earlier one is replayed. If a try's
 report of an outage has waited for over a second all the same, the try is made again.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Recovery
+
+Unsaved writes are never replicated. Instead, the caller logs each launch that wrote, and each of its own writes
+(`step.hpp`). After any failure, `runner.cpp` makes a new workspace,
+takes a new snapshot if it must, checks that what the step has read is unchanged, and replays the log. The check
+includes a hash of each file that bodies have read.
+
+A replay need not repeat all the work. Scattered loops resume. After a loss, earlier steps are
+saved before the present one goes on. And if the step has written only small arrays, in blocks that it has read or overwritten, the
+caller keeps those blocks as a *checkpoint*, which a replay puts (`checkpoint.hpp`).
+
+The state machine that decides on retries has no thread, clock or socket, so `tests/recovery` can simulate it. It goes
+by a fault's code and `Reason`, and never by its text.
+
+### Failures in bodies
+
+A loop must also end whenever the serial loop would, though its iterations run in another order:
+
+- An iteration after a failed one may never end. So the caller waits only a limited time, and then runs just the
+  iterations before the failure.
+- An iteration may spin on a global that an earlier one would set. So if one runs for over 4 s, and for longer than all
+  the work before it, the caller stops the loop and runs just the earlier iterations. If those write a static, the loop
+  becomes serial. Otherwise it starts again with four times the patience.

@@ -12,3 +12,18 @@ dropped, or two states of one array would meet. [The design](../docs/internals/p
 - To keep xarray's cache for the file engine. A step could use values that it had never read, and two variables could be of two instants.
 
 **What stays.** Origins don't pass through NumPy's own functions on `.values`.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/python](../docs/internals/python.md).
+
+### Results in the program's memory
+
+Unlike a claim, an origin must still hold only if a transaction also reads or replaces its array. So such a result can always be saved
+under another name. Origins that meet each other, or a read, must share an instant (`src/caller/library/origins`). To show that, an
+operation first notes how far every group's log has got. An array that has not been written since was the same at that operation's instant.
+
+A thread waives its origins of an array when it replaces, removes or renames that array. It makes its own write as a step, whose blocks
+then bear that commit's ID. Its origins go on from there if no block bears another.
+
+The file engine's copy of a variable has an origin too, and is read again once that is outdated.

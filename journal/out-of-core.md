@@ -101,3 +101,32 @@ When the records alone take that much the step is refused. A stencil is refused 
 
 A launch keeps the blocks that it has read as runs, up to one for each KiB of `--memory` and at least 65,536. Past that it fills in the narrowest
 gaps, and so claims to have read more. It also logs 8 bytes for each block that it has had at hand.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/memory](../docs/internals/memory.md).
+
+### Who gets what
+
+Most of an allowance holds blocks. Fixed fractions of it bound the rest, such as suspended iterations, queued records
+and unsent writes. A thread whose fraction is full starts no more iterations until some have ended.
+
+### Paging
+
+The spill file has no name and is never synced, because unsaved writes are replayed after any fault. Each page's
+checksum stays in memory. A block is encoded on its way to the file if that takes less time than it saves
+the disk.
+
+A scan never finds its blocks among those used last. So up to three quarters of the memory is *allotted* to what stays through
+scans: first to pages that would spill and come back, and then to blocks in their encoded form (`kept_blobs.hpp`). The allotment shrinks
+whenever it causes a block to be read again. Of records the newest spill first, as they are needed last.
+
+If a spill file is full or gives back wrong bytes, the step is replayed without that node. If that happens on four
+machines, or on half of them, the step is too large, and it fails. Disks that the program already knew to be full don't
+count.
+
+### Keeping the disk's work in order
+
+Loops read ahead, stencils take their tiles in bands that fit in memory, and scattered reads wait for
+one sweep over the blocks. Scattered writes are sorted by block before they spill, so
+applying them is a merge.

@@ -29,3 +29,24 @@ a small function's first call in a task of a later graph took 0.65 to 1.0 s of p
 
 - To have the root ready numba's contexts would save more, but that loads other packages' extensions.
 - To compare all packages' options around each of numba's own imports made that call take 2.7 s. That comparison [has since gone](bugs/early-import-missed-another-packages-option.md).
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/python](../docs/internals/python.md).
+
+### Interpreters
+
+The worker's blocks give way to its interpreters' memory. As NumPy allocates sooner than blocks can leave, an interpreter
+is counted in advance as holding seven copies of its bundle's values, up to 256 MiB.
+
+An interpreter's first process, its *root*, runs no task. It imports only a fixed list of libraries (`PRELOADED`), with whatever
+they import themselves. Each graph gets new copies of it, so nothing passes from one graph to the next:
+
+- One copy runs the *plain* bundles, which name only NumPy, Dask, xarray and a few such libraries.
+- Every other bundle runs in a fork of its own, so that it leaves nothing behind. It forks from a *warm* copy, which unpickles the graph's functions,
+  and repeats earlier forks' imports and numba's compiling. It leaves out compiling that could have read globals which the fork's task had set, and
+  imports that came after any other statement of unknown code.
+- A fork loses threads and timers, and shares descriptors and shared mappings with the next. If warming has left any of these, or has changed the modes of arithmetic,
+  the warm copy ends, and the graph's bundles fork from the root. The threads of numba's `workqueue` don't count, as it starts them again.
+
+If any of these processes is killed, its worker ends too, and the step is replayed. If one is paused, its worker counts as stalled.

@@ -14,3 +14,36 @@ checked once, when the results get their names. [The design](../docs/internals/p
 
 **What stays.** A save by a user who may only read a busy input takes effect as of its snapshot on its second try, because such a user's locks last 5 s. Operations that xarray
 runs in Python have [a weaker check](origins-of-results-in-python.md).
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/python](../docs/internals/python.md).
+
+### Recording
+
+The binding reaches arrays only through `python/native/transactions`. Before the first read of an array, a transaction
+*claims* it: it notes the log index of the array's last change in each group. A look at the catalog leaves a *premise*,
+which is a checksum of the array's ID, length and attributes, or of the names in a listing. That a claimed array still
+exists is a premise too, because its groups hear of a removal only later. To pickle an array counts as reading it.
+
+A formula carries the arrays that it will read, and the claims of any reads that were made to build it, such as the
+places of a selection.
+
+### Checking
+
+| transaction | at its end | after a conflict |
+|---|---|---|
+| a step | Holds the claims while one edit checks the premises and names the new arrays. | It raises. |
+| a save | The same. An append adds the claims to its extension's commit, and the catalog keeps the claimed arrays until that is decided. | It runs again with its inputs locked, unless it changes one of them. |
+| any other computation | Validates all claims but those of its last read, whose instant it then has. | It runs again with its inputs locked, unless it has had effects. |
+
+A user who may only read an array gets a brief lock on it. Such a save's second try leaves out the claims of its last
+read, or it might never end.
+
+Dask's local schedulers and xarray's file engine read many boxes, often for effects that can't be repeated. All the boxes
+of one such computation come from one snapshot, and any formulas are computed before the first task runs.
+
+### Threads
+
+The open step passes to the threads that it starts and the work that it submits. Any other thread may be working for any step, so its reads join all that are
+open, and its changes wait for them. If a step waits for that thread in turn, the change and the step fail after 5 s.

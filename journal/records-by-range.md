@@ -87,3 +87,23 @@ The cost model's grid of 36 points has not been run since.
 
 A link of 1 Mbit/s was judged after 2.9 s, as its node's reports had to cross it, and calls waited 4.8 s. That is one run. With two peers as witnesses, eight faults on a busy machine were judged after
 1.5 to 3.0 s, and the longest waits were 2.6 to 5.4 s. Two of the eight were over the promised 4 s, as was one of three runs of the case, which stays open.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/exchange](../docs/internals/exchange.md).
+
+### The way of a record
+
+- Each record goes to its block's home. For a very popular block, the cost model may name other
+  workers that hold copies. An array's block numbers are cut into at most 64 *ranges*, and the thread divides its
+  records by worker and range in one pass. Each field keeps only the bits that differ.
+- The records for one worker form a *parcel*. Each recipient has its own queue and returns its own credit, so a slow one
+  holds up no others until a sender's whole credit waits for it. Messages shrink as the cluster grows, so that one from
+  every sender fits a sixteenth of the recipient's memory.
+- The receiver copies each range's part, unopened, to a *pile* of pages, which may go to disk.
+- Its threads *sweep* the piles. As they near a range they unpack it and sort it by block, and then run all the
+  iterations that wait for one block after another (`execute/queue_scan.cpp`). An iteration that needs yet another block
+  becomes a record again.
+
+In memory the sweep goes round and round. While any worker has much left to do, the others begin only eight rounds in that
+time, or five a second. Otherwise they would run each parcel as it came, and answer it with a tiny one to every worker.

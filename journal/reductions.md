@@ -39,3 +39,22 @@ These were only reasoned about.
 | AVX-512 for a `forall` | Its marks are bytes, so a vector would take 64 iterations, and a row without its margins has fewer |
 
 About half of what is left is the runtime's own work for each row of 64 iterations, and for each piece of 2,048.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md) and [internals/exchange](../docs/internals/exchange.md).
+
+### Reductions along axes
+
+If the results are few, each block is reduced where it is, and the partial results merge on their way to the caller. If
+they are many, or the operator is the user's own, each part of the results is computed beside one of its blocks, with
+copies of the others.
+
+### The way of a record
+
+A reduction with the user's own operator must see its values in order. So each value goes to the worker that gathers its
+chunk of 2,048 iterations, which folds the chunk once it is complete.
+
+### Exact sums
+
+For speed, it takes an array in runs of 1,024 values, and adds those of similar size as integers in vectors.

@@ -37,3 +37,34 @@ Python's importer lists the script's folder, and so may a task. Paths can't tell
 Python itself made the call, since a C library may hold a lock that another Python thread waits for.
 
 To open a file for both reading and writing is no refusal, as Fortran's `OPEN` tries that first.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/python](../docs/internals/python.md) and [operate/confinement](../docs/operate/confinement.md).
+
+### Interpreters
+
+The keeper preloads a small library in each interpreter, the *watcher* (`src/node/watcher`). It defines the C library's functions that take a
+path, handles the `SIGSYS` of each refused call, and tells the worker of both over a socket. A refusal
+fails the bundle at once. Paths go back with the launch, and the caller compares them with its own, as it does for a body's. What a task lacks or lists in its `~` or its
+temporary folder goes back as the program's path, which must be absent too. When Python itself is
+the caller, the watcher first asks whether the frames belong to the importer or another harmless prober (`PROBING`). A fork can't signal itself,
+as its filter names the root, so the watcher has a timer deliver such a signal.
+
+A failed write can go unnoticed. So if a fork uses its temporary folder while that has under 64 MiB free, the step is
+replayed without its node.
+
+### Refused system calls
+
+Only these probes pass unnoticed, since libraries make them and do without:
+
+| call | what it gets |
+|---|---|
+| `clone3`, `openat2`, `io_uring_setup` | `ENOSYS` |
+| `listxattr`, and the `ioctl` that clones a file | `EOPNOTSUPP` |
+| the socket with which the C library asks a daemon for users' names | `EACCES` |
+| `sched_setaffinity` with a thread's ID | success, with no effect |
+| a task's `fchown`, which SQLite makes, and its `utimensat` for the present time, which `Path.touch` tries first | `EPERM` |
+| a task's socket or program, if Python's `platform`, `uuid` or `ctypes.util`, `numpy.testing`, numba, matplotlib's search for fonts or urllib3's test for IPv6 asks for it | `EPERM` |
+
+A thread that has blocked `SIGSYS` ends its process at a refused call, and then the error can't name the call.

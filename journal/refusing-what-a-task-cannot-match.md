@@ -24,3 +24,18 @@ A bundle can't tell noise, which should differ between chunks, from a model's we
 | the program's own, or in a result, and shared by bundles | a stream for each, if the bundle changes nothing else | a draw that is kept shows as a change in the bundle's pickled functions and arguments |
 
 The last check also refuses a harmless counter or cache beside a shared generator. It does not see a draw that is kept in an installed package, or inside an object of xarray or pandas.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/python](../docs/internals/python.md).
+
+### Interpreters
+
+The program's Python modules that are not installed are pickled by value, and a task's import of one is refused. Compiled code can't travel.
+So the program sends a digest of each library that it has loaded and that is not installed, and a bundle fails if it has loaded another file from that path.
+The program also notes each installed module's size and time at its import, and a bundle fails if it uses one that has changed since.
+
+Each bundle has its own copy of the program's generators of random numbers, and reports the first and last state of those that it has drawn from.
+The graph fails unless each generator's draws form one chain, whose last state the original then takes. The same holds for a generator
+in a value that passes between bundles. A graph that has no others first fails at such a draw, and runs again with reports.
+When a fork's tasks have ended, it asks the garbage collector for all other live generators. It fails if it has made one, or drawn from one that an import made.

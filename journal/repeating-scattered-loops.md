@@ -81,3 +81,17 @@ handed over, so the busy loops probably did not slow the node.
   On 128 machines, marking finished iterations one by one was the second dearest thing on a worker's event loop. Survivors could keep the writes that they hold as homes, and their queued records.
 - In memory, only the cost model moves records.
 - A reduction with the user's own operator is replayed whole.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/exchange](../docs/internals/exchange.md).
+
+### Resuming after a loss
+
+| work is | when |
+|---|---|
+| not sealed | Since the last seal, a body has printed, failed, used a file, written in place or carried a call's result. The reduction has the user's own operator. Or no fault has come yet, and the tape has grown by over 80 MB a second or a thirtieth of the disk's rate, or earlier loops' take an eighth of the memory. |
+| dropped | Its worker missed a try, in which others may have run its iterations (`placement/tries.hpp`). The step has filled a disk. Or an array that it read has changed. |
+
+After two losses a loop writes nothing in place, which is slower but can be sealed. An array that a replay has written again counts as changed, since bodies may read clocks. From the second loss on, the homes' hashes of it can
+show that it is the same.

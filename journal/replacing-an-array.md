@@ -16,3 +16,14 @@ Two things turned up on the way. Shares belong to an array and not to its name, 
 And `open_dataset` opened a prefix's arrays one by one, so it could have got some old and some new. It now looks again afterwards.
 
 The catalog doesn't see writes to elements. So a save that reads the old array [looks for them itself](bugs/replace-lost-others-writes.md).
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/commit-protocol](../docs/internals/commit-protocol.md).
+
+### Replacing an array
+
+So the caller first prepares a transaction that writes nothing, but depends on all those blocks. It has the edit's
+call ID, so the catalog records its outcome. The groups hold the blocks until then. A write that has waited finds either
+that the edit has happened, or that it never will. Each part of a transaction names all its arrays, so one that had already
+prepared on the old array elsewhere is refused too.

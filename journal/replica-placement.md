@@ -61,3 +61,12 @@ to it is redirected, or given up if it was only to balance. It is given a replic
 - A node's disk is what was free when it started and what it held, or `disk` if that is less. Disks or threads within 10% of the median count as equal.
 - A node leads only groups that it holds, so one whose disk is too small for a replica computes nothing.
 - A cluster founded on unequal machines balances a few replicas as soon as it starts.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [operate/failures](../docs/operate/failures.md).
+
+### Full disks
+
+If a lost or drained node's replicas would leave more than one disk over seven eighths full, Tarn moves only those that leave three
+sixteenths of each disk free. The rest follow once there is room.

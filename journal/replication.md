@@ -147,3 +147,39 @@ After an accepted loss, these rules keep the new epoch apart from the lost one:
   The others accept the loss only once they have heard of that.
 - A group that has lost its prepared part of a commit says so. The recording group then aborts. A commit that has taken over a second
   also waits to hear that from the others.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/replication](../docs/internals/replication.md).
+
+### Returning replicas
+
+| condition | meaning |
+|---|---|
+| *trusted* | The replica has caught up since it started, or the operator has vouched for it with `tarn recover`. |
+| *intact* | It restarted with a log that looks whole, is a first replica of a new cluster, or has merely missed a split. |
+| *copied* | Its log looks whole, but it has not caught up in this folder. |
+| *damaged* | Its log has a gap, or it has never caught up, or the node holds no replica. |
+
+### What no design can see
+
+To log each commit before it is acknowledged would not end the second row. A write can't wait for all three voters, so C may be
+the one that it didn't wait for.
+
+### The shared log
+
+The log is a series of *frames*, in files of 8 MiB named `log.*`. A frame holds all the records that arrived during the
+previous sync. It fills whole pages, has a sequence number and checksums, and takes one direct write and one sync.
+
+A record holds new entries, a tombstone, a copy of the node's mark or map, or a *checkpoint*. A checkpoint is a group's
+whole state, and makes its earlier records obsolete. When the log has grown to about twice the size of all checkpoints,
+the groups in its oldest file write new ones, and that file is reused. Stored formats
+lists the versions.
+
+| fault | response |
+|---|---|
+| The last frame is torn. | It is dropped. At worst that is a rollback, which the rules above cover. |
+| An earlier frame is corrupt. | Replicas with no later checkpoint are damaged. |
+| The disk is full. | Nothing more is acknowledged until the frame fits. |
+| A sync fails. | Nothing more is acknowledged until the node restarts. |
+| A file is unreadable, has an unknown version, or is not named in `log-list`. | The node doesn't start. |

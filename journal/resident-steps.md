@@ -178,3 +178,15 @@ separate cores, with their data in memory. The seconds are medians of six runs (
 - **[Interiors](interiors-on-workers.md) are not as fast as the plans that they replaced.** On the workers `shallow_water` takes 1.9 times as long. Plans were deleted on timings from a busy machine, before this was known.
   Either interiors must catch up, or plans must come back.
 - `link_surfers` is never resident. With `TARN_LOTS=never` it took 0.68, so sealing is the suspect. But that run came second on its cluster, which alone gained 9ccf3457 a tenth.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Resident steps
+
+`caller/resident` holds a step's arrays whole, and runs its loops on them. A loop either completes, or is dropped with
+nothing changed and launched. A bad index, a crash, a set `errno` or a long wait all drop it.
+
+An array that is only written is not fetched. Only the blocks that bodies really read count as read. Changes go back as the caller's own writes, before the next launch
+or the save.

@@ -117,3 +117,25 @@ what is left of the direct time after 0.15 s. After two wins new calls take it, 
 
 After a cut of under 10 s heals, a connection that had no detour resumes at TCP's next retransmission, which can be a few
 seconds away.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/network](../docs/internals/network.md).
+
+### Cut links
+
+A node that hasn't heard from a peer for about 0.8 s pings it through other nodes. If an answer comes only that way, all
+traffic for the peer takes that *detour*, until a direct ping is answered again. Clients do the same, and also go around
+a link that is much slower than a way through another node.
+
+Some of these pings are larger than an Ethernet packet, so a link that loses only large packets counts as cut. So does
+one whose control lane is stuck for 2 s while others answer. Bulk connections use jumbo frames if their handshake
+shows that those arrive.
+
+A node that has lost all other machines is *cut off*, and tells its programs so.
+
+### Large clusters
+
+Beyond 64 nodes, the nodes form a *grid* in which each has at most 38 neighbours, and calls are relayed along its axes.
+A call takes about two hops among 400 nodes, and under three among 1,000. A silent relay is avoided. Replication and
+blobs always go directly. A program that finds a node late has its neighbours warned, so that they go around it early.

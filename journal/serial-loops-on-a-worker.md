@@ -35,3 +35,16 @@ Release 0.3.0 also ran serial loops on a worker, but had no other place for them
 - After `OutcomeUnknown` the changes stay, and `settle` throws that type if the loop was not applied.
 - A crash in the program runs no destructor, so a mutex that the body held stays locked. A crash on another thread, or in an OpenMP region, still ends the program.
 - On a worker, a body sees atomic variables as they were at the loop's call, as a parallel one does. Other threads see its changes only at the end.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Serial loops
+
+That worker is only the program's *deputy*. If a body needs more than it has (`process_state/ambient/deputy.cpp` and
+`caller/loops/serial_verdict.cpp`), the caller runs the loop itself, then and from then on (`caller/library/local_loop.cpp`).
+
+Such a body has effects on the program, so it must run only once. Outside a step, the caller therefore locks every open
+array first. It keeps the body's writes as one operation of the step, so a replay sends them again without running the
+body. A crash jumps back to the loop's call (`crash_guard.cpp`).

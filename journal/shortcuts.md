@@ -92,3 +92,17 @@ with 32 cores.
 | 1 | 0 | 0.72 |
 | 4 | 2 | 1.20 |
 | 16 | 8 | 3.34 |
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/network](../docs/internals/network.md).
+
+### Shortcuts
+
+A worker can't open connections, so a call to another worker passes through both their nodes. Once two workers have
+exchanged eight calls, 32 small parcels or 256 KiB, their nodes open a *shortcut* for them: they make a connection, and hand its ends to
+the workers. A program's caller gets shortcuts too. A node gives one for each MiB of its memory, from 128 to 8,192, so
+in a large scattered loop all workers are linked directly.
+
+No call waits for a shortcut, and if one breaks, its calls are sent again through the nodes. Pings still go through the
+nodes, so a worker whose node is paused counts as silent.

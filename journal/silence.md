@@ -66,3 +66,25 @@ own patience. That was first 3 s or 16 limits, as measured before the launch. Wi
 lookups' own traffic held pings for over 6 s, and the step was replayed twice. It now also grows with the nodes beyond
 100, which is a guess again and not a measurement. A patience that follows the limit during a launch was not built.
 A stencil's pass and a single `on` get no stand-in.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Silent nodes
+
+While a program waits, it pings up to 32 nodes, and each of those watches some of the others. A node is *silent* if it
+hasn't answered for four times as long as the slowest recent ping, and for at least 150 ms. A node that reports that it
+is cut off, or that the program's worker has stalled, counts as silent too. A node ends a worker that has been paused for 15 s.
+A node whose peers go on hearing from it is only late, and falls under the rule for slow nodes.
+
+If the node holds no unsaved writes and has exchanged no work in this launch, another worker, its *stand-in*, takes over
+its pieces while the rest carry on. Otherwise the caller waits for half the time that a replay would take, up to 10 s,
+and then replays. Each time that such a worker turns out to have been alive, the least wait doubles, from 0.5 s up to 16,
+until a step is saved.
+
+### Nodes that can't start a worker
+
+A worker has started once it answers its node. The node reports every failure before that with one reason, `kCannotStart`.
+The program then gives the node no work until it has started a worker. It asks for one in the background, at first after half a
+second and later every 8 s. A loop fails with the node's error once every node, or 16 of them, has failed it so.

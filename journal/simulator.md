@@ -136,3 +136,14 @@ Seeds 0 to 199,999 lost no write and gave no wrong answer at commit dc72d5e5. Fo
 [a replica that never caught up](bugs/late-query-shut-a-replica-out.md), and three for [a mistake of the audit's](bugs/audit-asked-a-replica-an-era-behind.md). They take about three core-hours, and at 3c01037 made some 4.6
 million faults, 12 million commits and 19 million element operations. The planted bugs' seeds above are those at
 which each was last seen caught, and move with the code.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/simulator](../docs/internals/simulator.md).
+
+### A run
+
+After the faults, some runs add a *drill*, which is a scripted mishap of several steps. Drills start nodes on empty
+folders or old copies, adopt backups with or without their shares, take the catalog back, fail or empty a disk or a rack at any step of a move or a
+split, and split groups on unequally full disks. One accepts a loss, also in mid-split or after undeletes, and checks
+that no block is older than a disk that is left.

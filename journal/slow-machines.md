@@ -302,3 +302,38 @@ A running step keeps such a node until the time that it may have cost equals wha
 
 A node that is set aside for its disk alone stays a home, at a speed of 0.9. Its saves go to the two other replicas, and it reads blobs from them. That ends, until the disk is
 better, if its workers use the disk, as when they spill, or if the disk hangs or is under a fiftieth of the usual speed.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/slow-machines](../docs/internals/slow-machines.md).
+
+### Measuring
+
+| resource | method | when |
+|---|---|---|
+| link | The node times echoes to four peers. | twice a second while it is in use, and every ten minutes while idle |
+| disk | It times a write and sync of 512 KiB. | each second while it is in use or slow |
+| processors | It adds its cores' idle time to what Tarn used. | four times a second |
+
+A transfer that was mostly spent waiting for a core can't accuse a link or a disk. That wait includes the time that a
+virtual machine's host has stolen, which counts against the processors instead. Theft excuses no link that is under a
+fortieth of the usual speed.
+
+From 450 nodes on, each measures and reports less often. Beyond 64, nodes also pause between reports while the judge
+answers late.
+
+### Judging
+
+A link may be too full to carry its node's reports. It is then set aside once two other machines have waited 0.7 s for an
+echo, while they go on hearing from it. One is enough if the node's own last report agrees.
+
+### What follows
+
+A slow node gets work in proportion to its speed. One that is set aside normally runs no loops, leads no groups and
+relays nothing, and saves don't wait for it. But it keeps its vote, and is used as soon as another replica fails. A node
+that is set aside only for its disk goes on running loops that fit in memory.
+
+A verdict only chooses where later work goes. It ends no running step.
+
+TCP may keep a connection slow long after its link has recovered. So when a node is taken back, each end closes those of
+its connections for bulk data and saves that the kernel still holds back, and new ones are made.

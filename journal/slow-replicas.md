@@ -61,3 +61,18 @@ Blobs are 0.3 to 0.5 MB, so several in one message would save little. The copies
 
 This is safe. The gate gives a blob only to the user whose number is in its name, numbers are never reused, and folded blobs bear the operator's. So a user gets only bytes that the same user sent.
 A name never stands for two contents, as each try of a lot has its own and a replica refuses other bytes. Every read of a disk is still checked against the checksum that its writer made.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/storage](../docs/internals/storage.md).
+
+### Uploads
+
+A node that is slow, or whose host steals a quarter of its cores, sends each blob of a large save only
+to its quicker peer. The other fetches it from there at once.
+
+### Reading and repair
+
+A read verifies the local copy's checksum, and otherwise asks the peers. When a far replica takes three times as long as
+replies usually do, another is asked too, and the late one is asked last for 2 s (`hedger.hpp`). A node copies missing
+and damaged blobs in the background, and rests between copies so that programs aren't starved.

@@ -62,3 +62,19 @@ The old code doesn't stall in the last. Only three of its spells got a verdict, 
 - A running loop goes at a crawling node's pace until the rule fires. In the model, where thirty of 400 nodes always really crawl, a scattered step of under a minute takes up to a quarter of an hour, and replays gain nothing. Only moving work within a step cures that.
 - A link of 1 Mbit/s is still judged late: calls waited up to 8 s in `network/full_link_is_judged_late`.
 - None of this has run on separate machines.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/slow-machines](../docs/internals/slow-machines.md).
+
+### Giving a node up within a step
+
+The rule looks only at nodes that are *in doubt*: those that are set aside from loops, or whose pings are late. A replay
+would use any other again, and its work may simply be more. While the caller waits on such a node, it asks all the
+workers what they are doing, between once and twenty times a second.
+
+| term | meaning |
+|---|---|
+| A worker *waits* for the node | It has nothing left to do, or its threads stand idle and its oldest call leads to that node, perhaps through relays. |
+| The *wait* | It is the time for which the node has had work, less the most that any one worker was not waiting meanwhile. The node's own processor time is no wait either. So a step's natural straggler adds nothing. |
+| *Doing without it* | This takes what the unsaved steps have taken so far, less the wait, and at least 0.3 s. |

@@ -29,3 +29,13 @@ little there. It was not measured on a slow one. It costs one call from a worker
 It doesn't grow with the steps. Sampled after each of 68, with `--memory 2G`, a node held 287 to 466 MiB from the fourth on.
 But each group's budget was a constant, whatever the `--memory`. The budget is now one element for each 4 KiB, up to that constant.
 With 256M, eight steps and two kills, a node's peak is 125 MiB, where 0.3.0's is 509. What the extra folding costs in time was not measured.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Writes
+
+A block with few changes is saved as a patch, and any other as a new blob. Patches stay in the replicas' memory, so a
+step may patch at most 262,144 elements in each group, and fewer if the group already holds many. Beyond that it saves
+blobs.

@@ -80,3 +80,38 @@ on 12 machines, and 1.05 times on 48 or 400.
 | moving two replicas puts a majority in one rack | `catalog.Reshaper.NoStepOfAnyMoveBetweenThreeRacksHasAMajorityInOne` tries every move among four racks |
 | a copy of 16,384 arrays outlasts its drafts' 60 s | With one block each, it took 0.4 s on three nodes |
 | blobs stay after every array was removed | They are the drafts of copies whose programs were killed. After 60 kills of `tarn cp`, the last went within 100 s |
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/splits](../docs/internals/splits.md).
+
+### Tiers
+
+Each block goes to one child, with its old versions. Locks and the lists of dropped, cloned and doubted arrays
+are copied to every child. The outcomes of calls stay in the parent, so a repeated call is still applied only once.
+The gates of locks stay in the first tier. Each retired group moves to the nodes of one group that has
+its blocks, so no failure stops a retired group alone.
+
+### The protocol
+
+- The parent logs `EndSplit` once all voters of each child have its log, and most have its blobs. That may take a move
+  off a full or dead node. Until then, the parent's checkpoints include the children's first states. So a voter that
+  has skipped the entry gets the children in the same step in which it gives up the parent's blocks.
+
+Until step 5, the catalog tells a parent of a removal first, and its children only if the parent has retired. Otherwise
+they inherit the news.
+
+A child's replica is trusted from the start if the entry was committed after its
+node last started, because no earlier incarnation can have promised anything for it. So a split goes on with one voter
+down. If the parent's replica is being repaired, its children may have been lost too, and they start as damaged. The
+parent is stored as whole only after that.
+
+A node that has missed a split may hear from a child first. If its replica of the parent is whole, the child starts as
+intact.
+
+### After a loss
+
+A parent that has gone back to before a finished split learns of the split with the list of doubts, so
+before it serves. It then retires without children, and keeps its blocks until step 6. If no
+disk has a child's log, `tarn recover --accept-loss` begins the child with those blocks. So a node keeps a replica that
+has missed a split until all the children serve without it.

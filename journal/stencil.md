@@ -194,3 +194,13 @@ in copies as in arithmetic.
 
 `worker/stencil/plan.cpp` cuts tiles so that one sweep's planes fit in the core's second-level cache, and the rings in 1.75 MiB more. If the array is on
 disk, only as many threads sweep as have room for their tiles in half the allowance, so that a pass reads it about once.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+
+### Stencils
+
+The kernel is compiled for three widths of vector, and each machine runs its widest. But if the AVX-512 version contains
+an instruction that could give other bits, such as a fused multiply-add, the next narrower one runs
+(`detail/vectors.hpp`).

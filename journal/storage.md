@@ -103,3 +103,21 @@ first few gigabytes than later.
 
 With `--nodes 1 --rounds 2 --blobs 50000 --blob-bytes 100` in `/dev/shm`, on a busy machine, a store takes 140,000
 blobs a second, and opens again with 100,000 of them in 73 ms.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/storage](../docs/internals/storage.md).
+
+### Files
+
+A new blob goes into the smallest gap that fits, by direct I/O. The store syncs the data file before it appends to the
+index, so a power cut never leaves a torn blob in the index. Many blobs share those two syncs. While the Raft log is in
+use, the store keeps only 256 KiB of blobs queued at the device, so that the log's syncs stay quick.
+
+| fault | response |
+|---|---|
+| A blob or a page of the index is damaged. | The blobs concerned are never served, and are copied from peers. |
+| A sync fails. | The node still reads, but writes nothing until it restarts. |
+| The disk hangs. | After 1 s, reads go to peers too. After 5 s, the node is set aside. |
+| The disk is nearly full. | Blobs are refused, to leave 256 MiB for the log. Once most of a group's voters are that full, most patches are refused too. |
+| The disk is completely full. | The node shrinks `disk.reserve`, so that it can still log removals. |

@@ -75,3 +75,22 @@ pairs of runs, in turn, on a very busy machine. None was repeated on an idle one
 - A helper that becomes slow can't give its ranges away, and each plan waits for the slowest machine's answer.
 - The sum of `hits` waits while a slow home applies its increments, and is lent in vain, as borrowers must fetch the blocks from there.
 - In memory nothing has changed: only the cost model moves records. On those 128 machines such steps took 4.6 to 14.7 s, against 2.4 to 3.9 on 8.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/exchange](../docs/internals/exchange.md).
+
+### Beyond memory
+
+If a worker's part of the array takes over half its memory, its sweep is *paced*: it waits for the caller's leave, which
+comes once no more records can. So each block is read from disk once, for all the iterations that want it. A record for a
+block that the sweep has passed waits for the next. A range whose records are too many to unpack at once is swept several
+times over. Writes wait for a sweep that has no iterations.
+
+Two things keep a slow machine from setting the pace (`launch/shared_sweep.hpp`). Each serves all of a convoy's loops at once.
+
+- **Going round.** Once half the workers wait for the rest, or seven in eight have scouted, each begins its first sweep as soon as it has scouted. Once half have
+  ended that, each sweeps whenever it would be idle, for up to three passes over its blocks. Late records cost only the blocks that they missed.
+- **Handing.** A worker that has ended its main sweep takes up to three ranges at a time from whoever has longest to go, unless
+  that is under a second or a 24th of the loop's age (`placement/helpers.cpp`). A hot range goes in parts. The giver passes on the records unopened, and
+  names the blocks in the store, where the helper reads them. Blocks that only their home has are not worth handing over.

@@ -38,3 +38,16 @@ A `reduce` of 96 iterations after a change to one global, in a program that link
 | median, µs | 179–331 | 311–344 |
 
 The second is within this machine's noise, but may be a real cost. It was not measured on an idle one.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/globals](../docs/internals/globals.md).
+
+### System libraries
+
+| library | what happens to its state |
+|---|---|
+| the C library, libgfortran, OpenMP and allocators | The worker keeps its own, apart from the ambient state. |
+| BLAS and LAPACK | The worker keeps its own, but it must have the same build and the same choice of kernels. |
+| NetCDF and HDF5 | It never travels. A body that calls them runs in the caller. |
+| any other in `/lib` or `/usr/lib` | Its pages are inaccessible in the worker at first. Once a body faults on them, it travels like the program's own. |

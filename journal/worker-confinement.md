@@ -71,3 +71,28 @@ tasks (`ulimit -u`), workers leave an eighth of it, up to 256, to the nodes.
 Each open for reading [waits for the node](worker-confinement.md#hiding-other-nodes), and a signal whose handler lacks `SA_RESTART` can interrupt it. A slow open holds up no other, until 16 of one worker's are waiting. Reading an open file doesn't involve the node.
 
 A worker that sends itself a signal to end or pause ends with `SIGSYS`.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [operate/confinement](../docs/operate/confinement.md).
+
+### On a shared cluster
+
+| resource | rule |
+|---|---|
+| reading files | A worker may read its executable, Tarn's `lib/`, `/usr`, `/lib`, `/lib64`, its own and the system's parts of `/proc`, the processor's description, the loader's cache, the time zone, and paths given to `--allow-read`. It never reads any node's folder, the keys, the folder of `cluster.toml`, other workers' folders, or other processes' memory, environment and command lines. |
+| writing files | It may write only to `/dev/null` and to its own temporary folder, which is deleted when it ends. |
+| network | It can't open a connection. Its node hands it connections to its own program and that program's other workers. |
+| processes | It may start threads but not processes, and may signal only itself. |
+| memory | It is killed at 256 MiB above the node's `--memory`, counting shared mappings and swap. |
+| threads | It is killed above 256 + `threads` x (the machine's cores + 4). |
+| temporary files | It is killed if they and its unsaved writes exceed `--disk` by 64 MiB. It is also killed if they reach the disk's last fortieth (at most 2 GiB), or outnumber its free inodes. |
+
+### Files that the node opens
+
+When the node opens a file for a worker, it refuses:
+
+- keys, files of backups, and anything in a node's folder;
+- a file or folder that the node's account owns and others may not read, and anything below a folder of that account
+  which others may not enter;
+- anything but plain files and folders, and links that lead out of the allowed path.

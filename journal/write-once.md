@@ -56,3 +56,17 @@ Together these brought the slowest write from 0.53 s to 0.20 and 0.26 in two run
 - **A blob that is gone** when it is wanted, as when another program has replaced a saved block, counts as a lost snapshot. The unsaved steps are replayed on a new one.
 
 A save has full priority on a worker that is paging, so a fault seldom finds more than one step unsaved.
+
+## The finer rules, as of 0.6.0
+
+The outline and the terms are in [internals/memory](../docs/internals/memory.md).
+
+### Early uploads
+
+That pays only if the step won't write the block again. So a worker uploads early in a loop that is known to end its
+step, and in one whose blocks have so far been saved unchanged. Once it has had to, it uploads such blocks as soon as they
+are finished, which leaves little for the save.
+
+An early upload changes no promise. No log entry names the blob before the commit, so nobody else can see it, and it is
+freed if the transaction ends without naming it. If the blob is gone when the worker reads it back, the step is
+replayed.
