@@ -1,6 +1,7 @@
 # The journal
 
-Each entry records one design decision: the problem, every option that was tried with its figures, and why one was chosen. Entries describe the code of their day.
+Each entry records one design decision: the problem, every option that was tried with its figures, and why one was chosen. Entries describe the code of their day,
+and many end with the finer rules that the manual leaves out.
 [The manual](../docs/architecture.md) describes today's. [bugs/](bugs/) has a note for each loss or wrong answer.
 
 ## The nightly run
@@ -33,7 +34,7 @@ Each entry records one design decision: the problem, every option that was tried
 - [Ordinary programs](ordinary-programs.md)
 - [Bodies that write lines, and loops over plain memory](lines-and-tiles.md)
 - [Scattered minima, and quantiles in a few passes](limits-and-quantiles.md)
-- [Serial loops run in the program](serial-loops.md)
+- [Serial loops run in the program](serial-loops.md) (partly **superseded** by the next)
 - [A serial loop runs on a worker, unless it needs the program](serial-loops-on-a-worker.md)
 - [The stencil form](stencil.md)
 - [A reduction's rows in vectors](reductions.md)
@@ -164,7 +165,7 @@ Each entry records one design decision: the problem, every option that was tried
 ## Checking
 
 - [A gate of 20 minutes](gate.md)
-- [Making CI quick](quick-ci.md)
+- [Making CI quick](quick-ci.md) (partly **superseded** by [gate](gate.md))
 - [Checking the store in a simulator](simulator.md)
 - [Testing faults on real processes](fault-tests.md)
 - [Runs of the fault test before 0.4.0](fault-test-runs.md)
