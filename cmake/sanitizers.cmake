@@ -35,7 +35,8 @@ add_library(tarn_sanitizer_options OBJECT ${CMAKE_CURRENT_LIST_DIR}/sanitizer_op
 target_compile_definitions(tarn_sanitizer_options PRIVATE REPORTS="${TARN_SANITIZER_REPORTS}")
 target_compile_options(tarn_sanitizer_options PRIVATE -fno-sanitize=all)
 if(TARN_SANITIZE STREQUAL thread)
-  target_sources(tarn_sanitizer_options PRIVATE ${CMAKE_CURRENT_LIST_DIR}/trial_writes.cpp)
+  target_sources(tarn_sanitizer_options PRIVATE ${CMAKE_CURRENT_LIST_DIR}/trial_writes.cpp
+                                                ${CMAKE_CURRENT_LIST_DIR}/timed_locks.cpp)
   target_compile_options(tarn_sanitizer_options PRIVATE -O2)  # For its tail calls.
   target_link_options(tarn_sanitizer_options INTERFACE LINKER:--sort-section=alignment)
   foreach(name __tsan_write1 __tsan_write2 __tsan_write4 __tsan_write8 __tsan_write16
