@@ -180,6 +180,29 @@ Are the lines right when a machine really loses its power, and its unsynced writ
 Is anything lost when one, several or all machines lose their power while lots are being uploaded, or during a save or a sweep? The sixth question's two cuts missed all of those, and killing a process drops no unsynced write.
 Six small machines are enough for a cut of two or three to stop some groups and not others. A seventh runs the callers.
 
+**Nothing was lost in 60 cuts.** This is e9301596, on six machines of two cores, each with 600 MiB of field and `--memory 200M` (`--lat 1536 --lon 9600`, three cycles). `bench/nightly/machines/endure` ran the nightly nine times in
+22 minutes, each with a new seed and the odd ones with `TARN_LOTS=always`. The fault test's `mix` and `probe` callers ran beside it. Machines came back after 1 to 3 s.
+
+| where the cut fell, by the run's report | one machine | two or three | all six |
+|---|---|---|---|
+| a stencil or the fill, in lots | 4 | 4 | 3 |
+| a stencil or the fill, where the report doesn't say whether in lots | 3 | 0 | 6 |
+| the save that names a stencil's lots | 1 | 1 | 1 |
+| the scattered step's save (three more fell where it overlapped a stencil above) | 2 | 0 | 0 |
+| a scattered step | 6 | 15 | 12 |
+| a small sum, or the end of a run | 0 | 1 | 1 |
+
+- **Lots were being uploaded.** In the half second before each cut of the first row, the cut machines wrote 71 to 207 MB/s each.
+- **All nine runs printed the reference's lines.** Six of the cuts of all took the callers' machine too. Each resumed run then ran just the steps whose saves the report had not shown.
+- **The record of 701,257 operations has no violation.** It includes the 144 operations whose callers died.
+- No node stopped by itself, and no group needed `tarn recover`.
+
+The first 57 cuts came at random, 9 to 27 s apart. For the last 32 the disks were held to 2,000 operations a second, so that syncs took longer. The save of lots takes only 0.2 s, so the last three cuts were aimed at it, with round trips
+of 0.5 s to the callers. With those round trips, calls waited up to 56 s, which we did not look into. Without them the longest wait was 12.7 s.
+
+**What this doesn't show.** These cuts keep direct writes that were not synced, tear no page, and save all names at any sync. Blobs are written directly, so the cuts test the syncs of the log and the index, and only the simulator tests that of the blobs' file.
+After repeated cuts, scattered steps ran on as few as three machines, and took up to 27 s in place of 10.
+
 ## The eighth question
 
 How far does the run in memory scale from 8 machines to 32, beside 9ccf3457 on the same machines? The target is 90%, 9ccf3457 had 76%, and it has not been measured since. Nodes on one machine have no tunnels or uneven cores.
