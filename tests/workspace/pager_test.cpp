@@ -173,6 +173,18 @@ TEST_F(Paging, DropsLoosePagesAndNeverOneThatIsHeld) {
   EXPECT_TRUE(has(wanted, 2));
 }
 
+TEST_F(Paging, DropsPagesThatAScanHasPassedBeforeOlderOnes) {
+  start();
+  const Page needed = page_of(1)->loose();
+  std::vector<Page> scanned(kPages);
+  for (Page& page : scanned) {
+    page = page_of(2)->loose();
+    page.note_passed();
+  }
+  EXPECT_TRUE(has(needed, 1));
+  EXPECT_LE(block_bytes_in_use(), kAllowance);
+}
+
 TEST_F(Paging, NeverGivesBackABlobThatIsOutOfDate) {
   start();
   const codec::BlockShape shape{ElementType::uint8, {1, 1, 1, kSize}};

@@ -67,14 +67,14 @@ Sweeps::Sweeps(Launch& launch, const LaunchedLoop& loop)
   for (const layout::Region& region : regions)
     std::ranges::copy(tiles_of(region, swept.layout, pass_, swept.element_size, means),
                       std::back_inserter(tiles));
-  const bool is_on_disk = launch.is_on_disk(swept.spec.slot);
+  is_on_disk_ = launch.is_on_disk(swept.spec.slot);
   most_threads_ = means.threads;
-  for (const Tile& tile : is_on_disk ? std::span(tiles) : std::span<Tile>()) {
+  for (const Tile& tile : is_on_disk_ ? std::span(tiles) : std::span<Tile>()) {
     most_threads_ = std::min(
         most_threads_, threads_within_memory(tile, swept.layout, pass_, swept.element_size, means));
   }
   const bool is_random = launch.message().policy.kind == placement::Policy::Kind::kRandom;
-  const bool uses_replicas = launch.workspace().lot() == nullptr && (is_on_disk || is_random);
+  const bool uses_replicas = launch.workspace().lot() == nullptr && (is_on_disk_ || is_random);
   halos_ = std::make_unique<Halos>(launch, *this, uses_replicas);
   add(tiles, nullptr);
   // What is lent is uploaded, which is wasted unless its step saves it as it is.
@@ -106,20 +106,28 @@ std::set<BlockKey> Sweeps::inputs_of(std::span<const Tile> tiles) const {
 
 void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>& borrowed) {
   std::vector<Job*> added;
-  HalosByBlock of_band;
+  std::vector<BlockKey> own;
+  HalosByBlock of_band, of_last_band;
   for (const Tile& tile : tiles) {
     const auto front = [](const Tile& one) {
       return std::pair(one.wave_axis, one.region.first[one.wave_axis]);
     };
-    if (added.empty() || front(tile) != front(*added.back())) of_band.clear(), ++bands_;
+    if (added.empty() || front(tile) != front(*added.back())) {
+      of_last_band = std::exchange(of_band, {});
+      ++bands_;
+    }
     Job& job = jobs_.emplace_back(Job{tile, bands_, borrowed});
     for_each_input(tile, [&](std::size_t, const BlockKey& key, const layout::Region& needed) {
       const workspace::OpenArray& array = launch_.array(key.first);
       read_[array.spec.id].add(key.second);
       const std::optional<NodeId> home = launch_.blocks().home_of(key);
+      if (is_on_disk_ && home == launch_.host().self.node) own.push_back(key);
       if (!home || home == launch_.host().self.node) return;
       std::shared_ptr<Halo>& halo = of_band[key];
-      if (!halo) halo = std::make_shared<Halo>(key, *home);
+      if (!halo) {
+        const auto earlier = of_last_band.find(key);
+        halo = earlier != of_last_band.end() ? earlier->second : std::make_shared<Halo>(key, *home);
+      }
       halo->cover(layout::overlap_of(array.layout, key.second, needed).in_block);
       job.halos.emplace(key, halo);
     });
@@ -128,6 +136,7 @@ void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>
   }
   const std::lock_guard lock(mutex_);
   std::ranges::copy(added, std::back_inserter((borrowed ? borrowed_ : own_).unasked));
+  for (const BlockKey& key : own) ++readers_[key];
   open_ += added.size();
 }
 
@@ -135,7 +144,7 @@ bool Sweeps::withdraw(std::size_t first, std::size_t count) {
   const auto run =
       std::ranges::subrange(jobs_.begin() + static_cast<std::ptrdiff_t>(first),
                             jobs_.begin() + static_cast<std::ptrdiff_t>(first + count));
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (std::ranges::any_of(run, &Job::is_taken)) return false;
   for (Job& job : run) {
     take(job);
@@ -144,6 +153,8 @@ bool Sweeps::withdraw(std::size_t first, std::size_t count) {
   std::erase_if(own_.unasked, std::mem_fn(&Job::is_taken));
   std::erase_if(asked_, std::mem_fn(&Job::is_taken));
   open_ -= count - 1;
+  lock.unlock();
+  for (const Job& job : run) note_inputs_used(job);
   return true;
 }
 
@@ -260,6 +271,26 @@ void Sweeps::ask_ahead(std::span<const Job* const> jobs) const {
 Sweeps::Result Sweeps::sweep(const Tile& tile, MathError& latest) {
   // It is one that next_tile() gave, and so is this thread's alone.
   Job& job = const_cast<Job&>(static_cast<const Job&>(tile));
+  const Result result = sweep_held(job, latest);
+  note_inputs_used(job);
+  return result;
+}
+
+// By age alone, the blocks that the next band needs would leave memory before those that none does.
+void Sweeps::note_inputs_used(const Job& job) {
+  if (!is_on_disk_) return;
+  for_each_input(job, [&](std::size_t, const BlockKey& key, const layout::Region&) {
+    std::unique_lock lock(mutex_);
+    const auto readers = readers_.find(key);
+    if (readers == readers_.end() || --readers->second > 0) return;
+    readers_.erase(readers);
+    lock.unlock();
+    launch_.workspace().page_of(key).note_passed();
+  });
+}
+
+Sweeps::Result Sweeps::sweep_held(Job& job, MathError& latest) {
+  const Tile& tile = job;
   const HalosByBlock halos = std::move(job.halos);
   std::vector<HeldBlocks> held;
   held.reserve(pass_.arrays.size());

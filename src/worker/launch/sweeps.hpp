@@ -58,7 +58,7 @@ class Sweeps {
   const blocks::BlockSets& read() const { return read_; }
 
  private:
-  // The tiles of a band share them.
+  // The tiles of a band share them, and so do those of the next.
   using HalosByBlock = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<Halo>>;
   struct Job : stencil_form::Tile {
     std::size_t band = 0;
@@ -79,6 +79,8 @@ class Sweeps {
   template <class Visit>
   void for_each_input(const stencil_form::Tile& tile, Visit visit) const;
   void ask_ahead(std::span<const Job* const> jobs) const;
+  Result sweep_held(Job& job, MathError& latest);
+  void note_inputs_used(const Job& job);
   // These need the mutex.
   std::deque<Job*>::iterator first_ready();
   Window& window_of(const Job& job) { return job.borrowed ? borrowed_ : own_; }
@@ -94,6 +96,7 @@ class Sweeps {
   std::size_t bands_ = 0;
   blocks::BlockSets read_;
   std::size_t most_threads_ = 0;
+  bool is_on_disk_ = false;
   std::atomic<std::size_t> open_ = 0;  // Tiles that wait, loans and searches.
   std::atomic<Index> started_ = 0;
   std::atomic<Index> left_ = 0;
@@ -103,6 +106,8 @@ class Sweeps {
   Window own_;
   Window borrowed_;
   std::deque<Job*> asked_;  // For their halos.
+  // Beyond memory: how many tiles have yet to read each of this home's blocks.
+  absl::flat_hash_map<workspace::BlockKey, std::uint32_t> readers_;
 };
 
 }  // namespace tarn::worker

@@ -88,6 +88,12 @@ void BlockCache::remember(ArrayId array, BlockNumber block, const blocks::Stamp&
        {stamp, old ? old->losses : last_losses_.load(), std::nullopt, contents.loose()});
 }
 
+Page BlockCache::page_of(ArrayId array, BlockNumber block) {
+  const std::lock_guard lock(mutex_);
+  const auto found = versions_.find({array, block});
+  return found == versions_.end() ? Page() : found->second->second.contents;
+}
+
 void BlockCache::forget(ArrayId array, BlockNumber block) {
   const std::lock_guard lock(mutex_);
   if (const auto found = versions_.find({array, block}); found != versions_.end())

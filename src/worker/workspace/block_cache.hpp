@@ -38,6 +38,7 @@ class BlockCache {
 
   // Keeps contents that will have this stamp if their transaction commits.
   void remember(ArrayId array, BlockNumber block, const blocks::Stamp& stamp, const Page& contents);
+  Page page_of(ArrayId array, BlockNumber block);  // Empty if it has none.
   // Frees the memory of a block that is being replaced.
   void forget(ArrayId array, BlockNumber block);
 

@@ -247,6 +247,12 @@ void Pager::settle(Frame& frame) {
   frame.used_at = ++uses_;
 }
 
+void Pager::put_first(Frame& frame) {
+  if (frame.list != &droppable_) return;
+  droppable_.splice(droppable_.begin(), droppable_, frame.position);
+  frame.used_at = 0;
+}
+
 Status Pager::make_room(Lock& lock, std::size_t bytes) {
   const auto fits = [&] { return block_bytes_in_use() + bytes <= room_; };
   if (fits()) return {};
@@ -398,7 +404,9 @@ bool Pager::upload_one_ahead(Lock& lock, SpillEncoder& encoder) {
   uploads_ahead_ = false;  // One thread is enough, and it may have to wait.
   try_upload(lock, frame, encoder);
   frame.moving = false;
+  const bool outlasts_settling = frame.keepers > 0;
   settle(frame);
+  if (outlasts_settling) put_first(frame);  // The loop that wrote it reads the old version.
   progressed_.notify_all();
   return true;
 }
@@ -594,6 +602,12 @@ void Page::ask_ahead() const {
   ++frame_->watchers;
   pager.asked_ahead_.push_back(frame_.get());
   pager.has_work_.notify_one();
+}
+
+void Page::note_passed() const {
+  if (!frame_) return;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  frame_->pager->put_first(*frame_);
 }
 
 void Page::plan_upload(std::shared_ptr<Upload> upload) const {

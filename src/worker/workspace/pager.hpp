@@ -144,6 +144,7 @@ class Pager {
   void offer_blob(Frame& frame, const Buffer& blob, KeptBlobs::Origin origin);
   // Puts a frame where its state says, which may end it.
   void settle(Frame& frame);
+  void put_first(Frame& frame);
   Status make_room(Lock& lock, std::size_t bytes);
   bool is_above_mark() const;
   std::size_t least_idle_bytes() const;
@@ -236,6 +237,8 @@ class Page {
   std::optional<BlockMemory> hold_alone() const;
   // Starts to read them, if they are on disk.
   void ask_ahead() const;
+  // A scan has passed them. If nobody holds them and they cost no write, they leave memory first.
+  void note_passed() const;
 
   // For a finished block. If it has to leave memory, it is sent there and not to the spill file.
   void plan_upload(std::shared_ptr<Upload> upload) const;

@@ -118,6 +118,15 @@ std::optional<StoredVersion> Workspace::find_stored(const BlockKey& key, std::ui
   return blob ? std::optional(StoredVersion{blob}) : std::nullopt;
 }
 
+Page Workspace::page_of(const BlockKey& key) {
+  if (Block* const held = find(key)) {
+    const std::unique_lock lock(held->contents_mutex, std::try_to_lock);
+    if (!lock) return {};
+    if (!held->contents.empty()) return held->contents.loose();
+  }
+  return cache_.page_of(array(key.first)->spec.id, key.second);
+}
+
 // Unlike those of the save, of the step's other launches, and of other workers.
 storage::BlobKey Workspace::name_upload(const BlockKey& key, const CallId& transaction,
                                         NodeId uploader) {

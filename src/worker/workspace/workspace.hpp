@@ -67,6 +67,8 @@ class Workspace : public Snapshot {
   // For a block of this home as that launch sees it, if any worker can read it there. It never
   // waits, and gives nothing if it would have to.
   std::optional<StoredVersion> find_stored(const BlockKey& key, std::uint32_t launch);
+  // Only for advice to the pager, as it may be of any version, or empty. It never waits.
+  Page page_of(const BlockKey& key);
   // A name that no other upload of the transaction has.
   storage::BlobKey name_upload(const BlockKey& key, const CallId& transaction, NodeId uploader);
 
