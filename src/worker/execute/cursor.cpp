@@ -130,8 +130,12 @@ bool Cursor::open_next_piece() {
   started_ += next->iterations.count;
 
   piece_ = &open(*next);
-  if (!targets_ || targets_->block != next->block)
+  if (!targets_ || targets_->block != next->block) {
     targets_ = std::make_shared<BlockTargets>(next->block, launch_.message().slots, target_bytes_);
+    // The convoy's records can use the memory of the blocks that its sweep has passed.
+    if (launch_.pieces()->follows_sweep())
+      launch_.blocks().unpin(std::get<LaunchedLoop>(launch_.message().kind).scanned);
+  }
   piece_->targets = targets_;
   piece_->holders = 1;
   const auto& [lattice, begin, count, listed] = next->iterations;

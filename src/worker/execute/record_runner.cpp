@@ -285,9 +285,13 @@ bool RecordRunner::lacks(const View& view, BlockNumber block) {
   }
   const std::optional<NodeId> home = launch_.blocks().home_of(key);
   if (!home) return false;
-  if (home == launch_.host().self.node) return launch_.is_on_disk(key.first);
+  const bool is_own = home == launch_.host().self.node;
+  if (is_own && !launch_.is_on_disk(key.first)) return false;
+  // The sweep has passed it, so another will have to read it again.
+  if (is_own && is_scattered && block < listing_.block)
+    launch_.workspace().page_of(key).note_missed();
   if (is_scattered && absent_.size() < absent_.capacity()) absent_.push_back(block);
-  return is_scattered || !thread_.reads().has_earned_copy(view, block);
+  return is_own || is_scattered || !thread_.reads().has_earned_copy(view, block);
 }
 
 // The same for a call, which may not read it.

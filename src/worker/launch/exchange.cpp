@@ -90,8 +90,10 @@ std::optional<exchange::Slice> Exchange::take(std::size_t most) {
   take_from(queues_);
   take_from(listed_writes_);
   if (slice && queues_.is_paced() && !slice->key.writes &&
-      slice->key.access == placement::Access::kAtHome)
+      slice->key.access == placement::Access::kAtHome) {
     place_ = slice->key.block;
+    swept_slot_ = slice->key.slot;
+  }
   return slice;
 }
 

@@ -42,6 +42,8 @@ class Exchange {
   void space_rounds(Duration left);  // On the loop's thread.
   bool awaits_round() const { return queues_.awaits_round() || listed_writes_.awaits_round(); }
   BlockNumber place() const { return place_; }  // As Launch::place().
+  // Whether a paced sweep has been through blocks of that array. It reads its own ahead.
+  bool sweeps(Slot slot) const { return swept_slot_ == slot; }
 
   // These keep what is for this worker, and so may wait for the disk. A fault gives the launch up.
   void send(exchange::RecordSorter& records, Outcome& outcome);
@@ -114,6 +116,7 @@ class Exchange {
   std::atomic<std::uint64_t> delivered_ = 0;
   std::atomic<std::uint32_t> deals_ = 0;
   std::atomic<BlockNumber> place_ = 0;
+  std::atomic<Slot> swept_slot_ = detail::kNoSlot;
   std::atomic<Forecast> forecast_state_ = Forecast::kNone;
 
   // For the loop's thread.

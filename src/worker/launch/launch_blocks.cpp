@@ -144,12 +144,18 @@ void LaunchBlocks::read_ahead_of(const BlockKey& key) {
   using enum ReadAhead::Order;
   const workspace::OpenArray& open = launch_.array(key.first);
   if (launch_.pieces() == nullptr || open.layout.is_cyclic()) return;
+  if (!launch_.pieces()->follows_sweep() && launch_.exchange().sweeps(key.first)) return;
   const auto order =
       launch_.kernel().has_long_iterations && !launch_.kernel().works_by_rows ? kColumns : kOwn;
   const auto depth =
       std::min<Index>(kMostBlocksAhead + (order == kOwn ? launch_.threads() : 0),
                       static_cast<Index>(launch_.all_working_bytes() / 4 / open.shape.bytes()));
-  for (const BlockNumber block : read_ahead_.after(key, open.layout, order, depth))
+  // A sweep crosses all of a home's groups row by row, so what is next in one may be far off.
+  Pieces& pieces = *launch_.pieces();
+  for (const BlockNumber block :
+       pieces.follows_sweep() && open.spec.layout == pieces.layout().spec()
+           ? read_ahead_.new_among(key.first, pieces.upcoming(depth))
+           : read_ahead_.after(key, open.layout, order, depth))
     ask_ahead({key.first, block});
 }
 

@@ -37,11 +37,20 @@ void Loader::start_reads() {
     } else if (!to_read_ahead_.empty()) {
       const Key key = to_read_ahead_.front();
       to_read_ahead_.pop_front();
-      if (asked_.take(key) && waiting_.try_emplace(key).second) start_read(key);
+      if (asked_.take(key) && !is_read_by_sibling(key) && waiting_.try_emplace(key).second)
+        start_read(key);
     } else {
       return;
     }
   }
+}
+
+// A second thread would only wait for the first.
+bool Loader::is_read_by_sibling(const Key& key) const {
+  return std::ranges::any_of(siblings_, [&](const std::weak_ptr<Launch>& weak) {
+    const std::shared_ptr<Launch> sibling = weak.lock();
+    return sibling && !sibling->is_over() && sibling->blocks().loader().waiting_.contains(key);
+  });
 }
 
 void Loader::start_read(const Key& key) {

@@ -40,6 +40,7 @@ class Loader {
 
  private:
   void start_reads();
+  bool is_read_by_sibling(const Key& key) const;
   void start_read(const Key& key);
   void start_copies();
   void start_copy(const Key& key, NodeId source);

@@ -107,6 +107,23 @@ bool Pieces::take_blocks(std::span<const BlockNumber> blocks) {
   return true;
 }
 
+std::vector<BlockNumber> Pieces::upcoming(std::size_t count) {
+  const std::lock_guard lock(mutex_);
+  std::vector<BlockNumber> next;
+  for (const detail::Stretch& blocks : blocks_) {
+    for (Index k = 0; k < blocks.count; ++k) {
+      const BlockNumber block = layout_.block_at(blocks.at(k));
+      const auto position = std::ranges::upper_bound(next, block);
+      if (std::cmp_greater_equal(position - next.begin(), count)) break;
+      next.insert(position, block);
+      if (next.size() > count) next.pop_back();
+    }
+  }
+  for (auto block = listed_.begin(); block != listed_.end() && next.size() < count; ++block)
+    next.push_back(*block);
+  return next;
+}
+
 std::optional<Piece> Pieces::find(const PieceRef& ref) const {
   const std::uint64_t number = ref.block_or_chunk;
   if (ordered_) {

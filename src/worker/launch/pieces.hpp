@@ -65,7 +65,8 @@ class Pieces {
   bool begin_sweep() { return awaits_sweep_.exchange(false); }  // Whether it was awaited.
   bool awaits_sweep() const { return awaits_sweep_; }
   bool follows_sweep() const { return follows_sweep_; }
-  BlockNumber place() const { return place_; }  // The latest block.
+  BlockNumber place() const { return place_; }           // The latest block.
+  std::vector<BlockNumber> upcoming(std::size_t count);  // Those that follow it, in order.
 
   // These count the padding of blocks that are still to come.
   Index started() const { return handed_out_ - lent_; }

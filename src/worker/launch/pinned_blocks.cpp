@@ -76,6 +76,15 @@ void PinnedBlocks::let_go(const workspace::Pager& pager, std::size_t least_bytes
   keep_at_most(std::max(bytes_ / 2, least_bytes), kFewestBlocks);
 }
 
+void PinnedBlocks::let_go_of(workspace::Slot slot) {
+  std::size_t kept_bytes = bytes_;
+  const auto others = std::ranges::stable_partition(held_, [&](const auto& entry) {
+    if (entry.first.first == slot) kept_bytes -= entry.second.size();
+    return entry.first.first == slot;
+  });
+  keep_at_most(kept_bytes, std::ssize(others));
+}
+
 void PinnedBlocks::keep_at_most(std::size_t kept_bytes, std::ptrdiff_t fewest_blocks) {
   auto next = held_.begin();
   for (; bytes_ > kept_bytes && held_.end() - next > fewest_blocks; ++next) {

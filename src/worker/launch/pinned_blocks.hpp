@@ -46,6 +46,7 @@ class PinnedBlocks {
   }
 
   void let_all_go() { keep_at_most(0, 0); }
+  void let_go_of(workspace::Slot slot);
 
   std::size_t copies_seen = 0;  // Of those that the launch has made.
 

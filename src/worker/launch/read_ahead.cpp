@@ -24,13 +24,21 @@ std::vector<BlockNumber> ReadAhead::after(const Key& key, const layout::Layout& 
   const std::vector<BlockNumber> around = order == Order::kColumns
                                               ? column_around(layout, key.second, depth)
                                               : layout.blocks_around(key.second, 1, depth);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (seen_.size() > kMostSeen) seen_.clear();
   seen_.insert(key);
   if (around.front() == key.second || !seen_.contains({key.first, around.front()})) return {};
+  lock.unlock();
+  return new_among(key.first, around);
+}
+
+std::vector<BlockNumber> ReadAhead::new_among(workspace::Slot slot,
+                                              std::span<const BlockNumber> blocks) {
+  const std::lock_guard lock(mutex_);
+  if (seen_.size() > 2 * kMostSeen) seen_.clear();
   std::vector<BlockNumber> wanted;
-  for (const BlockNumber block : around)
-    if (seen_.insert({key.first, block}).second) wanted.push_back(block);
+  for (const BlockNumber block : blocks)
+    if (seen_.insert({slot, block}).second) wanted.push_back(block);
   return wanted;
 }
 

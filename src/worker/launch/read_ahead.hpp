@@ -22,6 +22,9 @@ class ReadAhead {
   std::vector<BlockNumber> after(const Key& key, const layout::Layout& layout, Order order,
                                  Index depth);
 
+  // For a loop that knows which blocks come next. It leaves out those that were lately given.
+  std::vector<BlockNumber> new_among(workspace::Slot slot, std::span<const BlockNumber> blocks);
+
   // False if it has been asked for already.
   bool ask(const Key& key);
   // Whether it was asked for, and nobody has begun to read it since.

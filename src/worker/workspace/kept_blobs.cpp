@@ -8,18 +8,21 @@ namespace {
 // In multiples of the most bytes. It is a scan of some thirty times the memory.
 constexpr std::uint64_t kStaleAfter = 64;
 // So the allotment causes at most one miss in this many.
-constexpr std::size_t kLossOverGain = 4;
+constexpr std::size_t kLossOverGain = 12;
 
 }  // namespace
 
 void KeptBlobs::note_miss(std::uint64_t left_at, std::size_t size) {
   const std::size_t gain = size / 2;
-  const std::size_t used = std::min(bytes_ + unwritten_bytes, allotment());
-  if (left_at != 0 && now_ - left_at < used) {
-    earned_bytes_ = used - std::min(used, kLossOverGain * gain);
+  if (has_displaced(left_at)) {
+    earned_bytes_ = used() - std::min(used(), kLossOverGain * gain);
   } else {
     earned_bytes_ = allotment() + gain;
   }
+}
+
+bool KeptBlobs::has_displaced(std::uint64_t left_at) const {
+  return left_at != 0 && now_ - left_at < used();
 }
 
 void KeptBlobs::offer(Place& place, const Buffer& blob, Origin origin) {

@@ -34,6 +34,7 @@ class KeptBlobs {
   // A block is wanted which left memory at that time, or at 0 if it was never there. If it would
   // have stayed but for the allotment, that shrinks. Otherwise it grows.
   void note_miss(std::uint64_t left_at, std::size_t size);
+  bool has_displaced(std::uint64_t left_at) const;
 
   enum class Origin : bool { kRead, kWritten };
   void offer(Place& place, const Buffer& blob, Origin origin);
@@ -50,6 +51,7 @@ class KeptBlobs {
   };
 
   std::size_t limit() const { return allotment() - std::min(allotment(), unwritten_bytes); }
+  std::size_t used() const { return std::min(bytes_ + unwritten_bytes, allotment()); }
   Place* stale_one();
 
   std::list<Kept> read_, unread_;  // Least recently used first.

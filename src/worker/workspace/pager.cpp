@@ -610,6 +610,14 @@ void Page::note_passed() const {
   frame_->pager->put_first(*frame_);
 }
 
+void Page::note_missed() const {
+  if (!frame_) return;
+  const Pager::Lock lock(frame_->pager->mutex_);
+  KeptBlobs& blobs = frame_->pager->blobs_;
+  if (!frame_->memory && blobs.has_displaced(frame_->left_at))
+    blobs.note_miss(std::exchange(frame_->left_at, 0), size_);
+}
+
 void Page::plan_upload(std::shared_ptr<Upload> upload) const {
   if (!frame_) return;
   const Pager::Lock lock(frame_->pager->mutex_);

@@ -239,6 +239,8 @@ class Page {
   void ask_ahead() const;
   // A scan has passed them. If nobody holds them and they cost no write, they leave memory first.
   void note_passed() const;
+  // They were wanted, but will be read only much later. So more such should stay in memory.
+  void note_missed() const;
 
   // For a finished block. If it has to leave memory, it is sent there and not to the spill file.
   void plan_upload(std::shared_ptr<Upload> upload) const;
