@@ -57,13 +57,17 @@ class LazyPool {
 
   void work(const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), name_);
+    const std::stop_callback on_stop(stop, [this] {
+      const std::lock_guard lock(mutex_);
+      ready_.notify_all();
+    });
     while (const Task task = take(stop)) task();
   }
 
   Task take(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     ++idle_;
-    ready_.wait(lock, stop, [this] { return !tasks_.empty(); });
+    ready_.wait(lock, [&] { return !tasks_.empty() || stop.stop_requested(); });
     --idle_;
     if (stop.stop_requested()) return nullptr;
     Task task = std::move(tasks_.front());
@@ -74,7 +78,7 @@ class LazyPool {
   const char* name_;
   unsigned max_threads_;
   std::mutex mutex_;
-  std::condition_variable_any ready_;
+  std::condition_variable ready_;  // The kind that heeds a stop token wakes with a mutex held.
   std::deque<Task> tasks_;
   std::size_t idle_ = 0;
   std::vector<std::jthread> threads_;

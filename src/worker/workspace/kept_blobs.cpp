@@ -8,7 +8,7 @@ namespace {
 // In multiples of the most bytes. It is a scan of some thirty times the memory.
 constexpr std::uint64_t kStaleAfter = 64;
 // So the allotment causes at most one miss in this many.
-constexpr std::size_t kLossOverGain = 12;
+constexpr std::size_t kLossOverGain = 4;
 
 }  // namespace
 

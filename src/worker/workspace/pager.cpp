@@ -39,6 +39,37 @@ Time now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
+// A thread that was woken while the mutex is held would take the waker's core, only to wait again.
+class Pager::Lock {
+ public:
+  explicit Lock(Pager& pager) : pager_(pager), lock_(pager.mutex_) {}
+  Lock(const Lock&) = delete;
+  ~Lock() {
+    if (lock_) unlock();
+  }
+
+  void lock() { lock_.lock(); }
+  void unlock() {
+    const Wakes wakes = std::exchange(pager_.wakes_, {});
+    lock_.unlock();
+    make(wakes);
+  }
+  // It may return for no reason.
+  void wait(std::condition_variable& change, std::optional<Time> until = std::nullopt) {
+    make(std::exchange(pager_.wakes_, {}));
+    until ? void(change.wait_until(lock_, *until)) : change.wait(lock_);
+  }
+
+ private:
+  void make(Wakes wakes) const {
+    for (; wakes.workers > 0; --wakes.workers) pager_.has_work_.notify_one();
+    if (wakes.waiters) pager_.progressed_.notify_all();
+  }
+
+  Pager& pager_;
+  std::unique_lock<std::mutex> lock_;
+};
+
 Pager::Pager(const Options& options)
     : cores_(std::max(options.cores, 1U)),
       spill_(options.folder, options.most_disk_bytes, options.on_disk_refusal) {
@@ -54,7 +85,7 @@ Pager::Sharer::~Sharer() {
 }
 
 void Pager::give_back_unused() {
-  if (const Lock lock(mutex_); other_bytes_ <= allowance_ / 2) return;
+  if (const Lock lock(*this); other_bytes_ <= allowance_ / 2) return;
   release_spare_buffers(0);
   malloc_trim(0);
 }
@@ -71,7 +102,7 @@ Pager::Fresh Pager::adopt(const Buffer& contents) {
 
 Pager::Fresh Pager::take(BlockMemory memory, const std::optional<codec::BlockShape>& shape) {
   const std::size_t size = memory.bytes().size();
-  const Lock lock(mutex_);
+  const Lock lock(*this);
   Frame& frame = others_.emplace_back(Frame{this, size, shape, std::move(memory)});
   frame.list = &others_;
   frame.position = std::prev(others_.end());
@@ -81,7 +112,7 @@ Pager::Fresh Pager::take(BlockMemory memory, const std::optional<codec::BlockSha
 }
 
 Page Pager::stored(const codec::BlockShape& shape, std::shared_ptr<Upload> upload) {
-  const Lock lock(mutex_);
+  const Lock lock(*this);
   Frame& frame = others_.emplace_back(Frame{this, shape.bytes(), shape});
   frame.upload = std::move(upload);
   frame.is_uploaded = true;
@@ -91,12 +122,12 @@ Page Pager::stored(const codec::BlockShape& shape, std::shared_ptr<Upload> uploa
 }
 
 Status Pager::make_room(std::size_t bytes) {
-  Lock lock(mutex_);
+  Lock lock(*this);
   return make_room(lock, bytes);
 }
 
 void Pager::set_allowance(std::size_t bytes) {
-  const Lock lock(mutex_);
+  const Lock lock(*this);
   allowance_ = bytes == 0 ? kNoLimit : bytes;
   work_out_room();
   stir();
@@ -112,7 +143,7 @@ std::size_t Pager::affordable_loops() const {
 }
 
 void Pager::watch_shortages(const std::shared_ptr<Task>& task) {
-  const Lock lock(mutex_);
+  const Lock lock(*this);
   std::erase_if(watching_, [](const auto& watcher) { return watcher.expired(); });
   watching_.push_back(task);
 }
@@ -124,7 +155,7 @@ std::shared_ptr<Pager::Frame> Pager::share(Frame& frame, Count count) {
 }
 
 void Pager::release(Frame& frame, Count count) {
-  const Lock lock(mutex_);
+  const Lock lock(*this);
   --(frame.*count);
   settle(frame);
   stir();
@@ -141,7 +172,7 @@ Result<BlockMemory> Pager::hold(Lock& lock, Frame& frame, Need need) {
   }
   while (frame.moving && (!frame.memory || to_write)) {
     const history::Waiting waiting(history::Use::kDisk);
-    progressed_.wait(lock);
+    lock.wait(progressed_);
   }
   if (!frame.memory) {
     if (Status status = bring_back(lock, frame, may_use_disk); !status.ok()) return status;
@@ -165,7 +196,7 @@ Status Pager::bring_back(Lock& lock, Frame& frame, bool may_use_disk) {
   Status status = read_in(frame, upload.get(), blob, memory);
   lock.lock();
   frame.moving = false;
-  progressed_.notify_all();
+  wakes_.waiters = true;
   if (!status.ok()) return settle(frame), status;
   frame.memory = memory;
   blobs_.advance(frame.size);
@@ -261,7 +292,8 @@ Status Pager::make_room(Lock& lock, std::size_t bytes) {
   const auto can_evict = [&] { return blobs_.bytes() > 0 || next_to_leave() != nullptr; };
   for (stir(); !fits() && (leaving_bytes_ > 0 || can_evict()); stir()) {
     const history::Waiting waiting(history::Use::kDisk);
-    progressed_.wait_for(lock, kUpkeepInterval);  // Memory is also freed without the pager's help.
+    // Memory is also freed without the pager's help.
+    lock.wait(progressed_, now() + kUpkeepInterval);
   }
   wanted_bytes_ -= bytes;
   stir();
@@ -291,13 +323,13 @@ void Pager::stir() {
     for (unsigned k = 0; k < kSpareThreads + readers_; ++k)
       threads_.emplace_back([this, k](const std::stop_token& stop) { work(stop, k == 0); });
   }
-  if (!above_mark) return has_upload_ahead() ? has_work_.notify_one() : void();
+  if (!above_mark) return has_upload_ahead() ? void(++wakes_.workers) : void();
   paging_ = true;
   // To wake a thread would cost more than this does.
   bool has_dropped = false;
   while (!is_short() && drop_one()) has_dropped = true;
-  if (has_dropped && wanted_bytes_ > 0) progressed_.notify_all();
-  if (is_above_mark()) has_work_.notify_one();
+  if (has_dropped && wanted_bytes_ > 0) wakes_.waiters = true;
+  if (is_above_mark()) ++wakes_.workers;
 }
 
 void Pager::set_held(bool is_held) {
@@ -306,14 +338,15 @@ void Pager::set_held(bool is_held) {
 }
 
 void Pager::rouse() {
-  const Lock lock(mutex_);
+  const Lock lock(*this);
   has_work_.notify_all();
 }
 
 void Pager::work(const std::stop_token& stop, bool does_upkeep) {
   pthread_setname_np(pthread_self(), "tarn-pager");
   SpillEncoder encoder(affordable_threads());
-  Lock lock(mutex_);
+  const std::stop_callback on_stop(stop, [this] { rouse(); });
+  Lock lock(*this);
   int unused_for = 0;
   for (Time next_upkeep; !stop.stop_requested();) {
     if (does_upkeep && (is_dozing_ || now() >= next_upkeep)) {
@@ -327,14 +360,12 @@ void Pager::work(const std::stop_token& stop, bool does_upkeep) {
     }
     if (is_short()) note_shortage(lock);
     if (drop_one() || write_one(lock, encoder)) {
-      progressed_.notify_all();
+      wakes_.waiters = true;
       continue;
     }
     if (read_one_ahead(lock) || upload_one_ahead(lock, encoder)) continue;
-    // It goes back to look after any wake-up, whatever the reason.
-    auto is_woken = [first = true]() mutable { return !std::exchange(first, false); };
-    does_upkeep ? has_work_.wait_until(lock, stop, next_upkeep, is_woken)
-                : has_work_.wait(lock, stop, is_woken);
+    if (!stop.stop_requested())
+      lock.wait(has_work_, does_upkeep ? std::optional(next_upkeep) : std::nullopt);
   }
 }
 
@@ -407,7 +438,7 @@ bool Pager::upload_one_ahead(Lock& lock, SpillEncoder& encoder) {
   const bool outlasts_settling = frame.keepers > 0;
   settle(frame);
   if (outlasts_settling) put_first(frame);  // The loop that wrote it reads the old version.
-  progressed_.notify_all();
+  wakes_.waiters = true;
   return true;
 }
 
@@ -506,32 +537,32 @@ void Pager::work_out_room() {
 
 Page Page::loose() const {
   if (!frame_) return *this;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   return {frame_->pager->share(*frame_, &Pager::Frame::watchers), size_};
 }
 
 Page Page::expendable() const {
   if (!frame_) return *this;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   return {frame_->pager->share(*frame_, &Pager::Frame::lenders), size_};
 }
 
 Result<Buffer> Page::hold() const {
   if (!frame_) return zero_block(size_);
-  Pager::Lock lock(frame_->pager->mutex_);
+  Pager::Lock lock(*frame_->pager);
   const Result<BlockMemory> memory = frame_->pager->hold(lock, *frame_, Pager::Need::kToRead);
   lock.unlock();
   return memory.ok() ? Result<Buffer>(memory->freeze()) : memory.status();
 }
 
 Result<BlockMemory> Page::hold_to_write() const {
-  Pager::Lock lock(frame_->pager->mutex_);
+  Pager::Lock lock(*frame_->pager);
   return frame_->pager->hold(lock, *frame_, Pager::Need::kToWrite);
 }
 
 Result<Buffer> Page::encoded(const codec::BlockShape& shape, codec::Encoder& encoder) const {
   if (frame_) {
-    Pager::Lock lock(frame_->pager->mutex_);
+    Pager::Lock lock(*frame_->pager);
     if (frame_->blob) return frame_->pager->blobs_.read(frame_->blob);
     if (!frame_->memory && frame_->is_uploaded) {
       const std::shared_ptr<Upload> upload = frame_->upload;
@@ -551,14 +582,14 @@ Result<Buffer> Page::encoded(const codec::BlockShape& shape, codec::Encoder& enc
     return values.status();
   }
   if (!frame_) return blob;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   if (frame_->holders == 0) frame_->pager->offer_blob(*frame_, blob, KeptBlobs::Origin::kWritten);
   return blob;
 }
 
 Buffer Page::hold_without_disk() const {
   if (!frame_) return zero_block(size_);
-  Pager::Lock lock(frame_->pager->mutex_);
+  Pager::Lock lock(*frame_->pager);
   const Result<BlockMemory> memory = frame_->pager->hold(lock, *frame_, Pager::Need::kWithoutDisk);
   lock.unlock();
   return memory.ok() ? memory->freeze() : Buffer();
@@ -566,19 +597,19 @@ Buffer Page::hold_without_disk() const {
 
 bool Page::has_blob() const {
   if (!frame_) return false;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   return frame_->blob.has_value();
 }
 
 void Page::note_blob(const Buffer& blob) const {
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   if (frame_->pager->paging_) frame_->pager->blobs_.note_miss(0, size_);
   frame_->pager->offer_blob(*frame_, blob, KeptBlobs::Origin::kRead);
 }
 
 Buffer Page::hold_at_once() const {
   if (!frame_) return zero_block(size_);
-  Pager::Lock lock(frame_->pager->mutex_);
+  Pager::Lock lock(*frame_->pager);
   if (!frame_->memory) return {};
   const BlockMemory memory = frame_->pager->held(*frame_);
   lock.unlock();
@@ -587,7 +618,7 @@ Buffer Page::hold_at_once() const {
 
 std::optional<BlockMemory> Page::hold_alone() const {
   if (!frame_) return std::nullopt;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   if (!frame_->memory || frame_->has_copy() || frame_->moving || frame_->holders > 0)
     return std::nullopt;
   frame_->pager->blobs_.drop(frame_->blob);
@@ -597,22 +628,22 @@ std::optional<BlockMemory> Page::hold_alone() const {
 void Page::ask_ahead() const {
   if (!frame_) return;
   Pager& pager = *frame_->pager;
-  const Pager::Lock lock(pager.mutex_);
+  const Pager::Lock lock(pager);
   if (frame_->memory || !frame_->has_copy() || pager.asked_ahead_.size() >= kMostAskedAhead) return;
   ++frame_->watchers;
   pager.asked_ahead_.push_back(frame_.get());
-  pager.has_work_.notify_one();
+  ++pager.wakes_.workers;
 }
 
 void Page::note_passed() const {
   if (!frame_) return;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   frame_->pager->put_first(*frame_);
 }
 
 void Page::note_missed() const {
   if (!frame_) return;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   KeptBlobs& blobs = frame_->pager->blobs_;
   if (!frame_->memory && blobs.has_displaced(frame_->left_at))
     blobs.note_miss(std::exchange(frame_->left_at, 0), size_);
@@ -620,28 +651,28 @@ void Page::note_missed() const {
 
 void Page::plan_upload(std::shared_ptr<Upload> upload) const {
   if (!frame_) return;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   if (!frame_->upload) frame_->upload = std::move(upload);
   frame_->pager->settle(*frame_);
 }
 
 std::shared_ptr<Upload> Page::claim_upload() const {
   if (!frame_) return nullptr;
-  Pager::Lock lock(frame_->pager->mutex_);
-  frame_->pager->progressed_.wait(lock, [&] { return !frame_->upload || !frame_->moving; });
+  Pager::Lock lock(*frame_->pager);
+  while (frame_->upload && frame_->moving) lock.wait(frame_->pager->progressed_);
   if (!frame_->is_uploaded) frame_->upload = nullptr;
   return frame_->upload;
 }
 
 std::shared_ptr<Upload> Page::sent_upload() const {
   if (!frame_) return nullptr;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   return frame_->is_uploaded ? frame_->upload : nullptr;
 }
 
 void Page::note_uploaded(std::shared_ptr<Upload> upload) const {
   if (!frame_) return;
-  const Pager::Lock lock(frame_->pager->mutex_);
+  const Pager::Lock lock(*frame_->pager);
   frame_->upload = std::move(upload);
   frame_->is_uploaded = true;
   frame_->pager->settle(*frame_);

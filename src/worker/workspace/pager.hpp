@@ -100,7 +100,7 @@ class Pager {
   friend class Page;
   struct Frame;
   using Frames = std::list<Frame>;
-  using Lock = std::unique_lock<std::mutex>;
+  class Lock;
 
   struct Frame {
     Pager* pager = nullptr;
@@ -176,8 +176,12 @@ class Pager {
   std::atomic<std::uint64_t> shortages_ = 0;
 
   std::mutex mutex_;
-  std::condition_variable_any has_work_;
+  std::condition_variable has_work_;
   std::condition_variable progressed_;
+  struct Wakes {
+    unsigned workers = 0;  // For has_work_.
+    bool waiters = false;  // For progressed_.
+  } wakes_;                // The Lock makes them.
   // The first three are in memory and not held, least recently used first.
   Frames droppable_;
   Frames finished_;  // They are to be uploaded, or are spare copies that are seldom read.
