@@ -39,3 +39,40 @@ No fix was timed alone. The likely causes of the three large costs are that [ser
 | `import --repeats 1` | seconds on the nodes | 1.00, 0.83, 0.95 | 1.32, 1.38, 2.55 |
 
 By the medians, the nightly run is 10% slower, Python's small reads have two thirds of their rate, and imports take 30 to 45% longer.
+
+## What 0.3.0's fixes cost
+
+These were the costs when 0.3.0 came out. Some have gone since.
+
+| when | cost |
+|---|---|
+| a new cluster | waits for all its nodes |
+| the catalog has no majority | named steps can't be saved, a node that restarts serves no arrays, and a node serves no first use of an array since it grew, or the node or the catalog restarted |
+| a named step | leaves about 80 bytes in each group that it writes, for each array and while that exists. To skip it, those groups must serve |
+| a body calls `mktime` with a negative `tm_isdst`, in a zone with summer time | its loop is serial |
+| a group loses its majority while it commits an extension | that array can't be opened until it is back. A listing takes 3 s, and marks it |
+| a program that has lost a race with an extension or an edit of coordinates | holds up the next: a reader for 3 s at most, and a writer while it rewrites the coordinates |
+| an extension, or an edit of coordinates | takes one more round trip to the catalog |
+| a disk has under 256 MiB free | scattered writes are refused, and element writes once half the reserve is gone |
+| a commit of blocks | takes one more round trip. During a move, an upload needs three of four voters |
+| a user with a quota makes arrays `like` another's that grows | each version of its large coordinates that only their arrays keep counts toward that quota. After the upgrade, check `tarn user list` |
+| a user has a quota | attributes count toward it, and a block counts at least 4 KiB. One who is now over it keeps their arrays, but must remove some or be given more before adding any |
+| one user of a shared cluster | may run 192 programs with loops at once, and have 192 MiB of attributes, where both were 256 |
+| `to_zarr` of a variable of over 128 MiB | needs room and quota for a hidden copy of the result, which holds its snapshot |
+| `tarn up` | takes as long as each node needs to read its blocks, and after a disk's loss to copy them |
+| a machine is only short of cores | its node is never replaced, and stays aside for as long as that lasts |
+| a program that starts while all nodes are paused | fails after 6 s, not 2 |
+| the C++ library allocates for a string or a path, as `getline` may, in `main` or a serial loop | about 1.5 µs more each time. Read lines into one string |
+| a loop whose body opens a file in Fortran | is serial |
+| a program whose bodies leave files in `$TMPDIR` | sends them with every later loop |
+| a stencil over arrays of different layouts | is slow |
+| a loop with over 65,536 scattered runs of reads | runs again, under locks, if another program writes near them |
+| a step whose loop reads more scattered blocks than a node has KiB of `--memory` | can conflict over blocks between them |
+| loops that need much memory | have fewer iterations waiting, or take turns. Large reductions with your own operator fetch their data |
+| `-fopenmp`, `-fopenmp-simd` or clang | bodies or stencils have one version, which may be slower. Keep OpenMP's code in its own files |
+| a loop that fails while other iterations go on for long | runs those before the failure again |
+| an iteration that computes for over 4 s, and longer than all before it | may make its loop start again, in a program's first few such loops |
+| a serial loop, or a reduction with your own operator, that is far too large for the disks | fails only when they are full |
+| an OpenMP team with `thread_local` or `threadprivate` variables | sends each thread's, and its loop fails if they are too large. `OMP_NUM_THREADS=1` gives the old behaviour |
+| an overlapped step whose loop changes statics | waits for the save before it |
+| `+=` in a step, under another rounding mode | counts as a read, and so can conflict |
