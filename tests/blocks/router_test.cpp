@@ -1,5 +1,6 @@
 #include "store/blocks/router.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simworld/world.hpp"
@@ -56,6 +57,31 @@ TEST_P(SlowLeader, IsAwaitedWhileItLeads) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Calls, SlowLeader, ::testing::Bool());
+
+// As in a cluster where only node 1 has been upgraded, and node 2 is down.
+TEST(NoMajority, SaysWhyANodeRefusesTheConnection) {
+  constexpr net::Method kAsk = 399;
+  constexpr GroupId kAsked{1};
+  sim::World world{1};
+  const auto answer = [&](NodeId node, const Status& failure) {
+    world.start_node(node).serve(kAsk, [failure](const net::Caller&, const Buffer&,
+                                                 const net::Responder& reply) { reply(failure); });
+  };
+  answer(NodeId{0}, {Code::kUnreachable, "it runs another version", Reason::kRefusesConnection});
+  answer(NodeId{1}, not_leader(kAsked, std::nullopt));
+  answer(NodeId{2}, {Code::kUnreachable, "it is down"});
+  Router router(
+      world.start_client(),
+      [](GroupId) {
+        return std::vector{NodeId{0}, NodeId{1}, NodeId{2}};
+      },
+      5s);
+  const Result<Buffer> reply = world.await<Buffer>(
+      [&](Done<Buffer> done) { router.call(kAsked, {.method = kAsk}, std::move(done)); });
+  EXPECT_EQ(reply.code(), Code::kNoMajority);
+  EXPECT_THAT(reply.status().message,
+              testing::EndsWith("node 0 and node 2 are not answering (it runs another version)"));
+}
 
 }  // namespace
 }  // namespace tarn::blocks

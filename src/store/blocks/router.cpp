@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "net/refusal.hpp"
 #include "store/blocks/protocol.hpp"
 
 namespace tarn::blocks {
@@ -34,7 +35,8 @@ struct Router::Call {
   int failures = 0;
   std::set<std::uint32_t> silent{};
   Status last_fault{};
-  Status outage{};  // The last kNoMajority, as from a leader that needs the catalog.
+  Status outage{};        // The last kNoMajority, as from a leader that needs the catalog.
+  std::string refusal{};  // Why a silent node last refused the connection, in brackets.
   bool has_left_slow_node = false;
 
   Status no_majority() const {
@@ -46,8 +48,9 @@ struct Router::Call {
                    "touch with each other",
                    name_of(group));
     }
-    return fault(Code::kNoMajority, "{} needs 2 of its replicas, but node {} {} not answering",
-                 name_of(group), fmt::join(silent, " and node "), silent.size() > 1 ? "are" : "is");
+    return fault(Code::kNoMajority, "{} needs 2 of its replicas, but node {} {} not answering{}",
+                 name_of(group), fmt::join(silent, " and node "), silent.size() > 1 ? "are" : "is",
+                 refusal);
   }
 };
 
@@ -130,6 +133,8 @@ void Router::on_reply(const std::shared_ptr<Call>& call, Result<Buffer> reply) {
   const NodeId asked = call->request.to.node;
   if (reply.code() == Code::kUnreachable) {
     call->silent.insert(number(asked));
+    if (net::is_refusal(reply.status()))
+      call->refusal = fmt::format(" ({})", reply.status().message);
     // A hint may name a new node that this map lacks. It is not silent, and a newer map is near.
     if (std::ranges::count(replicas_of_(call->group), asked) > 0) note_silence(asked);
   } else if (reply.code() == Code::kNotLeader || reply.code() == Code::kNoMajority) {
