@@ -89,10 +89,10 @@ std::vector<NodeId> avoiding_queues(std::vector<NodeId> homes, const catalog::Cl
 }
 
 bool is_on_this_machine(const catalog::Member& member) {
-  static const std::string kName = [] {
+  static const std::string& kName = *[] {  // The event loop may need it while the program exits.
     std::array<char, 256> name{};
     gethostname(name.data(), name.size() - 1);
-    return std::string(name.data());
+    return new std::string(name.data());
   }();
   return member.host == kName || member.machine == kName || member.host == "localhost" ||
          absl::StartsWith(member.host, "127.");
