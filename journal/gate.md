@@ -42,6 +42,13 @@ every system header too. The dearest, of names, has 17%.
 
 Lowering the plain tests' limit from 20 s to 15 would move 50 cases out, and save 19 reserved core-minutes. At 10 s it is 142 cases and 42.
 
+## A race that wasn't one
+
+`stencil.KilledNode` once failed under the thread sanitizer, after passing many times. It reported OpenSSL's clean-up at exit against a helper thread that had just read the cluster's file.
+Our first guess was that OpenSSL's handler ran before Tarn had halted its threads. It runs after. The halt takes its lock with `try_lock_for`, and g++ 12's sanitizer has no hook for the call behind that,
+so it saw no order. A worker that recovers from a crash takes a lock in the same way. `cmake/timed_locks.cpp` now sends all three such calls to older ones that the sanitizer sees.
+`loops.TimedLocks` gives three reports without it.
+
 ## The finer rules, as of 0.6.0
 
 The outline and the terms are in [internals/checking](../docs/internals/checking.md).
