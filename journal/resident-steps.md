@@ -157,6 +157,8 @@ Of 22, the first 400 drawn bodies caught 20. No body had reached the code for `m
 
 1,000 more bodies gave no wrong value, but six pure ones were found impure: late in a large file, g++ left clones of the accesses out of line. With `noclone` on those, 1,500 were all right. A run of 20,000 was stopped after 43 minutes on 16 cores, at about 13,500, with none wrong so far.
 
+Searching 2,000 bodies for each mistake took 48 minutes, as only body 1,701 catches the one about huge bases. The test now tries first a body that is known to catch each, and takes 100 core-seconds.
+
 ## On an idle machine
 
 These are 9ccf3457 and b7532f2b in turn, on an idle machine of 32 cores. Each program is the large one of `bench/programs`, on six nodes of one thread. Four such clusters ran side by side, on

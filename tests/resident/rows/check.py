@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bodies import Body
-from mistakes import MISTAKES
+from mistakes import CAUGHT_BY, MISTAKES
 
 HERE = Path(__file__).resolve().parent
 PLUGIN = HERE.parents[2] / "src/compiler_plugin/gcc"
@@ -99,15 +99,22 @@ def check(rig: Rig, batches: list[range], pool: ThreadPoolExecutor) -> bool:
 
 
 def plant(rig: Rig, batches: list[range], pool: ThreadPoolExecutor, names: list[str]) -> bool:
-    def is_caught(mistake: str) -> bool:
-        plugin = rig.plugin_with(mistake)
-        found = (line for batch in batches for line in rig.wrong_in(batch, ["program"], plugin))
-        first = next(found, None)
-        print(f"{mistake}: {first[:70] if first else 'MISSED'}", flush=True)
-        return first is not None
+    def attempt(mistake: str, seeds: range) -> None:
+        if mistake in caught:
+            return
+        if wrong := rig.wrong_in(seeds, ["program"], plugins[mistake]):
+            caught.add(mistake)
+            print(f"{mistake}: {wrong[0][:70]}", flush=True)
 
+    names, caught = names or list(MISTAKES), set[str]()
     list(pool.map(lambda source: rig.compiled(source, rig.folder), PLUGIN.glob("*.cpp")))
-    return all(list(pool.map(is_caught, names or MISTAKES)))
+    plugins = dict(zip(names, pool.map(rig.plugin_with, names)))
+    known = [(name, range(seed, seed + 1)) for name, seed in CAUGHT_BY.items() if name in names]
+    for tries in (known, [(name, batch) for batch in batches for name in names]):
+        list(pool.map(lambda pair: attempt(*pair), tries))
+    for name in set(names) - caught:
+        print(f"{name}: MISSED")
+    return caught == set(names)
 
 
 def main() -> int:

@@ -36,3 +36,29 @@ MISTAKES = {
     "any function may be called": ("purity.cpp", "return is_mathematics(call);", "return true;"),
     "locals of any size": ("purity.cpp", "local_bytes <= kMostLocalBytes", "true"),
 }
+
+# A body that has caught each, to be tried first. If it no longer does, all the others are tried.
+CAUGHT_BY = {
+    "strict test taken as loose": 10,
+    "unsigned taken as signed": 26,
+    "first index rounded down": 13,
+    "last index rounded up": 13,
+    "end one too far": 2,
+    "huge bases allowed": 1701,
+    "negative divisor allowed": 2,
+    "negative rest allowed": 2,
+    "rest may equal divisor": 2,
+    "conditions ignored": 2,
+    "int never wraps": 13,
+    "min taken for max": 68,
+    "steps added in a difference": 3,
+    "half a conjunction forced": 39,
+    "any choice has one way": 5,
+    "any mask is a divisor": 53,
+    "steady divisor not checked": 13,
+    "globals may be written": 81,
+    "any pointer is a place": 9,
+    "thread's variables may be read": 213,
+    "any function may be called": 6,
+    "locals of any size": 121,
+}
