@@ -14,9 +14,11 @@ and many end with the finer rules that the manual leaves out.
 - [From 16 nodes to 1,000](scaling.md)
 - [A thousand nodes, of which fifty are cut off](thousand-nodes.md)
 - [The baseline, and the nightly run since](baseline.md)
-- [The targets of release 0.4.0](targets.md)
+- [The targets of release 0.6.0](targets.md)
 - [What the fixes since 0.4.0 cost](cost-of-the-fixes.md)
 - [Earlier figures of the nightly run](earlier-figures.md) (**superseded**)
+- [The targets of release 0.4.0](targets-of-0.4.0.md) (**superseded**)
+- [The figures of release 0.4.0](figures-of-0.4.0.md) (**superseded**)
 - [Figures from before release 0.4.0](figures-before-0.4.0.md) (**superseded**)
 
 ## Loops and steps

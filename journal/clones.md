@@ -34,7 +34,7 @@ Ages first went by wall clocks, unlike the catalog's others. Its ticks stand sti
 
 ## What it gained
 
-[Copying 225,000 blocks a node](../docs/scaling.md) is fifteen times within its target. The small nightly run on three nodes and four busy cores took 2.67, 1.92 and 2.39 s with two or three
+[Copying 225,000 blocks a node](figures-of-0.4.0.md#very-many-blocks) is fifteen times within its target. The small nightly run on three nodes and four busy cores took 2.67, 1.92 and 2.39 s with two or three
 earlier runs' arrays kept, and 2.76, 2.99 and 2.33 s with none, by turns. So no cost showed. Kept headers do enlarge each group's saved state, and that was not measured at the lab's size.
 
 ## What the simulator found

@@ -5,7 +5,7 @@ The manual had these for releases 0.2.0 and 0.3.0.
 Unless a row says otherwise, figures are for commit 25ad96c, run in turn with the last release, a653020. They are from 16 nodes of
 one thread, with the program, on 16 cores of an otherwise idle virtual machine: an AMD EPYC of family 25 with AVX2, and one disk that writes 2.0 GB/s.
 Every run checks its answers. Machines of the same kind differ by up to 25%, so compare only within a table. Placement is in
-[the cost model](../docs/cost-model.md), and separate machines are in [scaling](../docs/scaling.md).
+[the cost model](../docs/cost-model.md), and separate machines are in [its section on them](../docs/performance.md#separate-machines).
 
 ## The nightly run
 
@@ -61,7 +61,7 @@ The medium run, in turn with 0.3.0, six times each. 6fe4cf00 has staged bodies a
 | 6fe4cf00 | 3.05 to 3.24 | 0.84 to 0.98 | 0.91 to 1.03 |
 | 0.3.0 | 3.46 to 3.89 | 0.83 to 1.10 | 1.23 to 1.39 |
 
-That is 1.2 times. The later changes brought it to [1.3](../docs/performance.md#the-nightly-run), and were not timed apart on an idle machine.
+That is 1.2 times. The later changes brought it to [1.3](figures-of-0.4.0.md#the-nightly-run), and were not timed apart on an idle machine.
 
 ## Between releases
 

@@ -62,7 +62,7 @@ scouted iteration gains nothing from that, as each one enters the kernel afresh.
 
 ## Separate machines
 
-Virtual machines of 4 cores, with 400 MiB of field each. [Scaling](../docs/scaling.md#separate-machines) has the whole
+Virtual machines of 4 cores, with 400 MiB of field each. [Another entry](figures-of-0.4.0.md#separate-machines) has the whole
 runs. These are the lookups' seconds a cycle, with the save that overlaps them.
 
 | machines | the release | the exchange | the exchange with no relays |

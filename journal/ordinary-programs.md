@@ -48,7 +48,7 @@ fixed edges 121, 121 and 145 against 91, 97 and 97. The small wrapped one is sti
 
 ## What the misses owe to their floors
 
-[The figures](../docs/performance.md#ordinary-programs) are from a machine where a bare round trip takes 0.09 ms and a sync 0.18. These
+[The figures](figures-of-0.4.0.md#ordinary-programs) are from a machine where a bare round trip takes 0.09 ms and a sync 0.18. These
 floors are sums of such costs, not measurements. They all lie below the aims, so it is our launches and copies that miss, and not the network.
 
 | program | what it must do in turn | floor, s | aim | taken |

@@ -2,7 +2,7 @@
 
 The lab's data is four times its memory. A launch held every block that it had read, and a step was
 refused once its unsaved writes took three quarters of `--memory`. [Memory](../docs/internals/memory.md)
-describes the result, and [scaling](../docs/scaling.md#data-beyond-memory) has its figures. The ones here are single
+describes the result, and [another entry](figures-of-0.4.0.md#data-beyond-memory) has its figures. The ones here are single
 runs of `bench/memory` on a busy machine, so counts of bytes mean more than times. "3x" is three times
 the field's size.
 

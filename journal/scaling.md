@@ -2,7 +2,7 @@
 
 Everything here was measured with `bench-scale` and `bench-users` on a 32-core virtual machine that was
 also running builds and tests, with a load of 30 to 120. So processor time and counts of messages
-decided more than wall time did. [docs/scaling.md](../docs/scaling.md) has the present figures.
+decided more than wall time did. [Performance](../docs/performance.md) has the present figures.
 
 ## Idle heartbeats
 

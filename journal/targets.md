@@ -1,88 +1,155 @@
-# The targets of release 0.4.0
+# The targets of release 0.6.0
 
-This table has every numeric target that was set for 0.4.0. [Performance](../docs/performance.md), [scaling](../docs/scaling.md) and [the cost model](../docs/cost-model.md)
-give the commands, hardware and ranges. "Not measured" means not with the final code on an idle machine. An earlier figure is then given where there is one, and those are mostly from a busy machine.
+This has every numeric target that was set for 0.6.0, and everything that it had to show. [Performance](../docs/performance.md) gives the commands, hardware and ranges.
+"Before" is release 0.5.0, commit 9ccf3457. A figure with no commit is from [the last runs](#the-last-runs). "Busy" marks a figure from a machine that had other work, where only large factors can be trusted.
 
-The last fixes were made while these runs went on. The nightly run and the kernels are of fad271d7, and separate machines of eed3e004. Users, blocks, backups and most programs are of 3617b5a8.
-Four times memory, the slow machine, nine nodes' backups and the comparison with the baseline are of 472e7a80. Sixteen times memory, growth, the grid and five programs are of bc99281c.
-The wrapped `forall` kernel and the stencils of `shallow_water` are of 6ba28f31.
+## The nightly run on many machines
+
+Each machine has four cores and one node of two threads. These are single runs, and [where the time goes](where-the-time-goes.md) has them all.
 
 | Subject | Target | Figure | Verdict, limit and what was tried |
 |---|---|---|---|
-| **The nightly run on one machine** | | | |
-| Medium, speed over 0.3.0 and over MPI | 1.5 each | 1.09; 1.12 | Missed. The processors are the limit, and no one part dominates: [the budget](nightly-budget.md) |
-| Large, speed over MPI | 2 | 3.1 | Met, on a disk of 1.1 to 1.7 GB/s that holds MPI back |
-| Three nodes of ten threads, time over 30 of one | 1.1 | 0.94 | Met |
-| Uniform gather, million a second a core | 20 | 10 | Missed. A hand-written local loop reaches only 22: [staged bodies](staged-bodies.md) |
-| Kernels slower than with 0.3.0 | none | `forall-fixed` runs at 86, against 119 | Missed. Its ten timed launches include its one inspection: [streams](streams.md#two-programs-that-are-slower-than-with-030) |
-| **Separate machines** | | | |
-| Speed over MPI on 8 and on 32 | 3 | 2.9; 3.7 | Just missed on 8, where links limit half of each cycle, and met on 32. Disks wrote 0.2 to 0.6 GB/s: [the runs](separate-machines.md) |
-| Links busy, where they are the limit | 85% | not measured | [Saves' own connections](saves-lane.md) |
-| Weak scaling at 32 | 85% | 57% | Missed. Loops wait for the slowest machine, and setting one aside replays a step: [what was tried](waiting-for-slow-machines.md) |
-| Weak scaling at 128 and 400 | 80%; 70% | not measured | These were to follow success at 32 |
-| 300 nodes serve, on six cores | 10 s | not measured | [Earlier](figures-before-0.4.0.md#in-network-namespaces) 6.4 to 9.4 s |
-| An idle node's traffic and share of a core | 20 kB/s; 0.3% | not measured; 0.4% among three nodes | The share is missed, for Raft's heartbeats. Earlier 7.8 kB/s: [idle links](idle-links.md) |
-| A slow link is judged | 2 s | not measured | [Earlier](idle-links.md) 1.5 to 2.2 s |
-| A launch and a step's renewals at 400 nodes | 1.5 MB; 0.3 MB/s | not measured | [Estimated](lean-launches.md) at 2.5 MB for a first launch, 1.2 for later ones, and 0.34 MB/s |
-| One slow machine of 16, time over calm | 1.25 | 0.98 with half a core; 1.27 when it is stopped | Met for the core, and just missed for a stopped node, whose limit was not looked for. Slow disks and links were not timed: [sharing out work](lost-machines.md) |
-| The cost model's points within 10% of the best | 33 of 36 | 35 | Met at 2.5 Gbit/s. At 250 Mbit/s only nine points were run |
-| **Beyond memory** | | | |
-| Four times memory, time over in memory | 1.5 | 1.77 | Missed. Each pass decodes each block, and hands it from the node to its worker: [writing once](write-once.md), [deferred steps](deferred-steps.md) |
-| Its fields read and written in a cycle, and the disks' peak | 2; 2; 3.2 | 1.58; 1.98; 3.05 | Met |
-| Sixteen times memory, time over in memory | 2.5 | 2.36 | Met in one run, in which the run in memory was slow. At the rate of the smaller runs in memory, it would be 2.75 |
-| Thin parcels, time and bytes over well-filled ones | 1.3; 1.4 | not measured | [Earlier](figures-before-0.4.0.md#thin-parcels) 1.1 to 1.5 in time: [thin parcels](thin-parcels.md) |
-| With 225,000 blocks a node, a stall and a restart | 0.2 s; 10 s | 0.196 s; 3.0 s | Met, the first barely |
-| Steps that a kill replays | 1 | not measured | [Writing each block once](write-once.md) |
-| Four cycles on 30 TB and on 120 TB, by estimate | 15; 90 minutes | 9 to 21; 46 to 100 | Not shown. The range depends on how far cores, disk and link overlap, and leaves out the loss in weak scaling |
-| **Growth and loss** | | | |
-| A write's stall in a split | 0.1 s | 0.044 s | Met |
-| Grown from 3 nodes to 48, time over founded so | 1.15 | 3.4 | Missed by far, with 48 nodes on 32 cores. The busiest node used 1.65 times the mean processor time, against 1.12. The cause is not known: [splits](splits.md#what-growing-costs) |
-| One of 12 lost, time over calm | 1.15 | 1.22 | Missed, in runs of about a second. Processor time stayed even, and the limit was not looked for: [sharing out work](lost-machines.md) |
-| One of 48 or more lost | 1.1 | not measured | [Counted](lost-machines.md) as 1.03 to 1.07, and up to 1.69 in some grown clusters |
-| Pairs of 400 machines that stop a group | 3% | 1.0 to 1.6%, [counted](lost-machines.md) | Met |
-| Unlike disks fill | 85% | not measured | A test covers it: [placing replicas](replica-placement.md) |
-| A rebuild's rate over the disk's, and its cost to the nightly run | 50%; 25% | 16%, or 326 MiB/s; 43% | Missed. Six nodes shared one disk, and the idle rebuild lasted only 1.8 s: [moves](splits.md#moves) |
-| A rack's rebuild, by estimate | 20 minutes | not measured | [Moves](splits.md#moves) |
-| Restarting all nodes, cost to a running job | 25% | 88% | Missed, with a restart every 1.7 s beside runs of a second: [handovers](handovers.md) |
-| 1,000 idle nodes, cost over 0.3.0 | 1 | not measured | Probably missed: [1.14 among 400](thousand-nodes.md#idle-nodes), in one pair of runs |
-| On 1,000 nodes, the nightly run with a namespace cut off, and two minutes of the fault test | right | right in 190 s; no violation | Met in [one run each](thousand-nodes.md), on a busy machine |
-| A tiny saved loop on one node and on 16, time over 0.3.0 | 1 | 1.10; 0.94 | Level, within the runs' spread. That cluster had not split |
-| **Many users** | | | |
-| Reserved beside 19 runs, time over alone | 1.25 | 1.11 | Met by the median. The worst of three was 1.78 |
-| The same with memory short | 1.5 | 1.32 | Met by the median. The worst was 1.59 |
-| Beside 19 and 100 idle programs | 1.05 | 1.01; 1.01 | Met by the medians, though runs spread by far more. The first is of nine runs with folders in memory. Three runs on a disk gave 1.06 |
-| 500 idle programs, share of a core | 1% | 0.9% | Met |
-| 20 programs in short memory, together over in turn | 1.3 | 1.26 | Met |
-| 200 clients beside 20 programs: p99 of a read, a write and a small loop | 25; 25; 100 ms | 7; 12; 84 ms | Met in each of three runs, but missed by far while all 20 programs start: [classes](classes.md#the-nodes-own-rounds) |
-| The longest call when a node is killed | 2 s | 1.4 s | Met |
-| A night of faults, time over alone | 2 | 4.5, on four cores of a busy machine | Missed, with right lines: [where the time goes](classes.md#the-night) |
-| **Ordinary loops, as speed on eight cores over plain C++ on one** | | | |
-| `shallow_water`, as `forall` and as stencils | 3.5 | 2.2, but 0.9 in a second run; 0.73 | Missed. Saves and the first launches remain, and stencils are not streamed: [streams](streams.md) |
-| `mesh_tracer`; `flood_front` | 2.5; 0.5 | 1.3; 0.13 | Missed. Each dependent read waits for another node: [the exchange](exchange.md) |
-| `row_digests`; `observations`; `climatology` | 2.5 | 1.6; 1.6; 0.8 | Missed. Their limits are saves, results that cross between nodes, and files: [ordinary programs](ordinary-programs.md) |
-| `cg` | 0.7 | 0.27 | Missed. It waits for 490 reductions, and its main loop is not vectorised: [streams](streams.md#what-is-left) |
-| `regrid` | 0.5 | 0.07 | Missed. Its weights lie on other nodes than their rows: [ordinary programs](ordinary-programs.md) |
-| `work_list`; `sparse_edits` | 0.06 | 0.02; 0.02 | Missed. They make 1,200 and 500 launches: [the floors](small-operations.md#the-floors) |
-| A program of long chains of reads | 6 | not measured | [Long chains](exchange.md#long-chains) |
-| **Other targets for loops** | | | |
-| Programs slower than with 0.3.0 | none | `few_players`, by 15% | Missed, and the cause is not known. In three runs nine were 13 to 48% slower. Five of those were run eight times more, and four were then level |
-| An element's own `+=`, time over an assignment | 1.3 | not measured | |
-| A tiny launch | 200 µs | 370 µs on one node | Missed. Sockets and waking threads are the limit: [lean launches](lean-launches.md#a-tiny-launch) |
-| Compiling, time over 0.3.0 | 1.5 | 1.2 | Met, for the two programs of `./run bench kernels compile`. [Others take longer](plans.md#compiling) |
-| **Python** | | | |
-| 25 jobs, speed over Dask in a fresh program; the worst job | 1.5; 0.5 | 0.45; 0.22 | Missed, in [one run on four busy cores](python-graphs.md#against-dask-with-a-benchmark). Starting Python on the nodes takes 2 s |
-| The same in a running program | 2.5 | 1.8 | Missed, in that run |
-| Jobs and idioms that agree with Dask; the caller's memory | 25; 31; 500 MiB | not measured | [Earlier](python-graphs.md#figures) all, in 312 MiB |
-| Three jobs at four times memory | within `--memory` | two pass it by 30% | Missed. [One interpreter takes nine tenths](python-graphs.md#memory) of 512 MiB |
-| An interrupted cell stops | 1 s | not measured | |
-| Importing 1,000 files on eight nodes, speed over 0.3.0 | 5 | 2, over `--on here` | Not shown: [the eight nodes shared four busy cores](imports-on-nodes.md#figures) |
-| **Copies and backups** | | | |
-| Copying or tagging 225,000 blocks a node; the longest stall | 2 s; 0.2 s | 0.15 s; 0.048 s | Met, with no blob written |
-| A first backup, rate over the disk's | 70% | 82% of writing, 141% of copying | Met |
-| Its rate with more nodes | grows | 2.7, 3.8, 5.1 and 5.5 thousand MiB/s on 3, 6, 12 and 24 | Met on one machine, with a core for each node and folders in memory. Separate disks were not measured |
-| The next backup, after 1% has changed | 2% | 1.01% | Met |
-| A reserved nightly run beside backups, time over alone | 1.25 | 1.02 | Met |
-| **Quick to change** | | | |
-| CI; `./run check` | 25; 3 minutes | 35, at 29dec3bc; not measured | Missed. Its tests alone fill 32 cores for 17: [what was tried](quick-ci.md) |
-| Compiling the README's program | 1.5 s | not measured | [The precompiled header](precompiled-header.md) |
-| Lines in `src/worker` and `src/caller`, without new features | 30,400 | 38,300, with them | Missed. New features were not counted apart, and another 9,700 lines are now in `src/process_state`: [one runner](one-runner-for-steps.md) |
+| Weak scaling with 400 MiB each, on 32 | 90%, from 76 | not measured | |
+| The same on 128 | 70%, from 30 | under 31% (3386bdd2) | **Missed.** Each scattered step waits for the stencil's save, and [none of the cures applies in memory](where-the-time-goes.md#what-stands-in-the-way) |
+| That run's speed over expert MPI's | 6, from 3.0 | not measured | Probably missed, as the scaling is no better |
+| With 1,600 MiB each and `--memory 400M`, on 128 | 75%, from no end | 52% (3386bdd2) | **Missed,** but it ends. A starved machine must still take in its own traffic. Tried: [lots](lots.md), [direct links](records-by-range.md), [lent tiles](lent-tiles.md), [early sweeps](sweeps-without-barriers.md), [hedged reads](slow-replicas.md) |
+| Steps replayed in it without a real fault | none | none | Met: [slow spells](slow-spells.md). The run in memory replayed one, for a worker that was silent for 5.8 s |
+| That run with a late power cut, time over calm | 1.15 | 1.26, on 32 (b7532f2b) | **Missed,** and not run on 128. [Repeating the loops](where-the-time-goes.md#the-sixth-question) took as long as running them |
+| The same sizes on 400 | 60%; 65% | not measured; 27% (33ae967a) | These were to follow success on 128 |
+| Sets of 8, time over before | at most 1 | not measured | |
+| The nightly on 1,000 nodes of one machine, calm and with a namespace cut off | right | not measured | [0.4.0 was right](thousand-nodes.md), but records now take other routes |
+| The cost model's points within 10% of the best | 33 of 36 | not measured | |
+| A pause of 2 s and a slower link shift decisions | within seconds | not measured | |
+| A link of 0.3 to 2 Mbit/s is judged | within seconds; no wait over 4 s | 1.1 to 2.2 s; one wait of 6.5 s in 40 faults, busy | **Partly met.** [Five causes were cured](full-links.md), and the case stays open |
+| The uneven bed stalls the old code | stalls | no cycle in 66 s, against 30 s now, busy | Met with the fleet's verdicts alone, but [not with its stolen time too](slow-spells.md#what-it-gains) |
+| Four cycles on 30 TB and on 120 TB, by estimate | 15; 90 minutes | 19; at least 76, at the scaling of 128 machines | **Not shown:** [the estimates](../docs/performance.md#estimates-for-30-tb-and-120-tb) |
+
+## Slow and lost machines
+
+The first five rows are times over the ideal on 8 nodes: the median, and the worst in brackets. They are in memory, and then at four times memory.
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| One node at half speed, seen; unseen | 1.15 | 1.15 (1.17); 1.10 (1.27). Beyond memory 1.01 (1.26); 1.15 (1.16) | Met by the medians, with nothing to spare: [homes follow the work](lots.md#homes-follow-the-work) |
+| One at a quarter, unseen | 1.3 | 1.01 (1.01), from 3.1. Beyond memory 1.63 (1.64) | Met in memory. **Missed** beyond it, where the first stencil's input is [only at its slow home](lent-tiles.md#what-went-wrong-on-the-way) |
+| Slow spells everywhere | 1.15 | 1.18 (1.51), from 1.25. Beyond memory 0.96 (1.09), from 1.53 | **Missed** in memory, where [nothing is lent](lent-tiles.md#what-is-left) within a loop. Met beyond it |
+| A node killed late | 1.15 | 1.21 (1.29), from 1.29. Beyond memory 1.05 in one run, from 1.20 | **Missed** in memory. A step's first loss replays its stencil, since [lots cost too much when calm](lots.md#which-loops-run-in-lots-only-while-workers-keep-being-lost) |
+| A worker killed every 3 s | 1.3 | 1.92 (1.95). Beyond memory 1.17 in one run | **Missed** in memory. A resumed loop [sends its sealed writes again](repeating-scattered-loops.md#what-is-left) |
+| The same with steps of half a minute | the same | not measured | The steps above take about 4 s |
+| A calm run, time over before | 1.05 | 1.12; 1.07 beyond memory | Not shown: the ranges overlap, and the runs' neighbours differed |
+| One slow disk or link of 16 | 1.25 | not measured | A worker still reads from its own slow disk |
+| Long stencils, dense and scattered loops end while workers keep dying | they end | they end | Met: `step_starts_again_at_each_fault` is an ordinary test. Steps of many small loops still start again |
+| A connected Dask graph keeps its finished tasks | kept | not built | **Missed** |
+| Few costly iterations spread over all nodes | spread | one of four nodes runs 14 of 48 | Met: [lots](lots.md#few-costly-iterations) |
+| What decides which try counts is simulated, and drawn bodies agree with lots on and off | tests | they pass | Met for [lots](lots.md) and [resumed loops](repeating-scattered-loops.md). Hedged reads have no drawn comparison |
+| Stand-ins, graces, `welcome_back`, `can_improve_on` and `WritingHabit` are deleted | gone | they remain | **Missed.** Most loops [still run at their homes](lots.md#which-loops-run-in-lots-only-while-workers-keep-being-lost) |
+| A night of faults beside 19 programs, time over alone | 2, from 4.5 | not measured | |
+
+## What a machine pays
+
+Costs are for each GB of field and cycle, at four times memory. [The budget](machine-budget.md) has the floors, each step's gain, and what twice MPI would need.
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| Core-seconds with AVX-512 | 12, from 15.8 | not measured | The idle machines have only AVX2 |
+| Core-seconds with AVX2 | 14, from 18.4 | 14.9 (8829e842) | **Missed.** No one part dominates: [what failed](machine-budget.md#what-failed-or-was-not-built) |
+| GB of disk with `--memory 730M` | 2.7, from 3.31 | 2.89 | **Missed.** A cycle still makes [two passes](machine-budget.md#what-stands-in-the-way) |
+| Seconds of a worker's event loop, with 16 threads | 0.5, from 1.0 | 0.98 (8572ac90) | **Missed.** Many blobs in one message was not built |
+| The scale model's seconds | 100, from 132 | 127 (8829e842) | **Missed.** Its stencils wait for the disk |
+| That over its time in memory | 1.4, from 1.77 | 1.65 | **Missed,** for the same reason |
+| GB of link | no more than before | 1.18, from 1.16 | Level |
+| The medium run, speed over expert MPI | 1.5, from 1.14 | 1.05, with AVX2 and a disk of 2 GB/s | **Missed.** [The bodies alone](machine-budget.md#what-twice-mpi-would-need) take 2.3 s |
+| Sixteen times memory, time over in memory | 2, from 2.4 | not measured | |
+| The gains hold on rough data; on float32 | they hold | 13.1 s, from 14.7 (8572ac90); not measured | Met on rough data. The nightly has no form with floats |
+
+## Lines, tiles, scans and sorts
+
+The first four rows are times over plain C++ on one core, on three nodes with a core each (b7532f2b). [Lines and tiles](lines-and-tiles.md) has the runs and what was tried.
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| Tridiagonal solves, as written; with lines | 1; 0.6 | 1.3; 1.0, from 3 | **Missed.** Strided copies of columns, and first touches of memory |
+| A mesh, likewise | 5; 2 | 17; 5.5, from 127 | **Missed.** Whole blocks are copied for a few neighbouring columns |
+| Poisson, likewise | 4; 1.5 | 1.6; 1.2, from 9 | Met, with a slower transform on both sides than the study's |
+| Sort | 0.7 | 0.41, earlier | Met |
+| Writing by column; by row, time over by element | 2 | 11; 8, from 40, earlier | **Missed.** Each write [calls the library](lines-and-tiles.md#runs) |
+| A running total by `forall`; by `scan`, time over a saved map | 3 | 2.3; 1.1 | Met. A scan of one long line takes 2.4 on eight nodes, and took 5.4 on three |
+| A running total beyond memory | ends | 3.7 s, earlier | Met |
+| A mean along a growing axis beyond memory, time over in memory | 2 | about 3 in C++, and 1.5 in xarray, busy | **Missed** in C++, whose [copying loop is lent](lines-and-tiles.md#reductions-along-the-days-of-an-array-that-grows) |
+| Sums along an axis; a skewed group-by, speed over a hand-written loop | 0.5; 0.25 | no gain; twice as fast, busy | **Missed** for sums, which use [the body's general version](lines-and-tiles.md#sums) |
+| Exact quantiles | a few passes | 3 to 6 | Met: [quantiles](limits-and-quantiles.md#quantiles) |
+| Two untuned programs | timed | `covariance` 0.41, `hot_spells` 0.64, earlier | Done |
+| Drawn bodies and the fault test cover the new calls; a Fortran example and a page on speed | exist | they exist | Met, but the copy along a growing axis has no fault test |
+
+## Small steps
+
+These are on six cores, with the save (b7532f2b). [Resident steps](resident-steps.md) has the runs and what was tried.
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| `shallow_water` as stencils; as `forall`, speed over one core | 3 | 2.1; 1.7 | **Missed.** The first launches, the fetch and the save remain |
+| The same, time over OpenMP's | 1.5 | not measured | |
+| `cg` | 2, from 0.3 | 0.67 | **Missed.** Its bodies take under 0.1 s, and starting workers and saving the rest |
+| `flood_front` | 1.1, from 0.15 | 0.88 | **Missed,** for the same reasons |
+| `work_list`; `sparse_edits`, in seconds | 0.3; 0.2 | 0.34; 0.32 | **Missed.** A step [pays for launches](resident-steps.md#the-price-mended) before it fetches |
+| A loop of 300 scattered updates in a step | 30 µs | not measured | |
+| The same on the embedded cluster; a gain behind shaped links | the same; a gain | `cg` 0.27 s, from 1.25; `cg` gains and `sparse_edits` loses, busy | **Partly met:** [slow links](resident-steps.md#slow-links) |
+| Programs over 5% slower than before | none | `link_surfers` 48%, `pulse_fold` 27%, `climatology` 11%, `row_digests` 8% (dead8b2a) | **Missed** |
+| Plans are deleted if interiors are as fast | | interiors took 1.9 times as long | [Interiors on the workers](interiors-on-workers.md) |
+| Compiling, time over before | 1.3 | 1.4 to 1.7 (dead8b2a) | **Missed** |
+| Three untuned programs, at two sizes | timed | [timed](resident-steps.md#three-new-programs) | Done. `ocean_heat` stays on the workers, and loses to one core |
+| Drawn bodies that give the serial bits | 20,000 | about 13,500, and then stopped | **Missed** in number. None was wrong |
+| Planted mistakes in the pass that are caught | all | 22 of 22 | Met: [planted mistakes](resident-steps.md#planted-mistakes) |
+
+## History, and years of use
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| Recording's cost to the nightly | under 1% | 0.4% of samples | Met: [history](history.md#results) |
+| `tarn explain` names six planted causes on 16 nodes, and nobody when calm | 7 of 7 | 7 of 7 on 8 nodes, busy | Not shown on 16 |
+| With a million arrays, a node's stall in a removal, a listing and a backup | 50 ms | 34, 42 and 38 ms with 900,000; 17, 59 and 82 with 200,000, busy | Met in one run, and missed in the other: [large catalogs](large-catalogs.md#results) |
+| A step pays only for the arrays that it uses | so | a lone loop takes 5 ms among 7,300 opened, from 152, busy | Met for lone loops, and **missed** for steps, whose snapshot [can't widen](large-catalogs.md#choices) |
+| A removal's cost is steady; 200 users keep 200 deleted arrays each | so | 2.8 and then 3.6 ms, busy; 40,960 are kept | Met |
+| Old keys are refused after `tarn rekey`, and a kill during it does no harm | tests | they pass | Met |
+
+## Losses and wrong answers
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| Known lost writes and wrong answers | none | none | Met: [each bug](bugs/) |
+| Their cases are right five times running, with Debian's packages and the newest | 5 | the cases are ordinary tests | Five runs in a row of the final code were not made |
+| Seeds of the counting job | 200 | 94 | **Not shown.** The rest were not run. It fails without each of [eleven rules](ledger.md#measured) |
+| A step's cost after 40,000 others | the same | 10 µs of the catalog, from 13 | Met. Whole steps were timed only up to 8,000 |
+| The tutorial and examples run, and the nightly resumes a run of 0.5.0 | so | so | Met: [the ledger](ledger.md#measured) |
+| An independent tester's other instances are fixed | all | one `std` was wrong, and is fixed | Met: [the check](check-of-the-cures.md#other-instances) |
+| `./run bench dask`, time over before | 1.2 | 0.92 fresh, and 1.18 running, busy | Met in [one small run](processes-of-tasks.md#cost) |
+| The hole in quotas | closed | narrowed | **Missed:** [known issues](../docs/known-issues.md#between-users) |
+| The product's lines, for these cures | fewer | not counted apart | All of 0.6.0 adds about 16,000 |
+
+## Quick to change
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| The gate, three times in a row | 20 minutes | 16:09 and 18:31; 21:39 with packages to install | Met in time: [the gate](gate.md). Three passes in a row are not shown, as tests have failed by chance |
+| Streams are deleted, and one table gives the homes | so | so | Met: [the groundwork](engine-groundwork.md) |
+| Two messages fetch data, one class holds blocks, and libelf replaces the parser | so | not done | **Missed.** Python's cycles of imports are broken, and Zydis is used |
+| The nightly is no slower | 1 | 1.00 medium, 0.96 large | Met |
+
+## The last check
+
+| Subject | Target | Figure | Verdict, limit and what was tried |
+|---|---|---|---|
+| The promises' standard pass and nine legs, on three new seeds | none broken | no loss or wrong answer; long waits | **Missed** for waits: [the check](check-of-slow-machines.md) |
+| `./run bench faults` | 500 faults | not measured | |
+| `.ci/run full` | passes | not measured | |
+| The simulator | 50,000 seeds | one failed, with nothing lost (dead8b2a) | |
+| The fault test on 1,000 nodes | 2 minutes | not measured | |
+| Real power cuts of one, several and all, while lots are uploaded | nothing lost | nothing lost in 60 cuts (e9301596) | Met: [the runs](where-the-time-goes.md#the-seventh-question) |
+| Clusters and backups of every release open whole | so | so | Met, by the upgrade tests and [a check](check-of-the-cures.md#other-instances) |
+| The README's commands in a new Debian 12; the package and `pip` | work | not measured | |
+| The manual's words | 45,000 | about 43,000 | Met |
+| A grown cluster, time over a founded one | measured again | not measured | |
+
+## The last runs
+
+The nightly run and the programs are of dead8b2a, and the slow and lost machines of 2d0bda37. Each ran three times, in turn with 9ccf3457.

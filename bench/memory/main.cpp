@@ -1,4 +1,4 @@
-// Measures work on data that is larger than the nodes' memory. docs/scaling.md gives the results.
+// Measures work on data that is larger than the nodes' memory.
 #include <CLI/CLI.hpp>
 #include <list>
 #include <thread>

@@ -1,4 +1,4 @@
-// Measures a cluster of many nodes on this machine. docs/scaling.md gives the results.
+// Measures a cluster of many nodes on this machine.
 #include <fmt/format.h>
 #include <unistd.h>
 

@@ -1,4 +1,4 @@
-// Measures many users on one cluster. docs/scaling.md gives the results.
+// Measures many users on one cluster.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
