@@ -72,6 +72,16 @@ The parts' own seeded tests found some of the replication bugs at about the same
 - **Nothing is written once the live callers have finished.** A dead caller's `fetch_add` can wait at a
   leader, behind another's prepared commit, for seconds more.
 
+## An operator who spoke only once
+
+Of seeds 0 to 49,999 on dead8b2a, seed 2208 left a group stopped, with nothing lost. **The simulated operator was at fault.** A copied folder had the group's longest log, and another voter had missed the split that made the group.
+The operator vouched once for the two originals. That voter's replica was still unborn, so it didn't become trusted, and both then waited for an entry that only the copy had. Neither asked for an operator any more, so none came.
+
+`tarn recover` asks every recovering replica's node, and repeats its word five times a second until the groups serve. Our first guess was that asking the copy made the difference, but repeating is enough by itself.
+`SplittingBesideACopy` builds the case, and asks the nodes that the command's own survey picks, with the copy running and with it stopped. The command's loop itself is not in that test.
+
+The simulated operator now repeats its word at a replica that it vouched for, while its group still asks for an operator. That changes the course of 9 of the first 150 seeds. It comes for no group that it would have left alone before, and still never vouches for a disk that may have been rolled back.
+
 ## Two mistakes in splits that it missed
 
 `split-hides-record` needs a write that is applied before a split and repeated after it. Callers now stop hearing replies before one growth in four.

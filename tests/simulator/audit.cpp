@@ -54,13 +54,20 @@ void Audit::recover_from_lost_node() {
 }
 
 // So does a group in which one voter restarts beside another that has lost its log. While all disks
-// are whole, no operator comes. Nor does one vouch for a disk that may have been rolled back.
+// are whole, no operator comes. Nor does one vouch for a disk that may have been rolled back. As
+// `tarn recover` does, it repeats its word while the group waits: a replica may have been unborn.
 void Audit::keep_vouching() {
   world_.after(1s, [this] { keep_vouching(); });
   if (is_operator_away_) return;
   const Plan& plan = workload_.plan;
   if (!has_emptied_a_disk_ && !plan.replaces_disks && std::ranges::none_of(plan.faults, loses_data))
     return;
+  std::set<GroupId> stopped;
+  for (const NodeId node : cluster_.nodes()) {
+    if (cluster_.server(node) == nullptr) continue;
+    for (const auto& replica : cluster_.server(node)->host().status())
+      if (replica.awaits_operator) stopped.insert(replica.group);
+  }
   for (const NodeId node : cluster_.nodes()) {
     const auto waits = [this](const auto& replica) {
       return replica.awaits_operator && replica.is_whole &&
@@ -68,10 +75,19 @@ void Audit::keep_vouching() {
                return cluster_.disk(voter).has_lost_data();
              });
     };
+    const std::set<GroupId> before = std::exchange(vouched_for_[node], {});
     if (cluster_.server(node) == nullptr ||
-        std::ranges::none_of(cluster_.server(node)->host().status(), waits) ||
         (node == plan.fragile && plan.has(Fault::kRolledBackDisk) && !has_emptied_a_disk_))
       continue;
+    bool is_due = false;
+    for (const auto& replica : cluster_.server(node)->host().status()) {
+      const bool still_waits = before.contains(replica.group) && !replica.waiting_for.empty() &&
+                               replica.role == replication::Role::kRecovering;
+      if (!waits(replica) && !still_waits) continue;
+      vouched_for_[node].insert(replica.group);
+      is_due |= stopped.contains(replica.group);
+    }
+    if (!is_due) continue;
     ledger_.reach("node vouched for beside a lost log");
     net::call(*operators_process_, {node}, server::ForceRecovery{}, {},
               [](const auto& /*groups*/) {});

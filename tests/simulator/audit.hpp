@@ -3,6 +3,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +56,7 @@ class Audit {
   Ledger& ledger_;
   Cluster& cluster_;
   Process* operators_process_ = nullptr;
+  std::map<NodeId, std::set<GroupId>> vouched_for_;  // Replicas that still wait.
   bool is_operator_away_ = false;
   bool has_emptied_a_disk_ = false;
 };

@@ -242,6 +242,66 @@ TEST_F(Splitting, AVoterThatMissedItCountsAsWholeBesideALostDisk) {
   EXPECT_THAT(raise(*user, 7, 1), Gives(6));
 }
 
+// A voter that missed the split has no child yet to be vouched for. So one word to the originals
+// leaves them waiting for an entry that only the copy has, and `tarn recover` must repeat it.
+class SplittingBesideACopy : public Splitting, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr NodeId kCopied{1};
+
+  cli::Survey survey() {
+    cli::Survey found{.map = map(), .known_map = map()};
+    for (const auto& [node, server] : servers)
+      found.nodes.emplace(node, node::NodeStatus{.store = server->status()});
+    for (const GroupId group : catalog::all_groups(found.map))
+      found.groups.push_back(cli::survey_group(found, group));
+    return found;
+  }
+
+  void give_word_to(const std::set<NodeId>& nodes) {
+    for (const NodeId node : nodes)
+      net::call(world.start_client(""), {node}, server::ForceRecovery{}, {}, [](const auto&) {});
+    world.run_for(5s);
+  }
+};
+
+TEST_P(SplittingBesideACopy, ThatHasTheLongestLogResumesWhenTheWordIsRepeated) {
+  split_without(NodeId{2});
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    ASSERT_THAT(raise(*user, block, 5), Gives(0));
+  crash(NodeId{0});
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    user->client.element_in(layout, raising(block, 0), [](const auto&) {});
+  world.run_for(100ms);
+  user->process.crash();
+  crash(kCopied);
+  disk(kCopied).restore_copy(disk(kCopied).image());
+  for (const catalog::Member& member : first.members) start_node(member.id);
+  world.run_for(5s);
+  give_word_to({NodeId{0}, NodeId{2}});
+  ASSERT_THAT(cli::describe_outage(survey()), testing::HasSubstr("run `tarn recover`"));
+  for (const auto& [node, server] : servers) {
+    const auto replicas = server->host().status();
+    ASSERT_EQ(std::ranges::any_of(replicas, &replication::ReplicaStatus::awaits_operator),
+              node == kCopied);
+  }
+
+  const bool is_copy_stopped = GetParam();
+  if (is_copy_stopped) crash(kCopied);
+  std::set<NodeId> asked;
+  for (const cli::GroupSurvey& group : survey().groups) {
+    if (group.can_be_vouched_for())
+      std::ranges::copy(group.recovering(), std::inserter(asked, asked.end()));
+  }
+  EXPECT_EQ(asked.size(), servers.size());
+  give_word_to(asked);
+  EXPECT_EQ(cli::describe_outage(survey()), "");
+  const Caller caller = connect("");
+  for (BlockNumber block = 0; block < kBlocks; ++block)
+    EXPECT_THAT(raise(caller, block, 0), Gives(5));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stopped, SplittingBesideACopy, testing::Bool());
+
 // Nobody would ever read what it saved.
 TEST_F(Splitting, AParentThatBeginsAgainTakesNoWriteOfACallerWithAnOldMap) {
   grow();
