@@ -75,7 +75,8 @@ Reads::Prefetched& Reads::prefetched(const View& view, Prefetch::Unit unit) {
   Prefetched& wanted = unit == Prefetch::Unit::kRow ? array.rows : array.elements;
   if (!wanted.prefetch) [[unlikely]] {
     Launch& launch = thread_.launch();
-    wanted.prefetch = launch.host().prefetches.of(launch, *view.array, unit, thread_.moved(view));
+    wanted.prefetch =
+        launch.host().prefetches.of(launch, *view.array, unit, thread_.outcome().traffic);
     prefetched_.push_back(&wanted);
   }
   return wanted;
@@ -86,10 +87,13 @@ std::optional<Bits> Reads::find_prefetched(const View& view, layout::Place place
   Prefetch& prefetch = *prefetched(view, unit).prefetch;
   const std::uint32_t along =
       unit == Prefetch::Unit::kRow ? place.offset % view.array->spec.layout.block.back() : 0;
-  const std::byte* const found =
-      prefetch.find(address_of({place.block, place.offset - along}), route(view, place.block).hint);
+  const std::byte* const found = prefetch.find(address_of({place.block, place.offset - along}),
+                                               route(view, place.block).hint_for(unit));
   if (found == nullptr) return std::nullopt;
-  if (!prefetch.is_ready()) thread_.fibers().suspend(prefetching_);
+  if (!prefetch.is_ready()) {
+    if (!thread_.fibers().may_suspend()) return std::nullopt;
+    thread_.fibers().suspend(prefetching_);
+  }
   return view.array->load(found, along);
 }
 
@@ -108,7 +112,7 @@ std::uintptr_t Reads::find_row(Slot slot, BlockNumber block, std::uint64_t shift
   const std::uint32_t along = offset % view->array->spec.layout.block.back();
   const std::uint64_t address = address_of({block, offset - along});
   auto& [prefetch, misses] = prefetched(*view, Prefetch::Unit::kRow);
-  const std::byte* const row = prefetch->find(address, known.hint);
+  const std::byte* const row = prefetch->find(address, known.hint_for(Prefetch::Unit::kRow));
   if (row != nullptr && prefetch->is_ready() && known.noted)
     return reinterpret_cast<std::uintptr_t>(row) - (shifted - along) * view->array->element_size;
   if (row == nullptr && is_looking_ && prefetch->wants_misses()) misses.push_back(address);
@@ -134,15 +138,23 @@ const std::byte* Reads::read_from_part(const View& view, const Point4& index) {
 }
 
 Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shifted) {
-  const Route& found = route(view, block);
+  Route& found = route(view, block);
   const layout::Place place{block, static_cast<std::uint32_t>(shifted) - found.shift};
   const FiberState& fiber = thread_.fibers().state();
   const bool is_in_row = found.batch != nullptr && !found.kept && !thread_.launch().is_paging() &&
                          fiber.depth == 0 && fiber.kind <= FiberState::Kind::kIteration &&
                          fiber.piece != nullptr;
-  const bool may_recur = is_in_row && thread_.fibers().may_suspend();
+  // The ends of rows read few of a block's elements, however many those seem.
+  DenseRows& rows = thread_.dense_rows();
+  const bool is_end = is_in_row && rows.is_at_end_in(fiber.piece->piece);
   ArrayReads& array = arrays_[view.array->spec.slot];
-  if (may_recur && array.rows.prefetch) {
+  if (Prefetch* const sides = array.elements.prefetch.get();
+      is_end && found.noted && sides != nullptr && sides->is_ready()) {
+    if (const std::byte* value =
+            sides->find(address_of(place), found.hint_for(Prefetch::Unit::kElement)))
+      return view.array->load(value, 0);
+  }
+  if (is_in_row && array.rows.prefetch) {
     if (const std::optional<Bits> value = find_prefetched(view, place, Prefetch::Unit::kRow)) {
       if (Route& known = route(view, block); !known.noted)
         note(known, {view.array->spec.slot, block}, false);
@@ -150,11 +162,8 @@ Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shift
     }
   }
   const std::optional<Bits> prefetched =
-      may_recur ? find_prefetched(view, place, Prefetch::Unit::kElement) : std::nullopt;
+      is_in_row ? find_prefetched(view, place, Prefetch::Unit::kElement) : std::nullopt;
   Route& known = route(view, block);
-  // The ends of rows read few of a block's elements, however many those seem.
-  DenseRows& rows = thread_.dense_rows();
-  const bool is_end = is_in_row && rows.is_at_end_in(fiber.piece->piece);
   if (!prefetched && fiber.kind == FiberState::Kind::kRows && fiber.depth == 0) {
     const bool may_be_halo =
         (is_in_row && rows.will_look_for_halo(fiber.piece->piece)) || is_end || known.is_halo;
@@ -169,7 +178,7 @@ Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shift
   ReadBatch* batch = is_end ? known.batch : batch_for(view, block, known, is_near);
   if (batch != nullptr && prefetched) return *prefetched;
   if (batch != nullptr) {
-    if (may_recur && array.elements.prefetch->wants_misses())
+    if (is_in_row && array.elements.prefetch->wants_misses())
       array.elements.misses.push_back(address_of(place));
     return await(*batch, place);
   }

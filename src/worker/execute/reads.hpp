@@ -34,7 +34,7 @@ class Reads {
     float round_trips;          // Its share of those waited for, since they last earned a copy.
     std::uint32_t shift;        // The low bits of Layout::shift_of().
     std::uint32_t last_offset;  // That was missed,
-    std::uint32_t hint;         // and where it was in one of the array's Prefetches.
+    std::array<std::uint32_t, 2> hints;  // and where it was in each of the array's Prefetches.
     NodeId home;
     bool located;
     bool kept;     // An earlier launch left a copy.
@@ -42,6 +42,8 @@ class Reads {
     bool logged;   // and in the launch's ReadLog.
     bool loaded;   // This thread has had it at hand.
     bool is_halo;  // An interior has wanted a row of it.
+
+    std::uint32_t& hint_for(Prefetch::Unit unit) { return hints[static_cast<std::size_t>(unit)]; }
   };
 
   explicit Reads(ThreadScheduler& thread);

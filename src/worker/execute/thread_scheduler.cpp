@@ -25,6 +25,7 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
   openmp::adopt(launch_->message().job.ambient);
   // Such a kernel keeps blocks in its own state.
   ambient_.note_blocks(launch_->kernel().try_row == nullptr);
+  if (!launch_->is_over()) launch_->host().prefetches.begin(*launch_, outcome_.traffic);
   const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
   if (first && single != nullptr && single->runner == launch_->host().self.node)
     served_calls_.begin_single_call();

@@ -36,12 +36,9 @@ class Prefetch {
  private:
   friend class Prefetches;
 
+  class Requests;
+
   void learn_from(Prefetch& last);
-  // Returns how many units it has asked for.
-  static std::size_t start(const std::shared_ptr<Prefetch>& self, Launch& launch,
-                           const workspace::OpenArray& array);
-  static void ask(const std::shared_ptr<Prefetch>& self, Launch& launch, NodeId home,
-                  const workspace::OpenArray& array, std::vector<std::uint32_t> positions);
 
   const LaunchRef launch_;
   Unit unit_ = Unit::kElement;
@@ -61,14 +58,28 @@ class Prefetch {
 // A worker's latest, for each kernel and array. Any thread may call it.
 class Prefetches {
  public:
-  // The launch's first call for an array starts the fetch, and adds its size to `moved`.
+  // The launch's first call starts, in one message to each home, those whose turn has come: a loop
+  // may read an array at every launch, or at every second one if two are swapped.
+  void begin(Launch& launch, Traffic& traffic);
+  // The launch's first call for any other starts that.
   std::shared_ptr<Prefetch> of(Launch& launch, const workspace::OpenArray& array,
-                               Prefetch::Unit unit, Moved& moved);
+                               Prefetch::Unit unit, Traffic& traffic);
 
  private:
+  using Key = std::tuple<const detail::Kernel*, ArrayId, Prefetch::Unit>;
+  struct Latest {
+    std::shared_ptr<Prefetch> prefetch;
+    Slot slot = 0;
+    LaunchRef counted{};
+    std::uint64_t age = 0;     // The kernel's launches since one has wanted it,
+    std::uint64_t period = 0;  // and between the last two that did.
+  };
+
+  static void renew(Latest& latest, Prefetch::Unit unit, Prefetch::Requests& requests);
+  void keep_within_room(const Launch& launch);
+
   std::mutex mutex_;
-  std::map<std::tuple<const detail::Kernel*, ArrayId, Prefetch::Unit>, std::shared_ptr<Prefetch>>
-      latest_;
+  std::map<Key, Latest> latest_;
 };
 
 }  // namespace tarn::worker

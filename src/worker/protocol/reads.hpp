@@ -53,7 +53,7 @@ struct Gather {
   };
 };
 
-// Boxes of one home's blocks: for some calls, or the rows of a loop's halo.
+// Boxes of one home's blocks, for some calls.
 struct FetchParts {
   static constexpr net::Method kMethod = 621;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -74,6 +74,25 @@ struct FetchParts {
     Load load;
     Buffer values;  // The elements of the boxes, packed.
     TARN_FIELDS(load, values)
+  };
+};
+
+// What a loop expects to read of one home's blocks, in any number of arrays.
+struct FetchAhead {
+  static constexpr net::Method kMethod = 623;
+  static constexpr net::Lane kLane = net::Lane::kControl;
+  struct Part {
+    Slot slot = 0;
+    bool has_boxes = false;
+    Buffer wanted;  // As in FetchParts if so, and else as in Gather. So are its values.
+    TARN_FIELDS(slot, has_boxes, wanted)
+  };
+  LaunchRef launch;
+  std::vector<Part> parts;
+  TARN_FIELDS(launch, parts)
+  struct Reply {
+    std::vector<Buffer> values;  // For each part.
+    TARN_FIELDS(values)
   };
 };
 
