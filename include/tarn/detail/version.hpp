@@ -49,7 +49,6 @@ template <Version kVersion>
 [[gnu::always_inline]] inline void begin_version() {
   using enum Version;
   keep_mathematics_strict();
-  if (kVersion != kGeneral && !stated_fact(kVersion)) __builtin_unreachable();
   if (kVersion != kStaged && is_in(kStaged)) __builtin_unreachable();
   if (kVersion != kFlat && is_in(kFlat)) __builtin_unreachable();
   if (kVersion != kInterior && is_in(kInterior)) __builtin_unreachable();
@@ -57,6 +56,7 @@ template <Version kVersion>
   if (kVersion != kWindowed && is_in(kWindowed)) __builtin_unreachable();
   if (kVersion != kTraced && is_in(kTraced)) __builtin_unreachable();
   if (kVersion != kUnchecked && is_in(kUnchecked)) __builtin_unreachable();
+  if (!stated_fact(kVersion)) __builtin_unreachable();  // The plugin for g++ looks for this.
 }
 
 }  // namespace tarn::detail
