@@ -1,5 +1,7 @@
 # Interiors on the workers, in place of plans
 
+They lost, and [plans came back](#why-plans-came-back). Resident loops still have interiors.
+
 ## Problem
 
 [Plans](plans.md) took 1,450 lines and two versions of each body. They helped only from a loop's fourth to 25th launch on, and never a body with a land mask, a
@@ -48,11 +50,41 @@ a halo of 0.3 MB. The small one was taken for scattered, and shipped its iterati
   The staged versions share one inlined copy of the body until after g++'s early passes. The three flat and inner copies don't, which is the first thing to try.
 - A loop's first iteration waits for each remote element by itself, in every launch.
 
-## The finer rules, as of 0.6.0
+## Why plans came back
 
-The outline and the terms are in [internals/loops](../docs/internals/loops.md).
+On an idle machine, `shallow_water forall` took 5.57 s on the workers, against 2.99 by plans. A profile on three nodes showed two kinds of cost.
 
-### Interiors
+**Waiting, which could be cured.** Each array's rows and elements were asked for at their first miss, so a launch waited for up to six round trips in turn, and its first iteration
+for one more at each read. The commit "Fetch a loop's halo as it begins" sent one message to each home, let the first iteration use it, and gave the ends of rows a short way to it. The threads that run bodies then
+took 3.8 processor seconds, from 4.8, and the event loops 1.8, from 2.6. Its parts were not timed apart.
 
-An interior that lacks another home's row notes all such rows of its block. The loop's next launch fetches them at once,
-and interiors read them in place (`launch/prefetch.hpp`).
+**Work for each row, which could not.** These are nanoseconds for a row, after that commit.
+
+| | `shallow_water`, rows of 256 | the cube, rows of about 53 |
+|---|---|---|
+| the interior, with the code before it (a fifth, for water) | 440 | 120 |
+| two general iterations at the ends | 140 | 65 |
+| their reads of other homes' blocks | 80 | 50 |
+| going from one version to the next | 50 | 50 |
+
+A plan remembers its addresses and runs the ends as columns, so it pays little more than the first line. Halving the last two lines would not have closed the gap.
+
+The next table has 9ccf3457 and that commit in turn, on three nodes that shared three cores of a busy machine. The loops are in milliseconds for a launch, one run each: the median from the 51st launch to the 200th, and in brackets the mean of all 200.
+
+| | plans | interiors |
+|---|---|---|
+| four wrapped reads, 2,048² | 2.9 (3.9) | 3.4 (3.6) |
+| the same, 512² | 0.65 (1.2) | 1.1 (1.6) |
+| six wrapped reads, 160³ | 6.4 (30.7) | 12.5 (12.1) |
+| the same, 64³ | 0.90 (1.5) | 1.9 (2.2) |
+| `shallow_water forall`, in seconds | 2.1 and 2.8 | 3.4 and 3.8 |
+
+| option | verdict |
+|---|---|
+| Run the ends by the interior version too | Its code before the row costs more than a general iteration. Not built. |
+| A version for columns | One more copy of each body. Not built. |
+| Keep both: interiors until a loop has a plan | Quickest, but it has the lines and the versions of both, and would probably pass the limit on compiling. Not built. |
+| Revert aa51ceb3 | Chosen. Nothing on the workers is then slower than in 9ccf3457. |
+
+**What goes with them.** The large cube's first 50 launches took 12 ms each with interiors, and take 78 without. Bodies with a land mask, a changing global or `sqrt` are back in scalar dense rows, unless their step is resident.
+The single message went too, as a plan has its own. It might still help a repeated loop that reads a mesh in several arrays, which was not timed.

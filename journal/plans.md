@@ -1,12 +1,12 @@
 # Plans for repeated loops
 
-Plans have been deleted, in favour of [interiors](interiors-on-workers.md).
+Plans were deleted once, in favour of [interiors](interiors-on-workers.md), and came back because those were slower.
 
 ## Problem
 
 A wrapped `forall` ran in scalar dense rows, with a division for each neighbour, and left them at both ends of every row. `shallow_water forall`
 took three times as long on four cores as plain C++ on one.
-So a worker *inspected* a repeated loop, by a version that noted every access and computed no value. In later launches the *n*-th read took the *n*-th remembered address.
+So a worker *inspects* a repeated loop, by a version that notes every access and computes no value. In later launches the *n*-th read takes the *n*-th remembered address.
 
 ## Choices
 

@@ -138,7 +138,7 @@ balance. Its plans order 80 to 95 copies, against 20 to 40 before.
 **`cg`** spends 0.46 core-seconds in its bodies, against a plain loop's 0.30 in all, and 0.06 in exact sums. On six cores that is under 0.1 s. So most of its 0.42 s should be starting the workers, the first seven launches
 and the save, which were not timed apart.
 
-At first plans stayed, as rows of 64 elements ran at 2.48 ns an element against 1.08 in rows of 1,024. [They have since gone](interiors-on-workers.md).
+At first plans stayed, as rows of 64 elements ran at 2.48 ns an element against 1.08 in rows of 1,024. [They went, and came back](interiors-on-workers.md).
 
 ## Compiling
 
@@ -178,7 +178,7 @@ separate cores, with their data in memory. The seconds are medians of six runs (
 
 - Every target is missed. `uneven_shares`, `turnstiles`, `outside_calls`, `small_boxes` and `regrid` are level.
 - **[Interiors](interiors-on-workers.md) are not as fast as the plans that they replaced.** On the workers `shallow_water` takes 1.9 times as long. Plans were deleted on timings from a busy machine, before this was known.
-  Either interiors must catch up, or plans must come back.
+  So plans have come back.
 - `link_surfers` is never resident. With `TARN_LOTS=never` it took 0.68, so sealing is the suspect. But that run came second on its cluster, which alone gained 9ccf3457 a tenth.
 
 ## The finer rules, as of 0.6.0

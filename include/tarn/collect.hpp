@@ -105,7 +105,6 @@ struct Collection {
                                   .run_row = run_row<Rank, Collection, Value>,
                                   .run_records = run_records<Rank, Collection, Value>,
                                   .run_dense_row = dense::run_row<Rank, Collection, Value>,
-                                  .run_interior = interior::kRunOf<Rank, Collection, Value>,
                                   .flat = flat::kRowsOf<Rank, Collection, Value>,
                                   .is_read_only = true,
                                   .value_size = sizeof(Value),

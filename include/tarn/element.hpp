@@ -10,7 +10,6 @@
 #include "tarn/detail/context.hpp"
 #include "tarn/detail/dense.hpp"
 #include "tarn/detail/flat.hpp"
-#include "tarn/detail/interior.hpp"
 #include "tarn/detail/mixed_math.hpp"
 #include "tarn/detail/staged.hpp"
 
@@ -29,7 +28,7 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] Element(detail::Slot slot, const std::array<detail::Axis, Rank>& axes,
                                  const Point<Rank>& index)
-      : slot_(slot), last_axis_{axes[Rank - 1].limit, {axes[Rank - 1].block_extent.reciprocal}} {
+      : slot_(slot), last_axis_(axes[Rank - 1]) {
     // A loop would be unrolled too late for the compiler to take the element apart cheaply.
     if constexpr (Rank > 3) add_axis<Rank - 4>(axes, index);
     if constexpr (Rank > 2) add_axis<Rank - 3>(axes, index);
@@ -124,16 +123,10 @@ class Element : detail::mixed_math::Operand {
   [[gnu::always_inline]] detail::flat::Access flat() const {
     return {slot_, is_within_, position_, block_, index_[0], index_[1], index_[2], index_[3]};
   }
-  [[gnu::always_inline]] detail::interior::Access inner() const {
-    return {slot_,      row_.inside,      row_.block,
-            row_.place, last_axis_.limit, last_axis_.block_extent.reciprocal,
-            index_[0],  index_[1],        index_[2],
-            index_[3]};
-  }
 
   [[gnu::always_inline]] static bool is_in_body() {
-    return is_in(Version::kFlat) || is_in(Version::kInterior) || is_in(Version::kDense) ||
-           is_in(Version::kStaged) || detail::context.in_body;
+    return is_in(Version::kFlat) || is_in(Version::kDense) || is_in(Version::kStaged) ||
+           detail::context.in_body;
   }
   static std::uint64_t all_if(bool condition) { return -static_cast<std::uint64_t>(condition); }
   [[gnu::always_inline]] std::uint64_t bit() const { return std::uint64_t{1} << (slot_ % 64); }
@@ -142,7 +135,6 @@ class Element : detail::mixed_math::Operand {
   // indexed.
   [[gnu::always_inline]] T read() const {
     if (is_in(Version::kFlat)) return flat().template read<T>();
-    if (is_in(Version::kInterior)) return inner().template read<T>();
     if (is_in(Version::kDense)) return detail::dense::read<T>(row_, last_axis_, index_[3]);
     if (is_in(Version::kStaged)) return detail::staged::read<T, Rank>(slot_, index_, place_);
     const detail::Context& context = detail::context;
@@ -197,7 +189,6 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] T assign(T value) const {
     if (is_in(Version::kFlat)) return flat().assign(value), value;
-    if (is_in(Version::kInterior)) return inner().assign(value), value;
     if (is_in(Version::kDense)) {
       detail::dense::assign(row_, index_, value);
       return value;
@@ -233,7 +224,6 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] void add(T increment) const {
     if (is_in(Version::kFlat)) return flat().template add<T>(increment);
-    if (is_in(Version::kInterior)) return inner().add(increment);
     if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
     if (is_in(Version::kStaged)) return stage<detail::staged::Kind::kAdd>(increment);
     if (may_log_increment()) [[likely]] {
@@ -245,7 +235,6 @@ class Element : detail::mixed_math::Operand {
 
   [[gnu::always_inline]] void add_wide(double increment) const {
     if (is_in(Version::kFlat)) return flat().template add<T>(increment);
-    if (is_in(Version::kInterior)) return inner().add(increment);
     if (is_in(Version::kDense)) return detail::dense::add(row_, index_, increment);
     if (is_in(Version::kStaged)) return stage<detail::staged::Kind::kAddWide>(increment);
     if (may_log_increment()) [[likely]] {

@@ -20,7 +20,6 @@ inline constexpr Kernel kLoopKernel{.load = load<State>,
                                     .run_row = run_row<Rank, State, void>,
                                     .run_records = run_records<Rank, State, void>,
                                     .run_dense_row = dense::run_row<Rank, State, void>,
-                                    .run_interior = interior::kRunOf<Rank, State, void>,
                                     .stages = staged::kStagesOf<Rank, State, void>,
                                     .flat = flat::kRowsOf<Rank, State, void>,
                                     .is_read_only = true};

@@ -71,7 +71,6 @@ struct Reduction {
                                   .run_records = run_records<Rank, Reduction, Value>,
                                   .run_dense_row = dense::run_row<Rank, Reduction, Value>,
                                   .run_wide_row = dense::run_wide_row<Rank, Reduction, Value>,
-                                  .run_interior = interior::kRunOf<Rank, Reduction, Value>,
                                   .stages = staged::kStagesOf<Rank, Reduction, Value>,
                                   .flat = kFlat,
                                   .is_read_only = true,

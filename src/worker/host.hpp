@@ -19,6 +19,7 @@
 namespace tarn::worker {
 
 class Launch;
+class LoopPlans;
 struct SealedStore;
 
 struct Host {
@@ -39,6 +40,7 @@ struct Host {
   std::atomic<std::int64_t> backlog_ns = 0;  // The shipped calls that wait here.
   LinkRate link{transport, self.node};
   Prefetches prefetches;
+  std::shared_ptr<LoopPlans> plans;     // Made for the first loop.
   std::shared_ptr<SealedStore> sealed;  // Likewise.
   LoadedStates states;
   codec::Encoders encoders;  // For the loop's thread to hand out.

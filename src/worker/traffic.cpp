@@ -31,7 +31,7 @@ void Traffic::add(const Traffic& other) {
   iterations_lent += other.iterations_lent;
   iterations_staged += other.iterations_staged;
   iterations_resident += other.iterations_resident;
-  iterations_in_interiors += other.iterations_in_interiors;
+  iterations_planned += other.iterations_planned;
   iterations_resumed += other.iterations_resumed;
   own_sweeps += other.own_sweeps;
   ranges_given += other.ranges_given;

@@ -49,7 +49,7 @@ struct Traffic {
   placement::Decisions decisions;
   std::uint64_t iterations_lent = 0;
   std::uint64_t iterations_staged = 0;  // That ended in a staged version.
-  std::uint64_t iterations_in_interiors = 0;
+  std::uint64_t iterations_planned = 0;
   std::uint64_t iterations_resumed = 0;   // That earlier tries had finished.
   std::uint64_t iterations_resident = 0;  // That the program ran itself, so it is never sent.
   std::uint64_t own_sweeps = 0;           // That workers began without leave.
@@ -59,8 +59,8 @@ struct Traffic {
   double ns_per_byte = 0;
   double queued_ns = 0;  // How long a single call waited for a thread, and then took.
   double ran_ns = 0;
-  double dense_ns = 0;  // In dense rows and interiors, summed over the threads. It is sampled.
-  TARN_FIELDS(arrays, decisions, iterations_lent, iterations_staged, iterations_in_interiors,
+  double dense_ns = 0;  // In dense rows and planned pieces, summed over the threads. It is sampled.
+  TARN_FIELDS(arrays, decisions, iterations_lent, iterations_staged, iterations_planned,
               iterations_resumed, own_sweeps, ranges_given, threads, round_trip_ns, ns_per_byte,
               queued_ns, ran_ns, dense_ns)
 

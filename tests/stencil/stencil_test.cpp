@@ -90,38 +90,38 @@ std::vector<Setting> settings() {
 
 INSTANTIATE_TEST_SUITE_P(, Scenarios, ::testing::ValuesIn(settings()));
 
-Command command_for_repeats(const LocalCluster& cluster, std::vector<std::string> arguments = {}) {
-  arguments.insert(arguments.begin(), PROGRAMS "repeats");
+Command command_for_plans(const LocalCluster& cluster, std::vector<std::string> arguments = {}) {
+  arguments.insert(arguments.begin(), PROGRAMS "plans");
   Command command = cluster.command(arguments);
   command.environment["TARN_REPORT"] = "2";
   return command;
 }
 
-TEST(Repeats, FollowEveryChange) {
+TEST(Plans, FollowEveryChange) {
   const LocalCluster cluster(4, {"--threads", "1"});
-  expect_passed(run(command_for_repeats(cluster)));
+  expect_passed(run(command_for_plans(cluster)));
 }
 
-TEST(Repeats, FollowEveryChangeOnSeveralThreads) {
+TEST(Plans, FollowEveryChangeOnSeveralThreads) {
   const LocalCluster cluster(3, {"--threads", "3"});
-  expect_passed(run(command_for_repeats(cluster)));
+  expect_passed(run(command_for_plans(cluster)));
 }
 
 // Groups then have several homes.
-TEST(Repeats, FollowEveryChangeWithANodeDown) {
+TEST(Plans, FollowEveryChangeWithANodeDown) {
   const LocalCluster cluster(6, {"--threads", "1"});
   cluster.kill(1);
-  expect_passed(run(command_for_repeats(cluster)));
+  expect_passed(run(command_for_plans(cluster)));
 }
 
-TEST(RepeatsInSteps, ChangeNoAnswer) {
+TEST(PlansInSteps, ChangeNoAnswer) {
   const LocalCluster cluster(5, {"--threads", "1"});
-  expect_passed(run(command_for_repeats(cluster, {"steps"})));
+  expect_passed(run(command_for_plans(cluster, {"steps"})));
 }
 
-TEST(RepeatsInSteps, ChangeNoAnswerOnSeveralThreads) {
+TEST(PlansInSteps, ChangeNoAnswerOnSeveralThreads) {
   const LocalCluster cluster(3, {"--threads", "3"});
-  expect_passed(run(command_for_repeats(cluster, {"steps"})));
+  expect_passed(run(command_for_plans(cluster, {"steps"})));
 }
 
 class KilledNode : public ::testing::TestWithParam<int> {};
@@ -144,10 +144,10 @@ TEST_P(KilledNode, ChangesNoBit) {
   expect_passed_after_killing(cluster, GetParam(), command, stop);
 }
 
-TEST_P(KilledNode, ChangesNoBitOfARepeatedLoop) {
+TEST_P(KilledNode, ChangesNoBitOfAPlannedLoop) {
   const LocalCluster cluster(5);
   const std::filesystem::path stop = cluster.folder() / "stop";
-  expect_passed_after_killing(cluster, GetParam(), command_for_repeats(cluster, {stop}), stop);
+  expect_passed_after_killing(cluster, GetParam(), command_for_plans(cluster, {stop}), stop);
 }
 
 INSTANTIATE_TEST_SUITE_P(, KilledNode, ::testing::Values(0, 2, 4));

@@ -226,7 +226,8 @@ struct Rows {
 template <int Rank, class State, class Result>
 struct RowsOf {
   template <bool kIsInner>
-  static void iterate(const void* state, const void* windows, const Point4& index, Index results) {
+  static void iterate(const void* state, const Windows* windows, const Point4& index,
+                      Index results) {
     Iteration& iteration = tarn_flat_iteration;
     iteration.windows = windows;
     iteration.is_inner = Fact{kIsInner};

@@ -86,7 +86,6 @@ struct Kernel {
   void (*run_dense_row)(const void* state, Index count, void* results) = nullptr;
   // As dense::run_wide_row. May be null.
   void (*run_wide_row)(const void* state, Index count, void* results) = nullptr;
-  interior::Run run_interior = nullptr;    // May be null.
   const staged::Stages* stages = nullptr;  // May be null.
   const flat::Rows* flat = nullptr;        // May be null.
   // The state is kept in read-only memory, so a body that writes it through a cast fails.

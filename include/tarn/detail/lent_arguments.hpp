@@ -48,8 +48,8 @@ class LentArguments {
 
 template <std::size_t kPlace, class Argument>
 [[gnu::always_inline]] inline const Argument& lent_or(const Argument& copy) {
-  if (is_in(Version::kFlat) || is_in(Version::kInterior) || is_in(Version::kDense) ||
-      is_in(Version::kStaged) || lent_arguments == nullptr)
+  if (is_in(Version::kFlat) || is_in(Version::kDense) || is_in(Version::kStaged) ||
+      lent_arguments == nullptr)
     return copy;
   return *static_cast<const Argument*>(lent_arguments[kPlace]);
 }

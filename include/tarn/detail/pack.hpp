@@ -109,7 +109,6 @@ void pack_into(std::byte* out, const T&... values) {
 template <class... T>
 std::vector<std::byte> packed(const T&... values) {
   std::vector<std::byte> bytes(packed_size(values...));
-  if (bytes.empty()) return bytes;  // Or g++ may warn of a copy to it.
   pack_into(bytes.data(), values...);
   return bytes;
 }

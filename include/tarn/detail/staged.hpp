@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "tarn/detail/context.hpp"
+#include "tarn/detail/planned.hpp"
 #include "tarn/detail/vectors.hpp"
 
 namespace tarn::detail {
@@ -84,6 +85,7 @@ struct alignas(64) Batch {
   CallSite site;
   Window window;
   Index groups;
+  planned::Box box;
 };
 
 // In place of a stage. None knows anything, not even the iteration's index.
@@ -91,6 +93,9 @@ inline constexpr Index kProof = -2;  // It notes nothing.
 inline constexpr Index kCount = -3;  // It counts the reads as events.
 // It notes the first event's tag, if that is the named element.
 inline constexpr Index kSurvey = -1;
+// These two take their iterations from the box, and meet no events: see planned.hpp.
+inline constexpr Index kInspection = -4;
+inline constexpr Index kPlanned = -5;
 
 enum class Phase : std::uint8_t {
   kKnown,     // Every event so far has an outcome.
@@ -103,7 +108,9 @@ struct Iteration {
   struct Forgotten {};
   constexpr Iteration()
       : batch(),
+        streams(),
         stage(),
+        row(),
         at(),
         events(),
         writes(),
@@ -117,7 +124,8 @@ struct Iteration {
   explicit Iteration(Forgotten /*unused*/) {}
 
   Batch* batch;
-  Count stage, at, events, writes;
+  const planned::Stream* streams;
+  Count stage, row, at, events, writes;
   Count written;  // As Context::written.
   Count depth;    // Of calls.
   Count clouded;  // Known to be 0, until there is a call that the compiler can't see into.
@@ -197,6 +205,21 @@ template <int Rank>
   if (Rank > 0) to.index[3][at] = Coordinate{index[3]};
 }
 
+[[gnu::always_inline]] inline void note_for_plan(Tag tag, const Point4& index) {
+  using planned::Word;
+  planned::Box& box = iteration.batch->box;
+  if (box.next == box.end) forget(), leave_window();
+  planned::Noted& noted = *box.next++;
+  noted.tag = static_cast<Word>(tag);
+  noted.index[0] = Word{index[0]}, noted.index[1] = Word{index[1]};
+  noted.index[2] = Word{index[2]}, noted.index[3] = Word{index[3]};
+}
+
+// Where a call runs is for the cost model to say, and lanes need the runtime.
+[[gnu::always_inline]] inline void rule_out_plans() {
+  if (number(iteration.stage) <= kInspection) forget(), leave_window();
+}
+
 [[gnu::always_inline]] inline bool is_next() {
   return iteration.phase == Phase::kKnown && number(iteration.events) >= number(iteration.stage);
 }
@@ -237,6 +260,14 @@ template <int Rank>
 template <class T, int Rank>
 [[gnu::always_inline]] inline T read(Slot slot, const Point4& index, std::uint64_t place) {
   const Batch& batch = *iteration.batch;
+  if (number(iteration.stage) == kPlanned) {
+    const Index stream = take(iteration.events);
+    return static_cast<T>(planned::cell_in<T, dense::Stage::kHasRead>(iteration.streams, stream,
+                                                                      number(iteration.row),
+                                                                      number(iteration.at))
+                              .value);
+  }
+  if (number(iteration.stage) == kInspection) note_for_plan(tag_of(Kind::kRead, slot), index);
   if (iteration.depth != Count{}) {
     if (iteration.phase == Phase::kKnown)
       return static_cast<const T*>(batch.window.values)[place - batch.window.shift];
@@ -258,6 +289,13 @@ template <class T, int Rank>
 
 template <int Rank, Kind kKind, class Number>
 [[gnu::always_inline]] inline void write(Slot slot, const Point4& index, Number value) {
+  if (number(iteration.stage) == kPlanned) {
+    using Stored = std::conditional_t<kKind == Kind::kAssign, Number, dense::Term<Number>>;
+    auto& cell = planned::cell_in<Stored, dense::Stage::kHasWritten>(
+        iteration.streams, take(iteration.writes), number(iteration.row), number(iteration.at));
+    cell.value = static_cast<decltype(cell.value)>(static_cast<Stored>(value));
+  }
+  if (number(iteration.stage) == kInspection) note_for_plan(tag_of(kKind, slot), index);
   if (iteration.phase == Phase::kPast) return;
   iteration.written = Count{number(iteration.written) | bit_of(slot)};
   if (iteration.phase == Phase::kChecking || number(iteration.stage) == kSurvey) return;
@@ -269,6 +307,7 @@ template <int Rank, Kind kKind, class Number>
 
 // Returns what end_call() must be given. A call within another never has an outcome.
 [[gnu::always_inline]] inline Count begin_call(Slot slot, const Point4& index) {
+  rule_out_plans();
   const Count outer{take(iteration.depth)};
   if (!meet<kMaxRank>(tag_of(outer == Count{} ? Kind::kCall : Kind::kUnusual, slot), index))
     return outer;
@@ -301,6 +340,7 @@ template <class Result, class... Arguments>
                                            const Arguments&... arguments) {
   constexpr std::size_t kSize = (sizeof(Arguments) + ...);
   constexpr bool kFits = kSize <= kMostLaneBytes && sizeof(Result) <= kMostLaneBytes;
+  rule_out_plans();
   Batch& batch = *iteration.batch;
   const Index at = number(iteration.at);
   if (kFits && is_next() && number(iteration.stage) >= 0) {
@@ -325,43 +365,57 @@ struct Stages {
   std::array<Run, kStages> middle{};  // For vectors of 32 bytes.
   // Stage kWideStage again, for 64. It may be null, and if it leaves the other stands in.
   Run wide = nullptr;
+  // Unless `state_words` is 0, it is given a pointer to each of them in place of the state.
+  Run inspect = nullptr;
+  Run planned = nullptr;  // Without results, it is only for boxes that write.
+  std::size_t state_words = 0;
+  std::size_t state_bytes = 0;
 };
 
 template <int Rank, class State, class Result>
 struct StagesOf {
   // The body is inlined here once, and rid of its other forms, before the stages copy it.
-  [[TARN_INLINES_ALL, TARN_FLATTENED, gnu::noclone]] static void iterate(const void* state,
-                                                                         Batch& batch,
-                                                                         void* results, Index stage,
-                                                                         Index at) {
+  [[TARN_INLINES_ALL, TARN_FLATTENED, gnu::noclone]] static void iterate(
+      const void* state, Batch& batch, void* results, Index stage, Index at, Index row,
+      const planned::Stream* streams) {
     begin_version<Version::kStaged>();
     if (!is_in(Version::kStaged)) leave_window();
     iteration.batch = &batch;
+    iteration.streams = streams;
     iteration.stage = Count{stage};
+    iteration.row = Count{row};
     iteration.at = Count{at};
     iteration.events = iteration.writes = iteration.written = Count{};
     iteration.depth = Count{};
+    const bool is_in_box = stage <= kInspection;
     iteration.phase = stage < kSurvey ? Phase::kPast : Phase::kKnown;
     iteration.named.has = Iteration::Named::Has{stage < kSurvey};
     if (stage == kSurvey) iteration.named.slot = Count{-1};
     Point<Rank> index;
 #pragma GCC unroll 4
     for (int a = 0; a < Rank; ++a)
-      index[a] = stage < 0 ? unknown<Index>(Tag{}, a)
-                           : static_cast<Index>(batch.index[kMaxRank - Rank + a][at]);
+      index[a] = is_in_box   ? value(batch.box.first[kMaxRank - Rank + a]) + (a == Rank - 1   ? at
+                                                                              : a == Rank - 2 ? row
+                                                                                              : 0)
+                 : stage < 0 ? unknown<Index>(Tag{}, a)
+                             : static_cast<Index>(batch.index[kMaxRank - Rank + a][at]);
     Count* const named = iteration.named.index;
     if (stage == kSurvey) named[0] = named[1] = named[2] = named[3] = Count{};
 
     const State& bound = *static_cast<const State*>(state);
     if constexpr (std::is_void_v<Result>) {
       bound(index);
+      // So the compiler drops a test such as `if (x == 0) return`.
+      if (stage == kPlanned && iteration.writes == Count{}) __builtin_unreachable();
     } else {
       const Result result = bound(index);
+      if (stage == kPlanned) dense::store(result, static_cast<Result*>(results) + at);
       if (stage >= 0 && iteration.phase == Phase::kKnown)
         new (static_cast<Result*>(results) + at) Result(result);
     }
     if (stage >= 0 && iteration.phase == Phase::kKnown)
       batch.next.tags[at] = tag_of(Kind::kEnd, number(iteration.writes));
+    if (stage == kInspection) note_for_plan(tag_of(Kind::kEnd), {});
     if (stage != kProof && stage != kCount) forget();
   }
 
@@ -376,7 +430,7 @@ struct StagesOf {
     bool is_clear = true;
     if (batch.window.guard_page.at<bool>(0)) {
       iteration.clouded = Count{};
-      chosen()(state, batch, results, kProof, 0);
+      chosen()(state, batch, results, kProof, 0, 0, nullptr);
       is_clear = iteration.clouded == Count{};
     }
     forget();
@@ -388,7 +442,7 @@ struct StagesOf {
     prove_pure(state, batch, results);
     bool has_many = true;
     if (batch.window.guard_page.stride != 0) {  // Never.
-      chosen()(state, batch, results, kCount, 0);
+      chosen()(state, batch, results, kCount, 0, 0, nullptr);
       has_many = number(iteration.events) > kMostReads;
     }
     forget();
@@ -397,7 +451,7 @@ struct StagesOf {
 
   [[TARN_INLINES_ALL]] static void survey(const void* state, Batch& batch, void* results) {
     expect_few_reads(state, batch, results);
-    chosen()(state, batch, results, kSurvey, 0);
+    chosen()(state, batch, results, kSurvey, 0, 0, nullptr);
   }
 
   template <int kStage>
@@ -407,7 +461,7 @@ struct StagesOf {
     kStage == 0 ? prove_pure(state, batch, results) : expect_few_reads(state, batch, results);
     begin_version<Version::kStaged>();
     for (Index at = 0, end = batch.groups * kGroup; at < end; ++at)
-      chosen()(state, batch, results, kStage, at);
+      chosen()(state, batch, results, kStage, at, 0, nullptr);
   }
 
 #if TARN_WIDER_TARGETS
@@ -418,15 +472,52 @@ struct StagesOf {
     if (rest_may_differ()) leave_window();
     begin_version<Version::kStaged>();
     for (Index at = 0, end = batch.groups * kGroup; at < end; ++at)
-      chosen()(state, batch, results, kWideStage, at);
+      chosen()(state, batch, results, kWideStage, at, 0, nullptr);
   }
   static constexpr Stages::Run kWide = wide;
 #else
   static constexpr Stages::Run kWide = nullptr;
 #endif
 
+  static constexpr std::size_t kWords = planned::kWordsIn<State>;
+
+  template <std::size_t... kPlaces>
+  [[gnu::always_inline]] static void inspect_words(const void* given, Batch& batch, void* results,
+                                                   std::index_sequence<kPlaces...> /*places*/) {
+    using Word [[gnu::may_alias]] = planned::StateWord;
+    alignas(State) alignas(Word) std::byte words[(kWords + 1) * sizeof(Word)];
+    ((reinterpret_cast<Word*>(words)[kPlaces] = *static_cast<const Word* const*>(given)[kPlaces]),
+     ...);
+    const void* const state = kWords > 0 ? words : given;
+    for (Index at = 0, end = batch.box.count; at < end; ++at)
+      chosen()(state, batch, results, kInspection, at, 0, nullptr);
+  }
+  [[TARN_INLINES_ALL]] static void inspect(const void* given, Batch& batch, void* results) {
+    prove_pure(given, batch, results);
+    begin_version<Version::kStaged>();
+    inspect_words(given, batch, results, std::make_index_sequence<kWords>{});
+  }
+
+  [[TARN_INLINES_ALL, TARN_MIDDLE_TARGET]] static void run_box(const void* __restrict state,
+                                                               Batch& __restrict batch,
+                                                               void* __restrict results) {
+    prove_pure(state, batch, results);
+    begin_version<Version::kStaged>();
+    const Index count = batch.box.count, stride = batch.box.results_in_row;
+    // Loads from a local can't fault, so the compiler moves them out of the loop past any test.
+    planned::Stream streams[planned::kMostStreams];
+    __builtin_memcpy(streams, batch.box.streams, batch.box.stream_count * sizeof(planned::Stream));
+    using Place = std::conditional_t<std::is_void_v<Result>, std::byte, Result>;
+    for (Index row = 0, rows = batch.box.rows; row < rows; ++row)
+      for (Index at = 0; at < count; ++at)
+        chosen()(state, batch, static_cast<Place*>(results) + row * stride, kPlanned, at, row,
+                 streams);
+  }
+
   static constexpr Stages kAll{
-      prove_pure, survey, {middle<0>, middle<1>, middle<2>, middle<3>}, kWide};
+      prove_pure, survey,       {middle<0>, middle<1>, middle<2>, middle<3>},
+      kWide,      inspect,      run_box,
+      kWords,     sizeof(State)};
 };
 
 // Only x86-64 can leave the window from a load. Clang and the sanitizers would keep the loads.

@@ -24,7 +24,6 @@ enum class Version : std::uint8_t {
   kGeneral,
   kStaged,    // Of a batch of a loop's iterations: see staged.hpp.
   kFlat,      // Of a row over arrays that the program holds: see flat.hpp.
-  kInterior,  // Of a part of a row in a worker's blocks: see interior.hpp.
   kDense,     // Of a loop's row: see dense.hpp. The rest are of the body of `on`.
   kWindowed,  // It leaves at a read outside the window.
   kTraced,    // It notes whether its reads lie in the window, and leaves if it needs their values.
@@ -51,7 +50,6 @@ template <Version kVersion>
   keep_mathematics_strict();
   if (kVersion != kStaged && is_in(kStaged)) __builtin_unreachable();
   if (kVersion != kFlat && is_in(kFlat)) __builtin_unreachable();
-  if (kVersion != kInterior && is_in(kInterior)) __builtin_unreachable();
   if (kVersion != kDense && is_in(kDense)) __builtin_unreachable();
   if (kVersion != kWindowed && is_in(kWindowed)) __builtin_unreachable();
   if (kVersion != kTraced && is_in(kTraced)) __builtin_unreachable();

@@ -1,4 +1,4 @@
-#include "tarn/detail/interior.hpp"
+#include "tarn/detail/flat.hpp"
 #include "tarn/detail/version.hpp"
 
 namespace tarn::detail {
@@ -11,9 +11,6 @@ bool unstated_fact() noexcept { return true; }
 // Only code that the plugin has not seen calls these, and it never gets past the first.
 bool tarn_flat_is_pure() noexcept { return false; }
 bool tarn_flat_never() noexcept { return false; }
-bool tarn_flat_has_ends() noexcept { return false; }
-std::uint64_t tarn_flat_typical(std::uint64_t index) noexcept { return index; }
-std::uint64_t tarn_flat_peek(std::uint64_t /*address*/, const void* /*any*/) noexcept { return 0; }
 tarn::Index tarn_flat_first(tarn::Index first, tarn::Index /*end*/) noexcept { return first; }
 tarn::Index tarn_flat_end() noexcept { return 0; }
 tarn::Index tarn_flat_index(tarn::Index at) noexcept { return at; }

@@ -1,4 +1,4 @@
-// What the dense version of a loop's row calls, and its interior.
+// What the dense version of a loop's row calls.
 #include "tarn/detail/dense.hpp"
 
 #include "worker/execute/thread_scheduler.hpp"
@@ -20,16 +20,3 @@ void examine() {
 }
 
 }  // namespace tarn::detail::dense
-
-std::uint64_t tarn_flat_halo(std::uint64_t base, std::uint64_t block, std::uint64_t place,
-                             bool /*is_before_row*/) noexcept {
-  if (base != 0) [[likely]]
-    return base;
-  const tarn::worker::InRuntime in_runtime;
-  return tarn::worker::ThreadScheduler::current().reads().find_row(
-      block >> 32, static_cast<std::uint32_t>(block), place);
-}
-
-void tarn_flat_leave_row(tarn::Index at) noexcept {
-  tarn::detail::dense::leave_row(at, tarn::detail::kNoSlot, 0);
-}

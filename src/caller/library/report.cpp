@@ -66,9 +66,9 @@ void print_traffic(const worker::Traffic& traffic) {
     fmt::print(stderr, "tarn:   {} iterations ran in the program\n", traffic.iterations_resident);
   if (traffic.iterations_staged > 0)
     fmt::print(stderr, "tarn:   {} iterations ran in stages\n", traffic.iterations_staged);
-  if (traffic.iterations_in_interiors > 0)
-    fmt::print(stderr, "tarn:   {} iterations ran in the interiors of rows\n",
-               traffic.iterations_in_interiors);
+  if (traffic.iterations_planned > 0)
+    fmt::print(stderr, "tarn:   {} iterations ran with remembered addresses\n",
+               traffic.iterations_planned);
   const placement::Decisions& decisions = traffic.decisions;
   if (decisions.waves == 0) return;
   fmt::print(stderr, "tarn:   {} plans, {} sweeps of the disks", decisions.waves, decisions.sweeps);
@@ -86,7 +86,7 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
                  std::size_t together, std::uint64_t setbacks) {
   worker::SiteReport calls;
   for (const auto& [source, site] : outcome.sites) calls.add(site);
-  const std::uint64_t inner = outcome.traffic.iterations_in_interiors;
+  const std::uint64_t planned = outcome.traffic.iterations_planned;
   const std::uint64_t resumed = outcome.traffic.iterations_resumed;
   const std::uint64_t own_sweeps = outcome.traffic.own_sweeps;
   const std::uint64_t given = outcome.traffic.ranges_given;
@@ -98,7 +98,7 @@ void print_trace(const std::string& loop, Duration taken, const worker::Outcome&
              "to_copy={} copied={} {}{}{}{}{}{}{}{}\n",
              now.count(), std::chrono::duration<double>(taken).count(), outcome.traffic.threads,
              outcome.traffic.iterations_lent, calls.here, calls.fetched, calls.shipped,
-             calls.shipped_to_copy, copied, inner > 0 ? fmt::format("interior={} ", inner) : "",
+             calls.shipped_to_copy, copied, planned > 0 ? fmt::format("planned={} ", planned) : "",
              resumed > 0 ? fmt::format("resumed={} ", resumed) : "",
              outcome.traffic.iterations_resident > 0 ? "resident=1 " : "",
              own_sweeps > 0 ? fmt::format("own_sweeps={} ", own_sweeps) : "",

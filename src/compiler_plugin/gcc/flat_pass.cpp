@@ -9,22 +9,6 @@ namespace {
 
 constexpr int kWordsOfWindows = 512;
 
-void replace_by_load(gimple* call, gimple_seq code, tree address, bool is_safe) {
-  tree type = TREE_TYPE(gimple_call_lhs(call)), loaded = make_ssa_name(type);
-  tree source = build2(MEM_REF, type, address, build_int_cst(build_pointer_type(type), 0));
-  TREE_THIS_NOTRAP(source) = is_safe;
-  gimple_seq_add_stmt(&code, gimple_build_assign(loaded, source));
-  gimple_stmt_iterator at = gsi_for_stmt(call);
-  gsi_insert_seq_before(&at, code, GSI_SAME_STMT);
-  replace_value(call, loaded);
-}
-
-void lower_peek(gimple* call) {
-  gimple_seq code = nullptr;
-  tree address = gimple_convert(&code, ptr_type_node, gimple_call_arg(call, 0));
-  replace_by_load(call, code, address, false);
-}
-
 // The word's number is cut to size, so that the load is safe wherever it has been moved.
 void lower_load(gimple* call) {
   gimple_seq code = nullptr;
@@ -34,24 +18,25 @@ void lower_load(gimple* call) {
   tree windows = gimple_call_arg(call, 0);
   tree address = gimple_build(&code, POINTER_PLUS_EXPR, TREE_TYPE(windows), windows,
                               gimple_build(&code, MULT_EXPR, sizetype, word, size_int(8)));
-  replace_by_load(call, code, address, true);
+  tree type = TREE_TYPE(gimple_call_lhs(call)), loaded = make_ssa_name(type);
+  tree source = build2(MEM_REF, type, address, build_int_cst(build_pointer_type(type), 0));
+  TREE_THIS_NOTRAP(source) = 1;
+  gimple_seq_add_stmt(&code, gimple_build_assign(loaded, source));
+  gimple_stmt_iterator at = gsi_for_stmt(call);
+  gsi_insert_seq_before(&at, code, GSI_SAME_STMT);
+  replace_value(call, loaded);
 }
 
-void lower(gimple* call, bool is_pure, bool has_ends) {
+void lower(gimple* call, bool is_pure) {
   const std::string_view name = callee_of(call);
   if (name == "tarn_flat_is_pure")
     return replace_value(call, is_pure ? boolean_true_node : boolean_false_node);
-  if (name == "tarn_flat_has_ends")
-    return replace_value(call, has_ends ? boolean_true_node : boolean_false_node);
   if (name == "tarn_flat_never") return replace_value(call, boolean_false_node);
   if (name.empty() || gimple_call_lhs(call) == nullptr) return;
   tree type = TREE_TYPE(gimple_call_lhs(call));
   if (name == "tarn_flat_end") return replace_value(call, build_zero_cst(type));
   if (name == "tarn_flat_load") return lower_load(call);
-  if (name == "tarn_flat_peek") return lower_peek(call);
-  if (name == "tarn_flat_first" || name == "tarn_flat_index" || name == "tarn_flat_typical" ||
-      name == "tarn_flat_place" ||
-      (name == "tarn_flat_halo" && integer_zerop(gimple_call_arg(call, 3)))) {
+  if (name == "tarn_flat_first" || name == "tarn_flat_index" || name == "tarn_flat_place") {
     gimple_seq code = nullptr;
     tree same = gimple_convert(&code, type, gimple_call_arg(call, 0));
     gimple_stmt_iterator at = gsi_for_stmt(call);
@@ -102,9 +87,9 @@ class FlatPass : public gimple_opt_pass {
       return 0;
     const bool pure = is_pure(code);
     if (pure) drop_facts_of_iteration(code);
-    const bool has_ends = pure && cut_out_interior(code);
+    if (pure) cut_out_interior(code);
     if (pure) check_local_stores(code);
-    for (gimple* statement : statements_of(code)) lower(statement, pure, has_ends);
+    for (gimple* statement : statements_of(code)) lower(statement, pure);
     free_dominance_info(CDI_DOMINATORS);
     mark_virtual_operands_for_renaming(code);
     return TODO_cleanup_cfg | TODO_update_ssa;

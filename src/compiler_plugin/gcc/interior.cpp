@@ -21,10 +21,6 @@ using Maybe = std::optional<Known>;
 bool is_whole(tree type) {
   return (INTEGRAL_TYPE_P(type) && TYPE_PRECISION(type) <= 64) || POINTER_TYPE_P(type);
 }
-// A block's number comes from a product of 128 bits.
-bool is_followed(tree type) {
-  return is_whole(type) || (INTEGRAL_TYPE_P(type) && TYPE_UNSIGNED(type));
-}
 bool is_word(tree type) { return INTEGRAL_TYPE_P(type) && TYPE_PRECISION(type) == 64; }
 bool is_int(tree type) { return INTEGRAL_TYPE_P(type) && TYPE_PRECISION(type) == 32; }
 bool is_truth(tree value) {
@@ -55,7 +51,7 @@ class Interior {
         index_(index),
         bounds_(gimple_call_arg(first, 0), gimple_call_arg(first, 1)) {}
 
-  bool cut() {
+  void cut() {
     known_[gimple_call_lhs(index_)] = {{build_zero_cst(long_unsigned_type_node), 1},
                                        sample_of(long_integer_type_node, kTypicalIndex),
                                        true};
@@ -71,7 +67,6 @@ class Interior {
     replace_value(first_, from);
     // Scattered accesses gain nothing from a second copy, and the compiler then drops it.
     replace_value(end_, has_cut_row_ ? to : from);
-    return has_ends_;
   }
 
  private:
@@ -122,44 +117,12 @@ class Interior {
     return Known{{loaded}, sample_of(type, slot), false, true};
   }
 
-  // Makes the call before the row.
-  Known repeat(gimple* call, auto... arguments) {
-    gcall* const moved =
-        gimple_build_call(gimple_call_fndecl(call), sizeof...(arguments), arguments...);
-    gimple_call_set_lhs(moved, make_ssa_name(TREE_TYPE(gimple_call_lhs(call))));
-    return {{bounds_.add(moved)}};
-  }
-
   Maybe load_window(gimple* call) {
     const Maybe windows = known(gimple_call_arg(call, 0)), word = known(gimple_call_arg(call, 1));
     if (!windows || !word || word->step != 0) return {};
-    return repeat(call, windows->base, word->base);
-  }
-
-  // The tests that come before it keep its address valid, so it is made only if they pass.
-  Maybe peek(gimple* call) {
-    const Maybe address = known(gimple_call_arg(call, 0)), any = known(gimple_call_arg(call, 1));
-    if (!address || !any || address->step != 0) return {};
-    return repeat(call, bounds_.unless_failed(address->base, any->base), any->base);
-  }
-
-  // Likewise.
-  Maybe find_halo(gimple* call) {
-    const Maybe base = known(gimple_call_arg(call, 0)), block = known(gimple_call_arg(call, 1)),
-                place = known(gimple_call_arg(call, 2));
-    if (!base || !block || !place || base->step != 0 || block->step != 0 || place->step != 0)
-      return {};
-    return repeat(call, bounds_.unless_failed(base->base, size_one_node), block->base, place->base,
-                  boolean_true_node);
-  }
-
-  Maybe evaluate_call(gimple* call) {
-    const std::string_view name = callee_of(call);
-    if (name == "tarn_flat_load") return load_window(call);
-    if (name == "tarn_flat_peek") return peek(call);
-    if (name == "tarn_flat_halo") return find_halo(call);
-    const Maybe index = name == "tarn_flat_typical" ? known(gimple_call_arg(call, 0)) : Maybe();
-    return index ? Maybe({{bounds_.as_word(bounds_.typical(*index))}}) : index;
+    gcall* const moved = gimple_build_call(gimple_call_fndecl(call), 2, windows->base, word->base);
+    gimple_call_set_lhs(moved, make_ssa_name(TREE_TYPE(gimple_call_lhs(call))));
+    return Known{{bounds_.add(moved)}};
   }
 
   // Of operands that are the same throughout the row.
@@ -208,7 +171,6 @@ class Interior {
     };
     const auto to_replace = [&](Maybe value) {
       if (value && value->step != 0) replacements_.emplace_back(statement, *value);
-      has_ends_ |= !CONVERT_EXPR_CODE_P(code);
       return value;
     };
     const std::optional<long> constant =
@@ -278,8 +240,8 @@ class Interior {
     tree type = TREE_TYPE(gimple_assign_lhs(statement)), operand = gimple_assign_rhs1(statement);
     if (code == SSA_NAME || code == INTEGER_CST) return known(operand);
     const bool is_binary = get_gimple_rhs_class(code) == GIMPLE_BINARY_RHS;
-    if ((!is_binary && get_gimple_rhs_class(code) != GIMPLE_UNARY_RHS) || !is_followed(type) ||
-        !is_followed(TREE_TYPE(operand)))
+    if ((!is_binary && get_gimple_rhs_class(code) != GIMPLE_UNARY_RHS) || !is_whole(type) ||
+        !is_whole(TREE_TYPE(operand)))
       return {};
     const Maybe a = known(operand), b = is_binary ? known(gimple_assign_rhs2(statement)) : a;
     if (!a || !b) return {};
@@ -385,7 +347,6 @@ class Interior {
     if (!wanted || !force(code, a, b, *wanted)) return;
     *wanted ? gimple_cond_make_true(test) : gimple_cond_make_false(test);
     update_stmt(test);
-    has_ends_ |= !leaves(yes->dest) && !leaves(no->dest);
     dead_.insert(*wanted ? no : yes);
   }
 
@@ -412,7 +373,8 @@ class Interior {
       tree result = gimple_get_lhs(statement);
       if (result == nullptr || TREE_CODE(result) != SSA_NAME) continue;
       const Maybe value = is_gimple_assign(statement) ? evaluate(as_a<gassign*>(statement))
-                                                      : evaluate_call(statement);
+                          : callee_of(statement) == "tarn_flat_load" ? load_window(statement)
+                                                                     : std::nullopt;
       if (value) note(statement, *value);
     }
   }
@@ -427,7 +389,6 @@ class Interior {
   std::set<basic_block> visited_;
   std::vector<std::pair<gimple*, Linear>> replacements_;
   bool has_cut_row_ = false;
-  bool has_ends_ = false;
 };
 
 gimple* only_call(const std::vector<gimple*>& statements, std::string_view name) {
@@ -439,16 +400,16 @@ gimple* only_call(const std::vector<gimple*>& statements, std::string_view name)
 
 }  // namespace
 
-bool cut_out_interior(function* code) {
+void cut_out_interior(function* code) {
   const std::vector<gimple*> statements = statements_of(code);
   gimple* const first = only_call(statements, "tarn_flat_first");
   gimple* const end = only_call(statements, "tarn_flat_end");
   gimple* const index = only_call(statements, "tarn_flat_index");
-  if (first == nullptr || end == nullptr || index == nullptr) return false;
+  if (first == nullptr || end == nullptr || index == nullptr) return;
   calculate_dominance_info(CDI_DOMINATORS);
-  return gimple_bb(first) == gimple_bb(end) && gimple_bb(index) != gimple_bb(first) &&
-         dominated_by_p(CDI_DOMINATORS, gimple_bb(index), gimple_bb(first)) &&
-         Interior(code, first, end, index).cut();
+  if (gimple_bb(first) == gimple_bb(end) && gimple_bb(index) != gimple_bb(first) &&
+      dominated_by_p(CDI_DOMINATORS, gimple_bb(index), gimple_bb(first)))
+    Interior(code, first, end, index).cut();
 }
 
 }  // namespace tarn::plugin

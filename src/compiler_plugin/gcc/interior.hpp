@@ -10,8 +10,7 @@
 
 namespace tarn::plugin {
 
-// The function is pure. If this leaves tarn_flat_first() in place, the row has no interior. Says
-// whether the body itself tests, clamps or divides an index, which keeps a dense row from vectors.
-bool cut_out_interior(function* code);
+// The function is pure. If this leaves tarn_flat_first() in place, the row has no interior.
+void cut_out_interior(function* code);
 
 }  // namespace tarn::plugin

@@ -76,23 +76,13 @@ void RowBounds::require_within(const Linear& value, tree type) {
   require_order(LE_EXPR, value, {TYPE_MAX_VALUE(type)}, long_integer_type_node);
 }
 
-tree RowBounds::typical(const Linear& value) {
-  return wrapping(PLUS_EXPR, value.base, wrapping(MULT_EXPR, typical_, number(value.step)));
-}
-
-tree RowBounds::unless_failed(tree value, tree otherwise) {
-  tree type = TREE_TYPE(value);
-  return add(
-      gimple_build_assign(make_ssa_name(type), COND_EXPR, holds_, value, as(type, otherwise)));
-}
-
-// It is the typical one.
+// It is the quotient a little way into the row.
 tree RowBounds::require_one_quotient(const Linear& dividend, tree divisor) {
   tree type = long_integer_type_node, base = small(dividend.base), by = small(divisor);
   require(GT_EXPR, by, number(0));
   by = compute(MAX_EXPR, type, by, number(1));
-  tree quotient =
-      compute(TRUNC_DIV_EXPR, type, compute(MAX_EXPR, type, typical(dividend), number(0)), by);
+  tree typical = wrapping(PLUS_EXPR, base, wrapping(MULT_EXPR, typical_, number(dividend.step)));
+  tree quotient = compute(TRUNC_DIV_EXPR, type, compute(MAX_EXPR, type, typical, number(0)), by);
   tree rest = wrapping(MINUS_EXPR, base, wrapping(MULT_EXPR, quotient, by));
   require_not_negative(rest, dividend.step);
   require_not_negative(wrapping(MINUS_EXPR, wrapping(MINUS_EXPR, by, rest), number(1)),
@@ -101,7 +91,7 @@ tree RowBounds::require_one_quotient(const Linear& dividend, tree divisor) {
 }
 
 std::pair<tree, tree> RowBounds::finish(gimple* statement) {
-  tree to = unless_failed(to_, from_);
+  tree to = add(gimple_build_assign(make_ssa_name(TREE_TYPE(to_)), COND_EXPR, holds_, to_, from_));
   gimple_stmt_iterator at = gsi_for_stmt(statement);
   gsi_insert_seq_before(&at, std::exchange(code_, nullptr), GSI_SAME_STMT);
   return {from_, to};

@@ -33,11 +33,6 @@ class RowBounds {
   // That the dividend is not negative, and has one quotient throughout, which this gives.
   tree require_one_quotient(const Linear& dividend, tree divisor);
 
-  // The value a little way into the row.
-  tree typical(const Linear& value);
-  // Gives `value` if all conditions so far hold, of those that are the same throughout the row.
-  tree unless_failed(tree value, tree otherwise);
-
   // Puts the code before the statement. Gives the first index and the end, which may be lower.
   std::pair<tree, tree> finish(gimple* statement);
 

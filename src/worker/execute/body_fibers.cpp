@@ -101,7 +101,8 @@ void BodyFibers::set_context() {
 }
 
 Index BodyFibers::watched_iteration() const {
-  if (state_.kind <= Kind::kIteration || state_.kind == Kind::kStaged)
+  if (state_.kind <= Kind::kIteration || state_.kind == Kind::kStaged ||
+      state_.kind == Kind::kPlanned)
     return Whereabouts::kAtOwnIndex;
   if (state_.kind == Kind::kCall || state_.kind == Kind::kLanes) return iteration();
   return state_.kind == Kind::kTile ? Overrun::kOfTile : Whereabouts::kNoIteration;
@@ -119,10 +120,15 @@ void BodyFibers::start(FiberState state) {
   context.attention = false;
   set_context();
   errno = 0;
-  static constexpr std::array<void (*)(void*), 8> kEntries{
-      enter<&BodyFibers::run_rows>,  enter<&BodyFibers::run_records>, nullptr,
-      enter<&BodyFibers::run_call>,  enter<&BodyFibers::run_fold>,    enter<&BodyFibers::run_tile>,
-      enter<&BodyFibers::run_lanes>, enter<&BodyFibers::run_staged>};
+  static constexpr std::array<void (*)(void*), 9> kEntries{enter<&BodyFibers::run_rows>,
+                                                           enter<&BodyFibers::run_records>,
+                                                           nullptr,
+                                                           enter<&BodyFibers::run_call>,
+                                                           enter<&BodyFibers::run_fold>,
+                                                           enter<&BodyFibers::run_tile>,
+                                                           enter<&BodyFibers::run_lanes>,
+                                                           enter<&BodyFibers::run_staged>,
+                                                           enter<&BodyFibers::run_planned>};
   stopped(fibers_.start(kEntries[static_cast<std::size_t>(state.kind)], this));
 }
 
@@ -209,6 +215,8 @@ void BodyFibers::run_lanes() {
 }
 
 void BodyFibers::run_staged() { thread_.staged().run(); }
+
+void BodyFibers::run_planned() { thread_.planned().run(); }
 
 void BodyFibers::note_math_error() {
   if (errno == 0 || errno == EFAULT || launch_.is_serial()) [[likely]]
@@ -389,6 +397,7 @@ void BodyFibers::fail_with(Failure failure) {
   if (state_.kind == Kind::kDense) return thread_.dense_rows().give_up();
   if (state_.kind == Kind::kLanes) return thread_.lanes().give_up();
   if (state_.kind == Kind::kStaged) return thread_.staged().give_up();
+  if (state_.kind == Kind::kPlanned) return thread_.planned().give_up();
   if (state_.kind == Kind::kCall) return state_.batch->fail(state_.position, failure);
   failure.iteration = launch_.pieces()->layout().position_of(context.index);
   launch_.note_failure(failure.iteration);

@@ -51,9 +51,10 @@ struct FiberState {
     kCall,
     kFold,
     kTile,
-    kLanes,   // Runs a function for the calls that wait for it.
-    kStaged,  // Runs batches of the RecordRunner's list.
-    kDense,   // Is kRows, but in the kernel's dense version.
+    kLanes,    // Runs a function for the calls that wait for it.
+    kStaged,   // Runs batches of the RecordRunner's list.
+    kPlanned,  // Runs pieces by their plans.
+    kDense,    // Is kRows, but in the kernel's dense version.
   };
   Kind kind = Kind::kRows;
   std::uint16_t depth = 0;                  // Of calls.
@@ -132,6 +133,7 @@ class BodyFibers {
   void run_tile();
   void run_lanes();
   void run_staged();
+  void run_planned();
   void stopped(Fibers::Ending ending);
   void fail_with(Failure failure);
   void heed_objection();

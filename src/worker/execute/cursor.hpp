@@ -55,6 +55,9 @@ class Cursor {
   // Gives up to `most` of the next iterations, for someone else to run. An earlier try may have
   // finished any but the first.
   std::optional<Piece> take(Index most);
+  // Has it run this piece next. It must have no rest of another.
+  void put_back(const Piece& piece) { rest_ = piece, exhausted_ = false; }
+  bool has_rest() const { return rest_.has_value(); }
   // About how many it has started or given.
   Index started() const { return started_ - after_row_ - row_.count; }
 

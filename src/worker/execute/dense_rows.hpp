@@ -4,19 +4,16 @@
 
 #include <array>
 #include <limits>
-#include <optional>
 
 #include "worker/execute/cursor.hpp"
 
 namespace tarn::worker {
 
-class Reads;
-
 class DenseRows {
  public:
   using RunRow = decltype(detail::Kernel::run_dense_row);
 
-  DenseRows(Launch& launch, Reads& reads);
+  explicit DenseRows(Launch& launch);
 
   // Whether the next `count` iterations go to the general version without more ado.
   bool skips(Index count) const { return count < kShortestRow || count <= pause_; }
@@ -27,11 +24,6 @@ class DenseRows {
   Index run(Cursor& cursor);
   // For a body that has failed. The general version then meets the failure, at its true index.
   void give_up();
-
-  // Whether the body has an interior, and Context::index is near an end of a row.
-  bool is_at_end_in(const Piece& piece) const;
-  // After a read of another home's block: true unless it has looked over this piece's, or can't.
-  bool will_look_for_halo(const Piece& piece);
   void report(Traffic& traffic);
 
   // As their namesakes in detail::dense.
@@ -59,28 +51,16 @@ class DenseRows {
   };
 
   void choose_version();
-  std::optional<Index> run_interior(Cursor& cursor);
-  void look_for_halo(const Piece& piece);
   bool attempt(Index count, std::byte* results);
-  void begin_attempt(const Cursor& cursor, Index count);
-  void end_attempt(Cursor& cursor, Index done, bool has_left);
   bool open_terms(BlockTargets& targets, Slot slot);
   void pause();
   Index cut_for(const Exit& exit, Index first, Index count);
 
   Launch& launch_;
-  Reads& reads_;
   std::array<void*, 5> jump_{};  // For __builtin_setjmp.
   RunRow run_row_ = nullptr;
-  detail::interior::Run run_interior_ = nullptr;
-  Index interior_first_ = 0;  // Of the latest row that had one.
-  std::optional<BlockNumber> looked_over_;
-  Index in_interiors_ = 0;  // These two are not yet reported.
-  Duration spent_{};
+  Duration spent_{};  // That is not yet reported.
   int until_timed_ = kAttemptsForOneTimed;
-  Time timed_from_{};
-  bool has_interior_ = false;
-  bool is_look_due_ = false;
   bool examined_ = false;
   Attempt attempt_;
   Exit exit_;

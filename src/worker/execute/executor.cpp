@@ -7,6 +7,7 @@
 #include "base/os/cpu_time.hpp"
 #include "history/use.hpp"
 #include "worker/core_sharing.hpp"
+#include "worker/execute/guard_page.hpp"
 #include "worker/execute/thread_scheduler.hpp"
 
 namespace tarn::worker {
@@ -109,6 +110,8 @@ void Executor::work() {
   Fibers fibers;
   fibers_ = &fibers;
   whereabouts_.emplace();
+  plan_batch_ = std::make_unique_for_overwrite<detail::staged::Batch>();
+  plan_batch_->window = {.guard_page = {guard_page()}};
   Courtesy courtesy(Courtesy::Share::kKept);
   Leeway leeway;
   bool busy = false;

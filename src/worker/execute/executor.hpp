@@ -45,6 +45,7 @@ class Executor {
   // For its own thread.
   Whereabouts& whereabouts() { return *whereabouts_; }
   Fibers& fibers() const { return *fibers_; }
+  detail::staged::Batch& plan_batch() const { return *plan_batch_; }  // For one fiber at a time.
   placement::Links& links() { return links_; }
   std::uint64_t random() { return random_(); }
   placement::Site& site(const detail::Kernel& kernel, std::size_t call_bytes) {
@@ -67,6 +68,7 @@ class Executor {
   Fibers* fibers_ = nullptr;
   std::optional<Whereabouts> whereabouts_;
   placement::Links links_;
+  std::unique_ptr<detail::staged::Batch> plan_batch_;
   std::mt19937_64 random_{std::random_device{}()};
   absl::node_hash_map<std::pair<const detail::Kernel*, int>, placement::Site> sites_;
   std::vector<std::shared_ptr<ThreadScheduler>> launches_;  // Oldest workspace first.

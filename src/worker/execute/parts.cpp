@@ -95,11 +95,11 @@ void Parts::send(PartBatch& batch) {
   batch.body_ns = 0;
   ++batch.requests;
   thread_.replies().request<FetchParts>(
-      batch.node, {thread_.launch().ref(), batch.slot, boxes},
+      batch.node, {thread_.launch().ref(), {{batch.slot, boxes}}},
       {std::move(batch.fibers), load_ns, boxes.size(), std::exchange(batch.bytes, 0)},
       [&batch, offsets = std::exchange(batch.offsets, {})](FetchParts::Reply& reply) {
         --batch.requests;
-        return Answers{.values = std::move(reply.values), .offsets = offsets};
+        return Answers{.values = std::move(reply.values.at(0)), .offsets = offsets};
       });
 }
 

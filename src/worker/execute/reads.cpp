@@ -62,61 +62,28 @@ void Reads::begin_slice() {
 
 void Reads::attend_prefetches() {
   bool are_ready = true;
-  for (Prefetched* each : prefetched_) {
-    are_ready &= each->prefetch->is_ready();
-    if (!each->misses.empty()) each->prefetch->note_misses(each->misses);
-    each->misses.clear();
+  for (const Slot slot : prefetched_slots_) {
+    ArrayReads& array = arrays_[slot];
+    are_ready &= array.prefetch->is_ready();
+    if (array.hits > 0) array.prefetch->note_hits(std::exchange(array.hits, 0));
+    if (!array.misses.empty()) array.prefetch->note_misses(array.misses);
+    array.misses.clear();
   }
   if (are_ready && prefetching_.count() > 0) thread_.replies().wake(std::move(prefetching_), {});
 }
 
-Reads::Prefetched& Reads::prefetched(const View& view, Prefetch::Unit unit) {
+std::optional<Bits> Reads::find_prefetched(const View& view, layout::Place place) {
   ArrayReads& array = arrays_[view.array->spec.slot];
-  Prefetched& wanted = unit == Prefetch::Unit::kRow ? array.rows : array.elements;
-  if (!wanted.prefetch) [[unlikely]] {
+  if (!array.prefetch) [[unlikely]] {
     Launch& launch = thread_.launch();
-    wanted.prefetch =
-        launch.host().prefetches.of(launch, *view.array, unit, thread_.outcome().traffic);
-    prefetched_.push_back(&wanted);
+    array.prefetch = launch.host().prefetches.of(launch, *view.array, thread_.moved(view));
+    prefetched_slots_.push_back(view.array->spec.slot);
   }
-  return wanted;
-}
-
-std::optional<Bits> Reads::find_prefetched(const View& view, layout::Place place,
-                                           Prefetch::Unit unit) {
-  Prefetch& prefetch = *prefetched(view, unit).prefetch;
-  const std::uint32_t along =
-      unit == Prefetch::Unit::kRow ? place.offset % view.array->spec.layout.block.back() : 0;
-  const std::byte* const found = prefetch.find(address_of({place.block, place.offset - along}),
-                                               route(view, place.block).hint_for(unit));
-  if (found == nullptr) return std::nullopt;
-  if (!prefetch.is_ready()) {
-    if (!thread_.fibers().may_suspend()) return std::nullopt;
-    thread_.fibers().suspend(prefetching_);
-  }
-  return view.array->load(found, along);
-}
-
-// The body may not come to make this read, so it gets no row before a read has been noted.
-std::uintptr_t Reads::find_row(Slot slot, BlockNumber block, std::uint64_t shifted) {
-  Launch& launch = thread_.launch();
-  const View* const view = launch.blocks().view(slot);
-  const std::uintptr_t none = is_looking_ ? 1 : 0;
-  if (view == nullptr || launch.is_paging() || block >= view->array->layout.block_count() ||
-      !launch.workspace().home_of({slot, block}))
-    return none;
-  Route& known = route(*view, block);
-  if (known.batch == nullptr || known.kept) return none;
-  known.is_halo = true;
-  const std::uint32_t offset = static_cast<std::uint32_t>(shifted) - known.shift;
-  const std::uint32_t along = offset % view->array->spec.layout.block.back();
-  const std::uint64_t address = address_of({block, offset - along});
-  auto& [prefetch, misses] = prefetched(*view, Prefetch::Unit::kRow);
-  const std::byte* const row = prefetch->find(address, known.hint_for(Prefetch::Unit::kRow));
-  if (row != nullptr && prefetch->is_ready() && known.noted)
-    return reinterpret_cast<std::uintptr_t>(row) - (shifted - along) * view->array->element_size;
-  if (row == nullptr && is_looking_ && prefetch->wants_misses()) misses.push_back(address);
-  return none;
+  if (!array.prefetch->is_ready()) thread_.fibers().suspend(prefetching_);
+  const std::optional<Bits> value =
+      array.prefetch->find(address_of(place), route(view, place.block).hint);
+  if (value) ++array.hits;
+  return value;
 }
 
 Bits Reads::read(Slot slot, const Point4& index) {
@@ -138,48 +105,24 @@ const std::byte* Reads::read_from_part(const View& view, const Point4& index) {
 }
 
 Bits Reads::read_absent(const View& view, BlockNumber block, std::uint64_t shifted) {
-  Route& found = route(view, block);
+  const Route& found = route(view, block);
   const layout::Place place{block, static_cast<std::uint32_t>(shifted) - found.shift};
   const FiberState& fiber = thread_.fibers().state();
-  const bool is_in_row = found.batch != nullptr && !found.kept && !thread_.launch().is_paging() &&
+  const bool may_recur = found.batch != nullptr && !found.kept && !thread_.launch().is_paging() &&
                          fiber.depth == 0 && fiber.kind <= FiberState::Kind::kIteration &&
-                         fiber.piece != nullptr;
-  // The ends of rows read few of a block's elements, however many those seem.
-  DenseRows& rows = thread_.dense_rows();
-  const bool is_end = is_in_row && rows.is_at_end_in(fiber.piece->piece);
-  ArrayReads& array = arrays_[view.array->spec.slot];
-  if (Prefetch* const sides = array.elements.prefetch.get();
-      is_end && found.noted && sides != nullptr && sides->is_ready()) {
-    if (const std::byte* value =
-            sides->find(address_of(place), found.hint_for(Prefetch::Unit::kElement)))
-      return view.array->load(value, 0);
-  }
-  if (is_in_row && array.rows.prefetch) {
-    if (const std::optional<Bits> value = find_prefetched(view, place, Prefetch::Unit::kRow)) {
-      if (Route& known = route(view, block); !known.noted)
-        note(known, {view.array->spec.slot, block}, false);
-      return *value;
-    }
-  }
-  const std::optional<Bits> prefetched =
-      is_in_row ? find_prefetched(view, place, Prefetch::Unit::kElement) : std::nullopt;
+                         fiber.piece != nullptr && thread_.fibers().may_suspend();
+  const std::optional<Bits> prefetched = may_recur ? find_prefetched(view, place) : std::nullopt;
   Route& known = route(view, block);
-  if (!prefetched && fiber.kind == FiberState::Kind::kRows && fiber.depth == 0) {
-    const bool may_be_halo =
-        (is_in_row && rows.will_look_for_halo(fiber.piece->piece)) || is_end || known.is_halo;
-    if (!may_be_halo &&
-        (known.batch != nullptr || thread_.launch().is_on_disk(view.array->spec.slot)))
-      thread_.scout().note_miss(view, block, false);
-  }
+  if (!prefetched && fiber.kind == FiberState::Kind::kRows && fiber.depth == 0 &&
+      (known.batch != nullptr || thread_.launch().is_on_disk(view.array->spec.slot)))
+    thread_.scout().note_miss(view, block, false);
   const bool is_near =
       place.offset - std::exchange(known.last_offset, place.offset) - 1 < kNearElements;
-  if (is_end && !known.noted) note(known, {view.array->spec.slot, block}, false);
-  if (is_end) last_route_ = &known;
-  ReadBatch* batch = is_end ? known.batch : batch_for(view, block, known, is_near);
+  ReadBatch* batch = batch_for(view, block, known, is_near);
   if (batch != nullptr && prefetched) return *prefetched;
   if (batch != nullptr) {
-    if (is_in_row && array.elements.prefetch->wants_misses())
-      array.elements.misses.push_back(address_of(place));
+    ArrayReads& array = arrays_[view.array->spec.slot];
+    if (may_recur && array.prefetch->wants_misses()) array.misses.push_back(address_of(place));
     return await(*batch, place);
   }
   const Bits value = read_whole(view, place);

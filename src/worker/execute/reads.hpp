@@ -34,16 +34,13 @@ class Reads {
     float round_trips;          // Its share of those waited for, since they last earned a copy.
     std::uint32_t shift;        // The low bits of Layout::shift_of().
     std::uint32_t last_offset;  // That was missed,
-    std::array<std::uint32_t, 2> hints;  // and where it was in each of the array's Prefetches.
+    std::uint32_t hint;         // and where it was in the array's Prefetch.
     NodeId home;
     bool located;
-    bool kept;     // An earlier launch left a copy.
-    bool noted;    // As read,
-    bool logged;   // and in the launch's ReadLog.
-    bool loaded;   // This thread has had it at hand.
-    bool is_halo;  // An interior has wanted a row of it.
-
-    std::uint32_t& hint_for(Prefetch::Unit unit) { return hints[static_cast<std::size_t>(unit)]; }
+    bool kept;    // An earlier launch left a copy.
+    bool noted;   // As read,
+    bool logged;  // and in the launch's ReadLog.
+    bool loaded;  // This thread has had it at hand.
   };
 
   explicit Reads(ThreadScheduler& thread);
@@ -51,11 +48,6 @@ class Reads {
   // From a fiber, which they may suspend.
   Bits read(Slot slot, const Point4& index);
   Bits read_absent(const View& view, BlockNumber block, std::uint64_t shifted);
-  // For an interior, which it never suspends: the shifted address of a block that is not at hand,
-  // as far as the row with that place goes, or 0.
-  std::uintptr_t find_row(Slot slot, BlockNumber block, std::uint64_t shifted);
-  // Meanwhile that never gives 0, and notes the rows that the next launch should fetch ahead.
-  void look_for_rows(bool is_looking) { is_looking_ = is_looking; }
   // As the snapshot has it.
   Bits read(const View& view, layout::Place place) {
     if (const std::byte* block = view.find(place.block))
@@ -109,10 +101,6 @@ class Reads {
   static constexpr float kScatteredShare = 0.02F;
   static constexpr std::uint32_t kHotMisses = 1500;
 
-  struct Prefetched {
-    std::shared_ptr<Prefetch> prefetch;
-    std::vector<std::uint64_t> misses;  // That are not yet passed on to it.
-  };
   // What this thread knows of an array in this launch.
   struct ArrayReads {
     workspace::BlockTable<Route> routes;
@@ -121,14 +109,15 @@ class Reads {
     float copy_after_ns = 0;
     std::uint32_t blocks_missed = 0;  // Of other homes,
     std::uint32_t blocks_copied = 0;  // and how many of those have earned a copy.
-    Prefetched elements, rows;
+    std::shared_ptr<Prefetch> prefetch;
+    std::size_t hits = 0;  // These two are not yet passed on to it.
+    std::vector<std::uint64_t> misses;
     std::unique_ptr<Strip> strip;  // Once a box has found that many of its blocks had left memory.
   };
 
   // Null if the block is at hand, or should be brought there. `is_near` the block's last miss.
   ReadBatch* batch_for(const View& view, BlockNumber block, Route& known, bool is_near = false);
-  Prefetched& prefetched(const View& view, Prefetch::Unit unit);
-  std::optional<Bits> find_prefetched(const View& view, layout::Place place, Prefetch::Unit unit);
+  std::optional<Bits> find_prefetched(const View& view, layout::Place place);
   void attend_prefetches();
   void copy(const View& view, BlockNumber block);
   std::size_t get_from_blocks(const View& view, const layout::Region& box, std::byte* values);
@@ -148,8 +137,8 @@ class Reads {
   ReadBatch* batch_for_disk(const workspace::BlockKey& key, Route& known);
 
   ThreadScheduler& thread_;
-  std::vector<ArrayReads> arrays_;       // By slot.
-  std::vector<Prefetched*> prefetched_;  // Those in use.
+  std::vector<ArrayReads> arrays_;      // By slot.
+  std::vector<Slot> prefetched_slots_;  // Those that have a Prefetch.
   Parked prefetching_;
   absl::node_hash_map<std::pair<NodeId, Slot>, ReadBatch> batches_;
   ReadBatch* full_ = nullptr;
@@ -161,7 +150,6 @@ class Reads {
   std::size_t most_copying_ = 0;
   std::size_t sent_ = 0;  // The part of those that are on their way.
   bool is_serving_ = false;
-  bool is_looking_ = false;
   float miss_ns_ = 0;
 };
 

@@ -25,7 +25,6 @@ ThreadScheduler::ThreadScheduler(Executor& executor, std::shared_ptr<Launch> lau
   openmp::adopt(launch_->message().job.ambient);
   // Such a kernel keeps blocks in its own state.
   ambient_.note_blocks(launch_->kernel().try_row == nullptr);
-  if (!launch_->is_over()) launch_->host().prefetches.begin(*launch_, outcome_.traffic);
   const auto* single = std::get_if<SingleCall>(&launch_->message().kind);
   if (first && single != nullptr && single->runner == launch_->host().self.node)
     served_calls_.begin_single_call();
@@ -105,6 +104,7 @@ bool ThreadScheduler::start_work() {
   if (!has_room_to_wait()) return false;
   if (records_.run_some()) return true;
   if (!resender_.is_busy() && cursor_.piece() == nullptr && sealer_.is_due()) {
+    if (planned_.is_busy()) return start_rows();
     if (cursor_.has_open_pieces() || records_.is_busy()) return false;
     sealer_.seal();
   }
@@ -114,6 +114,13 @@ bool ThreadScheduler::start_work() {
 }
 
 bool ThreadScheduler::start_rows() {
+  if (cursor_.piece() == nullptr) {
+    const PlannedRunner::Advance turn = planned_.advance();
+    if (turn != PlannedRunner::Advance::kNone) {
+      sealer_.spoil();
+      return turn == PlannedRunner::Advance::kWorked;
+    }
+  }
   if (cursor_.piece() == nullptr &&
       (cursor_.bytes_left_behind() > fibers_.room() || !cursor_.open_next_piece()))
     return false;
@@ -149,7 +156,7 @@ bool ThreadScheduler::fold_ended() {
 bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
   if (rested_at_ == mark || served_calls_.is_making_single_call() || !cursor_.is_exhausted() ||
       cursor_.has_open_pieces() || scout_.is_active() || records_.is_busy() ||
-      queue_scan_.is_busy() || resender_.is_busy())
+      queue_scan_.is_busy() || planned_.is_busy() || resender_.is_busy())
     return false;
   if (launch_->sweeps() != nullptr && launch_->sweeps()->has_tiles()) return false;
   records_.fold();
@@ -161,6 +168,7 @@ bool ThreadScheduler::rest_if_done(std::uint64_t mark) {
   if (ambient_.may_share_files()) [[unlikely]]
     launch_->ask_for_caller(ambient::kSharesFile);
   dense_rows_.report(outcome_.traffic);
+  planned_.note_rest();
   report_reads(outcome_);
   launch_->read_log().files()->look_again();
   sealer_.rest(outcome_);

@@ -12,6 +12,7 @@
 #include "worker/execute/lanes.hpp"
 #include "worker/execute/ordered_values.hpp"
 #include "worker/execute/parts.hpp"
+#include "worker/execute/planned_runner.hpp"
 #include "worker/execute/queue_scan.hpp"
 #include "worker/execute/reads.hpp"
 #include "worker/execute/record_runner.hpp"
@@ -78,6 +79,7 @@ class ThreadScheduler {
   IterationWrites& writes() { return writes_; }
   RecordRunner& records() { return records_; }
   StagedRunner& staged() { return staged_; }
+  PlannedRunner& planned() { return planned_; }
   OrderedValues& ordered_values() { return ordered_values_; }
   Scout& scout() { return scout_; }
   Sealer& sealer() { return sealer_; }
@@ -109,9 +111,9 @@ class ThreadScheduler {
   Partials partials_{launch_->kernel(), launch_->state()};
   Cursor cursor_{*launch_};
   BodyFibers fibers_{*this};
+  DenseRows dense_rows_{*launch_};
   Replies replies_{*this};
   Reads reads_{*this};
-  DenseRows dense_rows_{*launch_, reads_};
   Parts parts_{*this};
   Calls calls_{*this};
   CallMeter meter_{*this};
@@ -121,6 +123,7 @@ class ThreadScheduler {
   IterationWrites writes_{*this};
   RecordRunner records_{*this};
   StagedRunner staged_{*this};
+  PlannedRunner planned_{*this};
   OrderedValues ordered_values_{*this};
   Scout scout_{*this};
   QueueScan queue_scan_{*this};

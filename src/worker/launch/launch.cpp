@@ -1,5 +1,6 @@
 #include "worker/launch/launch.hpp"
 
+#include "worker/plans/planned_launch.hpp"
 #include "worker/statics.hpp"
 
 namespace tarn::worker {
@@ -31,12 +32,20 @@ void Launch::begin() {
   shared_sweep_->add(weak_from_this());
   for (const StandIn& stand_in : message().stand_ins) move_homes(stand_in);
   blocks_.begin();
-  if (workspace().lot() == nullptr) writes_.forecast();
+  const bool is_lot = workspace().lot() != nullptr;
+  if (!is_lot) writes_.forecast();
   const auto* loop = std::get_if<LaunchedLoop>(&message().kind);
   if (loop != nullptr && loop->save) writes_.expect(*loop->save);
   if (loop == nullptr) return;
   resumption_.begin();
-  if (resumption_.resumes() || !loop->stencil) return;
+  if (resumption_.resumes()) return;  // A plan knows of no finished iterations.
+  if (!loop->stencil) {
+    if (is_lot) return;
+    if (!host().plans) host().plans = std::make_shared<LoopPlans>();
+    if (std::shared_ptr<LoopPlan> plan = host().plans->find(*this))
+      planned_ = std::make_shared<PlannedLaunch>(*this, std::move(plan));
+    return;
+  }
   sweeps_ = std::make_unique<Sweeps>(*this, *loop);
   sweeps_->fetch_halos();
 }

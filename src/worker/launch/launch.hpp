@@ -22,6 +22,8 @@
 
 namespace tarn::worker {
 
+class PlannedLaunch;
+
 // The parts of a launch that only the loop's thread may use.
 struct LaunchLoop {
   Courier courier;
@@ -44,6 +46,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
   SharedSweep& shared_sweep() { return *shared_sweep_; }
   Resumption& resumption() { return resumption_; }
   Sweeps* sweeps() const { return sweeps_.get(); }  // Null unless that is a stencil's pass.
+  PlannedLaunch* planned() const { return planned_.get(); }  // Null if it can have no plan.
 
   // In a convoy: how long it has had the threads, in all.
   void note_turn(Duration taken) { turns_ns_.fetch_add(taken.count(), std::memory_order_relaxed); }
@@ -101,6 +104,7 @@ class Launch final : public LaunchState, public std::enable_shared_from_this<Lau
 
   std::unique_ptr<Pieces> pieces_;
   std::unique_ptr<Sweeps> sweeps_;
+  std::shared_ptr<PlannedLaunch> planned_;
   ReadLog read_log_{host().self.node};
   std::shared_ptr<SharedSweep> shared_sweep_ = std::make_shared<SharedSweep>();
   Handing handing_{*this};

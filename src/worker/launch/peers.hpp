@@ -19,8 +19,8 @@ class Launch;
 template <class Message>
 inline constexpr bool kIsPure =
     std::is_same_v<Message, Gather> || std::is_same_v<Message, FetchParts> ||
-    std::is_same_v<Message, FetchAhead> || std::is_base_of_v<FetchBlock, Message> ||
-    std::is_same_v<Message, RunCalls> || std::is_same_v<Message, FollowPlan>;
+    std::is_base_of_v<FetchBlock, Message> || std::is_same_v<Message, RunCalls> ||
+    std::is_same_v<Message, FollowPlan>;
 
 // It lives on the loop's thread.
 class Peers {

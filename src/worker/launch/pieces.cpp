@@ -11,6 +11,11 @@ static_assert(kOrderedChunk <= kPieceIterations);
 
 constexpr Index kFewestPiecesPerThread = 64;
 
+Index whole_rows_in(Index iterations, const Piece& piece) {
+  const Index row = piece.iterations.lattice.count[kMaxRank - 1];
+  return row < iterations ? iterations / row * row : iterations;
+}
+
 }  // namespace
 
 Pieces::Pieces(const catalog::LayoutSpec& loop, const placement::HomeTable& starts, Cut cut,
@@ -54,6 +59,19 @@ std::optional<Piece> Pieces::next(Index scale) {
   }
   handed_out_ = piece ? handed_out_ + piece->iterations.count : total_.load();
   return piece;
+}
+
+std::optional<Piece> Pieces::next_in_rows(Index most) {
+  const std::lock_guard lock(mutex_);
+  if (!find_rest()) return std::nullopt;
+  const Index length = whole_rows_in(most, rest_);
+  const Piece piece = cut_from_rest(length - rest_.iterations.begin % length);
+  handed_out_ += piece.iterations.count;
+  return piece;
+}
+
+bool Pieces::is_in_rows(const Piece& piece, Index most) {
+  return piece.iterations.begin % whole_rows_in(most, piece) == 0;
 }
 
 void Pieces::adopt(std::unique_ptr<Pieces> other) {

@@ -42,6 +42,10 @@ class Pieces {
   // Any thread may call these.
   // A piece that follows its block is `scale` times the usual size, if that is not too many.
   std::optional<Piece> next(Index scale = 1);
+  // The next of its own blocks' pieces, cut at the same places in each launch: after as many rows
+  // as have up to `most` iterations. One may begin elsewhere, after a piece from next().
+  std::optional<Piece> next_in_rows(Index most);
+  static bool is_in_rows(const Piece& piece, Index most);
   // Hands out another worker's pieces after its own.
   void adopt(std::unique_ptr<Pieces> other);
   // Gives up pieces of about this many iterations, for another worker to borrow.

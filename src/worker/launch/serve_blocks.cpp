@@ -13,7 +13,7 @@ Status no_such_element() {
 // block is then asked for once.
 struct Gathering {
   MutableBuffer values;
-  std::function<void(std::span<const std::uint32_t> items, const std::byte* block)> fill;
+  std::function<void(std::uint32_t item, const std::byte* block)> fill;
   absl::flat_hash_map<BlockNumber, std::vector<std::uint32_t>> put_off;
 };
 
@@ -27,27 +27,21 @@ Result<Gathering> begin_gather(const View& view, const Buffer& addresses) {
   const std::size_t elements = array.shape.elements();
   // Finding every address first leaves the second loop free to have many cache misses in flight.
   const std::byte* in = addresses.data();
-  std::pair<BlockNumber, std::vector<std::uint32_t>*> last{};  // That was put off.
   for (std::size_t k = 0; k < count; ++k) {
     const layout::Place place = form.unpack(in);
     if (place.block >= blocks || place.offset >= elements) return no_such_element();
     const std::byte* block = view.find(place.block);
     if (block == nullptr) [[unlikely]] {
-      if (last.second == nullptr || last.first != place.block)
-        last = {place.block, &answer.put_off[place.block]};
-      last.second->push_back(k);
-      out[k] = reinterpret_cast<std::uintptr_t>(workspace::zero_block(0).data());
-      continue;
+      answer.put_off[place.block].push_back(k);
+      block = workspace::zero_block(0).data();
     }
     out[k] = reinterpret_cast<std::uintptr_t>(block) + place.offset * array.element_size;
   }
   for (std::size_t k = 0; k < count; ++k)
     out[k] = array.load(reinterpret_cast<const std::byte*>(out[k]), 0);
-  answer.fill = [&array, form, out, addresses](auto items, const std::byte* block) {
-    for (const std::uint32_t item : items) {
-      const std::byte* address = addresses.data() + item * form.size;
-      out[item] = array.load(block, form.unpack(address).offset);
-    }
+  answer.fill = [&array, form, out, addresses](std::uint32_t item, const std::byte* block) {
+    const std::byte* address = addresses.data() + item * form.size;
+    out[item] = array.load(block, form.unpack(address).offset);
   };
   return answer;
 }
@@ -67,17 +61,16 @@ Result<Gathering> begin_parts(const View& view, const Buffer& boxes) {
     offset = std::exchange(bytes, bytes + box.size() * array.element_size);
   }
   Gathering answer{MutableBuffer(bytes)};
-  answer.fill = [&array, parts, out = answer.values.data()](auto items, const std::byte* block) {
-    for (const std::uint32_t item : items) {
-      const detail::Lattice box = parts[item].first.box();
-      layout::copy(block, {array.spec.layout.block, box}, out + parts[item].second,
-                   layout::Selection::packed(box.count), array.element_size);
-    }
+  answer.fill = [&array, parts, out = answer.values.data()](std::uint32_t item,
+                                                            const std::byte* block) {
+    const detail::Lattice box = parts[item].first.box();
+    layout::copy(block, {array.spec.layout.block, box}, out + parts[item].second,
+                 layout::Selection::packed(box.count), array.element_size);
   };
   for (std::uint32_t item = 0; item < parts.size(); ++item) {
     const BlockNumber number = parts[item].first.block;
     const std::byte* block = view.find(number);
-    block != nullptr ? answer.fill({&item, 1}, block) : answer.put_off[number].push_back(item);
+    block != nullptr ? answer.fill(item, block) : answer.put_off[number].push_back(item);
   }
   return answer;
 }
@@ -103,7 +96,7 @@ void answer(const std::shared_ptr<Launch>& launch, Slot slot, const Buffer& want
     const workspace::BlockKey key{slot, block};
     launch->blocks().obtain(key, std::nullopt, [=, items = &items](const Result<Buffer>& contents) {
       if (contents.ok()) {
-        waiting->answer.fill(*items, contents->data());
+        for (const std::uint32_t item : *items) waiting->answer.fill(item, contents->data());
         launch->blocks().take(key, *contents);
       } else {
         waiting->status = contents.status();
@@ -128,38 +121,29 @@ void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Ga
 
 void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
            Done<FetchParts::Reply> done) {
-  answer(
-      launch, request.slot, request.boxes, begin_parts,
-      [launch, arrived = launch->host().loop.now(), done = std::move(done)](Result<Buffer> values) {
-        if (!values.ok()) return done(values.status());
-        done(FetchParts::Reply{launch->load_since(arrived), std::move(*values)});
-      });
-}
-
-void serve(const std::shared_ptr<Launch>& launch, const FetchAhead& request,
-           Done<FetchAhead::Reply> done) {
   struct Gathered {
-    FetchAhead::Reply reply;
+    std::vector<Buffer> values;
     std::size_t awaited;
-    Done<FetchAhead::Reply> done;
+    Done<FetchParts::Reply> done;
     Status status;
   };
   const std::size_t count = request.parts.size();
   if (count == 0) return done(no_such_element());
   const auto all =
-      std::make_shared<Gathered>(Gathered{{std::vector<Buffer>(count)}, count, std::move(done)});
+      std::make_shared<Gathered>(Gathered{std::vector<Buffer>(count), count, std::move(done)});
+  const Time arrived = launch->host().loop.now();
   for (std::size_t k = 0; k < count; ++k) {
-    const auto& [slot, has_boxes, wanted] = request.parts[k];
-    answer(launch, slot, wanted, has_boxes ? begin_parts : begin_gather,
-           [all, k](Result<Buffer> values) {
-             if (values.ok()) {
-               all->reply.values[k] = std::move(*values);
-             } else {
-               all->status = values.status();
-             }
-             if (--all->awaited > 0) return;
-             all->status.ok() ? all->done(std::move(all->reply)) : all->done(all->status);
-           });
+    const auto& [slot, boxes] = request.parts[k];
+    answer(launch, slot, boxes, begin_parts, [launch, arrived, all, k](Result<Buffer> values) {
+      if (values.ok()) {
+        all->values[k] = std::move(*values);
+      } else {
+        all->status = values.status();
+      }
+      if (--all->awaited > 0) return;
+      if (!all->status.ok()) return all->done(all->status);
+      all->done(FetchParts::Reply{launch->load_since(arrived), std::move(all->values)});
+    });
   }
 }
 

@@ -10,7 +10,5 @@ namespace tarn::worker {
 void serve(const std::shared_ptr<Launch>& launch, const Gather& request, Done<Gather::Reply> done);
 void serve(const std::shared_ptr<Launch>& launch, const FetchParts& request,
            Done<FetchParts::Reply> done);
-void serve(const std::shared_ptr<Launch>& launch, const FetchAhead& request,
-           Done<FetchAhead::Reply> done);
 
 }  // namespace tarn::worker

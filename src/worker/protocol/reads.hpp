@@ -53,7 +53,7 @@ struct Gather {
   };
 };
 
-// Boxes of one home's blocks, for some calls.
+// Boxes of one home's blocks: for some calls, or all that a planned loop reads of them.
 struct FetchParts {
   static constexpr net::Method kMethod = 621;
   static constexpr net::Lane kLane = net::Lane::kBulk;
@@ -67,32 +67,12 @@ struct FetchParts {
     }
   };
   LaunchRef launch;
-  Slot slot = 0;
-  Buffer boxes;
-  TARN_FIELDS(launch, slot, boxes)
-  struct Reply {
-    Load load;
-    Buffer values;  // The elements of the boxes, packed.
-    TARN_FIELDS(load, values)
-  };
-};
-
-// What a loop expects to read of one home's blocks, in any number of arrays.
-struct FetchAhead {
-  static constexpr net::Method kMethod = 623;
-  static constexpr net::Lane kLane = net::Lane::kControl;
-  struct Part {
-    Slot slot = 0;
-    bool has_boxes = false;
-    Buffer wanted;  // As in FetchParts if so, and else as in Gather. So are its values.
-    TARN_FIELDS(slot, has_boxes, wanted)
-  };
-  LaunchRef launch;
-  std::vector<Part> parts;
+  std::vector<std::pair<Slot, Buffer>> parts;  // For each array, its boxes.
   TARN_FIELDS(launch, parts)
   struct Reply {
-    std::vector<Buffer> values;  // For each part.
-    TARN_FIELDS(values)
+    Load load;
+    std::vector<Buffer> values;  // For each array, the elements of its boxes, packed.
+    TARN_FIELDS(load, values)
   };
 };
 

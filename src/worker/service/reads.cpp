@@ -68,7 +68,6 @@ void serve_reads(Service& service) {
   };
   service.serve_in_launch<Gather>(serve_blocks);
   service.serve_in_launch<FetchParts>(serve_blocks);
-  service.serve_in_launch<FetchAhead>(serve_blocks);
   service.serve_in_launch<FetchBlock>(serve_blocks);
   service.serve_in_launch<FetchHalo>(serve_blocks);
   service.serve_in_launch<FindStored>(serve_blocks);

@@ -86,7 +86,7 @@ def own_increments(case: Case) -> None:
     loops.loop(case, having(style, access.own_increment), MEDIUM)
 
 
-def regular(case: Case) -> Style:
+def plannable(case: Case) -> Style:
     """Of bodies whose accesses depend on their indices alone."""
     reads: dict[Read, float] = {**NEAR, access.edge_read: 12}
     statements: dict[Statement, float] = {access.let: 3, access.at_some_indices: 1}
@@ -101,15 +101,15 @@ def regular(case: Case) -> Style:
 
 
 @kind(3)
-def repeated(case: Case) -> None:
-    """A loop that is repeated until its halo is fetched ahead."""
-    loops.repeated(case, regular(case), (5_000, 20_000))
+def planned(case: Case) -> None:
+    """A loop that is repeated until it has a plan."""
+    loops.repeated(case, plannable(case), (5_000, 20_000))
 
 
 @kind(2)
 def time_loop(case: Case) -> None:
     """Several such loops in turn, which read what the others wrote."""
-    loops.repeated(case, regular(case), (5_000, 20_000), case.dice.choice([2, 3]), 8)
+    loops.repeated(case, plannable(case), (5_000, 20_000), case.dice.choice([2, 3]), 60)
 
 
 @kind(3)

@@ -89,12 +89,12 @@ def loop(case: Case, style: Style, sizes: Sizes) -> None:
     loop_over(case, style, domain(case, sizes))
 
 
-def repeated(case: Case, style: Style, sizes: Sizes, loops: int = 1, times: int = 6) -> None:
-    """Often enough to learn its halo. Then a capture changes, and then a global."""
+def repeated(case: Case, style: Style, sizes: Sizes, loops: int = 1, times: int = 31) -> None:
+    """Often enough to get a plan. Then a capture changes, and then a global."""
     case.declarations.append("Index moving = 1;")
     case.statements.append("attempt([&] { tarn::step([&] {")
     case.statements.append(f"for (int count = 0; count < {times}; ++count) {{")
-    case.statements.append(f"const int turn = count % 4;\nmoving = count < {times - 1} ? 1 : 3;")
+    case.statements.append(f"const int turn = count % 29;\nmoving = count < {times - 1} ? 1 : 3;")
     layout = domain(case, sizes, cyclic=False)
     for _ in range(loops):
         loop_over(case, style, layout)

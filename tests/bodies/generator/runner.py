@@ -30,7 +30,7 @@ PATHS = {
     "copied blocks": r" [1-9]\d* bytes of blocks copied",
     "lent iterations": r" [1-9]\d* lent iterations",
     "ran in stages": r" iterations ran in stages",
-    "ran in interiors": r" iterations ran in the interiors of rows",
+    "ran by a plan": r" iterations ran with remembered addresses",
     "ran in the program": r" iterations ran in the program",
     "ran serially": r"serially",
     "shipped calls": r" [1-9]\d* shipped to the owner",

@@ -120,15 +120,15 @@ TEST_F(Faults, OfEveryKindChangeNoStepThatRunsInItsProgram) {
   expect_no_violation();
 }
 
-bool interiors_are_used(const Rig& rig) {
+bool plans_are_used(const Rig& rig) {
   return !detail::staged::kHasStages ||
-         testing::eventually([&] { return rig.has_caller_said(" interior="); });
+         testing::eventually([&] { return rig.has_caller_said(" planned="); });
 }
 
 TEST_F(Faults, OfEveryKindChangeNoRepeatedLoop) {
   rig.emplace(RigOptions{.folder = scratch.path() / "rig", .nodes = 4, .machines = 4});
   Nemesis nemesis(*rig, print, {"forecast"});
-  EXPECT_TRUE(interiors_are_used(*rig));
+  EXPECT_TRUE(plans_are_used(*rig));
   for (int round = 0; round < Nemesis::kRoundsPerDeck; ++round) nemesis.run_round();
   for (int round = 0; round < 4; ++round) nemesis.run_bad_link();
   EXPECT_TRUE(succeeds_again("model read back", 2));
@@ -139,7 +139,7 @@ TEST_F(Faults, ThatRepeatEveryRequestChangeNoRepeatedLoop) {
   rig.emplace(RigOptions{.folder = scratch.path() / "rig", .nodes = 4, .threads = 2});
   rig->proxy().set_echo([](const net::Header&) { return true; });
   for (int turn = 0; turn < 2; ++turn) rig->start_caller("forecast");
-  EXPECT_TRUE(interiors_are_used(*rig));
+  EXPECT_TRUE(plans_are_used(*rig));
   EXPECT_TRUE(succeeds_again("model read back", 20));
   expect_no_violation();
 }

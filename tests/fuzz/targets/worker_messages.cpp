@@ -17,12 +17,12 @@ template <class... Message>
 using WithReplies = AnyOf<globals::Changes, Message..., typename Message::Reply...>;
 using WorkerMessages =
     WithReplies<worker::StartLaunch, worker::AskAbout, worker::Gather, worker::FetchParts,
-                worker::FetchAhead, worker::FetchBlock, worker::RunCalls, worker::SendBundle,
-                worker::Deliver, worker::SaveStep, worker::CloseWorkspace, worker::GetProgress,
-                worker::FollowPlan, worker::RelayLaunch, worker::PackedLaunch, worker::ReadBoxes,
-                worker::StampFiles, worker::IsDiskFull, worker::TellStance, worker::ForgetSealed,
-                worker::JoinLots, worker::RunLot, worker::AwaitLots, worker::EndLots,
-                worker::AdoptLayer, worker::DigestArray>;
+                worker::FetchBlock, worker::RunCalls, worker::SendBundle, worker::Deliver,
+                worker::SaveStep, worker::CloseWorkspace, worker::GetProgress, worker::FollowPlan,
+                worker::RelayLaunch, worker::PackedLaunch, worker::ReadBoxes, worker::StampFiles,
+                worker::IsDiskFull, worker::TellStance, worker::ForgetSealed, worker::JoinLots,
+                worker::RunLot, worker::AwaitLots, worker::EndLots, worker::AdoptLayer,
+                worker::DigestArray>;
 
 // Writes are the part of those messages that indexes a block's memory. The first byte picks the
 // array's type.

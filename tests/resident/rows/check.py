@@ -33,7 +33,7 @@ def must(*command: object) -> str:
 class Rig:
     def __init__(self, tarn: Path, folder: Path) -> None:
         self.tarn, self.folder = tarn, folder
-        self.resident_iterations = self.inner_iterations = 0
+        self.resident_iterations = 0
         must(tarn, "c++", "-O1", "-c", HERE / "main.cpp", "-o", folder / "main.o")
 
     def wrong_in(self, seeds: range, policies: list[str], plugin: Path | None = None) -> list[str]:
@@ -55,8 +55,6 @@ class Rig:
         done = call(program, env=os.environ | settings)
         counts = re.findall(r"(\d+) iterations ran in the program", done.stderr)
         self.resident_iterations += sum(map(int, counts))
-        inner = re.findall(r"(\d+) iterations ran in the interiors", done.stderr)
-        self.inner_iterations += sum(map(int, inner))
         lines = done.stdout.splitlines()
         wrong = [f"{line} ({policy})" for line in lines if not line.endswith(" right")]
         if done.returncode != 0 or len(lines) != len(seeds) or (policy == "program" and not counts):
@@ -92,9 +90,7 @@ def check(rig: Rig, batches: list[range], pool: ThreadPoolExecutor) -> bool:
             print(f"WRONG {line}\n{Body(int(line.split()[0])).source()}", flush=True)
         count += len(wrong)
     bodies = sum(map(len, batches))
-    print(f"{rig.resident_iterations} iterations were resident")
-    print(f"{rig.inner_iterations} ran in the interiors of workers' rows")
-    print(f"{bodies} bodies, {count} wrong")
+    print(f"{bodies} bodies, {rig.resident_iterations} resident iterations, {count} wrong")
     return count == 0
 
 

@@ -115,7 +115,6 @@ struct Lean {
       .unload = tarn::detail::unload<State>,
       .run_row = tarn::detail::run_row<Rank, State, Word>,
       .run_dense_row = tarn::detail::dense::run_row<Rank, State, Word>,
-      .run_interior = tarn::detail::interior::kRunOf<Rank, State, Word>,
       .flat = State::kFlat,
       .value_size = sizeof(Word),
       .fold = State::fold,

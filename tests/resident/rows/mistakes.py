@@ -10,7 +10,7 @@ MISTAKES = {
     "negative divisor allowed": ("row_bounds.cpp", "require(GT_EXPR, by, number(0));", ""),
     "negative rest allowed": ("row_bounds.cpp", "require_not_negative(rest, dividend.step);", ""),
     "rest may equal divisor": ("row_bounds.cpp", "by, rest), number(1)", "by, rest), number(0)"),
-    "conditions ignored": ("row_bounds.cpp", "failed(to_, from_)", "failed(to_, to_)"),
+    "conditions ignored": ("row_bounds.cpp", "holds_, to_, from_", "holds_, to_, to_"),
     "int never wraps": ("interior.cpp", "if (!is_word(type)) bounds_", "if (false) bounds_"),
     "min taken for max": (
         "interior.cpp",

@@ -67,10 +67,14 @@ struct Counts {
   Index lent = 0;
 };
 
+// As it changes, no loop is repeated often enough to run by a plan instead.
+volatile int tries_so_far = 0;
+
 // Lending may excuse a try, but not all of them.
 void expect_mostly_dense(Index iterations, const std::function<Counts()>& attempt) {
   constexpr int kMostTries = 50;
   for (int tries = 0; tries < kMostTries; ++tries) {
+    tries_so_far = tries_so_far + 1;
     const auto [dense, lent] = attempt();
     ASSERT_GT(dense, iterations / 2 - lent);
     if (dense > iterations / 2) return;
@@ -78,15 +82,13 @@ void expect_mostly_dense(Index iterations, const std::function<Counts()>& attemp
   FAIL() << "every try lent too much to be mostly dense";
 }
 
-// The dense version rules itself out silently. Below -O3, even a plain body has an interior.
+// The dense version rules itself out silently.
 TEST(DenseVersions, AreUsedForAPlainBody) {
   expect_mostly_dense(kRows * kColumns, [] {
     const Twin<double, 2> twin("a", grid());
     const Index lent = lent_by([&] {
       forall(grid(), [a = twin.array](Index y, Index x) {
-        const double half = a(y, x) / 2;
-        a(y, x) =
-            is_in(detail::Version::kDense) || is_in(detail::Version::kInterior) ? 1e300 : half;
+        if (x > 0) a(y, x) = is_in(detail::Version::kDense) ? 1e300 : a(y, x) - a(y, x - 1);
       });
     });
     return Counts{std::ranges::count(twin.array.get(), 1e300), lent};
@@ -103,10 +105,11 @@ TEST(DenseVersions, AreUsedForABodyWithNestedHelpersThatWrap) {
   };
   const auto rounds = [&, a = in.array, b = out.array] {
     for (int round = 0; round < 3; ++round) {
+      tries_so_far = tries_so_far + 1;  // A replay repeats them all.
       forall(square, [=](Index y, Index x) {
         const double value = rule([&](int j, int i) -> double {
           const double near = a((y + j + kSide) % kSide, (x + i + kSide) % kSide);
-          return is_in(detail::Version::kDense) || is_in(detail::Version::kInterior) ? NAN : near;
+          return is_in(detail::Version::kDense) ? NAN : near;
         });
         b(y, x) = std::isnan(value) ? 1e300 : value;
       });

@@ -1,5 +1,7 @@
-// What the scenarios of repeated loops share, in steps and outside them.
+// What the scenarios of planned loops share, in steps and outside them.
 #pragma once
+
+#include <unistd.h>
 
 #include <functional>
 #include <tarn/tarn.hpp>
@@ -10,7 +12,7 @@ inline Index global_shift = 1;
 
 inline constexpr Index kRows = 90;
 inline constexpr Index kColumns = 130;
-inline constexpr int kEnough = 5;  // Launches, for a loop's halo to come ahead of it.
+inline constexpr int kEnough = 27;  // Launches, for any loop of short iterations to be planned.
 
 inline Domain<2> grid(Index block_rows = 16, Index block_columns = 48) {
   return Domain{kRows, kColumns}.distributed(Distribution::block, {block_rows, block_columns});
@@ -65,8 +67,19 @@ inline void stir(Words& to, const Words& from, int shift, int salt) {
     to.values[k] = stirred(old, rows, k / kColumns, k % kColumns, shift, salt);
 }
 
-inline void repeat(int times, const std::function<void(int)>& action) {
-  for (int done = 0; done < times; ++done) action(done);
+// Repeats an action until the report has shown that word for three loops. When that is due depends
+// on processor time, and under a sanitizer it may never be.
+inline void until_reported(const char* word, int times_otherwise,
+                           const std::function<void(int)>& action, int line) {
+  constexpr bool kMustPlan = detail::staged::kHasStages && !RUNTIME_IS_SANITIZED;
+  for (int done = 0, left = 3; left > 0 && (kMustPlan || done < times_otherwise); ++done) {
+    expect(done < 20 * kEnough, line);
+    const off_t before = lseek(STDERR_FILENO, 0, SEEK_CUR);
+    action(done);
+    std::string said(lseek(STDERR_FILENO, 0, SEEK_CUR) - before, ' ');
+    expect(pread(STDERR_FILENO, said.data(), said.size(), before) == std::ssize(said));
+    for (auto at = said.find(word); at != std::string::npos; at = said.find(word, at + 1)) --left;
+  }
 }
 
 void repeat_in_steps();

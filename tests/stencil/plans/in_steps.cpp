@@ -1,4 +1,4 @@
-// Repeated loops in steps, deferred or not. Nothing may show that their halos are fetched ahead.
+// Loops that run by their plans in steps, deferred or not. Nothing may show that they do.
 #include <thread>
 
 #include "twins.hpp"
@@ -9,6 +9,12 @@ std::vector<std::uint64_t> large_table;
 
 namespace {
 
+// Repeats whole steps until they have run by plans, and then once more.
+void until_remembered(const std::function<void(int)>& steps, int line = __builtin_LINE()) {
+  until_reported(" planned=", 8, steps, line);
+  steps(0);
+}
+
 void stir_often(Words& a, int shift, int salt) {
   for (int k = 0; k < 5; ++k) stir(a, a, shift, salt + k);
 }
@@ -16,7 +22,7 @@ void stir_often(Words& a, int shift, int salt) {
 void keep_the_state_of_each_call() {
   Words a("a", grid()), b("b", grid(7, 31), 2);
   for (const StepOptions& options : {StepOptions{}, StepOptions(deferred)}) {
-    repeat(2, [&](int salt) {
+    until_remembered([&](int salt) {
       step(options, [&] {
         for (const Index shift : {1, 40}) {
           global_shift = shift;
@@ -33,7 +39,7 @@ void come_before_all_else(const StepOptions& options) {
   Words a("a", grid());
   Twin<std::uint64_t, 1> rows("rows", Domain{kRows});
   const auto value = [array = a.array](Index y, Index x) { return array(y, x); };
-  repeat(2, [&](int salt) {
+  until_remembered([&](int salt) {
     step(options, [&] {
       stir_often(a, 1, salt);
       expect(a.array(0, 5) == a.values[5]);
@@ -63,7 +69,7 @@ void come_before_all_else(const StepOptions& options) {
 
 void come_before_a_wider_increment(const StepOptions& options) {
   Twin<float, 2> a("floats", grid());
-  repeat(2, [&](int) {
+  until_remembered([&](int) {
     step(options, [&] {
       for (int k = 0; k < 5; ++k) {
         forall(grid(), [a = a.array](Index y, Index x) { a(y, x) = 1 - a(y, x); });
@@ -77,7 +83,7 @@ void come_before_a_wider_increment(const StepOptions& options) {
 
 void leave_errors_at_their_calls(const StepOptions& options) {
   Words a("a", grid());
-  repeat(2, [&](int salt) {
+  until_remembered([&](int salt) {
     step(options, [&] {
       stir_often(a, 1, salt);
       expect(fails_with("at index (0, 0)", "out of bounds", [&] {
@@ -105,7 +111,7 @@ void leave_errors_at_their_calls(const StepOptions& options) {
 
 void overlap_saves(const StepOptions& options) {
   Words a("a", grid());
-  repeat(2, [&](int salt) {
+  until_remembered([&](int salt) {
     for (int k = 0; k < 4; ++k) step_async(options, [&] { stir_often(a, 1, salt); });
     expect(a.agrees());
   });
@@ -124,7 +130,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
     }
     return false;
   };
-  repeat(2, [&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
+  until_remembered([&](int) { expect(conflicts_over(a) && !conflicts_over(b)); });
 }
 
 [[maybe_unused]] void fail_at_the_call_by_a_crash() {
@@ -135,7 +141,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
         out(y, x) = ~0UL / a((y + 1) % kRows, x);
       });
   };
-  repeat(2, [&](int) { step(deferred, divide_often); });
+  until_remembered([&](int) { step(deferred, divide_often); });
   expect(fails_with("at index (32, 48)", "crashed", [&] {
     step(deferred, [&] {
       divide_often();
@@ -145,7 +151,7 @@ void conflict_only_over_what_they_read(const StepOptions& options) {
     });
   }));
   expect(a.agrees());
-  repeat(2, [&](int) { step(divide_often); });
+  until_remembered([&](int) { step(divide_often); });
   step([&] {
     divide_often();
     a.array(70, 20) = a.array(33, 48) = 0;

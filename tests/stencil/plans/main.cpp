@@ -1,8 +1,8 @@
-// A loop that wraps or clamps its indices runs in the interiors of its rows, and when it is
-// repeated the rows of its halo are fetched ahead. That may change no answer and no error, whatever
-// changes between its launches.
+// A repeated loop runs by a plan. That may change no answer and no error, whatever changes between
+// its launches. This is a plain program, as GoogleTest's globals lead to memory that keeps
+// changing, which leaves every plan out of date.
 //
-// usage: TARN_REPORT=2 stencil-repeats [steps | STOP_FILE]
+// usage: TARN_REPORT=2 stencil-plans [steps | STOP_FILE]
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -15,21 +15,14 @@ namespace tarn::scenario {
 
 namespace {
 
-// Its pieces are long enough for that, and most of its rows need no other home's.
-void run_in_interiors() {
-  Words a("a", grid(45, kColumns));
-  repeat(kEnough, [&](int salt) { stir(a, a, 1, salt); });
-  std::string said(lseek(STDERR_FILENO, 0, SEEK_CUR), ' ');
-  expect(pread(STDERR_FILENO, said.data(), said.size(), 0) == std::ssize(said));
-  expect(!detail::flat::kIsCompiled || detail::vector_level() == 0 ||
-         said.find(" interior=") != std::string::npos);
-  expect(a.agrees());
+void until_planned(const std::function<void(int)>& launch, int line = __builtin_LINE()) {
+  until_reported(" planned=", kEnough, launch, line);
 }
 
 void follow_a_capture() {
   Words a("a", grid());
   for (const int shift : {1, 50, 1})
-    step([&] { repeat(kEnough, [&](int salt) { stir(a, a, shift, salt); }); });
+    step([&] { until_planned([&](int salt) { stir(a, a, shift, salt); }); });
   expect(a.agrees());
 }
 
@@ -37,15 +30,15 @@ void follow_a_global() {
   Words a("a", grid());
   for (const Index shift : {1, 40, 1}) {
     global_shift = shift;
-    step([&] { repeat(kEnough, [&](int salt) { stir(a, a, 2, salt); }); });
+    step([&] { until_planned([&](int salt) { stir(a, a, 2, salt); }); });
   }
   expect(a.agrees());
 }
 
 void follow_arrays_that_are_swapped() {
   Words a("a", grid()), b("b", grid(), 2), other("other", grid(7, 31), 3);
-  repeat(kEnough, [&](int salt) { stir(b, a, 3, salt), stir(a, b, 3, salt); });
-  repeat(kEnough, [&](int salt) { stir(b, other, 3, salt); });
+  until_planned([&](int salt) { stir(b, a, 3, salt), stir(a, b, 3, salt); });
+  until_planned([&](int salt) { stir(b, other, 3, salt); });
   expect(a.agrees());
   expect(b.agrees());
 }
@@ -54,23 +47,23 @@ void follow_arrays_that_are_swapped() {
 void follow_homes() {
   for (const Index rows : {1, 2, 3}) {
     Words a("a", grid(rows, 13));
-    step([&] { repeat(kEnough, [&](int salt) { stir(a, a, 1, salt); }); });
+    step([&] { until_planned([&](int salt) { stir(a, a, 1, salt); }); });
     expect(a.agrees());
   }
 }
 
 void follow_a_length() {
   Words a("a", Domain{kRows, kColumns}.growing());
-  step([&] { repeat(kEnough, [&](int salt) { stir(a, a, 4, salt); }); });
+  step([&] { until_planned([&](int salt) { stir(a, a, 4, salt); }); });
   a.array = extend<std::uint64_t, 2>("a", 5, [](const auto&, Index) {});
   a.values.resize((kRows + 5) * kColumns);
-  step([&] { repeat(kEnough, [&](int salt) { stir(a, a, 4, salt); }); });
+  step([&] { until_planned([&](int salt) { stir(a, a, 4, salt); }); });
   expect(a.agrees());
 }
 
 void leave_an_index_out_of_bounds_its_error() {
   Words a("a", grid());
-  repeat(kEnough, [&](int salt) { stir(a, a, 5, salt); });
+  until_planned([&](int salt) { stir(a, a, 5, salt); });
   for (int k = 0; k < kEnough; ++k)
     expect(fails_with("at index (0, 0)", "(0, -1) is out of bounds", [&] { stir(a, a, -1, k); }));
   expect(a.agrees());
@@ -83,11 +76,10 @@ void report_what_they_read() {
       create<std::uint64_t>("copied", Domain{16, 48}.distributed(Distribution::block, {16, 48}));
   for (Index first = 0; first < 80; first += 16) {
     const auto copy = [&, rows = first % 32 == 0 ? 16 : 2](int) {
-      forall(out.domain(), [=, a = far.array](Index y, Index x) {
-        out(y, x) = a(first + y % rows, x > 0 ? x - 1 : 0);
-      });
+      forall(out.domain(),
+             [=, a = far.array](Index y, Index x) { out(y, x) = a(first + y % rows, x); });
     };
-    repeat(kEnough, copy);
+    until_planned(copy);
     try {
       step([&] {
         copy(0);
@@ -100,33 +92,12 @@ void report_what_they_read() {
   }
 }
 
-// A row that has been fetched, and that an interior has looked for, is not thereby read.
-void report_no_more_than_they_read() {
-  const Words far("far", grid());
-  const Domain<2> corner = Domain{16, 48}.distributed(Distribution::block, {16, 48});
-  const Words out("out", corner), wanted("wanted", corner);
-  for (Index first = 0; first < 80; first += 16) {
-    const auto copy = [&](int) {
-      forall(corner, [first, a = far.array, b = out.array, w = wanted.array](Index y, Index x) {
-        b(y, x) = w(y, x) != 0 ? a(first + y % 2, x > 0 ? x - 1 : 0) : 0UL;
-      });
-    };
-    wanted.array.put(wanted.values);
-    repeat(kEnough, copy);
-    wanted.array.put(std::vector<std::uint64_t>(corner.size()));
-    step([&] {
-      copy(0);
-      std::thread([&] { far.array(first, 0) += 1; }).join();
-    });
-  }
-}
-
 void follow_a_vector_and_reduce_and_add() {
   Twin<float, 2> a("a", grid());
   const Twin<std::uint8_t, 1> weights(
       "weights", Domain{kRows}.distributed(Distribution::block_cyclic, {16}), 2);
   for (const Index distance : {1, 2}) {
-    repeat(kEnough, [&](int) {
+    until_planned([&](int) {
       const auto found = reduce(
           grid(), sum,
           [a = a.array, w = weights.array](Index y, Index x,
@@ -158,7 +129,7 @@ void leave_a_crash_its_index() {
     forall(grid(),
            [=, a = a.array](Index y, Index x) { out(y, x) = ~0UL / a(y, (x + 1) % kColumns); });
   };
-  repeat(kEnough, divide);
+  until_planned(divide);
   a.array(70, 20) = a.array(33, 48) = 0;
   expect(fails_with("at index (33, 47)", "crashed", [&] { divide(0); }));
 }
@@ -170,7 +141,7 @@ void stir_until(const char* stop) {
     std::printf("round %d\n", rounds++);
     std::fflush(stdout);
     step([&] {
-      repeat(kEnough, [&](int salt) { stir(a, a, 1, salt); });
+      until_planned([&](int salt) { stir(a, a, 1, salt); });
       for (int k = 0; k < kEnough; ++k) stir(a, a, 1, k);
       step(deferred, [&] {
         for (int k = 0; k < kEnough; ++k) stir(a, a, 1, k);
@@ -181,14 +152,12 @@ void stir_until(const char* stop) {
 }
 
 void change_everything() {
-  run_in_interiors();
   follow_a_capture();
   follow_a_global();
   follow_arrays_that_are_swapped();
   follow_a_length();
   leave_an_index_out_of_bounds_its_error();
   report_what_they_read();
-  report_no_more_than_they_read();
   follow_a_vector_and_reduce_and_add();
   follow_homes();
 #if defined(__x86_64__) && !RUNTIME_IS_SANITIZED
