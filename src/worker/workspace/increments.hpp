@@ -47,7 +47,7 @@ class Increments {
   bool merges(std::uint32_t offset) const {
     return offset < kLowering ? !high_.empty() : !limits_.empty();
   }
-  bool add_merged(std::uint32_t offset, Bits term, bool is_plain) {
+  [[gnu::always_inline]] bool add_merged(std::uint32_t offset, Bits term, bool is_plain) {
     if (offset >= kLowering) {
       Bits& limit = limits_[(offset & ~kTags) + (offset < kRaising ? 0 : elements_)];
       limit = std::max(limit, term);

@@ -46,8 +46,8 @@ class Outbox {
 
   // False unless it admits it, or it is a limit, which has no other way. Its array must be in the
   // snapshot. `is_plain` is as for Increments.
-  bool try_add(const detail::Write& increment, const Snapshot& snapshot, std::size_t most_bytes,
-               bool is_plain) {
+  [[gnu::always_inline]] bool try_add(const detail::Write& increment, const Snapshot& snapshot,
+                                      std::size_t most_bytes, bool is_plain) {
     const std::uint32_t tag = tag_of(increment.kind);
     Pending* pending = find(increment.slot, increment.block);
     if (pending == nullptr) [[unlikely]] {
@@ -88,7 +88,8 @@ class Outbox {
     Pending* pending = find(array.spec.slot, block);
     return pending != nullptr ? *pending : start(array, block);
   }
-  void add(Pending& pending, std::uint32_t offset, Bits term, bool is_plain) {
+  [[gnu::always_inline]] void add(Pending& pending, std::uint32_t offset, Bits term,
+                                  bool is_plain) {
     if (pending.increments.merges(offset)) {
       if (!pending.increments.add_merged(offset, term, is_plain)) listed_bytes_ += kTermBytes;
     } else {
