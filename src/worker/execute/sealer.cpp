@@ -71,6 +71,19 @@ bool Sealer::is_due() {
   return is_due_;
 }
 
+// An iteration may be a long chain of round trips, which only others can share. A loop that has met
+// no fault does not wait for that until it is old enough for the wait to be a small part of it.
+bool Sealer::puts_off() {
+  if (launch_.resumption().resumes() ||
+      launch_.message().policy.kind == placement::Policy::Kind::kRandom)
+    return false;
+  const double now_ns = launch_.age_ns();
+  if (kIntervalPerWait * (now_ns - due_ns_) < now_ns) return false;
+  is_due_ = false;
+  due_ns_ = 2 * now_ns;
+  return true;
+}
+
 void Sealer::take_partials() {
   for (Partial& partial : thread_.partials().take()) {
     if (is_noting()) tape_->encode(Tape::Kind::kPartial, partial);

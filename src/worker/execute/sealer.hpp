@@ -29,6 +29,8 @@ class Sealer {
 
   // From the scheduler. If it is due, no iteration may start until seal().
   bool is_due();
+  // While it is due and some still run: true if that has taken so long that others may start.
+  bool puts_off();
   // These two are for when no iteration is running. The second adds a reduction's partial results.
   void seal();
   void rest(Outcome& outcome);

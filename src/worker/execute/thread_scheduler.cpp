@@ -105,7 +105,7 @@ bool ThreadScheduler::start_work() {
   if (records_.run_some()) return true;
   if (!resender_.is_busy() && cursor_.piece() == nullptr && sealer_.is_due()) {
     if (planned_.is_busy()) return start_rows();
-    if (cursor_.has_open_pieces() || records_.is_busy()) return false;
+    if (cursor_.has_open_pieces() || records_.is_busy()) return sealer_.puts_off();
     sealer_.seal();
   }
   if (launch_->exchange().has_long_queues() && queue_scan_.advance()) return true;
