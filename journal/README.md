@@ -31,7 +31,7 @@ and many end with the finer rules that the manual leaves out.
 - [Lean launches](lean-launches.md)
 - [Tiny loops and single elements](small-operations.md)
 - [Resident steps](resident-steps.md)
-- [Plans for repeated loops](plans.md), and [the interiors that failed to replace them](interiors-on-workers.md)
+- [Plans for repeated loops](plans.md), and [the interiors that failed to replace them](interiors-on-workers.md) (the second is **superseded**)
 - [Streams](streams.md) (**superseded** by [engine-groundwork](engine-groundwork.md))
 - [Ordinary programs](ordinary-programs.md)
 - [Bodies that write lines, and loops over plain memory](lines-and-tiles.md)
