@@ -20,6 +20,14 @@ void Halo::cover(const detail::Lattice& part) {
   }
 }
 
+bool Halo::overlaps(const detail::Lattice& part) const {
+  for (int a = 0; a < kMaxRank; ++a)
+    if (std::max(box.first[a], part.first[a]) >=
+        std::min(box.first[a] + box.extents[a], part.first[a] + part.count[a]))
+      return false;
+  return true;
+}
+
 bool stores(const Launch& launch, NodeId node, GroupId group) {
   const catalog::ClusterMap& map = launch.host().store.map();
   return catalog::has_group(map, group) &&

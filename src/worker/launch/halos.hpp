@@ -19,6 +19,7 @@ struct Halo {
   Halo(const workspace::BlockKey& key, NodeId home) : key(key), home(home) {}
 
   void cover(const detail::Lattice& part);
+  bool overlaps(const detail::Lattice& part) const;
   Index elements() const { return detail::Lattice{.count = box.extents}.size(); }
 
   const workspace::BlockKey key;

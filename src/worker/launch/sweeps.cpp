@@ -124,11 +124,13 @@ void Sweeps::add(std::span<const Tile> tiles, const std::shared_ptr<BorrowedRun>
       if (is_on_disk_ && home == launch_.host().self.node) own.push_back(key);
       if (!home || home == launch_.host().self.node) return;
       std::shared_ptr<Halo>& halo = of_band[key];
-      if (!halo) {
-        const auto earlier = of_last_band.find(key);
-        halo = earlier != of_last_band.end() ? earlier->second : std::make_shared<Halo>(key, *home);
-      }
-      halo->cover(layout::overlap_of(array.layout, key.second, needed).in_block);
+      const detail::Lattice part = layout::overlap_of(array.layout, key.second, needed).in_block;
+      // On disk, each halo costs a read of its whole block.
+      if (const auto earlier = of_last_band.find(key);
+          !halo && is_on_disk_ && earlier != of_last_band.end() && earlier->second->overlaps(part))
+        halo = earlier->second;
+      if (!halo) halo = std::make_shared<Halo>(key, *home);
+      halo->cover(part);
       job.halos.emplace(key, halo);
     });
     added.push_back(&job);

@@ -58,7 +58,7 @@ class Sweeps {
   const blocks::BlockSets& read() const { return read_; }
 
  private:
-  // The tiles of a band share them, and so do those of the next.
+  // The tiles of a band share them, and on disk so may those of the next.
   using HalosByBlock = absl::flat_hash_map<workspace::BlockKey, std::shared_ptr<Halo>>;
   struct Job : stencil_form::Tile {
     std::size_t band = 0;
