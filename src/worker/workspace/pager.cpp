@@ -329,7 +329,10 @@ void Pager::stir() {
   bool has_dropped = false;
   while (!is_short() && drop_one()) has_dropped = true;
   if (has_dropped && wanted_bytes_ > 0) wakes_.waiters = true;
-  if (is_above_mark()) ++wakes_.workers;
+  // While nearly all is held, most changes would wake a thread for nothing.
+  if (is_above_mark() && (next_to_leave() != nullptr || blobs_.bytes() > 0 || has_upload_ahead() ||
+                          now() >= last_shortage_ + kShortageInterval))
+    ++wakes_.workers;
 }
 
 void Pager::set_held(bool is_held) {
