@@ -1,6 +1,6 @@
 # Checking the upgrade to 0.6.0, and its installations
 
-No check found a lost write or a wrong answer. One found a needless refusal, and one an unclear error. All ran on an overloaded machine, with the code of e9301596.
+No check found a lost write or a wrong answer. One found a needless refusal, and one an unclear error. All ran on an overloaded machine, with the code of e9301596 unless they name another.
 
 ## What stored files cover
 
@@ -22,7 +22,7 @@ a deleted array and a growing one. It took one backup at rest, and one while fiv
 Each step's result depended on the order and number of all before it. A nightly run was started beside them, and after four of its twelve cycles everything was killed.
 
 0.6.0 then opened the folders, and finished the jobs and the nightly. It was killed and restarted, and restored both old backups and a new one into other clusters, where the jobs were
-finished again. Values were compared with NumPy's, and the nightly's lines and arrays with an unbroken run of 0.5.0. Each trial made 152 checks.
+finished again. Values were compared with NumPy's, and the nightly's lines and arrays with an unbroken run of 0.5.0. Each trial made 152 checks. `tarn down` came at once after the programs were killed.
 
 | nodes | how they stopped | result |
 |---|---|---|
@@ -30,6 +30,8 @@ finished again. Values were compared with NumPy's, and the nightly's lines and a
 | 3 | `tarn down` | one Python job was refused, which failed 15 checks |
 | 3 | `kill -9` | all right |
 | 5 | `tarn down` | all right |
+| 4 | `kill -9` | all right, with ca303393 |
+| 3 | `tarn down` | with ca303393, one Python job was refused, and was right once it had been accepted |
 
 **The refusal.** When a Python step replaced an array, 0.5.0 passed the earlier steps' records to the new array as the groups dropped the old one. 0.6.0 finishes such a drop without
 passing them on. So if the nodes stopped in between, the job's steps throw, and say that their arrays are gone. After `tarn job accept` the totals are right.
