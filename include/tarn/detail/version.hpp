@@ -48,13 +48,13 @@ template <Version kVersion>
 [[gnu::always_inline]] inline void begin_version() {
   using enum Version;
   keep_mathematics_strict();
+  if (kVersion != kGeneral && !stated_fact(kVersion)) __builtin_unreachable();
   if (kVersion != kStaged && is_in(kStaged)) __builtin_unreachable();
   if (kVersion != kFlat && is_in(kFlat)) __builtin_unreachable();
   if (kVersion != kDense && is_in(kDense)) __builtin_unreachable();
   if (kVersion != kWindowed && is_in(kWindowed)) __builtin_unreachable();
   if (kVersion != kTraced && is_in(kTraced)) __builtin_unreachable();
   if (kVersion != kUnchecked && is_in(kUnchecked)) __builtin_unreachable();
-  if (!stated_fact(kVersion)) __builtin_unreachable();  // The plugin for g++ looks for this.
 }
 
 }  // namespace tarn::detail

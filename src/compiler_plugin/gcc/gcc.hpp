@@ -21,8 +21,6 @@
 #include <gimple.h>
 #include <ssa.h>
 #include <alias.h>
-#include <stringpool.h>
-#include <attribs.h>
 #include <builtins.h>
 #include <cgraph.h>
 #include <diagnostic-core.h>

@@ -9,7 +9,6 @@
 #include "compiler_plugin/gcc/flat_pass.hpp"
 #include "compiler_plugin/gcc/folding.hpp"
 #include "compiler_plugin/gcc/sweep_marks.hpp"
-#include "compiler_plugin/gcc/versions.hpp"
 
 // It needs g++'s other headers.
 #include <plugin-version.h>
@@ -142,9 +141,8 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
     error("Tarn was built for version %s of this compiler. Build Tarn again", gcc_version.basever);
     return 1;
   }
-  const auto add = [&](opt_pass* pass, pass_positioning_ops side, const char* neighbour,
-                       int instance = 0) {
-    register_pass_info placed{pass, neighbour, instance, side};
+  const auto add = [&](opt_pass* pass, pass_positioning_ops side, const char* neighbour) {
+    register_pass_info placed{pass, neighbour, 0, side};
     register_callback(plugin_info->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &placed);
   };
   register_callback(
@@ -161,7 +159,6 @@ int plugin_init(plugin_name_args* plugin_info, plugin_gcc_version* version) {
       },
       nullptr);
   add(new tarn::plugin::HideNans, PASS_POS_INSERT_AFTER, "cfg");
-  add(tarn::plugin::make_versions_pass(), PASS_POS_INSERT_BEFORE, "ccp", 1);
   add(tarn::plugin::make_flat_pass(), PASS_POS_INSERT_BEFORE, "ifcombine");
   add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower2");
   add(new tarn::plugin::OneNan, PASS_POS_INSERT_BEFORE, "veclower");  // Without optimisation.
