@@ -44,7 +44,7 @@ CAUGHT_BY = {
     "first index rounded down": 13,
     "last index rounded up": 13,
     "end one too far": 2,
-    "huge bases allowed": 1701,
+    "huge bases allowed": 1823,
     "negative divisor allowed": 2,
     "negative rest allowed": 2,
     "rest may equal divisor": 2,
