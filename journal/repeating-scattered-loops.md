@@ -75,6 +75,29 @@ workers, which read the blocks from the store. That predicts nothing and restart
 So a calm run takes about 1.08 times as long with lots and sealing together, and their parts are not known. The last row shows nothing: few ranges were
 handed over, so the busy loops probably did not slow the node.
 
+## Waiting to seal
+
+On an idle machine `link_surfers` took 1.26 to 1.48 times as long as in 9ccf3457. Each of its iterations is a chain of 1,500 dependent reads. The first seal is due after 60 ms, and a thread then starts nothing,
+so the few running chains have their round trips to themselves. Each thread spent 150 to 200 ms on its seals, in a loop of under a second. The rule that an interval is 30 times the last wait comes too late for that.
+
+| option | verdict |
+|---|---|
+| Seal nothing in a first try's first second | Every loop would lose that second at a fault, though most wait under a millisecond. Not built. |
+| Note from the start, so that the first wait seals something | It only moves the wait, and the shortest loops would pay for a tape. Not built. |
+| Give a wait up once it passes a 30th of the loop's age, and try again at twice the age | Chosen, but only until a fault. A resumed try waits as before, so repeated faults still leave progress. |
+
+These are seconds on three nodes that shared three cores of a busy machine, run in turn.
+
+| | 9ccf3457 | `TARN_LOTS=never` | the default |
+|---|---|---|---|
+| before | 1.20, 0.74, 0.79 | 0.69, 0.87, 0.75 | 1.00, 1.60, 1.38 |
+| after | 0.76, 1.16, 0.89, 0.91, 0.90 | 0.95, 1.19, 0.87, 0.93, 0.88 | 0.98, 1.11, 0.93, 0.84, 0.84 |
+
+The cost is that such a loop may lose all its work at its first fault, until it is about 30 times as old as its wait. A nightly run of 4,096 by 5,120 put off 2 of about 1,700 seals. No test requires that a seal is put off, as that rests on timing.
+
+**`pulse_fold`** had slowed by 27%, and sealing was a wrong guess: its profile was the same with `TARN_LOTS=never`. Since `lower_to` came, g++ no longer inlined the merging of a logged increment. Passing increments on took
+0.53 to 0.63 processor seconds, against 0.33 to 0.42 in 9ccf3457. With that function and the two around it inlined, it takes 0.35. Inlining only the inner two gained nothing.
+
 ## What is left
 
 - A resumed try sends all sealed writes again and scouts the rest anew. That was about 2 s of a calm 4.9, so faults that come at twice that rate leave little for new work.
@@ -93,5 +116,5 @@ The outline and the terms are in [internals/exchange](../docs/internals/exchange
 | not sealed | Since the last seal, a body has printed, failed, used a file, written in place or carried a call's result. The reduction has the user's own operator. Or no fault has come yet, and the tape has grown by over 80 MB a second or a thirtieth of the disk's rate, or earlier loops' take an eighth of the memory. |
 | dropped | Its worker missed a try, in which others may have run its iterations (`placement/tries.hpp`). The step has filled a disk. Or an array that it read has changed. |
 
-After two losses a loop writes nothing in place, which is slower but can be sealed. An array that a replay has written again counts as changed, since bodies may read clocks. From the second loss on, the homes' hashes of it can
+Until a fault, a seal that is slow to come is [put off](#waiting-to-seal). After two losses a loop writes nothing in place, which is slower but can be sealed. An array that a replay has written again counts as changed, since bodies may read clocks. From the second loss on, the homes' hashes of it can
 show that it is the same.

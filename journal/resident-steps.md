@@ -132,7 +132,7 @@ On an idle machine `work_list` varied sixfold, and `uneven_shares` was 19% slowe
 
 A hollow copy gives a body zeros until that is noticed. So nothing that such a run came to is believed, not even that it must be dropped.
 
-**`link_surfers` is not explained.** It is a lone loop, and never resident. It copies as many bytes as before, about 500 MB, and on one core it takes no more processor time. So its 40% should be waiting or
+**`link_surfers` was [explained later](repeating-scattered-loops.md#waiting-to-seal).** It is a lone loop, and never resident. It copies as many bytes as before, about 500 MB, and on one core it takes no more processor time. So its 40% should be waiting or
 balance. Its plans order 80 to 95 copies, against 20 to 40 before.
 
 **`cg`** spends 0.46 core-seconds in its bodies, against a plain loop's 0.30 in all, and 0.06 in exact sums. On six cores that is under 0.1 s. So most of its 0.42 s should be starting the workers, the first seven launches
@@ -150,6 +150,22 @@ Processor seconds, with the old and the new compiled side by side, once each.
 | `bench/programs/shallow_water.cpp` | 8.8 | 10.2 | 1.16 |
 | `tests/library/scenarios/loops.cpp` | 24.8 | 27.6 | 1.11 |
 | `tests/stencil/compiled/dense_rows.cpp`, at `-O3` | 18.4 | 24.1 | 1.31 |
+
+Later `cg` and `shallow_water` took 1.4 and 1.7 times as long as with 9ccf3457, in single runs on a busy machine. Such times vary by half, and the first also builds the precompiled header. So the next table counts
+g++'s instructions under cachegrind, in billions, with `-c` and without that header.
+
+| | `first_program` | `shallow_water` | `cg` |
+|---|---|---|---|
+| 9ccf3457 | 22.2 | 34.0 | 23.3 |
+| with the workers' interiors | 27.1 | not counted | not counted |
+| **with plans in their place, as now** | 26.8 (1.20) | 41.1 (1.21) | 28.3 (1.21) |
+| and a pass that failed | 25.3 | 38.0 | 25.7 |
+
+With that header and the link, as `bench kernels compile` has it, `first_program` takes 24.1 against 19.2, or 1.26 times. So by this count it was little worse before, and the times had overstated it.
+
+**The pass that failed.** Each version gets a copy of the body with every form of every access, and g++ finds which form is wanted only at its first value numbering. Commit 412e079d told it straight after inlining, which took
+`first_program` from 150,000 statements to 69,000 for the passes in between. That saved only 6 to 9%, as the copies must still be made. It also left work after the exit test of a dense row's loop, so that a reduction was no longer vectorised.
+The answers were right, and only `Compiling.VectorisesTheRowsOfAReductionThatUsesItsCaptures` noticed. It might be harmless in the general and flat versions alone. Sharing one copy among the flat versions was not tried.
 
 ## Planted mistakes
 
@@ -179,7 +195,7 @@ separate cores, with their data in memory. The seconds are medians of six runs (
 - Every target is missed. `uneven_shares`, `turnstiles`, `outside_calls`, `small_boxes` and `regrid` are level.
 - **[Interiors](interiors-on-workers.md) are not as fast as the plans that they replaced.** On the workers `shallow_water` takes 1.9 times as long. Plans were deleted on timings from a busy machine, before this was known.
   So plans have come back.
-- `link_surfers` is never resident. With `TARN_LOTS=never` it took 0.68, so sealing is the suspect. But that run came second on its cluster, which alone gained 9ccf3457 a tenth.
+- `link_surfers` is never resident. With `TARN_LOTS=never` it took 0.68, and [sealing was the cause](repeating-scattered-loops.md#waiting-to-seal).
 
 ## The finer rules, as of 0.6.0
 
