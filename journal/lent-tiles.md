@@ -78,7 +78,6 @@ A calm first stencil may be up to a fifth slower than it was. Calm workers lent 
 ## What is left
 
 - Stop lending unstored tiles, or let the borrower run the fill again. They have shown no clear gain.
-- Side halos are read whole once for each band, and could be kept for the next.
 - Lots, paces and stand-ins all remain, as loans survive no loss and serve no array in memory. Stand-ins could go now that scattered loops resume: a trial without them was 227 lines
   shorter and passed the library's scenarios of faults, but the fault test was not run on it.
 

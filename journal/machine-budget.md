@@ -90,6 +90,63 @@ These are core-seconds from one profile of each side on an idle machine, with AV
 
 So decoding costs about a sixth less. A node now keeps a sixteenth of its memory for reuse, for a thirty-second. Its faults took 0.24 core-seconds on loaded cores, and on the idle machine fell from 0.03 to 0.01.
 
+## Blocks that were read twice
+
+Processor time is spread thinly, and the scale model waits for its disk, so we traced every read and spill of each worker by phase. These are single runs of two cycles at the full size,
+with `--memory 400M`, on three cores of an overloaded EPYC of family 26. The data was in `tmpfs`, so trust only the counts. A worker has about 1,600 blocks, and the first four rows are for one worker in the second cycle.
+
+| | floor | before | with the stencil's step | with the sweep's too |
+|---|---|---|---|---|
+| a stencil's reads, for each block that it writes | 1 | 1.51 to 1.65 | **1.34 to 1.37** | 1.29 to 1.33 |
+| blocks read by the convoy's main sweep | 1,600 | 1,940 to 2,120 | 1,990 to 2,010 | **1,600** |
+| and by the sweeps after it | 0 | 220 to 280 | 190 to 270 | about 270 |
+| MiB of records spilled in the main sweep | 0 | 360 to 410 | 390 to 420 | **270 to 280** |
+| GB of disk, for each GB and cycle | 1.9 | 4.59 to 4.67 | 4.42 | 4.17 to 4.26 |
+
+**The stencil's step.** Blocks left memory by age. So inputs that no tile needed any more, and outputs that were already uploaded, pushed out the two rows that the next band reads. A stencil now counts each block's readers,
+and the last one tells the pager to drop it first. It is only advice, so it can't break the bound on memory, as pinning the rows could. On disk, neighbouring bands also share the halos at their sides. What is left is the
+perimeter: a region is 16 blocks by 16, and a halo costs a whole block.
+
+**The sweep's step.** A block was read again some 45 reads after its first, which is also the size of a range, so we first blamed ranges that are swept twice. But the trace had all four loops in step. They read *ahead* in the order of
+a block's group, while a sweep crosses all of a home's groups row by row. So blocks came up to four rows early, and left unused. Each such miss also shrank the allotment, so that records spilled. Now a loop that
+follows a sweep reads ahead in its order, and one that runs records leaves that to their queues. One read serves the whole convoy, which cut the reads handed to other threads from about 4,100 to 1,700.
+
+| what was tried | what happened |
+|---|---|
+| the reduction lets go of each block as it moves on | It had held about 100. With those gone the allotment took their room, and the later sweeps read 800 to 1,100 blocks. A lookup's second read often falls in the row behind, and an iteration that finds that gone just waits for another sweep, so the allotment never heard of it. |
+| any failed look for a block that has just left counts against the allotment | That cured it. But scouting looks for every block, and took the allotment to nothing just as the records came. |
+| **only a queued iteration's look behind the sweep counts** | the table |
+| an early return costs 12 gains, for 4 | 4.24 GB for 4.17. It stays at 4. |
+
+One run of a traced trial build replaced all its workers in the first stencil, and replayed the step, with the right lines. Its history was not kept, so the cause is unknown. It did not recur in some 30 later runs, of which 12 were of the final code at that size.
+
+With rough data (2,400 MiB, one sweep) the disk moved 6.31 GB for 6.42. At sixteen times memory, which leaves a node 50M, it moved 10.6 and 10.9 for 10.95. Hardly a band fits there, and most blocks are read several times.
+
+## Waking threads
+
+A sample of the switches of thread showed that over a third came from waking a thread with a mutex held. On busy cores the woken one takes the waker's core, waits for the mutex, and gives the core back. The pager did that itself, and
+the event loop's pool through `std::condition_variable_any`, which has a mutex inside. Both now wake after unlocking. And while nearly all pages were held, each release woke a thread of the pager that had nothing to do.
+
+| thousands of switches, for each GB and cycle, with 2,400 MiB | before all of these | the two steps above | waking after unlocking | and only for work |
+|---|---|---|---|---|
+| four times memory | | 80, under a heavier profiler | 61 | |
+| sixteen times | 806 | | 406 | **264** |
+
+At the full size all the steps together took them from 61 to 46. **On the overloaded machine that shows no gain in core-seconds.** These are two profiles of each side, in turn, with AVX-512. Calls to `tmpfs` took 2.3 to 2.4 more.
+
+| work | floor | dead8b2a | d44585ce |
+|---|---|---|---|
+| fill and sweeps | 0.9 | 1.2, 1.2 | 1.3, 1.3 |
+| lookups and records | 0.35 | 1.5, 1.4 | 1.5, 1.6 |
+| columns, patches and the reduction | 0.9 | 1.7, 1.7 | 1.6, 1.9 |
+| encoding and decoding | 1.25 | 1.2, 1.3 | 1.2, 1.2 |
+| TLS and sockets | 0.5 | 2.1, 2.1 | 2.2, 2.3 |
+| copies, checksums and pages | 0.2 | 0.8, 0.8 | 0.7, 0.9 |
+| event loops, and waking threads | | 2.3, 2.1 | 2.1, 2.4 |
+| **all** | **4.1** | **10.9, 10.6** | **10.5, 11.5** |
+
+The floors are the Xeon's, which is the slower processor. Outside the program's own kernels, no function takes over 0.3 but the cipher, with 0.6, and the predictor, with 0.4.
+
 ## All together
 
 **Every aim is missed.** These are single runs at the full size on an idle EPYC of 32 cores, with AVX2, three or four at a time on separate cores. The last two columns are from one machine, and differ only by the two sections above.
@@ -127,7 +184,8 @@ In the scale model the stencils take 68 of the 127 s, against 20 in memory, and 
 |---|---|
 | hold a stencil's last blobs back, and send them while the next loops scout | 10 s with 400M, and 26 with 730M. Others now read a home's blobs from the store once they are sent, so that needs a state between |
 | let a convoy's sweep follow the stencil's tiles, having scouted first | 0.35 GB and 0.6 core-seconds. Unlike a stencil that ends a convoy, it needs no other program, but one launch must span two steps |
-| let neighbouring bands of tiles share the halos at their sides | 0.06 GB or more. `Sweeps::add` forgets its halos at each band, and each costs a read of a whole block |
+| larger regions | up to 0.15 GB. Their perimeter costs a stencil 0.3 reads for each block, and the lookups 0.17. But a busy place would be spread over fewer nodes |
+| less memory for records that are open or being gathered | 0.03 GB for each 25 MiB. In mid-sweep about 100 MiB of 400 can't leave memory, and 240 of 730. We did not divide that by use |
 | large temporary buffers that need not be contiguous | 0.3 core-seconds of faults. Each takes fresh memory, and the pager then gives back slivers, which splits huge pages |
 
 ## What failed, or was not built
@@ -138,6 +196,7 @@ In the scale model the stencils take 68 of the 127 s, against 20 in memory, and 
 | many blobs in one message | not built. A link already joins the frames of one turn, so the gain must come from asking in bursts. By count, reads cause a quarter of the switches of thread, and uploads a twentieth. That is about 0.3 core-seconds (**estimate**). It needs a `BlockSource` that can be asked for several blocks' blobs without a thread waiting on each |
 | a cheaper check of a call's reads | not built. It is 1.2% of a run. g++ reduces three vectors across their lanes for each row of a patch |
 | one pass over the disk for a cycle | not built: see above |
+| less work on a worker's event loop | not built. With two threads a node, 0.65 of its 1.2 s is sockets and TLS, which other threads take over on four cores or more. The rest has no function above 0.06 |
 
 ## What twice MPI would need
 
