@@ -101,7 +101,7 @@ with `--memory 400M`, on three cores of an overloaded EPYC of family 26. The dat
 | blocks read by the convoy's main sweep | 1,600 | 1,940 to 2,120 | 1,990 to 2,010 | **1,600** |
 | and by the sweeps after it | 0 | 220 to 280 | 190 to 270 | about 270 |
 | MiB of records spilled in the main sweep | 0 | 360 to 410 | 390 to 420 | **270 to 280** |
-| GB of disk, for each GB and cycle | 1.9 | 4.59 to 4.67 | 4.42 | 4.17 to 4.26 |
+| GB of disk, for each GB and cycle | 2.0 | 4.59 to 4.67 | 4.42 | 4.17 to 4.26 |
 
 **The stencil's step.** Blocks left memory by age. So inputs that no tile needed any more, and outputs that were already uploaded, pushed out the two rows that the next band reads. A stencil now counts each block's readers,
 and the last one tells the pager to drop it first. It is only advice, so it can't break the bound on memory, as pinning the rows could. On disk, neighbouring bands also share the halos at their sides. What is left is the
@@ -145,7 +145,7 @@ At the full size all the steps together took them from 61 to 46. **On the overlo
 | event loops, and waking threads | | 2.3, 2.1 | 2.1, 2.4 |
 | **all** | **4.1** | **10.9, 10.6** | **10.5, 11.5** |
 
-The floors are the Xeon's, which is the slower processor. Outside the program's own kernels, no function takes over 0.3 but the cipher, with 0.6, and the predictor, with 0.4.
+The floors are the Xeon's, which is the slower processor. Outside the program's own kernels, no function of user space takes over 0.3 but the cipher, with 0.6, and the predictor, with 0.4.
 
 ## All together
 
@@ -175,6 +175,21 @@ Against 9ccf3457, these are medians and ranges of three runs in turn on such a m
 Expert MPI took 3.02 s for the medium run, so the two are level. With 16 threads a worker's event loop took 0.98 s for 1.10, where the aim is 0.5. That case still writes its tapes, probably as its threads
 share five cores and so seem slow. The link carries the same, but 4% more in memory. In the scale model the store's reads rose from 0.86 to 1.14. They had risen as much before the changes above, when
 [halos began to come from replicas](lent-tiles.md). Sixteen times memory and a field of floats were not run.
+
+With the [two steps for blocks that were read twice](#blocks-that-were-read-twice), and waking after unlocking, **every aim is still missed.** These are three runs in turn at the full size, on a separate machine with AVX2.
+Other benchmarks filled its remaining cores, and the data was in `tmpfs`, so its core-seconds are too high to set beside the aims.
+
+| | aim | 9ccf3457 | 6220886e | GB of disk | core-seconds |
+|---|---|---|---|---|---|
+| the scale model, seconds | 100 | 143.6, 138.7, 139.6 | **128.0, 124.5, 127.5** | 3.42 to **3.09** | 22.6 to 21.9 |
+| the scale model in memory | | 72.8, 77.6, 74.9 | 70.8, 69.2, 72.7 | | |
+| 730M on the plain disk | 2.7 GB | 82.2, 69.1, 78.6 | 67.2, 71.0, 77.7 | 3.25 to 2.93 | 18.2 to 16.8 |
+| 16 threads a node, one run | | 117 | 95 | **3.47 to 3.63** | 26.8 to 22.2 |
+
+With 16 threads a worker's event loop took 1.08 s for 1.24. Sixteen times memory took 179 s and 7.65 GB, against 52 s in memory, where the aim is twice.
+
+Just before those steps, on another machine and a real disk, 2d0bda37 moved 3.34 to 3.40 GB in the scale model and 2.83 to 2.90 with 730M. So they save **8% of the model's bytes, and show no gain with 730M.**
+One pair of runs with 730M, both in `tmpfs`, did give 3.57 for 3.82 over two cycles, and a quicker disk is given more tapes. The steps' seconds were not timed against the commit before them.
 
 ## What stands in the way
 
