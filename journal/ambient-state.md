@@ -137,3 +137,20 @@ it is in an OpenMP region or a Fortran `read` or `write`.
 - A function for `lanes` may not set `errno`.
 - Assembly is trapped only on x86-64, in functions that have tables for unwinding, as compilers make by default. The x87's flags
   are not covered, and neither is an instruction that the runtime has reached first, as in a program's own `operator new`.
+
+### Rarer causes of a serial or failed loop
+
+These add to [reference/bodies](../docs/reference/bodies.md).
+
+- A body may change the rounding mode or call `uselocale` if it restores them. Flush-to-zero counts as the rounding mode does, and
+  `_MM_SET_FLUSH_ZERO_MODE` reads it without a call.
+- The loop is serial if a body calls `mktime` with a negative `tm_isdst` in a zone with summer time, or for both seasons in a
+  stencil, `on` or `lanes`. So it is if a body calls `tzset` after `main` changed `TZ` without it, or if an OpenMP team has over
+  16 MiB of thread-local values.
+- The loop fails if a body raises a floating-point flag that `main` made trap, calls `tss_get`, walks `environ`, moves a file to
+  another folder, makes a call through `syscall` that Tarn doesn't know, or changes a mode of the terminal in Fortran.
+- An OpenMP region has the team that it would have in `main`, and its threads may use arrays, though slowly. `-fopenmp-simd` slows
+  a file's bodies as `-fopenmp` does.
+- `FE_INEXACT` is raised even by a loop of integers, as C lets any call do.
+- `libmvec` is compared as `libm` is, by its code, tables and rounding. `pow` is rewritten only if its exponent is a constant in
+  the call itself.

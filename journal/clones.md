@@ -59,3 +59,13 @@ It does so sooner if a node reports a nearly full disk, or a client asks for roo
 the leader first asks the nodes. In the last 30 seconds, one must have refused a blob for space, or have had less room
 than 8 GiB plus a third of its blobs' size, which is when a spill can fail. A file-system quota doesn't show in that
 room. So a worker whose spill is refused tells its node, which then tries to take some room itself.
+
+### Whose array comes back, and whose goes
+
+These add to [program/copies](../docs/program/copies.md).
+
+- If the owner and the operator have both removed an array of one name, each gets back the one that they removed.
+- Deleted arrays are also discarded when a write or a loop finds a disk full. A write waits for that room for two minutes, or for
+  `TARN_WAIT` if that is longer.
+- On a disk, the old versions that a user's steps keep count as that user's too, so they can't push out the deleted arrays of
+  somebody who holds less.

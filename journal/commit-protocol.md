@@ -147,3 +147,21 @@ that has lost its snapshot moves to a new one if what it has read is unchanged.
 With `step_async`, a step may begin on the unsaved state of the one before. They share a snapshot and commit in order.
 The later step lists the earlier transactions as its own, and their writes don't count as changes. Before it
 begins, it asks the groups whether anything else in the snapshot has changed, and if so waits for a new one.
+
+### What a step holds and reads
+
+These add to [reference/steps](../docs/reference/steps.md).
+
+- A step loses its snapshot after 3 seconds of silence if disks fill up, or if all three nodes of a block go down in the first two
+  seconds.
+- An increment in a plain `for` also counts as a read if it is of a `long double` beyond the reach of two doubles, or gives -0 in
+  another rounding mode or by flushing.
+- If a `step_async` has read an unsaved step's array and its function then throws, it waits for the saves, and throws their
+  failure instead if there is one.
+- A block is held whole once it has over 2,048 scattered changes, or a sixteenth of its elements have changed. Changed globals
+  count toward what a step keeps in the program.
+- A loop fails early for lack of space once a node has put some tens of MiB on disk, and a sample of the iterations shows that it
+  needs four times its room. A serial loop, or a reduction with the user's own operator, goes on until the disk is full.
+- A deferred step can fail once if a body begins to need global tables of over 1 MiB that its first run did not.
+- `TARN_WAIT` must be at least 1. A program that is out of file descriptors is told so once a call has waited 2 seconds for a
+  connection.

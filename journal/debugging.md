@@ -32,3 +32,12 @@ worth naming.
 A thread that a body started can't be unwound, and the body may be waiting for it in any way. Ending only that thread
 would free a `join`, but not a wait for a promise. It signals the body's thread instead, and sleeps until the worker is
 replaced.
+
+## The finer rules, as of 0.6.0
+
+### Backtraces and output
+
+These add to [program/debugging](../docs/program/debugging.md).
+
+- A backtrace has up to 16 frames. A loop's output is grouped by worker, and the 64 KiB that are shown of each stream are the
+  first.

@@ -36,3 +36,13 @@ for 3 s, the leader aborts it before it ends the claim, so that it can never wri
 
 A program that has lost such a race asks the catalog for a *pause*, during which others' claims and edits of the array
 wait for up to 3 s. Pauses only prevent starvation, and every check is still made.
+
+### Which extensions are allowed
+
+These add to [reference/arrays](../docs/reference/arrays.md).
+
+- An array from before release 0.2.0 can't grow until its values are written into a new one.
+- Times in a coordinate such as `XTIME` may repeat only if they are the starts of forecasts, or if the axis is already labelled by
+  an ascending coordinate, by places or by names.
+- An extension also conflicts if the array first gains coordinates meanwhile. Other changes, such as a new name, are kept.
+- If the nodes that are saving an extension don't answer, `describe` waits, and listings mark the array as `may be longer`.

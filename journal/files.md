@@ -157,3 +157,35 @@ An array's attribute `tarn:field` holds its coordinates, in base 64: a version b
 `labels::StoredField`. If that is over 32 KiB, the attribute names a hidden array that holds
 it. Version 2 added attributes that are lists of strings or JSON, version 3 text labels, and version 4 renamed and
 stacked axes.
+
+### Decoding, joining and exporting
+
+These add to [reference/files](../docs/reference/files.md).
+
+- If a damaged file crashes the HDF5 or NetCDF library, the process prints the file's name and exits with 1, as its memory may be
+  damaged too. A deflated NetCDF file is decompressed on one core.
+- An import that is suspended for ten minutes loses its unfinished array, as a killed one does. Ctrl-C, SIGTERM or closing the
+  terminal ends an import or export within 3 s, even if the cluster does not answer.
+- `--fill` is asked for in three cases. The first is NetCDF's default fill in unpacked integers of over 8 bits, or a fill value of
+  Zarr's or HDF5's other than 0, if nothing marks it as missing. The second is a `fill_value` of 1, or of 0 among floats, in a
+  Zarr 2 array with `_ARRAY_DIMENSIONS`. The third is cells without a chunk or source that don't read as missing, as when Zarr's
+  `fill_value` is null or HDF5's fill is 0.
+- Without `--limits`, the limits of packed integers are taken as unpacked if they have another type and lie within what the
+  packing can give. Limits of the variable's own type, whole numbers without a type, and limits of packed floats are taken as
+  stored.
+- `--fill data` keeps NaT as the least int64. Booleans get the attribute `dtype=bool`. Missing values in a coordinate become NaN.
+- The variables that an array keeps are those named in `coordinates`, `bounds`, `climatology`, `grid_mapping`, `formula_terms`,
+  `cell_measures`, `ancillary_variables` and `compress`. An HDF5 coordinate without scales lies along those axes of its variable
+  that have its lengths. If that leaves a choice, it is left out with a warning.
+- After `tarn::remove`, an array under `.coordinates/` lasts another day, so that the old attributes can still be given to a new
+  array. `tarn rm` and `tarn::remove_with_coordinates` remove it with its last array.
+- Joined files may name the time dimension differently. A `standard_name` or the like that only some give is kept. A projection is
+  compared if both give it, in attributes such as `crs`, `proj:code` or WRF's `MAP_PROJ`. With `--as PREFIX/`, each variable that
+  no array keeps as a coordinate is joined from the files that have it, or is named in a warning.
+- Times must increase. If they lie along latitudes or the like, no place may come twice. Where months differ in length, only whole
+  months can be converted to or from days. `m s**-1` equals `m/s`, but `Hz` is not `rad s-1`. In an append, an array that itself
+  holds dates or durations keeps its units.
+- In a NetCDF export, an attribute with a reserved name gains an underscore, so `NAME` becomes `NAME_`. Tarn itself still finds a
+  store that a killed `--overwrite` left as `NAME.zarr.old-*`.
+- `tarn rm` removes none of its arrays if one is another user's or, without `--force`, missing. A name that starts with `-` goes
+  after `--`. `tarn set` is atomic, and sets attributes as text.

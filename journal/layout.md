@@ -103,3 +103,14 @@ The outline and the terms are in [internals/layout](../docs/internals/layout.md)
 
 A block's number and group don't depend on the length of the first axis, so an array can grow along it. Arrays that were
 stored in the catalog's format 2 have no deal, and give each share one box.
+
+### More arrays that lie together
+
+These add to [reference/arrays](../docs/reference/arrays.md).
+
+- A short extra axis, as in `{721, 1440, 3}`, doesn't keep an array from lying with others of its map. A new array that includes
+  the map of a larger open array lies with it too, such as `{170, 230, 3100}` beside `{3100, 170, 230}`. So do a very tall matrix
+  and a vector of the same length.
+- An array with fewer than 65,536 elements for each node may not be stored on all the nodes, though a loop of costly iterations
+  over it uses them.
+- With `cyclic`, a reduction along axes is only as parallel as its result has blocks.

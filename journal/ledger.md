@@ -112,3 +112,12 @@ Up to 0.5.0 the data groups recorded steps. After an upgrade, the catalog's lead
 throws. `tarn job forget JOB/STEP` forgets only such a step. Release 0.4.0 kept no list of a Python step's results, so any restore of that user's arrays makes its job suspect. The same holds for a job that was accepted with no array left.
 
 The groups keep their old rules in order to replay old logs. They now record only the names of extensions.
+
+### Steps without a slash, and settling
+
+These add to [reference/steps](../docs/reference/steps.md).
+
+- A job may give a newer result the name of an older. `tarn job accept --prefix day-` accepts many jobs at once. A user's limit on
+  steps is lower if others have many too.
+- If a named `step_async` is skipped because another program saved the name first, the steps that built on it throw `Conflict`,
+  unless their names have been saved too.

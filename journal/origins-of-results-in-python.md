@@ -27,3 +27,14 @@ A thread waives its origins of an array when it replaces, removes or renames tha
 then bear that commit's ID. Its origins go on from there if no block bears another.
 
 The file engine's copy of a variable has an origin too, and is read again once that is outdated.
+
+### When a result conflicts
+
+These add to [reference/xarray](../docs/reference/xarray.md).
+
+- An origin lasts through xarray's later operations. Once another program or thread has written or removed such an array, the
+  result can't replace it, or be combined with its newer values or with values written to any other array since. After a thread's
+  own removal, its results count as loaded.
+- `a.isel(a.argmax(...))` and `np.flatnonzero` also read their places at once. If an array that such a selection read then
+  changes, computing its result raises `tarn.Conflict`.
+- These rules also cover what the file engine loads. It warns if a variable exceeds 128 MiB.

@@ -53,3 +53,24 @@ that, as it imports xarray, pandas, SciPy and numba. Interpreters that outlive a
 
 At four times memory that is not enough. Anomalies peak at 437 MiB, but those two jobs at 669 and 664, of which one interpreter has 463. Dask may plan larger chunks between the steps
 of so large a shuffle, but that was not checked. The transpose is also slow, perhaps since each of its thin chunks writes a little of many blocks: its workers' time goes to encoding and decoding.
+
+## The finer rules, as of 0.6.0
+
+### What a task gets
+
+These add to [program/dask](../docs/program/dask.md).
+
+- Each function or argument that is given to Dask has its own copy of the modules that are not installed. In it, locks are free
+  and `functools.cache` is empty. A task's import of such a module raises `RuntimeError`, even if the task catches `ImportError`.
+  A package that lies beside NumPy counts as installed.
+- A node imports a package once for a computation if the function names it as a global, or imports it before it does anything
+  else. A later import could read what the task has set, so it may be repeated for each chunk. Python's own modules, numba, and
+  libraries such as NumPy and SciPy are spared that.
+- If tasks of several functions share a numba function, and change a global that it uses, the computation may raise
+  `RuntimeError`.
+- A task starts in the program's folder. `HOME`, `TMPDIR` and the numbers of threads are the node's. While a long task runs,
+  computations from the program's other threads may have to wait.
+- A computation also fails if a task leaves a new generator in an argument, or draws from one that an installed package made at
+  its import.
+- numba compiles for one processor on all nodes, and MKL uses the code that suits any. `NUMBA_CPU_NAME` and `MKL_CBWR` choose
+  otherwise.

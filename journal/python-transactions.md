@@ -47,3 +47,15 @@ of one such computation come from one snapshot, and any formulas are computed be
 
 The open step passes to the threads that it starts and the work that it submits. Any other thread may be working for any step, so its reads join all that are
 open, and its changes wait for them. If a step waits for that thread in turn, the change and the step fail after 5 s.
+
+### Pools and interruptions
+
+These add to [reference/xarray](../docs/reference/xarray.md).
+
+- A pool that a saved step has made may be used again. Work that a step gives to a `ThreadPool` which it did not make itself may
+  have a `tarn.step` of its own, which is saved whatever becomes of the other.
+- From the first step on, Tarn wraps `Thread.start`, `ThreadPoolExecutor.submit`, `Future.add_done_callback` and the methods of
+  `multiprocessing`'s pools.
+- A step depends on all the values of each array that it reads at all, and on the attributes, lengths and names that it looks up.
+- After Ctrl-C has interrupted a write, the next call waits until that write is decided. Using a pickled array raises `tarn.Error`
+  if the array has been removed or is shorter.

@@ -48,3 +48,19 @@ That worker is only the program's *deputy*. If a body needs more than it has (`p
 Such a body has effects on the program, so it must run only once. Outside a step, the caller therefore locks every open
 array first. It keeps the body's writes as one operation of the step, so a replay sends them again without running the
 body. A crash jumps back to the loop's call (`crash_guard.cpp`).
+
+### What a program sees of them
+
+These add to [reference/bodies](../docs/reference/bodies.md).
+
+- From a worker, the program gets a loop's changes to variables only if the loop returns, or throws `OutcomeUnknown` or
+  `VariablesChanged`. A pointer that the body keeps to an argument leads to the caller's own.
+- Iterations often share only scratch space. So a loop of over 2,048 iterations is first tried on one thread of each node, and the
+  result is kept if it can be verified to be the serial one.
+- A loop that initialises a `static` constant is serial if the initialiser has side effects. That doesn't count as a change for
+  `VariablesChanged`, unless a lone `on` did it. `VariablesChanged` is a `std::runtime_error`, and `settle` throws it only in the
+  same program.
+- Loops in the program run one at a time, and wait for other threads' exclusive steps. A stuck body gives up its locks and its
+  turn, and a loop goes ahead of a stuck step. For a step, the 30 idle seconds and 10 busy minutes are those without a use of the
+  cluster (`caller/library/own_locks.cpp`). Other threads' reads also wait if the loop's step has written the array.
+- In such a loop, a failed array access in an OpenMP region is skipped or reads 0, and the loop fails after that iteration.

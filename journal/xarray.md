@@ -102,3 +102,26 @@ last, the stored sums lay elsewhere than the array and it had not ended after 60
 - A window is summed afresh for each element, so it costs its length.
 - A selection is not pushed through a stored part, so one point's anomalies compute the whole climatology unless it was saved.
 - A quantile of over 2^22 values halves the range of doubles 36 or 64 times, with a pass for each.
+
+## The finer rules, as of 0.6.0
+
+### Labels, values and replacing
+
+These add to [reference/xarray](../docs/reference/xarray.md).
+
+- A pandas index with several levels must tell its rows apart by labels that [Tarn
+  accepts](../docs/reference/python.md#how-values-are-lined-up). Labels for weeks or months can be made with `to_period`, and
+  those for bands with `pd.cut`. A mask in a key is lined up as values are.
+- An append compares single-valued coordinates, so one that changes, such as a forecast's start, belongs along the first axis. It
+  drops, with a warning, an attribute in which the values differ.
+- A successor keeps those of the old array's other variables, such as a formula's terms, that have no array of their own. The save
+  raises `ValueError` if one no longer fits. A save that computes from the old array also conflicts if that was relabelled since
+  it was opened.
+- Long sums are finite whenever NumPy's are. Integers have NumPy's types, and a sum of them raises if its terms' magnitudes add up
+  to 2^53. Each line of a running total, and each product, uses one thread.
+- xarray 2023.1 takes any array in `days` for durations. `astype("m8[us]")` keeps a division of durations on the cluster. Whole
+  seconds are exact even outside 1685 to 2255. Times that were stored as float32 may be minutes off, and cftime's dates are
+  rounded with `"S"`.
+- `a -= b` also changes the views of `a`, and raises only if `a` is a view of an array that is still in use.
+  `masked.filled(False)` keeps a NumPy masked array boolean.
+- Tarn wraps xarray's `load`, `isel` and `to_netcdf` among others, and `ufunc.at` in NumPy before 2.5.5.
