@@ -13,8 +13,6 @@ constexpr double kSlowestByChance = 0.65;
 // Of a usual node's time. A slow one has the same blocks to store, whatever its share of the loops.
 constexpr double kDutyOfReplica = 0.25;
 constexpr double kSlowest = 1.0 / 64;  // A speed of 0 is that of a node which is down.
-// A shorter pass may have met just a spell, which would be over before new homes were of use.
-constexpr Duration kTellingPass = 5s;
 // A node that is given no work shows nothing, so it is tried again after this.
 constexpr int kPassesThatSpeedsLast = 50;
 constexpr Duration kLeastThatSpeedsLast = 30s;

@@ -10,6 +10,9 @@ namespace tarn::placement {
 
 class Paces {
  public:
+  // A shorter pass may have met just a spell, which would be over before new homes were of use.
+  static constexpr Duration kTellingPass = std::chrono::seconds(5);
+
   // What some nodes finished in the same time, each for its size, during a pass that took so long.
   // In lots they store one another's blocks meanwhile, and at their homes they don't.
   void note(const std::map<NodeId, double>& work, bool is_at_homes, Duration taken, Time now);

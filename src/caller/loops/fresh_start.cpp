@@ -28,6 +28,12 @@ float median_seconds(std::span<const history::Part> parts) {
   return all.empty() ? 0 : all[all.size() / 2];
 }
 
+double seconds_of(const history::Part& part, std::initializer_list<history::Use> uses) {
+  double seconds = 0;
+  for (const history::Use use : uses) seconds += part.split[static_cast<std::size_t>(use)];
+  return seconds / part.threads;
+}
+
 // A small loop starts on the few homes of its blocks, and can lend only to workers of its launch.
 bool would_gain_by_more_nodes(const WorkerGroup& workers, const worker::StartLaunch& launch,
                               const worker::Outcome& round, Duration spent) {
@@ -95,26 +101,30 @@ std::optional<worker::Outcome> look_for_fresh_start(WorkerGroup& workers,
   return fresh->ask("some of its nodes are slow");
 }
 
+double pace_of(const history::Part& part, Duration usual, double size) {
+  using enum history::Use;
+  if (usual < placement::Paces::kTellingPass) {
+    const double ready = seconds_of(part, {kComputing, kCore, kStopped});
+    return ready > 0 ? seconds_of(part, {kComputing}) / ready : 1;
+  }
+  const double seconds = part.seconds - seconds_of(part, {kPeers, kCredit, kRecords, kTurn});
+  return static_cast<double>(part.work) / std::max<double>(seconds, part.seconds / 8) / size;
+}
+
 // Nodes that share a machine's cores only take turns at being slow.
 void note_paces(WorkerGroup& workers, std::span<const history::Part> parts) {
   const float usual = median_seconds(parts);
   if (usual < kLeastTellingSeconds || catalog::on_one_machine(workers.map())) return;
   Program& program = workers.program();
   const auto health = program.health.view();
+  const auto taken = std::chrono::duration_cast<Duration>(std::chrono::duration<float>(usual));
   std::map<NodeId, double> rates;
   for (const history::Part& part : parts) {
     // A host soon turns to other machines, and the judge of health sees theft for itself.
     if (part.split.empty() || part.work == 0 || part.cores.stolen > kMostStolenCores) continue;
-    double seconds = part.seconds;
-    for (const history::Use use :
-         {history::Use::kPeers, history::Use::kCredit, history::Use::kRecords, history::Use::kTurn})
-      seconds -= part.split[static_cast<std::size_t>(use)] / static_cast<float>(part.threads);
-    rates[part.node] = static_cast<double>(part.work) /
-                       std::max<double>(seconds, part.seconds / 8) / health->size_of(part.node);
+    rates[part.node] = pace_of(part, taken, health->size_of(part.node));
   }
-  program.lots.note_work(rates, true,
-                         std::chrono::duration_cast<Duration>(std::chrono::duration<float>(usual)),
-                         program.connection->loop().now());
+  program.lots.note_work(rates, true, taken, program.connection->loop().now());
 }
 
 }  // namespace tarn::loops

@@ -26,6 +26,11 @@ std::optional<worker::Outcome> look_for_fresh_start(WorkerGroup& workers,
                                                     const worker::StartLaunch& launch,
                                                     const worker::Outcome& round, Duration spent);
 
+// To compare with those of the launch's other nodes, which mostly took `usual`. Like cores differ
+// twofold from one second to the next, so a short pass shows only how long a node went without
+// them.
+double pace_of(const history::Part& part, Duration usual, double size);
+
 // Learns from what the workers of a launch at its homes have done so far.
 void note_paces(WorkerGroup& workers, std::span<const history::Part> parts);
 
