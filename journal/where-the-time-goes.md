@@ -207,10 +207,65 @@ After repeated cuts, scattered steps ran on as few as three machines, and took u
 
 How far does the run in memory scale from 8 machines to 32, beside 9ccf3457 on the same machines? The target is 90%, 9ccf3457 had 76%, and it has not been measured since. Nodes on one machine have no tunnels or uneven cores.
 
+**It scales to about 69%, no better than 9ccf3457, and the target is missed.** Each machine had four cores, one node of two threads and 400 MiB of field, for four cycles (`--lat 5120 --lon 10240` on 32).
+Every run was the first of a new cluster, the builds took turns, and all printed the reference's lines for seed 1. Four sets of 8 ran side by side.
+
+**128 and 400 machines were not run on this code, because only 49 core-hours were available.** Nor was the run beyond memory: its share went to the slowdown below.
+
+| machines, and build | 32, seconds | sets of 8: median of each round (all sets) | weak scaling |
+|---|---|---|---|
+| first set, 75b4f86b | 32.7, 58.2, 39.7 | 19.9, 16.8 (15.1 to 24.6) | 46% |
+| the same with `TARN_LOTS=never` | 29.2 | | |
+| 9ccf3457 | 22.4, 23.1, 30.0 | 17.0, 15.5 (15.2 to 19.5) | 70% |
+| second set, 114c957a **with the cure below** | **27.7, 23.4, 37.2** | 18.1, 20.0 (16.9 to 22.9) | **69%** |
+| without it | 27.1, 35.2 | 19.7 (15.8 to 27.7) | 63% |
+| 9ccf3457 | 32.6, 22.7, 30.6 | 19.8, 23.5 (16.5 to 24.6) | 71% |
+| expert MPI, two ranks each | 117.5 | | |
+
+Weak scaling is the mean of the rounds' medians over the median run on 32. Tarn is 4.2 times as fast as MPI there, which spends 32 s dealing tiles, 39 on lookups and 33 sending its copies.
+
+### Healthy machines were left out
+
+On the first set the new code was 1.7 times as slow as the last release. We found two causes. That build also had a compiler pass, since taken out, that kept some reductions from being vectorised.
+
+- **The first loop mistook noise for slowness.** In its half second, like machines computed at 0.3 to 0.7 of the median's rate, with little or nothing stolen. The loop began again with new homes, on as few as 29 of 32 machines or 5 of 8,
+  and a machine without work never shows that it is quick. A pass under 5 s now counts only the time that a node's threads went without a core. Such restarts fell from 13 of 18 runs to none of 11.
+  **The gain in seconds is within these runs' noise.** The price is that a machine whose cores are really slower gets its full share until a pass takes 5 s. `bench/uneven` can't show that price, as its thieves keep threads in the run queue.
+  Its gain is kept: over the ideal, a hidden half takes 0.94 to 1.02 (from 0.98 to 1.27), and a hidden quarter 0.99 to 1.05 (from 0.90 to 1.01).
+- **All waited for one starved machine, which is not mended.** Its host stole 2.5 of its four cores. Four of the twelve scattered steps then took 9.5 to 15.5 s in place of 3 to 5, with threads waiting for that machine's blocks and answers for 45 to 75%.
+  Those steps had moved much of its work to others, which must fetch their input from it. We don't know whether 9ccf3457 was better there or only luckier: its slowest such step took 5.1 s.
+
+### Where the time goes on 32
+
+This is the median run with the cure: **27.7 s, or 3.6 times the limit of 7.6.** The limit is counted as for 400 machines. A machine's 1.68 GB-cycles need 7.6 s of the median link, which carried 254 MB/s (72 to 459).
+The cores need 6.0 s, with 3.54 of four not stolen, and the median disk 2.4 s at 1.2 GB/s. Each save runs beside the loops that follow it. Small sums and the last save, under 1 s each, are left out.
+
+| phase | began | half | 90% | last | computing | no core | disk or store | sending | waiting for others | already done | why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| fill | 0.2 | 1.0 | 1.0 | 1.1 | 19% | 2% | 0% | 0% | 77%, mostly for workers to start | 1% | no tail |
+| stencil | 1.3 | 1.2 | 1.6 | 1.8 | 43% | 4% | 0% | 0% | 32%, for halos | 21% | equal work, 1.4 to 1.7 cores stolen |
+| its save | 3.1 | 2.5 | 4.0 | **5.4** | 5% | 20% | 0% | 42% | 0% | 33% | 2.0 to 2.1 stolen |
+| scattered step | 3.2 | 3.9 | 4.0 | 4.0 | 35% | 36% | 0% | 9% | 14% | 6% | all end together |
+| stencil | 7.6 | 0.8 | 1.2 | 1.3 | 47% | 6% | 0% | 0% | 15% | 31% | 0.5 to 1.4 stolen |
+| the calls' save | 8.6 | 0.4 | 0.8 | 2.1 | 3% | 6% | 0% | 44% | 1% | 46% | 0.9 to 1.5 stolen |
+| scattered step | 9.1 | 2.9 | 3.1 | 3.1 | 40% | 15% | 0% | 7% | 26% | 11% | all end together |
+| the stencil's save | 10.7 | 1.2 | 1.8 | 3.4 | 10% | 14% | 0% | 45% | 0% | 31% | machine 25, with 2.2 stolen |
+| stencil | 12.7 | 0.6 | 0.9 | 2.0 | 42% | 6% | 0% | 0% | 20% | 31% | the same machine |
+| the calls' save | 14.2 | 0.3 | 0.9 | 2.6 | 3% | 4% | 0% | 40% | 0% | 52% | the same |
+| scattered step | 14.8 | 5.9 | 5.9 | **5.9** | 23% | 10% | 0% | 4% | **57%** | 5% | all end with that one, which had 2.5 stolen |
+| the stencil's save | 17.0 | 0.9 | 1.6 | 3.3 | 11% | 17% | 0% | 36% | 0% | 35% | the same machine |
+| the calls' save | 20.9 | 0.5 | 0.8 | 1.4 | 3% | 10% | 0% | 47% | 0% | 39% | the same |
+| stencil | 21.1 | 0.9 | 1.2 | 1.7 | 43% | 7% | 0% | 0% | 25% | 25% | the same, and another with 0.6 stolen |
+| its save | 22.8 | 1.3 | 2.0 | 3.5 | 9% | 29% | 0% | 29% | 0% | 33% | the same machine |
+| scattered step | 22.9 | 3.5 | 3.7 | 3.7 | 35% | 22% | 0% | 2% | 34% | 6% | all end together |
+
+Of the mean machine's four cores, bodies had 0.58, the rest of Tarn 0.45, and tunnels and the kernel 0.61. Hosts stole 0.46, and 1.90 were idle. Its disk was 21% busy, and its link carried 83 MB/s, or a third of what it can.
+So machines mostly wait, for whichever is starved at the time. Among 32 one nearly always is, and among 8 often none.
+
 ## What stands in the way
 
 1. **A starved machine's traffic can't be moved.** Others take its sweeping, but it must still take in its records, results and third copies, and hand its records on, through tunnels on its own starved cores.
    With half the work it is still last. The cure is to route records and results round it before they are sent.
 2. **Small packets.** In scattered steps tunnels cost 13 to 15 ms for each MB, against 6 in stencils.
-3. **In memory, none of the three cures applies.** Each scattered step waits for the stencil's save, whose last machine takes two to three times as long as the median. One step was also replayed, after a starved worker was silent for 5.8 s.
+3. **In memory, none of the three cures applies,** and moving a starved machine's work makes others fetch from it. Each scattered step waits for the stencil's save, whose last machine takes two to three times as long as the median. One step was also replayed, after a starved worker was silent for 5.8 s.
 4. **The small sums after a scattered step** take 3 to 4 s a cycle, of which four fifths is waiting.
