@@ -125,6 +125,7 @@ stays at its homes if its step has written there the array that it sweeps. Reduc
 Each long pass of a stencil shows how much every node finished (`placement/paces`). One that did under 0.8 of the median's
 work gets fewer slices, if that was so twice running, or in a pass of 5 s, or clearly so in its first. This lasts for 50 passes, and
 at least 30 s. Nodes that share one machine, or whose hosts steal their time, are not compared.
+A pass under 5 s counts [only time without a core](where-the-time-goes.md#healthy-machines-were-left-out).
 
 Homes change with the workspace. When new ones would be a tenth quicker, the next step waits for earlier saves and takes a new
 workspace, so nothing is replayed. A loop is also begun again, with `again=new-homes`, in these cases (`fresh_start.cpp`):
