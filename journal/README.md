@@ -179,4 +179,5 @@ and many end with the finer rules that the manual leaves out.
 - [The last check before 0.5.0](last-check.md)
 - [An independent check of the cures](check-of-the-cures.md)
 - [An independent check of the cures for slow machines](check-of-slow-machines.md)
+- [An independent check of 0.6.0](check-of-0.6.0.md)
 - [Checking the upgrade to 0.6.0, and its installations](check-of-the-upgrade.md)

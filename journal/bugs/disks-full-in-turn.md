@@ -19,6 +19,5 @@ The kit's leg `fulls` has three nodes of 96 MiB and 13 programs. With seed 77011
 - **Seen:** a trace of the retries showed few in those steps, and none took over 4 s. Both programs that had them printed that they were waiting for memory.
   Every worker is taken to want 32 MiB more than twice what it has, so on such nodes only two heavy programs run at once.
 - **Tried:** to take no turns at memory on nodes under 128 MiB. Seed 880202 then broke no promise, but with 880201 a step took 80 s, on a far busier machine. So it was not kept.
-- **Not known:** how long the same steps take there with no fault, or on free cores.
+- **Found later:** the waits are [turns at memory](../check-of-0.6.0.md#why-calls-waited). With no fault at all, steps took up to 14 s.
 - **Why there is no test:** the waits came only among a dozen programs on saturated cores, and one seed gave 30 s in one run and 38 s in another. A limit in seconds would test the machine.
-  The replays that they probably consist of have one, `hangs/step_starts_again_at_each_fault`.
