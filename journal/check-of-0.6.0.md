@@ -1,7 +1,7 @@
 # An independent check of 0.6.0
 
 A model that wrote none of the code extended the promises' kit, and ran it on four cores of its own. **It found no loss, wrong answer or hang.**
-One step failed needlessly, and some legs broke limits on waiting. Each run is below, and none was repeated to make it pass.
+Two steps failed needlessly, and some legs broke limits on waiting. Each run is below, and none was repeated to make it pass.
 
 ## What the kit gained
 
@@ -40,15 +40,16 @@ The new legs are `novel` (ample memory), `beyond` (24 MiB), `spells`, `resumes` 
 | | 94004 | the standard pass | 59 | holds |
 | | 94005 | all five new legs | 157 | holds |
 | | 94119 | the nine other legs | 146 | **D1 broke** in classes, by the error below. **D2 broke** in flurry, by a wait of 15.2 s |
+| | 94120 | classes: only models, under resets and kills | 69 | **D1 broke** by the same error |
 
-Only the last four rows have the plans that came back. Legs with under 1 GiB have no limit of 15 s, and calls in the new ones took up to 20 s while a majority served. Later commits were not checked.
+Only the last five rows have the plans that came back. Legs with under 1 GiB have no limit of 15 s, and calls in the new ones took up to 20 s while a majority served. Later commits were not checked.
 
 ## A needless error
 
-After a dozen losses of workers, one step failed with "node 1 does not serve method 657". It wrote nothing. That method is `DigestArray`, which a resuming loop sends to workers.
+Under repeated losses of workers, two steps failed with "node 1 does not serve method 657". Both had an inner step that throws, and wrote nothing. That method is `DigestArray`, which a resuming loop sends to workers.
 
 `Resumable::digest_rewritten` takes the program's ID from its workspace, which has none until its first launch. The request then goes to the node itself, whose refusal is final.
-So it should need a loop that still has rewritten arrays from a lost workspace, and is the first launch of the next. That is read from the code, and was seen once. Counting those arrays as changed there would be safe.
+So it should need a loop that still has rewritten arrays from a lost workspace, and is the first launch of the next. That is read from the code, and has no test. Counting those arrays as changed there should cure it, but the check did not try that.
 
 ## Whether the paths ran
 
