@@ -29,8 +29,10 @@ void Resumable::note_rewritten(const std::set<ArrayId>& arrays, std::uint32_t st
 
 // A calm run takes no digests, so the first loss costs the work on such arrays, and no later one.
 worker::Outcome Resumable::digest_rewritten(WorkerGroup& workers, Digests& digests) {
+  // With no launch, no worker is enrolled to ask. Every rewritten array then counts as changed.
+  const bool has_workers = workers.next_launch() > 0;
   for (const workspace::ArraySpec& spec : workers.snapshot().spec().arrays) {
-    if (!rewritten_.contains(spec.id)) continue;
+    if (!has_workers || !rewritten_.contains(spec.id)) continue;
     const workspace::OpenArray& array = *workers.snapshot().array(spec.slot);
     std::set<NodeId> homes;
     for (const GroupId group : array.layout.groups())
