@@ -139,7 +139,7 @@ These are on six cores, with the save (b7532f2b). [Resident steps](resident-step
 
 | Subject | Target | Figure | Verdict, limit and what was tried |
 |---|---|---|---|
-| The promises' standard pass and nine legs, on three new seeds | none broken | no loss or wrong answer; the standard pass held on three seeds | **Missed** in the other legs, for long waits and a needless error. [An earlier check](check-of-slow-machines.md) had long waits too |
+| The promises' standard pass and nine legs, on three new seeds | none broken | no loss or wrong answer; the standard pass held on three seeds | **Missed** in the other legs, for long waits and a needless error: [the check](check-of-0.6.0.md) |
 | `./run bench faults` | 500 faults | not measured | |
 | `.ci/run full` | passes | all passed but one test, which was stopped (e9301596) | That test was made quick, and passed alone. The run was not repeated after plans came back and the pager changed |
 | The simulator | 50,000 seeds | one failed, with nothing lost (dead8b2a) | That was a gap in the simulated operator, which is mended. Only 2,000 seeds were run since |
@@ -147,7 +147,7 @@ These are on six cores, with the save (b7532f2b). [Resident steps](resident-step
 | Real power cuts of one, several and all, while lots are uploaded | nothing lost | nothing lost in 60 cuts (e9301596) | Met: [the runs](where-the-time-goes.md#the-seventh-question) |
 | Clusters and backups of every release open whole | so | so | Met: [the check](check-of-the-upgrade.md), with real programs of 0.5.0 |
 | The README's commands in a new Debian 12; the package and `pip` | work | they work (e9301596) | Met, but only 151 of the tests ran there: [the check](check-of-the-upgrade.md) |
-| The manual's words | 45,000 | about 43,000 | Met |
+| The manual's words | 45,000 | about 44,000 | Met |
 | A grown cluster, time over a founded one | measured again | 1.05, 3.2 and 0.64, on a starved machine | Not shown. With 48 nodes, the busiest used 1.10 to 1.17 times the mean processor time, against 1.08 to 1.13, where 0.4.0 had 1.65 |
 
 ## The last runs
