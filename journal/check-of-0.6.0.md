@@ -49,7 +49,10 @@ Only the last five rows have the plans that came back. Legs with under 1 GiB hav
 Under repeated losses of workers, two steps failed with "node 1 does not serve method 657". Both had an inner step that throws, and wrote nothing. That method is `DigestArray`, which a resuming loop sends to workers.
 
 `Resumable::digest_rewritten` takes the program's ID from its workspace, which has none until its first launch. The request then goes to the node itself, whose refusal is final.
-So it should need a loop that still has rewritten arrays from a lost workspace, and is the first launch of the next. That is read from the code, and has no test. Counting those arrays as changed there should cure it, but the check did not try that.
+So it should need a loop that still has rewritten arrays from a lost workspace, and is the first launch of the next. Those arrays now count as changed there, which only costs the loop its sealed work on them.
+
+With that cure and a trace, seeds 94120 and 94121 ran the same faults for 330 s each. The trace showed that case three times, and no promise broke in 284 faults. Those runs don't limit waits: while workers kept being killed,
+one call took 245 s. We did not find a fixed sequence of faults that reaches the case, so the suite has no test of it.
 
 ## Whether the paths ran
 

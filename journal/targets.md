@@ -124,13 +124,13 @@ These are on six cores, with the save (b7532f2b). [Resident steps](resident-step
 | An independent tester's other instances are fixed | all | one `std` was wrong, and is fixed | Met: [the check](check-of-the-cures.md#other-instances) |
 | `./run bench dask`, time over before | 1.2 | 0.86 fresh, and 1.12 running | Met over the first 15 jobs, run once at half size. `own_function` takes 2.8 s in a running program, from 0.6, as [numba compiles again](processes-of-tasks.md#cost) |
 | The hole in quotas | closed | narrowed | **Missed:** [known issues](../docs/known-issues.md#between-users) |
-| The product's lines, for these cures | fewer | not counted apart | All of 0.6.0 adds about 16,000 |
+| The product's lines, for these cures | fewer | not counted apart | **Missed.** All of 0.6.0 adds about 17,000, against an aim of 12,000 |
 
 ## Quick to change
 
 | Subject | Target | Figure | Verdict, limit and what was tried |
 |---|---|---|---|
-| The gate, three times in a row | 20 minutes | 16:09, 18:31 and 19:19; 21:39 with packages to install | Met in time: [the gate](gate.md). Three passes in a row are not shown, as tests have failed by chance |
+| The gate, three times in a row | 20 minutes | 16:09, 18:31 and 19:19; 21:39 with packages to install | Met in time: [the gate](gate.md). The last test to fail by chance was [the sanitizer's mistake](gate.md#a-race-that-wasnt-one) |
 | Streams are deleted, and one table gives the homes | so | so | Met: [the groundwork](engine-groundwork.md) |
 | Two messages fetch data, one class holds blocks, and libelf replaces the parser | so | not done | **Missed.** Python's cycles of imports are broken, and Zydis is used |
 | The nightly is no slower | 1 | 1.00 medium, 0.96 large | Met |
@@ -139,10 +139,10 @@ These are on six cores, with the save (b7532f2b). [Resident steps](resident-step
 
 | Subject | Target | Figure | Verdict, limit and what was tried |
 |---|---|---|---|
-| The promises' standard pass and nine legs, on three new seeds | none broken | no loss or wrong answer; the standard pass held on three seeds | **Missed** in the other legs, for long waits and a needless error: [the check](check-of-0.6.0.md) |
-| `./run bench faults` | 500 faults | not measured | |
+| The promises' standard pass and nine legs, on three new seeds | none broken | no loss or wrong answer; the standard pass held on three seeds | **Missed** in the other legs, for long waits and a needless error, which is mended: [the check](check-of-0.6.0.md) |
+| `./run bench faults` | 500 faults | 551 faults, and no violation in 179,583 operations (114c957a) | Met |
 | `.ci/run full` | passes | all passed but one test, which was stopped (e9301596) | That test was made quick, and passed alone. The run was not repeated after plans came back and the pager changed |
-| The simulator | 50,000 seeds | one failed, with nothing lost (dead8b2a) | That was a gap in the simulated operator, which is mended. Only 2,000 seeds were run since |
+| The simulator | 50,000 seeds | all passed (a4cbaa35) | Met. Before that commit, seed 2208 had shown a gap in the simulated operator |
 | The fault test on 1,000 nodes | 2 minutes | 7 faults, and no violation in 1,602 operations (114c957a) | Met |
 | Real power cuts of one, several and all, while lots are uploaded | nothing lost | nothing lost in 60 cuts (e9301596) | Met: [the runs](where-the-time-goes.md#the-seventh-question) |
 | Clusters and backups of every release open whole | so | so | Met: [the check](check-of-the-upgrade.md), with real programs of 0.5.0 |
