@@ -8,7 +8,7 @@ namespace tarn::backup {
 namespace {
 
 // Of the records in each format of backups, as `kSinceFormat` counts.
-constexpr std::array<std::uint32_t, kFormatVersion> kFormatOfRecords{5, 6, 7};
+constexpr std::array<std::uint32_t, kFormatVersion> kFormatOfRecords{5, 6, 7, 8};
 static_assert(kFormatOfRecords.back() == catalog::kFormatVersion,
               "backups hold the catalog's records, so they need a new format too");
 

@@ -10,7 +10,7 @@
 namespace tarn::backup {
 
 // It follows the heading of every file.
-inline constexpr std::uint32_t kFormatVersion = 3;
+inline constexpr std::uint32_t kFormatVersion = 4;
 inline bool is_known_format(std::uint32_t version) {
   return version >= 1 && version <= kFormatVersion;
 }

@@ -11,7 +11,7 @@
 namespace tarn::catalog {
 
 // Starts each log entry and snapshot.
-inline constexpr std::uint32_t kFormatVersion = 7;
+inline constexpr std::uint32_t kFormatVersion = 8;
 inline constexpr std::uint32_t kOldestFormatVersion = 2;  // That is still read.
 
 // The founding that an adoption gave the stores, if that is to end all shares.
