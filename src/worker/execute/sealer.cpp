@@ -47,7 +47,7 @@ void Sealer::flush_words() {
 }
 
 void Sealer::note_finished(const OpenPiece& piece) {
-  if (!is_noting() || piece.piece.iterations.count == 0) return;
+  if (!is_noting()) return;
   if (piece.has_targets) return spoil();
   const PieceRef ref = piece.piece.ref();
   if (!pieces_.empty() && pieces_.back().block_or_chunk == ref.block_or_chunk &&

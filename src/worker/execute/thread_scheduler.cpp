@@ -104,7 +104,6 @@ bool ThreadScheduler::start_work() {
   if (!has_room_to_wait()) return false;
   if (records_.run_some()) return true;
   if (!resender_.is_busy() && cursor_.piece() == nullptr && sealer_.is_due()) {
-    if (planned_.is_busy()) return start_rows();
     if (cursor_.has_open_pieces() || records_.is_busy()) return sealer_.puts_off();
     sealer_.seal();
   }
@@ -145,6 +144,7 @@ bool ThreadScheduler::start_tile() {
 bool ThreadScheduler::fold_ended() {
   OpenPiece* piece = cursor_.take_ended();
   if (piece == nullptr) return false;
+  if (piece->piece.iterations.count == 0) return true;  // The scout has taken them all.
   sealer_.note_finished(*piece);
   if (launch_->kernel().fold != nullptr && !launch_->has_failed() &&
       !ordered_values_.send_if_partial(*piece))
