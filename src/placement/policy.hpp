@@ -15,7 +15,8 @@ struct Policy {
   // Of a step's loops, where they could run in the program. Workers are not told.
   enum class Place : std::uint8_t { kAdaptive, kWorkers, kProgram, kRandom };
   Place place = Place::kAdaptive;
-  TARN_FIELDS(kind, shipped)
+  std::uint64_t thresholds = 0;  // Their seed. See base/thresholds.hpp.
+  TARN_FIELDS(kind, shipped, thresholds)
 };
 
 Result<Policy> parse_policy(std::string_view text);

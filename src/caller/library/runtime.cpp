@@ -10,6 +10,7 @@
 
 #include "base/os/process.hpp"
 #include "base/os/signals.hpp"
+#include "base/thresholds.hpp"
 #include "base/version/version.hpp"
 #include "caller/history/keeper.hpp"
 #include "caller/library/crew.hpp"
@@ -119,7 +120,8 @@ loops::Program* connect() {
   // `fetch` took 0.41 s against 0.53 s on skewed writes. It is unset because a wrong choice costs
   // far more: 28.7 s against 1.2 s on a mix. Set it to test or measure the model. See
   // journal/decision-rule.md.
-  const placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
+  placement::Policy policy = checked(kWhat, placement::parse_policy(variable("TARN_POLICY")));
+  policy.thresholds = checked(kWhat, draw_thresholds_as_asked());
   const auto asked = checked(kWhat, loops::parse_class(variable("TARN_CLASS")));
   const Duration wait = checked(kWhat, loops::parse_wait(variable("TARN_WAIT"), asked));
   // TARN_LOTS is for tests and measurements. `never` gives up keeping work through losses,

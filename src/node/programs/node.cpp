@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
+#include "base/thresholds.hpp"
 #include "base/version/version.hpp"
 #include "node/confinement.hpp"
 #include "node/node.hpp"
@@ -101,6 +102,8 @@ int run(int argc, char** argv) {
 }  // namespace tarn::node
 
 int main(int argc, char** argv) try {
+  if (const auto seed = tarn::draw_thresholds_as_asked(); !seed.ok())
+    throw std::runtime_error(seed.status().message);
   return tarn::node::run(argc, argv);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "tarn node: %s\n", error.what());

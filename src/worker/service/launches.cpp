@@ -1,4 +1,5 @@
 // Starts launches, and passes the caller's plans on to them.
+#include "base/thresholds.hpp"
 #include "process_state/ambient/openmp.hpp"
 #include "process_state/ambient/threads.hpp"
 #include "worker/mathematics.hpp"
@@ -69,6 +70,7 @@ void begin_launch(Service& service, OpenWorkspace& open, StartLaunch message,
 
 void start_launch(Service& service, StartLaunch message, Done<Outcome> done) {
   const LaunchRef ref = message.ref();
+  if (message.policy.thresholds != 0) draw_thresholds(message.policy.thresholds);
   OpenWorkspaces& workspaces = service.workspaces();
   for (const std::uint64_t id : std::exchange(message.closes, {}))
     workspaces.close(id, [](const auto&) {});
