@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/store_connection.hpp"
 #include "store/catalog/hidden_names.hpp"
+#include "store/catalog/limits.hpp"
 #include "store/catalog/roster.hpp"
 
 namespace tarn::cli {
@@ -26,35 +27,30 @@ void print_shares(const catalog::ArrayInfo& array) {
   }
 }
 
-// An array may itself have a name that ends with a slash.
-Result<std::vector<std::string>> names_in(StoreConnection& store, const std::string& wanted) {
-  if (!wanted.ends_with('/') || store.ask<catalog::ArrayInfo>(&store::Client::open, wanted).ok())
-    return std::vector{wanted};
-  const auto arrays = store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, wanted);
-  if (!arrays.ok()) return arrays.status();
-  const std::string& user = store.connection().user();
-  std::vector<std::string> names;
-  for (const catalog::ArrayInfo& array : *arrays)
-    if (!catalog::is_hidden(array.name) && (user.empty() || array.owner == user))
-      names.push_back(array.name);
-  if (names.empty()) return fault(Code::kNotFound, "you have no array under \"{}\"", wanted);
-  return names;
+// An array's own name may end with a slash. Another user's never hides the asker's prefix, and a
+// stop covers both.
+Result<bool> is_prefix(StoreConnection& store, const ShareOptions& options) {
+  if (!options.array.ends_with('/') || options.stop) return options.array.ends_with('/');
+  const auto array = store.ask<catalog::ArrayInfo>(&store::Client::open, options.array);
+  if (array.ok()) return array->owner != store.connection().user();
+  if (array.code() == Code::kNotFound || array.code() == Code::kDenied) return true;
+  return array.status();
 }
 
-Status share_one(StoreConnection& store, const std::string& name, const ShareOptions& options) {
-  const Right given = options.write ? Right::write : Right::read;
-  Status unconfirmed;  // The other users' rights are lowered all the same.
-  for (const std::string& user : options.users) {
-    const auto shared =
-        store.ask(&store::Client::share, name, user, options.stop ? Right::none : given);
-    if (!shared.ok() && shared.code() != Code::kUnreachable) return shared.status();
-    if (!shared.ok()) unconfirmed = shared.status();
-  }
-  if (!unconfirmed.ok()) return unconfirmed;
+Status print_shares_under(StoreConnection& store, const std::string& prefix) {
+  auto arrays = store.ask<std::vector<catalog::ArrayInfo>>(&store::Client::list, prefix);
+  if (!arrays.ok()) return arrays.status();
+  std::erase_if(*arrays, [&](const catalog::ArrayInfo& array) {
+    return catalog::is_hidden(array.name) || array.owner != store.connection().user();
+  });
+  std::ranges::for_each(*arrays, print_shares);
+  return arrays->empty() ? catalog::no_array_under(prefix) : Status{};
+}
+
+Status print_shares_of(StoreConnection& store, const std::string& name) {
   const auto array = store.ask<catalog::ArrayInfo>(&store::Client::open, name);
-  if (!array.ok()) return array.status();
-  print_shares(*array);
-  return {};
+  if (array.ok()) print_shares(*array);
+  return array.status();
 }
 
 Status share(ShareOptions options) {
@@ -69,12 +65,19 @@ Status share(ShareOptions options) {
     if (Status known = catalog::check_user_exists((*store)->map(), user); !known.ok())
       return fault(known.code, "{}. Nothing changed", known.message);
   }
-  const auto names = names_in(**store, options.array);
-  if (!names.ok()) return names.status();
-  Status failure;  // The other arrays' rights are changed all the same.
-  for (const std::string& name : *names)
-    if (Status status = share_one(**store, name, options); !status.ok()) failure = status;
-  return failure;
+  const Result<bool> many = is_prefix(**store, options);
+  if (!many.ok()) return many.status();
+  const auto print = *many ? print_shares_under : print_shares_of;
+  if (options.users.empty()) return print(**store, options.array);
+  const Right given = options.write ? Right::write : Right::read;
+  const catalog::Share change{options.array,
+                              options.users.front(),
+                              options.stop ? Right::none : given,
+                              {{options.users.begin() + 1, options.users.end()}, *many}};
+  const auto changed = (*store)->ask(&store::Client::change_shares, change);
+  if (!changed.ok()) return changed.status();
+  const Status shown = print(**store, options.array);
+  return shown.ok() ? shown : reworded(shown, "the change is saved, but {}", shown.message);
 }
 
 }  // namespace

@@ -195,14 +195,30 @@ void Directory::replace(ArrayInfo& held, ArrayInfo changed) {
 }
 
 Result<std::pair<ArrayId, Right>> Directory::share(const Share& share, const Origin& origin) {
-  if (Status status = check_owned(share.name, origin); !status.ok()) return status;
-  const ArrayId array = entries_.at(share.name).array.id;
-  Grant& grant = grants_.at(array);
-  const Right before = grant.shared_with(share.user);
-  grant.share_with(share.user, share.right);
-  index_.touch(share.name);
+  std::vector<const NamedArray*> chosen;
+  if (share.reach.is_prefix) {
+    chosen = starting_with(share.name);
+    std::erase_if(chosen, [&](const NamedArray* entry) {
+      return entry->array.owner != origin.user || is_hidden(entry->array.name);
+    });
+    if (chosen.empty()) return no_array_under(share.name);
+  } else {
+    if (Status status = check_owned(share.name, origin); !status.ok()) return status;
+    chosen = {&entries_.at(share.name)};
+  }
+  const std::set<std::string> users = share.users();
+  std::pair highest(chosen.front()->array.id, Right::none);
+  for (const NamedArray* entry : chosen) {
+    Grant& grant = grants_.at(entry->array.id);
+    for (const std::string& user : users) {
+      const Right before = grant.shared_with(user);
+      if (before > highest.second) highest = {entry->array.id, before};
+      grant.share_with(user, share.right);
+    }
+    index_.touch(entry->array.name);
+  }
   count_change();
-  return std::pair(array, before);
+  return highest;
 }
 
 void Directory::end_all_shares() {

@@ -84,7 +84,7 @@ class Directory {
   Status set_attributes(const SetAttributes& change, const Origin& origin);
   Outcome publish(const Publish& publish, const Origin& origin);
   Status reinstate(const Reinstate& edit, const Origin& origin);
-  // Gives the array, and the right that the user had before.
+  // Gives the highest right that any of the users had before, and an array to which one had it.
   Result<std::pair<ArrayId, Right>> share(const Share& share, const Origin& origin);
   void end_all_shares();
 

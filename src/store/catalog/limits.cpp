@@ -149,8 +149,9 @@ Status check_user(const std::string& user) {
 
 Status check(const Share& share) {
   if (share.right > Right::write) return fault(Code::kInvalid, "there is no such right");
-  const Status name = check_name(share.name);
-  return name.ok() ? check_user(share.user) : name;
+  for (const std::string& user : share.users())
+    if (Status status = check_user(user); !status.ok()) return status;
+  return check_name(share.name);
 }
 
 Status check(const ChangeUser& change) {
@@ -188,6 +189,10 @@ Status check_attributes(const ArrayInfo& array) {
       "the attributes of \"{}\" would take {} bytes, and the limit is {}. Keep large values "
       "in an array of their own",
       array.name, attribute_bytes(array), kMaxAttributeBytes);
+}
+
+Status no_array_under(const std::string& prefix) {
+  return fault(Code::kNotFound, "you have no array under \"{}\"", prefix);
 }
 
 Status no_room_in_catalog(const std::string& name) {

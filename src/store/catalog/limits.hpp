@@ -27,6 +27,7 @@ Status check_name(std::string_view name);
 Status check_tag(std::string_view tag);
 Status check_attributes(const ArrayInfo& array);
 
+Status no_array_under(const std::string& prefix);
 // For an array that would pass kMaxCatalogBytes.
 Status no_room_in_catalog(const std::string& name);
 

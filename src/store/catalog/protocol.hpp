@@ -224,7 +224,20 @@ struct Share {
   std::string name;
   std::string user;
   Right right = Right::none;
-  TARN_FIELDS(name, user, right)
+  struct Reach {
+    static constexpr std::uint32_t kSinceFormat = 8;
+    std::set<std::string> more_users;
+    // The name stands for the caller's own arrays that start with it, also for the operator.
+    bool is_prefix = false;
+    TARN_FIELDS(more_users, is_prefix)
+  } reach;
+  TARN_FIELDS(name, user, right, reach)
+
+  std::set<std::string> users() const {
+    std::set<std::string> all = reach.more_users;
+    all.insert(user);
+    return all;
+  }
 };
 
 // Only the operator may. A new key replaces the user's last, or makes a new user.

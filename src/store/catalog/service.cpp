@@ -81,6 +81,9 @@ bool tells_of(const Edit& edit, std::string_view name) {
       return one.from == name || one.to == name;
     } else if constexpr (std::is_same_v<Kind, Publish>) {
       return std::ranges::count(one.renames, name, &Rename::to) > 0;
+    } else if constexpr (std::is_same_v<Kind, Share>) {
+      // A removed array's handles keep their rights until every group has dropped it.
+      return one.reach.is_prefix ? name.starts_with(one.name) : one.name == name;
     } else if constexpr (requires { one.name; }) {
       return one.name == name;
     } else {

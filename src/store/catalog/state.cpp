@@ -307,8 +307,9 @@ Outcome State::edit(const ChangeMembers& change, const Origin& origin) {
 }
 
 Outcome State::edit(const Share& share, const Origin& origin) {
-  if (share.user != kEverybody) {
-    if (Status known = check_user_exists(map(), share.user); !known.ok()) return {known};
+  for (const std::string& user : share.users()) {
+    if (user == kEverybody) continue;
+    if (Status known = check_user_exists(map(), user); !known.ok()) return {known};
   }
   const auto shared = directory_.share(share, origin);
   if (!shared.ok()) return {shared.status()};

@@ -210,6 +210,11 @@ void Client::list_doubted(Done<catalog::ListDoubted::Reply> done) {
 }
 
 void Client::share(std::string name, std::string user, Right right, Done<> done) {
+  change_shares({std::move(name), std::move(user), right}, std::move(done));
+}
+
+void Client::change_shares(catalog::Share change, Done<> done) {
+  const Right right = change.right;
   const auto confirm = [this, done](const Result<Nothing>& refreshed) {
     if (!refreshed.ok())
       return done(fault(Code::kUnreachable,
@@ -218,13 +223,12 @@ void Client::share(std::string name, std::string user, Right right, Done<> done)
     map().unshared_at > 0 ? confirm_rights(map().unshared_at, done) : done(Nothing{});
   };
   // One that changes nothing may be the repeat of a lowering that was not confirmed.
-  parts_->calls.edit(
-      catalog::Share{std::move(name), std::move(user), right},
-      [this, right, confirm, done = std::move(done)](const Result<Outcome>& outcome) {
-        if (!outcome.ok()) return done(outcome.status());
-        const bool raises = right == Right::write || outcome->array == ArrayId{};
-        raises ? done(Nothing{}) : refresh_map(confirm);
-      });
+  parts_->calls.edit(std::move(change), [this, right, confirm,
+                                         done = std::move(done)](const Result<Outcome>& outcome) {
+    if (!outcome.ok()) return done(outcome.status());
+    const bool raises = right == Right::write || outcome->array == ArrayId{};
+    raises ? done(Nothing{}) : refresh_map(confirm);
+  });
 }
 
 void Client::confirm_rights(std::uint64_t version, Done<> done) {

@@ -164,6 +164,7 @@ class Client {
   // Sets one user's right to an array, or kEverybody's. kNotFound: no such array or user. Unless it
   // raises the right, it ends with confirm_rights().
   void share(std::string name, std::string user, Right right, Done<> done);
+  void change_shares(catalog::Share change, Done<> done);
   // Only the operator may. On return, every node that the catalog can reach has heard of it.
   void change_user(catalog::ChangeUser change, Done<> done);
   // Succeeds once no group will again grant a right by a map from before `version`. kUnreachable,
